@@ -36,7 +36,8 @@ def run_command(options: Namespace) -> bool:
         for layout in options.layouts:
             print(workload.generate_objects(cloud, layout), flush=True)
             workload.add_tables(cloud, layout)
-        measure_jobs(suite.plan_jobs(options, workload, cloud), log, options.analysts, options.timeout)
+        jobs = suite.plan_jobs(options, workload, cloud)
+        measure_jobs(jobs, log, options.analysts, options.timeout, reads_launcher_records=options.analysts == 1)
     runs = check_runs(log, open_answers(options.directory, workload).get_answer)
     machine = Machine(options.cores, suite.get_worker_count(options) or options.cores)
     rooflines = suite.compute_rooflines(options, workload, machine)

@@ -66,9 +66,18 @@ class RunLog:
 
 
 def measure_jobs(
-    jobs: Sequence[Job], log: RunLog, analyst_count: int, timeout_seconds: int, start_timeout_seconds: float = math.inf
+    jobs: Sequence[Job],
+    log: RunLog,
+    analyst_count: int,
+    timeout_seconds: int,
+    start_timeout_seconds: float = math.inf,
+    reads_launcher_records: bool = False,
 ) -> None:
-    """Runs the jobs in order, `analyst_count` at a time. No job starts after `start_timeout_seconds`."""
+    """Runs the jobs in order, `analyst_count` at a time. No job starts after `start_timeout_seconds`.
+
+    CPU time is the engine's own figure, unless `reads_launcher_records` is set. The launcher also sees duplicates and
+    crashed workers, but cannot tell concurrent queries apart, and its records are complete only 1 to 3 s later.
+    """
     start_deadline = time.monotonic() + start_timeout_seconds
 
     def measure_job(job: Job) -> None:
@@ -81,8 +90,7 @@ def measure_jobs(
             run.error = str(error)
         else:
             result, run.statistics, run.elapsed_seconds = outcome.table, outcome.statistics, outcome.elapsed_seconds
-            # The launcher also sees duplicates and crashed workers, but cannot tell concurrent queries apart.
-            cpu_seconds = read_worker_cpu_seconds(job.cloud, run.start_unix_seconds) if analyst_count == 1 else None
+            cpu_seconds = read_worker_cpu_seconds(job.cloud, run.start_unix_seconds) if reads_launcher_records else None
             run.worker_cpu_seconds = cpu_seconds or run.statistics["usage"]["cpu_seconds"]
         log.append_run(run, result)
         print(f"{job.layout:8} {job.query.name:28} {run.error or f'{run.elapsed_seconds:.2f} s'}", flush=True)

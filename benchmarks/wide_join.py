@@ -20,7 +20,7 @@ from benchmarks.workload import Workload
 from harness.cloud import Cloud, QueryResult, start_cloud
 from harness.comparison import assert_tables_equal
 from harness.dataset import LAYOUTS
-from harness.process import CACHE_DIRECTORY, wait_until
+from harness.process import CACHE_DIRECTORY, Argument, wait_until
 
 MAX_EXIT_DELAY_SECONDS = 2
 # DuckDB holds one shard's quotes in memory.
@@ -72,17 +72,26 @@ def compute_answer(directory: Path, workload: Workload, query: Query) -> pa.Tabl
 
 
 def measure_wide_query(
-    cloud: Cloud, sql: str, worker_count: int, timeout_seconds: int
+    cloud: Cloud,
+    sql: str,
+    worker_count: int,
+    timeout_seconds: int,
+    *arguments: Argument,
+    exit_timeout_seconds: int = 60,
 ) -> tuple[QueryResult, dict[str, Any]]:
-    """Runs `sql` on an idle cloud, and returns what the store and the launcher counted meanwhile."""
+    """Runs `sql` on an idle cloud, and returns what the store and the launcher counted meanwhile.
+
+    The launcher's CPU time and cost omit the workers that outlive the query by `exit_timeout_seconds`.
+    """
     estimate = cloud.estimate_query(sql, "--workers", worker_count)
-    wait_until(lambda: cloud.get_status()["running_worker_count"] == 0, "the cloud is idle")
     before, start_unix_ms = cloud.get_status(), int(time.time() * 1000)
-    result = cloud.run_query(sql, worker_count=worker_count, timeout_seconds=timeout_seconds)
+    result = cloud.run_query(sql, *arguments, worker_count=worker_count, timeout_seconds=timeout_seconds)
     # A duplicate starts up to 3 s late, and an injected pause lasts up to 30 s.
     time.sleep(3)
     with suppress(TimeoutError):
-        wait_until(lambda: cloud.get_status()["running_worker_count"] == 0, "all workers have exited", 60)
+        wait_until(
+            lambda: cloud.get_status()["running_worker_count"] == 0, "all workers have exited", exit_timeout_seconds
+        )
     after = cloud.get_status("--invocations", "--since-unix-ms", start_unix_ms)
 
     key = f"{cloud.variables['COLDQ_URL'].split('/', 3)[3]}/outcomes/{result.statistics['query_id']}".lstrip("/")
@@ -102,6 +111,7 @@ def measure_wide_query(
     return result, {
         "planned_exchange_level_count": estimate["exchange_level_count"],
         "elapsed_seconds": result.elapsed_seconds,
+        "reported_cost_dollars": result.statistics["cost_dollars"],
         **{name: after[name] - before[name] for name in (*counter_names, "worker_cpu_seconds", "cost_dollars")},
         **{name: count - before["store"]["requests"][name] for name, count in after["store"]["requests"].items()},
         "launch_p99_seconds": (compute_percentile(start_times, 99) - first_spawn_unix_ms) / 1000,

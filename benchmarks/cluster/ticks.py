@@ -2,11 +2,14 @@
 
 import time
 from argparse import Namespace
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from itertools import count, product
 
 from benchmarks import suite
 from benchmarks.answers import ShardedAnswers
 from benchmarks.cluster.machine import ClusterMachine
-from benchmarks.measurement import RunLog, measure_jobs
+from benchmarks.measurement import Job, Run, RunLog, measure_jobs
 from benchmarks.queries import load_queries
 from benchmarks.report import write_json
 from benchmarks.wide_join import measure_wide_query
@@ -35,11 +38,20 @@ def index_ticks(machine: ClusterMachine) -> None:
 
 def measure_queries(machine: ClusterMachine) -> None:
     options = machine.options
-    if machine.is_client:
+    if not machine.is_client:
+        return
+    if options.class_runs is None:
         jobs = suite.plan_jobs(options, machine.workload, machine.cloud)
-        measure_jobs(
-            jobs, create_run_log(machine, "benchmark"), options.analysts, options.timeout, options.phase_timeout
-        )
+    else:
+        round_options = Namespace(**{**vars(options), "runs": options.class_runs})
+        jobs = limit_class_runs(suite.plan_jobs(round_options, machine.workload, machine.cloud), options.class_runs)
+    measure_jobs(jobs, create_run_log(machine, "benchmark"), options.analysts, options.timeout, options.phase_timeout)
+
+
+def limit_class_runs(jobs: Sequence[Job], run_count: int) -> list[Job]:
+    """Keeps the first `run_count` jobs of each class on each layout."""
+    counters: dict[tuple[str, str], Iterator[int]] = defaultdict(count)
+    return [job for job in jobs if next(counters[job.layout, job.query.query_class]) < run_count]
 
 
 def measure_concurrent_analysts(machine: ClusterMachine) -> None:
@@ -52,15 +64,26 @@ def measure_concurrent_analysts(machine: ClusterMachine) -> None:
 
 
 def measure_launch(machine: ClusterMachine) -> None:
-    """Reads the launch time, request counts and exit delays of one join from the stand-ins."""
-    options = machine.options
-    if machine.is_client:
-        [query] = machine.workload.bind_queries(load_queries(["effective_spread"]), 0)
-        cloud = machine.workload.select_catalog(machine.cloud, options.layouts[0])
-        worker_count = suite.get_worker_count(options) or options.cores
-        result, figures = measure_wide_query(cloud, query.sql, worker_count, options.timeout)
-        print(figures, flush=True)
-        write_json(options.directory / f"{options.label}-launch.json", {**figures, "statistics": result.statistics})
+    """Reads the launch time, request counts and exit delays of some queries from the stand-ins, and saves timelines."""
+    options, layout = machine.options, machine.options.layouts[0]
+    if not machine.is_client:
+        return
+    cloud, log = machine.workload.select_catalog(machine.cloud, layout), create_run_log(machine, "launch")
+    worker_count = suite.get_worker_count(options) or options.cores
+    queries = machine.workload.bind_queries(load_queries(options.launch_queries), 0)
+    log.directory.mkdir(parents=True, exist_ok=True)
+    reports = []
+    for round_index, query in product(range(options.launch_runs), queries):
+        start_unix_seconds, timeline_path = time.time(), log.directory / f"{query.name}-{round_index}.html"
+        result, figures = measure_wide_query(
+            cloud, query.sql, worker_count, options.timeout, "--timeline", timeline_path, exit_timeout_seconds=0
+        )
+        print(query.name, figures, flush=True)
+        cpu_seconds = figures["worker_cpu_seconds"]
+        run = Run(query, layout, start_unix_seconds, result.elapsed_seconds, cpu_seconds, result.statistics)
+        log.append_run(run, result.table)
+        reports.append({"query": query.name, **figures})
+        write_json(log.directory / "launch.json", {"runs": reports})
 
 
 def count_hot_shards(machine: ClusterMachine) -> int:
@@ -89,4 +112,6 @@ def compute_reference(machine: ClusterMachine) -> None:
             continue
         with machine.workload.open_shard(machine.options.directory, shard_index, answers.shard_count) as reference:
             for query in missing_queries:
+                start = time.monotonic()
                 answers.write_partial(query, shard_index, reference.run_query(query.partial_sql))
+                print(f"shard {shard_index}: {query.name} took {time.monotonic() - start:.1f} s", flush=True)
