@@ -6,6 +6,7 @@ use crate::calendar::{TradingDay, list_trading_days};
 use crate::market::{Market, QUOTES_PER_TRADE, VENUES};
 use crate::options::{GenerateOptions, Layout};
 use crate::tables::TickRow;
+use crate::time_sort::TimeSorter;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum TickTable {
@@ -95,23 +96,21 @@ fn divide_by_venue(market: &Market, files_per_day: f64) -> Vec<(String, CellRang
     files
 }
 
-/// Passes the file's rows to `write_rows` in order, in batches of bounded size.
+/// Appends the file's rows in order to a buffer, from which `drain_rows` may remove some after each time slice.
+/// Returns the rest.
 pub fn generate_rows<Row: TickRow>(
     market: &Market,
     day: TradingDay,
     cells: &CellRange,
-    mut write_rows: impl FnMut(&[Row]) -> anyhow::Result<()>,
-) -> anyhow::Result<()> {
-    const MIN_BATCH_ROW_COUNT: usize = 8192;
-    let mut rows: Vec<Row> = Vec::new();
+    mut drain_rows: impl FnMut(&mut Vec<Row>) -> anyhow::Result<()>,
+) -> anyhow::Result<Vec<Row>> {
+    let (mut sorter, mut slice_rows, mut rows) = (TimeSorter::default(), Vec::new(), Vec::new());
     // The sort is stable: rows of equal symbol and time stay in the order of venue and generation in both layouts.
-    let mut append_sorted = |append_rows: &dyn Fn(&mut Vec<Row>)| {
-        let start = rows.len();
-        append_rows(&mut rows);
-        rows[start..].sort_by_key(Row::get_unix_ns);
-        if rows.len() >= MIN_BATCH_ROW_COUNT {
-            write_rows(&rows)?;
-            rows.clear();
+    let mut finish_slice = |slice_rows: &mut Vec<Row>, slice_index| {
+        if !slice_rows.is_empty() {
+            sorter.append_sorted(slice_rows, market.get_slice_times(day, slice_index), &mut rows);
+            slice_rows.clear();
+            drain_rows(&mut rows)?;
         }
         anyhow::Ok(())
     };
@@ -122,11 +121,10 @@ pub fn generate_rows<Row: TickRow>(
                 let Some(symbol_day) = market.get_symbol_day(symbol_index, day) else { continue };
                 let offset = symbol_index * slice_count;
                 for slice_index in range.start.saturating_sub(offset)..(range.end - offset).min(slice_count) {
-                    append_sorted(&|rows| {
-                        for venue_index in 0..VENUES.len() {
-                            Row::append_cell(&symbol_day.get_cell(slice_index, venue_index), rows);
-                        }
-                    })?;
+                    for venue_index in 0..VENUES.len() {
+                        Row::append_cell(&symbol_day.get_cell(slice_index, venue_index), &mut slice_rows);
+                    }
+                    finish_slice(&mut slice_rows, slice_index)?;
                 }
             }
         }
@@ -134,13 +132,12 @@ pub fn generate_rows<Row: TickRow>(
             let symbol_days: Vec<_> =
                 (0..market.symbols.len()).filter_map(|symbol_index| market.get_symbol_day(symbol_index, day)).collect();
             for slice_index in slice_indexes.clone() {
-                append_sorted(&|rows| {
-                    for symbol_day in &symbol_days {
-                        Row::append_cell(&symbol_day.get_cell(slice_index, *venue_index), rows);
-                    }
-                })?;
+                for symbol_day in &symbol_days {
+                    Row::append_cell(&symbol_day.get_cell(slice_index, *venue_index), &mut slice_rows);
+                }
+                finish_slice(&mut slice_rows, slice_index)?;
             }
         }
     }
-    write_rows(&rows)
+    Ok(rows)
 }

@@ -11,9 +11,12 @@ mod files;
 mod generator;
 mod market;
 mod options;
+mod price_curve;
 mod random;
 mod symbols;
 mod tables;
+mod time_sort;
+mod writer;
 
 pub use command::{GenerateArgs, run_generate_command};
 pub use destination::Destination;

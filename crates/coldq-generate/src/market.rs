@@ -3,10 +3,13 @@
 //! A cell is one symbol on one venue during one time slice. A cell's rows depend on nothing but the seed and the
 //! cell's coordinates, and lie within its slice, so a layout is only an order in which to visit the cells.
 
+use std::cell::RefCell;
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use crate::calendar::{TradingDay, compute_slice_boundaries};
 use crate::options::{DatasetOptions, MAX_SYMBOL_COUNT};
+use crate::price_curve::PriceCurve;
 use crate::random::RandomKey;
 use crate::symbols::{Symbol, create_symbols};
 
@@ -28,14 +31,11 @@ pub const PRICE_SCALE: i8 = 4;
 const UNITS_PER_CENT: i64 = 100;
 
 const QUOTES_PER_BURST: u32 = 4;
+/// How far a quote is from the inside price.
+static DEPTHS_CENTS: [i64; 8] = [0, 0, 0, 0, 0, 1, 1, 2];
 const ILLIQUID_QUOTED_DAY_FRACTION: f64 = 0.3;
 const MAX_SLICE_COUNT: i64 = 1 << 13;
 const MAX_TRADES_PER_CELL: i64 = 1 << 18;
-
-/// The mid price is a sum of piecewise linear noise at these (log2 of the period in ns, relative amplitude).
-/// Amplitudes grow with the square root of the period, as in a random walk: 0.01% at 2 s, 2.5% at 39 hours.
-const PRICE_OCTAVES: [(u32, f64); 6] =
-    [(31, 0.0001), (35, 0.0004), (39, 0.0016), (43, 0.0064), (47, 0.025), (52, 0.14)];
 
 #[derive(Debug, Clone, Copy)]
 pub struct Quote {
@@ -51,8 +51,8 @@ pub struct Quote {
     pub condition_index: u8,
 }
 
-/// Regular, manual, non-firm.
-pub const QUOTE_CONDITIONS: [&str; 3] = ["R", "H", "N"];
+/// Manual, non-firm, regular.
+pub const QUOTE_CONDITIONS: [&str; 3] = ["H", "N", "R"];
 
 #[derive(Debug, Clone, Copy)]
 pub struct Trade {
@@ -67,8 +67,8 @@ pub struct Trade {
     pub condition_index: Option<u8>,
 }
 
-/// Odd lot, intermarket sweep, average price, reported out of sequence.
-pub const TRADE_CONDITIONS: [&str; 4] = ["I", "F", "W", "Z"];
+/// Intermarket sweep, odd lot, average price, reported out of sequence.
+pub const TRADE_CONDITIONS: [&str; 4] = ["F", "I", "W", "Z"];
 
 #[derive(Debug)]
 pub struct Market {
@@ -88,6 +88,11 @@ impl Market {
 
     pub fn get_slice_count(&self) -> usize {
         self.slice_boundaries.len() - 1
+    }
+
+    #[inline]
+    pub fn get_slice_times(&self, day: TradingDay, slice_index: usize) -> Range<i64> {
+        day.open_unix_ns + self.slice_boundaries[slice_index]..day.open_unix_ns + self.slice_boundaries[slice_index + 1]
     }
 
     /// Returns the expected share of a day's rows, which is 0 for a symbol outside the symbol shard.
@@ -112,6 +117,7 @@ impl Market {
             symbol_index: symbol_index as u16,
             day,
             key: key.derive(2),
+            price_curve: PriceCurve::new(symbol).into(),
             quotes_per_slice: if is_quoted { quote_count / slice_count } else { 0.0 },
             trades_per_slice: quote_count / QUOTES_PER_TRADE / slice_count,
         })
@@ -126,38 +132,26 @@ pub struct SymbolDay<'a> {
     symbol_index: u16,
     day: TradingDay,
     key: RandomKey,
+    price_curve: RefCell<PriceCurve>,
     quotes_per_slice: f64,
     trades_per_slice: f64,
 }
 
 impl SymbolDay<'_> {
+    #[inline]
     pub fn get_cell(&self, slice_index: usize, venue_index: usize) -> Cell<'_> {
         let slice_key = self.key.derive(slice_index as u64);
         let key = slice_key.derive(venue_index as u64);
         let activity = (0.5 + slice_key.to_fraction()) * VENUES[venue_index].1;
-        let boundaries = &self.market.slice_boundaries;
-        let open_unix_ns = self.day.open_unix_ns;
         Cell {
             symbol_day: self,
             slice_index,
             venue_index: venue_index as u8,
             key,
-            unix_ns: open_unix_ns + boundaries[slice_index]..open_unix_ns + boundaries[slice_index + 1],
+            unix_ns: self.market.get_slice_times(self.day, slice_index),
             quote_count: key.round_count(self.quotes_per_slice * activity),
             expected_trade_count: self.trades_per_slice * activity,
         }
-    }
-
-    fn compute_mid_price_cents(&self, unix_ns: i64) -> f64 {
-        let price_key = self.symbol.tick_key.derive(1);
-        let relative_price = PRICE_OCTAVES.iter().fold(1.0, |sum, &(period_bits, amplitude)| {
-            // Knot indexes of different octaves differ by at least a factor of 16, so they can share one stream.
-            let knot_index = (unix_ns >> period_bits) as u64;
-            let position = (unix_ns & ((1 << period_bits) - 1)) as f64 / (1i64 << period_bits) as f64;
-            let [start, end] = [knot_index, knot_index + 1].map(|index| price_key.derive(index).to_fraction());
-            sum + amplitude * (2.0 * (start + (end - start) * position) - 1.0)
-        });
-        self.symbol.base_price_cents * relative_price
     }
 }
 
@@ -173,21 +167,26 @@ pub struct Cell<'a> {
 }
 
 impl Cell<'_> {
+    #[inline]
     pub fn append_quotes(&self, quotes: &mut Vec<Quote>) {
+        let end = quotes.len() + self.quote_count as usize;
+        let mut price_curve = self.symbol_day.price_curve.borrow_mut();
         for burst_index in 0..self.quote_count.div_ceil(QUOTES_PER_BURST) {
-            let remaining_count = self.quote_count - burst_index * QUOTES_PER_BURST;
-            quotes.extend(self.generate_burst(burst_index).take(remaining_count.min(QUOTES_PER_BURST) as usize));
+            // Dropping the surplus of the last burst costs less than a loop whose length the CPU cannot predict.
+            quotes.extend(self.generate_burst(burst_index, &mut price_curve));
         }
+        quotes.truncate(end);
     }
 
     /// Each trade executes against one quote of the cell. If the cell has none, that quote was never published.
     pub fn append_trades(&self, trades: &mut Vec<Trade>) {
         let trades_key = self.key.derive(1);
+        let mut price_curve = self.symbol_day.price_curve.borrow_mut();
         for trade_index in 0..trades_key.round_count(self.expected_trade_count) {
             let key = trades_key.derive(trade_index.into());
             let quote_index = key.derive(0).to_index(self.quote_count.into()) as u32;
-            let mut burst = self.generate_burst(quote_index / QUOTES_PER_BURST);
-            let quote = burst.nth((quote_index % QUOTES_PER_BURST) as usize).expect("a burst never ends");
+            let burst = self.generate_burst(quote_index / QUOTES_PER_BURST, &mut price_curve);
+            let quote = burst.take((quote_index % QUOTES_PER_BURST) as usize + 1).last().expect("a burst is not empty");
             let [timing, side, size_class, size, condition, ..] = key.to_bytes();
             // A quarter of the trades have the timestamp of their quote.
             let delay_ns = if timing < 64 { 0 } else { key.derive(1).to_index(1 << (12 + timing % 20)) as i64 };
@@ -199,7 +198,7 @@ impl Cell<'_> {
             };
             trades.push(Trade {
                 unix_ns: (quote.unix_ns + delay_ns).min(self.unix_ns.end - 1),
-                latency_ns: self.compute_latency_ns(key.derive(2)),
+                latency_ns: compute_latency_ns(self.venue_index, key.derive(2)),
                 trade_id: self.compute_trade_id(trade_index),
                 price: match side {
                     0..104 => quote.bid,
@@ -213,8 +212,8 @@ impl Cell<'_> {
                 symbol_index: quote.symbol_index,
                 venue_index: self.venue_index,
                 condition_index: match condition {
-                    _ if size < 100 => Some(0),
-                    0..64 => Some(1),
+                    _ if size < 100 => Some(1),
+                    0..64 => Some(0),
                     64..68 => Some(2),
                     68 => Some(3),
                     _ => None,
@@ -224,42 +223,37 @@ impl Cell<'_> {
     }
 
     /// Quotes come in bursts, microseconds apart. Each burst starts at a random time in its own part of the slice.
-    fn generate_burst(&self, burst_index: u32) -> impl Iterator<Item = Quote> {
+    #[inline(always)]
+    fn generate_burst(&self, burst_index: u32, price_curve: &mut PriceCurve) -> impl Iterator<Item = Quote> + use<> {
         let key = self.key.derive(0).derive(burst_index.into());
         let burst_count = self.quote_count.div_ceil(QUOTES_PER_BURST).max(1);
         let position = (f64::from(burst_index) + key.to_fraction()) / f64::from(burst_count);
         let mut unix_ns = self.unix_ns.start + ((self.unix_ns.end - self.unix_ns.start) as f64 * position) as i64;
-        let mid_price_cents = self.symbol_day.compute_mid_price_cents(unix_ns);
+        let mid_price_cents = price_curve.compute_price_cents(unix_ns);
         let min_spread_cents = self.symbol_day.symbol.min_spread_cents;
         let inside_bid_cents = (mid_price_cents - min_spread_cents as f64 / 2.0).max(3.0) as i64;
-        (0..).map(move |quote_index| {
-            let quote_key = key.derive(quote_index);
+        let (symbol_index, venue_index, last_unix_ns) =
+            (self.symbol_day.symbol_index, self.venue_index, self.unix_ns.end - 1);
+        (0..QUOTES_PER_BURST).map(move |quote_index| {
+            let quote_key = key.derive(quote_index.into());
             let [timing, delay_low, delay_high, depth, bid_size, ask_size, condition, _] = quote_key.to_bytes();
             // 3% of the quotes repeat the timestamp of the previous one.
-            if timing >= 10 {
-                unix_ns += i64::from(u16::from_le_bytes([delay_low, delay_high])) << (timing % 8);
-            }
-            let compute_depth_cents = |bits: u8| [0, 0, 0, 0, 0, 1, 1, 2][usize::from(bits % 8)];
+            let delay_ns = i64::from(u16::from_le_bytes([delay_low, delay_high])) << (timing % 8);
+            unix_ns += select_unpredictable(timing >= 10, delay_ns, 0);
+            let compute_depth_cents = |bits: u8| DEPTHS_CENTS[usize::from(bits % 8)];
             let compute_size = |bits: u8| 100 * (1 + u16::from(bits) * u16::from(bits) / 4096);
             Quote {
-                unix_ns: unix_ns.min(self.unix_ns.end - 1),
-                latency_ns: self.compute_latency_ns(quote_key.derive(0)),
+                unix_ns: unix_ns.min(last_unix_ns),
+                latency_ns: compute_latency_ns(venue_index, quote_key.derive(0)),
                 bid: ((inside_bid_cents - compute_depth_cents(depth)) * UNITS_PER_CENT) as i32,
                 ask: ((inside_bid_cents + min_spread_cents + compute_depth_cents(depth >> 3)) * UNITS_PER_CENT) as i32,
-                symbol_index: self.symbol_day.symbol_index,
+                symbol_index,
                 bid_size: compute_size(bid_size),
                 ask_size: compute_size(ask_size),
-                venue_index: self.venue_index,
-                condition_index: u8::from(condition < 4) + u8::from(condition < 1),
+                venue_index,
+                condition_index: 2 * u8::from(condition >= 4) + u8::from(condition == 0),
             }
         })
-    }
-
-    /// A distance that depends on the venue, plus queueing with a long tail: 20 us to 1.5 ms.
-    fn compute_latency_ns(&self, key: RandomKey) -> i32 {
-        let [low, high, tail, ..] = key.to_bytes();
-        let queueing_ns = i32::from(u16::from_le_bytes([low, high])) << (tail.trailing_zeros() / 2);
-        20_000 + 60_000 * i32::from(self.venue_index * 5 % 8) + queueing_ns
     }
 
     /// Unique in the dataset: the cell's coordinates and the trade's index, as digits of a mixed-radix number.
@@ -272,4 +266,12 @@ impl Cell<'_> {
         ];
         digits.iter().fold(self.symbol_day.day.index as i64, |id, (digit, radix)| id * radix + digit)
     }
+}
+
+/// A distance that depends on the venue, plus queueing with a long tail: 20 us to 1.5 ms.
+#[inline(always)]
+fn compute_latency_ns(venue_index: u8, key: RandomKey) -> i32 {
+    let [low, high, tail, ..] = key.to_bytes();
+    let queueing_ns = i32::from(u16::from_le_bytes([low, high])) << (tail.trailing_zeros() / 2);
+    20_000 + 60_000 * i32::from(venue_index * 5 % 8) + queueing_ns
 }

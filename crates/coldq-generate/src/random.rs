@@ -13,6 +13,7 @@ impl RandomKey {
     }
 
     /// Returns output number `index` of the SplitMix64 stream that starts at this key.
+    #[inline]
     pub fn derive(self, index: u64) -> Self {
         let mut bits = self.0.wrapping_add(index.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
         bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
@@ -21,21 +22,25 @@ impl RandomKey {
     }
 
     /// Eight independent uniform bytes.
+    #[inline]
     pub fn to_bytes(self) -> [u8; 8] {
         self.0.to_le_bytes()
     }
 
     /// Uniform in [0, 1).
+    #[inline]
     pub fn to_fraction(self) -> f64 {
         (self.0 >> 11) as i64 as f64 / (1u64 << 53) as f64
     }
 
     /// Uniform in [0, `bound`), or 0 if `bound` is 0.
+    #[inline]
     pub fn to_index(self, bound: u64) -> u64 {
         ((u128::from(self.0) * u128::from(bound)) >> 64) as u64
     }
 
     /// Rounds up or down at random, so that the mean equals `expected_count`.
+    #[inline]
     pub fn round_count(self, expected_count: f64) -> u32 {
         (expected_count + self.to_fraction()) as u32
     }
