@@ -35,7 +35,7 @@ const DIRECT_BUFFER_SIZE: usize = (1 << 20) + DIRECT_ALIGNMENT;
 pub enum WriteMode {
     /// A new block that will be read from this node.
     Cached,
-    /// The second copy of a new block. It bypasses the page cache, which saves most of the CPU of a write.
+    /// A second copy, or the only one of bulk data. It bypasses the page cache, which saves most of the CPU of a write.
     Uncached,
     /// Atomically creates or replaces a copy of a block that the index refers to.
     Repair,

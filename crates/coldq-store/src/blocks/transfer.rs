@@ -110,8 +110,8 @@ impl BlockNode {
         Ok(self.run_hedged(&self.read_policy, sources, 1, read_from_source).await?.swap_remove(0).1)
     }
 
-    /// Stores `copy_count` copies durably. The first goes to the node at `stripe_position` and takes the reads.
-    /// The second stays on this node, which saves a transfer.
+    /// Stores `copy_count` copies durably. One stays on this node, which saves a transfer. Another goes to the node at
+    /// `stripe_position` and takes the reads.
     pub async fn write_block(
         self: Arc<Self>,
         id: BlockId,
@@ -121,16 +121,14 @@ impl BlockNode {
     ) -> StoreResult<UncommittedBlock> {
         let copy_count = usize::from(copy_count).min(self.peers.len());
         let mut candidates: Vec<NodeIndex> = self.iterate_nodes(0).collect();
-        candidates.retain(|&node| copy_count == 1 || node != self.node_index);
-        let rotation = stripe_position % candidates.len();
+        candidates.retain(|&node| node != self.node_index);
+        let rotation = stripe_position.checked_rem(candidates.len()).unwrap_or_default();
         candidates.rotate_left(rotation);
-        if copy_count > 1 {
-            candidates.insert(1, self.node_index);
-        }
+        candidates.insert(copy_count - 1, self.node_index);
         let attempted_nodes = Mutex::new(Vec::new());
         let write_copy = |node| {
             attempted_nodes.lock().push(node);
-            self.write_copy(node, id, data.clone(), copy_count)
+            self.write_copy(node, id, data.clone())
         };
         let result = self.run_hedged(&self.write_policy, candidates, copy_count, write_copy).await;
         let mut nodes: Vec<NodeIndex> = result.iter().flatten().map(|&(node, ())| node).collect();
@@ -146,9 +144,9 @@ impl BlockNode {
         Ok(UncommittedBlock { node: self, located: Some(LocatedBlock { block, nodes }) })
     }
 
-    async fn write_copy(&self, node: NodeIndex, id: BlockId, data: Bytes, copy_count: usize) -> StoreResult<()> {
+    async fn write_copy(&self, node: NodeIndex, id: BlockId, data: Bytes) -> StoreResult<()> {
         if node == self.node_index {
-            let mode = if copy_count > 1 { WriteMode::Uncached } else { WriteMode::Cached };
+            let mode = if self.peers.len() > 1 { WriteMode::Uncached } else { WriteMode::Cached };
             return self.write_local_block(id, data, mode).await;
         }
         let memory_bytes = data.len();

@@ -183,7 +183,7 @@ async fn corrupt_block_is_read_from_the_other_copy_and_repaired() -> Result<()> 
 }
 
 #[tokio::test]
-async fn single_copy_bucket_stores_each_block_once_and_reports_its_corruption() -> Result<()> {
+async fn single_copy_bucket_keeps_blocks_on_the_receiving_node_and_reports_its_corruption() -> Result<()> {
     let cluster = Cluster::start(ClusterOptions::default()).await?;
     let (client, location) = (cluster.create_client(0), ObjectLocation::new("single", "key"));
     let buckets = [location.bucket.clone()];
@@ -191,12 +191,12 @@ async fn single_copy_bucket_stores_each_block_once_and_reports_its_corruption() 
 
     write_object(&client, &location, 12 << 20).await?;
 
-    assert_eq!([0, 1, 2].map(|index| cluster.count_block_files([index])), [1, 1, 1]);
-    verify_object(&client, &location, 12 << 20).await?;
+    assert_eq!([0, 1, 2].map(|index| cluster.count_block_files([index])), [3, 0, 0]);
+    verify_object(&cluster.create_client(1), &location, 12 << 20).await?;
     let error = cluster.admin.create_buckets(&buckets, false).await.unwrap_err();
     assert!(format!("{error:#}").contains("single copy"), "{error:#}");
-    for store_index in 0..3 {
-        fs::File::options().write(true).open(&cluster.list_block_files(store_index)[0])?.write_all_at(&[0; 64], 0)?;
+    for path in cluster.list_block_files(0) {
+        fs::File::options().write(true).open(path)?.write_all_at(&[0; 64], 0)?;
     }
     let error = client.get_object(&location, GetOptions::default()).await.unwrap_err();
     assert!(error.message.contains("corrupt"), "{error}");
