@@ -10,7 +10,7 @@ import pyarrow as pa
 
 from benchmarks import suite
 from benchmarks.answers import check_runs
-from benchmarks.cluster import archive, ticks, tpch
+from benchmarks.cluster import archive, ticks, tpch, trino
 from benchmarks.cluster.machine import ClusterMachine
 from benchmarks.measurement import RunLog
 from benchmarks.queries import Query
@@ -51,6 +51,10 @@ PHASES: dict[str, Callable[[ClusterMachine], None]] = {
     "benchmark": ticks.measure_queries,
     "launch": ticks.measure_launch,
     "analysts": ticks.measure_concurrent_analysts,
+    "start-trino": trino.start_trino,
+    "prepare-trino": trino.prepare_trino,
+    "trino": trino.measure_trino,
+    "stop-trino": trino.stop_trino,
     "reference": ticks.compute_reference,
     "load-tpch": tpch.load_tpch,
     "tpch": tpch.measure_tpch,
@@ -58,6 +62,7 @@ PHASES: dict[str, Callable[[ClusterMachine], None]] = {
     "count-archive": archive.count_archive_rows,
     "archive": archive.measure_archive,
     "collect": collect_reports,
+    "compare-trino": trino.compare_trino,
     "stop": ClusterMachine.stop_nodes,
 }
 
@@ -83,6 +88,7 @@ def add_options(parser: ArgumentParser) -> None:
     add("--tpch-scale-factor", type=float, default=1000, help="default: %(default)s")
     add("--archive-days", type=int, default=250, help="default: %(default)s")
     add("--transfer-ns-per-byte", type=float, default=0, help="CPU time of the network, for the roofline")
+    trino.add_options(parser)
     suite.add_workload_options(parser)
     suite.add_measurement_options(parser)
     parser.set_defaults(cores=None)

@@ -1,7 +1,6 @@
 """Compares the workers' CPU time in a benchmark report with that of DuckDB, Polars and ClickHouse on the same files."""
 
 import json
-import math
 import time
 from argparse import ArgumentParser, Namespace
 from collections.abc import Callable, Sequence
@@ -10,16 +9,13 @@ from statistics import geometric_mean, median
 from typing import Any
 
 import pyarrow as pa
-from pyarrow import compute, types
 
 from benchmarks import local, suite
 from benchmarks.peers.engines import ENGINES
+from benchmarks.peers.similarity import check_similarity
 from benchmarks.queries import QUERY_CLASSES
 from benchmarks.report import Row, format_table, write_json
 from benchmarks.workload import Workload
-
-# Peers break ASOF ties and round decimals in their own ways. This only proves that they did the same work.
-COLUMN_TOTAL_TOLERANCE = 0.2
 
 
 def add_options(parser: ArgumentParser) -> None:
@@ -86,19 +82,6 @@ def measure_cpu_seconds(run_query: Callable[[], pa.Table], expected: pa.Table, r
         durations.append(time.process_time() - start)
         check_similarity(result, expected)
     return median(durations)
-
-
-def check_similarity(actual: pa.Table, expected: pa.Table) -> None:
-    if actual.shape != expected.shape:
-        raise ValueError(f"the result has shape {actual.shape}, expected {expected.shape}")
-    for name, *columns in zip(expected.column_names, actual.columns, expected.columns, strict=True):
-        data_type = columns[1].type
-        if types.is_integer(data_type) or types.is_floating(data_type) or types.is_decimal(data_type):
-            totals = [
-                compute.sum(compute.abs(column.cast(pa.float64(), safe=False))).as_py() or 0 for column in columns
-            ]
-            if not math.isclose(*totals, rel_tol=COLUMN_TOTAL_TOLERANCE):
-                raise ValueError(f"column `{name}` has the absolute total {totals[0]}, expected {totals[1]}")
 
 
 def summarize_ratios(layout: str, query_class: str, engine: str, rows: Sequence[Row]) -> Row:
