@@ -15,6 +15,7 @@ mod lambda;
 mod location;
 mod metering;
 mod multipart;
+mod pacing;
 mod retry;
 mod s3;
 mod s3_xml;

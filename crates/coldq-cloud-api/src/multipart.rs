@@ -9,6 +9,7 @@ use percent_encoding::utf8_percent_encode;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::http_client::{HttpRequest, HttpResponse, URI_COMPONENT};
+use crate::pacing::RateScope;
 use crate::retry::Retrier;
 use crate::s3::{CHECKSUM_HEADER, compute_checksum, format_object_path, get_etag};
 use crate::s3_xml::{CompleteMultipartUploadResult, InitiateMultipartUploadResult, escape_text, parse_document};
@@ -28,8 +29,9 @@ struct RequestSender {
 impl RequestSender {
     async fn send_request(&self, request: HttpRequest) -> Result<HttpResponse, CloudError> {
         let progress = TransferProgress::default();
-        let response =
-            self.retrier.run(CloudError::is_retryable, || self.client.send_request(request.clone(), &progress));
+        let response = self.retrier.run(RateScope::new(&self.location, true), CloudError::is_retryable, || {
+            self.client.send_request(request.clone(), &progress)
+        });
         response.await.map_err(|error| error.add_context("multipart upload of", &self.location))
     }
 }

@@ -1,4 +1,4 @@
-//! Repeats failed store requests with jittered exponential backoff.
+//! Repeats failed store requests with jittered exponential backoff. Throttled ones are paced instead.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -12,6 +12,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep};
 
+use crate::pacing::{Pacer, RateScope};
 use crate::{CloudError, CloudErrorKind, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, PutMode};
 
 /// Each timeout runs from the first attempt, and no attempt starts after it. Dropping the future stops sooner.
@@ -39,15 +40,17 @@ impl Default for RetryPolicy {
 pub(crate) struct Retrier {
     policy: RetryPolicy,
     rng: Mutex<SmallRng>,
+    pacer: Pacer,
 }
 
 impl Retrier {
     pub fn new(policy: RetryPolicy, seed: u64) -> Self {
-        Self { policy, rng: Mutex::new(SmallRng::seed_from_u64(seed)) }
+        Self { policy, rng: Mutex::new(SmallRng::seed_from_u64(seed)), pacer: Pacer::new(seed) }
     }
 
     pub async fn run<T, F: Future<Output = Result<T, CloudError>>>(
         &self,
+        scope: RateScope,
         is_repeatable: fn(&CloudError) -> bool,
         send_request: impl Fn() -> F,
     ) -> Result<T, CloudError> {
@@ -56,15 +59,15 @@ impl Retrier {
         let mut last_throttled_time = first_attempt_time;
         let mut attempt_count = 0;
         loop {
-            let error = match send_request().await {
+            let error = match self.pacer.send_paced(&scope, send_request()).await {
                 Err(error) if is_repeatable(&error) => error,
                 result => return result,
             };
-            // A throttled client backs off further, so that the retries of 2,000 workers do not sustain the overload.
             let (initial_delay_ms, max_delay_ms, deadline) = match error.kind {
                 CloudErrorKind::Throttled => {
                     last_throttled_time = Instant::now();
-                    (100, 2000, first_attempt_time + self.policy.throttled_timeout)
+                    // The pacer delays the next attempt.
+                    (0, 0, first_attempt_time + self.policy.throttled_timeout)
                 }
                 CloudErrorKind::Unreachable => (50, 400, last_throttled_time + self.policy.unreachable_timeout),
                 _ => (10, 1000, last_throttled_time + self.policy.transient_timeout),
@@ -105,7 +108,7 @@ impl ObjectStore for RetryingStore {
             was_throttled.fetch_or(error.kind == CloudErrorKind::Throttled, Ordering::Relaxed);
         };
         let send_request = || self.inner.get_object(location, options.clone()).inspect_err(record_error);
-        let output = self.retrier.run(CloudError::is_retryable, send_request).await?;
+        let output = self.retrier.run(RateScope::new(location, false), CloudError::is_retryable, send_request).await?;
         Ok(GetOutput { was_throttled: was_throttled.into_inner(), ..output })
     }
 
@@ -119,7 +122,11 @@ impl ObjectStore for RetryingStore {
             PutMode::Overwrite => CloudError::is_retryable,
             PutMode::Create => CloudError::is_without_effect,
         };
-        self.retrier.run(is_repeatable, || self.inner.put_object(location, chunks.clone(), mode)).await
+        self.retrier
+            .run(RateScope::new(location, true), is_repeatable, || {
+                self.inner.put_object(location, chunks.clone(), mode)
+            })
+            .await
     }
 
     async fn list_page(
@@ -128,10 +135,15 @@ impl ObjectStore for RetryingStore {
         start_after: Option<&str>,
         max_key_count: usize,
     ) -> Result<ListPage, CloudError> {
-        self.retrier.run(CloudError::is_retryable, || self.inner.list_page(prefix, start_after, max_key_count)).await
+        self.retrier
+            .run(RateScope::new(prefix, false), CloudError::is_retryable, || {
+                self.inner.list_page(prefix, start_after, max_key_count)
+            })
+            .await
     }
 
     async fn delete_objects(&self, bucket: &str, keys: &[String]) -> Result<(), CloudError> {
-        self.retrier.run(CloudError::is_retryable, || self.inner.delete_objects(bucket, keys)).await
+        let scope = RateScope::new(&ObjectLocation::new(bucket, keys.first().map_or("", String::as_str)), true);
+        self.retrier.run(scope, CloudError::is_retryable, || self.inner.delete_objects(bucket, keys)).await
     }
 }

@@ -127,6 +127,24 @@ async fn transient_errors_are_retried_and_throttled_requests_are_free() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn throttled_requests_share_one_pace_and_resume_promptly() {
+    let throttled_count = 50 + 25;
+    let fixture = Fixture::new(&[vec![fail_at_once(Throttled); throttled_count], vec![FAST]].concat());
+    let requests = futures::future::try_join_all((0..50).map(|_| fixture.get_object()));
+    let measure_throttled_ms = async {
+        while fixture.meter.get_counts().throttled_count < throttled_count as u64 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        fixture.get_elapsed_ms()
+    };
+    let (outputs, throttled_ms) = tokio::join!(requests, measure_throttled_ms);
+    assert!(outputs.unwrap().iter().all(|output| output.was_throttled));
+    assert!(throttled_ms > 6000, "25 retries took throttled_ms={throttled_ms}");
+    let recovery_ms = fixture.get_elapsed_ms() - throttled_ms;
+    assert!(recovery_ms < 2000, "50 requests took recovery_ms={recovery_ms}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn missing_key_is_not_retried() {
     let fixture = Fixture::new(&[fail_at_once(NotFound), FAST]);
     assert_eq!(fixture.get_object().await.unwrap_err().kind, NotFound);

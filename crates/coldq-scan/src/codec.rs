@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::definition::{ConjunctSet, ScanDefinition, create_schema};
 use crate::exec::{Distribution, NODE_NAME};
 use crate::pruning::prune_containers;
+use crate::read::count_tasks_per_prefix;
 use crate::split::RowGroupLocation;
 use crate::{ScanFile, Split, TableScanExec, TaskAssignment, divide_splits};
 
@@ -98,21 +99,22 @@ impl NodeCodec for TableScanCodec {
 
     fn encode_node(&self, node: &Plan, context: &EncodeContext<'_>) -> Result<Vec<u8>> {
         let scan = node.downcast_ref::<TableScanExec>().expect("the codec is selected by the node's name");
-        let register_assignments = |assignments: &[TaskAssignment]| -> Result<AssignmentSource> {
+        let register_assignments = |assignments: &[TaskAssignment]| -> Result<(AssignmentSource, u32)> {
             let encode_task =
                 |assignment| encode_record(&encode_assignment(scan, assignment, context)?).map(Bytes::from);
             let parameters = assignments.iter().map(encode_task).collect::<Result<_>>()?;
-            context.add_task_parameters(parameters).map(AssignmentSource::ParameterSlot)
+            let prefix_task_count = count_tasks_per_prefix(assignments.iter().map(|assignment| &assignment.splits[..]));
+            Ok((AssignmentSource::ParameterSlot(context.add_task_parameters(parameters)?), prefix_task_count))
         };
-        let source = match &scan.distribution {
+        let (source, prefix_task_count) = match &scan.distribution {
             Distribution::Balanced => register_assignments(&scan.assign_tasks(context.get_task_count() as usize))?,
             Distribution::Assigned(assignments) => register_assignments(assignments)?,
             Distribution::Replicated => {
                 let assignment = TaskAssignment { splits: scan.splits.to_vec(), filter: None };
-                AssignmentSource::Replicated(encode_assignment(scan, &assignment, context)?)
+                (AssignmentSource::Replicated(encode_assignment(scan, &assignment, context)?), context.get_task_count())
             }
         };
-        let mut definition = ScanDefinition::clone(&scan.definition);
+        let mut definition = ScanDefinition { prefix_task_count, ..ScanDefinition::clone(&scan.definition) };
         let used_layouts: HashSet<u32> = scan.splits.iter().map(|split| split.file.layout_index).collect();
         for (_, layout) in
             definition.layouts.iter_mut().enumerate().filter(|(index, _)| !used_layouts.contains(&(*index as u32)))

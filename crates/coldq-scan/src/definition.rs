@@ -68,8 +68,8 @@ pub(crate) struct ScanDefinition {
     pub conjuncts: Vec<Conjunct>,
     /// Each task may stop after this many rows.
     pub limit: Option<usize>,
-    /// The request size at which the stage's tasks stay within the rate limit of a prefix.
-    pub prefix_request_bytes: u64,
+    /// The number of tasks that share the request rate of the busiest prefix. The codec sets it.
+    pub prefix_task_count: u32,
     /// The names of the columns by which the files probably ascend.
     pub sort_hint: Vec<String>,
 }

@@ -19,7 +19,7 @@ use itertools::Itertools;
 use crate::definition::{ScanDefinition, create_position_column, create_schema};
 use crate::estimates::estimate_statistics;
 use crate::planning::{SplitSet, describe_positions};
-use crate::read::{ReadContext, compute_prefix_request_bytes, read_splits};
+use crate::read::{ReadContext, read_splits};
 use crate::{ColumnBounds, ParquetTable, Split, divide_splits};
 
 pub(crate) const NODE_NAME: &str = "TableScanExec";
@@ -66,9 +66,8 @@ pub struct TableScanExec {
 }
 
 impl TableScanExec {
-    pub(crate) fn new(table: ParquetTable, mut definition: ScanDefinition, splits: SplitSet) -> Result<Self> {
+    pub(crate) fn new(table: ParquetTable, definition: ScanDefinition, splits: SplitSet) -> Result<Self> {
         let SplitSet { splits, containers } = splits;
-        definition.prefix_request_bytes = compute_prefix_request_bytes(&splits);
         let statistics = Arc::new(estimate_statistics(&definition, &splits, &containers)?);
         let scan = Self::create_for_task(definition, splits, Arc::clone(&table.store), Arc::default());
         Ok(Self { planning: Some(Arc::new(PlanningState { table, containers, statistics })), ..scan })

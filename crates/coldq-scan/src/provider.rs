@@ -132,7 +132,7 @@ impl TableProvider for ParquetTable {
                 .collect(),
             conjuncts: Vec::new(),
             limit,
-            prefix_request_bytes: 0,
+            prefix_task_count: 1,
             sort_hint: self.record.sort_hint.iter().map(|&index| self.columns[index].name.clone()).collect(),
         };
         let filter_schema = DFSchema::try_from(create_schema(&definition.columns))?;

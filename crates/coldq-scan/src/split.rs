@@ -4,13 +4,17 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::definition::ConjunctSet;
+use crate::read::get_prefix;
 
 /// A cut inside a split costs a page index request or a second fetch of its column chunks. So a task's boundary moves
 /// to the split's edge if that changes the task's size by at most this fraction.
 const BOUNDARY_TOLERANCE: f64 = 0.1;
+/// With more tasks than this on one prefix, the requests for a cut take longer than the imbalance that it removes.
+const MAX_CUTTING_TASKS_PER_PREFIX: usize = 500;
 /// What one row adds to a split's cost, apart from its bytes. It keeps splits without bytes balanced.
 const ROW_COST_BYTES: f64 = 1.0;
 
@@ -73,11 +77,12 @@ impl Split {
 /// the result depends only on the arguments, so the pieces of a task agree on it.
 pub fn divide_splits(splits: &[Split], part_count: usize) -> Vec<Vec<Split>> {
     let part_cost = splits.iter().map(Split::compute_cost).sum::<f64>() / part_count as f64;
-    let tolerance = part_cost * BOUNDARY_TOLERANCE;
+    let is_rate_limited = part_count > MAX_CUTTING_TASKS_PER_PREFIX * splits.iter().map(get_prefix).dedup().count();
     let mut parts = vec![Vec::new(); part_count];
     let (mut part_index, mut split_start) = (0, 0.0);
     for split in splits {
         let cost = split.compute_cost();
+        let tolerance = if is_rate_limited && cost <= part_cost { cost / 2.0 } else { part_cost * BOUNDARY_TOLERANCE };
         let mut first_row = 0;
         while first_row < split.row_count {
             let boundary = (part_index + 1) as f64 * part_cost - split_start;
@@ -130,6 +135,13 @@ mod tests {
                 assert!(largest.unwrap() as f64 <= total as f64 / part_count as f64 * 1.2 + 1.0, "{row_counts:?}");
             }
         }
+    }
+
+    #[test]
+    fn splits_are_not_cut_if_many_tasks_share_a_prefix() {
+        let parts = divide_splits(&create_splits(&[100; 1450]), 1000);
+        assert_eq!(parts.iter().flatten().count(), 1450);
+        assert!(parts.iter().all(|part| (1..=2).contains(&part.len())));
     }
 
     #[test]

@@ -11,6 +11,7 @@ use parquet::file::page_index::offset_index::PageLocation;
 
 use super::oversized::divide_row_group;
 use super::page_pruning::prune_pages;
+use super::request_budget::count_bytes;
 use super::{OpenFile, ReadContext};
 use crate::definition::ConjunctSet;
 use crate::pruning::prune_containers;
@@ -40,6 +41,8 @@ pub(super) struct RowGroupPlan {
     pub chunks: Vec<Vec<ChunkPlan>>,
     /// Ascending and disjoint.
     pub selection: Vec<SelectedRows>,
+    /// The row group's share of [`OpenFile::budget_seconds`].
+    pub budget_seconds: f64,
 }
 
 /// Returns the rows of each page.
@@ -103,6 +106,7 @@ fn create_plan(
         row_count: (row_group_rows.end - first_row) as usize,
         chunks: chunks.into_iter().map(|locations| locations.into_iter().map(plan_chunk).collect()).collect(),
         selection: vec![SelectedRows { rows, satisfied }],
+        budget_seconds: 0.0,
     })
 }
 
@@ -175,5 +179,12 @@ pub(super) async fn plan_file(
     for plan in plans.into_iter().filter(|plan| !plan.selection.is_empty()) {
         parts.extend(divide_row_group(&context, plan).await?);
     }
+    let byte_counts =
+        Vec::from_iter(parts.iter().map(|plan| count_bytes(&plan.list_byte_ranges(&context)) as f64 + 1.0));
+    let seconds_per_byte = file.budget_seconds / byte_counts.iter().sum::<f64>();
+    parts
+        .iter_mut()
+        .zip(byte_counts)
+        .for_each(|(plan, byte_count)| plan.budget_seconds = byte_count * seconds_per_byte);
     Ok(parts)
 }

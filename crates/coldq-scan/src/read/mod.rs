@@ -8,7 +8,7 @@ mod filter_order;
 mod oversized;
 mod page_pruning;
 mod prefetch;
-mod range_sizing;
+mod request_budget;
 mod row_group;
 
 use std::collections::HashMap;
@@ -32,7 +32,8 @@ use futures::{FutureExt, TryFutureExt};
 
 use self::filter_order::{Predicate, order_predicates};
 use self::prefetch::{FetchedRowGroup, Prefetcher};
-pub(crate) use self::range_sizing::compute_prefix_request_bytes;
+use self::request_budget::{RequestBudget, allot_budget_seconds};
+pub(crate) use self::request_budget::{count_tasks_per_prefix, get_prefix};
 use self::row_group::RowGroupReader;
 use crate::definition::ScanDefinition;
 use crate::{ScanFile, Split, convert_error};
@@ -52,6 +53,7 @@ pub(crate) struct ReadContext {
     output_schema: SchemaRef,
     /// In the order of evaluation.
     predicates: Vec<Predicate>,
+    request_budget: RequestBudget,
     page_search_lock: tokio::sync::Mutex<()>,
 }
 
@@ -69,6 +71,7 @@ impl ReadContext {
         let predicates = order_predicates(&definition.conjuncts)?;
         Ok(Self {
             output_schema: definition.create_output_schema(),
+            request_budget: RequestBudget::new(definition.prefix_task_count),
             definition,
             store,
             counters,
@@ -87,6 +90,8 @@ struct OpenFile {
     layout: Arc<FileLayout>,
     /// For each column of the scan, the index of the layout's column that stores it.
     stored_columns: Vec<Option<usize>>,
+    /// The seconds of the task's request rate that the file may use.
+    budget_seconds: f64,
 }
 
 impl OpenFile {
@@ -99,7 +104,9 @@ impl OpenFile {
 fn open_files(definition: &ScanDefinition, splits: &[Split]) -> Result<Vec<(Arc<OpenFile>, Vec<Split>)>> {
     let mut layouts: HashMap<u32, Arc<FileLayout>> = HashMap::new();
     let mut files = Vec::new();
-    for splits in splits.chunk_by(|left, right| left.file.first_position == right.file.first_position) {
+    let file_splits =
+        Vec::from_iter(splits.chunk_by(|left, right| left.file.first_position == right.file.first_position));
+    for (budget_seconds, splits) in allot_budget_seconds(&file_splits).into_iter().zip(file_splits) {
         let file = Arc::clone(&splits[0].file);
         let layout = match layouts.get(&file.layout_index) {
             Some(layout) => Arc::clone(layout),
@@ -113,7 +120,7 @@ fn open_files(definition: &ScanDefinition, splits: &[Split]) -> Result<Vec<(Arc<
             })
             .collect();
         let location = ObjectLocation::new(&definition.bucket, &file.key);
-        files.push((Arc::new(OpenFile { file, location, layout, stored_columns }), splits.to_vec()));
+        files.push((Arc::new(OpenFile { file, location, layout, stored_columns, budget_seconds }), splits.to_vec()));
     }
     Ok(files)
 }

@@ -18,6 +18,7 @@ use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::schema::types::ColumnDescPtr;
 
 use super::file_plan::{RowGroupPlan, SelectedRows};
+use super::request_budget::count_bytes;
 use super::{OpenFile, ReadContext};
 use crate::convert_error;
 
@@ -46,7 +47,7 @@ pub(super) async fn divide_row_group(context: &ReadContext, mut plan: RowGroupPl
             }
         }
     }
-    let byte_count: u64 = plan.list_byte_ranges(context).iter().map(|range| range.end - range.start).sum();
+    let byte_count = count_bytes(&plan.list_byte_ranges(context));
     // Every part would fetch the chunks without page locations whole.
     if byte_count <= MAX_PART_BYTES || count_unindexed_bytes(&plan) > MAX_PART_BYTES / 2 {
         return Ok(vec![plan]);

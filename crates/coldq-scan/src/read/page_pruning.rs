@@ -28,6 +28,8 @@ use crate::pruning::prune_containers;
 const MIN_PRUNABLE_BYTES: u64 = 64 << 10;
 /// The Parquet crate's reader decodes through unselected runs whose mean length is under 32, so it needs their pages.
 const MIN_SKIPPED_RUN_LENGTH: usize = 64;
+/// A file's page bounds and page locations are two adjacent blocks. One request for both has a shorter tail than two.
+const PAGE_INDEX_POLICY: RangePolicy = RangePolicy { max_gap_bytes: 128 << 10, ..RangePolicy::METADATA };
 
 fn convert_to_range((offset, length): (u64, u32)) -> Range<u64> {
     offset..offset + u64::from(length)
@@ -66,10 +68,32 @@ fn list_index_ranges(context: &ReadContext, plan: &RowGroupPlan) -> Vec<Range<u6
     offset_indexes.chain(column_indexes).map(convert_to_range).collect()
 }
 
+fn is_index_worthwhile<'a>(
+    context: &ReadContext,
+    file: &OpenFile,
+    plans: impl Iterator<Item = &'a RowGroupPlan>,
+) -> bool {
+    let (mut chunk_count, mut byte_count) = (0, 0);
+    for plan in plans {
+        let plan_bytes: u64 = plan.list_needed_chunks(context).map(|chunk| chunk.location.length).sum();
+        // Dividing the row group bounds the memory.
+        if plan_bytes > MAX_PART_BYTES {
+            return true;
+        }
+        chunk_count += plan.list_needed_chunks(context).count();
+        byte_count += plan_bytes;
+    }
+    context.request_budget.is_page_index_worthwhile(chunk_count, byte_count, file.budget_seconds)
+}
+
 /// Reads the page indexes of all `plans`, which have one range of selected rows each, in one round trip.
 pub(super) async fn prune_pages(context: &ReadContext, file: &OpenFile, plans: &mut [RowGroupPlan]) -> Result<()> {
     let ranges = plans.iter().map(|plan| list_index_ranges(context, plan)).collect_vec();
-    let requests = merge_ranges(ranges.concat(), RangePolicy::METADATA);
+    let indexed_plans = plans.iter().zip(&ranges).filter(|(_, ranges)| !ranges.is_empty()).map(|(plan, _)| plan);
+    if !is_index_worthwhile(context, file, indexed_plans) {
+        return Ok(());
+    }
+    let requests = merge_ranges(ranges.concat(), PAGE_INDEX_POLICY);
     let fetched =
         fetch_ranges(context.store.as_ref(), &file.location, &file.file.etag, requests).await.map_err(convert_error)?;
     context.counters.bytes_scanned.fetch_add(fetched.get_byte_count(), Ordering::Relaxed);

@@ -6,14 +6,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll};
 
-use coldq_catalog::{FetchedRanges, fetch_ranges, merge_ranges};
+use coldq_catalog::{FetchedRanges, fetch_ranges};
 use datafusion::error::Result;
 use futures::future::BoxFuture;
 use futures::stream::{BoxStream, Fuse, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 
 use super::file_plan::{RowGroupPlan, plan_file};
-use super::range_sizing::RangeSizer;
+use super::request_budget::{UnitLimits, choose_request_bytes, count_bytes};
 use super::{OpenFile, ReadContext};
 use crate::{Split, convert_error};
 
@@ -29,6 +29,8 @@ const MAX_IN_FLIGHT_REQUEST_COUNT: usize = 64;
 const CONCURRENT_FILE_COUNT: usize = 32;
 const MAX_PLANNED_ROW_GROUP_COUNT: usize = 1024;
 const MAX_UNIT_RANGE_COUNT: usize = 4096;
+/// A unit with a smaller request budget takes further row groups, so that one request can span several.
+const MIN_UNIT_FREE_REQUEST_COUNT: f64 = 3.0;
 
 static PROCESS_BUFFERED_BYTES: AtomicU64 = AtomicU64::new(0);
 
@@ -59,6 +61,7 @@ struct FetchUnit {
     plans: VecDeque<RowGroupPlan>,
     byte_count: u64,
     request_count: usize,
+    budget_seconds: f64,
     _reservation: BufferReservation,
 }
 
@@ -66,7 +69,6 @@ pub(super) struct Prefetcher {
     context: Arc<ReadContext>,
     file_plans: Fuse<BoxStream<'static, Result<Vec<RowGroupPlan>>>>,
     planned: VecDeque<RowGroupPlan>,
-    sizer: RangeSizer,
     window_bytes: u64,
     /// True if the decoder has waited for the next unit.
     has_stalled: bool,
@@ -87,7 +89,6 @@ impl Prefetcher {
             futures::stream::iter(files).map(move |(file, splits)| plan_file(Arc::clone(&file_context), file, splits));
         let concurrent_file_count = if context.definition.limit.is_some() { 4 } else { CONCURRENT_FILE_COUNT };
         Self {
-            sizer: RangeSizer::new(context.definition.prefix_request_bytes),
             window_bytes: INITIAL_WINDOW_BYTES.min(context.max_buffered_bytes / 2),
             context,
             file_plans: file_plans.buffered(concurrent_file_count).boxed().fuse(),
@@ -154,7 +155,7 @@ impl Prefetcher {
             let Poll::Ready(Some(result)) = self.in_flight.poll_next_unpin(context) else { return Ok(()) };
             let (unit, bytes) = result?;
             if bytes.was_throttled {
-                self.sizer.record_throttling();
+                self.context.request_budget.record_throttling(unit.request_count, unit.budget_seconds);
             }
             self.in_flight_bytes -= unit.byte_count;
             self.in_flight_request_count -= unit.request_count;
@@ -179,27 +180,32 @@ impl Prefetcher {
 
     fn start_unit(&mut self) {
         let available_bytes = self.started_bytes.min(self.window_bytes);
-        let max_request_bytes = self.sizer.choose_request_bytes(available_bytes);
+        let preferred_request_bytes = choose_request_bytes(available_bytes);
+        let (budget, max_unit_bytes) = (&self.context.request_budget, self.window_bytes.min(INITIAL_WINDOW_BYTES) / 2);
         let file = Arc::clone(&self.planned[0].file);
-        let (mut plans, mut ranges, mut needed_bytes) = (VecDeque::new(), Vec::new(), 0);
-        while needed_bytes < max_request_bytes
+        let (mut plans, mut ranges, mut needed_bytes, mut budget_seconds) = (VecDeque::new(), Vec::new(), 0, 0.0);
+        while (needed_bytes < preferred_request_bytes
+            || (needed_bytes < max_unit_bytes
+                && budget.count_free_requests(budget_seconds) < MIN_UNIT_FREE_REQUEST_COUNT))
             && ranges.len() < MAX_UNIT_RANGE_COUNT
             && let Some(plan) = self.planned.pop_front_if(|plan| Arc::ptr_eq(&plan.file, &file))
         {
             let plan_ranges = plan.list_byte_ranges(&self.context);
-            needed_bytes += plan_ranges.iter().map(|range| range.end - range.start).sum::<u64>();
+            needed_bytes += count_bytes(&plan_ranges);
+            budget_seconds += plan.budget_seconds;
             ranges.extend(plan_ranges);
             plans.push_back(plan);
         }
-        let policy = self.sizer.choose_policy(&ranges, available_bytes);
-        let requests = merge_ranges(ranges, policy);
-        let byte_count = requests.iter().map(|range| range.end - range.start).sum();
+        let limits = UnitLimits { budget_seconds, preferred_request_bytes, max_unneeded_bytes: max_unit_bytes };
+        let requests = budget.plan_requests(ranges, limits);
+        let byte_count = count_bytes(&requests);
         let unit = FetchUnit {
             sequence_number: self.started_unit_count,
             plans,
             byte_count,
             _reservation: BufferReservation::new(byte_count),
             request_count: requests.len(),
+            budget_seconds,
         };
         self.started_unit_count += 1;
         self.started_bytes += unit.byte_count;
