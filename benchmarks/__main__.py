@@ -3,12 +3,12 @@
 import sys
 from argparse import ArgumentParser
 
-from benchmarks import local, wide_join
+from benchmarks import cost_accuracy, local, wide_join
 from benchmarks.cluster import command as cluster
 from benchmarks.peers import command as peers
 from harness.process import CommandError
 
-COMMANDS = {"run": local, "peers": peers, "wide-join": wide_join, "cluster": cluster}
+COMMANDS = {"run": local, "peers": peers, "wide-join": wide_join, "cluster": cluster, "cost": cost_accuracy}
 
 
 def main() -> int:

@@ -2,11 +2,12 @@
 
     python -m benchmarks.client_timing [--rows 50000000] [--runs 3] [--directory DIR]
 
-The Python rows need the `coldq` package. The one-row query runs under `zero-latency`, so its whole time, with planning
-and the worker, is an upper bound of the client's overhead. The large result is read under `standard`.
+The Python rows need the `coldq` package. The one-row query runs under `zero-latency`. The overhead is its whole
+time, less the time from the spawn of its first worker to the first exit. The large result is read under `standard`.
 """
 
 import argparse
+import math
 import os
 import re
 import statistics
@@ -15,8 +16,10 @@ import sys
 import tempfile
 import time
 from collections.abc import Sequence
+from itertools import pairwise
 from pathlib import Path
 from subprocess import DEVNULL, PIPE
+from typing import Any
 
 from harness.cloud import Cloud, start_cloud
 from harness.process import Argument, build_environment, get_binary_path, run_coldq
@@ -28,10 +31,10 @@ STATEMENT_COUNT = 20
 ONE_ROW_PROGRAM = f"""
 import time, coldq
 connection = coldq.connect()
+print(time.time())
 for _ in range({STATEMENT_COUNT}):
-    start = time.monotonic()
     connection.sql({ONE_ROW_SQL!r}).to_arrow()
-    print(time.monotonic() - start)
+    print(time.time())
 """
 READ_PROGRAM = "import sys, coldq; result = coldq.connect().get_result(sys.argv[1]); "
 
@@ -59,22 +62,24 @@ def run_process(cloud: Cloud, command: Sequence[Argument], script: str = "") -> 
 
 
 def time_command(cloud: Cloud) -> list[float]:
-    return [run_process(cloud, [get_binary_path(), "query", ONE_ROW_SQL])[0] for _ in range(STATEMENT_COUNT)]
+    """Returns the Unix times of the first statement's start and of each statement's end, as the next two do."""
+    times = [time.time()]
+    for _ in range(STATEMENT_COUNT):
+        run_process(cloud, [get_binary_path(), "query", ONE_ROW_SQL])
+        times.append(time.time())
+    return times
 
 
 def time_shell(cloud: Cloud) -> list[float]:
-    """Each statement's summary line marks its end, and the start of the next one."""
+    """Each statement's summary line marks its end."""
     command, environment = [str(get_binary_path()), "shell"], build_environment(cloud.variables)
-    durations, start = [], time.monotonic()
+    times = [time.time()]
     with subprocess.Popen(command, env=environment, stdin=PIPE, stdout=DEVNULL, stderr=PIPE, text=True) as process:
         assert process.stdin is not None and process.stderr is not None
         with process.stdin:
             process.stdin.write(f"{ONE_ROW_SQL};\n" * STATEMENT_COUNT)
-        for line in process.stderr:
-            if line.startswith("1 row in "):
-                durations.append(time.monotonic() - start)
-                start = time.monotonic()
-    return durations
+        times.extend(time.time() for line in process.stderr if line.startswith("1 row in "))
+    return times
 
 
 def time_python(cloud: Cloud) -> list[float]:
@@ -88,11 +93,24 @@ def load_ticks(cloud: Cloud, row_count: int) -> None:
     cloud.add_tables({name: f"{url}/{name}" for name in ("quotes", "symbols")})
 
 
+def measure_worker_seconds(invocations: Sequence[dict[str, Any]], start: float, end: float) -> float:
+    """A look-up is invoked twice, and the first response ends it."""
+    records = [record for record in invocations if start <= record["spawn_unix_ms"] / 1000 < end]
+    first_exit_ms = min(end * 1000, *(record["exit_unix_ms"] or math.inf for record in records))
+    return float(first_exit_ms - min(record["spawn_unix_ms"] for record in records)) / 1000
+
+
 def print_latencies(cloud: Cloud) -> None:
-    print("| One row | Median ms | Worst ms |\n|---|---|---|")
+    print("| One row | Median ms | Worst ms | Median overhead ms | Worst overhead ms |\n|---|---|---|---|---|")
     for name, time_client in {"Command line": time_command, "Shell": time_shell, "Python": time_python}.items():
-        durations = time_client(cloud)
-        print(f"| {name} | {1000 * statistics.median(durations):.0f} | {1000 * max(durations):.0f} |", flush=True)
+        intervals = list(pairwise(time_client(cloud)))
+        invocations = cloud.get_status("--invocations")["invocations"]
+        durations = [end - start for start, end in intervals]
+        overheads = [end - start - measure_worker_seconds(invocations, start, end) for start, end in intervals]
+        cells = [
+            f"{1000 * reduce(values):.0f}" for values in (durations, overheads) for reduce in (statistics.median, max)
+        ]
+        print(f"| {name} | {' | '.join(cells)} |", flush=True)
 
 
 def print_throughputs(cloud: Cloud, directory: Path, run_count: int) -> None:
