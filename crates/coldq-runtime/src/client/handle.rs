@@ -134,7 +134,8 @@ impl QueryHandle {
     async fn poll_outcome(&self) -> Result<Outcome, RuntimeError> {
         let (query, plan) = (&self.query, &self.query.plan);
         if plan.is_launch_raced {
-            sleep(FIRST_POLL_AGE.saturating_sub(query.get_age())).await;
+            // The loser of the race may respond first, without the outcome.
+            timeout(FIRST_POLL_AGE.saturating_sub(query.get_age()), self.supervision.clone()).await.ok();
         }
         loop {
             let finished_write_count = query.scratch.count_finished_writes();
