@@ -72,6 +72,33 @@ def test_parameter_comes_back_unchanged(connection, value):
     assert connection.sql("SELECT ? AS value", [value]).to_arrow()["value"].to_pylist() == [value]
 
 
+@pytest.mark.parametrize(
+    "create_list",
+    [list, set, pandas.Series, pandas.Index, pandas.array, lambda times: polars.from_pandas(pandas.Series(times))],
+)
+def test_collection_binds_as_a_list_with_nanoseconds(connection, create_list):
+    times = [pandas.Timestamp(unix_ns, tz="UTC") for unix_ns in (0, 1_767_623_400_123_456_789)]
+    result = connection.sql("SELECT id FROM samples WHERE ts IN ? ORDER BY id", [create_list(times)])
+    assert result.fetchall() == [(1,), (4,)]
+
+
+def test_local_table_keeps_its_times(connection):
+    time = pandas.Timestamp("2026-01-05 14:30:00.123456789")
+    series = pandas.Series([7], [time], name="n")
+    lazy_frame = polars.from_pandas(series.reset_index()).lazy()
+    for table in [series, lazy_frame, [{"index": time, "n": 7}], {"index": [time], "n": [7]}]:
+        assert connection.sql("SELECT index, n FROM t", tables={"t": table}).to_rows() == [(time, 7)]
+    with pytest.raises(TypeError, match="to_timestamp"):
+        connection.sql("FROM t", tables={"t": pandas.Series([pandas.Period("2026-01")])})
+
+
+def test_pandas_gets_sums_as_integers_and_decimals_as_floats_on_request(connection):
+    result = connection.sql("SELECT sum(id) AS small, 2 * sum(size) AS large, 0.3 AS price FROM samples")
+    assert result.to_pandas().iloc[0].tolist() == [10, 2**63, Decimal("0.3")]
+    frame = result.to_pandas(decimals_as_floats=True)
+    assert frame.dtypes.tolist() == ["int64", "float64", "float64"] and frame["price"][0] == 0.3
+
+
 def test_named_parameters_filter_to_the_nanosecond(connection):
     sql = "SELECT id FROM samples WHERE ts = $time + $offset AND price > $price"
     time = pandas.Timestamp("2026-01-05 14:29:00.123456789", tz="UTC")

@@ -2,10 +2,10 @@
 
 import json
 import os
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import ExitStack
 from pathlib import Path
-from typing import Any, Unpack
+from typing import Any, Self, Unpack
 
 import pyarrow as pa
 
@@ -27,11 +27,17 @@ class Connection:
         self._settings = settings
         self._tables: dict[str, pa.Table] = {}
 
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        """There is nothing to release."""
+
     def _create_statement(
         self, text: str, params: Parameters, tables: Tables, options: QueryOptions
     ) -> _native.Statement:
-        if isinstance(params, str | bytes):
-            raise TypeError("params must be a list or a dict, not a single string")
+        if isinstance(params, str | bytes) or not isinstance(params, Iterable | None):
+            raise TypeError(f"params must be a list or a dict, not a single {type(params).__name__}")
         named_values = params if isinstance(params, Mapping) else {}
         positional_values = [] if params is None or isinstance(params, Mapping) else params
         return _native.Statement(

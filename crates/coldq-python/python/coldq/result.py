@@ -54,13 +54,19 @@ class Result:
         """The name under which later statements can read this result."""
         return self._get_saved_result().get_table_name()
 
+    @property
+    def schema(self) -> pa.Schema:
+        return self._open_batches()[0]
+
     def _open_batches(self) -> tuple[pa.Schema, Iterator[pa.RecordBatch]]:
         if self._explanation is not None:
             table = pa.table({"plan": self._explanation.splitlines()})
             return table.schema, iter(table.to_batches())
         reader = self._get_saved_result().open_reader()
-        batches = (batch for stream in iter(reader.read_next_batch, None) for batch in pa.table(stream).to_batches())
-        return pa.table(reader.get_schema()).schema, batches
+        # `pyarrow.table` would import pandas, which takes longer than a small query.
+        import_stream = pa.RecordBatchReader.from_stream
+        batches = chain.from_iterable(map(import_stream, iter(reader.read_next_batch, None)))
+        return import_stream(reader.get_schema()).schema, batches
 
     def to_batches(self) -> pa.RecordBatchReader:
         """Streams the rows in order, in bounded memory."""
@@ -70,14 +76,26 @@ class Result:
         schema, batches = self._open_batches()
         return pa.Table.from_batches(batches, schema)
 
-    def to_pandas(self) -> "pandas.DataFrame":
-        """Decimals, dates, times, lists and integers with NULLs become Arrow-backed columns, which are exact."""
-        return convert_to_pandas(self.to_arrow())
+    def to_pandas(self, *, decimals_as_floats: bool = False) -> "pandas.DataFrame":
+        """Decimals, dates, times, lists and integers with NULLs become Arrow-backed columns, which are exact.
+
+        `decimals_as_floats` rounds decimals to `float64`, which all of pandas and NumPy can compute with.
+        """
+        return convert_to_pandas(self.to_arrow(), decimals_as_floats)
 
     def to_polars(self) -> "polars.DataFrame":
         import polars
 
         return polars.DataFrame(convert_intervals(self.to_arrow()))
+
+    def to_rows(self) -> list[tuple[Any, ...]]:
+        """Returns Python values. A timestamp with nanoseconds needs pandas."""
+        return list(zip(*(column.to_pylist() for column in self.to_arrow().columns), strict=True))
+
+    # DuckDB's names.
+    df = to_pandas
+    pl = to_polars
+    fetchall = to_rows
 
     def write_timeline(self, path: str | PathLike[str]) -> None:
         """Writes the HTML timeline of a query that ran with `timeline=True` or as `EXPLAIN ANALYZE`."""
