@@ -58,6 +58,34 @@ def test_definitions_hold_until_they_are_reset(run_script):
     assert "table `head` does not exist" in completed.stderr
 
 
+def test_temporary_table_is_computed_once_and_can_be_replaced(run_script):
+    completed = run_script(
+        'SET VARIABLE bound = 3;\rCREATE TEMP TABLE "é t" -- comment\r AS SELECT n, random() AS r FROM numbers\r'
+        "WHERE n < getvariable('bound');\rCREATE TEMP VIEW total AS SELECT count(*) AS a, sum(r) AS r FROM \"é t\";\r"
+        "SET VARIABLE bound = 1;\rFROM total;\rFROM total;\r"
+        'CREATE OR REPLACE TEMP TABLE "é t" AS FROM "é t" WHERE n >= getvariable(\'bound\');\rSELECT a FROM total;\r'
+        "DROP VIEW total;\rDROP TABLE IF EXISTS total;\rFROM total;"
+    )
+    lines = completed.stdout.splitlines()
+    assert lines[1].startswith("3,") and lines[:2] == lines[2:4] and lines[4:] == ["a", "2"], completed.stderr
+    assert "table `total` does not exist" in completed.stderr
+
+
+@pytest.mark.parametrize(
+    ("script", "message"),
+    [
+        ("SET VARIABLE a = 1; SET VARIABLE b = getvariable('a'); SET VARIABLE a = 2", "variable `b` reads it"),
+        ("SET VARIABLE a = 1; SET VARIABLE a = getvariable('a') + 1", "variable `a` reads it"),
+        ("CREATE TEMP VIEW numbers AS SELECT 1 AS n; SET VARIABLE a = (SELECT max(n) FROM numbers)", "must not read"),
+        ("CREATE TEMP VIEW v AS SELECT 1; CREATE TEMP TABLE v AS SELECT 2", "exists already"),
+        ("DROP TABLE numbers", "coldq table remove"),
+    ],
+)
+def test_definition_that_would_change_an_earlier_value_is_refused(run_script, script, message):
+    completed = run_script(script)
+    assert completed.returncode == 1 and message in completed.stderr, completed.stderr
+
+
 def test_script_stops_at_its_first_error(run_script):
     completed = run_script("SELECT 1 AS a;\nSELECT * FROM missing_table;\nSELECT 2 AS b;\n")
     assert (completed.returncode, completed.stdout) == (1, "a\n1\n")

@@ -1,4 +1,4 @@
-//! Reads SQL as editors save it: UTF-8 or UTF-16, with or without a byte order mark, with LF or CRLF line ends.
+//! Reads SQL as editors save it: UTF-8 or UTF-16, with or without a byte order mark, with LF, CRLF or CR line ends.
 
 use std::fs::File;
 use std::io::Read;
@@ -22,7 +22,7 @@ fn read_sql(source: impl Read) -> Result<String> {
         [0xfe, 0xff, ..] => decode_utf16(u16::from_be_bytes)?,
         _ => String::from_utf8(bytes).context("it is not UTF-8 text")?,
     };
-    Ok(text.trim_start_matches('\u{feff}').replace("\r\n", "\n"))
+    Ok(text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n"))
 }
 
 pub fn read_sql_file(path: &Path) -> Result<String> {

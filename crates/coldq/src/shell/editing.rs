@@ -9,6 +9,8 @@ use rustyline::hint::Hinter;
 use rustyline::validate::{ValidationContext, ValidationResult, Validator};
 use rustyline::{Context, Helper};
 
+use super::definitions::{Definition, parse_drop_statement};
+
 const KEYWORDS: &str = "ANALYZE ASOF BETWEEN DESCRIBE DISTINCT EXPLAIN FILTER FROM GROUP HAVING INTERVAL JOIN LEFT LIMIT \
                         ORDER OVER PARTITION QUALIFY SELECT TIMESTAMP UNION USING WHERE WINDOW WITH";
 
@@ -17,7 +19,7 @@ fn tokenize_sql(sql: &str) -> Option<Vec<Token>> {
     Tokenizer::new(&DuckDbDialect {}, sql).tokenize().ok()
 }
 
-fn is_whitespace(token: &Token) -> bool {
+pub fn is_whitespace(token: &Token) -> bool {
     matches!(token, Token::Whitespace(_))
 }
 
@@ -53,20 +55,28 @@ pub fn split_statements(input: &str) -> Vec<&str> {
 
 pub enum StatementKind {
     Empty,
-    /// A variable, a macro or a temporary table.
-    Definition,
+    /// A variable, a macro, or a temporary table or view.
+    Definition(Definition),
+    Drop {
+        name: String,
+        may_be_missing: bool,
+    },
     Setting,
     Query,
 }
 
 pub fn classify_statement(statement: &str) -> StatementKind {
     let Some(tokens) = tokenize_sql(statement) else { return StatementKind::Query };
-    let mut words = tokens.iter().filter(|token| !is_whitespace(token)).map(|token| token.to_string().to_uppercase());
-    match (words.next().as_deref(), words.next().as_deref()) {
-        (None, _) => StatementKind::Empty,
-        (Some("CREATE"), _) | (Some("SET"), Some("VARIABLE")) => StatementKind::Definition,
-        (Some("SET"), _) => StatementKind::Setting,
-        _ => StatementKind::Query,
+    if let Some(definition) = Definition::parse_statement(statement) {
+        return StatementKind::Definition(definition);
+    }
+    if let Some((name, may_be_missing)) = parse_drop_statement(statement) {
+        return StatementKind::Drop { name, may_be_missing };
+    }
+    match tokens.iter().find(|token| !is_whitespace(token)) {
+        None => StatementKind::Empty,
+        Some(token) if token.to_string().eq_ignore_ascii_case("set") => StatementKind::Setting,
+        Some(_) => StatementKind::Query,
     }
 }
 
@@ -79,7 +89,7 @@ fn is_identifier_character(character: char) -> bool {
     character.is_alphanumeric() || character == '_'
 }
 
-fn quote_identifier(name: &str) -> String {
+pub fn quote_identifier(name: &str) -> String {
     let is_plain = name.chars().all(is_identifier_character) && !name.starts_with(char::is_numeric);
     if is_plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
 }

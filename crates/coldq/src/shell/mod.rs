@@ -1,23 +1,25 @@
 //! `coldq shell`: statements end with `;`, and lines that start with `.` are commands.
 
+mod definitions;
 mod editing;
 
 use std::io::IsTerminal;
 use std::ops::ControlFlow;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser, Subcommand};
-use coldq_client::{Connection, PreparedStatement, QueryWatcher};
+use coldq_client::{Connection, PreparedStatement, QueryWatcher, StatementOutput};
 use rustyline::error::ReadlineError;
 use rustyline::history::DefaultHistory;
 use rustyline::{Behavior, CompletionType, Config, Editor};
 
+use self::definitions::{Definition, DefinitionKind, Definitions};
 use self::editing::{SqlHelper, StatementKind, classify_statement, find_command, is_complete_input, split_statements};
 use crate::output::{OutputArgs, OutputFormat};
 use crate::query::{QuerySettings, ReportArgs, run_statement};
 use crate::sql_text::{read_sql_file, read_sql_from_stdin};
-use crate::terminal::InterruptListener;
+use crate::terminal::{InterruptListener, create_watcher};
 
 const MAX_HISTORY_LENGTH: usize = 10_000;
 
@@ -80,8 +82,7 @@ enum Command {
 struct Shell {
     connection: Connection,
     settings: QuerySettings,
-    /// The text of all definitions, which precedes every statement.
-    definitions: String,
+    definitions: Definitions,
     stdout_rows: OutputArgs,
     /// The files that only the next statement writes.
     next_reports: ReportArgs,
@@ -107,11 +108,16 @@ impl Shell {
         for statement in split_statements(input) {
             match classify_statement(statement) {
                 StatementKind::Empty => {}
-                StatementKind::Definition => {
-                    self.check_statement(statement).await?;
-                    self.definitions += &format!("{}\n;", statement.trim());
+                StatementKind::Definition(definition) => self.add_definition(definition).await?,
+                StatementKind::Drop { name, may_be_missing } => ensure!(
+                    self.definitions.remove_relation(&name) || may_be_missing,
+                    "`{name}` is not a temporary table or view; `coldq table remove` drops a table of the catalog"
+                ),
+                StatementKind::Setting => {
+                    // The SQL front end accepts a setting only before a query.
+                    let sql = self.definitions.prepend_to_statement(&format!("{statement}\n; SELECT 1"));
+                    self.settings.time_zone = self.prepare_statement(&sql, &QueryWatcher::default()).await?.time_zone;
                 }
-                StatementKind::Setting => self.settings.time_zone = self.check_statement(statement).await?.time_zone,
                 StatementKind::Query => self.run_sql(statement).await?,
             }
         }
@@ -123,14 +129,34 @@ impl Shell {
         if reports.rows.output.is_none() {
             reports.rows = self.stdout_rows.clone();
         }
-        let (sql, options) = (format!("{}{}", self.definitions, sql.trim()), self.settings.create_options());
+        let (sql, options) = (self.definitions.prepend_to_statement(sql), self.settings.create_options());
         run_statement(&self.connection, &sql, options, &reports, &InterruptListener::start()?).await
     }
 
-    /// The SQL front end accepts settings and definitions only before a query, so the shell plans one after them.
-    async fn check_statement(&self, statement: &str) -> Result<PreparedStatement> {
-        let (sql, options) = (format!("{}{statement}\n; SELECT 1", self.definitions), self.settings.create_options());
-        Ok(self.connection.prepare_statement(&sql, &options, &QueryWatcher::default()).await?)
+    async fn prepare_statement(&self, sql: &str, watcher: &QueryWatcher) -> Result<PreparedStatement> {
+        Ok(self.connection.prepare_statement(sql, &self.settings.create_options(), watcher).await?)
+    }
+
+    /// A failure leaves the earlier definitions as they were.
+    async fn add_definition(&mut self, mut definition: Definition) -> Result<()> {
+        let definitions = self.definitions.with_definition(definition.clone())?;
+        if definition.kind != DefinitionKind::Table {
+            self.prepare_statement(&definitions.create_check_statement(&definition), &QueryWatcher::default()).await?;
+            self.definitions = definitions;
+            return Ok(());
+        }
+        let listener = InterruptListener::start()?;
+        let watcher = create_watcher(listener.get_interrupt());
+        let statement =
+            self.prepare_statement(&self.definitions.prepend_to_statement(&definition.sql), &watcher).await?;
+        let StatementOutput::Rows(result) = statement.run_statement(&watcher).await? else {
+            anyhow::bail!("EXPLAIN cannot define a table");
+        };
+        drop(watcher);
+        eprintln!("{}", result.describe_summary());
+        definition.bind_result(&result.get_table_name());
+        self.definitions = self.definitions.with_definition(definition)?;
+        Ok(())
     }
 
     async fn run_command(&mut self, line: &str) -> Result<ControlFlow<()>> {
@@ -160,7 +186,7 @@ impl Shell {
             Command::Timeline { file } => self.next_reports.timeline = Some(file),
             Command::Options(settings) => self.settings = settings,
             Command::Read { file } => return Box::pin(self.run_script(&read_sql_file(&file)?)).await,
-            Command::Reset => self.definitions.clear(),
+            Command::Reset => self.definitions = Definitions::default(),
             Command::History => self.stdout_rows.write_batch(self.connection.read_history(20).await?).await?,
             Command::Quit => return Ok(ControlFlow::Break(())),
         }
@@ -181,12 +207,16 @@ impl Shell {
             .completion_type(CompletionType::List)
             .max_history_size(MAX_HISTORY_LENGTH)?;
         let mut editor = Editor::<SqlHelper, DefaultHistory>::with_config(config.build())?;
-        editor.set_helper(Some(SqlHelper { tables: self.list_columns().await? }));
+        let catalog_tables = self.list_columns().await?;
         let history_path = std::env::home_dir().unwrap_or_default().join(".coldq_history");
         // The shell works without a history file, which is missing at first and may be read-only.
         editor.load_history(&history_path).ok();
         eprintln!("coldq {}. Enter .help for help.", env!("CARGO_PKG_VERSION"));
         loop {
+            let temporary_tables = self.definitions.list_relation_names().map(|name| (name.to_owned(), Vec::new()));
+            editor.set_helper(Some(SqlHelper {
+                tables: catalog_tables.iter().cloned().chain(temporary_tables).collect(),
+            }));
             let input = match editor.readline("coldq> ") {
                 Ok(input) => input,
                 Err(ReadlineError::Interrupted) => continue,
@@ -208,7 +238,7 @@ pub async fn run_shell_command(args: ShellArgs) -> Result<()> {
     let mut shell = Shell {
         connection: Connection::from_environment()?,
         settings: args.settings,
-        definitions: String::new(),
+        definitions: Definitions::default(),
         stdout_rows: OutputArgs { format: args.format, ..OutputArgs::default() },
         next_reports: ReportArgs::default(),
     };
