@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
 use bytes::Bytes;
-use coldq_cloud_api::{ObjectLocation, ObjectSummary, PutMode};
+use coldq_cloud_api::{ObjectLocation, ObjectStore, ObjectSummary, PutMode};
 use coldq_protocol::StageGraph;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 
-use crate::index_stage::{PinnedObject, plan_index_stage};
+use crate::index_stage::{PinnedObject, index_object, plan_index_stage};
 use crate::listing::list_candidate_files;
 use crate::manifest::ManifestStorage;
 use crate::table_builder::{CONCURRENT_MANIFEST_COUNT, IndexedFile, PreviousTable, TableBuilder};
@@ -19,6 +19,9 @@ use crate::{Catalog, CatalogError, DataFile, DatasetVersion, Granularity, Result
 
 /// Every query reads the version record, and 32 KiB adds 0.6 ms to that at 50 MiB/s.
 const MAX_INLINE_MANIFEST_BYTES: usize = 32 << 10;
+/// At the client's link speed, this many footers of 50 kB take a second.
+const MAX_UNINDEXED_FILE_COUNT: usize = 1000;
+const CONCURRENT_FOOTER_COUNT: usize = 128;
 
 #[derive(Debug, Clone)]
 pub struct TableSource {
@@ -98,6 +101,34 @@ pub async fn add_tables<E: From<CatalogError>>(
             CommitOutcome::TableChanged(latest) => base = latest,
         }
     }
+}
+
+/// Commits a version without the tables `names`, and returns its number. Earlier versions and the files stay.
+pub async fn remove_tables(catalog: &Catalog, names: &[String]) -> Result<u64> {
+    loop {
+        let base = catalog.load_latest_version().await?;
+        if let Some(name) = names.iter().find(|name| find_table(&base, name).is_none()) {
+            return Err(CatalogError::TableNotFound(name.clone()));
+        }
+        let version = create_next_version(&base, names.iter());
+        if catalog.commit_version(&version).await? {
+            return Ok(version.number);
+        }
+    }
+}
+
+/// Builds a table that is not in the catalog from the files that `url` names now. This process reads their footers.
+pub async fn index_url(store: &dyn ObjectStore, url: &ObjectLocation) -> Result<TableRecord> {
+    let objects = list_candidate_files(store, url).await?;
+    if objects.len() > MAX_UNINDEXED_FILE_COUNT {
+        let (url, file_count, limit) = (url.clone(), objects.len(), MAX_UNINDEXED_FILE_COUNT);
+        return Err(CatalogError::TooManyFiles { url, file_count, limit });
+    }
+    let reads = objects.iter().map(|object| index_object(store, pin_object(&url.bucket, object))).collect_vec();
+    let indexes: Vec<_> = futures::stream::iter(reads).buffered(CONCURRENT_FOOTER_COUNT).try_collect().await?;
+    let files =
+        std::iter::zip(objects, indexes).filter_map(|(object, index)| Some(IndexedFile::new(object, index?.into())));
+    TableBuilder::new(url.clone(), files.try_collect()?, true)?.build_record(store, None).await
 }
 
 /// A table's current objects, beside its record in the base version.
@@ -191,18 +222,17 @@ enum CommitOutcome {
     TableChanged(DatasetVersion),
 }
 
+fn create_next_version<'a>(base: &DatasetVersion, removed_names: impl Iterator<Item = &'a String>) -> DatasetVersion {
+    let mut tables = base.tables.clone();
+    removed_names.for_each(|removed_name| tables.retain(|name, _| !name.eq_ignore_ascii_case(removed_name)));
+    let created_unix_ms = chrono::Utc::now().timestamp_millis();
+    DatasetVersion { number: base.number + 1, created_unix_ms, writer_id: rand::random(), tables }
+}
+
 async fn commit_tables(catalog: &Catalog, mut base: DatasetVersion, tables: &[AddedTable]) -> Result<CommitOutcome> {
     loop {
-        let mut version = DatasetVersion {
-            number: base.number + 1,
-            created_unix_ms: chrono::Utc::now().timestamp_millis(),
-            writer_id: rand::random(),
-            tables: base.tables.clone(),
-        };
-        for table in tables {
-            version.tables.retain(|name, _| !name.eq_ignore_ascii_case(&table.name));
-            version.tables.insert(table.name.clone(), Arc::clone(&table.record));
-        }
+        let mut version = create_next_version(&base, tables.iter().map(|table| &table.name));
+        version.tables.extend(tables.iter().map(|table| (table.name.clone(), Arc::clone(&table.record))));
         if catalog.commit_version(&version).await? {
             return Ok(CommitOutcome::Committed(version.number));
         }

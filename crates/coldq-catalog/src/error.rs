@@ -43,6 +43,23 @@ pub enum CatalogError {
     #[error("no Parquet files were found under `{0}`")]
     NoFiles(ObjectLocation),
 
+    #[error("`{0}` is not a valid pattern: {1}")]
+    InvalidPattern(ObjectLocation, &'static str),
+
+    #[error(
+        "`{directory}` is {format} table, whose log coldq does not read, so deleted and replaced rows would count; \
+         if it has none, use `{directory}**/*.parquet`"
+    )]
+    TableFormat { directory: ObjectLocation, format: &'static str },
+
+    #[error(
+        "`{url}` has {file_count} files, and a query reads at most {limit} by URL; index them with `coldq table add`"
+    )]
+    TooManyFiles { url: ObjectLocation, file_count: usize, limit: usize },
+
+    #[error("table `{0}` does not exist")]
+    TableNotFound(String),
+
     #[error("table URL `{url}` contains coldq's own objects under `{catalog}`; name the directory of the table")]
     TableContainsCatalog { url: ObjectLocation, catalog: ObjectLocation },
 

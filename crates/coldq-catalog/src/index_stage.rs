@@ -53,7 +53,8 @@ pub fn plan_index_stage(objects: &[PinnedObject]) -> Result<StageGraph> {
     Ok(StageGraph { stages: vec![stage] })
 }
 
-async fn index_object(store: &dyn ObjectStore, object: PinnedObject) -> Result<Option<Vec<u8>>> {
+/// Returns `None` for an object that is not a Parquet file, by its name and by its content.
+pub(crate) async fn index_object(store: &dyn ObjectStore, object: PinnedObject) -> Result<Option<Vec<u8>>> {
     let PinnedObject { location, etag, size } = object;
     match read_footer(store, &location, &etag, size, None).await {
         Ok(index) => Ok(Some(postcard::to_stdvec(&index)?)),

@@ -23,7 +23,7 @@ mod table;
 mod table_builder;
 mod version;
 
-pub use add_tables::{AddedTable, AddedTables, TableSource, add_tables};
+pub use add_tables::{AddedTable, AddedTables, TableSource, add_tables, index_url, remove_tables};
 pub use bounds::{RawBounds, decode_bounds};
 pub use column_types::convert_to_table_type;
 pub use error::{CatalogError, Result};

@@ -75,6 +75,7 @@ impl From<DataFusionError> for ClientError {
     fn from(error: DataFusionError) -> Self {
         Self::Planning(match error.find_root() {
             DataFusionError::SQL(cause, _) => cause.to_string(),
+            DataFusionError::NotImplemented(message) => format!("not supported: {message}"),
             DataFusionError::Plan(_) | DataFusionError::Execution(_) | DataFusionError::External(_) => {
                 let message = error.find_root().message();
                 message.split(DataFusionError::BACK_TRACE_SEP).next().unwrap_or_default().to_owned()

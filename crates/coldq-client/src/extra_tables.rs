@@ -1,15 +1,17 @@
-//! Tables outside the catalog: saved results, and rows in the client's memory.
+//! Tables outside the catalog: saved results, files named by URL, and rows in the client's memory.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
+use coldq_catalog::index_url;
 use coldq_cloud_api::{ObjectLocation, PutMode, convert_to_unix_ms};
 use coldq_exchange::{ExchangeError, ResultFile, ResultFileWriter, convert_batch, get_table_schema};
 use coldq_protocol::QueryId;
 use coldq_runtime::RuntimeError;
 use coldq_scan::ParquetTable;
+use coldq_sql::list_file_urls;
 use futures::future::try_join_all;
 use itertools::Itertools;
 
@@ -131,6 +133,16 @@ impl Connection {
             );
         }
         Ok(tables)
+    }
+
+    /// Opens the files that `sql` names by URL. The query reads the versions of them that exist now.
+    pub(crate) async fn open_file_tables(&self, sql: &str) -> Result<Vec<(String, Arc<ParquetTable>)>> {
+        let open_url = async |url: String| {
+            let record = index_url(self.cloud.store.as_ref(), &url.parse().map_err(ClientError::Planning)?).await?;
+            let table = ParquetTable::new(self.cloud.store.clone(), &url, Arc::new(record));
+            Ok((url, Arc::new(table)))
+        };
+        try_join_all(list_file_urls(sql)?.into_iter().map(open_url).collect_vec()).await
     }
 
     /// `locations` is not empty, and has one bucket.

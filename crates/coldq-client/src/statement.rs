@@ -111,11 +111,13 @@ impl Connection {
     ) -> Result<PreparedStatement> {
         let sql = sql.trim_start_matches('\u{feff}');
         let (mut request, initial_usage) = (self.create_request(sql, options.timeout), self.get_usage());
-        let (mut dataset, result_tables, local_tables) = tokio::try_join!(
+        let (mut dataset, file_tables, result_tables, local_tables) = tokio::try_join!(
             async { Ok(load_dataset(self.cloud.store.clone(), &self.deployment.root, options.dataset_version).await?) },
+            self.open_file_tables(sql),
             self.open_result_tables(sql),
             self.open_local_tables(sql, &options.local_tables, uploads),
         )?;
+        dataset.tables.extend(file_tables.into_iter().map(|(url, table)| (url, table as _)));
         let mut sql_options = options.sql.clone();
         for table in result_tables.into_iter().chain(local_tables) {
             dataset.tables.retain(|name, _| !name.eq_ignore_ascii_case(&table.name));

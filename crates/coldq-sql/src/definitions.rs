@@ -62,6 +62,7 @@ impl Definitions {
             {
                 self.add_table(&name, *query)
             }
+            Statement::Query(_) => plan_err!("the SQL text has several queries; `coldq shell < FILE` runs a script"),
             _ => not_impl_err!(
                 "this statement before the query; expected SET TimeZone, SET VARIABLE, CREATE MACRO name(parameters) AS \
                  expression, or CREATE TEMP TABLE or VIEW name AS query"

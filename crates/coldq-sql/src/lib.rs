@@ -8,6 +8,7 @@ mod aggregates;
 pub mod asof;
 mod binder;
 mod definitions;
+mod file_tables;
 mod functions;
 mod kernels;
 mod optimizer;
@@ -17,6 +18,7 @@ mod statement;
 mod types;
 
 pub use aggregates::get_aggregate;
+pub use file_tables::list_file_urls;
 pub use kernels::get_kernel;
 pub use session::create_task_context;
 pub use statement::{PlannedQuery, PlannedStatement, SqlOptions, Tables, plan_sql};

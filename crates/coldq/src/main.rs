@@ -46,7 +46,7 @@ enum Command {
     Demo(demo::DemoArgs),
     /// Write synthetic trades, quotes and symbols as Parquet.
     Generate(coldq_generate::GenerateArgs),
-    /// Add tables to the catalog, or list tables and dataset versions.
+    /// Add or remove tables, or list tables and dataset versions.
     Table(table::TableArgs),
     /// Serve Lambda invocations. The function platform starts this command.
     #[command(hide = true)]

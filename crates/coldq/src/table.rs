@@ -1,10 +1,10 @@
-//! `coldq table`: adds tables to the catalog, and lists tables and dataset versions.
+//! `coldq table`: adds and removes tables, and lists tables and dataset versions.
 
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use clap::{Args, Subcommand};
-use coldq_catalog::{AddedTables, DatasetVersion, TableRecord, TableSource};
+use coldq_catalog::{AddedTables, DatasetVersion, TableRecord, TableSource, remove_tables};
 use coldq_client::{Connection, format_bytes, format_count};
 use futures::future::try_join_all;
 use itertools::Itertools;
@@ -21,12 +21,17 @@ enum TableCommand {
     ///
     /// Running it again picks up added, changed and removed files, and reads only the new footers.
     Add {
-        /// Pairs of a table name and the s3:// URL of its directory or its only file.
+        /// Pairs of a table name and the s3:// URL of its directory, of its only file, or with wildcards.
         #[arg(value_names = ["NAME", "URL"], num_args = 2.., required = true)]
         tables: Vec<String>,
         /// The time allowed for reading footers.
         #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
         timeout: Duration,
+    },
+    /// Print a new dataset version that lacks these tables. Their files and earlier versions stay.
+    Remove {
+        #[arg(value_name = "NAME", required = true)]
+        names: Vec<String>,
     },
     /// Print each table's name, size and URL.
     List {
@@ -50,6 +55,7 @@ pub async fn run_table_command(args: TableArgs) -> anyhow::Result<()> {
             let added = connection.add_tables(&parse_sources(&tables)?, timeout).await.context("cannot add tables")?;
             print_added_tables(&added);
         }
+        TableCommand::Remove { names } => println!("{}", remove_tables(&catalog, &names).await?),
         TableCommand::List { dataset_version } => {
             for (name, table) in &catalog.load_version(dataset_version).await?.tables {
                 println!("{name}\t{}\t{}", describe_size(table), table.url);
@@ -70,7 +76,8 @@ fn parse_sources(arguments: &[String]) -> anyhow::Result<Vec<TableSource>> {
     let (pairs, rest) = arguments.as_chunks();
     ensure!(rest.is_empty(), "table `{}` has no URL: the arguments are pairs of NAME and URL", rest[0]);
     let parse_source = |[name, url]: &[String; 2]| {
-        let url = url.parse().map_err(|cause| anyhow!("table `{name}`: {cause}"))?;
+        let url =
+            url.parse().map_err(|cause| anyhow!("table `{name}`: {cause}; upload local files with an S3 client"))?;
         Ok(TableSource { name: name.clone(), url })
     };
     pairs.iter().map(parse_source).collect()

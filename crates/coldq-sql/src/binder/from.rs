@@ -13,6 +13,7 @@ use super::function_call::split_function_name;
 use super::scope::{Scope, find_column};
 use super::{Binder, Relation, ScopeColumn, is_same_name, plan};
 use crate::asof::plan_asof_join;
+use crate::file_tables::FileTable;
 use crate::functions::Typed;
 use crate::types::{has_interval, normalize_type};
 
@@ -127,6 +128,13 @@ impl Binder<'_> {
     }
 
     pub(super) fn bind_table_factor(&mut self, factor: &TableFactor) -> Result<Relation> {
+        if let (Some(table), TableFactor::Table { alias, .. }) = (FileTable::from_factor(factor)?, factor) {
+            let provider = self.tables.get(table.url);
+            let provider = provider.ok_or_else(|| plan_datafusion_err!("the files `{}` were not opened", table.url))?;
+            let mut relation = self.scan_table(table.url, provider)?;
+            relation.columns.iter_mut().for_each(|column| column.table_name = Some(table.default_name.to_owned()));
+            return relation.apply_alias(alias.as_ref());
+        }
         if let Some(function) = TableFunction::from_factor(factor) {
             return self.bind_table_function(Relation::create_single_row(), &function);
         }
@@ -193,7 +201,7 @@ impl Binder<'_> {
         let list = match function.name.as_str() {
             "unnest" if arguments.len() == 1 => arguments.remove(0),
             "range" | "generate_series" => scope.resolver.call_function(&function.name, &arguments)?,
-            name => return plan_err!("table function `{name}` is not supported; add files with `coldq table add`"),
+            name => return plan_err!("table function `{name}` is not supported; coldq reads only Parquet files"),
         };
         let mut columns = vec![ScopeColumn::new(&function.name, scope.register_unnest(&list)?)];
         if function.has_ordinality {

@@ -1,0 +1,84 @@
+"""Files that a query names by URL, patterns, and the removal of tables."""
+
+import uuid
+
+import duckdb
+import pyarrow as pa
+import pytest
+from pyarrow import parquet
+
+from harness.comparison import assert_tables_equal
+from harness.process import CommandError
+
+FILE_NAMES = ["t/day=1/a.parquet", "t/day=1/b.parquet", "t/day=2/a.parquet", "T/day=1/a.parquet", "x [1].parquet"]
+
+
+@pytest.fixture
+def files(cloud, tmp_path):
+    """A cloud with an empty catalog, and the URL of a copy of `tmp_path`."""
+    for index, name in enumerate(FILE_NAMES):
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        parquet.write_table(pa.table({"x": [index, index + 10]}), tmp_path / name)
+    name = uuid.uuid4().hex
+    return cloud.with_catalog(f"catalogs/{name}"), cloud.upload_directory(tmp_path, f"data/{name}")
+
+
+def upload_text(cloud, url):
+    cloud.create_client().put_object(Bucket=cloud.bucket, Key=url.split("/", 3)[3], Body=b"{}")
+
+
+def test_files_named_by_url_give_the_reference_answer(files, tmp_path):
+    cloud, url = files
+    for sql in [
+        "FROM '@t/**/*.parquet'",
+        "SELECT a.x FROM '@t/day=1/a.parquet'",
+        "FROM read_parquet('@t/*/a.parquet', hive_partitioning = true, union_by_name := true) WHERE day = 2",
+        "SELECT l.x, r.x AS y FROM '@t/day=1/[ab].parquet' l LEFT JOIN '@T/day=?/*.parquet' r ON l.x + 3 = r.x",
+        "WITH c AS (FROM \"@t/day=2/*.parquet\") SELECT sum(x) AS total, 's3://not/a/table' AS note FROM c",
+        "SELECT column_name FROM (DESCRIBE '@t/day=1/a.parquet')",
+    ]:
+        expected = duckdb.cursor().sql(sql.replace("@", f"{tmp_path}/")).to_arrow_table()
+        assert_tables_equal(cloud.run_query(sql.replace("@", url)).table, expected)
+    assert cloud.run_query(f"SELECT sum(x) FROM '{url}x [1].parquet'").table.column(0).to_pylist() == [18]
+
+
+def test_unreadable_url_is_an_error_that_names_the_cause(files):
+    cloud, url = files
+    for table, message in {
+        f"'{url}t/*.parquet'": "no Parquet files were found",
+        f"'{url}t/a**'": "is not a valid pattern",
+        "'orders.csv'": "`orders.csv`, which is not an s3:// URL",
+        f"read_parquet('{url}t', hive_partitioning = false)": "the option `hive_partitioning = false`",
+    }.items():
+        with pytest.raises(CommandError, match=message):
+            cloud.run_query(f"FROM {table}")
+
+
+@pytest.mark.parametrize(
+    ("log_name", "format_name"),
+    [
+        (f"_delta_log/{1:020}.json", "Delta Lake"),
+        ("metadata/v2.metadata.json", "Iceberg"),
+        (".hoodie/1.commit", "Hudi"),
+    ],
+)
+def test_directory_with_a_table_log_is_refused_and_a_pattern_reads_it(files, log_name, format_name):
+    cloud, url = files
+    upload_text(cloud, f"{url}t/_delta_log/{0:020}.json")
+    cloud.add_tables({"t": f"{url}t"})
+    upload_text(cloud, f"{url}t/{log_name}")
+    with pytest.raises(CommandError, match=format_name):
+        cloud.add_tables({"t": f"{url}t"})
+    cloud.add_tables({"t": f"{url}t/**/*.parquet"})
+    assert cloud.run_query("FROM t").table.num_rows == 6
+
+
+def test_removed_table_stays_in_earlier_versions(files):
+    cloud, url = files
+    cloud.add_tables({"kept": f"{url}T", "removed": f"{url}t"})
+    assert "`missing` does not exist" in cloud.run_command("table", "remove", "kept", "missing", check=False).stderr
+
+    assert cloud.run_command("table", "remove", "REMOVED").stdout == "2\n"
+
+    assert cloud.run_query("SHOW TABLES").table["name"].to_pylist() == ["kept"]
+    assert cloud.run_query("FROM removed", "--dataset-version", 1).table.num_rows == 6
