@@ -42,6 +42,24 @@ def test_restart_keeps_the_endpoints_credentials_and_data(tmp_path):
         assert restarted_cloud.get_status()["store_cost_dollars"] > 0
 
 
+def test_aborted_upload_frees_its_space(tmp_path):
+    with start_cloud(tmp_path) as cloud:
+        client, location = cloud.create_client(), {"Bucket": "coldq", "Key": "aborted"}
+
+        def count_block_files():
+            directories = [node["data_directory"] for node in list_nodes(tmp_path) if node["role"] == "store"]
+            return sum(len(names) for directory in directories for *_, names in os.walk(f"{directory}/blocks"))
+
+        initial_count = count_block_files()
+        location["UploadId"] = client.create_multipart_upload(**location)["UploadId"]
+        client.upload_part(**location, PartNumber=1, Body=bytes(9 << 20))
+        assert count_block_files() > initial_count
+
+        client.abort_multipart_upload(**location)
+
+        wait_until(lambda: count_block_files() == initial_count, "the part's blocks are deleted")
+
+
 @pytest.mark.parametrize(
     ("arguments", "expected_message"),
     [(["--profile", "standart"], "standart"), (["--", "missing-worker"], "cannot execute the worker")],

@@ -99,7 +99,7 @@ impl ManifestRecord {
             ManifestStorage::Object(location) => {
                 let policy = RangePolicy { max_request_bytes: u64::MAX, ..RangePolicy::METADATA };
                 let requests = merge_ranges(sections.clone(), policy).into_iter().map(|range| async move {
-                    let options = GetOptions { range: Some(range.clone()), if_match: None };
+                    let options = GetOptions::from_range(range.clone());
                     store.get_object(location, options).await.map(|output| (range.start, output.body))
                 });
                 try_join_all(requests).await?

@@ -84,7 +84,7 @@ pub async fn fetch_ranges(
     requests: Vec<Range<u64>>,
 ) -> Result<FetchedRanges> {
     let fetch_part = async |range: Range<u64>| {
-        let options = GetOptions { range: Some(range.clone()), if_match: Some(etag.to_owned()) };
+        let options = GetOptions { if_match: Some(etag.to_owned()), ..GetOptions::from_range(range.clone()) };
         let output = store
             .get_object(location, options)
             .await

@@ -214,7 +214,7 @@ fn divide_into_manifests(files: &[DataFile]) -> Vec<Range<usize>> {
 pub async fn index_objects(store: &dyn ObjectStore, bucket: &str, keys: &[String]) -> Result<TableRecord> {
     let index_object = async |key: &String| {
         let location = ObjectLocation::new(bucket, key);
-        let probe = store.get_object(&location, GetOptions { range: Some(0..1), if_match: None }).await?;
+        let probe = store.get_object(&location, GetOptions::from_range(0..1)).await?;
         let index = read_footer(store, &location, &probe.etag, probe.object_size, None).await?;
         let object = ObjectSummary { key: key.clone(), size: probe.object_size, etag: probe.etag, modified_unix_ms: 0 };
         IndexedFile::new(object, postcard::to_stdvec(&index)?.into())

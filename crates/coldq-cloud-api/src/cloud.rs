@@ -12,17 +12,15 @@ use crate::{
 pub struct Cloud {
     /// Retries, hedges and meters its requests.
     pub store: Arc<dyn ObjectStore>,
-    /// The single-attempt client below `store`.
-    pub s3_client: S3Client,
     pub invoker: Arc<dyn FunctionInvoker>,
     pub meter: Arc<RequestMeter>,
 }
 
 impl Cloud {
     pub fn new(config: &CloudConfig) -> Self {
-        let (s3_client, meter) = (S3Client::new(config), Arc::new(RequestMeter::default()));
-        let store = wrap_store(Arc::new(s3_client.clone()), meter.clone(), rand::random());
-        Self { store, s3_client, invoker: Arc::new(LambdaClient::new(config)), meter }
+        let meter = Arc::new(RequestMeter::default());
+        let store = wrap_store(Arc::new(S3Client::new(config)), meter.clone(), rand::random());
+        Self { store, invoker: Arc::new(LambdaClient::new(config)), meter }
     }
 
     pub fn from_environment() -> Result<Self, ConfigError> {

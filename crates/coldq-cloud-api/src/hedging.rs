@@ -156,11 +156,8 @@ impl HedgingStore {
 #[async_trait]
 impl ObjectStore for HedgingStore {
     async fn get_object(&self, location: &ObjectLocation, options: GetOptions) -> Result<GetOutput, CloudError> {
-        let options = &options;
-        self.run_hedged(&self.get_model, |progress| async move {
-            self.inner.get_object_with_progress(location, options.clone(), &progress).await
-        })
-        .await
+        let send_request = |progress| self.inner.get_object(location, GetOptions { progress, ..options.clone() });
+        self.run_hedged(&self.get_model, send_request).await
     }
 
     async fn put_object(

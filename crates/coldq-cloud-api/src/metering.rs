@@ -6,9 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::{
-    CloudError, CloudErrorKind, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, PutMode, TransferProgress,
-};
+use crate::{CloudError, CloudErrorKind, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, PutMode};
 
 /// The counts by request type include retries and hedges. They exclude throttled and unsent requests, which are free.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -67,16 +65,7 @@ impl MeteredStore {
 #[async_trait]
 impl ObjectStore for MeteredStore {
     async fn get_object(&self, location: &ObjectLocation, options: GetOptions) -> Result<GetOutput, CloudError> {
-        self.get_object_with_progress(location, options, &TransferProgress::default()).await
-    }
-
-    async fn get_object_with_progress(
-        &self,
-        location: &ObjectLocation,
-        options: GetOptions,
-        progress: &TransferProgress,
-    ) -> Result<GetOutput, CloudError> {
-        let request = self.inner.get_object_with_progress(location, options, progress);
+        let request = self.inner.get_object(location, options);
         let output = self.meter.record_request(|counts| &mut counts.get_count, request).await?;
         self.meter.counts.lock().bytes_read += output.body.len() as u64;
         Ok(output)

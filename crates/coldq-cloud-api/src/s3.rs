@@ -22,7 +22,7 @@ const URI_PATH: &AsciiSet = &URI_COMPONENT.remove(b'/');
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(8);
 /// Extends the timeout of an upload, which may share a slow link with many others.
 const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 256.0 * 1024.0;
-pub(crate) const CHECKSUM_HEADER: &str = "x-amz-checksum-crc32";
+const CHECKSUM_HEADER: &str = "x-amz-checksum-crc32";
 
 #[derive(Debug, Clone)]
 pub struct S3Client {
@@ -50,7 +50,7 @@ impl S3Client {
         }
     }
 
-    pub(crate) async fn send_request(
+    async fn send_request(
         &self,
         request: HttpRequest,
         progress: &TransferProgress,
@@ -84,17 +84,17 @@ fn format_bucket_path(bucket: &str) -> String {
     format!("/{}", utf8_percent_encode(bucket, URI_COMPONENT))
 }
 
-pub(crate) fn format_object_path(location: &ObjectLocation) -> String {
+fn format_object_path(location: &ObjectLocation) -> String {
     format!("{}/{}", format_bucket_path(&location.bucket), utf8_percent_encode(&location.key, URI_PATH))
 }
 
-pub(crate) fn compute_checksum(chunks: &[Bytes]) -> String {
+fn compute_checksum(chunks: &[Bytes]) -> String {
     let mut hasher = crc32fast::Hasher::new();
     chunks.iter().for_each(|chunk| hasher.update(chunk));
     BASE64.encode(hasher.finalize().to_be_bytes())
 }
 
-pub(crate) fn get_etag(response: &HttpResponse) -> Result<String, CloudError> {
+fn get_etag(response: &HttpResponse) -> Result<String, CloudError> {
     let etag = response.get_header("etag").map(str::to_owned);
     etag.ok_or_else(|| CloudError::new(CloudErrorKind::Transient, "the response has no ETag"))
 }
@@ -122,15 +122,6 @@ fn convert_get_response(response: HttpResponse, options: &GetOptions) -> Result<
 #[async_trait]
 impl ObjectStore for S3Client {
     async fn get_object(&self, location: &ObjectLocation, options: GetOptions) -> Result<GetOutput, CloudError> {
-        self.get_object_with_progress(location, options, &TransferProgress::default()).await
-    }
-
-    async fn get_object_with_progress(
-        &self,
-        location: &ObjectLocation,
-        options: GetOptions,
-        progress: &TransferProgress,
-    ) -> Result<GetOutput, CloudError> {
         let mut request = HttpRequest::new(Method::GET, format_object_path(location));
         if let Some(range) = &options.range {
             if range.is_empty() {
@@ -143,7 +134,7 @@ impl ObjectStore for S3Client {
             request.headers.push(("range", format!("bytes={}-{}", range.start, range.end.min(i64::MAX as u64) - 1)));
         }
         request.headers.extend(options.if_match.clone().map(|etag| ("if-match", etag)));
-        let response = self.send_request(request, progress).await;
+        let response = self.send_request(request, &options.progress).await;
         response
             .and_then(|response| convert_get_response(response, &options))
             .map_err(|error| error.add_context("GET", location))

@@ -27,18 +27,6 @@ pub struct DeleteResult {
 
 #[derive(Debug, Deserialize)]
 #[serde(rename_all = "PascalCase")]
-pub struct InitiateMultipartUploadResult {
-    pub upload_id: String,
-}
-
-#[derive(Debug, Deserialize)]
-pub struct CompleteMultipartUploadResult {
-    #[serde(rename = "ETag")]
-    pub etag: String,
-}
-
-#[derive(Debug, Deserialize)]
-#[serde(rename_all = "PascalCase")]
 pub struct ListBucketResult {
     is_truncated: bool,
     encoding_type: Option<String>,

@@ -2,8 +2,8 @@
 
 use std::fmt::Debug;
 use std::ops::Range;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -16,6 +16,14 @@ pub struct GetOptions {
     /// Half-open and not empty. An end past the object's size is cut to that size.
     pub range: Option<Range<u64>>,
     pub if_match: Option<String>,
+    /// Updated while the response arrives, if the store can observe that.
+    pub progress: Arc<TransferProgress>,
+}
+
+impl GetOptions {
+    pub fn from_range(range: Range<u64>) -> Self {
+        Self { range: Some(range), ..Self::default() }
+    }
 }
 
 #[derive(Debug, Clone)]
@@ -75,16 +83,6 @@ impl TransferProgress {
 #[async_trait]
 pub trait ObjectStore: Debug + Send + Sync {
     async fn get_object(&self, location: &ObjectLocation, options: GetOptions) -> Result<GetOutput, CloudError>;
-
-    /// Like `get_object`, and updates `progress` while the response arrives, if the store can observe that.
-    async fn get_object_with_progress(
-        &self,
-        location: &ObjectLocation,
-        options: GetOptions,
-        _progress: &TransferProgress,
-    ) -> Result<GetOutput, CloudError> {
-        self.get_object(location, options).await
-    }
 
     /// Stores the concatenation of `chunks` and returns the ETag.
     async fn put_object(

@@ -59,17 +59,8 @@ impl ScriptedStore {
 
 #[async_trait]
 impl ObjectStore for ScriptedStore {
-    async fn get_object(&self, location: &ObjectLocation, options: GetOptions) -> Result<GetOutput, CloudError> {
-        self.get_object_with_progress(location, options, &TransferProgress::default()).await
-    }
-
-    async fn get_object_with_progress(
-        &self,
-        _: &ObjectLocation,
-        _: GetOptions,
-        progress: &TransferProgress,
-    ) -> Result<GetOutput, CloudError> {
-        self.play_response(progress).await?;
+    async fn get_object(&self, _: &ObjectLocation, options: GetOptions) -> Result<GetOutput, CloudError> {
+        self.play_response(&options.progress).await?;
         Ok(GetOutput { body: Bytes::from_static(b"body"), etag: String::new(), object_size: 4, was_throttled: false })
     }
 

@@ -76,11 +76,6 @@ impl SliceBuffer {
         Ok(())
     }
 
-    /// Returns the memory in use, which is at least the size that `encode_slices` would return for all but tiny inputs.
-    pub fn get_buffered_bytes(&self) -> usize {
-        self.pending_bytes + self.encoded_bytes
-    }
-
     /// Returns the size of the rows that are already encoded.
     pub fn get_encoded_bytes(&self) -> usize {
         self.encoded_bytes

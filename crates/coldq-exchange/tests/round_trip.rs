@@ -116,7 +116,7 @@ fn slices_keep_every_type_and_the_row_order() -> anyhow::Result<()> {
             assert_eq!(slice.bytes.is_empty(), slice.row_count == 0);
             assert_same_rows(&decode_slice(batch.schema(), slice.bytes)?, &expected);
         }
-        assert_eq!(buffer.get_buffered_bytes(), 0);
+        assert_eq!(buffer.get_encoded_bytes(), 0);
     }
     Ok(())
 }

@@ -135,8 +135,10 @@ impl Platform {
         location: &ObjectLocation,
         range: Option<Range<u64>>,
     ) -> Result<GetOutput, CloudError> {
-        self.retry_request(|| self.store.get_object(location, GetOptions { range: range.clone(), if_match: None }))
-            .await
+        self.retry_request(|| {
+            self.store.get_object(location, GetOptions { range: range.clone(), ..GetOptions::default() })
+        })
+        .await
     }
 
     /// Returns `None` if the key does not exist.

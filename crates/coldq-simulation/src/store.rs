@@ -6,7 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use coldq_cloud_api::{
-    CloudError, CloudErrorKind, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, PutMode, TransferProgress,
+    CloudError, CloudErrorKind, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, PutMode,
 };
 use coldq_profile::{RateLimitScope, TokenBucket};
 use rand::RngExt;
@@ -114,15 +114,7 @@ impl Process {
 #[async_trait]
 impl ObjectStore for Process {
     async fn get_object(&self, location: &ObjectLocation, options: GetOptions) -> Result<GetOutput, CloudError> {
-        self.get_object_with_progress(location, options, &TransferProgress::default()).await
-    }
-
-    async fn get_object_with_progress(
-        &self,
-        location: &ObjectLocation,
-        options: GetOptions,
-        progress: &TransferProgress,
-    ) -> Result<GetOutput, CloudError> {
+        let progress = options.progress.clone();
         let read = |world: Arc<World>, location| async move { world.objects.get_object(&location, options).await };
         let mut output = self.send_request(Operation::Get, location, read).await?;
         progress.record_bytes(0);

@@ -132,7 +132,7 @@ async fn measure_cpu(profile: &str, concurrency: usize) -> Result<()> {
             let start = rand::random_range(0..=LARGE_SIZE - size);
             let (location, expected) =
                 (locate_large(rand::random_range(0..LARGE_COUNT)), body.slice(start..start + size));
-            let options = GetOptions { range: Some(start as u64..(start + size) as u64), if_match: None };
+            let options = GetOptions::from_range(start as u64..(start + size) as u64);
             async move {
                 ensure!(client.get_object(&location, options).await?.body == expected);
                 Ok(())

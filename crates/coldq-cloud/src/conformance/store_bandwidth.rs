@@ -101,7 +101,8 @@ async fn record_download(
     for _ in 0..connection_count {
         let (client, location, progress) = (client.clone(), location.clone(), progress.clone());
         downloads.spawn(async move {
-            let get_object = || client.get_object_with_progress(&location, GetOptions::default(), &progress);
+            let get_object =
+                || client.get_object(&location, GetOptions { progress: progress.clone(), ..GetOptions::default() });
             // The second attempt covers an injected error.
             if get_object().await.is_err() {
                 let _ = get_object().await;

@@ -42,7 +42,9 @@ pub(super) fn rewrite_shorthand(
 ) -> Result<Option<Rewrite>> {
     let [first, second, ..] = tokens else { return Ok(None) };
     let (first, second) = (&first.token, &second.token);
-    let has_source = is_query_start && matches!(second, Token::Word(_) | Token::LParen) && is_source(second);
+    let has_source = is_query_start
+        && matches!(second, Token::Word(_) | Token::SingleQuotedString(_) | Token::LParen)
+        && is_source(second);
     Ok(match get_keyword(first) {
         _ if *previous == Token::Period => None,
         Keyword::PIVOT | Keyword::UNPIVOT if is_query_start && is_pivot_statement(tokens) => {

@@ -6,7 +6,7 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 
 use anyhow::Result;
-use coldq_cloud_api::{CloudErrorKind, GetOptions, MultipartUpload, ObjectLocation, ObjectStore, PutMode};
+use coldq_cloud_api::{CloudErrorKind, GetOptions, ObjectLocation, ObjectStore, PutMode};
 use futures::{StreamExt, TryStreamExt};
 use nix::sys::resource::{Resource, setrlimit};
 use nix::sys::signal::{SigHandler, Signal, signal};
@@ -200,7 +200,7 @@ async fn single_copy_bucket_keeps_blocks_on_the_receiving_node_and_reports_its_c
     }
     let error = client.get_object(&location, GetOptions::default()).await.unwrap_err();
     assert!(error.message.contains("corrupt"), "{error}");
-    let intact_range = GetOptions { range: Some(20_000..21_000), if_match: None };
+    let intact_range = GetOptions::from_range(20_000..21_000);
     assert_eq!(client.get_object(&location, intact_range).await?.body, create_body(12 << 20)[20_000..21_000]);
     Ok(())
 }
@@ -253,18 +253,13 @@ async fn full_index_disk_refuses_new_objects_and_allows_deletion() -> Result<()>
 }
 
 #[tokio::test]
-async fn deleted_replaced_refused_and_aborted_data_frees_its_space() -> Result<()> {
+async fn deleted_replaced_and_refused_data_frees_its_space() -> Result<()> {
     let cluster = Cluster::start(ClusterOptions::default()).await?;
     let client = cluster.create_client(0);
     let (kept, deleted) = (locate_key("kept"), locate_key("deleted"));
     write_object(&client, &kept, 9 << 20).await?;
     write_object(&client, &deleted, 9 << 20).await?;
-    let mut upload = MultipartUpload::start(&client, &locate_key("aborted")).await?;
-    let file_count = cluster.count_block_files(0..3);
-    upload.write_chunk(create_body(32 << 20)).await?;
-    wait_until("a part is stored", async || Ok(cluster.count_block_files(0..3) > file_count)).await?;
 
-    upload.abort().await?;
     write_object(&client, &kept, 100_000).await?;
     client.delete_objects(BUCKET, &[deleted.key]).await?;
     let error = client.put_object(&kept, vec![create_body(9 << 20)], PutMode::Create).await.unwrap_err();

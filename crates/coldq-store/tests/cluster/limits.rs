@@ -119,7 +119,7 @@ async fn ranges_across_chunks_pieces_and_blocks_return_the_right_bytes() -> Resu
 
     for (&start, &end) in positions.iter().flat_map(|start| positions.iter().map(move |end| (start, end))) {
         if start < end {
-            let output = client.get_object(&location, GetOptions { range: Some(start..end), if_match: None }).await?;
+            let output = client.get_object(&location, GetOptions::from_range(start..end)).await?;
             assert!(output.body == body[start as usize..end as usize], "start={start}, end={end}");
         }
     }
