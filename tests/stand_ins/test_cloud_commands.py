@@ -126,22 +126,25 @@ def test_machines_join_a_cluster_from_a_host_list(tmp_path):
     (tmp_path / "secret").write_text("a secret of more than 16 bytes\r\n")
     command = [get_binary_path(), "cloud", "join", "--secret-file", tmp_path / "secret", "--profile", "zero-latency"]
     command += ["--hosts", ",".join(hosts) + ",", "--index-hosts", ",".join(index_hosts), "--base-port", base_port]
-    machines = {host: ["--host", host] for host in hosts + index_hosts} | {"client": ["--bind-address", f"{network}.6"]}
+    gateway_host = f"{network}.7"
+    command += ["--gateway-hosts", gateway_host]
+    machines = {host: ["--host", host] for host in [*hosts, *index_hosts, gateway_host]}
+    machines["client"] = ["--bind-address", f"{network}.6"]
 
     with ExitStack() as stack:
         for name, arguments in machines.items():
             arguments = [*arguments, "--keep-paths-active", "--directory", tmp_path / name, *WORKER_ARGUMENTS]
             stack.enter_context(start_server([*command, *arguments], tmp_path / f"{name}.log", lambda: True))
         wait_until(lambda: all((tmp_path / name / "env").exists() for name in machines), "all are ready", 120)
-        cloud, other_cloud = (Cloud.from_env_file(tmp_path / name / "env") for name in ("client", hosts[1]))
+        cloud, other_cloud = (Cloud.from_env_file(tmp_path / name / "env") for name in ("client", gateway_host))
 
         cloud.create_client().put_object(Bucket="coldq", Key="key", Body=b"value")
 
         assert other_cloud.create_client().get_object(Bucket="coldq", Key="key")["Body"].read() == b"value"
-        client = create_lambda_client(cloud.variables)
-        endpoints = {invoke_worker(client)["environment"]["AWS_ENDPOINT_URL_S3"] for _ in range(12)}
-        assert endpoints == {f"http://{host}:{base_port + 1}" for host in hosts}
-        assert [len(list_nodes(tmp_path / name)) for name in machines] == [2, 2, 3, 1, 1, 0]
+        for client in (create_lambda_client(cloud.variables), create_lambda_client(other_cloud.variables)):
+            endpoints = {invoke_worker(client)["environment"]["AWS_ENDPOINT_URL_S3"] for _ in range(12)}
+            assert endpoints == {f"http://{host}:{base_port + 1}" for host in hosts}
+        assert [len(list_nodes(tmp_path / name)) for name in machines] == [2, 2, 3, 1, 1, 2, 0]
 
 
 def test_conformance_command_measures_the_worker_limits(tmp_path):

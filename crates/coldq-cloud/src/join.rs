@@ -19,6 +19,10 @@ pub(crate) struct JoinArgs {
     /// The machines that run an index node. They need not be in --hosts [default: the first three of --hosts].
     #[arg(long, value_delimiter = ',')]
     index_hosts: Vec<String>,
+    /// Further machines that run a store node and a launcher node, but no workers. A client on one of them does not
+    /// share its endpoints with workers.
+    #[arg(long, value_delimiter = ',')]
+    gateway_hosts: Vec<String>,
     /// This machine, as the lists name it. Without it, the machine is a client and only gets the public endpoints.
     #[arg(long)]
     host: Option<String>,
@@ -31,8 +35,8 @@ pub(crate) struct JoinArgs {
     /// The address to listen on [default: that of --host, or loopback for a client].
     #[arg(long)]
     bind_address: Option<IpAddr>,
-    /// Exchange a packet with every peer regularly. It avoids the delay of seconds that some large overlay networks
-    /// add to the first packet on an idle path. It is off because it costs CPU on an idle cluster.
+    /// Connect to all peers in advance, and send each a packet regularly. It avoids the delay of seconds that some
+    /// large overlay networks add to the first packet on an idle path. It is off because it costs CPU on an idle cluster.
     // Turn it on for overlay networks of more than 256 machines. See journal/store-data-path.md.
     #[arg(long)]
     keep_paths_active: bool,
@@ -42,17 +46,25 @@ pub(crate) struct JoinArgs {
 
 pub(crate) async fn join_cluster(args: &JoinArgs) -> anyhow::Result<RunningCloud> {
     Profile::load(&args.options.profile)?;
-    let hosts = normalize_hosts(&args.hosts, "--hosts")?;
+    let mut hosts = normalize_hosts(&args.hosts, "--hosts")?;
     ensure!(!hosts.is_empty(), "--hosts is empty");
     let mut index_hosts = normalize_hosts(&args.index_hosts, "--index-hosts")?;
     if index_hosts.is_empty() {
         index_hosts = hosts.iter().copied().take(3).collect();
     }
+    let gateway_hosts = normalize_hosts(&args.gateway_hosts, "--gateway-hosts")?;
+    for host in &gateway_hosts {
+        ensure!(!hosts.contains(host), "`{host}` is in both --hosts and --gateway-hosts");
+    }
+    hosts.extend(&gateway_hosts);
     let own_host = args.host.as_deref().map(str::trim);
     let find_own_position = |hosts: &[&str]| hosts.iter().position(|&host| Some(host) == own_host);
     let (index_position, worker_position) = (find_own_position(&index_hosts), find_own_position(&hosts));
     if let Some(host) = own_host {
-        ensure!(index_position.or(worker_position).is_some(), "--host {host} is in neither --hosts nor --index-hosts");
+        ensure!(
+            index_position.or(worker_position).is_some(),
+            "--host {host} is not in --hosts, --index-hosts or --gateway-hosts"
+        );
     }
     let bind_address = match args.bind_address {
         Some(address) => address,
@@ -67,6 +79,7 @@ pub(crate) async fn join_cluster(args: &JoinArgs) -> anyhow::Result<RunningCloud
         launcher_peers: format_peers(&hosts, 2),
         local_index_nodes: index_position.into_iter().collect(),
         local_worker_nodes: worker_position.into_iter().collect(),
+        gateway_count: gateway_hosts.len(),
         preferred_node_index: worker_position.unwrap_or_else(|| rand::random_range(0..hosts.len())),
         bind_address,
         s3_port: args.base_port + 3,

@@ -64,6 +64,8 @@ pub(crate) struct Layout {
     pub local_index_nodes: Vec<usize>,
     /// Positions in `launcher_peers` of this machine's store and launcher nodes.
     pub local_worker_nodes: Vec<usize>,
+    /// The number of launcher nodes, at the end of the list, that run no workers.
+    pub gateway_count: usize,
     /// Where this machine's public endpoints start their search for a live node.
     pub preferred_node_index: usize,
     pub bind_address: IpAddr,
@@ -116,7 +118,7 @@ impl Layout {
             flags
                 .extend([("--index-peers", self.index_peers.join(",")), ("--store-peers", self.store_peers.join(","))]);
         }
-        let mut trailing_arguments = Vec::new();
+        let mut trailing_arguments = Vec::from_iter(self.keep_paths_active.then(|| "--keep-paths-active".to_owned()));
         if role == Role::Launcher {
             let store_endpoints = match &self.external_store_endpoint {
                 Some(endpoint) => endpoint.clone(),
@@ -124,6 +126,7 @@ impl Layout {
             };
             flags.extend([
                 ("--launcher-peers", self.launcher_peers.join(",")),
+                ("--gateway-count", self.gateway_count.to_string()),
                 ("--store-endpoints", store_endpoints),
                 ("--coldq-url", COLDQ_URL.to_owned()),
             ]);
@@ -136,9 +139,6 @@ impl Layout {
                 }
                 None => trailing_arguments.extend([executable.clone(), "worker".to_owned()]),
             }
-        } else if self.keep_paths_active {
-            // A path connects two machines, so the store's traffic keeps it active for the launcher too.
-            trailing_arguments.push("--keep-paths-active".to_owned());
         }
         let mut command = vec![executable, "cloud".to_owned(), "node".to_owned(), role.get_name().to_owned()];
         command.extend(flags.into_iter().flat_map(|(name, value)| [name.to_owned(), value]));

@@ -12,6 +12,7 @@ mod running_cloud;
 mod status;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
@@ -73,7 +74,9 @@ fn run_server(max_thread_count: Option<usize>, server: impl Future<Output = anyh
     let (_, descriptor_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, descriptor_limit, descriptor_limit)?;
     let thread_count = std::thread::available_parallelism()?.get().min(max_thread_count.unwrap_or(usize::MAX));
-    tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?.block_on(server)
+    // A pool of one thread would still hand every accepted connection from the main thread to that one.
+    let mut builder = if thread_count == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+    builder.worker_threads(thread_count).enable_all().build()?.block_on(server)
 }
 
 async fn serve_until_signal(start: impl Future<Output = anyhow::Result<RunningCloud>>) -> anyhow::Result<()> {

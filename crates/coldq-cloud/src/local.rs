@@ -55,6 +55,7 @@ pub async fn start_local_cloud(args: &UpArgs) -> anyhow::Result<RunningCloud> {
         launcher_peers: format_peers(&settings.launcher_ports),
         local_index_nodes: (0..index_node_count).collect(),
         local_worker_nodes: (0..settings.launcher_ports.len()).collect(),
+        gateway_count: 0,
         preferred_node_index: 0,
         bind_address: Ipv4Addr::LOCALHOST.into(),
         s3_port: settings.s3_port,

@@ -37,7 +37,7 @@ impl NodeCommand {
             Self::Index(args) => run_index_node(args).await,
             Self::Store(args) => run_store_node(args).await,
             Self::Launcher { args, index_peers, store_peers } => {
-                let secret = ClusterSecret::read_file(&args.secret_file)?;
+                let secret = ClusterSecret::read_file(&args.common.secret_file)?;
                 let admin =
                     (!store_peers.is_empty()).then(|| Arc::new(StoreAdmin::new(&index_peers, &store_peers, &secret)));
                 run_launcher_node(args, Box::new(move || get_store_status(admin.clone()).boxed())).await

@@ -1,29 +1,31 @@
 //! One launcher node: its arguments, its listener and the routing of peer calls.
 
-use std::net::{IpAddr, SocketAddr};
-use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::Context;
-use coldq_profile::{ClusterSecret, Profile, accept_connection, bind_listener, format_local_endpoint};
+use anyhow::{Context, ensure};
+use coldq_profile::{ClusterSecret, CommonNodeArgs, Profile, accept_connection, bind_listener, format_local_endpoint};
 use futures::future::BoxFuture;
 use tokio::net::TcpStream;
 
 use crate::front::{Dispatcher, EventQueue, InvokeApi};
 use crate::http_server::serve_http;
-use crate::peer::{PEER_PREAMBLE, Peer, PeerRequest, Refusal, ReplyFuture, encode_reply, serve_peer};
+use crate::peer::{
+    PEER_PREAMBLE, Peer, PeerRequest, Refusal, ReplyFuture, encode_reply, keep_connections_open, serve_peer,
+};
 use crate::placement::{Cell, LoadTracker, Scheduler};
 use crate::status::Recorder;
 use crate::worker::Executor;
 
 #[derive(Debug, Clone, clap::Args)]
 pub struct LauncherArgs {
-    /// This node's position in --launcher-peers.
-    #[arg(long)]
-    pub node_index: usize,
+    #[command(flatten)]
+    pub common: CommonNodeArgs,
     /// HOST:PORT of every launcher node, in the same order on all of them.
     #[arg(long, value_delimiter = ',', required = true)]
     pub launcher_peers: Vec<String>,
+    /// The number of nodes at the end of --launcher-peers that accept calls but run no workers.
+    #[arg(long, default_value_t = 0)]
+    pub gateway_count: usize,
     /// S3 endpoints, starting with the store node on this machine. A worker gets the first one that answers.
     #[arg(long, value_delimiter = ',', required = true)]
     pub store_endpoints: Vec<String>,
@@ -33,20 +35,6 @@ pub struct LauncherArgs {
     /// The value of COLDQ_URL that workers get.
     #[arg(long)]
     pub coldq_url: String,
-    /// Holds the worker log, the workers' temporary directories and events that have no second copy.
-    #[arg(long)]
-    pub data_directory: PathBuf,
-    /// File with the cluster secret.
-    #[arg(long)]
-    pub secret_file: PathBuf,
-    /// Name of a built-in profile, or path of a profile file.
-    #[arg(long, default_value = "standard")]
-    pub profile: String,
-    /// Seed of the cold starts and faults.
-    #[arg(long, default_value_t = 0)]
-    pub seed: u64,
-    #[arg(long, default_value = "127.0.0.1")]
-    pub bind_address: IpAddr,
     /// Path and arguments of the executable that every invocation runs.
     #[arg(last = true, required = true)]
     pub worker_command: Vec<String>,
@@ -58,6 +46,8 @@ pub type StoreStatusSource = Box<dyn Fn() -> BoxFuture<'static, serde_json::Valu
 /// What the parts of a node share.
 pub(crate) struct NodeContext {
     pub node_index: usize,
+    /// The nodes from this index on run no workers.
+    pub worker_node_count: usize,
     /// Distinguishes this process from earlier ones with the same index.
     pub incarnation: u64,
     pub profile: Profile,
@@ -77,29 +67,31 @@ struct Node {
 
 /// Runs a launcher node. It returns only if it cannot start, and may be killed at any time.
 pub async fn run_launcher_node(args: LauncherArgs, get_store_status: StoreStatusSource) -> anyhow::Result<()> {
-    let node_count = args.launcher_peers.len();
-    let own_address = (args.launcher_peers.get(args.node_index))
-        .with_context(|| format!("node_index={} is out of range for {node_count} launcher peers", args.node_index))?;
-    let port = (own_address.rsplit_once(':').and_then(|(_, port)| port.parse().ok()))
-        .with_context(|| format!("launcher peer `{own_address}` is not in the form HOST:PORT"))?;
-    let bind_address = SocketAddr::new(args.bind_address, port);
+    let common = &args.common;
+    let worker_node_count = args.launcher_peers.len().saturating_sub(args.gateway_count);
+    ensure!(worker_node_count > 0, "--gateway-count is {}, which leaves no node for workers", args.gateway_count);
+    let bind_address = common.find_listen_address(&args.launcher_peers)?;
     let listener = bind_listener(bind_address).with_context(|| format!("cannot listen on {bind_address}"))?;
 
-    let secret = ClusterSecret::read_file(&args.secret_file)?;
+    let secret = ClusterSecret::read_file(&common.secret_file)?;
     let context = Arc::new(NodeContext {
-        node_index: args.node_index,
+        node_index: common.node_index.into(),
+        worker_node_count,
         incarnation: rand::random(),
-        profile: Profile::load(&args.profile)?,
+        profile: Profile::load(&common.profile)?,
         peers: args.launcher_peers.iter().map(|address| Peer::new(address.clone(), secret.clone())).collect(),
         secret,
         recorder: Recorder::default(),
     });
+    if common.keep_paths_active {
+        tokio::spawn(keep_connections_open(context.peers.clone(), common.node_index));
+    }
     let executor = Executor::start(context.clone(), &args, format_local_endpoint(bind_address))?;
     let dispatcher = Dispatcher::new(context.clone());
-    let events = EventQueue::open(context.clone(), dispatcher.clone(), &args.data_directory.join("events"))?;
-    let cell = Cell::from_node_index(args.node_index, node_count);
+    let events = EventQueue::open(context.clone(), dispatcher.clone(), &common.data_directory.join("events"))?;
+    let cell = Cell::from_node_index(context.node_index, worker_node_count);
     let node = Arc::new(Node {
-        invoke_api: InvokeApi::new(context.clone(), dispatcher, events.clone(), args.seed, get_store_status),
+        invoke_api: InvokeApi::new(context.clone(), dispatcher, events.clone(), common.seed, get_store_status),
         events,
         scheduler: Scheduler::new(cell, &context.profile.launcher, context.peers.clone()),
         load: LoadTracker::new(context.incarnation)?,

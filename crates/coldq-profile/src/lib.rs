@@ -1,11 +1,12 @@
 //! What the store and the launcher share: profiles of latency, limits and faults, token buckets, listening sockets,
-//! durable files, and the cluster secret from which credentials and peer authentication are derived.
+//! durable files, node arguments, and the cluster secret from which credentials and peer authentication are derived.
 
 mod clock;
 mod credentials;
 mod durable_file;
 mod latency;
 mod listener;
+mod node_args;
 mod peer_authentication;
 mod profile;
 mod token_bucket;
@@ -15,6 +16,7 @@ pub use credentials::{AccessKey, ClusterSecret, Credentials, KeyClass, REGION, S
 pub use durable_file::{TEMPORARY_EXTENSION, sync_parent_directory, write_file_atomically};
 pub use latency::{LatencyQuantiles, LogNormalLatency};
 pub use listener::{accept_connection, bind_listener, format_local_endpoint};
+pub use node_args::{CommonNodeArgs, PeerCycle};
 pub use peer_authentication::{authenticate_incoming_peer, authenticate_outgoing_peer};
 pub use profile::{
     BandwidthLimits, InvokeRateLimits, LauncherProfile, MIB, PROFILE_NAMES, Prices, Profile, ProfileError, RateLimit,

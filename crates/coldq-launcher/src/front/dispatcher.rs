@@ -43,7 +43,8 @@ pub(crate) struct Dispatcher {
 
 impl Dispatcher {
     pub fn new(context: Arc<NodeContext>) -> Arc<Self> {
-        Arc::new(Self { placement_client: PlacementClient::new(context.peers.clone(), context.node_index), context })
+        let worker_nodes = context.peers[..context.worker_node_count].into();
+        Arc::new(Self { placement_client: PlacementClient::new(worker_nodes, context.node_index), context })
     }
 
     /// Starts a worker whose cold start begins at `cold_start_time`.

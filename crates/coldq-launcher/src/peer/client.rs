@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
-use coldq_profile::{ClusterSecret, authenticate_outgoing_peer};
+use coldq_profile::{ClusterSecret, PeerCycle, authenticate_outgoing_peer};
 use http::Request;
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
@@ -133,6 +133,15 @@ impl Peer {
                 tokio::time::sleep(PROBE_INTERVAL).await;
             }
         });
+    }
+}
+
+/// Connects to every peer in turn, so that no invocation waits for a handshake.
+pub(crate) async fn keep_connections_open(peers: Arc<[Arc<Peer>]>, node_index: u16) {
+    let mut cycle = PeerCycle::new(peers.len(), node_index);
+    loop {
+        let peer = peers[cycle.wait_for_next_peer().await].clone();
+        tokio::spawn(async move { drop(tokio::time::timeout(ACKNOWLEDGEMENT_TIMEOUT, peer.get_connection()).await) });
     }
 }
 

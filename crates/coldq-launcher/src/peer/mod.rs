@@ -10,7 +10,7 @@ mod server;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::client::{Peer, PendingReply};
+pub(crate) use self::client::{Peer, PendingReply, keep_connections_open};
 pub(crate) use self::server::{Refusal, ReplyFuture, encode_reply, serve_peer};
 use crate::front::HeldEvent;
 use crate::invocation::RequestId;

@@ -15,8 +15,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use futures::future::join;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 pub(crate) use self::cell::Cell;
 pub(crate) use self::load::{LoadTracker, LoadVersion, WorkerSlot};
@@ -27,7 +29,7 @@ use crate::peer::{Peer, PeerRequest};
 /// schedulers and takes one worker off the busiest machine, which pays only with few workers per machine; see
 /// `journal/worker-placement.md`.
 const MIN_TWO_CHOICE_CLUSTER_SIZE: usize = 128;
-/// The comparison must hide under the cold start, also when one of the two schedulers is slow.
+/// The comparison must hide under the cold start, also when one of the two schedulers is slow. That one loses.
 const COMPARISON_TIMEOUT: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -57,6 +59,7 @@ pub(crate) enum ThrottleReason {
 
 /// The front's side of placement.
 pub(crate) struct PlacementClient {
+    /// The nodes that run workers.
     peers: Arc<[Arc<Peer>]>,
     /// Cycles over the nodes, so that each cell is used in proportion to its size.
     request_count: AtomicUsize,
@@ -76,7 +79,7 @@ impl PlacementClient {
         let request = PeerRequest::Place(request.clone());
         let mut reason = ThrottleReason::NoCapacity;
         for cell in first_cell.list_all_from_self() {
-            match self.call_scheduler(cell, &request).await.unwrap_or(Err(ThrottleReason::NoCapacity)) {
+            match call_scheduler(&self.peers, cell, &request).await.unwrap_or(Err(ThrottleReason::NoCapacity)) {
                 Ok(placement) => return Ok(placement),
                 Err(cell_reason) => reason = reason.max(cell_reason),
             }
@@ -92,25 +95,26 @@ impl PlacementClient {
             return next_cell;
         }
         let other_cell = Cell::from_node_index(rand::random_range(0..node_count), node_count);
-        let get_load = async |cell| self.call_scheduler(cell, &PeerRequest::GetCellLoad).await.unwrap_or(f64::INFINITY);
-        let loads = futures::future::join(get_load(next_cell), get_load(other_cell));
-        match tokio::time::timeout(COMPARISON_TIMEOUT, loads).await {
-            Ok((next_load, other_load)) if other_load < next_load => other_cell,
-            _ => next_cell,
-        }
+        // A task outlives the comparison, so that this node learns of a silent scheduler.
+        let [next_load, other_load] = [next_cell, other_cell].map(|cell| {
+            let peers = self.peers.clone();
+            let call = tokio::spawn(async move { call_scheduler(&peers, cell, &PeerRequest::GetCellLoad).await });
+            async { timeout(COMPARISON_TIMEOUT, call).await.ok().and_then(|load| load.ok()?).unwrap_or(f64::INFINITY) }
+        });
+        let (next_load, other_load) = join(next_load, other_load).await;
+        if other_load < next_load { other_cell } else { next_cell }
     }
+}
 
-    /// Returns `None` if no member of the cell answers.
-    async fn call_scheduler<T: DeserializeOwned>(&self, cell: Cell, request: &PeerRequest) -> Option<T> {
-        // The highest index first, because clients tend to use the first nodes as their endpoint.
-        for node_index in cell.list_members().rev() {
-            let peer = &self.peers[node_index];
-            if !peer.is_suspected()
-                && let Ok(reply) = peer.call_peer(request).await
-            {
-                return Some(reply);
-            }
+/// Returns `None` if no member of the cell answers.
+async fn call_scheduler<T: DeserializeOwned>(peers: &[Arc<Peer>], cell: Cell, request: &PeerRequest) -> Option<T> {
+    // The highest index first, because clients tend to use the first nodes as their endpoint.
+    for peer in cell.list_members().rev().map(|node_index| &peers[node_index]) {
+        if !peer.is_suspected()
+            && let Ok(reply) = peer.call_peer(request).await
+        {
+            return Some(reply);
         }
-        None
     }
+    None
 }

@@ -28,6 +28,9 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(25);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a machine gets no workers after it did not accept one.
 const EXCLUSION_DURATION: Duration = Duration::from_millis(500);
+/// A machine reports a new worker within milliseconds. One that has not after this time is probably down, and gets
+/// workers only if no other can, long before its connection times out.
+const OVERDUE_REPORT_AGE: Duration = Duration::from_millis(400);
 
 enum MemberStatus {
     Unwatched,
@@ -42,6 +45,8 @@ struct Member {
     /// IDs and expiry times, oldest first.
     reservations: VecDeque<(u64, Instant)>,
     exclusion_end_time: Instant,
+    /// When the first reservation since the last report was made.
+    unreported_time: Option<Instant>,
 }
 
 impl Member {
@@ -75,6 +80,7 @@ impl CellState {
             status: MemberStatus::Unwatched,
             reservations: VecDeque::new(),
             exclusion_end_time: now,
+            unreported_time: None,
         };
         let scaling_buckets = profile.scaling.map(|limit| {
             let capacity = cell.get_share(limit.burst_count as usize) as f64;
@@ -118,6 +124,7 @@ impl CellState {
         let member = &mut self.members[member_index];
         let reservation_id = rand::random();
         member.reservations.push_back((reservation_id, now + RESERVATION_TIMEOUT));
+        member.unreported_time.get_or_insert(now);
         Ok(Placement { node_index: member.node_index, reservation_id })
     }
 
@@ -128,15 +135,18 @@ impl CellState {
             let member = &self.members[member_index];
             let has_failed = request.failed_placements.iter().any(|failed| failed.node_index == member.node_index);
             let core_count = member.get_core_count().filter(|_| !has_failed && member.exclusion_end_time <= now)?;
-            Some((member_index, (member.count_workers() + 1) as f64 / core_count as f64))
+            let is_overdue = member.unreported_time.is_some_and(|time| now - time > OVERDUE_REPORT_AGE);
+            Some((is_overdue, (member.count_workers() + 1) as f64 / core_count as f64, member_index))
         });
-        candidates.min_by(|left, right| left.1.total_cmp(&right.1)).map(|(member_index, _)| member_index)
+        let best = candidates.min_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
+        best.map(|(_, _, member_index)| member_index)
     }
 
     fn apply_report(&mut self, member_index: usize, report: LoadReport) {
         let member = &mut self.members[member_index];
         member.reservations.retain(|(reservation_id, _)| !report.used_reservation_ids.contains(reservation_id));
         member.status = MemberStatus::Reported(report);
+        member.unreported_time = None;
     }
 }
 
@@ -288,6 +298,19 @@ mod tests {
 
         assert_eq!((verdict.unwrap_err(), state.count_workers()), (ThrottleReason::NoCapacity, 0));
         assert_eq!(place_workers(&mut state, 1, 0, now + EXCLUSION_DURATION).len(), 1);
+    }
+
+    #[test]
+    fn machine_that_does_not_report_its_workers_is_chosen_last() {
+        let now = Instant::now();
+        let mut state = create_cell(Cell::from_node_index(0, 2), "standard", now);
+        let placements = place_workers(&mut state, 2, 0, now);
+        state.apply_report(1, build_report(5, 1, vec![placements[1].reservation_id]));
+        let later = now + 2 * OVERDUE_REPORT_AGE;
+
+        assert_eq!(place_workers(&mut state, 1, 0, later)[0].node_index, 1);
+        state.apply_report(0, build_report(1, 1, vec![placements[0].reservation_id]));
+        assert_eq!(place_workers(&mut state, 1, 0, later)[0].node_index, 0);
     }
 
     #[test]

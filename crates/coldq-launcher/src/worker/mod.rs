@@ -74,7 +74,7 @@ pub(crate) struct Executor {
 
 impl Executor {
     pub fn start(context: Arc<NodeContext>, args: &LauncherArgs, lambda_endpoint: String) -> anyhow::Result<Arc<Self>> {
-        let temporary_root = std::path::absolute(args.data_directory.join("tmp"))?;
+        let temporary_root = std::path::absolute(args.common.data_directory.join("tmp"))?;
         if temporary_root.exists() {
             std::fs::remove_dir_all(&temporary_root)?;
         }
@@ -96,7 +96,7 @@ impl Executor {
         ];
         let inherit_variable = |name| Some(format!("{name}={}", std::env::var(name).ok()?));
         shared_environment.extend(INHERITED_VARIABLES.into_iter().filter_map(inherit_variable));
-        let log_pipe = log::start_worker_log(args.data_directory.join("workers.log"))?;
+        let log_pipe = log::start_worker_log(args.common.data_directory.join("workers.log"))?;
         Ok(Arc::new(Self {
             spawner: Spawner::start(&args.worker_command, limits, log_pipe.into())?,
             runtime_addresses: RuntimeAddresses::reserve_port()?,

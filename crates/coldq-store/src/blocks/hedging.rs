@@ -5,15 +5,16 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
 use super::BlockNode;
 use crate::error::{StoreError, StoreResult};
 use crate::topology::NodeIndex;
 
+const SUSPICION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const SUSPICION_PERIOD: Duration = Duration::from_secs(3);
 
-/// Remembers which nodes recently failed or were late.
+/// Remembers which nodes recently failed or were late, here or according to the index.
 pub struct PeerHealth {
     origin: Instant,
     suspect_until_ms: Vec<AtomicU64>,
@@ -24,17 +25,15 @@ impl PeerHealth {
         Self { origin: Instant::now(), suspect_until_ms: (0..node_count).map(|_| AtomicU64::new(0)).collect() }
     }
 
-    fn mark_suspect(&self, node: NodeIndex) {
-        if let Some(until_ms) = self.suspect_until_ms.get(usize::from(node)) {
+    pub fn mark_suspects(&self, nodes: &[NodeIndex]) {
+        for until_ms in nodes.iter().filter_map(|&node| self.suspect_until_ms.get(usize::from(node))) {
             until_ms.store((self.origin.elapsed() + SUSPICION_PERIOD).as_millis() as u64, Ordering::Relaxed);
         }
     }
 
-    fn move_suspects_last(&self, nodes: &mut [NodeIndex]) {
-        let now_ms = self.origin.elapsed().as_millis() as u64;
-        let get_until_ms = |node: NodeIndex| self.suspect_until_ms.get(usize::from(node));
-        // The keys are cached, because other threads change them during the sort.
-        nodes.sort_by_cached_key(|&node| get_until_ms(node).is_none_or(|until| until.load(Ordering::Relaxed) > now_ms));
+    fn is_suspect(&self, node: NodeIndex, now: Instant) -> bool {
+        let now_ms = (now - self.origin).as_millis() as u64;
+        self.suspect_until_ms.get(usize::from(node)).is_none_or(|until_ms| until_ms.load(Ordering::Relaxed) > now_ms)
     }
 }
 
@@ -77,9 +76,11 @@ impl BlockNode {
         required_count: usize,
         attempt: impl Fn(NodeIndex) -> F,
     ) -> StoreResult<Vec<(NodeIndex, T)>> {
-        self.health.move_suspects_last(&mut candidates);
+        let start_time = Instant::now();
+        // The keys are cached, because other threads change them during the sort.
+        candidates.sort_by_cached_key(|&node| self.health.is_suspect(node, start_time));
         let mut candidates = candidates.into_iter();
-        let deadline = Instant::now() + policy.timeout;
+        let deadline = start_time + policy.timeout;
         let (mut attempts, mut pending_nodes, mut results) = (FuturesUnordered::new(), Vec::new(), Vec::new());
         let mut last_error = StoreError::Unavailable("the block has no location".to_owned());
         let mut start_count = required_count;
@@ -91,7 +92,12 @@ impl BlockNode {
                 pending_nodes.push(node);
             }
             start_count = 1;
-            match timeout_at(deadline.min(now + policy.get_delay()), attempts.next()).await {
+            let result = tokio::select! {
+                biased;
+                result = attempts.next() => Ok(result),
+                () = self.wait_until_late(&pending_nodes, now, deadline.min(now + policy.get_delay())) => Err(()),
+            };
+            match result {
                 Ok(None) => return Err(last_error),
                 Ok(Some((node, start_time, result))) => {
                     pending_nodes.retain(|&pending_node| pending_node != node);
@@ -103,22 +109,32 @@ impl BlockNode {
                         }
                         Err(error) => {
                             if matches!(error, StoreError::Unavailable(_)) {
-                                self.health.mark_suspect(node);
+                                self.health.mark_suspects(&[node]);
                             }
                             last_error = error;
                         }
                     }
                 }
-                Err(_) if Instant::now() >= deadline => {
+                Err(()) if Instant::now() >= deadline => {
                     let message = format!("store nodes {pending_nodes:?} did not reply in {:?}", policy.timeout);
                     return Err(StoreError::Unavailable(message));
                 }
-                Err(_) => {
-                    pending_nodes.iter().for_each(|&node| self.health.mark_suspect(node));
+                Err(()) => {
+                    self.health.mark_suspects(&pending_nodes);
                     self.counters.blocks.lock().hedge_count += u64::from(candidates.len() > 0);
                 }
             }
         }
         Ok(results)
+    }
+
+    /// Returns at `late_time`, or earlier if one of `nodes` becomes suspect.
+    async fn wait_until_late(&self, nodes: &[NodeIndex], start_time: Instant, late_time: Instant) {
+        let count_suspects = |now| nodes.iter().filter(|&&node| self.health.is_suspect(node, now)).count();
+        let (mut now, initial_count) = (start_time, count_suspects(start_time));
+        while now < late_time && count_suspects(now) <= initial_count {
+            sleep_until(late_time.min(now + SUSPICION_CHECK_INTERVAL)).await;
+            now = Instant::now();
+        }
     }
 }

@@ -5,20 +5,22 @@
 
 mod disk;
 mod hedging;
-mod hot_ranges;
+pub mod liveness;
+mod range_cache;
 pub mod repair;
 mod service;
 mod transfer;
 
 use std::sync::Arc;
 
+use coldq_profile::PeerCycle;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, RwLock, Semaphore};
 
 use self::disk::BlockDisk;
 use self::hedging::{HedgePolicy, PeerHealth};
-pub use self::hot_ranges::attach_permit;
-use self::hot_ranges::{RangeCache, ReadTracker};
+use self::range_cache::RangeCache;
+pub use self::range_cache::attach_permit;
 pub use self::service::BlockRequest;
 pub use self::transfer::UncommittedBlock;
 use crate::counters::Counters;
@@ -41,16 +43,15 @@ pub struct BlockRange {
 
 /// A store node's own blocks, and its access to those of its peers.
 pub struct BlockNode {
-    node_index: NodeIndex,
+    pub node_index: NodeIndex,
     disk: Arc<BlockDisk>,
     disk_read_slots: Arc<Semaphore>,
     disk_write_slots: Arc<Semaphore>,
     peers: Vec<Peer>,
     index: Arc<IndexClient>,
-    health: PeerHealth,
+    pub health: PeerHealth,
     read_policy: HedgePolicy,
     write_policy: HedgePolicy,
-    read_tracker: ReadTracker,
     pub cache: RangeCache,
     /// Held shared from copying a block here until the index records the copy, and exclusively by a sweep, which would
     /// otherwise delete that copy.
@@ -63,7 +64,7 @@ impl BlockNode {
     pub fn open(context: &NodeContext, index: Arc<IndexClient>, counters: Arc<Counters>) -> std::io::Result<Arc<Self>> {
         let peers = context.topology.create_peers(Role::Store);
         Ok(Arc::new(Self {
-            node_index: context.args.node_index,
+            node_index: context.identity.node_index,
             disk: Arc::new(BlockDisk::open(context.directory.clone(), context.topology.get_group_count())?),
             disk_read_slots: Arc::new(Semaphore::new(DISK_THREAD_COUNT)),
             disk_write_slots: Arc::new(Semaphore::new(DISK_THREAD_COUNT)),
@@ -72,12 +73,24 @@ impl BlockNode {
             index,
             read_policy: HedgePolicy::for_reads(),
             write_policy: HedgePolicy::for_writes(),
-            read_tracker: ReadTracker::default(),
             cache: RangeCache::default(),
             sweep_lock: RwLock::default(),
             damage_signal: Notify::new(),
             counters,
         }))
+    }
+
+    /// Connects to every store node and index node in turn, so that no request waits for a handshake.
+    pub async fn keep_connections_open(self: Arc<Self>) {
+        let index_node_count = usize::from(self.index.topology.get_group_count());
+        let mut cycle = PeerCycle::new(self.peers.len() + index_node_count, self.node_index);
+        loop {
+            let peer_index = cycle.wait_for_next_peer().await;
+            match peer_index.checked_sub(self.peers.len()) {
+                Some(index_node) => self.index.open_connections(index_node as NodeIndex),
+                None => self.peers[peer_index].open_connection(),
+            }
+        }
     }
 
     fn get_peer(&self, node: NodeIndex) -> StoreResult<&Peer> {

@@ -1,18 +1,19 @@
 //! Restores lost copies and deletes unreferenced ones.
 //!
 //! Each node reconciles its disk with its inventory in the index: at start, periodically, and after a read found
-//! damage. That covers an empty disk, an old disk, corruption and garbage. Each node also watches its successor in the
-//! peer list, and has the blocks of an unreachable successor copied to other nodes, so idle traffic does not grow with
-//! the cluster.
+//! damage. That covers an empty disk, an old disk, corruption and garbage. Each node also has the blocks of its
+//! successors copied to other nodes when they stay silent.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::disk::WriteMode;
+use super::liveness::is_reachable;
 use super::{BlockNode, BlockRange, BlockRequest};
 use crate::data_directory::run_blocking;
 use crate::error::{StoreError, StoreResult};
@@ -47,23 +48,16 @@ pub async fn reconcile_periodically(node: Arc<BlockNode>, interval: Duration) {
     }
 }
 
-pub async fn watch_successors(node: Arc<BlockNode>, repair_delay: Duration) {
+pub async fn replace_silent_nodes(
+    node: Arc<BlockNode>,
+    silent_nodes: watch::Receiver<Vec<NodeIndex>>,
+    repair_delay: Duration,
+) {
     let mut repair_times: HashMap<NodeIndex, Instant> = HashMap::new();
     loop {
         sleep(repair_delay / 6).await;
-        let mut unreachable_nodes = Vec::new();
-        for successor in node.iterate_nodes(usize::from(node.node_index)).skip(1) {
-            if node.is_reachable(successor).await {
-                break;
-            }
-            unreachable_nodes.push(successor);
-        }
+        let unreachable_nodes = silent_nodes.borrow().clone();
         repair_times.retain(|successor, _| unreachable_nodes.contains(successor));
-        // A copy needs a third node. A node that reaches no peer is probably the one that is cut off.
-        if unreachable_nodes.len() + 2 > node.peers.len() {
-            repair_times.clear();
-            continue;
-        }
         for &successor in &unreachable_nodes {
             let repair_time = repair_times.entry(successor).or_insert_with(|| Instant::now() + repair_delay);
             if Instant::now() >= *repair_time {
@@ -77,11 +71,6 @@ pub async fn watch_successors(node: Arc<BlockNode>, repair_delay: Duration) {
 }
 
 impl BlockNode {
-    async fn is_reachable(&self, node: NodeIndex) -> bool {
-        let ping = self.peers[usize::from(node)].call::<()>(&BlockRequest::Ping, 0);
-        matches!(timeout(PING_TIMEOUT, ping).await, Ok(Ok(())))
-    }
-
     async fn fetch_inventory_page(
         &self,
         group: GroupIndex,
@@ -125,7 +114,7 @@ impl BlockNode {
     async fn copy_block_here(&self, located: &LocatedBlock) -> StoreResult<()> {
         let holders: Vec<NodeIndex> = located.nodes.iter().copied().filter(|&node| node != self.node_index).collect();
         let range = BlockRange { block: located.block, offset: 0, size: located.block.size };
-        let data = self.fetch_range(range, &holders, Vec::new()).await?;
+        let data = self.read_range(range, &holders).await?;
         self.write_local_block(located.block.id, data, WriteMode::Repair).await?;
         self.counters.blocks.lock().repaired_block_count += 1;
         Ok(())
@@ -154,7 +143,7 @@ impl BlockNode {
                 if blocks.is_empty() {
                     break;
                 }
-                if self.is_reachable(old_node).await {
+                if is_reachable(&self.peers[usize::from(old_node)], PING_TIMEOUT).await {
                     return result;
                 }
                 let has_source =

@@ -16,16 +16,15 @@ use crate::topology::NodeIndex;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum BlockRequest {
-    /// Replies with `Option<Vec<NodeIndex>>`: `None` and the bytes as payload, or, if the range is hot and `gateway`
-    /// is given, the gateways to fetch it from.
+    /// Replies with the bytes as payload.
     Read {
         range: BlockRange,
-        gateway: Option<NodeIndex>,
     },
-    /// Replies with the bytes as payload, from the cache of hot ranges, which is filled from `holders`.
+    /// Replies with the bytes as payload, from the cache of hot ranges, which is filled from `sources` or `holders`.
     ReadCached {
         range: BlockRange,
         holders: Vec<NodeIndex>,
+        sources: Vec<NodeIndex>,
     },
     /// Stores the payload durably.
     Write {
@@ -49,14 +48,9 @@ impl Service for BlockNode {
 
     async fn handle_request(self: Arc<Self>, request: BlockRequest, payload: Bytes, reply: Reply) {
         match request {
-            BlockRequest::Read { range, gateway } => {
-                match gateway.and_then(|gateway| self.read_tracker.record_read(range, gateway)) {
-                    Some(ancestors) => reply.send(Ok(Some(ancestors))),
-                    None => send_bytes(reply, None::<Vec<NodeIndex>>, self.read_local_range(range).await),
-                }
-            }
-            BlockRequest::ReadCached { range, holders } => {
-                send_bytes(reply, (), Box::pin(self.read_hot_range(range, &holders, Vec::new())).await);
+            BlockRequest::Read { range } => send_bytes(reply, self.read_local_range(range).await),
+            BlockRequest::ReadCached { range, holders, sources } => {
+                send_bytes(reply, Box::pin(self.read_hot_range(range, &holders, &sources)).await);
             }
             BlockRequest::Write { id } => reply.send(self.write_local_block(id, payload, WriteMode::Cached).await),
             BlockRequest::Delete { ids } => reply.send(self.delete_local_blocks(ids).await),
@@ -103,9 +97,9 @@ async fn run_limited<T: Send + 'static>(slots: &Arc<Semaphore>, operation: impl 
     run_blocking(move || (operation(), slot).0).await
 }
 
-fn send_bytes(reply: Reply, message: impl Serialize, result: StoreResult<Bytes>) {
+fn send_bytes(reply: Reply, result: StoreResult<Bytes>) {
     match result {
-        Ok(bytes) => reply.send_with_payload(Ok(message), bytes),
+        Ok(bytes) => reply.send_with_payload(Ok(()), bytes),
         Err(error) => reply.send::<()>(Err(error)),
     }
 }

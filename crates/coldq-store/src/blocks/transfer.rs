@@ -20,11 +20,6 @@ const MAX_DELETION_GRACE: Duration = Duration::from_secs(120);
 const GRACE_BYTES_PER_SECOND: u64 = 50 << 20;
 const DELETION_TIMEOUT: Duration = Duration::from_secs(10);
 
-enum ReadOutcome {
-    Bytes(Bytes),
-    Hot { ancestors: Vec<NodeIndex> },
-}
-
 /// A stored block that is deleted on drop, unless the index may refer to it.
 pub struct UncommittedBlock {
     node: Arc<BlockNode>,
@@ -46,68 +41,45 @@ impl Drop for UncommittedBlock {
 
 impl BlockNode {
     pub async fn read_range(&self, range: BlockRange, holders: &[NodeIndex]) -> StoreResult<Bytes> {
-        if let Some(bytes) = self.cache.get_range(range).await {
-            return Ok(bytes);
-        }
-        let read_from_holder = |node| self.read_from_holder(node, range, Some(self.node_index));
-        let mut results = self.run_hedged(&self.read_policy, holders.to_vec(), 1, read_from_holder).await?;
-        match results.swap_remove(0).1 {
-            ReadOutcome::Bytes(bytes) => Ok(bytes),
-            ReadOutcome::Hot { ancestors } => Box::pin(self.read_hot_range(range, holders, ancestors)).await,
-        }
+        let read_from_holder = |node| self.read_from_holder(node, range);
+        Ok(self.run_hedged(&self.read_policy, holders.to_vec(), 1, read_from_holder).await?.swap_remove(0).1)
     }
 
-    async fn read_from_holder(
-        &self,
-        node: NodeIndex,
-        range: BlockRange,
-        gateway: Option<NodeIndex>,
-    ) -> StoreResult<ReadOutcome> {
+    async fn read_from_holder(&self, node: NodeIndex, range: BlockRange) -> StoreResult<Bytes> {
         if node == self.node_index {
-            return match gateway.and_then(|gateway| self.read_tracker.record_read(range, gateway)) {
-                Some(_) => Ok(ReadOutcome::Hot { ancestors: Vec::new() }),
-                None => self.read_local_range(range).await.map(ReadOutcome::Bytes),
-            };
+            return self.read_local_range(range).await;
         }
-        let request = BlockRequest::Read { range, gateway };
         // The holder reads whole checksum chunks.
         let memory_bytes = range.size as usize + (32 << 10);
-        Ok(match self.get_peer(node)?.call_with_payload(&request, Bytes::new(), memory_bytes).await? {
-            (Some(ancestors), _) => ReadOutcome::Hot { ancestors },
-            (None, bytes) => ReadOutcome::Bytes(bytes),
-        })
+        let request = BlockRequest::Read { range };
+        Ok(self.get_peer(node)?.call_with_payload::<()>(&request, Bytes::new(), memory_bytes).await?.1)
     }
 
-    pub(super) async fn read_hot_range(
+    /// Reads through this node's cache, from the caches of the gateways in `sources`, and then from the holders.
+    pub async fn read_hot_range(
         &self,
         range: BlockRange,
         holders: &[NodeIndex],
-        ancestors: Vec<NodeIndex>,
+        sources: &[NodeIndex],
     ) -> StoreResult<Bytes> {
-        self.cache.get_or_fetch_range(range, self.fetch_range(range, holders, ancestors)).await
-    }
-
-    /// Reads from the caches of the gateways in `sources`, and then from the holders, which may not redirect.
-    pub(super) async fn fetch_range(
-        &self,
-        range: BlockRange,
-        holders: &[NodeIndex],
-        mut sources: Vec<NodeIndex>,
-    ) -> StoreResult<Bytes> {
-        sources.retain(|node| !holders.contains(node));
-        sources.extend(holders);
         let read_from_source = |node| async move {
-            if holders.contains(&node) {
-                return match self.read_from_holder(node, range, None).await? {
-                    ReadOutcome::Bytes(bytes) => Ok(bytes),
-                    ReadOutcome::Hot { .. } => unreachable!("a read that names no gateway is not redirected"),
-                };
-            }
+            let Some(position) = sources.iter().position(|&source| source == node) else {
+                return self.read_from_holder(node, range).await;
+            };
+            let request = BlockRequest::ReadCached {
+                range,
+                holders: holders.to_vec(),
+                sources: sources[position + 1..].to_vec(),
+            };
             // The reply shares the cache's memory. Holding a budget while waiting for a parent could deadlock.
-            let request = BlockRequest::ReadCached { range, holders: holders.to_vec() };
             Ok(self.get_peer(node)?.call_with_payload::<()>(&request, Bytes::new(), 0).await?.1)
         };
-        Ok(self.run_hedged(&self.read_policy, sources, 1, read_from_source).await?.swap_remove(0).1)
+        let fetch = async {
+            let candidates = sources.iter().chain(holders.iter().filter(|holder| !sources.contains(holder)));
+            let candidates = candidates.copied().collect();
+            Ok(self.run_hedged(&self.read_policy, candidates, 1, read_from_source).await?.swap_remove(0).1)
+        };
+        self.cache.get_or_fetch_range(range, fetch).await
     }
 
     /// Stores `copy_count` copies durably. One stays on this node, which saves a transfer. Another goes to the node at

@@ -31,9 +31,11 @@ const MAX_PREFETCH_COUNT: usize = 2;
 /// A piece is fetched no earlier than this before it is due, so that waiting for the rate limits takes no memory.
 const FETCH_LEAD_TIME: Duration = Duration::from_millis(60);
 
+#[derive(Clone)]
 struct Piece {
     range: BlockRange,
     holders: Vec<NodeIndex>,
+    hot_sources: Option<Vec<NodeIndex>>,
     due_time: Instant,
 }
 
@@ -81,6 +83,7 @@ pub struct Download {
     budget: Arc<DownloadBudget>,
     pacer: Pacer,
     inline_bytes: Option<Bytes>,
+    hot_sources: Option<Vec<NodeIndex>>,
     /// What is left to plan: these blocks, from `block_offset` in the first, up to `unplanned_size` bytes.
     blocks: VecDeque<LocatedBlock>,
     block_offset: u32,
@@ -91,6 +94,7 @@ pub struct Download {
 
 impl Download {
     pub fn new(gateway: &Gateway, slice: ObjectSlice, pacer: Pacer) -> Self {
+        gateway.blocks.health.mark_suspects(&slice.silent_nodes);
         let (inline_bytes, blocks) = match slice.content {
             Content::Inline(bytes) => (Some(bytes), Vec::new()),
             Content::Blocks(blocks) => (None, blocks),
@@ -100,6 +104,7 @@ impl Download {
             budget: gateway.download_budget.clone(),
             pacer,
             inline_bytes,
+            hot_sources: slice.hot_sources,
             blocks: blocks.into(),
             block_offset: slice.first_block_offset,
             unplanned_size: slice.range.end - slice.range.start,
@@ -132,7 +137,9 @@ impl Download {
         let Some(mut piece) = self.take_piece() else { return Ok(None) };
         let due_time = piece.due_time;
         wait_until(due_time - FETCH_LEAD_TIME).await;
-        if let Some(bytes) = self.node.cache.get_range(piece.range).await {
+        if piece.hot_sources.is_some()
+            && let Some(bytes) = self.node.cache.get_range(piece.range).await
+        {
             return Ok(Some((bytes, due_time)));
         }
         let mut permit = None;
@@ -141,7 +148,7 @@ impl Download {
             if permit.is_none() {
                 let (offset, size) = (piece.range.offset + SMALL_PIECE_SIZE, piece.range.size - SMALL_PIECE_SIZE);
                 let range = BlockRange { offset, size, ..piece.range };
-                self.planned_piece = Some(Piece { range, holders: piece.holders.clone(), due_time });
+                self.planned_piece = Some(Piece { range, ..piece.clone() });
                 piece.range.size = SMALL_PIECE_SIZE;
             }
         }
@@ -168,7 +175,8 @@ impl Download {
         let located = self.blocks.front().filter(|_| self.unplanned_size > 0)?;
         let size = u64::from(PIECE_SIZE.min(located.block.size - self.block_offset)).min(self.unplanned_size) as u32;
         let range = BlockRange { block: located.block, offset: self.block_offset, size };
-        let piece = Piece { range, holders: located.nodes.clone(), due_time: self.pacer.reserve_bytes(size as usize) };
+        let due_time = self.pacer.reserve_bytes(size as usize);
+        let piece = Piece { range, holders: located.nodes.clone(), hot_sources: self.hot_sources.clone(), due_time };
         self.unplanned_size -= u64::from(size);
         self.block_offset += size;
         if self.block_offset == range.block.size {
@@ -196,7 +204,10 @@ impl Download {
 
 /// The bytes hold `permit` until the socket has taken them.
 async fn fetch_piece(node: Arc<BlockNode>, piece: Piece, permit: Option<OwnedSemaphorePermit>) -> StoreResult<Bytes> {
-    let bytes = node.read_range(piece.range, &piece.holders).await?;
+    let bytes = match &piece.hot_sources {
+        Some(sources) => Box::pin(node.read_hot_range(piece.range, &piece.holders, sources)).await?,
+        None => node.read_range(piece.range, &piece.holders).await?,
+    };
     Ok(match permit {
         Some(permit) => attach_permit(bytes, permit),
         None => bytes,

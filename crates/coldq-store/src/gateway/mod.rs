@@ -20,14 +20,14 @@ use std::time::Duration;
 
 use coldq_profile::{AccessKey, RateLimitScope, accept_connection};
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
 
 use self::bandwidth::BandwidthLimiter;
 use self::download::DownloadBudget;
 use self::fault_injection::FaultInjector;
 use self::http_server::HttpServer;
-use crate::blocks::{BlockNode, repair};
+use crate::blocks::{BlockNode, liveness, repair};
 use crate::counters::Counters;
 use crate::index::client::IndexClient;
 use crate::node::NodeContext;
@@ -73,11 +73,17 @@ pub async fn serve_store(context: NodeContext, listener: TcpListener) -> anyhow:
     let blocks = BlockNode::open(&context, index.clone(), counters.clone())?;
     let upload_timeout = Duration::from_secs(args.upload_timeout_seconds.into());
     tokio::spawn(repair::reconcile_periodically(blocks.clone(), upload_timeout));
-    tokio::spawn(repair::watch_successors(blocks.clone(), Duration::from_secs(args.repair_delay_seconds)));
+    let (silent_node_sender, silent_nodes) = watch::channel(Vec::new());
+    tokio::spawn(liveness::watch_successors(blocks.clone(), silent_node_sender));
+    let repair_delay = Duration::from_secs(args.repair_delay_seconds);
+    tokio::spawn(repair::replace_silent_nodes(blocks.clone(), silent_nodes, repair_delay));
+    if args.common.keep_paths_active {
+        tokio::spawn(blocks.clone().keep_connections_open());
+    }
     let gateway = Arc::new(Gateway {
         index,
         blocks: blocks.clone(),
-        faults: FaultInjector::new(profile.store.clone(), args.seed, args.node_index),
+        faults: FaultInjector::new(profile.store.clone(), args.common.seed, args.common.node_index),
         bandwidth: BandwidthLimiter::new(profile),
         counters,
         rate_limit_scope: profile.store.rate_limit.map(|limit| limit.scope),

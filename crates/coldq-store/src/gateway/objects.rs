@@ -38,7 +38,8 @@ impl Gateway {
         condition: &ReadCondition,
     ) -> S3Result<FoundObject> {
         let Route { group, charge } = self.route_key(&name, Access::Read).await?;
-        let object: FoundObject = self.index.run_query(group, charge, Query::GetObject { name, range }).await?;
+        let query = Query::GetObject { name, range, gateway: self.blocks.node_index };
+        let object: FoundObject = self.index.run_query(group, charge, query).await?;
         condition.check_object(&object.summary)?;
         Ok(object)
     }

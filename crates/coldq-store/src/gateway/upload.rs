@@ -83,7 +83,9 @@ impl Gateway {
         blocks: &mut Vec<UncommittedBlock>,
     ) -> S3Result<Instant> {
         let query = Query::GetBucket { bucket: bucket.to_owned() };
-        let BucketState { record, epoch } = self.index.run_query(route.group, route.charge.take(), query).await?;
+        let BucketState { record, epoch, silent_nodes } =
+            self.index.run_query(route.group, route.charge.take(), query).await?;
+        self.blocks.health.mark_suspects(&silent_nodes);
         // Dropping a handle detaches its task, whose result then deletes the block.
         let mut writes: VecDeque<JoinHandle<StoreResult<UncommittedBlock>>> = VecDeque::new();
         let mut stripe_position = rand::random::<u32>() as usize;

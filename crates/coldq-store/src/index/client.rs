@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -22,6 +23,7 @@ use crate::topology::{GroupIndex, NodeIndex, Role, Topology};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const LATE_REPLY_THRESHOLD: Duration = Duration::from_millis(400);
+const REPORT_TIMEOUT: Duration = Duration::from_millis(200);
 const PROBE_INTERVAL: Duration = Duration::from_millis(60);
 
 pub struct IndexClient {
@@ -81,6 +83,19 @@ impl IndexClient {
         };
         let operation = Operation::Write(Arc::new(command));
         self.call_leader(IndexRequest { group, charge, operation }, memory_bytes).await
+    }
+
+    /// Tells every index node that answers within `REPORT_TIMEOUT`.
+    pub async fn report_silent_nodes(&self, nodes: Vec<NodeIndex>) {
+        let request = IndexRequest { group: 0, charge: None, operation: Operation::ReportSilentNodes(nodes) };
+        let calls = self.probe_peers.iter().map(|peer| peer.call::<()>(&request, 0));
+        let _ = timeout(REPORT_TIMEOUT, join_all(calls)).await;
+    }
+
+    /// Starts connecting to `node`, unless the connections are open.
+    pub fn open_connections(&self, node: NodeIndex) {
+        self.peers[usize::from(node)].open_connection();
+        self.probe_peers[usize::from(node)].open_connection();
     }
 
     /// Returns whether `node` answers and votes in all its groups.

@@ -6,6 +6,7 @@
 
 pub mod client;
 mod commands;
+mod hot_ranges;
 mod maintenance;
 pub mod protocol;
 mod queries;
@@ -14,6 +15,7 @@ mod raft_network;
 mod rate_limiter;
 mod replica;
 mod rows;
+mod silent_nodes;
 mod state_machine;
 #[cfg(test)]
 mod storage_tests;
@@ -27,7 +29,8 @@ use coldq_profile::accept_connection;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
-use self::protocol::{IndexRequest, Proposal, WriteOutcome};
+use self::protocol::{IndexRequest, Operation, Proposal, WriteOutcome};
+use self::queries::{PlacementHints, answer_query};
 use self::replica::Replica;
 use crate::error::{StoreError, StoreResult};
 use crate::node::NodeContext;
@@ -52,15 +55,27 @@ fn get_node_index(raft_id: RaftId) -> NodeIndex {
 
 struct IndexService {
     replicas: HashMap<GroupIndex, Arc<Replica>>,
+    hints: PlacementHints,
 }
 
 impl Service for IndexService {
     type Request = IndexRequest;
 
     async fn handle_request(self: Arc<Self>, request: IndexRequest, _: Bytes, reply: Reply) {
-        match self.replicas.get(&request.group) {
-            Some(replica) => replica.handle_request(request, reply).await,
-            None => reply.send::<()>(Err(StoreError::NotLeader)),
+        let charge = request.charge.as_ref();
+        match (request.operation, self.replicas.get(&request.group)) {
+            (Operation::ReportSilentNodes(nodes), _) => {
+                self.hints.silent_nodes.record_report(&nodes);
+                reply.send(Ok(()));
+            }
+            (_, None) => reply.send::<()>(Err(StoreError::NotLeader)),
+            (Operation::Read(query), Some(replica)) => match replica.prepare_read(charge).await {
+                Ok(()) => answer_query(&*replica.state_machine.get_view(), &self.hints, query, reply),
+                Err(error) => reply.send::<()>(Err(error)),
+            },
+            (Operation::Write(command), Some(replica)) => reply.send(replica.propose_command(command, charge).await),
+            // Boxed, because its future is large and every request would pay for moving it.
+            (Operation::Raft(request), Some(replica)) => Box::pin(replica.handle_raft_request(*request, reply)).await,
         }
     }
 }
@@ -69,7 +84,7 @@ pub async fn serve_index(context: NodeContext, listener: TcpListener) -> anyhow:
     let mut replicas = HashMap::new();
     let mut maintenance_tasks = JoinSet::new();
     for group in 0..context.topology.get_group_count() {
-        if context.topology.get_replicas(group).contains(&context.args.node_index) {
+        if context.topology.get_replicas(group).contains(&context.identity.node_index) {
             let replica = Replica::open(&context, group).await.with_context(|| {
                 format!("cannot open index group {group} in `{}`", context.directory.path.display())
             })?;
@@ -78,7 +93,8 @@ pub async fn serve_index(context: NodeContext, listener: TcpListener) -> anyhow:
             replicas.insert(group, replica);
         }
     }
-    let server = Server::new(Arc::new(IndexService { replicas }), context.identity, context.topology.secret.clone());
+    let service = Arc::new(IndexService { replicas, hints: PlacementHints::default() });
+    let server = Server::new(service, context.identity, context.topology.secret.clone());
     loop {
         tokio::select! {
             stream = accept_connection(&listener) => drop(tokio::spawn(server.clone().serve_connection(stream))),

@@ -26,6 +26,8 @@ pub enum Operation {
     /// Replies with [`WriteOutcome`].
     Write(Arc<Command>),
     Raft(Box<RaftRequest>),
+    /// Replies with `()`. It concerns the receiving node, whatever the group.
+    ReportSilentNodes(Vec<NodeIndex>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -40,7 +42,7 @@ pub enum Query {
     /// Replies with `()`.
     ConfirmLeader,
     /// Replies with [`FoundObject`]. Without `range`, the content is left out.
-    GetObject { name: ObjectName, range: Option<ByteRange> },
+    GetObject { name: ObjectName, range: Option<ByteRange>, gateway: NodeIndex },
     /// Replies with [`ListPage`].
     ListObjects(ListQuery),
     /// Replies with [`BucketState`].
@@ -169,6 +171,9 @@ pub struct ObjectSlice {
     pub content: Content,
     /// The position of `range.start` in the first block.
     pub first_block_offset: u32,
+    /// If the range is hot, the gateways to fetch it from before its holders, nearest first.
+    pub hot_sources: Option<Vec<NodeIndex>>,
+    pub silent_nodes: Vec<NodeIndex>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -204,6 +209,7 @@ pub struct BucketState {
     pub record: BucketRecord,
     /// The epoch that the IDs of new blocks must carry.
     pub epoch: u32,
+    pub silent_nodes: Vec<NodeIndex>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -6,10 +6,12 @@ use std::ops::{ControlFlow, Range};
 use bytes::Bytes;
 use serde::Serialize;
 
+use super::hot_ranges::ReadTracker;
 use super::protocol::{
     BlockPage, BucketRecord, BucketState, FoundObject, ListPage, ListQuery, ObjectSlice, PendingUpload, Query, UploadId,
 };
 use super::rows::*;
+use super::silent_nodes::SilentNodes;
 use crate::error::StoreError;
 use crate::object::{Block, BlockId, ByteRange, Content, ObjectName, ObjectSummary, get_directory};
 use crate::rpc::Reply;
@@ -17,12 +19,34 @@ use crate::topology::{GroupMask, NodeIndex};
 
 const BLOCKS_PER_PAGE: usize = 2000;
 
-pub fn answer_query(rows: &impl ReadRows, query: Query, reply: Reply) {
+/// What a node remembers of recent requests, to tell gateways which store nodes to use. It is not replicated.
+#[derive(Default)]
+pub struct PlacementHints {
+    read_tracker: ReadTracker,
+    pub silent_nodes: SilentNodes,
+}
+
+impl PlacementHints {
+    fn add_to_object(&self, mut object: FoundObject, gateway: NodeIndex) -> FoundObject {
+        if let Some(slice) = &mut object.slice
+            && let Content::Blocks(blocks) = &slice.content
+            && let Some(first_block) = blocks.first()
+        {
+            slice.hot_sources = self.read_tracker.record_read(first_block.block.id, slice.range.clone(), gateway);
+            slice.silent_nodes = self.silent_nodes.list_nodes();
+        }
+        object
+    }
+}
+
+pub fn answer_query(rows: &impl ReadRows, hints: &PlacementHints, query: Query, reply: Reply) {
     match query {
         Query::ConfirmLeader => reply.send(Ok(())),
-        Query::GetObject { name, range } => send_result(reply, get_object(rows, name, range)),
+        Query::GetObject { name, range, gateway } => {
+            send_result(reply, get_object(rows, name, range).map(|object| hints.add_to_object(object, gateway)));
+        }
         Query::ListObjects(query) => send_result(reply, list_objects(rows, &query)),
-        Query::GetBucket { bucket } => send_result(reply, get_bucket(rows, &bucket)),
+        Query::GetBucket { bucket } => send_result(reply, get_bucket(rows, hints, &bucket)),
         Query::ListBuckets => send_result(reply, list_buckets(rows)),
         Query::GetNestedGroups { bucket, directory } => {
             send_result(reply, get_nested_groups(rows, &bucket, &directory));
@@ -53,14 +77,21 @@ fn get_object(rows: &impl ReadRows, name: ObjectName, range: Option<ByteRange>) 
 }
 
 fn read_slice(rows: &impl ReadRows, name: &ObjectName, is_inline: bool, range: Range<u64>) -> io::Result<ObjectSlice> {
+    let create_slice = |content, first_block_offset| ObjectSlice {
+        range: range.clone(),
+        content,
+        first_block_offset,
+        hot_sources: None,
+        silent_nodes: Vec::new(),
+    };
     if range.is_empty() {
-        return Ok(ObjectSlice { range, content: Content::Inline(Bytes::new()), first_block_offset: 0 });
+        return Ok(create_slice(Content::Inline(Bytes::new()), 0));
     }
     let row = rows.get(&encode_content_key(&name.bucket, &name.key)[..]).map_err(io::Error::other)?;
     let row = row.ok_or_else(|| io::Error::other(format!("key `{}` has no content row", name.key)))?;
     if is_inline {
         let bytes = Bytes::copy_from_slice(&row.value()[range.start as usize..range.end as usize]);
-        return Ok(ObjectSlice { range, content: Content::Inline(bytes), first_block_offset: 0 });
+        return Ok(create_slice(Content::Inline(bytes), 0));
     }
     let (mut blocks, mut first_block_offset, mut block_start) = (Vec::new(), 0, 0);
     for block in decode_row::<Vec<Block>>(row.value())? {
@@ -73,7 +104,7 @@ fn read_slice(rows: &impl ReadRows, name: &ObjectName, is_inline: bool, range: R
         }
         block_start = block_end;
     }
-    Ok(ObjectSlice { range, content: Content::Blocks(blocks), first_block_offset })
+    Ok(create_slice(Content::Blocks(blocks), first_block_offset))
 }
 
 fn list_objects(rows: &impl ReadRows, query: &ListQuery) -> RowResult<ListPage> {
@@ -117,8 +148,9 @@ fn get_nested_groups(rows: &impl ReadRows, bucket: &str, directory: &str) -> Row
     Ok(rows.read_row(&encode_directory_key(bucket, directory))?.unwrap_or_default())
 }
 
-fn get_bucket(rows: &impl ReadRows, bucket: &str) -> RowResult<BucketState> {
-    Ok(BucketState { record: rows.read_bucket(bucket)?, epoch: rows.read_epochs()?.current })
+fn get_bucket(rows: &impl ReadRows, hints: &PlacementHints, bucket: &str) -> RowResult<BucketState> {
+    let silent_nodes = hints.silent_nodes.list_nodes();
+    Ok(BucketState { record: rows.read_bucket(bucket)?, epoch: rows.read_epochs()?.current, silent_nodes })
 }
 
 fn list_buckets(rows: &impl ReadRows) -> RowResult<Vec<(String, BucketRecord)>> {

@@ -20,8 +20,7 @@ use openraft::{Config, LinearizerOption, Raft, Snapshot, SnapshotPolicy};
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use super::protocol::{Charge, Command, IndexRequest, Operation, Proposal, WriteOutcome};
-use super::queries::answer_query;
+use super::protocol::{Charge, Command, Proposal, WriteOutcome};
 use super::raft_log::RaftLog;
 use super::raft_network::{AppendRefusal, RaftMessage, RaftNetwork, RaftRequest, ReplicaStatus, SNAPSHOT_TIMEOUT};
 use super::rate_limiter::RateLimiter;
@@ -71,7 +70,7 @@ impl Replica {
         let directory = context.directory.path.join(format!("group-{group}"));
         let (log_path, state_path) = (directory.join("log"), directory.join("state.redb"));
         create_directory(&directory)?;
-        let raft_id = read_or_create_raft_id(&directory, log_path.try_exists()?, context.args.node_index)?;
+        let raft_id = read_or_create_raft_id(&directory, log_path.try_exists()?, context.identity.node_index)?;
         let log = RaftLog::open(&log_path)?;
         let state_machine = StateMachine::open(&state_path)?;
         let network = RaftNetwork::new(&context.topology, group);
@@ -93,25 +92,13 @@ impl Replica {
         }))
     }
 
-    pub async fn handle_request(&self, request: IndexRequest, reply: Reply) {
-        match request.operation {
-            Operation::Read(query) => match self.prepare_read(request.charge.as_ref()).await {
-                Ok(()) => answer_query(&*self.state_machine.get_view(), query, reply),
-                Err(error) => reply.send::<()>(Err(error)),
-            },
-            Operation::Write(command) => reply.send(self.propose_command(command, request.charge.as_ref()).await),
-            // Boxed, because its future is large and every request would pay for moving it.
-            Operation::Raft(request) => Box::pin(self.handle_raft_request(*request, reply)).await,
-        }
-    }
-
     async fn confirm_leadership(&self) -> StoreResult<Linearizer<RaftTypes>> {
         let option = LinearizerOption::new(Some(READ_LEASE), true);
         self.raft.get_local_read_linearizer(option).await.map_err(|_| StoreError::NotLeader)
     }
 
     /// Waits until the state includes every write that was acknowledged before this call.
-    async fn prepare_read(&self, charge: Option<&Charge>) -> StoreResult<()> {
+    pub async fn prepare_read(&self, charge: Option<&Charge>) -> StoreResult<()> {
         if !(self.inject_stale_reads && self.raft.is_leader()) {
             self.confirm_leadership().await?.await_ready(&self.raft).await.map_err(|_| StoreError::NotLeader)?;
         }
@@ -150,7 +137,7 @@ impl Replica {
         }
     }
 
-    async fn handle_raft_request(&self, request: RaftRequest, reply: Reply) {
+    pub async fn handle_raft_request(&self, request: RaftRequest, reply: Reply) {
         let RaftRequest::Deliver { target, message } = request else { return reply.send(Ok(self.get_status())) };
         if target != *self.raft.node_id() {
             return reply.send::<()>(Err(StoreError::PreconditionFailed));

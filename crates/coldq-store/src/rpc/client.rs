@@ -100,6 +100,11 @@ impl Peer {
         Ok((reply.map_err(CallError::Failed)?, payload))
     }
 
+    /// Starts connecting, unless a connection is open.
+    pub fn open_connection(&self) {
+        self.get_connection();
+    }
+
     fn describe_failure(&self, failure: &Failure) -> String {
         format!("the connection to {} failed: {}", self.address, failure.error)
     }

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coldq_profile::ClusterSecret;
+use futures::FutureExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
@@ -23,6 +24,9 @@ use crate::error::StoreResult;
 const NODE_BUDGET_BYTES: usize = 64 << 20;
 /// Keeps a paused peer from holding the whole budget of the node.
 const CONNECTION_BUDGET_BYTES: u32 = 13 << 20;
+/// A smaller call starts in the connection's task. Most end without waiting, so a batch of them costs no wake-ups and
+/// is answered in one packet.
+const MAX_INLINE_MEMORY_BYTES: u32 = 128 << 10;
 const FRAME_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub trait Service: Send + Sync + 'static {
@@ -107,7 +111,10 @@ impl<S: Service> Server<S> {
             let (message, payload) = tokio::time::timeout(FRAME_TIMEOUT, reader.read_body(&header)).await??;
             let request = postcard::from_bytes(&message).map_err(io::Error::other)?;
             let reply = Reply { call_id: header.call_id, permits, queue: queue.clone() };
-            tokio::spawn(self.service.clone().handle_request(request, payload, reply));
+            let mut call = Box::pin(self.service.clone().handle_request(request, payload, reply));
+            if memory_bytes > MAX_INLINE_MEMORY_BYTES || (&mut call).now_or_never().is_none() {
+                tokio::spawn(call);
+            }
         }
     }
 }
