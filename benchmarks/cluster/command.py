@@ -76,6 +76,7 @@ def add_options(parser: ArgumentParser) -> None:
     add("--hosts", type=split_hosts, required=True, help="the machines that store blocks and run workers")
     add("--index-hosts", type=split_hosts, default=[], help="default: the first three of --hosts")
     add("--host", help="this machine, as the lists name it; omit it on the one client machine")
+    add("--client-host", help="the client machine's name; it then runs its own endpoints, and Trino's coordinator")
     add("--secret-file", type=Path, required=True, help="the same text of at least 16 bytes on every machine")
     add("--base-port", type=int, default=9400, help="the first of five ports (default: %(default)s)")
     add("--keep-paths-active", action="store_true", help="see `coldq cloud join --help`")

@@ -40,7 +40,9 @@ class ClusterMachine:
         arguments = ["--directory", self._cloud_directory, "--secret-file", options.secret_file]
         arguments += ["--hosts", ",".join(options.hosts), "--index-hosts", ",".join(options.index_hosts)]
         arguments += ["--profile", options.profile, "--seed", options.seed, "--base-port", options.base_port]
-        arguments += [] if self.is_client else ["--host", options.host]
+        own_host = options.client_host if self.is_client else options.host
+        arguments += ["--host", own_host] if own_host else []
+        arguments += ["--gateway-hosts", options.client_host] if options.client_host else []
         arguments += ["--keep-paths-active"] if options.keep_paths_active else []
         self._cloud_directory.mkdir(parents=True, exist_ok=True)
         env_path, log_path = self._cloud_directory / "env", self._cloud_directory / "join.log"

@@ -37,7 +37,6 @@ WARM_UP_TIMEOUT_SECONDS = 5
 
 def add_options(parser: ArgumentParser) -> None:
     add = parser.add_argument_group("Trino").add_argument
-    add("--client-host", help="the client's name or address, where the coordinator listens on BASE_PORT + 5")
     add("--trino-directory", type=Path, default=CACHE_DIRECTORY / "trino", help="default: .cache/trino")
     add("--trino-heap-mib", type=int, help="default: 70%% of the machine's memory")
     add("--trino-session", nargs="+", default=[], metavar="NAME=VALUE", help="session properties of every query")
