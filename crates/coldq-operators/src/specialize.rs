@@ -34,6 +34,11 @@ pub fn specialize_node(node: Plan) -> Result<Plan> {
     Specialized { run_node }.into_plan(vec![node])
 }
 
+/// Returns the node that `plan` runs, if [`specialize_node`] has wrapped one.
+pub(crate) fn get_specialized_node(plan: &Plan) -> Option<&Plan> {
+    Specialized::find_in(plan).map(|_| plan.children()[0])
+}
+
 impl Operator for Specialized {
     const NAME: &'static str = "SpecializedExec";
 

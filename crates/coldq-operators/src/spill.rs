@@ -62,6 +62,10 @@ impl MemoryBudget {
     pub fn try_resize(&mut self, byte_count: usize) -> bool {
         byte_count <= self.max_bytes && self.reservation.try_resize(byte_count).is_ok()
     }
+
+    pub fn release_bytes(&mut self, byte_count: usize) {
+        self.reservation.shrink(byte_count.min(self.reservation.size()));
+    }
 }
 
 pub(crate) enum BufferedInput {

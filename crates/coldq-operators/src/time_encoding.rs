@@ -69,6 +69,26 @@ impl EncodedTime for i64 {
     }
 }
 
+/// Returns integers that never decrease in the order of `array` under `options`, or `None` if `i64` does not encode its
+/// type. A NULL gets the least or the greatest integer.
+pub(crate) fn encode_sort_key(array: &ArrayRef, options: SortOptions) -> Result<Option<ScalarBuffer<i64>>> {
+    if matches!(array.data_type(), DataType::Int64 | DataType::Timestamp(..))
+        && !options.descending
+        && array.null_count() == 0
+    {
+        return get_integers(array).map(Some);
+    }
+    if !fits_in_i64(array.data_type()) {
+        return Ok(None);
+    }
+    let mut values = i64::encode_array(array, options.descending)?;
+    if let Some(nulls) = array.nulls() {
+        let null_value = if options.nulls_first { i64::MIN } else { i64::MAX };
+        (!nulls.inner()).set_indices().for_each(|row_index| values[row_index] = null_value);
+    }
+    Ok(Some(values.into()))
+}
+
 fn get_integers(array: &ArrayRef) -> Result<ScalarBuffer<i64>> {
     let integers = match array.data_type() {
         DataType::Date32 | DataType::Time32(_) => cast(array, &DataType::Int32)?,

@@ -27,7 +27,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
-use super::WindowCall;
+use super::{WindowCall, read_keyed_batches};
 use super::frames::get_bound_offset;
 use super::partitions::{Chunk, Division, PART_ROW_COUNT, Partitions, read_partitions};
 use crate::batch_buffer::BatchBuffer;
@@ -214,7 +214,8 @@ impl SplitBoundaryRows {
             let row_count = self.reach.get_short_row_counts().map_or(usize::MAX, count_part_rows);
             let division =
                 Division { row_count, byte_count: get_memory_share(context, PART_MEMORY_DIVISOR), overlap: [0, 0] };
-            let chunks = read_partitions(Arc::clone(input), self.keys.clone(), Some(division), Arc::clone(context));
+            let batches = read_keyed_batches(input, &self.keys, Arc::clone(context));
+            let chunks = read_partitions(batches, input.schema(), Some(division), context);
             (chunks.fuse(), BatchBuffer::new(create_side_schema(&input.schema()), context))
         });
         let partitions = match chunks.try_next().await? {

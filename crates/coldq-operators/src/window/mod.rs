@@ -9,6 +9,7 @@ mod frames;
 mod kernels;
 mod large_partition;
 mod partitions;
+mod sort;
 mod task_index;
 #[cfg(test)]
 mod tests;
@@ -17,19 +18,22 @@ use std::sync::Arc;
 
 pub use boundary::{Reach, ReadBoundaryRows, SplitBoundaryRows};
 pub use call::{WindowCall, get_window_expressions};
-use coldq_fragment::{BatchStream, Plan};
+use coldq_fragment::{BatchStream, Expression, Plan};
 use datafusion::arrow::array::RecordBatch;
 use datafusion::error::Result;
 use datafusion::execution::TaskContext;
 use datafusion::physical_plan::InputOrderMode;
+use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::windows::BoundedWindowAggExec;
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 pub use task_index::AppendTaskIndex;
 
 use self::frames::FrameCache;
 use self::large_partition::compute_large_partition;
-use self::partitions::{Chunk, Division, PART_ROW_COUNT, Partitions, read_partitions};
+use self::partitions::{Chunk, Division, KeyedBatch, KeyedBatchStream, PART_ROW_COUNT, Partitions, find_partition_starts, read_partitions};
+use self::sort::PartitionSort;
 use crate::batches::split_into_batches;
+use crate::specialize::get_specialized_node;
 
 /// True if `node` is a window node whose input has each partition's rows together.
 pub(crate) fn is_supported(node: &Plan) -> bool {
@@ -46,15 +50,42 @@ fn find_division(node: &Plan) -> Option<Division> {
 }
 
 pub(crate) fn run_window(node: Plan, context: Arc<TaskContext>) -> BatchStream {
-    let keys = get_window_expressions(&node).expect("is_supported checked the type")[0].partition_by().to_vec();
-    let chunks = read_partitions(Arc::clone(node.children()[0]), keys, find_division(&node), Arc::clone(&context));
+    let batch_size = context.session_config().batch_size();
+    compute_window_batches(node, context).map_ok(move |batch| split_into_batches(batch.rows, batch_size)).try_flatten().boxed()
+}
+
+fn get_partition_keys(node: &Plan) -> Option<&[Expression]> {
+    Some(get_window_expressions(node)?[0].partition_by())
+}
+
+/// Returns the rows of `plan`, which has those with equal `keys` together. A sort or a window knows their partitions.
+fn read_keyed_batches(plan: &Plan, keys: &[Expression], context: Arc<TaskContext>) -> KeyedBatchStream {
+    if let Some(node) = get_specialized_node(plan) {
+        if let Some(sort) = node.downcast_ref::<SortExec>().and_then(|sort| PartitionSort::detect(sort, keys)) {
+            return sort.sort_rows(Arc::clone(node), keys.to_vec(), context).try_flatten_stream().boxed();
+        }
+        if get_partition_keys(node) == Some(keys) {
+            return compute_window_batches(Arc::clone(node), context);
+        }
+    }
+    let plan = Arc::clone(plan);
+    find_partition_starts(stream::once(async move { plan.execute(0, context) }).try_flatten().boxed(), keys.to_vec())
+}
+
+fn compute_window_batches(node: Plan, context: Arc<TaskContext>) -> KeyedBatchStream {
+    let (input, keys) = (node.children()[0], get_partition_keys(&node).expect("is_supported checked the type").to_vec());
+    let batches = read_keyed_batches(input, &keys, Arc::clone(&context));
+    let chunks = read_partitions(batches, input.schema(), find_division(&node), &context);
     let process_chunk = move |chunk: Result<Chunk>| match chunk? {
-        Chunk::Partitions(partitions) => Result::<_>::Ok(split_into_batches(
-            compute_windows(&node, &partitions)?,
-            context.session_config().batch_size(),
-        )),
+        Chunk::Partitions(partitions) => {
+            let rows = compute_windows(&node, &partitions)?;
+            let starts = partitions.ranges[usize::from(partitions.is_continued)..].iter().map(|range| range.start);
+            let batch = KeyedBatch { rows, starts: starts.collect(), is_closed: partitions.is_closed };
+            Result::<_>::Ok(stream::iter((batch.rows.num_rows() > 0).then_some(Ok(batch))).boxed())
+        }
         Chunk::TooLarge(batches) => {
-            Ok(compute_large_partition(Arc::clone(&node), batches, Arc::clone(&context)).try_flatten_stream().boxed())
+            let batches = compute_large_partition(Arc::clone(&node), batches, Arc::clone(&context));
+            Ok(find_partition_starts(batches.try_flatten_stream().boxed(), Vec::new()))
         }
     };
     chunks.map(process_chunk).try_flatten().boxed()

@@ -1,9 +1,8 @@
 //! Regroups a sorted stream into chunks of whole window partitions.
 
 use std::ops::Range;
-use std::sync::Arc;
 
-use coldq_fragment::{BatchStream, Expression, Plan, evaluate_expressions};
+use coldq_fragment::{BatchStream, Expression, evaluate_expressions};
 use datafusion::arrow::array::{ArrayRef, RecordBatch};
 use datafusion::arrow::compute::{concat_batches, partition};
 use datafusion::arrow::datatypes::SchemaRef;
@@ -13,6 +12,7 @@ use datafusion::execution::TaskContext;
 use futures::channel::oneshot;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 
 use crate::get_slice_memory_size;
 use crate::spill::MemoryBudget;
@@ -20,8 +20,8 @@ use crate::spill::MemoryBudget;
 /// The memory for a row's frames and intermediate results.
 const WORKING_BYTES_PER_ROW: usize = 48;
 
-/// Parts of this many rows stay in the cache.
-pub(super) const PART_ROW_COUNT: usize = 16 * 1024;
+/// A part that ends with the batch that takes it past this many rows stays in the cache.
+pub(super) const PART_ROW_COUNT: usize = 6 * 1024;
 
 /// How a large partition is divided. Each part is reported as a partition.
 #[derive(Debug, Clone, Copy)]
@@ -39,6 +39,32 @@ pub(super) struct Partitions {
     pub ranges: Vec<Range<usize>>,
     /// The rows other than those that are repeated from another chunk.
     pub own_rows: Range<usize>,
+    /// True if the first partition began in an earlier chunk.
+    pub is_continued: bool,
+    /// True if the last partition is known to end here.
+    pub is_closed: bool,
+}
+
+/// Rows of a stream that has the rows of each partition together. There is at least one.
+pub(super) struct KeyedBatch {
+    pub rows: RecordBatch,
+    /// The rows at which a partition begins.
+    pub starts: Vec<usize>,
+    /// True if the last partition is known to end here.
+    pub is_closed: bool,
+}
+
+pub(super) type KeyedBatchStream = BoxStream<'static, Result<KeyedBatch>>;
+
+impl KeyedBatch {
+    /// Removes and returns the rows from `start` on, at which a partition begins.
+    fn split_off(&mut self, start: usize) -> Self {
+        let mut starts = self.starts.split_off(self.starts.partition_point(|&other| other < start));
+        starts.iter_mut().for_each(|other| *other -= start);
+        let rows = self.rows.slice(start, self.rows.num_rows() - start);
+        self.rows = self.rows.slice(0, start);
+        Self { rows, starts, is_closed: std::mem::replace(&mut self.is_closed, true) }
+    }
 }
 
 pub(super) enum Chunk {
@@ -55,10 +81,27 @@ pub(super) fn find_runs(columns: &[ArrayRef], row_count: usize) -> Result<Vec<Ra
     Ok(partition(&columns.iter().map(normalize_floats).collect::<Vec<_>>())?.ranges())
 }
 
+/// Marks the partitions of `batches`, which have the rows with equal `keys` together.
+pub(super) fn find_partition_starts(batches: BatchStream, keys: Vec<Expression>) -> KeyedBatchStream {
+    let mut last_row: Option<RecordBatch> = None;
+    let mark_batch = move |rows: Result<RecordBatch>| {
+        let rows = rows?;
+        let find_key_runs = |rows: &RecordBatch| find_runs(&evaluate_expressions(&keys, rows)?, rows.num_rows());
+        let is_continued = match last_row.replace(rows.slice(rows.num_rows() - 1, 1)) {
+            Some(row) => find_key_runs(&concat_batches(rows.schema_ref(), &[row, rows.slice(0, 1)])?)?.len() == 1,
+            None => false,
+        };
+        let starts = find_key_runs(&rows)?[usize::from(is_continued)..].iter().map(|run| run.start).collect();
+        Ok(KeyedBatch { rows, starts, is_closed: false })
+    };
+    batches.try_filter(|rows| std::future::ready(rows.num_rows() > 0)).map(mark_batch).boxed()
+}
+
 struct PartitionReader {
-    batches: BatchStream,
+    batches: KeyedBatchStream,
+    /// Rows that precede those of `batches`.
+    unread_batch: Option<KeyedBatch>,
     schema: SchemaRef,
-    keys: Vec<Expression>,
     /// The rows so far of the last partition.
     open_batches: Vec<RecordBatch>,
     open_byte_count: usize,
@@ -67,36 +110,33 @@ struct PartitionReader {
     open_row_count: usize,
     /// The open rows that the previous chunk had as its own.
     repeated_row_count: usize,
+    /// True if the previous chunk has rows of the open partition.
+    is_continued: bool,
 }
 
 impl PartitionReader {
-    fn continues_open_partition(&self, batch: &RecordBatch) -> Result<bool> {
-        let Some(open_batch) = self.open_batches.last() else { return Ok(false) };
-        let rows = concat_batches(&self.schema, &[open_batch.slice(open_batch.num_rows() - 1, 1), batch.slice(0, 1)])?;
-        Ok(find_runs(&evaluate_expressions(&self.keys, &rows)?, 2)?.len() == 1)
-    }
-
-    /// Returns the open rows and `last_rows`, where `starts` are the offsets in `last_rows` at which a partition starts.
-    fn close_partitions(&mut self, last_rows: Option<RecordBatch>, starts: &[usize]) -> Result<Partitions> {
-        let open_row_count = std::mem::take(&mut self.open_row_count);
-        self.open_batches.extend(last_rows);
+    /// Returns the open rows, whose partitions after the first begin at `starts`.
+    fn close_partitions(&mut self, starts: &[usize]) -> Result<Partitions> {
         let rows = concat_batches(&self.schema, &std::mem::take(&mut self.open_batches))?;
-        self.open_byte_count = 0;
-        let offsets = [0].into_iter().chain(starts.iter().map(|start| open_row_count + start)).chain([rows.num_rows()]);
-        let ranges = itertools::Itertools::tuple_windows(offsets)
-            .map(|(start, end)| start..end)
-            .filter(|range| !range.is_empty())
-            .collect();
-        Ok(Partitions { own_rows: std::mem::take(&mut self.repeated_row_count)..rows.num_rows(), rows, ranges })
+        (self.open_row_count, self.open_byte_count) = (0, 0);
+        let offsets = [0].into_iter().chain(starts.iter().copied()).chain([rows.num_rows()]);
+        Ok(Partitions {
+            own_rows: std::mem::take(&mut self.repeated_row_count)..rows.num_rows(),
+            rows,
+            ranges: offsets.dedup().tuple_windows().map(|(start, end)| start..end).collect(),
+            is_continued: std::mem::take(&mut self.is_continued),
+            is_closed: true,
+        })
     }
 
     /// Returns the open rows as a part, and keeps those open that the next part repeats or owns.
     fn close_part(&mut self, [before_count, after_count]: [usize; 2]) -> Result<Partitions> {
-        let mut part = self.close_partitions(None, &[])?;
+        let mut part = Partitions { is_closed: false, ..self.close_partitions(&[])? };
         part.own_rows.end -= after_count;
         (self.open_row_count, self.repeated_row_count) = (before_count + after_count, before_count);
         let kept_rows = part.rows.slice(part.rows.num_rows() - self.open_row_count, self.open_row_count);
         self.open_batches.extend((self.open_row_count > 0).then_some(kept_rows));
+        self.is_continued = true;
         Ok(part)
     }
 
@@ -104,46 +144,44 @@ impl PartitionReader {
     fn stream_open_partition(&mut self) -> BatchStream {
         let open_batches = std::mem::take(&mut self.open_batches);
         (self.open_row_count, self.open_byte_count) = (0, 0);
-        let (sender, receiver) = oneshot::channel::<BatchStream>();
+        let (sender, receiver) = oneshot::channel::<KeyedBatchStream>();
         let later_batches = stream::once(receiver).flat_map(|input| input.unwrap_or_else(|_| stream::empty().boxed()));
         let input = std::mem::replace(&mut self.batches, later_batches.boxed());
-        let (keys, first_row) = (self.keys.clone(), open_batches[0].slice(0, 1));
-        let read_batch = async |state: Option<(BatchStream, oneshot::Sender<_>, Vec<Expression>, RecordBatch)>| {
-            let Some((mut input, sender, keys, first_row)) = state else { return Ok(None) };
-            let Some(batch) = input.try_next().await? else { return Ok(None) };
-            let rows = concat_batches(batch.schema_ref(), [&first_row, &batch])?;
-            let row_count = find_runs(&evaluate_expressions(&keys, &rows)?, rows.num_rows())?[0].len() - 1;
-            if row_count == batch.num_rows() {
-                return Ok(Some((batch, Some((input, sender, keys, first_row)))));
-            }
-            let later_rows = batch.slice(row_count, batch.num_rows() - row_count);
+        let read_batch = async |state: Option<(KeyedBatchStream, oneshot::Sender<_>)>| {
+            let Some((mut input, sender)) = state else { return Ok(None) };
+            let Some(mut batch) = input.try_next().await? else { return Ok(None) };
+            let Some(&row_count) = batch.starts.first() else { return Ok(Some((batch.rows, Some((input, sender))))) };
+            let later_rows = batch.split_off(row_count);
             // The receiver is gone only if the window's output was dropped.
             let _ = sender.send(stream::iter([Ok(later_rows)]).chain(input).boxed());
-            Ok(Some((batch.slice(0, row_count), None)))
+            Ok(Some((batch.rows, None)))
         };
-        let remaining_batches = stream::try_unfold(Some((input, sender, keys, first_row)), read_batch);
+        let remaining_batches = stream::try_unfold(Some((input, sender)), read_batch);
         stream::iter(open_batches).map(Ok).chain(remaining_batches).boxed()
     }
 
+    async fn read_batch(&mut self) -> Result<Option<KeyedBatch>> {
+        match self.unread_batch.take() {
+            Some(batch) => Ok(Some(batch)),
+            None => self.batches.try_next().await,
+        }
+    }
+
     async fn read_chunk(&mut self) -> Result<Option<Chunk>> {
-        while let Some(mut batch) = self.batches.try_next().await? {
-            if batch.num_rows() == 0 {
-                continue;
+        while let Some(mut batch) = self.read_batch().await? {
+            // Only the rows of a partition that spans batches are copied.
+            let end = match self.open_batches.is_empty() {
+                true => batch.starts.last().filter(|&&start| start > 0 && !batch.is_closed),
+                false => batch.starts.first(),
+            };
+            self.unread_batch = end.copied().map(|end| batch.split_off(end));
+            self.is_continued &= batch.starts.first() != Some(&0);
+            self.open_row_count += batch.rows.num_rows();
+            self.open_batches.extend((batch.rows.num_rows() > 0).then(|| batch.rows.clone()));
+            if batch.is_closed {
+                return Ok(Some(Chunk::Partitions(self.close_partitions(&batch.starts)?)));
             }
-            let runs = find_runs(&evaluate_expressions(&self.keys, &batch)?, batch.num_rows())?;
-            let skipped_count = usize::from(self.open_batches.is_empty() || self.continues_open_partition(&batch)?);
-            let starts: Vec<usize> = runs[skipped_count..].iter().map(|run| run.start).collect();
-            let mut chunk = None;
-            if let Some(&last_start) = starts.last() {
-                chunk = Some(Chunk::Partitions(self.close_partitions(Some(batch.slice(0, last_start)), &starts)?));
-                batch = batch.slice(last_start, batch.num_rows() - last_start);
-            }
-            self.open_byte_count += 2 * get_slice_memory_size(&batch)? + WORKING_BYTES_PER_ROW * batch.num_rows();
-            self.open_row_count += batch.num_rows();
-            self.open_batches.push(batch);
-            if chunk.is_some() {
-                return Ok(chunk);
-            }
+            self.open_byte_count += 2 * get_slice_memory_size(&batch.rows)? + WORKING_BYTES_PER_ROW * batch.rows.num_rows();
             let has_memory = self.budget.try_resize(self.open_byte_count);
             if let Some(Division { row_count, byte_count, overlap }) = self.division {
                 let is_full = self.open_row_count > row_count || self.open_byte_count > byte_count || !has_memory;
@@ -156,30 +194,27 @@ impl PartitionReader {
             }
         }
         self.batches = stream::empty().boxed();
-        (!self.open_batches.is_empty()).then(|| self.close_partitions(None, &[]).map(Chunk::Partitions)).transpose()
+        (!self.open_batches.is_empty()).then(|| self.close_partitions(&[]).map(Chunk::Partitions)).transpose()
     }
 }
 
-/// `input` must have the rows with equal `keys` together.
 pub(super) fn read_partitions(
-    input: Plan,
-    keys: Vec<Expression>,
+    batches: KeyedBatchStream,
+    schema: SchemaRef,
     division: Option<Division>,
-    context: Arc<TaskContext>,
+    context: &TaskContext,
 ) -> BoxStream<'static, Result<Chunk>> {
-    let budget = MemoryBudget::new("WindowPartitions", &context);
-    let schema = input.schema();
-    let batches = stream::once(async move { input.execute(0, context) }).try_flatten().boxed();
     let reader = PartitionReader {
         batches,
+        unread_batch: None,
         schema,
-        keys,
         open_batches: Vec::new(),
         open_byte_count: 0,
-        budget,
+        budget: MemoryBudget::new("WindowPartitions", context),
         division,
         open_row_count: 0,
         repeated_row_count: 0,
+        is_continued: false,
     };
     stream::try_unfold(reader, async |mut reader| Ok(reader.read_chunk().await?.map(|chunk| (chunk, reader)))).boxed()
 }

@@ -1,0 +1,214 @@
+//! Sorts and gathers the rows of one chunk.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use datafusion::arrow::array::{Array, ArrayRef, RecordBatch, UInt32Array};
+use datafusion::arrow::compute::{SortOptions, interleave};
+use datafusion::error::Result;
+use itertools::Itertools;
+
+use super::layout::Chunk;
+use super::{PartitionSort, StoredBatch, create_sort_keys, create_unnamed_batch};
+use crate::packed_sort::sort_row_indices;
+use crate::spill::MemoryBudget;
+use crate::time_encoding::fits_in_i64;
+use crate::window::partitions::KeyedBatch;
+
+/// A partition with more rows than this may have sorted runs that are worth merging, such as one for each file.
+const MIN_MERGED_ROW_COUNT: usize = 256;
+
+/// An index into the batches of a chunk, and a row of that batch.
+type RowLocation = (usize, usize);
+
+pub(super) struct ChunkSorter {
+    sort: PartitionSort,
+    /// A batch is dropped after its last slice.
+    batches: Vec<Option<StoredBatch>>,
+    unread_slice_counts: Vec<usize>,
+    key_values: RecordBatch,
+    key_ranks: Vec<u32>,
+    budget: MemoryBudget,
+    /// The mean of all batches.
+    batch_byte_count: usize,
+}
+
+/// The rows of a chunk as integers that sort like their times: the leading bits of the time, then the row's index.
+struct Entries {
+    values: Vec<u64>,
+    index_mask: u64,
+    /// True if rows with different times have different leading bits.
+    is_exact: bool,
+    /// The rows of each key in `values`, with its identifier.
+    partitions: Vec<(Range<usize>, u32)>,
+}
+
+impl ChunkSorter {
+    /// `budget` has `byte_count` bytes for `batches`, and more for the largest chunk.
+    pub fn new(
+        sort: PartitionSort,
+        batches: Vec<StoredBatch>,
+        chunks: &[Chunk],
+        key_values: RecordBatch,
+        key_ranks: Vec<u32>,
+        budget: MemoryBudget,
+        byte_count: usize,
+    ) -> Self {
+        let mut unread_slice_counts = vec![0; batches.len()];
+        chunks.iter().flat_map(|chunk| &chunk.slices).for_each(|&(index, _)| unread_slice_counts[index] += 1);
+        let batch_byte_count = byte_count / batches.len();
+        let batches = batches.into_iter().map(Some).collect();
+        Self { sort, batches, unread_slice_counts, key_values, key_ranks, budget, batch_byte_count }
+    }
+
+    pub fn sort_chunks(mut self, chunks: Vec<Chunk>) -> impl Iterator<Item = Result<KeyedBatch>> {
+        let (mut chunks, mut next_rank) = (chunks.into_iter().peekable(), 0);
+        std::iter::from_fn(move || {
+            let chunk = chunks.next()?;
+            let is_continued = std::mem::replace(&mut next_rank, chunk.ranks.end) > chunk.ranks.start;
+            let is_closed = chunks.peek().is_none_or(|next| next.ranks.start == chunk.ranks.end);
+            Some(self.sort_chunk(&chunk).map(|(rows, mut starts)| {
+                starts.drain(..usize::from(is_continued));
+                self.release_batches(&chunk);
+                KeyedBatch { rows, starts, is_closed }
+            }))
+        })
+    }
+
+    fn release_batches(&mut self, chunk: &Chunk) {
+        for &(batch_index, _) in &chunk.slices {
+            self.unread_slice_counts[batch_index] -= 1;
+            if self.unread_slice_counts[batch_index] == 0 {
+                self.batches[batch_index] = None;
+                self.budget.release_bytes(self.batch_byte_count);
+            }
+        }
+    }
+
+    /// Returns the sorted rows, and the first row of each key.
+    fn sort_chunk(&self, chunk: &Chunk) -> Result<(RecordBatch, Vec<usize>)> {
+        let get_batch = |&(index, _): &(usize, _)| self.batches[index].as_ref().expect("the batch has an unread slice");
+        let sources = chunk.slices.iter().map(get_batch).collect_vec();
+        let mut locations = Vec::with_capacity(chunk.row_count);
+        for (source_index, (_, rows)) in (0_u32..).zip(&chunk.slices) {
+            locations.extend((rows.start as u32..rows.end as u32).map(|row_index| (source_index, row_index)));
+        }
+        let mut entries = self.create_entries(chunk, &sources);
+        for (rows, _) in &entries.partitions {
+            match &mut entries.values[rows.clone()] {
+                values if values.len() >= MIN_MERGED_ROW_COUNT => values.sort(),
+                values => values.sort_unstable(),
+            }
+        }
+        let locate_row = |&entry: &u64| {
+            let (source_index, row_index) = locations[(entry & entries.index_mask) as usize];
+            (source_index as usize, row_index as usize)
+        };
+        let mut sorted_locations = entries.values.iter().map(locate_row).collect_vec();
+        self.sort_tied_rows(&entries, &sources, &mut sorted_locations)?;
+
+        let gather = |column_index| gather_column(&sources, column_index, &sorted_locations);
+        let columns = (0..self.sort.stored_columns.len()).map(gather).try_collect()?;
+        let mut key_ids = Vec::with_capacity(chunk.row_count);
+        entries.partitions.iter().for_each(|(rows, key_id)| key_ids.resize(rows.end, *key_id));
+        let rows = self.sort.restore_rows(columns, &self.key_values, &UInt32Array::from(key_ids))?;
+        Ok((rows, entries.partitions.iter().map(|(rows, _)| rows.start).collect()))
+    }
+
+    /// Returns the entries grouped by key, and in input order within each key.
+    fn create_entries(&self, chunk: &Chunk, sources: &[&StoredBatch]) -> Entries {
+        let (mut times, mut key_ids) = (Vec::with_capacity(chunk.row_count), Vec::with_capacity(chunk.row_count));
+        for (source, (_, rows)) in std::iter::zip(sources, &chunk.slices) {
+            times.extend_from_slice(&source.times[rows.clone()]);
+            key_ids.extend_from_slice(&source.key_ids[rows.clone()]);
+        }
+        let (minimum, maximum) =
+            times.iter().fold((i64::MAX, i64::MIN), |(minimum, maximum), &time| (minimum.min(time), maximum.max(time)));
+        let index_bit_count = usize::BITS - chunk.row_count.leading_zeros();
+        let shift = index_bit_count.saturating_sub(maximum.abs_diff(minimum).leading_zeros());
+        let create_entry = |(index, time): (u64, i64)| (time.wrapping_sub(minimum) as u64) >> shift << index_bit_count | index;
+        let entries = (0..).zip(times).map(create_entry);
+
+        let get_key_index = |key_id: u32| (self.key_ranks[key_id as usize] - chunk.ranks.start) as usize;
+        let mut partitions = vec![(0..0, 0); chunk.ranks.len()];
+        let is_grouped = match super::has_long_runs(&key_ids) {
+            true => {
+                let runs = key_ids.chunk_by(PartialEq::eq).map(|run| (get_key_index(run[0]), run)).collect_vec();
+                for &(key_index, run) in &runs {
+                    partitions[key_index] = (0..partitions[key_index].0.end + run.len(), run[0]);
+                }
+                runs.is_sorted_by_key(|(key_index, _)| *key_index)
+            }
+            false => {
+                for &key_id in &key_ids {
+                    let partition = &mut partitions[get_key_index(key_id)];
+                    *partition = (0..partition.0.end + 1, key_id);
+                }
+                false
+            }
+        };
+        let mut start = 0;
+        for (rows, _) in &mut partitions {
+            *rows = start..start + rows.end;
+            start = rows.end;
+        }
+        let values = if is_grouped {
+            entries.collect()
+        } else {
+            let (mut values, mut offsets) = (vec![0; chunk.row_count], partitions.iter().map(|key| key.0.start).collect_vec());
+            for (&key_id, entry) in std::iter::zip(&key_ids, entries) {
+                let offset = &mut offsets[get_key_index(key_id)];
+                values[*offset] = entry;
+                *offset += 1;
+            }
+            values
+        };
+        Entries { values, index_mask: (1 << index_bit_count) - 1, is_exact: shift == 0, partitions }
+    }
+
+    /// Sorts each run of `locations` whose entries have equal leading bits by the order keys.
+    fn sort_tied_rows(&self, entries: &Entries, sources: &[&StoredBatch], locations: &mut [RowLocation]) -> Result<()> {
+        let Some(&(time_column, _)) = self.sort.order_columns.first() else { return Ok(()) };
+        // A NULL is encoded like an extreme value.
+        let is_time_sorted = entries.is_exact
+            && fits_in_i64(sources[0].columns[time_column].data_type())
+            && sources.iter().all(|source| source.columns[time_column].null_count() == 0);
+        let order_columns = &self.sort.order_columns[usize::from(is_time_sorted)..];
+        if order_columns.is_empty() {
+            return Ok(());
+        }
+        // A tied row, and the first row of its run.
+        let (mut tied_rows, mut run_starts): (Vec<usize>, Vec<u32>) = (Vec::new(), Vec::new());
+        for (rows, _) in &entries.partitions {
+            for (row_index, pair) in (rows.start..).zip(entries.values[rows.clone()].windows(2)) {
+                if pair[0] ^ pair[1] <= entries.index_mask {
+                    if tied_rows.last() != Some(&row_index) {
+                        tied_rows.push(row_index);
+                        run_starts.push(row_index as u32);
+                    }
+                    tied_rows.push(row_index + 1);
+                    run_starts.push(run_starts[run_starts.len() - 1]);
+                }
+            }
+        }
+        if tied_rows.is_empty() {
+            return Ok(());
+        }
+        let tied_locations = tied_rows.iter().map(|&row_index| locations[row_index]).collect_vec();
+        let mut columns: Vec<ArrayRef> = vec![Arc::new(UInt32Array::from(run_starts))];
+        for &(column_index, _) in order_columns {
+            columns.push(gather_column(sources, column_index, &tied_locations)?);
+        }
+        let keys = create_sort_keys(&[&[(0, SortOptions::default())], order_columns].concat());
+        let order = sort_row_indices(&create_unnamed_batch(columns, tied_rows.len())?, &keys)?;
+        for (row_index, tied_index) in std::iter::zip(tied_rows, order) {
+            locations[row_index] = tied_locations[tied_index as usize];
+        }
+        Ok(())
+    }
+}
+
+fn gather_column(sources: &[&StoredBatch], column_index: usize, locations: &[RowLocation]) -> Result<ArrayRef> {
+    let arrays: Vec<&dyn Array> = sources.iter().map(|source| source.columns[column_index].as_ref()).collect();
+    Ok(interleave(&arrays, locations)?)
+}

@@ -1,0 +1,133 @@
+//! Divides the sorted order into chunks, and finds the rows of each.
+
+use std::ops::Range;
+
+use datafusion::arrow::array::{ArrayRef, UInt32Array};
+use datafusion::arrow::buffer::ScalarBuffer;
+use datafusion::arrow::compute::take_arrays;
+use datafusion::error::Result;
+use itertools::Itertools;
+
+use super::{StoredBatch, has_long_runs};
+use crate::time_index::compute_key_offsets;
+
+/// A prime, so that the samples do not follow a period of the input.
+pub(super) const SAMPLE_INTERVAL: usize = 251;
+/// A chunk of this many rows stays in the second-level cache.
+const MIN_CHUNK_ROW_COUNT: usize = if cfg!(test) { 300 } else { 8192 };
+/// With more chunks, an interleaved batch would have only a few cache lines for each.
+const MAX_CHUNK_COUNT: usize = 400;
+
+/// Consecutive rows of the sorted order.
+#[derive(Default)]
+pub(super) struct Chunk {
+    /// The ranks of its keys.
+    pub ranks: Range<u32>,
+    /// Batches and their rows, in input order.
+    pub slices: Vec<(usize, Range<usize>)>,
+    pub row_count: usize,
+}
+
+pub(super) struct ChunkLayout {
+    /// By key identifier, like `key_chunks`.
+    key_ranks: Vec<u32>,
+    key_chunks: Vec<Range<u32>>,
+    /// By chunk, like `end_times`.
+    chunk_ranks: Vec<Range<u32>>,
+    /// The exclusive bound of the times in a chunk of a divided key, other than its last chunk.
+    end_times: Vec<i64>,
+}
+
+impl ChunkLayout {
+    /// `key_order` has the key identifiers in sorted order.
+    pub fn new(key_order: &[u32], key_row_counts: &[u32], samples: &mut Vec<(u32, i64)>) -> Self {
+        let row_count: usize = key_row_counts.iter().map(|&count| count as usize).sum();
+        let target_row_count = MIN_CHUNK_ROW_COUNT.max(row_count / MAX_CHUNK_COUNT);
+        let is_divided = |key_id: u32| key_row_counts[key_id as usize] as usize > 2 * target_row_count;
+        samples.retain(|sample| is_divided(sample.0));
+        samples.sort_unstable();
+
+        let (mut key_ranks, mut key_chunks) = (vec![0; key_order.len()], vec![0..0; key_order.len()]);
+        let (mut chunk_ranks, mut end_times): (Vec<Range<u32>>, _) = (Vec::new(), Vec::new());
+        let mut free_row_count = 0;
+        for (rank, &key_id) in (0..).zip(key_order) {
+            let key_row_count = key_row_counts[key_id as usize] as usize;
+            let mut chunk_count = 1;
+            if is_divided(key_id) {
+                let key_samples = &samples[samples.partition_point(|sample| sample.0 < key_id)..];
+                let key_samples = &key_samples[..key_samples.partition_point(|sample| sample.0 == key_id)];
+                let bounds = key_samples.iter().step_by(target_row_count / SAMPLE_INTERVAL).skip(1);
+                end_times.extend(bounds.map(|sample| sample.1).dedup().chain([i64::MAX]));
+                chunk_count = (end_times.len() - chunk_ranks.len()) as u32;
+                chunk_ranks.resize(end_times.len(), rank..rank + 1);
+                free_row_count = 0;
+            } else if let Some(ranks) = chunk_ranks.last_mut().filter(|_| free_row_count > key_row_count / 2) {
+                ranks.end += 1;
+                free_row_count = free_row_count.saturating_sub(key_row_count);
+            } else {
+                chunk_ranks.push(rank..rank + 1);
+                end_times.push(i64::MAX);
+                free_row_count = target_row_count.saturating_sub(key_row_count);
+            }
+            key_ranks[key_id as usize] = rank;
+            key_chunks[key_id as usize] = chunk_ranks.len() as u32 - chunk_count..chunk_ranks.len() as u32;
+        }
+        Self { key_ranks, key_chunks, chunk_ranks, end_times }
+    }
+
+    pub fn into_key_ranks(self) -> Vec<u32> {
+        self.key_ranks
+    }
+
+    /// Returns the chunk of each row. `cursors` has the chunk of each key's previous row.
+    fn find_chunks(&self, batch: &StoredBatch, cursors: &mut [u32]) -> Vec<u32> {
+        let find_chunk = |(&key_id, &time): (&u32, &i64)| {
+            let (Range { start, end }, cursor) = (&self.key_chunks[key_id as usize], &mut cursors[key_id as usize]);
+            let is_after = (*cursor + 1 < *end) & (time >= self.end_times[*cursor as usize]);
+            let is_before = (*cursor > *start) & (time < self.end_times[cursor.saturating_sub(1) as usize]);
+            if is_after | is_before {
+                let bounds = &self.end_times[*start as usize..*end as usize - 1];
+                *cursor = start + bounds.partition_point(|&bound| bound <= time) as u32;
+            }
+            *cursor
+        };
+        std::iter::zip(&batch.key_ids, batch.times.iter()).map(find_chunk).collect()
+    }
+
+    /// Returns `batches` with their rows grouped by chunk, and the chunks that have rows.
+    pub fn group_rows(
+        &self,
+        mut batches: Vec<StoredBatch>,
+        encode_times: impl Fn(&[ArrayRef], usize) -> Result<ScalarBuffer<i64>>,
+    ) -> Result<(Vec<StoredBatch>, Vec<Chunk>)> {
+        let mut chunks = self.chunk_ranks.iter().map(|ranks| Chunk { ranks: ranks.clone(), ..Chunk::default() }).collect_vec();
+        let mut cursors = self.key_chunks.iter().map(|chunks| chunks.start).collect_vec();
+        for (batch_index, batch) in batches.iter_mut().enumerate() {
+            let row_chunks = self.find_chunks(batch, &mut cursors);
+            let mut start = 0;
+            let mut add_slice = |chunk_index: u32, row_count: usize| {
+                let chunk = &mut chunks[chunk_index as usize];
+                chunk.slices.extend((row_count > 0).then_some((batch_index, start..start + row_count)));
+                chunk.row_count += row_count;
+                start += row_count;
+            };
+            if has_long_runs(&row_chunks) {
+                row_chunks.chunk_by(PartialEq::eq).for_each(|run| add_slice(run[0], run.len()));
+                continue;
+            }
+            let mut offsets = compute_key_offsets(row_chunks.iter(), self.chunk_ranks.len());
+            (0..).zip(offsets.windows(2)).for_each(|(index, ends)| add_slice(index, (ends[1] - ends[0]) as usize));
+            let mut row_indices = vec![0; row_chunks.len()];
+            for (row_index, &chunk_index) in (0..).zip(&row_chunks) {
+                let offset = &mut offsets[chunk_index as usize];
+                row_indices[*offset as usize] = row_index;
+                *offset += 1;
+            }
+            batch.key_ids = row_indices.iter().map(|&row_index| batch.key_ids[row_index as usize]).collect();
+            batch.columns = take_arrays(&batch.columns, &UInt32Array::from(row_indices), None)?;
+            batch.times = encode_times(&batch.columns, row_chunks.len())?;
+        }
+        chunks.retain(|chunk| chunk.row_count > 0);
+        Ok((batches, chunks))
+    }
+}
