@@ -8,6 +8,7 @@ mod batch_buffer;
 mod batches;
 pub mod capture;
 pub mod cells;
+mod co_moment;
 mod external_sort;
 mod hash_aggregate;
 mod hash_join;
@@ -26,6 +27,7 @@ use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::error::Result;
 
+pub use crate::co_moment::CoMomentState;
 pub use crate::specialize::specialize_node;
 
 /// The codecs of the scan and of this crate's nodes.
@@ -39,6 +41,7 @@ pub const NODE_CODECS: &[&dyn NodeCodec] = &[
     OperatorCodec::<capture::ReadCapturedColumns>::INSTANCE,
     OperatorCodec::<cells::RouteToCells>::INSTANCE,
     OperatorCodec::<window::AppendTaskIndex>::INSTANCE,
+    OperatorCodec::<window::KeepTopRows>::INSTANCE,
     OperatorCodec::<window::ReadBoundaryRows>::INSTANCE,
     OperatorCodec::<window::SplitBoundaryRows>::INSTANCE,
 ];

@@ -6,8 +6,9 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use coldq_fragment::{Expression, Plan};
+use coldq_fragment::{Expression, Operator, Plan};
 use coldq_operators::band::BandJoin;
+use coldq_operators::window::KeepTopRows;
 use datafusion::arrow::array::{ArrayRef, Int64Array, RecordBatch, new_null_array};
 use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
@@ -105,6 +106,10 @@ impl CardinalityEstimator {
                     Precision::Inexact(self.estimate_distinct_count(&[key], aggregate.input())? as usize);
             }
             row_count = Some(group_count.max(1.0));
+        } else if let Some(operator) = KeepTopRows::find_in(node) {
+            let key_count = self.estimate_distinct_count(&operator.keys, node.children()[0])?;
+            statistics.column_statistics.clone_from(&inputs[0].column_statistics);
+            row_count = Some(key_count * operator.rank_limit as f64);
         } else if BandJoin::detect(node)?.is_some() {
             row_count = Some(input_row_counts[0].max(input_row_counts[1]) * BAND_MATCHES_PER_ROW);
         } else if let Some(join) = node.downcast_ref::<HashJoinExec>() {

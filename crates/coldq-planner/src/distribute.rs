@@ -6,8 +6,9 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use coldq_fragment::{Plan, replace_children};
+use coldq_fragment::{Operator, Plan, replace_children};
 use coldq_operators::asof::AsofJoinExec;
+use coldq_operators::window::KeepTopRows;
 use coldq_scan::TableScanExec;
 use datafusion::error::Result;
 use datafusion::physical_plan::ExecutionPlanProperties;
@@ -122,6 +123,8 @@ impl Distributor {
             self.distribute_window(node, window.window_expr(), demand)
         } else if let Some(window) = node.downcast_ref::<WindowAggExec>() {
             self.distribute_window(node, window.window_expr(), demand)
+        } else if let Some(operator) = KeepTopRows::find_in(node) {
+            self.distribute_top_rows(node, operator)
         } else if let Some(join) = node.downcast_ref::<AsofJoinExec>() {
             self.distribute_asof_join(join, demand)
         } else if node.is::<UnionExec>() {

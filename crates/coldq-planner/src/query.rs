@@ -19,6 +19,7 @@ use crate::explain::describe_stages;
 use crate::scan::summarize_scans;
 use crate::stages::FinishedStages;
 use crate::union::relabel_fragment;
+use crate::window::rewrite_rank_filters;
 
 #[derive(Debug, Clone, Copy, Default)]
 pub struct PlanOptions {
@@ -54,7 +55,7 @@ pub fn plan_stages(query: &PlannedQuery, options: &PlanOptions) -> Result<Distri
             return plan_err!("the number of {name} must be between 1 and {maximum}, not {value}");
         }
     }
-    let plan = rewrite_asof_joins(Arc::clone(&query.plan))?;
+    let plan = rewrite_rank_filters(rewrite_asof_joins(Arc::clone(&query.plan))?)?;
     let scans = summarize_scans(&plan)?;
     // Without rows to scan there is nothing to scale the widths by.
     let width_policy = options.worker_count.filter(|_| scans.largest_scan_seconds > 0.0).map_or(

@@ -27,9 +27,9 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
-use super::{WindowCall, read_keyed_batches};
 use super::frames::get_bound_offset;
 use super::partitions::{Chunk, Division, PART_ROW_COUNT, Partitions, read_partitions};
+use super::{WindowCall, read_keyed_batches};
 use crate::batch_buffer::BatchBuffer;
 use crate::batches::split_into_batches;
 use crate::spill::get_memory_share;

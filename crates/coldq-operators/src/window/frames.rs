@@ -4,16 +4,19 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use coldq_fragment::{evaluate_expressions, evaluate_to_array};
-use datafusion::arrow::array::{Array, AsArray};
+use datafusion::arrow::array::{Array, AsArray, BooleanBufferBuilder, make_comparator};
+use datafusion::arrow::buffer::BooleanBuffer;
+use datafusion::arrow::compute::SortOptions;
+use datafusion::arrow::compute::kernels::cmp::distinct;
 use datafusion::arrow::datatypes::Int64Type;
 use datafusion::common::ScalarValue;
+use datafusion::common::float_semantics::normalize_floats;
 use datafusion::error::Result;
 use datafusion::logical_expr::{WindowFrame, WindowFrameBound, WindowFrameUnits};
 use datafusion::physical_expr::PhysicalSortExpr;
 use datafusion::physical_plan::WindowExpr;
-use itertools::Itertools;
 
-use super::partitions::{Partitions, find_runs};
+use super::partitions::Partitions;
 
 /// Row `i` has the frame `starts[i]..ends[i]`. Neither sequence decreases, and no start exceeds its end.
 pub(super) struct Frames {
@@ -43,12 +46,10 @@ pub(super) fn get_bound_offset(bound: &WindowFrameBound) -> Option<Option<i64>> 
     }
 }
 
-type PeerGroups = Rc<[Range<usize>]>;
-
 /// The frames and peer groups of one chunk, shared by the functions that have equal ones.
 pub(super) struct FrameCache<'a> {
     partitions: &'a Partitions,
-    peers: Vec<(Vec<PhysicalSortExpr>, PeerGroups)>,
+    peers: Vec<(Vec<PhysicalSortExpr>, BooleanBuffer)>,
     frames: Vec<(Vec<PhysicalSortExpr>, WindowFrame, Rc<Frames>)>,
 }
 
@@ -57,17 +58,31 @@ impl<'a> FrameCache<'a> {
         Self { partitions, peers: Vec::new(), frames: Vec::new() }
     }
 
-    /// Returns the runs of rows that are in one partition and tie in `ordering`.
-    pub fn get_peer_groups(&mut self, ordering: &[PhysicalSortExpr]) -> Result<PeerGroups> {
-        if let Some((_, groups)) = self.peers.iter().find(|(other, _)| other == ordering) {
-            return Ok(Rc::clone(groups));
+    /// Returns the first row of each run of rows that are in one partition and tie in `ordering`.
+    pub fn get_peer_starts(&mut self, ordering: &[PhysicalSortExpr]) -> Result<BooleanBuffer> {
+        if let Some((_, starts)) = self.peers.iter().find(|(other, _)| other == ordering) {
+            return Ok(starts.clone());
         }
         let Partitions { rows, ranges, .. } = self.partitions;
-        let runs = find_runs(&evaluate_expressions(ordering.iter().map(|key| &key.expr), rows)?, rows.num_rows())?;
-        let ends = runs.iter().map(|run| run.end).merge(ranges.iter().map(|range| range.end)).dedup();
-        let groups: Rc<[_]> = [0].into_iter().chain(ends).tuple_windows().map(|(start, end)| start..end).collect();
-        self.peers.push((ordering.to_vec(), Rc::clone(&groups)));
-        Ok(groups)
+        let mut changes = BooleanBuffer::new_unset(rows.num_rows() - 1);
+        for column in evaluate_expressions(ordering.iter().map(|key| &key.expr), rows)? {
+            let (column, change_count) = (normalize_floats(&column), changes.len());
+            let (earlier, later) = (column.slice(0, change_count), column.slice(1, change_count));
+            changes |= &match column.data_type().is_nested() {
+                true => {
+                    let compare_rows = make_comparator(&earlier, &later, SortOptions::default())?;
+                    BooleanBuffer::collect_bool(change_count, |row_index| compare_rows(row_index, row_index).is_ne())
+                }
+                false => distinct(&earlier, &later)?.into_parts().0,
+            };
+        }
+        let mut starts = BooleanBufferBuilder::new(rows.num_rows());
+        starts.append(true);
+        starts.append_buffer(&changes);
+        ranges.iter().for_each(|range| starts.set_bit(range.start, true));
+        let starts = starts.finish();
+        self.peers.push((ordering.to_vec(), starts.clone()));
+        Ok(starts)
     }
 
     /// Returns `None` for `GROUPS` frames, and for `RANGE` offsets from a key that is not a 64-bit integer.
@@ -95,7 +110,7 @@ impl<'a> FrameCache<'a> {
         };
         let Partitions { rows, ranges, .. } = self.partitions;
         let mut bounds = Vec::with_capacity(rows.num_rows());
-        let mut fill_group =
+        let fill_group =
             |group: &Range<usize>| bounds.resize(group.end, if is_end { group.end } else { group.start } as u32);
         match (frame.units, offset, ordering) {
             (_, None, _) => ranges.iter().for_each(fill_group),
@@ -106,7 +121,7 @@ impl<'a> FrameCache<'a> {
                     bounds.extend((start..end).map(|row_index| (row_index + offset).max(start).min(end) as u32));
                 }
             }
-            (_, Some(0), _) => self.get_peer_groups(ordering)?.iter().for_each(&mut fill_group),
+            (_, Some(0), _) => bounds = find_peer_bounds(&self.get_peer_starts(ordering)?, is_end),
             (WindowFrameUnits::Range, Some(offset), [key]) => {
                 let array = evaluate_to_array(&key.expr, rows)?;
                 let Some(values) = array.as_primitive_opt::<Int64Type>() else { return Ok(None) };
@@ -133,6 +148,17 @@ impl<'a> FrameCache<'a> {
         }
         Ok(Some(bounds))
     }
+}
+
+/// Returns the first row of each row's peers, or if `is_end` the row after them.
+pub(super) fn find_peer_bounds(peer_starts: &BooleanBuffer, is_end: bool) -> Vec<u32> {
+    let row_count = peer_starts.len();
+    let mut bounds: Vec<u32> = (u32::from(is_end)..row_count as u32 + u32::from(is_end)).collect();
+    // Most rows have no peer, so only the others are visited.
+    for (second_row, end) in (!peer_starts).set_slices() {
+        bounds[second_row - 1..end].fill(if is_end { end } else { second_row - 1 } as u32);
+    }
+    bounds
 }
 
 /// Appends, for each of `rows`, the first row whose distance from it is at least `offset` (if `is_end`: exceeds it).

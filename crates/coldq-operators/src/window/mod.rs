@@ -3,6 +3,7 @@
 //! DataFusion evaluates a frame row by row, through `ScalarValue`s. [`run_window`] replaces its two window nodes on
 //! workers. It has kernels for the common functions and frames, and leaves each other function to DataFusion.
 
+mod aggregates;
 mod boundary;
 mod call;
 mod frames;
@@ -13,6 +14,7 @@ mod sort;
 mod task_index;
 #[cfg(test)]
 mod tests;
+mod top_rows;
 
 use std::sync::Arc;
 
@@ -27,10 +29,13 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::windows::BoundedWindowAggExec;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 pub use task_index::AppendTaskIndex;
+pub use top_rows::KeepTopRows;
 
 use self::frames::FrameCache;
 use self::large_partition::compute_large_partition;
-use self::partitions::{Chunk, Division, KeyedBatch, KeyedBatchStream, PART_ROW_COUNT, Partitions, find_partition_starts, read_partitions};
+use self::partitions::{
+    Chunk, Division, KeyedBatch, KeyedBatchStream, PART_ROW_COUNT, Partitions, find_partition_starts, read_partitions,
+};
 use self::sort::PartitionSort;
 use crate::batches::split_into_batches;
 use crate::specialize::get_specialized_node;
@@ -51,7 +56,10 @@ fn find_division(node: &Plan) -> Option<Division> {
 
 pub(crate) fn run_window(node: Plan, context: Arc<TaskContext>) -> BatchStream {
     let batch_size = context.session_config().batch_size();
-    compute_window_batches(node, context).map_ok(move |batch| split_into_batches(batch.rows, batch_size)).try_flatten().boxed()
+    compute_window_batches(node, context)
+        .map_ok(move |batch| split_into_batches(batch.rows, batch_size))
+        .try_flatten()
+        .boxed()
 }
 
 fn get_partition_keys(node: &Plan) -> Option<&[Expression]> {
@@ -73,7 +81,8 @@ fn read_keyed_batches(plan: &Plan, keys: &[Expression], context: Arc<TaskContext
 }
 
 fn compute_window_batches(node: Plan, context: Arc<TaskContext>) -> KeyedBatchStream {
-    let (input, keys) = (node.children()[0], get_partition_keys(&node).expect("is_supported checked the type").to_vec());
+    let (input, keys) =
+        (node.children()[0], get_partition_keys(&node).expect("is_supported checked the type").to_vec());
     let batches = read_keyed_batches(input, &keys, Arc::clone(&context));
     let chunks = read_partitions(batches, input.schema(), find_division(&node), &context);
     let process_chunk = move |chunk: Result<Chunk>| match chunk? {

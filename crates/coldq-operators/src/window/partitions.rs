@@ -181,7 +181,8 @@ impl PartitionReader {
             if batch.is_closed {
                 return Ok(Some(Chunk::Partitions(self.close_partitions(&batch.starts)?)));
             }
-            self.open_byte_count += 2 * get_slice_memory_size(&batch.rows)? + WORKING_BYTES_PER_ROW * batch.rows.num_rows();
+            self.open_byte_count +=
+                2 * get_slice_memory_size(&batch.rows)? + WORKING_BYTES_PER_ROW * batch.rows.num_rows();
             let has_memory = self.budget.try_resize(self.open_byte_count);
             if let Some(Division { row_count, byte_count, overlap }) = self.division {
                 let is_full = self.open_row_count > row_count || self.open_byte_count > byte_count || !has_memory;

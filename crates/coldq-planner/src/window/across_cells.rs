@@ -3,8 +3,8 @@
 //! | Frame | Method |
 //! |---|---|
 //! | Bounded: `lag`, `lead`, `ROWS` and `RANGE` offsets | rows near a cell's edge are computed again in a second stage |
-//! | Running: `row_number`, `rank`, `sum`, `count`, `min`, `max` | the cell's result is combined with the earlier cells' |
-//! | The whole partition: `sum`, `count`, `min`, `max` | the cells' totals are merged |
+//! | Running: ranks, `sum`, `count`, `min`, `max`, `first_value`, `last_value` | the cell's result is combined with the other cells' |
+//! | The whole partition: the same, except ranks | the cells' totals are merged |
 
 use std::sync::Arc;
 
@@ -53,7 +53,7 @@ impl<'a> CellWindows<'a> {
         let classify_window = |window: &'a Arc<dyn WindowExpr>| {
             let method = match Reach::find(window.as_ref(), &schema) {
                 Some(reach) => Method::Bounded(reach),
-                None => Method::Summarized(Summary::find(window.as_ref(), &schema)?),
+                None => Method::Summarized(Summary::find(window.as_ref())?),
             };
             // Rows at the edges are evaluated twice.
             let expressions = window
@@ -88,7 +88,7 @@ impl<'a> CellWindows<'a> {
 impl Method {
     /// True if the cell evaluates the function on its own rows.
     pub fn is_local(&self) -> bool {
-        !matches!(self, Self::Summarized(summary) if summary.is_total)
+        !matches!(self, Self::Summarized(summary) if summary.is_total())
     }
 
     fn is_bounded(&self) -> bool {

@@ -2,6 +2,7 @@
 
 mod across_cells;
 mod summary;
+mod top_rows;
 
 use std::sync::Arc;
 
@@ -14,6 +15,7 @@ use datafusion::physical_plan::WindowExpr;
 use datafusion::physical_plan::sorts::sort::SortExec;
 
 use self::across_cells::{CellInput, CellWindows};
+pub(crate) use self::top_rows::rewrite_rank_filters;
 use crate::cells::{CellScan, SAMPLING_STAGE_COUNT, choose_cell_key};
 use crate::columns::get_column_indices;
 use crate::cost::{SORT_SECONDS_PER_ROW, WINDOW_SECONDS_PER_ROW, estimate_row_bytes, estimate_transfer_seconds};
@@ -109,7 +111,8 @@ impl Distributor {
         };
         let tree = build_cell_tree(&[&scan.extents], task_count)?;
         let boundary_count = windows.key_count * tree.count_cells_per_key() + f64::from(task_count);
-        let is_suitable = boundary_count <= MAX_BOUNDARY_SHARE * row_count
+        // A filter such as `symbol = 'X'` can keep far more rows than estimated. If it keeps few, any plan is cheap.
+        let is_suitable = boundary_count <= MAX_BOUNDARY_SHARE * scan.get_row_count()
             && scan.is_cheaper_in_place(&tree, &[ShiftRange::NONE], SAMPLING_STAGE_COUNT)?
             && scan.select_rows_outside_cells()?.is_none();
         is_suitable.then(|| self.scan_ordered_cells(&scan, &tree, boundary_count, options.descending)).transpose()

@@ -1,7 +1,7 @@
 //! Running and whole-partition functions across cells.
 //!
-//! A first pass aggregates each cell's part of each partition. A small stage merges, for each part, the parts before it
-//! (or all parts), and sends the result back to the cell, which combines it with its own values in a second pass.
+//! A first pass summarizes each cell's part of each partition. A small stage merges, for each part, the parts before it,
+//! after it or all, and sends the result back to the cell, which combines it with its own values in a second pass.
 
 use std::sync::Arc;
 
@@ -12,13 +12,18 @@ use datafusion::arrow::datatypes::{DataType, Schema};
 use datafusion::common::{JoinType, NullEquality, ScalarValue};
 use datafusion::error::Result;
 use datafusion::functions_aggregate::count::count_udaf;
-use datafusion::logical_expr::{Operator, WindowFrame, WindowFrameBound, WindowFrameUnits};
+use datafusion::functions_window::lead_lag::lead_udwf;
+use datafusion::functions_window::nth_value::{first_value_udwf, last_value_udwf};
+use datafusion::functions_window::rank::dense_rank_udwf;
+use datafusion::logical_expr::WindowFrameBound::{self, Following, Preceding};
+use datafusion::logical_expr::{Operator, WindowFrame, WindowFrameUnits, WindowFunctionDefinition};
 use datafusion::physical_expr::PhysicalSortExpr;
-use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
+use datafusion::physical_expr::aggregate::AggregateExprBuilder;
 use datafusion::physical_expr::expressions::{BinaryExpr, CaseExpr, CastExpr, is_not_null, is_null, lit};
 use datafusion::physical_expr::utils::{collect_columns, reassign_expr_columns};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
+use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode};
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::windows::create_window_expr;
@@ -26,6 +31,7 @@ use datafusion::physical_plan::{ExecutionPlan, WindowExpr};
 use itertools::Itertools;
 
 use super::across_cells::{CellInput, CellWindows, Method, append_windows};
+use crate::columns::create_column;
 use crate::cost::{AGGREGATE_SECONDS_PER_ROW, SORT_SECONDS_PER_ROW};
 use crate::distribute::Distributor;
 use crate::exchange::KEEP_ROWS;
@@ -39,32 +45,77 @@ enum Merge {
     Sum,
     Min,
     Max,
+    /// The result of the earlier part, or if `is_last` of the later one.
+    Edge {
+        is_last: bool,
+        ignores_nulls: bool,
+    },
+}
+
+/// The parts of its partition that a row's result depends on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Span {
+    /// The earlier parts, and rows of its own.
+    Earlier,
+    Later,
+    All,
+}
+
+/// A function of all rows of a part.
+struct PartFunction {
+    definition: WindowFunctionDefinition,
+    arguments: Vec<Expression>,
+    filter: Option<Expression>,
 }
 
 pub(super) struct Summary {
-    /// True if the frame is the whole partition, and false if it ends at the current row.
-    pub is_total: bool,
-    aggregate: Arc<AggregateFunctionExpr>,
-    filter: Option<Expression>,
+    span: Span,
+    function: PartFunction,
     merge: Merge,
 }
 
+/// Returns `None` unless `frame` has an unbounded side, and covers whole parts other than the current row's.
+fn find_span(frame: &WindowFrame) -> Option<Span> {
+    let is_adjacent =
+        |offset: &ScalarValue| frame.units == WindowFrameUnits::Rows && *offset == ScalarValue::from(1_u64);
+    match (&frame.start_bound, &frame.end_bound) {
+        (start, end) if start.is_unbounded() && end.is_unbounded() => Some(Span::All),
+        (start, WindowFrameBound::CurrentRow) if start.is_unbounded() => Some(Span::Earlier),
+        (start, Preceding(offset)) if start.is_unbounded() && is_adjacent(offset) => Some(Span::Earlier),
+        (WindowFrameBound::CurrentRow, end) if end.is_unbounded() => Some(Span::Later),
+        (Following(offset), end) if end.is_unbounded() && is_adjacent(offset) => Some(Span::Later),
+        _ => None,
+    }
+}
+
+fn get_edge_function(is_last: bool) -> WindowFunctionDefinition {
+    if is_last { last_value_udwf() } else { first_value_udwf() }.into()
+}
+
 impl Summary {
-    pub fn find(window: &dyn WindowExpr, input_schema: &Arc<Schema>) -> Option<Self> {
+    pub fn find(window: &dyn WindowExpr) -> Option<Self> {
         let frame = window.get_window_frame();
-        match WindowCall::parse(window)? {
+        let create_function = |definition, arguments| PartFunction { definition, arguments, filter: None };
+        let (span, function, merge) = match WindowCall::parse(window)? {
             WindowCall::RowNumber | WindowCall::Rank => {
-                let count = AggregateExprBuilder::new(count_udaf(), vec![lit(1_i64)]).schema(Arc::clone(input_schema));
-                Some(Self {
-                    is_total: false,
-                    aggregate: Arc::new(count.alias("count").build().ok()?),
-                    filter: None,
-                    merge: Merge::Count,
-                })
+                (Span::Earlier, create_function(count_udaf().into(), vec![lit(1_i64)]), Merge::Count)
             }
-            WindowCall::Aggregate { aggregate, filter }
-                if frame.start_bound.is_unbounded() && !filter.is_some_and(is_volatile) =>
-            {
+            // Cells do not divide peers.
+            WindowCall::DenseRank => {
+                (Span::Earlier, create_function(dense_rank_udwf().into(), Vec::new()), Merge::Count)
+            }
+            WindowCall::FrameEdge { value, is_last, ignores_nulls } => {
+                let has_current_row = [&frame.start_bound, &frame.end_bound].contains(&&WindowFrameBound::CurrentRow);
+                let span = match find_span(frame)? {
+                    span if ignores_nulls || span == Span::All => span,
+                    Span::Earlier if has_current_row && !is_last => Span::All,
+                    Span::Later if has_current_row && is_last => Span::All,
+                    _ => return None,
+                };
+                let function = create_function(get_edge_function(is_last), vec![Arc::clone(value)]);
+                (span, function, Merge::Edge { is_last, ignores_nulls })
+            }
+            WindowCall::Aggregate { aggregate, filter } if !filter.is_some_and(is_volatile) => {
                 let merge = match aggregate.fun().name() {
                     "count" => Merge::Count,
                     "sum" => Merge::Sum,
@@ -72,12 +123,22 @@ impl Summary {
                     "max" if !aggregate.field().data_type().is_nested() => Merge::Max,
                     _ => return None,
                 };
-                let is_total = frame.end_bound.is_unbounded();
-                let summary = Self { is_total, aggregate: Arc::new(aggregate.clone()), filter: filter.cloned(), merge };
-                (is_total || frame.end_bound == WindowFrameBound::CurrentRow).then_some(summary)
+                let function = create_function(Arc::new(aggregate.fun().clone()).into(), aggregate.expressions());
+                (find_span(frame)?, PartFunction { filter: filter.cloned(), ..function }, merge)
             }
-            _ => None,
-        }
+            _ => return None,
+        };
+        let needs_order = matches!(function.definition, WindowFunctionDefinition::WindowUDF(_));
+        (!needs_order || !window.order_by().is_empty()).then_some(Self { span, function, merge })
+    }
+
+    /// True if all rows of a partition have one result, so that a cell computes nothing itself.
+    pub fn is_total(&self) -> bool {
+        self.span == Span::All
+    }
+
+    fn ignores_nulls(&self) -> bool {
+        matches!(self.merge, Merge::Edge { ignores_nulls: true, .. })
     }
 
     /// `merged` is NULL if no other part has a value. `local` is `None` for a total.
@@ -97,6 +158,11 @@ impl Summary {
                     Operator::Plus,
                     &create_case(vec![(is_not_null(Arc::clone(&merged))?, merged)], zero)?,
                 ));
+            }
+            Merge::Edge { is_last, .. } => {
+                let (preferred, other) =
+                    if is_last == (self.span == Span::Earlier) { (local, merged) } else { (merged, local) };
+                return create_case(vec![(is_not_null(Arc::clone(&preferred))?, preferred)], other);
             }
             // The sum of both infinities is a NaN with a sign bit, which Arrow orders below every number.
             Merge::Sum if data_type.is_floating() => {
@@ -147,70 +213,137 @@ fn project_input(input: &CellInput, expressions: &[Expression]) -> Result<Plan> 
     Ok(Arc::new(ProjectionExec::try_new(name_columns(expressions, "input"), plan)?))
 }
 
-/// Returns the keys and the aggregates of each part, and then its task.
-fn aggregate_parts(windows: &CellWindows<'_>, input: &CellInput) -> Result<Plan> {
-    let (summaries, keys) = (list_summaries(windows), list_group_keys(windows));
-    let inputs = summaries
-        .iter()
-        .flat_map(|(_, summary)| summary.aggregate.expressions().into_iter().chain(summary.filter.clone()));
-    let rows = project_input(input, &keys.iter().cloned().chain(inputs).collect_vec())?;
-    let mut columns = list_columns(&rows.schema()).into_iter();
-    let group_by = PhysicalGroupBy::new_single(name_columns(columns.by_ref().take(keys.len()), "key"));
-    let (mut aggregates, mut filters) = (Vec::new(), Vec::new());
-    for (index, (_, summary)) in summaries.iter().enumerate() {
-        let arguments = columns.by_ref().take(summary.aggregate.expressions().len()).collect();
-        let builder =
-            AggregateExprBuilder::new(Arc::new(summary.aggregate.fun().clone()), arguments).schema(rows.schema());
-        aggregates.push(Arc::new(builder.alias(format!("part_{index}")).build()?));
-        filters.push(summary.filter.as_ref().and_then(|_| columns.next()));
-    }
-    let parts =
-        AggregateExec::try_new(AggregateMode::Single, group_by, aggregates, filters, Arc::clone(&rows), rows.schema())?;
-    AppendTaskIndex::default().into_plan(vec![Arc::new(parts)])
+/// Returns the keys and the summaries of each part, and then its task.
+fn summarize_parts(windows: &CellWindows<'_>, input: &CellInput) -> Result<Plan> {
+    let (summaries, keys) =
+        (list_summaries(windows).into_iter().map(|(_, summary)| summary).collect_vec(), list_group_keys(windows));
+    let get_aggregate = |summary: &&Summary| match &summary.function.definition {
+        WindowFunctionDefinition::AggregateUDF(aggregate) => Some(Arc::clone(aggregate)),
+        WindowFunctionDefinition::WindowUDF(_) => None,
+    };
+    let aggregates: Option<Vec<_>> = summaries.iter().map(get_aggregate).collect();
+    let ordering = if aggregates.is_some() { &[] } else { windows.ordering };
+    let inputs = (keys.iter().chain(ordering.iter().map(|key| &key.expr)))
+        .chain(summaries.iter().flat_map(|summary| summary.function.arguments.iter().chain(&summary.function.filter)));
+    let inputs = inputs.cloned().unique().collect_vec();
+    let rows = project_input(input, &inputs)?;
+    let find_column = |expression: &Expression| {
+        create_column(&rows.schema(), inputs.iter().position(|input| input == expression).expect("it was projected"))
+    };
+    let keys = keys.iter().map(find_column).collect_vec();
+    let list_arguments = |summary: &Summary| summary.function.arguments.iter().map(find_column).collect_vec();
+    let filters = summaries.iter().map(|summary| summary.function.filter.as_ref().map(find_column)).collect_vec();
+
+    let parts: Plan = if let Some(aggregates) = aggregates {
+        let create_aggregate = |(index, (aggregate, summary)): (usize, (_, &&Summary))| {
+            let builder = AggregateExprBuilder::new(aggregate, list_arguments(summary)).schema(rows.schema());
+            builder.alias(format!("part_{index}")).build().map(Arc::new)
+        };
+        let aggregates = std::iter::zip(aggregates, &summaries).enumerate().map(create_aggregate).try_collect()?;
+        let group_by = PhysicalGroupBy::new_single(name_columns(keys, "key"));
+        Arc::new(AggregateExec::try_new(
+            AggregateMode::Single,
+            group_by,
+            aggregates,
+            filters,
+            Arc::clone(&rows),
+            rows.schema(),
+        )?)
+    } else {
+        // The running results in a part's last row are those of the whole part.
+        let ordering =
+            ordering.iter().map(|key| PhysicalSortExpr::new(find_column(&key.expr), key.options)).collect_vec();
+        let mut window =
+            WindowBuilder { input: Arc::clone(&rows), keys: &keys, ordering: &ordering, calls: Vec::new() };
+        for (summary, filter) in std::iter::zip(&summaries, filters) {
+            let function = PartFunction {
+                definition: summary.function.definition.clone(),
+                arguments: list_arguments(summary),
+                filter,
+            };
+            window.add_call(function, summary.ignores_nulls(), WindowFrame::new(Some(true)))?;
+        }
+        let next_row = PartFunction { definition: lead_udwf().into(), arguments: vec![lit(true)], filter: None };
+        window.add_call(next_row, false, WindowFrame::new(Some(true)))?;
+        let (plan, mut results) = window.build_plan()?;
+        let last_rows = FilterExec::try_new(is_null(results.pop().expect("`lead` was added last"))?, plan)?;
+        Arc::new(ProjectionExec::try_new(
+            name_columns(keys.iter().cloned().chain(results), "part"),
+            Arc::new(last_rows),
+        )?)
+    };
+    AppendTaskIndex::default().into_plan(vec![parts])
 }
 
-/// Replaces each part's aggregates by those of the earlier parts, or of all parts for a total.
+struct WindowBuilder<'a> {
+    input: Plan,
+    keys: &'a [Expression],
+    ordering: &'a [PhysicalSortExpr],
+    calls: Vec<Arc<dyn WindowExpr>>,
+}
+
+impl WindowBuilder<'_> {
+    fn add_call(&mut self, function: PartFunction, ignores_nulls: bool, frame: WindowFrame) -> Result<()> {
+        let (PartFunction { definition, arguments, filter }, name) = (function, format!("result_{}", self.calls.len()));
+        let (frame, schema) = (Arc::new(frame), self.input.schema());
+        let call = create_window_expr(
+            &definition,
+            name,
+            &arguments,
+            self.keys,
+            self.ordering,
+            frame,
+            schema,
+            ignores_nulls,
+            false,
+            filter,
+        );
+        self.calls.push(call?);
+        Ok(())
+    }
+
+    /// Returns the window node, and the columns of its calls.
+    fn build_plan(self) -> Result<(Plan, Vec<Expression>)> {
+        let sort_keys =
+            self.keys.iter().cloned().map(PhysicalSortExpr::new_default).chain(self.ordering.iter().cloned());
+        let input_column_count = self.input.schema().fields().len();
+        let plan = append_windows(self.input, sort_keys.collect(), self.calls)?;
+        let results = list_columns(&plan.schema()).split_off(input_column_count);
+        Ok((plan, results))
+    }
+}
+
+/// Replaces each part's summaries by those of the parts in their spans, without the part itself unless that is all.
 fn merge_parts(windows: &CellWindows<'_>, parts: Plan, is_reversed: bool) -> Result<Plan> {
-    let (summaries, schema) = (list_summaries(windows), parts.schema());
-    let mut keys = list_columns(&schema);
+    let summaries = list_summaries(windows);
+    let mut keys = list_columns(&parts.schema());
     let task_index = keys.pop().expect("the task index is the last column");
     let values = keys.split_off(keys.len() - summaries.len());
     let ordering = [PhysicalSortExpr::new(Arc::clone(&task_index), SortOptions::new(is_reversed, false))];
-    let create_window = |(index, ((_, summary), value)): (usize, (&(_, &Summary), Expression))| {
-        let function = if summary.merge == Merge::Count {
-            Arc::clone(coldq_sql::get_aggregate("sum")?)
-        } else {
-            Arc::new(summary.aggregate.fun().clone())
+    let mut window = WindowBuilder { input: parts, keys: &keys, ordering: &ordering, calls: Vec::new() };
+    for ((_, summary), value) in std::iter::zip(&summaries, values) {
+        let definition = match summary.merge {
+            Merge::Count => Arc::clone(coldq_sql::get_aggregate("sum")?).into(),
+            _ => summary.function.definition.clone(),
         };
-        let end = if summary.is_total {
-            WindowFrameBound::Following(ScalarValue::UInt64(None))
-        } else {
-            WindowFrameBound::Preceding(1_u64.into())
+        let is_count = summary.merge == Merge::Count;
+        let value = if is_count { Arc::new(CastExpr::new(value, DataType::Int64, None)) } else { value };
+        let (start, end) = match summary.span {
+            Span::Earlier => (Preceding(ScalarValue::UInt64(None)), Preceding(1_u64.into())),
+            Span::Later => (Following(1_u64.into()), Following(ScalarValue::UInt64(None))),
+            Span::All => (Preceding(ScalarValue::UInt64(None)), Following(ScalarValue::UInt64(None))),
         };
-        let frame = WindowFrame::new_bounds(
-            WindowFrameUnits::Rows,
-            WindowFrameBound::Preceding(ScalarValue::UInt64(None)),
-            end,
-        );
-        create_window_expr(
-            &function.into(),
-            format!("merged_{index}"),
-            &[value],
-            &keys,
-            &ordering,
-            Arc::new(frame),
-            Arc::clone(&schema),
-            false,
-            false,
-            None,
-        )
-    };
-    let merges = summaries.iter().zip(values).enumerate().map(create_window).try_collect()?;
-    let sort_keys = keys.iter().cloned().map(PhysicalSortExpr::new_default).chain(ordering.clone()).collect();
-    let plan = append_windows(parts, sort_keys, merges)?;
+        let function = PartFunction { definition, arguments: vec![value], filter: None };
+        window.add_call(
+            function,
+            summary.ignores_nulls(),
+            WindowFrame::new_bounds(WindowFrameUnits::Rows, start, end),
+        )?;
+    }
+    let (plan, merged_values) = window.build_plan()?;
 
     let mut columns = keys.clone();
-    for ((window, _), merged) in summaries.iter().zip(list_columns(&plan.schema()).split_off(schema.fields().len())) {
+    for ((window, _), merged) in std::iter::zip(&summaries, merged_values) {
         columns.push(Arc::new(CastExpr::new(merged, window.field()?.data_type().clone(), None)));
     }
     columns.push(task_index);
@@ -225,7 +358,7 @@ impl Distributor {
         }
         let row_fraction = (input.part_count / input.rows.row_count.max(1.0)).min(1.0);
         let parts =
-            input.rows.clone().extend(aggregate_parts(windows, input)?, row_fraction, AGGREGATE_SECONDS_PER_ROW, &[]);
+            input.rows.clone().extend(summarize_parts(windows, input)?, row_fraction, AGGREGATE_SECONDS_PER_ROW, &[]);
         let task_count =
             self.width_policy.choose_consumer_count(parts.byte_count, parts.row_count * SORT_SECONDS_PER_ROW);
         let keys = list_columns(&parts.plan.schema()).into_iter().take(windows.keys.len()).collect_vec();

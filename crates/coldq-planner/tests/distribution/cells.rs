@@ -78,6 +78,49 @@ async fn running_and_whole_partition_functions_merge_other_cells() -> Result<()>
 }
 
 #[tokio::test]
+async fn ranks_and_edge_values_merge_other_cells() -> Result<()> {
+    let (by_symbol, sparse) = ("PARTITION BY symbol ORDER BY ts, id", "CASE WHEN id % 97 = 0 THEN id END IGNORE NULLS");
+    let edges = format!("first_value({sparse}) OVER w, last_value({sparse}) OVER w, first_value(venue) OVER w");
+    check_on_all_layouts(&build_window_queries(&[
+        ("dense_rank() OVER w, percent_rank() OVER w, cume_dist() OVER w", "PARTITION BY symbol ORDER BY second DESC"),
+        ("ntile(7) OVER w, ntile(5000) OVER w, lag(id) OVER w", by_symbol),
+        (&edges, by_symbol),
+        (&edges, "ORDER BY ts DESC, id ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING"),
+        (
+            &format!(
+                "first_value({sparse}) OVER w, last_value({sparse}) OVER w, last_value(venue) OVER w, sum(id) OVER w"
+            ),
+            &format!("{by_symbol} ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING"),
+        ),
+        (
+            &format!("last_value({sparse}) OVER w, max(id) OVER w, count(*) FILTER (venue = 1) OVER w"),
+            "PARTITION BY venue ORDER BY second + venue, id ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING",
+        ),
+        (
+            "stddev(id % 2 * 2)  OVER w > 1, median(id) OVER w, arg_max(symbol, id) OVER w",
+            &format!("{by_symbol} ROWS 4 PRECEDING"),
+        ),
+    ]))
+    .await
+}
+
+#[tokio::test]
+async fn a_filter_on_a_rank_drops_rows_before_the_sort() -> Result<()> {
+    let queries = [
+        "row_number() OVER (PARTITION BY symbol ORDER BY ts DESC, id) = 1",
+        "rank() OVER (PARTITION BY symbol, venue ORDER BY second NULLS FIRST) <= 3",
+        "dense_rank() OVER (PARTITION BY venue ORDER BY second // 100 DESC) < 2",
+        "row_number() OVER (ORDER BY second, id) BETWEEN 20 AND 40",
+    ]
+    .map(|condition| format!("SELECT id FROM quotes QUALIFY {condition}"));
+    let database = create_tick_database(Layout::Arrival, 20_000, 0.0).await?;
+    for sql in &queries[2..] {
+        assert!(describe_stages(&database, sql).await?.contains("KeepTopRowsExec"), "{sql}");
+    }
+    check_on_all_layouts(&queries).await
+}
+
+#[tokio::test]
 async fn tied_rows_keep_one_order_in_both_stages_of_a_window() -> Result<()> {
     let chain = "SELECT lag(id) OVER (PARTITION BY symbol ORDER BY second // 100) AS previous_id FROM quotes";
     check_on_all_layouts(&[
@@ -119,6 +162,8 @@ async fn a_task_with_more_rows_than_memory_spills_or_cuts_them() -> Result<()> {
     for sql in [
         "SELECT sum(id * a), sum(id * b) FROM (SELECT id, lead(id) OVER w AS a, sum(id) OVER (w ROWS 999 PRECEDING) AS b FROM quotes WINDOW w AS (ORDER BY ts, id))",
         "SELECT sum(id * a) FROM (SELECT id, count(*) OVER (ORDER BY second RANGE 3 PRECEDING) AS a FROM quotes)",
+        "SELECT sum(id) FROM (SELECT id FROM quotes QUALIFY rank() OVER (PARTITION BY venue ORDER BY day) <= 5)",
+        "SELECT sum(id * a) FROM (SELECT id, ntile(9) OVER (ORDER BY second, id) AS a FROM quotes)",
         "SELECT sum(a.id * b.id) FROM quotes a ASOF JOIN quotes b ON a.symbol = b.symbol AND a.ts > b.ts",
         &format!("SELECT count(*), sum(a.id * b.id) FROM quotes a LEFT JOIN quotes b ON {band}"),
         &format!("SELECT count(*), sum(a.id), sum(b.id) FROM quotes a FULL JOIN quotes b ON {band}"),

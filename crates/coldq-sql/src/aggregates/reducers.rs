@@ -3,6 +3,7 @@
 use std::marker::PhantomData;
 use std::sync::Arc;
 
+use coldq_operators::CoMomentState;
 use datafusion::arrow::array::{ArrayRef, AsArray, Decimal128Array, Float64Array};
 use datafusion::arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Float64Type, Int32Type, Int64Type};
 use datafusion::common::{Result, ScalarValue, exec_err};
@@ -206,26 +207,16 @@ impl<const IS_PRODUCT: bool> Reducer for DoubleFold<IS_PRODUCT> {
     }
 }
 
-/// The sum of `(x - mean(x)) * (y - mean(y))`, by the pairwise update of Chan, Golub and LeVeque. It loses no
-/// precision when the mean is far larger than the spread, and is exactly 0 for a constant.
+/// The sum of `(x - mean(x)) * (y - mean(y))`.
 #[derive(Debug)]
 struct CoMomentReducer;
-
-#[derive(Debug, Clone, Copy, Default)]
-struct CoMomentState {
-    count: f64,
-    mean_x: f64,
-    mean_y: f64,
-    moment: f64,
-}
 
 impl Reducer for CoMomentReducer {
     type State = CoMomentState;
 
     fn read_inputs(arrays: &[ArrayRef]) -> impl Fn(usize) -> Self::State {
         let [x, y] = std::array::from_fn(|index| get_values::<Float64Type>(&arrays[index]));
-        // The moment is 0, or NaN if a value is not finite.
-        move |row| CoMomentState { count: 1.0, mean_x: x[row], mean_y: y[row], moment: (x[row] * 0.0 * y[row]).abs() }
+        move |row| CoMomentState::from_row(x[row], y[row])
     }
 
     fn read_states(arrays: &[ArrayRef]) -> impl Fn(usize) -> Self::State {
@@ -235,17 +226,7 @@ impl Reducer for CoMomentReducer {
 
     #[inline]
     fn merge(left: Self::State, right: Self::State) -> Self::State {
-        if left.count == 0.0 || right.count == 0.0 {
-            return if left.count == 0.0 { right } else { left };
-        }
-        let count = left.count + right.count;
-        let (delta_x, delta_y, weight) = (right.mean_x - left.mean_x, right.mean_y - left.mean_y, right.count / count);
-        CoMomentState {
-            count,
-            mean_x: left.mean_x + delta_x * weight,
-            mean_y: left.mean_y + delta_y * weight,
-            moment: left.moment + right.moment + delta_x * delta_y * (left.count * weight),
-        }
+        CoMomentState::merge_states(left, right)
     }
 
     /// Sums deviations from the first state's means, which needs no division for each row.

@@ -8,7 +8,7 @@ use datafusion::functions_window::all_default_window_functions;
 use datafusion::logical_expr::expr::{NullTreatment, WindowFunction, WindowFunctionParams};
 use datafusion::logical_expr::{
     Expr, ExprSchemable, LogicalPlan, SortExpr, Window, WindowFrame, WindowFrameUnits, WindowFunctionDefinition,
-    WindowUDF,
+    WindowUDF, lit,
 };
 use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
@@ -17,6 +17,7 @@ use super::function_call::BoundCall;
 use super::scope::Scope;
 use super::window_exclusion::compute_with_exclusion;
 use super::{check_count, is_same_name, plan};
+use crate::aggregates::get_aggregate;
 use crate::functions::Typed;
 use crate::functions::aggregate::{PrimitiveCall, is_aggregate};
 use crate::parser::{Exclusion, parse_expression};
@@ -124,10 +125,11 @@ impl Scope<'_, '_> {
         let require_count = |count: &Typed| resolver.require_integer(count, &format!("the count in {}", call.name));
         match (call.name.as_str(), call.arguments.as_slice()) {
             ("row_number" | "rank" | "dense_rank", []) => resolver.cast(&register(&[], &DataType::UInt64), &BIGINT),
-            ("percent_rank" | "cume_dist", []) => Ok(register(&[], &DOUBLE)),
-            ("ntile", [count]) => {
-                resolver.cast(&register(&[Typed::from_value(require_count(count)?)], &DataType::UInt64), &BIGINT)
-            }
+            ("percent_rank" | "cume_dist", []) => self.bind_distribution(&call.name, 1, window),
+            ("ntile", [count]) => match require_count(count)? {
+                bucket_count @ 1.. => self.bind_distribution(&call.name, bucket_count, window),
+                bucket_count => plan_err!("the count in ntile must be greater than zero, but is {bucket_count}"),
+            },
             (_, [value, ..]) if value.data_type == DataType::Null => Ok(value.clone()),
             ("first_value" | "last_value", [value]) => Ok(register(&call.arguments, &value.data_type)),
             ("nth_value", [value, position]) => match require_count(position)? {
@@ -153,6 +155,34 @@ impl Scope<'_, '_> {
             }
             (name, arguments) => plan_err!("window function `{name}` does not take {} arguments", arguments.len()),
         }
+    }
+
+    /// `percent_rank`, `cume_dist` and `ntile`, from a rank and the partition's row count. Several tasks can compute
+    /// those, and none needs the whole partition in memory.
+    fn bind_distribution(&mut self, name: &str, bucket_count: i64, window: &WindowDefinition) -> Result<Typed> {
+        // The first `n % k` buckets have one more row.
+        const NTILE_FORMULA: &str = "1 + greatest((r - 1) // (n // k + 1), (r - 1 - n % k) // greatest(n // k, 1))";
+        let mut count_rows = |window_frame: WindowFrame| {
+            let (function, window) =
+                (Arc::clone(get_aggregate("count")?), WindowDefinition { window_frame, ..window.clone() });
+            let call = window.create_call(function.into(), vec![lit(1_i64)], None, false, false);
+            Result::<_>::Ok(self.register_window(call, name, BIGINT))
+        };
+        let row_count = count_rows(WindowFrame::new(None))?;
+        let (rank, formula) = match name {
+            "cume_dist" => (count_rows(WindowFrame::new((!window.order_by.is_empty()).then_some(false)))?, "r / n"),
+            _ => {
+                let (rank_name, formula) = if name == "ntile" {
+                    ("row_number", NTILE_FORMULA)
+                } else {
+                    ("rank", "(r - 1) / greatest(n - 1, 1)")
+                };
+                let function = find_window_function(rank_name).expect("DataFusion has row_number and rank");
+                (self.bind_positional_call(&BoundCall::new(rank_name, Vec::new()), &function, window)?, formula)
+            }
+        };
+        let values = [rank, row_count, Typed::from_value(bucket_count)];
+        self.bind_with_parameters(&parse_expression(formula)?, ["r", "n", "k"].into_iter(), &values)
     }
 
     /// `fill`: replaces a NULL by the value on the line through the two nearest known values, on both sides if possible.

@@ -4,12 +4,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, RecordBatch, UInt32Array};
-use datafusion::arrow::compute::{SortOptions, interleave};
+use datafusion::arrow::compute::{SortOptions, take, take_arrays};
 use datafusion::error::Result;
 use itertools::Itertools;
 
 use super::layout::Chunk;
-use super::{PartitionSort, StoredBatch, create_sort_keys, create_unnamed_batch};
+use super::stored_batch::{StoredBatch, concatenate_column};
+use super::{PartitionSort, create_sort_keys, create_unnamed_batch, has_long_runs, iterate_runs};
 use crate::packed_sort::sort_row_indices;
 use crate::spill::MemoryBudget;
 use crate::time_encoding::fits_in_i64;
@@ -17,9 +18,6 @@ use crate::window::partitions::KeyedBatch;
 
 /// A partition with more rows than this may have sorted runs that are worth merging, such as one for each file.
 const MIN_MERGED_ROW_COUNT: usize = 256;
-
-/// An index into the batches of a chunk, and a row of that batch.
-type RowLocation = (usize, usize);
 
 pub(super) struct ChunkSorter {
     sort: PartitionSort,
@@ -87,28 +85,24 @@ impl ChunkSorter {
 
     /// Returns the sorted rows, and the first row of each key.
     fn sort_chunk(&self, chunk: &Chunk) -> Result<(RecordBatch, Vec<usize>)> {
-        let get_batch = |&(index, _): &(usize, _)| self.batches[index].as_ref().expect("the batch has an unread slice");
-        let sources = chunk.slices.iter().map(get_batch).collect_vec();
-        let mut locations = Vec::with_capacity(chunk.row_count);
-        for (source_index, (_, rows)) in (0_u32..).zip(&chunk.slices) {
-            locations.extend((rows.start as u32..rows.end as u32).map(|row_index| (source_index, row_index)));
-        }
-        let mut entries = self.create_entries(chunk, &sources);
+        let get_slice = |(batch_index, rows): &(usize, Range<usize>)| {
+            (self.batches[*batch_index].as_ref().expect("the batch has an unread slice"), rows.clone())
+        };
+        let slices = chunk.slices.iter().map(get_slice).collect_vec();
+        let mut entries = self.create_entries(chunk, &slices);
         for (rows, _) in &entries.partitions {
             match &mut entries.values[rows.clone()] {
                 values if values.len() >= MIN_MERGED_ROW_COUNT => values.sort(),
                 values => values.sort_unstable(),
             }
         }
-        let locate_row = |&entry: &u64| {
-            let (source_index, row_index) = locations[(entry & entries.index_mask) as usize];
-            (source_index as usize, row_index as usize)
-        };
-        let mut sorted_locations = entries.values.iter().map(locate_row).collect_vec();
-        self.sort_tied_rows(&entries, &sources, &mut sorted_locations)?;
-
-        let gather = |column_index| gather_column(&sources, column_index, &sorted_locations);
-        let columns = (0..self.sort.stored_columns.len()).map(gather).try_collect()?;
+        let concatenate = |column_index| concatenate_column(&slices, column_index, chunk.row_count);
+        let mut columns: Vec<ArrayRef> = (0..self.sort.stored_columns.len()).map(concatenate).try_collect()?;
+        let mut row_indices = entries.values.iter().map(|entry| (entry & entries.index_mask) as u32).collect_vec();
+        self.sort_tied_rows(&entries, &columns, &mut row_indices)?;
+        if !row_indices.is_sorted() {
+            columns = take_arrays(&columns, &UInt32Array::from(row_indices), None)?;
+        }
         let mut key_ids = Vec::with_capacity(chunk.row_count);
         entries.partitions.iter().for_each(|(rows, key_id)| key_ids.resize(rows.end, *key_id));
         let rows = self.sort.restore_rows(columns, &self.key_values, &UInt32Array::from(key_ids))?;
@@ -116,9 +110,9 @@ impl ChunkSorter {
     }
 
     /// Returns the entries grouped by key, and in input order within each key.
-    fn create_entries(&self, chunk: &Chunk, sources: &[&StoredBatch]) -> Entries {
+    fn create_entries(&self, chunk: &Chunk, slices: &[(&StoredBatch, Range<usize>)]) -> Entries {
         let (mut times, mut key_ids) = (Vec::with_capacity(chunk.row_count), Vec::with_capacity(chunk.row_count));
-        for (source, (_, rows)) in std::iter::zip(sources, &chunk.slices) {
+        for (source, rows) in slices {
             times.extend_from_slice(&source.times[rows.clone()]);
             key_ids.extend_from_slice(&source.key_ids[rows.clone()]);
         }
@@ -126,14 +120,15 @@ impl ChunkSorter {
             times.iter().fold((i64::MAX, i64::MIN), |(minimum, maximum), &time| (minimum.min(time), maximum.max(time)));
         let index_bit_count = usize::BITS - chunk.row_count.leading_zeros();
         let shift = index_bit_count.saturating_sub(maximum.abs_diff(minimum).leading_zeros());
-        let create_entry = |(index, time): (u64, i64)| (time.wrapping_sub(minimum) as u64) >> shift << index_bit_count | index;
+        let create_entry =
+            |(index, time): (u64, i64)| (time.wrapping_sub(minimum) as u64) >> shift << index_bit_count | index;
         let entries = (0..).zip(times).map(create_entry);
 
         let get_key_index = |key_id: u32| (self.key_ranks[key_id as usize] - chunk.ranks.start) as usize;
         let mut partitions = vec![(0..0, 0); chunk.ranks.len()];
-        let is_grouped = match super::has_long_runs(&key_ids) {
+        let is_grouped = match has_long_runs(&key_ids) {
             true => {
-                let runs = key_ids.chunk_by(PartialEq::eq).map(|run| (get_key_index(run[0]), run)).collect_vec();
+                let runs = iterate_runs(&key_ids).map(|run| (get_key_index(run[0]), run)).collect_vec();
                 for &(key_index, run) in &runs {
                     partitions[key_index] = (0..partitions[key_index].0.end + run.len(), run[0]);
                 }
@@ -155,7 +150,8 @@ impl ChunkSorter {
         let values = if is_grouped {
             entries.collect()
         } else {
-            let (mut values, mut offsets) = (vec![0; chunk.row_count], partitions.iter().map(|key| key.0.start).collect_vec());
+            let (mut values, mut offsets) =
+                (vec![0; chunk.row_count], partitions.iter().map(|key| key.0.start).collect_vec());
             for (&key_id, entry) in std::iter::zip(&key_ids, entries) {
                 let offset = &mut offsets[get_key_index(key_id)];
                 values[*offset] = entry;
@@ -166,13 +162,12 @@ impl ChunkSorter {
         Entries { values, index_mask: (1 << index_bit_count) - 1, is_exact: shift == 0, partitions }
     }
 
-    /// Sorts each run of `locations` whose entries have equal leading bits by the order keys.
-    fn sort_tied_rows(&self, entries: &Entries, sources: &[&StoredBatch], locations: &mut [RowLocation]) -> Result<()> {
+    /// Sorts each run of `row_indices` whose entries have equal leading bits by the order keys.
+    fn sort_tied_rows(&self, entries: &Entries, columns: &[ArrayRef], row_indices: &mut [u32]) -> Result<()> {
         let Some(&(time_column, _)) = self.sort.order_columns.first() else { return Ok(()) };
         // A NULL is encoded like an extreme value.
-        let is_time_sorted = entries.is_exact
-            && fits_in_i64(sources[0].columns[time_column].data_type())
-            && sources.iter().all(|source| source.columns[time_column].null_count() == 0);
+        let is_time_sorted =
+            entries.is_exact && fits_in_i64(columns[time_column].data_type()) && columns[time_column].null_count() == 0;
         let order_columns = &self.sort.order_columns[usize::from(is_time_sorted)..];
         if order_columns.is_empty() {
             return Ok(());
@@ -194,21 +189,16 @@ impl ChunkSorter {
         if tied_rows.is_empty() {
             return Ok(());
         }
-        let tied_locations = tied_rows.iter().map(|&row_index| locations[row_index]).collect_vec();
-        let mut columns: Vec<ArrayRef> = vec![Arc::new(UInt32Array::from(run_starts))];
+        let tied_indices = UInt32Array::from_iter_values(tied_rows.iter().map(|&row_index| row_indices[row_index]));
+        let mut keys: Vec<ArrayRef> = vec![Arc::new(UInt32Array::from(run_starts))];
         for &(column_index, _) in order_columns {
-            columns.push(gather_column(sources, column_index, &tied_locations)?);
+            keys.push(take(&columns[column_index], &tied_indices, None)?);
         }
-        let keys = create_sort_keys(&[&[(0, SortOptions::default())], order_columns].concat());
-        let order = sort_row_indices(&create_unnamed_batch(columns, tied_rows.len())?, &keys)?;
+        let sort_keys = create_sort_keys(&[&[(0, SortOptions::default())], order_columns].concat());
+        let order = sort_row_indices(&create_unnamed_batch(keys, tied_rows.len())?, &sort_keys)?;
         for (row_index, tied_index) in std::iter::zip(tied_rows, order) {
-            locations[row_index] = tied_locations[tied_index as usize];
+            row_indices[row_index] = tied_indices.value(tied_index as usize);
         }
         Ok(())
     }
-}
-
-fn gather_column(sources: &[&StoredBatch], column_index: usize, locations: &[RowLocation]) -> Result<ArrayRef> {
-    let arrays: Vec<&dyn Array> = sources.iter().map(|source| source.columns[column_index].as_ref()).collect();
-    Ok(interleave(&arrays, locations)?)
 }

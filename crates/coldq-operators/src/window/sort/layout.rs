@@ -2,13 +2,11 @@
 
 use std::ops::Range;
 
-use datafusion::arrow::array::{ArrayRef, UInt32Array};
-use datafusion::arrow::buffer::ScalarBuffer;
-use datafusion::arrow::compute::take_arrays;
 use datafusion::error::Result;
 use itertools::Itertools;
 
-use super::{StoredBatch, has_long_runs};
+use super::stored_batch::StoredBatch;
+use super::{SortColumn, has_long_runs, iterate_runs};
 use crate::time_index::compute_key_offsets;
 
 /// A prime, so that the samples do not follow a period of the input.
@@ -26,6 +24,13 @@ pub(super) struct Chunk {
     /// Batches and their rows, in input order.
     pub slices: Vec<(usize, Range<usize>)>,
     pub row_count: usize,
+}
+
+/// A chunk of one key, and the inclusive bounds of the key's times in it.
+struct Cursor {
+    chunk_index: u32,
+    first_time: i64,
+    last_time: i64,
 }
 
 pub(super) struct ChunkLayout {
@@ -79,29 +84,55 @@ impl ChunkLayout {
         self.key_ranks
     }
 
+    /// Returns the one of `chunks`, those of a key, that has `time`.
+    fn find_chunk(&self, chunks: &Range<u32>, time: i64) -> u32 {
+        let bounds = &self.end_times[chunks.start as usize..chunks.end as usize - 1];
+        chunks.start + bounds.partition_point(|&bound| bound <= time) as u32
+    }
+
     /// Returns the chunk of each row. `cursors` has the chunk of each key's previous row.
-    fn find_chunks(&self, batch: &StoredBatch, cursors: &mut [u32]) -> Vec<u32> {
-        let find_chunk = |(&key_id, &time): (&u32, &i64)| {
-            let (Range { start, end }, cursor) = (&self.key_chunks[key_id as usize], &mut cursors[key_id as usize]);
-            let is_after = (*cursor + 1 < *end) & (time >= self.end_times[*cursor as usize]);
-            let is_before = (*cursor > *start) & (time < self.end_times[cursor.saturating_sub(1) as usize]);
-            if is_after | is_before {
-                let bounds = &self.end_times[*start as usize..*end as usize - 1];
-                *cursor = start + bounds.partition_point(|&bound| bound <= time) as u32;
+    fn find_chunks(&self, batch: &StoredBatch, cursors: &mut [Cursor]) -> Vec<u32> {
+        let mut find_chunk = |key_id: u32, time: i64| {
+            let cursor = &mut cursors[key_id as usize];
+            if time < cursor.first_time || time > cursor.last_time {
+                *cursor = self.create_cursor(&self.key_chunks[key_id as usize], time);
             }
-            *cursor
+            cursor.chunk_index
         };
-        std::iter::zip(&batch.key_ids, batch.times.iter()).map(find_chunk).collect()
+        let mut row_chunks = Vec::with_capacity(batch.key_ids.len());
+        if !has_long_runs(&batch.key_ids) {
+            row_chunks
+                .extend(std::iter::zip(&batch.key_ids, &batch.times).map(|(&key_id, &time)| find_chunk(key_id, time)));
+            return row_chunks;
+        }
+        for run in iterate_runs(&batch.key_ids) {
+            let (chunks, rows) = (&self.key_chunks[run[0] as usize], row_chunks.len()..row_chunks.len() + run.len());
+            match chunks.len() {
+                1 => row_chunks.resize(rows.end, chunks.start),
+                _ => row_chunks.extend(batch.times[rows].iter().map(|&time| find_chunk(run[0], time))),
+            }
+        }
+        row_chunks
+    }
+
+    fn create_cursor(&self, chunks: &Range<u32>, time: i64) -> Cursor {
+        let chunk_index = self.find_chunk(chunks, time);
+        Cursor {
+            chunk_index,
+            first_time: if chunk_index > chunks.start { self.end_times[chunk_index as usize - 1] } else { i64::MIN },
+            last_time: if chunk_index + 1 < chunks.end { self.end_times[chunk_index as usize] - 1 } else { i64::MAX },
+        }
     }
 
     /// Returns `batches` with their rows grouped by chunk, and the chunks that have rows.
     pub fn group_rows(
         &self,
         mut batches: Vec<StoredBatch>,
-        encode_times: impl Fn(&[ArrayRef], usize) -> Result<ScalarBuffer<i64>>,
+        time_column: Option<SortColumn>,
     ) -> Result<(Vec<StoredBatch>, Vec<Chunk>)> {
-        let mut chunks = self.chunk_ranks.iter().map(|ranks| Chunk { ranks: ranks.clone(), ..Chunk::default() }).collect_vec();
-        let mut cursors = self.key_chunks.iter().map(|chunks| chunks.start).collect_vec();
+        let mut chunks =
+            self.chunk_ranks.iter().map(|ranks| Chunk { ranks: ranks.clone(), ..Chunk::default() }).collect_vec();
+        let mut cursors = self.key_chunks.iter().map(|chunks| self.create_cursor(chunks, 0)).collect_vec();
         for (batch_index, batch) in batches.iter_mut().enumerate() {
             let row_chunks = self.find_chunks(batch, &mut cursors);
             let mut start = 0;
@@ -112,7 +143,7 @@ impl ChunkLayout {
                 start += row_count;
             };
             if has_long_runs(&row_chunks) {
-                row_chunks.chunk_by(PartialEq::eq).for_each(|run| add_slice(run[0], run.len()));
+                iterate_runs(&row_chunks).for_each(|run| add_slice(run[0], run.len()));
                 continue;
             }
             let mut offsets = compute_key_offsets(row_chunks.iter(), self.chunk_ranks.len());
@@ -123,9 +154,7 @@ impl ChunkLayout {
                 row_indices[*offset as usize] = row_index;
                 *offset += 1;
             }
-            batch.key_ids = row_indices.iter().map(|&row_index| batch.key_ids[row_index as usize]).collect();
-            batch.columns = take_arrays(&batch.columns, &UInt32Array::from(row_indices), None)?;
-            batch.times = encode_times(&batch.columns, row_chunks.len())?;
+            *batch = batch.take_rows(row_indices, time_column)?;
         }
         chunks.retain(|chunk| chunk.row_count > 0);
         Ok((batches, chunks))

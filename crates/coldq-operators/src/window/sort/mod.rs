@@ -10,6 +10,7 @@
 
 mod chunk;
 mod layout;
+mod stored_batch;
 #[cfg(test)]
 mod tests;
 
@@ -17,7 +18,6 @@ use std::sync::Arc;
 
 use coldq_fragment::{Expression, Plan};
 use datafusion::arrow::array::{Array, ArrayRef, RecordBatch, RecordBatchOptions, UInt32Array};
-use datafusion::arrow::buffer::ScalarBuffer;
 use datafusion::arrow::compute::{SortOptions, take, take_arrays};
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::error::Result;
@@ -30,6 +30,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use self::chunk::ChunkSorter;
 use self::layout::{ChunkLayout, SAMPLE_INTERVAL};
+use self::stored_batch::{StoredBatch, narrow_column, widen_column};
 use super::partitions::{KeyedBatchStream, find_partition_starts};
 use crate::batches::{compact_batch, concatenate_batches, release_unused_buffers};
 use crate::external_sort::sort_externally;
@@ -37,7 +38,6 @@ use crate::get_slice_memory_size;
 use crate::key_table::{KeyTable, find_first_rows};
 use crate::packed_sort::sort_row_indices;
 use crate::spill::MemoryBudget;
-use crate::time_encoding::encode_sort_key;
 
 /// A key's row count, rank and chunk, and the digits by which it is ranked.
 const WORKING_BYTES_PER_KEY: usize = 48;
@@ -55,14 +55,6 @@ pub(super) struct PartitionSort {
     stored_columns: Vec<usize>,
     /// Indices into `stored_columns`.
     order_columns: Vec<SortColumn>,
-}
-
-/// The stored columns of one input batch.
-struct StoredBatch {
-    columns: Vec<ArrayRef>,
-    key_ids: Vec<u32>,
-    /// They never decrease in the order of the first order key. They are zero if its type has no such encoding.
-    times: ScalarBuffer<i64>,
 }
 
 /// All rows so far, and what is known about their keys.
@@ -101,7 +93,12 @@ impl PartitionSort {
     }
 
     /// Returns the rows of `node`, the sort that was detected.
-    pub async fn sort_rows(self, node: Plan, keys: Vec<Expression>, context: Arc<TaskContext>) -> Result<KeyedBatchStream> {
+    pub async fn sort_rows(
+        self,
+        node: Plan,
+        keys: Vec<Expression>,
+        context: Arc<TaskContext>,
+    ) -> Result<KeyedBatchStream> {
         let sort = node.downcast_ref::<SortExec>().expect("detect takes a sort");
         let mut budget = MemoryBudget::new("WindowSort", &context);
         let mut remaining_batches = sort.input().execute(0, Arc::clone(&context))?.fuse();
@@ -130,7 +127,7 @@ impl PartitionSort {
         if has_memory {
             let key_order = sort_row_indices(&key_values, &create_sort_keys(&self.partition_columns))?;
             let layout = ChunkLayout::new(&key_order, &input.key_row_counts, &mut input.samples);
-            let (batches, chunks) = layout.group_rows(input.batches, |columns, row_count| self.encode_times(columns, row_count))?;
+            let (batches, chunks) = layout.group_rows(input.batches, self.order_columns.first().copied())?;
             let largest_row_count = chunks.iter().map(|chunk| chunk.row_count).max().unwrap_or(0);
             let chunk_row_bytes = WORKING_BYTES_PER_CHUNK_ROW + input.byte_count / input.row_count;
             if budget.try_resize(input.byte_count + largest_row_count * chunk_row_bytes) {
@@ -152,7 +149,8 @@ impl PartitionSort {
         if row_count == 0 {
             return Ok(());
         }
-        let keys: Vec<ArrayRef> = self.partition_columns.iter().map(|&(index, _)| Arc::clone(batch.column(index))).collect();
+        let keys: Vec<ArrayRef> =
+            self.partition_columns.iter().map(|&(index, _)| Arc::clone(batch.column(index))).collect();
         let mut key_ids = Vec::new();
         let known_key_count = input.key_row_counts.len();
         let key_count = match table {
@@ -172,30 +170,31 @@ impl PartitionSort {
         }
         let key_ids: Vec<u32> = key_ids.into_iter().map(|key_id| key_id as u32).collect();
         match has_long_runs(&key_ids) {
-            true => key_ids.chunk_by(PartialEq::eq).for_each(|run| input.key_row_counts[run[0] as usize] += run.len() as u32),
+            true => iterate_runs(&key_ids).for_each(|run| input.key_row_counts[run[0] as usize] += run.len() as u32),
             false => key_ids.iter().for_each(|&key_id| input.key_row_counts[key_id as usize] += 1),
         }
 
-        let stored = compact_batch(batch.project(&self.stored_columns)?)?;
-        let times = self.encode_times(stored.columns(), row_count)?;
+        let columns = self.stored_columns.iter().map(|&index| narrow_column(Arc::clone(batch.column(index))));
+        let rows = compact_batch(create_unnamed_batch(columns.collect(), row_count)?)?;
+        input.byte_count += get_slice_memory_size(&rows)? + (size_of::<u32>() + size_of::<i64>() + 1) * row_count;
+        let stored = StoredBatch::try_new(rows.into_parts().1, key_ids, self.order_columns.first().copied())?;
         let first_sample = input.row_count.next_multiple_of(SAMPLE_INTERVAL) - input.row_count;
-        input.samples.extend((first_sample..row_count).step_by(SAMPLE_INTERVAL).map(|row| (key_ids[row], times[row])));
+        let sampled_rows = (first_sample..row_count).step_by(SAMPLE_INTERVAL);
+        input.samples.extend(sampled_rows.map(|row_index| (stored.key_ids[row_index], stored.times[row_index])));
         input.row_count += row_count;
-        input.byte_count += get_slice_memory_size(&stored)? + (size_of::<u32>() + size_of::<i64>() + 1) * row_count;
-        input.batches.push(StoredBatch { columns: stored.into_parts().1, key_ids, times });
+        input.batches.push(stored);
         Ok(())
     }
 
-    fn encode_times(&self, stored_columns: &[ArrayRef], row_count: usize) -> Result<ScalarBuffer<i64>> {
-        let encode_column = |&(index, options): &SortColumn| encode_sort_key(&stored_columns[index], options);
-        let times = self.order_columns.first().map(encode_column).transpose()?.flatten();
-        Ok(times.unwrap_or_else(|| vec![0; row_count].into()))
-    }
-
     /// Returns input rows, given their stored columns and their rows in `key_values`.
-    fn restore_rows(&self, stored: Vec<ArrayRef>, key_values: &RecordBatch, key_ids: &UInt32Array) -> Result<RecordBatch> {
+    fn restore_rows(
+        &self,
+        stored: Vec<ArrayRef>,
+        key_values: &RecordBatch,
+        key_ids: &UInt32Array,
+    ) -> Result<RecordBatch> {
         let restore_column = |index: usize| match self.stored_columns.binary_search(&index) {
-            Ok(stored_index) => Ok(Arc::clone(&stored[stored_index])),
+            Ok(stored_index) => Ok(widen_column(&stored[stored_index], self.schema.field(index).data_type())),
             Err(_) => {
                 let key_index = self.partition_columns.iter().position(|column| column.0 == index);
                 Ok(take(key_values.column(key_index.expect("a column that is not stored is a key")), key_ids, None)?)
@@ -210,6 +209,18 @@ impl PartitionSort {
 fn has_long_runs(values: &[u32]) -> bool {
     let change_count: u32 = std::iter::zip(values, &values[1..]).map(|(left, right)| u32::from(left != right)).sum();
     16 * change_count as usize <= values.len()
+}
+
+/// Like `values.chunk_by(PartialEq::eq)`, but faster for long runs.
+fn iterate_runs(mut values: &[u32]) -> impl Iterator<Item = &[u32]> {
+    std::iter::from_fn(move || {
+        let first = *values.first()?;
+        let is_in_run =
+            |block: &&[u32; 32]| block.iter().fold(0, |differences, &value| differences | (value ^ first)) == 0;
+        let block_length = 32 * values.as_chunks::<32>().0.iter().take_while(is_in_run).count();
+        let tail_length = values[block_length..].iter().take_while(|&&value| value == first).count();
+        values.split_off(..block_length + tail_length)
+    })
 }
 
 fn create_unnamed_batch(columns: Vec<ArrayRef>, row_count: usize) -> Result<RecordBatch> {
