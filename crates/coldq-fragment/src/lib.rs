@@ -6,6 +6,7 @@
 
 mod codec;
 mod exchange_input;
+mod key_prefix;
 mod node;
 mod operator;
 mod program;
@@ -19,6 +20,7 @@ use datafusion::physical_plan::{ExecutionPlan, PhysicalExpr};
 
 pub use codec::{DecodeContext, EncodeContext, NodeCodec, ScanCounters, TaskEnvironment, decode_record, encode_record};
 pub use exchange_input::{ExchangeInput, ExchangeSource};
+pub use key_prefix::compute_key_prefixes;
 pub use node::{
     classify_error, create_plan_properties, evaluate_expressions, evaluate_to_array, relabel_batch, replace_children,
     wrap_task_error,

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array, UInt64Array};
-use datafusion::arrow::compute::{SortOptions, concat_batches, take_record_batch};
+use datafusion::arrow::compute::{SortOptions, concat_batches, take_arrays, take_record_batch};
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt64Type};
 use datafusion::arrow::row::{OwnedRow, RowConverter, Rows, SortField};
 use datafusion::common::float_semantics::normalize_floats;
@@ -16,11 +16,12 @@ use datafusion::error::Result;
 use datafusion::execution::TaskContext;
 use datafusion::physical_expr::PhysicalSortExpr;
 use datafusion::physical_plan::collect;
-use futures::{StreamExt, TryFutureExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use crate::{
-    BatchStream, DecodeContext, EncodeContext, Operator, Plan, decode_record, encode_record, evaluate_expressions,
+    BatchStream, DecodeContext, EncodeContext, Operator, Plan, compute_key_prefixes, decode_record, encode_record,
+    evaluate_expressions,
 };
 
 /// The keys' `descending` and `nulls_first` flags.
@@ -105,7 +106,7 @@ impl SampleKeys {
             return Ok(());
         }
         let keys = evaluate_expressions(self.keys.iter().map(|key| &key.expr), batch)?;
-        let keys = datafusion::arrow::compute::take_arrays(&keys, &row_indices, None)?;
+        let keys = take_arrays(&keys, &row_indices, None)?;
         let converter = match &mut sample.converter {
             Some(converter) => converter,
             converter => converter.insert(create_converter(
@@ -149,9 +150,12 @@ impl Operator for SampleKeys {
     }
 }
 
-/// A side output: emits the samples of its child, a [`SampleKeys`] node that another output has run to its end.
+/// Emits the samples of its child, a [`SampleKeys`] node.
 #[derive(Debug, Clone)]
-pub struct ReadSamples;
+pub struct ReadSamples {
+    /// True if another output has run the child to its end. Otherwise this node runs it, and discards its rows.
+    pub is_side_output: bool,
+}
 
 fn find_sampler(children: &[Plan]) -> Result<&SampleKeys> {
     SampleKeys::find_in(&children[0]).ok_or_else(|| internal_datafusion_err!("ReadSamplesExec needs a SampleKeysExec"))
@@ -168,20 +172,27 @@ impl Operator for ReadSamples {
         String::new()
     }
 
-    fn execute(&self, children: &[Plan], schema: SchemaRef, _: Arc<TaskContext>) -> Result<BatchStream> {
-        let sample = find_sampler(children)?.sample.lock();
-        let Some(converter) = &sample.converter else { return Ok(stream::empty().boxed()) };
-        let mut columns = converter.convert_rows(sample.rows.iter().map(OwnedRow::row))?;
-        columns.push(Arc::new(UInt64Array::from_value(sample.stride as u64, sample.rows.len())));
-        Ok(stream::iter([Ok(RecordBatch::try_new(schema, columns)?)]).boxed())
+    fn execute(&self, children: &[Plan], schema: SchemaRef, context: Arc<TaskContext>) -> Result<BatchStream> {
+        let sample = Arc::clone(&find_sampler(children)?.sample);
+        let mut rows =
+            if self.is_side_output { stream::empty().boxed() } else { children[0].execute(0, context)?.boxed() };
+        let samples = async move {
+            while rows.try_next().await?.is_some() {}
+            let sample = sample.lock();
+            let Some(converter) = &sample.converter else { return Ok(RecordBatch::new_empty(schema)) };
+            let mut columns = converter.convert_rows(sample.rows.iter().map(OwnedRow::row))?;
+            columns.push(Arc::new(UInt64Array::from_value(sample.stride as u64, sample.rows.len())));
+            Ok(RecordBatch::try_new(schema, columns)?)
+        };
+        Ok(stream::once(samples).boxed())
     }
 
     fn encode(&self, _: &EncodeContext<'_>) -> Result<Vec<u8>> {
-        Ok(Vec::new())
+        encode_record(&self.is_side_output)
     }
 
-    fn decode(_: &[u8], _: &[Plan], _: &DecodeContext<'_>) -> Result<Self> {
-        Ok(Self)
+    fn decode(bytes: &[u8], _: &[Plan], _: &DecodeContext<'_>) -> Result<Self> {
+        Ok(Self { is_side_output: decode_record(bytes)? })
     }
 }
 
@@ -258,35 +269,52 @@ pub struct AssignRanges {
 struct RangeIndex {
     converter: RowConverter,
     boundaries: Vec<OwnedRow>,
+    /// Those of the boundaries' first keys, and then `i64::MAX`.
+    prefixes: Vec<i64>,
 }
 
 impl AssignRanges {
     fn assign_batch(&self, index: &RangeIndex, batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
         let keys = evaluate_expressions(self.keys.iter().map(|key| &key.expr), batch)?;
-        let rows = convert_keys(&index.converter, &keys)?;
+        // The prefix of the first key decides, unless a boundary has the same one.
+        let (mut tied_rows, mut tied_count) = (vec![0; batch.num_rows()], 0);
+        let find_range = |(row_index, prefix): (u32, i64)| {
+            let range = index.prefixes.partition_point(|&boundary| boundary < prefix);
+            tied_rows[tied_count] = row_index;
+            tied_count += usize::from(index.prefixes[range] == prefix);
+            range as u32
+        };
+        let mut ranges: Vec<u32> =
+            (0..).zip(compute_key_prefixes(&keys[0], self.keys[0].options)).map(find_range).collect();
+        tied_rows.truncate(tied_count);
+        let tied_rows = UInt32Array::from(tied_rows);
+        let rows = convert_keys(&index.converter, &take_arrays(&keys, &tied_rows, None)?)?;
         let boundaries = &index.boundaries;
-        let ranges = rows.iter().enumerate().map(|(row_index, row)| {
-            let last_range = boundaries.partition_point(|boundary| boundary.row() <= row);
-            if !self.should_spread_ties || last_range == 0 || boundaries[last_range - 1].row() != row {
-                return last_range as u32;
+        for (&row_index, row) in std::iter::zip(tied_rows.values(), &rows) {
+            let (row_index, mut range) =
+                (row_index as usize, boundaries.partition_point(|boundary| boundary.row() <= row));
+            if self.should_spread_ties && range > 0 && boundaries[range - 1].row() == row {
+                let first_range = boundaries[..range].partition_point(|boundary| boundary.row() < row);
+                range = first_range + row_index % (range - first_range + 1);
             }
-            let first_range = boundaries[..last_range].partition_point(|boundary| boundary.row() < row);
-            (first_range + row_index % (last_range - first_range + 1)) as u32
-        });
+            ranges[row_index] = range as u32;
+        }
         let mut columns = batch.columns().to_vec();
-        columns.push(Arc::new(UInt32Array::from_iter_values(ranges)));
+        columns.push(Arc::new(UInt32Array::from(ranges)));
         Ok(RecordBatch::try_new(Arc::clone(schema), columns)?)
     }
 
     async fn read_boundaries(&self, input: Plan, context: Arc<TaskContext>) -> Result<RangeIndex> {
         let converter = create_converter(&input.schema(), &get_key_options(&self.keys))?;
-        let mut boundaries = Vec::new();
+        let (mut boundaries, mut prefixes) = (Vec::new(), vec![i64::MAX]);
         for batch in collect(input, context).await? {
             boundaries
                 .extend(convert_keys(&converter, &batch.columns()[..self.keys.len()])?.iter().map(|row| row.owned()));
+            prefixes.extend(compute_key_prefixes(batch.column(0), self.keys[0].options));
         }
         boundaries.sort_unstable();
-        Ok(RangeIndex { converter, boundaries })
+        prefixes.sort_unstable();
+        Ok(RangeIndex { converter, boundaries, prefixes })
     }
 }
 

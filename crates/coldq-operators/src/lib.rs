@@ -20,6 +20,7 @@ mod specialize;
 mod spill;
 mod time_encoding;
 mod time_index;
+mod top_k;
 pub mod window;
 
 use coldq_fragment::{NodeCodec, OperatorCodec};

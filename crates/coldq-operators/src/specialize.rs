@@ -11,7 +11,7 @@ use datafusion::error::Result;
 use datafusion::execution::TaskContext;
 use datafusion::physical_plan::PlanProperties;
 
-use crate::{hash_aggregate, hash_join, packed_sort, window};
+use crate::{hash_aggregate, hash_join, packed_sort, top_k, window};
 
 #[derive(Debug, Clone)]
 struct Specialized {
@@ -26,6 +26,8 @@ pub fn specialize_node(node: Plan) -> Result<Plan> {
         hash_join::run_join
     } else if packed_sort::is_supported(&node) {
         packed_sort::run_sort
+    } else if top_k::is_supported(&node) {
+        top_k::run_top_k
     } else if window::is_supported(&node) {
         window::run_window
     } else {

@@ -17,7 +17,10 @@ use crate::columns::{create_column, get_column_indices};
 use crate::cost::{EXPRESSION_SECONDS_PER_ROW, estimate_transfer_seconds};
 use crate::distribute::Distributor;
 use crate::exchange_levels::choose_levels;
+use crate::join_inputs::scan_keys;
 use crate::relation::{Fragment, Relation};
+use crate::row_pipeline::{ScanSource, list_columns};
+use crate::scan::summarize_scans;
 
 /// Shrinks the rows of an intermediate level without changing their schema or the final result.
 pub(crate) type Combiner<'a> = &'a dyn Fn(Fragment) -> Result<Fragment>;
@@ -149,21 +152,25 @@ impl Distributor {
         let selector = SelectBoundaries::new(&inputs[0].1, task_count);
 
         let mut samples = Vec::new();
-        let mut committed_inputs = Vec::new();
+        let mut sampled_inputs = Vec::new();
         for (relation, keys) in inputs {
-            let committed_relation = relation.map_fragments(|fragment| {
+            let sampled_relation = relation.map_fragments(|fragment| {
+                let sample_row_count = f64::from(sample_count * fragment.task_count);
+                if let Some(sample_scan) = sample_from_scan(&fragment, &keys, sample_count)? {
+                    samples.push(sample_scan);
+                    return Ok(fragment);
+                }
                 let sampler =
                     SampleKeys::new(keys.clone(), sample_count as usize).into_plan(vec![Arc::clone(&fragment.plan)])?;
                 let mut fragment = fragment.extend_in_place(Arc::clone(&sampler), 1.0, 0.0);
-                let sample_row_count = f64::from(sample_count * fragment.task_count);
                 samples.push(self.stages.create_side_output(
                     &mut fragment,
-                    ReadSamples.into_plan(vec![sampler])?,
+                    ReadSamples { is_side_output: true }.into_plan(vec![sampler])?,
                     sample_row_count,
                 ));
                 self.stages.add_output(fragment, Routing::SINGLE_SLICE).read_aligned()
             })?;
-            committed_inputs.push((committed_relation, keys));
+            sampled_inputs.push((sampled_relation, keys));
         }
 
         let samples = Relation { fragments: samples };
@@ -185,7 +192,7 @@ impl Distributor {
             })?;
             self.partition_by_last_column(labelled_relation, task_count)
         };
-        committed_inputs.into_iter().map(partition_input).collect()
+        sampled_inputs.into_iter().map(partition_input).collect()
     }
 
     /// Sends each row to the task that its last column, a `UInt32`, names, and drops that column.
@@ -198,6 +205,23 @@ impl Distributor {
         let plan = Arc::new(ProjectionExec::try_new(columns, Arc::clone(&fragment.plan))?);
         Ok(fragment.extend(plan, 1.0, 0.0, &[]))
     }
+}
+
+/// Returns a fragment that samples `keys` from a second scan of only their columns, if that is cheaper than committing
+/// the rows of `fragment` and reading them again. Any samples give a right result.
+fn sample_from_scan(fragment: &Fragment, keys: &[PhysicalSortExpr], sample_count: u32) -> Result<Option<Fragment>> {
+    let Some(source) = ScanSource::detect(&fragment.plan)? else { return Ok(None) };
+    let key_scan = scan_keys(&source, &keys.iter().map(|key| Arc::clone(&key.expr)).collect::<Vec<_>>())?;
+    let work_seconds = summarize_scans(&key_scan)?.largest_scan_seconds;
+    if fragment.stage_index.is_some() || work_seconds > 2.0 * estimate_transfer_seconds(fragment.byte_count) {
+        return Ok(None);
+    }
+    let keys = std::iter::zip(list_columns(&key_scan.schema()), keys);
+    let keys = keys.map(|(column, key)| PhysicalSortExpr::new(column, key.options)).collect();
+    let sampler = SampleKeys::new(keys, sample_count as usize).into_plan(vec![key_scan])?;
+    let plan = ReadSamples { is_side_output: false }.into_plan(vec![sampler])?;
+    let samples = Fragment::new(plan, fragment.task_count, f64::from(sample_count * fragment.task_count));
+    Ok(Some(Fragment { work_seconds, is_splittable: fragment.is_splittable, ..samples }))
 }
 
 fn create_reader(input: ExchangeInput, task_count: u32, row_count: f64, byte_count: f64) -> Result<Fragment> {

@@ -70,7 +70,7 @@ fn select_distinct_keys(input: &Plan, keys: &[Expression]) -> Result<Plan> {
 }
 
 /// Returns the values of `keys`, which are expressions on the output of `source`, from a scan of only their columns.
-fn scan_keys(source: &ScanSource, keys: &[Expression]) -> Result<Plan> {
+pub(crate) fn scan_keys(source: &ScanSource, keys: &[Expression]) -> Result<Plan> {
     let keys = substitute_all(keys, &source.columns)?;
     let indices = keys.iter().flat_map(collect_columns).map(|column| column.index()).sorted().dedup().collect_vec();
     let scan: Plan = Arc::new(source.scan.select_output_columns(&indices));

@@ -1,86 +1,108 @@
-//! An open-addressing hash table of identifiers. Its users hash and store the keys.
+//! An open-addressing hash table of consecutive identifiers. Its users hash and store the keys.
+//!
+//! A slot has 32 bits, because a look-up mostly waits for the cache. In a table of `2^n` slots, the highest `n` bits of a
+//! hash select the preferred slot. The lowest `n` bits of a slot are the identifier plus one, or zero if it is empty, and
+//! the others are the remaining bits of the hash.
 
-/// Above this many slots (512 KiB) a probe misses the cache, so slots are prefetched.
-const MAX_CACHED_SLOT_COUNT: usize = 1 << 16;
+const MIN_SLOT_COUNT: usize = 1024;
+/// A collision is a second look-up, so a table below this many slots (512 KiB) is at most a quarter full.
+const MAX_SPARSE_SLOT_COUNT: usize = 1 << 17;
 const PREFETCH_DISTANCE: usize = 16;
-
-#[derive(Clone, Copy, Default)]
-struct Slot {
-    /// Its highest bits are the slot's preferred index, so the table grows without reading the keys.
-    hash: u32,
-    /// The identifier plus one; zero in an empty slot.
-    entry: u32,
-}
 
 pub(super) struct Slots {
     /// The length is a power of two.
-    slots: Vec<Slot>,
+    slots: Vec<u32>,
+    index_bit_count: u32,
     used_count: usize,
 }
 
-impl Slots {
-    pub fn new() -> Self {
-        Self { slots: vec![Slot::default(); 1024], used_count: 0 }
+impl Default for Slots {
+    fn default() -> Self {
+        Self { slots: vec![0; MIN_SLOT_COUNT], index_bit_count: MIN_SLOT_COUNT.ilog2(), used_count: 0 }
     }
+}
 
+impl Slots {
     pub fn get_memory_size(&self) -> usize {
         size_of_val(&self.slots[..])
     }
 
-    pub fn fits_in_cache(&self) -> bool {
-        self.slots.len() <= MAX_CACHED_SLOT_COUNT
+    /// Makes room for `id_count` identifiers in total. `get_hash` returns the hash of an identifier.
+    #[inline]
+    pub fn reserve_ids(&mut self, id_count: usize, get_hash: impl Fn(usize) -> u32) {
+        let slots_per_id = if self.slots.len() < MAX_SPARSE_SLOT_COUNT { 4 } else { 2 };
+        if id_count * slots_per_id > self.slots.len() {
+            self.resize_slots((4 * id_count).next_power_of_two(), &get_hash);
+        }
     }
 
-    fn get_preferred_index(&self, hash: u32) -> usize {
-        ((u64::from(hash) * self.slots.len() as u64) >> 32) as usize
+    #[cold]
+    fn resize_slots(&mut self, slot_count: usize, get_hash: &impl Fn(usize) -> u32) {
+        let id_count = self.used_count;
+        *self = Self { slots: vec![0; slot_count], index_bit_count: slot_count.ilog2(), used_count: 0 };
+        // Frequent keys tend to have low identifiers, and so get their preferred slots.
+        for start in (0..id_count).step_by(4096) {
+            let hashes: Vec<u32> = (start..id_count.min(start + 4096)).map(get_hash).collect();
+            for (index, &hash) in hashes.iter().enumerate() {
+                self.prefetch_ahead(&hashes, index);
+                self.insert_next_id(self.find_id(hash, |_| false).expect_err("no identifier is equal"), hash);
+            }
+        }
+    }
+
+    /// Returns the preferred index of `hash`, and its remaining bits as a slot has them.
+    #[inline(always)]
+    fn split_hash(&self, hash: u32) -> (usize, u32) {
+        let bits = u64::from(hash) << self.index_bit_count;
+        ((bits >> 32) as usize, bits as u32)
     }
 
     /// Starts to load the slot of a hash that follows `hashes[index]`.
     #[inline(always)]
     pub fn prefetch_ahead(&self, hashes: &[u32], index: usize) {
         if let Some(&hash) = hashes.get(index + PREFETCH_DISTANCE) {
-            prefetch_value(&self.slots[self.get_preferred_index(hash)]);
+            prefetch_value(&self.slots[self.split_hash(hash).0]);
+        }
+    }
+
+    /// Writes for each of `hashes` the identifier that probably has it, from its first two slots, or else 0.
+    #[inline(always)]
+    pub fn guess_ids(&self, hashes: impl Iterator<Item = u32>, ids: &mut [usize]) {
+        let (slots, index_bit_count, used_count) = (&self.slots[..], self.index_bit_count, self.used_count as u32);
+        let mask = slots.len().checked_sub(1).expect("there are slots");
+        std::iter::zip(&mut *ids, hashes).for_each(|(bits, hash)| *bits = (hash as usize) << index_bit_count);
+        for id in ids {
+            let (slot_index, tag) = (*id >> 32, *id as u32);
+            // A slot with another tag gives a difference above every identifier, and so does an empty one.
+            let get_difference = |slot_index: usize| slots[slot_index & mask].wrapping_sub(tag | 1);
+            let difference = get_difference(slot_index).min(get_difference(slot_index + 1));
+            *id = std::hint::select_unpredictable(difference < used_count, difference, 0) as usize;
         }
     }
 
     /// Returns the identifier that has `hash` and satisfies `is_equal`, or else the index of the slot to insert it at.
     #[inline(always)]
     pub fn find_id(&self, hash: u32, is_equal: impl Fn(usize) -> bool) -> Result<usize, usize> {
-        let mut slot_index = self.get_preferred_index(hash);
+        let (mut slot_index, tag) = self.split_hash(hash);
         loop {
             let slot = self.slots[slot_index];
-            if slot.entry == 0 {
+            if slot == 0 {
                 return Err(slot_index);
             }
-            if slot.hash == hash && is_equal(slot.entry as usize - 1) {
-                return Ok(slot.entry as usize - 1);
+            let id = slot.wrapping_sub(tag | 1) as usize;
+            if id < self.used_count && is_equal(id) {
+                return Ok(id);
             }
             slot_index = (slot_index + 1) & (self.slots.len() - 1);
         }
     }
 
-    /// Stores `id` in the slot that [`Self::find_id`] returned, and returns it.
-    #[inline]
-    pub fn insert_id(&mut self, slot_index: usize, hash: u32, id: usize) -> usize {
-        self.slots[slot_index] = Slot { hash, entry: id as u32 + 1 };
+    /// Stores the next identifier in the slot that [`Self::find_id`] returned, and returns it. There must be room.
+    #[inline(always)]
+    pub fn insert_next_id(&mut self, slot_index: usize, hash: u32) -> usize {
         self.used_count += 1;
-        // A collision is a mispredicted branch, so a table that fits the cache stays nearly empty.
-        let slots_per_id = if self.slots.len() < MAX_CACHED_SLOT_COUNT { 8 } else { 2 };
-        if self.used_count * slots_per_id > self.slots.len() {
-            self.grow_slots();
-        }
-        id
-    }
-
-    #[cold]
-    fn grow_slots(&mut self) {
-        // Moving the slots of a large table took 15% of an aggregate when it only doubled.
-        let growth_factor = if (MAX_CACHED_SLOT_COUNT..1 << 24).contains(&self.slots.len()) { 4 } else { 2 };
-        let new_slots = vec![Slot::default(); growth_factor * self.slots.len()];
-        for slot in std::mem::replace(&mut self.slots, new_slots).into_iter().filter(|slot| slot.entry != 0) {
-            let slot_index = self.find_id(slot.hash, |_| false).expect_err("no identifier is equal");
-            self.slots[slot_index] = slot;
-        }
+        self.slots[slot_index] = self.split_hash(hash).1 | self.used_count as u32;
+        self.used_count - 1
     }
 }
 

@@ -7,12 +7,13 @@
 
 use std::cmp::Ordering;
 use std::collections::{HashMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, DynComparator, Int64Array, make_comparator, new_null_array,
+    Array, ArrayRef, AsArray, BooleanArray, DynComparator, Int64Array, UInt32Array, make_comparator, new_null_array,
 };
-use datafusion::arrow::compute::{SortOptions, interleave};
+use datafusion::arrow::compute::{SortOptions, interleave, take_arrays};
 use datafusion::arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::function::AccumulatorArgs;
@@ -133,6 +134,15 @@ impl Ranking {
         rows.map(|row| (keys[row], row)).reduce(select).map(|(_, row)| row)
     }
 
+    /// Like [`Self::find_best_row`], in passes that have no unpredictable branch.
+    fn find_best_in_run(&self, run: Range<usize>, keys: &[i64], compare_ties: &DynComparator) -> usize {
+        let run_keys = keys[run.clone()].iter().copied();
+        let best_key = if self.variant.is_max { run_keys.max() } else { run_keys.min() }.expect("a run has a row");
+        let blocks = (run.start..).step_by(16).zip(keys[run].chunks(16)).filter(|(_, block)| block.contains(&best_key));
+        let rows = blocks.flat_map(|(start, block)| start..start + block.len()).filter(|&row| keys[row] == best_key);
+        self.find_best_row(rows, keys, compare_ties).expect("a row has the best key")
+    }
+
     /// Returns the arguments in which a NULL disqualifies the row.
     fn get_required_arguments<'a>(&self, arguments: &'a [ArrayRef]) -> &'a [ArrayRef] {
         &arguments[if self.variant.skips_null_values { VALUE } else { KEY }..=KEY]
@@ -145,6 +155,8 @@ fn get_keys(arguments: &[ArrayRef]) -> &[i64] {
 
 /// Batches are compacted once they hold this many rows, and four for each group.
 const MIN_COMPACTION_ROW_COUNT: usize = 1 << 16;
+/// Even a few retained strings keep the buffers of their batch alive.
+const MAX_BATCH_COUNT: usize = 32;
 
 /// The default, in the first batch, stands for no row.
 #[derive(Debug, Clone, Copy, Default)]
@@ -152,6 +164,39 @@ struct BestRow {
     key: i64,
     batch_index: u32,
     row_index: u32,
+}
+
+/// The rows of one batch, and the best rows that they may replace.
+struct Offer<'a> {
+    groups: &'a mut [BestRow],
+    group_indices: &'a [usize],
+    keys: &'a [i64],
+    batch_index: u32,
+    is_max: bool,
+}
+
+impl Offer<'_> {
+    /// Returns the groups whose best row is now one of `rows`.
+    fn offer_rows(
+        self,
+        rows: impl ExactSizeIterator<Item = usize>,
+        wins_tie: &mut dyn FnMut(usize, BestRow) -> bool,
+    ) -> Vec<u32> {
+        let Self { groups, group_indices, keys, batch_index, is_max } = self;
+        let (mut changed_groups, mut changed_count) = (vec![0; rows.len()], 0);
+        for row in rows {
+            let (group, key) = (group_indices[row], keys[row]);
+            let best = &mut groups[group];
+            if best.batch_index == 0 || if key == best.key { wins_tie(row, *best) } else { (key > best.key) == is_max }
+            {
+                changed_groups[changed_count] = group as u32;
+                changed_count += usize::from(best.batch_index != batch_index);
+                *best = BestRow { key, batch_index, row_index: row as u32 };
+            }
+        }
+        changed_groups.truncate(changed_count);
+        changed_groups
+    }
 }
 
 struct GroupedExtreme {
@@ -219,42 +264,49 @@ impl GroupsAccumulator for GroupedExtreme {
         group_count: usize,
     ) -> Result<()> {
         self.groups.resize(group_count, BestRow::default());
-        self.retain_batch(arguments[..self.ranking.empty_row.len()].to_vec())?;
+        let mut columns = arguments[..self.ranking.empty_row.len()].to_vec();
         let (ranking, groups, keys) = (&self.ranking, &mut self.groups[..], get_keys(arguments));
-        let (batches, batch_index) = (&self.batches, self.batches.len() - 1);
+        let (batches, batch_index) = (&self.batches, self.batches.len() as u32);
         let own_comparator = ranking.create_tie_comparator(arguments, arguments)?;
         // Comparators with earlier batches are created at the first tie with one of their rows.
         let mut comparators: HashMap<u32, DynComparator> = HashMap::new();
-        let mut compare_ties = |row: usize, best: BestRow| {
-            if ranking.tie_options.is_empty() || best.batch_index as usize == batch_index {
-                return own_comparator(row, best.row_index as usize);
+        let mut wins_tie = |row: usize, best: BestRow| {
+            if ranking.tie_options.is_empty() || best.batch_index == batch_index {
+                return ranking.is_better(own_comparator(row, best.row_index as usize));
             }
             let create_comparator = || {
                 ranking
                     .create_tie_comparator(arguments, &batches[best.batch_index as usize])
                     .expect("`own_comparator` has the same types")
             };
-            comparators.entry(best.batch_index).or_insert_with(create_comparator)(row, best.row_index as usize)
+            let compare_ties = comparators.entry(best.batch_index).or_insert_with(create_comparator);
+            ranking.is_better(compare_ties(row, best.row_index as usize))
         };
-        let mut offer_row = |row: usize| {
-            let (best, key) = (&mut groups[group_indices[row]], keys[row]);
-
-            if best.batch_index == 0
-                || ranking.is_better(if key == best.key { compare_ties(row, *best) } else { key.cmp(&best.key) })
-            {
-                *best = BestRow { key, batch_index: batch_index as u32, row_index: row as u32 };
-            }
+        let candidates: Option<Vec<usize>> = match select_rows(ranking.get_required_arguments(arguments), filter) {
+            Some(selection) => Some(selection.valid_indices().collect()),
+            None => has_long_runs(group_indices).then(|| {
+                iterate_runs(group_indices).map(|run| ranking.find_best_in_run(run, keys, &own_comparator)).collect()
+            }),
         };
-        match select_rows(ranking.get_required_arguments(arguments), filter) {
-            Some(selection) => selection.valid_indices().for_each(offer_row),
-            None if has_long_runs(group_indices) => {
-                for run in iterate_runs(group_indices) {
-                    offer_row(ranking.find_best_row(run, keys, &own_comparator).expect("a run has a row"));
-                }
-            }
-            None => (0..group_indices.len()).for_each(offer_row),
+        let offer = Offer { groups, group_indices, keys, batch_index, is_max: ranking.variant.is_max };
+        let changed_groups = match candidates {
+            Some(rows) => offer.offer_rows(rows.into_iter(), &mut wins_tie),
+            None => offer.offer_rows(0..keys.len(), &mut wins_tie),
+        };
+        if changed_groups.is_empty() {
+            return Ok(());
         }
-        if self.retained_row_count > MIN_COMPACTION_ROW_COUNT.max(4 * group_count) {
+        // Retaining only the best rows lets the next batch reuse the memory of this one, which is in the cache.
+        if 2 * changed_groups.len() < keys.len() {
+            let renumber_row = |(new_index, &group): (u32, &u32)| {
+                std::mem::replace(&mut self.groups[group as usize].row_index, new_index)
+            };
+            let row_indices = UInt32Array::from_iter_values((0..).zip(&changed_groups).map(renumber_row));
+            columns = take_arrays(&columns, &row_indices, None)?;
+        }
+        self.retain_batch(columns)?;
+        let is_sparse = self.retained_row_count > MIN_COMPACTION_ROW_COUNT.max(4 * group_count);
+        if is_sparse || self.batches.len() > MAX_BATCH_COUNT + group_count / MAX_BATCH_COUNT {
             self.compact_batches()?;
         }
         Ok(())

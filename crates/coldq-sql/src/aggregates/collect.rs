@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, ListArray};
-use datafusion::arrow::compute::SortOptions;
+use datafusion::arrow::compute::{SortOptions, concat};
 use datafusion::arrow::datatypes::{DataType, Decimal128Type, Field, Int32Type, Int64Type};
 use datafusion::common::{Result, ScalarValue, internal_err};
 use datafusion::functions_aggregate::array_agg::array_agg_udaf;
@@ -18,6 +18,9 @@ use super::{Definition, get_constant};
 use crate::kernels::evaluate_kernel;
 use crate::kernels::list::{deduplicate_elements, sort_elements};
 use crate::types::create_list_type;
+
+/// Lists are finished in pieces that fit the cache.
+const PIECE_VALUE_COUNT: usize = 1 << 15;
 
 #[derive(Debug)]
 pub(super) struct Collect;
@@ -34,14 +37,15 @@ impl Definition for Collect {
     fn create_grouped(&self, call: &AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
         let (finish, value_type) = (Finish::from_call(call)?, call.expr_fields[0].data_type());
         // Only a list itself keeps NULLs.
-        let lists: Box<dyn GroupsAccumulator> =
-            match value_type.primitive_width().filter(|_| finish.kernel_name != "identity") {
-                Some(4) => Box::new(ValueLists::<Int32Type>::new(value_type)),
-                Some(8) => Box::new(ValueLists::<Int64Type>::new(value_type)),
-                Some(16) => Box::new(ValueLists::<Decimal128Type>::new(value_type)),
-                _ => array_agg_udaf().create_groups_accumulator(describe_list_call(call))?,
-            };
-        Ok(Box::new(Collection { lists, finish }))
+        Ok(match value_type.primitive_width().filter(|_| finish.kernel_name != "identity") {
+            Some(4) => Box::new(Collection { lists: Box::new(ValueLists::<Int32Type>::new(value_type)), finish }),
+            Some(8) => Box::new(Collection { lists: Box::new(ValueLists::<Int64Type>::new(value_type)), finish }),
+            Some(16) => Box::new(Collection { lists: Box::new(ValueLists::<Decimal128Type>::new(value_type)), finish }),
+            _ => {
+                let lists = array_agg_udaf().create_groups_accumulator(describe_list_call(call))?;
+                Box::new(Collection { lists, finish })
+            }
+        })
     }
 
     fn create_single(&self, call: &AccumulatorArgs, _is_sliding: bool) -> Result<Box<dyn Accumulator>> {
@@ -109,7 +113,21 @@ struct Collection<A> {
     finish: Finish,
 }
 
-impl GroupsAccumulator for Collection<Box<dyn GroupsAccumulator>> {
+pub(super) type Pieces = Box<dyn Iterator<Item = Result<ArrayRef>>>;
+
+/// An accumulator whose results are lists.
+pub(super) trait GroupedLists: GroupsAccumulator {
+    /// Removes the lists of `emit_to`, and returns them in at least one piece of about `piece_value_count` values.
+    fn drain_pieces(&mut self, emit_to: EmitTo, piece_value_count: usize) -> Pieces;
+}
+
+impl GroupedLists for dyn GroupsAccumulator {
+    fn drain_pieces(&mut self, emit_to: EmitTo, _: usize) -> Pieces {
+        Box::new(std::iter::once(self.evaluate(emit_to)))
+    }
+}
+
+impl<A: GroupedLists + ?Sized> GroupsAccumulator for Collection<Box<A>> {
     fn update_batch(
         &mut self,
         values: &[ArrayRef],
@@ -129,7 +147,9 @@ impl GroupsAccumulator for Collection<Box<dyn GroupsAccumulator>> {
     }
 
     fn evaluate(&mut self, emit_to: EmitTo) -> Result<ArrayRef> {
-        self.finish.apply(self.lists.evaluate(emit_to)?)
+        let pieces = self.lists.drain_pieces(emit_to, PIECE_VALUE_COUNT).map(|lists| self.finish.apply(lists?));
+        let pieces = pieces.collect::<Result<Vec<_>>>()?;
+        Ok(concat(&pieces.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)
     }
 
     fn convert_to_state(&self, values: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {

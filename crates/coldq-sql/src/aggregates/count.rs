@@ -72,7 +72,10 @@ impl GroupsAccumulator for GroupedCount {
         self.counts.resize(group_count, 0);
         let counts = &mut self.counts[..];
         match (select_rows(values, filter), has_long_runs(groups)) {
-            (Some(selection), _) => selection.valid_indices().for_each(|row| counts[groups[row]] += 1),
+            (Some(selection), true) => iterate_runs(groups).for_each(|run| {
+                counts[groups[run.start]] += selection.inner().slice(run.start, run.len()).count_set_bits() as i64
+            }),
+            (Some(selection), false) => selection.valid_indices().for_each(|row| counts[groups[row]] += 1),
             (None, true) => iterate_runs(groups).for_each(|run| counts[groups[run.start]] += run.len() as i64),
             (None, false) => groups.iter().for_each(|&group| counts[group] += 1),
         }

@@ -9,9 +9,11 @@
 mod arg_extreme;
 mod collect;
 mod count;
+mod min_max;
 mod reduce;
 mod reducers;
 mod value_lists;
+mod word_states;
 
 use std::fmt::Debug;
 use std::hash::{Hash, Hasher};
@@ -22,7 +24,6 @@ use datafusion::arrow::array::{Array, ArrayRef, BooleanArray};
 use datafusion::arrow::buffer::NullBuffer;
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
-use datafusion::functions_aggregate::min_max;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::utils::AggregateOrderSensitivity;
 use datafusion::logical_expr::{
@@ -37,8 +38,8 @@ pub(crate) use reducers::get_sum_type;
 static AGGREGATES: LazyLock<Vec<Arc<AggregateUDF>>> = LazyLock::new(|| {
     let mut aggregates = vec![
         Arc::new(count::Count::default().into()),
-        min_max::min_udaf(),
-        min_max::max_udaf(),
+        Aggregate::create("min", min_max::MinMax::<false>),
+        Aggregate::create("max", min_max::MinMax::<true>),
         Aggregate::create("bit_and", reducers::BitAnd),
         Aggregate::create("bit_or", reducers::BitOr),
         Aggregate::create("bit_xor", reducers::BitXor),

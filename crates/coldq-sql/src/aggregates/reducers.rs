@@ -6,18 +6,19 @@ use std::sync::Arc;
 use coldq_operators::CoMomentState;
 use datafusion::arrow::array::{ArrayRef, AsArray, Decimal128Array, Float64Array};
 use datafusion::arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Float64Type, Int32Type, Int64Type};
-use datafusion::common::{Result, ScalarValue, exec_err};
+use datafusion::common::{Result, ScalarValue, exec_datafusion_err};
 use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::{Accumulator, GroupsAccumulator};
 
 use super::Definition;
 use super::reduce::{GroupedReduction, Reducer, SingleReduction};
+use super::word_states::{DoubleSums, ExactSums, WordAccumulator};
 use crate::kernels::canonicalize_nan;
 use crate::types::{DOUBLE, HUGEINT, MAX_DECIMAL_PRECISION, create_decimal_type, format_type};
 
-/// Implements [`Definition`] with the reducer that matches the type of the first argument.
+/// Implements [`Definition`] with the reducer and the grouped accumulator that match the type of the first argument.
 macro_rules! define_reduction {
-    ($name:ident, $state_width:literal, $get_return_type:expr, { $($pattern:pat => $reducer:ty),* }) => {
+    ($name:ident, $state_width:literal, $get_return_type:expr, { $($pattern:pat => ($reducer:ty, $grouped:ty)),* }) => {
         #[derive(Debug)]
         pub(super) struct $name;
 
@@ -32,7 +33,7 @@ macro_rules! define_reduction {
 
             fn create_grouped(&self, call: &AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
                 Ok(match call.expr_fields[0].data_type() {
-                    $($pattern => Box::new(GroupedReduction::<$reducer>::new(call.return_type()))),*
+                    $($pattern => Box::new(<$grouped>::new(call.return_type()))),*
                 })
             }
 
@@ -46,16 +47,16 @@ macro_rules! define_reduction {
 }
 
 define_reduction!(Sum, 1, get_sum_type, {
-    DataType::Int32 => ExactSum<Int32Type>,
-    DataType::Int64 => ExactSum<Int64Type>,
-    DataType::Decimal128(..) => ExactSum<Decimal128Type>,
-    _ => DoubleFold<false>
+    DataType::Int32 => (ExactSum<Int32Type>, WordAccumulator<ExactSums>),
+    DataType::Int64 => (ExactSum<Int64Type>, WordAccumulator<ExactSums>),
+    DataType::Decimal128(..) => (ExactSum<Decimal128Type>, WordAccumulator<ExactSums>),
+    _ => (DoubleFold<false>, WordAccumulator<DoubleSums>)
 });
-define_reduction!(Product, 1, |_| DOUBLE, { _ => DoubleFold<true> });
-define_reduction!(CoMoment, 4, |_| DOUBLE, { _ => CoMomentReducer });
-define_reduction!(BitAnd, 1, |_| HUGEINT, { _ => BitFold<'&'> });
-define_reduction!(BitOr, 1, |_| HUGEINT, { _ => BitFold<'|'> });
-define_reduction!(BitXor, 1, |_| HUGEINT, { _ => BitFold<'^'> });
+define_reduction!(Product, 1, |_| DOUBLE, { _ => (DoubleFold<true>, GroupedReduction<DoubleFold<true>>) });
+define_reduction!(CoMoment, 4, |_| DOUBLE, { _ => (CoMomentReducer, GroupedReduction<CoMomentReducer>) });
+define_reduction!(BitAnd, 1, |_| HUGEINT, { _ => (BitFold<'&'>, GroupedReduction<BitFold<'&'>>) });
+define_reduction!(BitOr, 1, |_| HUGEINT, { _ => (BitFold<'|'>, GroupedReduction<BitFold<'|'>>) });
+define_reduction!(BitXor, 1, |_| HUGEINT, { _ => (BitFold<'^'>, GroupedReduction<BitFold<'^'>>) });
 
 pub(crate) fn get_sum_type(argument_type: &DataType) -> DataType {
     match argument_type {
@@ -87,12 +88,16 @@ impl ExactSumState {
     }
 
     fn get_sum(self, return_type: &DataType) -> Result<Option<i128>> {
-        const LIMIT: u128 = 10_u128.pow(MAX_DECIMAL_PRECISION as u32);
-        if self.has_overflowed || self.sum.unsigned_abs() >= LIMIT {
-            return exec_err!("overflow in sum of type {}", format_type(return_type));
-        }
-        Ok(self.has_value.then_some(self.sum))
+        let sum = check_sum((!self.has_overflowed).then_some(self.sum), return_type)?;
+        Ok(self.has_value.then_some(sum))
     }
+}
+
+/// Fails if `sum` has more than 38 digits, or is `None`.
+pub(super) fn check_sum(sum: Option<i128>, return_type: &DataType) -> Result<i128> {
+    const LIMIT: u128 = 10_u128.pow(MAX_DECIMAL_PRECISION as u32);
+    let sum = sum.filter(|sum| sum.unsigned_abs() < LIMIT);
+    sum.ok_or_else(|| exec_datafusion_err!("overflow in sum of type {}", format_type(return_type)))
 }
 
 impl<T: ArrowPrimitiveType<Native: Into<i128>> + std::fmt::Debug> Reducer for ExactSum<T> {

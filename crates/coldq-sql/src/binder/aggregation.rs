@@ -163,6 +163,7 @@ impl Scope<'_, '_> {
             input = self.prepare_input(input, argument, "an aggregate")?;
         }
         let input = plan::extend(input, length_definitions)?;
+        let (calls, quantile_definitions) = self.share_quantiles(calls)?;
         let output = if grouping.sets.len() > 1 {
             let sets = grouping.sets.iter().map(|set| set.iter().map(|&index| keys[index].clone()).collect());
             let sets = Expr::GroupingSet(GroupingSet::GroupingSets(sets.collect()));
@@ -172,7 +173,7 @@ impl Scope<'_, '_> {
         } else {
             self.aggregate_groups(input, keys, calls)?
         };
-        let output = plan::extend(output, interval_definitions)?;
+        let output = plan::extend(output, [interval_definitions, quantile_definitions].concat())?;
         Ok((self.plan_groupings(output, &key_columns)?, key_columns))
     }
 
@@ -209,7 +210,7 @@ impl Scope<'_, '_> {
             }
             let is_in_copy = restrict_to_copy(&None, copy_index);
             if let Some(is_in_copy) = is_in_copy.clone() {
-                // Grouping by a number is several times slower where it is NULL.
+                // A NULL would add a word to every key.
                 let constant = ScalarValue::new_zero(&value.data_type).or_else(|_| (&value.data_type).try_into())?;
                 value.expr = when(is_in_copy, value.expr).otherwise(lit(constant))?;
             }

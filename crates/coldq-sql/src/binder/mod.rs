@@ -25,6 +25,7 @@ mod scope;
 mod select;
 mod select_list;
 mod set_operation;
+mod shared_quantiles;
 mod subquery;
 mod window;
 mod window_exclusion;
@@ -174,15 +175,7 @@ impl<'a> Binder<'a> {
 
     /// Returns `value` as a column. If it is not one, its definition is added to `definitions`, unless already there.
     fn define_column(&mut self, value: &Typed, hint: &str, definitions: &mut Vec<Expr>) -> Typed {
-        let find_column = |definition: &Expr| match definition {
-            Expr::Alias(alias)
-                if *alias.expr == value.expr && !value.expr.is_volatile() && value.expr.any_column_refs() =>
-            {
-                Some(Column::from_name(&alias.name))
-            }
-            _ => None,
-        };
-        let column = value.expr.try_as_col().cloned().or_else(|| definitions.iter().find_map(find_column));
+        let column = value.expr.try_as_col().cloned().or_else(|| find_definition(&value.expr, definitions));
         let column = column.unwrap_or_else(|| {
             let column = self.create_column(hint);
             definitions.push(value.expr.clone().alias(&column.name));
@@ -207,4 +200,14 @@ impl<'a> Binder<'a> {
         self.expanded_node_count += operator_count;
         check_count("operators", self.expanded_node_count, MAX_EXPANDED_PLAN_SIZE)
     }
+}
+
+/// Returns the column of the one of `definitions` that always has the value of `expr`.
+fn find_definition(expr: &Expr, definitions: &[Expr]) -> Option<Column> {
+    definitions.iter().find_map(|definition| match definition {
+        Expr::Alias(alias) if *alias.expr == *expr && !expr.is_volatile() && expr.any_column_refs() => {
+            Some(Column::from_name(&alias.name))
+        }
+        _ => None,
+    })
 }

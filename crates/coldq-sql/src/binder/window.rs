@@ -310,6 +310,12 @@ impl Scope<'_, '_> {
             nodes[index].push(*window);
             names[index].push(column.name);
         }
+        // An item that repeats a key reads its column, so that the sort need not carry the item's inputs too.
+        for item in &mut self.items {
+            if let Some(column) = super::find_definition(&item.value.expr, &definitions) {
+                item.value.expr = Expr::Column(column);
+            }
+        }
         let mut plan = plan::extend(input, definitions)?;
         // A sort on more keys also serves the windows whose keys are a prefix of them.
         let get_key_count =

@@ -1,0 +1,244 @@
+//! The groups of an aggregate in memory: a [`KeyTable`], and the aggregate functions' own accumulators.
+
+use std::sync::Arc;
+
+use coldq_fragment::{Expression, evaluate_expressions, evaluate_to_array, relabel_batch};
+use datafusion::arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
+use datafusion::arrow::buffer::BooleanBuffer;
+use datafusion::arrow::compute::is_null;
+use datafusion::arrow::compute::kernels::numeric::sub;
+use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::error::Result;
+use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
+use datafusion::physical_expr::GroupsAccumulatorAdapter;
+use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
+use datafusion::physical_expr::expressions::{Column, Literal};
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateInputMode, aggregate_expressions};
+use parking_lot::Mutex;
+
+use crate::key_table::{KeyTable, MAX_DECODED_BYTES};
+
+pub(super) fn collects_values(function: &AggregateFunctionExpr) -> bool {
+    function.fun().name() == "collect"
+}
+
+#[derive(Clone)]
+struct Function {
+    definition: Arc<AggregateFunctionExpr>,
+    arguments: Vec<Expression>,
+    filter: Option<Expression>,
+    /// For each argument that is a constant, its longest array so far.
+    constants: Arc<Mutex<Vec<Option<ArrayRef>>>>,
+}
+
+impl Function {
+    fn new(definition: &Arc<AggregateFunctionExpr>, arguments: Vec<Expression>, filter: Option<Expression>) -> Self {
+        let constants = Arc::new(Mutex::new(vec![None; arguments.len()]));
+        Self { definition: Arc::clone(definition), arguments, filter, constants }
+    }
+
+    fn evaluate_arguments(&self, batch: &RecordBatch) -> Result<Vec<ArrayRef>> {
+        let evaluate_argument = |(argument, constant): (&Expression, &mut Option<ArrayRef>)| {
+            if let Some(constant) = constant.as_ref().filter(|constant| constant.len() >= batch.num_rows()) {
+                return Ok(constant.slice(0, batch.num_rows()));
+            }
+            let values = evaluate_to_array(argument, batch)?;
+            *constant = argument.is::<Literal>().then(|| Arc::clone(&values));
+            Ok(values)
+        };
+        std::iter::zip(&self.arguments, &mut *self.constants.lock()).map(evaluate_argument).collect()
+    }
+
+    fn is_plain_count(&self) -> bool {
+        let is_count = self.definition.fun().name() == "count" && !self.definition.is_distinct();
+        is_count && self.arguments.len() == 1 && self.filter.is_none()
+    }
+
+    fn create_accumulator(&self) -> Result<Box<dyn GroupsAccumulator>> {
+        if self.definition.groups_accumulator_supported() {
+            return self.definition.create_groups_accumulator();
+        }
+        let definition = Arc::clone(&self.definition);
+        Ok(Box::new(GroupsAccumulatorAdapter::new(move || definition.create_accumulator())))
+    }
+}
+
+/// What to compute from rows, or from the states of partial aggregates.
+#[derive(Clone)]
+pub(super) struct Aggregation {
+    pub keys: Vec<Expression>,
+    key_types: Vec<DataType>,
+    functions: Vec<Function>,
+    is_input_raw: bool,
+    /// The keys, then the states.
+    pub state_schema: SchemaRef,
+}
+
+impl Aggregation {
+    /// Describes `aggregate` as if it had one grouping set of all keys.
+    pub fn try_new(aggregate: &AggregateExec) -> Result<Self> {
+        let keys = aggregate.group_expr().input_exprs();
+        let key_types: Vec<_> =
+            keys.iter().map(|key| key.data_type(&aggregate.input().schema())).collect::<Result<_>>()?;
+        let arguments = aggregate_expressions(aggregate.aggr_expr(), aggregate.mode(), keys.len())?;
+        let is_input_raw = aggregate.mode().input_mode() == AggregateInputMode::Raw;
+        let functions = itertools::izip!(aggregate.aggr_expr(), aggregate.filter_expr(), arguments).map(
+            |(definition, filter, arguments)| {
+                Function::new(definition, arguments, filter.clone().filter(|_| is_input_raw))
+            },
+        );
+        Self::from_parts(keys, key_types, functions.collect(), is_input_raw)
+    }
+
+    fn from_parts(
+        keys: Vec<Expression>,
+        key_types: Vec<DataType>,
+        functions: Vec<Function>,
+        is_input_raw: bool,
+    ) -> Result<Self> {
+        let mut fields: Vec<_> =
+            key_types.iter().map(|data_type| Arc::new(Field::new("key", data_type.clone(), true))).collect();
+        for function in &functions {
+            fields.extend(function.definition.state_fields()?);
+        }
+        Ok(Self { keys, key_types, functions, is_input_raw, state_schema: Arc::new(Schema::new(fields)) })
+    }
+
+    /// Returns true if a state holds every value of its group, so that merging states makes them no smaller.
+    pub fn collects_values(&self) -> bool {
+        self.functions.iter().any(|function| collects_values(&function.definition))
+    }
+
+    /// Returns the aggregation that merges the states of this one, which have `added_key_type` after their keys.
+    pub fn create_merge(&self, added_key_type: Option<&DataType>) -> Result<Self> {
+        let key_types: Vec<_> = self.key_types.iter().chain(added_key_type).cloned().collect();
+        let mut columns = (0..).map(|index| Arc::new(Column::new("state", index)) as Expression);
+        let keys = columns.by_ref().take(key_types.len()).collect();
+        let mut functions = Vec::new();
+        for Function { definition, .. } in &self.functions {
+            let arguments = columns.by_ref().take(definition.state_fields()?.len()).collect();
+            functions.push(Function::new(definition, arguments, None));
+        }
+        Self::from_parts(keys, key_types, functions, false)
+    }
+}
+
+/// Whether groups are emitted as states or as results, and with which schema.
+#[derive(Clone)]
+pub(super) struct Output {
+    pub is_final: bool,
+    pub schema: SchemaRef,
+    pub batch_size: usize,
+}
+
+pub(super) struct Groups {
+    aggregation: Arc<Aggregation>,
+    /// `None` without keys. There is one group then.
+    table: Option<KeyTable>,
+    accumulators: Vec<Box<dyn GroupsAccumulator>>,
+    /// Set if several functions count raw values, as `avg` does. It counts all rows, and those functions only NULLs.
+    row_counter: Option<Box<dyn GroupsAccumulator>>,
+    group_indices: Vec<usize>,
+}
+
+impl Groups {
+    pub fn try_new(aggregation: &Arc<Aggregation>, expected_group_count: usize) -> Result<Self> {
+        let mut table =
+            (!aggregation.keys.is_empty()).then(|| KeyTable::try_new(&aggregation.key_types)).transpose()?;
+        table.iter_mut().for_each(|table| table.reserve_keys(expected_group_count));
+        let accumulators = aggregation.functions.iter().map(Function::create_accumulator).collect::<Result<_>>()?;
+        let mut counts = aggregation.functions.iter().filter(|function| function.is_plain_count());
+        let row_counter =
+            counts.nth(1).filter(|_| aggregation.is_input_raw).map(Function::create_accumulator).transpose()?;
+        Ok(Self { aggregation: Arc::clone(aggregation), table, accumulators, row_counter, group_indices: Vec::new() })
+    }
+
+    pub fn get_group_count(&self) -> usize {
+        self.table.as_ref().map_or(1, KeyTable::get_key_count)
+    }
+
+    /// Returns the group of each row of the last batch.
+    pub fn get_group_indices(&self) -> &[usize] {
+        &self.group_indices
+    }
+
+    /// Returns the bytes that are needed to emit the groups, which copies the states.
+    pub fn get_memory_size(&self) -> usize {
+        let state_bytes: usize =
+            self.accumulators.iter().chain(&self.row_counter).map(|accumulator| accumulator.size()).sum();
+        match self.table.as_ref().map_or(0, KeyTable::get_memory_size) {
+            table_bytes if table_bytes > MAX_DECODED_BYTES => usize::MAX,
+            table_bytes => table_bytes + 2 * state_bytes,
+        }
+    }
+
+    pub fn consume_batch(&mut self, batch: &RecordBatch) -> Result<()> {
+        match &mut self.table {
+            Some(table) => {
+                table.insert_keys(&evaluate_expressions(&self.aggregation.keys, batch)?, &mut self.group_indices)?
+            }
+            None => self.group_indices.resize(batch.num_rows(), 0),
+        }
+        let group_count = self.get_group_count();
+        let all_rows: [ArrayRef; 1] = [Arc::new(BooleanArray::new(BooleanBuffer::new_set(batch.num_rows()), None))];
+        if let Some(row_counter) = &mut self.row_counter {
+            row_counter.update_batch(&all_rows, &self.group_indices, None, group_count)?;
+        }
+        for (function, accumulator) in std::iter::zip(&self.aggregation.functions, &mut self.accumulators) {
+            let arguments = function.evaluate_arguments(batch)?;
+            if self.row_counter.is_some() && function.is_plain_count() {
+                match arguments[0].logical_null_count() {
+                    0 => accumulator.update_batch(&[all_rows[0].slice(0, 0)], &[], None, group_count)?,
+                    _ => {
+                        let is_null = is_null(&arguments[0])?;
+                        accumulator.update_batch(&all_rows, &self.group_indices, Some(&is_null), group_count)?
+                    }
+                }
+            } else if self.aggregation.is_input_raw {
+                let filter = evaluate_expressions(&function.filter, batch)?;
+                let filter = filter.first().map(|filter| filter.as_boolean());
+                accumulator.update_batch(&arguments, &self.group_indices, filter, group_count)?;
+            } else {
+                accumulator.merge_batch(&arguments, &self.group_indices, group_count)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes each row of `batch` a state of its own.
+    pub fn convert_to_states(&self, batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
+        if !self.aggregation.is_input_raw {
+            return relabel_batch(batch, schema);
+        }
+        let mut columns = evaluate_expressions(&self.aggregation.keys, &batch)?;
+        for (function, accumulator) in std::iter::zip(&self.aggregation.functions, &self.accumulators) {
+            let (arguments, filter) =
+                (function.evaluate_arguments(&batch)?, evaluate_expressions(&function.filter, &batch)?);
+            columns.extend(accumulator.convert_to_state(&arguments, filter.first().map(|filter| filter.as_boolean()))?);
+        }
+        Ok(RecordBatch::try_new(Arc::clone(schema), columns)?)
+    }
+
+    /// Returns the groups in the order of their first rows.
+    pub fn into_batches(self, output: &Output) -> Result<impl Iterator<Item = Result<RecordBatch>> + use<>> {
+        let group_count = self.get_group_count();
+        let keys = self.table.map(KeyTable::into_keys);
+        let mut value_columns: Vec<ArrayRef> = Vec::new();
+        let row_counts = self.row_counter.map(|mut counter| counter.evaluate(EmitTo::All)).transpose()?;
+        for (function, mut accumulator) in std::iter::zip(&self.aggregation.functions, self.accumulators) {
+            match (row_counts.as_ref().filter(|_| function.is_plain_count()), output.is_final) {
+                (Some(row_counts), _) => value_columns.push(sub(row_counts, &accumulator.evaluate(EmitTo::All)?)?),
+                (None, true) => value_columns.push(accumulator.evaluate(EmitTo::All)?),
+                (None, false) => value_columns.extend(accumulator.state(EmitTo::All)?),
+            }
+        }
+        let Output { schema, batch_size, .. } = output.clone();
+        Ok((0..group_count).step_by(batch_size).map(move |offset| {
+            let row_count = batch_size.min(group_count - offset);
+            let mut columns =
+                keys.as_ref().map_or(Ok(Vec::new()), |keys| keys.decode_keys(offset..offset + row_count))?;
+            columns.extend(value_columns.iter().map(|column| column.slice(offset, row_count)));
+            Ok(RecordBatch::try_new(Arc::clone(&schema), columns)?)
+        }))
+    }
+}
