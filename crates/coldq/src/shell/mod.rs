@@ -47,9 +47,9 @@ enum Command {
     /// Show this list
     #[command(name = ".help")]
     Help,
-    /// List the tables and their columns
+    /// List the tables and their columns, or one table's
     #[command(name = ".tables", alias = ".schema")]
-    Tables,
+    Tables { name: Option<String> },
     /// Set the format of the rows: table, csv, tsv, json or jsonl
     #[command(name = ".mode")]
     Mode { format: OutputFormat },
@@ -161,7 +161,7 @@ impl Shell {
 
     async fn run_command(&mut self, line: &str) -> Result<ControlFlow<()>> {
         let words = shlex::split(line).context("the command has an unclosed quote")?;
-        let command = match CommandLine::try_parse_from(words) {
+        let command = match CommandLine::try_parse_from(&words) {
             Ok(command_line) => command_line.command,
             Err(error) if error.use_stderr() => {
                 let message = error.to_string();
@@ -175,22 +175,36 @@ impl Shell {
         };
         match command {
             Command::Help => eprintln!("{}", <CommandLine as clap::CommandFactory>::command().render_help()),
-            Command::Tables => {
-                for (table_name, column_names) in self.list_columns().await? {
-                    println!("{table_name}: {}", column_names.join(", "));
-                }
-            }
+            Command::Tables { name } => self.print_tables(name.as_deref()).await?,
             Command::Mode { format } => self.stdout_rows.format = Some(format),
             Command::MaxRows { row_count } => self.stdout_rows.max_row_count = Some(row_count),
             Command::Once { file } => self.next_reports.rows.output = Some(file),
             Command::Timeline { file } => self.next_reports.timeline = Some(file),
-            Command::Options(settings) => self.settings = settings,
+            Command::Options(mut settings) => {
+                // The default would silently undo SET TimeZone, and so change answers.
+                if !words.iter().any(|word| word.starts_with("--time-zone")) {
+                    settings.time_zone = std::mem::take(&mut self.settings.time_zone);
+                }
+                self.settings = settings;
+            }
             Command::Read { file } => return Box::pin(self.run_script(&read_sql_file(&file)?)).await,
             Command::Reset => self.definitions = Definitions::default(),
             Command::History => self.stdout_rows.write_batch(self.connection.read_history(20).await?).await?,
             Command::Quit => return Ok(ControlFlow::Break(())),
         }
         Ok(ControlFlow::Continue(()))
+    }
+
+    async fn print_tables(&self, selected_name: Option<&str>) -> Result<()> {
+        let catalog_tables = self.list_columns().await?.into_iter().map(|(name, columns)| (name, columns.join(", ")));
+        let temporary_tables = self.definitions.list_relation_names().map(|name| (name.into(), "(temporary)".into()));
+        let mut tables: Vec<(String, String)> = catalog_tables.chain(temporary_tables).collect();
+        if let Some(selected_name) = selected_name {
+            tables.retain(|(name, _)| name.eq_ignore_ascii_case(selected_name));
+            ensure!(!tables.is_empty(), "table `{selected_name}` does not exist");
+        }
+        tables.iter().for_each(|(name, description)| println!("{name}: {description}"));
+        Ok(())
     }
 
     async fn list_columns(&self) -> Result<Vec<(String, Vec<String>)>> {
