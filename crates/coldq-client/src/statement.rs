@@ -6,7 +6,7 @@ use arrow::array::AsArray;
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use coldq_planner::{DistributedPlan, PlanOptions, plan_stages};
-use coldq_protocol::Usage;
+use coldq_protocol::{Stage, Usage};
 use coldq_runtime::QueryRequest;
 use coldq_scan::load_dataset;
 use coldq_sql::{PlannedStatement, SqlOptions, plan_sql};
@@ -158,6 +158,10 @@ impl PreparedStatement {
     /// Has the keys of [`QueryResult::get_statistics`] that can be predicted.
     pub fn get_estimate(&self) -> Value {
         let estimate = &self.plan.estimate;
+        let describe_stage = |stage: &Stage| {
+            let total_task_ms = (stage.estimated_task_seconds * f64::from(stage.task_count) * 1e3) as u64;
+            json!({"label": stage.label, "task_count": stage.task_count, "total_task_ms": total_task_ms})
+        };
         json!({
             "dataset_version": self.request.dataset_version,
             "elapsed_seconds": estimate.seconds,
@@ -166,6 +170,8 @@ impl PreparedStatement {
             "bytes_exchanged": estimate.bytes_exchanged,
             "cost_dollars": estimate.usage.compute_cost_dollars(),
             "exchange_level_count": estimate.exchange_level_count,
+            "usage": estimate.usage,
+            "stages": self.plan.get_graph().stages.iter().map(describe_stage).collect::<Value>(),
         })
     }
 
