@@ -14,7 +14,7 @@ pub struct Policy {
     pub max_piece_count: u32,
     /// A waiting consumer runs a producer that is later than its peers, even if its worker is alive.
     pub steals_overdue_tasks: bool,
-    /// All finishers run a cheap final task, and the first commit wins. A cheap query of one worker is invoked twice,
+    /// All finishers run a cheap final task, and the first commit wins. Each worker of a narrow query is invoked twice,
     /// and so waits for the shorter of two cold starts.
     pub races_final_task: bool,
     /// Launches with `Event` instead of `RequestResponse`. It frees the caller's sockets, but is off because crashes

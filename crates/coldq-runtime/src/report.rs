@@ -22,6 +22,9 @@ const fn create_usage(worker_seconds: f64, read_request_count: u64, write_reques
 
 /// What a worker uses after its last report: the commit, and the last check for the outcome.
 const EXIT_USAGE: Usage = create_usage(0.09, 1, 1);
+/// The invocation of a worker that starts second: its claim, its checks for the outcome, and its first reads.
+const TWIN_USAGE: Usage = Usage { invocation_count: 1, cpu_seconds: TWIN_CPU_SECONDS, ..create_usage(0.11, 6, 1) };
+const TWIN_CPU_SECONDS: f64 = 0.01;
 /// A root also writes a last heartbeat.
 const ROOT_EXIT_USAGE: Usage = create_usage(0.05, 0, 1);
 /// One second of a worker that only supervises: LISTs and heartbeats, and polls for commits and the outcome.
@@ -112,7 +115,7 @@ impl Report {
         let client_seconds = f64::from(now_ms) / 1e3 - (plan.launched_unix_ms - plan.started_unix_ms) as f64 / 1e3;
         let invocation_count = match self.is_launch_throttled {
             true => self.usage.invocation_count as u32,
-            false => plan.worker_count + self.extra_invocation_count + u32::from(plan.is_launch_raced),
+            false => plan.worker_count + self.extra_invocation_count + u32::from(plan.is_only_worker_raced()),
         };
         // Workers that have not reported are taken to be like those that have.
         let scale = (f64::from(invocation_count) / self.usage.invocation_count.max(1) as f64).max(1.0);
@@ -127,7 +130,9 @@ impl Report {
             (u64::from(self.supervisor_count) * u64::from(now_ms)).saturating_sub(self.supervisor_report_ms);
         let root_count = invocation_count.min(LaunchTree::new(plan.worker_count).list_children(None).end);
         let cleaner_count = f64::from(plan.count_finishers() - 1);
+        let twin_count = if plan.is_launch_raced && !self.is_launch_throttled { plan.worker_count } else { 0 };
         usage
+            .add_scaled(&TWIN_USAGE, f64::from(twin_count))
             .add_scaled(&EXIT_USAGE, f64::from(invocation_count.saturating_sub(self.supervisor_count + 1)))
             .add_scaled(&ROOT_EXIT_USAGE, f64::from(root_count.saturating_sub(self.supervisor_count + 1)))
             .add_scaled(&SUPERVISION_USAGE, supervision_ms as f64 / 1e3)

@@ -98,6 +98,19 @@ impl ScratchWriter {
         .await
     }
 
+    /// Creates an object whose `body` no other process writes. Returns false if the key holds another body.
+    pub async fn claim_object(&self, location: &ObjectLocation, body: Bytes) -> Result<bool, CloudError> {
+        let create = self.create_object(location, vec![body.clone()], None);
+        // A GET is faster than a PUT, and a PUT that fails needs one anyway.
+        let find_other_body =
+            self.platform.find_object(location, None).map(|stored| stored.ok()?.filter(|stored| stored.body != body));
+        tokio::select! {
+            biased;
+            stored = create => Ok(stored?.is_none_or(|stored| stored.body == body)),
+            Some(_) = find_other_body => Ok(false),
+        }
+    }
+
     /// Returns false if another process holds the claim. A claim only limits duplicate work, so an error grants it.
     pub async fn create_claim(&self, location: &ObjectLocation, body: Bytes) -> bool {
         let result = self.log_write(location, vec![body], async |platform, location, chunks| {

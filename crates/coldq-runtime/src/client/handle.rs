@@ -133,7 +133,7 @@ impl QueryHandle {
     /// The committer's response usually arrives first.
     async fn poll_outcome(&self) -> Result<Outcome, RuntimeError> {
         let (query, plan) = (&self.query, &self.query.plan);
-        if plan.is_launch_raced {
+        if plan.is_only_worker_raced() {
             // The loser of the race may respond first, without the outcome.
             timeout(FIRST_POLL_AGE.saturating_sub(query.get_age()), self.supervision.clone()).await.ok();
         }

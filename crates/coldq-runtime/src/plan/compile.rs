@@ -25,6 +25,8 @@ const MAX_PAYLOAD_BYTES: usize = 320 << 10;
 const MAX_RACED_TASK_SECONDS: f64 = 0.3;
 const MAX_RACED_PRODUCER_COUNT: u32 = 500;
 const MAX_RACED_INPUT_BYTES: u64 = 32 << 20;
+/// A worker's second call follows its first after 4 ms for each worker. Beyond this count it would rarely win.
+const MAX_RACED_WORKER_COUNT: u32 = 32;
 
 pub struct CompiledPlan {
     pub plan: Plan,
@@ -68,6 +70,7 @@ pub fn compile_plan(
         && final_stage.estimated_task_seconds <= MAX_RACED_TASK_SECONDS;
     let is_query_cheap =
         worker_count == 1 && stages.len() == 1 && final_stage.estimated_task_seconds <= MAX_RACED_TASK_SECONDS;
+    let is_query_narrow = (2..=MAX_RACED_WORKER_COUNT).contains(&worker_count) && !request.is_detached;
     let mut plan = Plan {
         query_id: record.query_id,
         deployment: deployment.clone(),
@@ -83,7 +86,7 @@ pub fn compile_plan(
         stages,
         result_stage_index,
         is_final_task_raced: policy.races_final_task && is_final_task_cheap,
-        is_launch_raced: policy.races_final_task && is_query_cheap,
+        is_launch_raced: policy.races_final_task && (is_query_cheap || is_query_narrow),
         blob_layout: BlobLayout::default(),
     };
     let blob_parts = select_inline_blobs(&mut plan, &mut blobs);

@@ -58,7 +58,8 @@ pub struct Plan {
     pub result_stage_index: u32,
     /// True if all finishers run the last stage's task.
     pub is_final_task_raced: bool,
-    /// True if the only worker is invoked twice.
+    /// True if the client invokes every worker twice. Both invocations of an only worker run to the end. Otherwise the
+    /// one that starts later exits.
     pub is_launch_raced: bool,
     pub blob_layout: BlobLayout,
 }
@@ -122,6 +123,11 @@ impl Plan {
 
     pub fn count_finishers(&self) -> u32 {
         self.worker_count.min(MAX_FINISHER_COUNT)
+    }
+
+    /// Returns true if both invocations of the only worker run its task.
+    pub fn is_only_worker_raced(&self) -> bool {
+        self.is_launch_raced && self.worker_count == 1
     }
 
     /// The timeout is committed 1 s before the deadline, or halfway to one that is nearer than 2 s, so that the client can report it in time.

@@ -117,8 +117,10 @@ impl Supervisor {
         let mut events = PendingEvents::new();
         let child_count = self.state.lock().children.len();
         if self.mode == LaunchMode::LaunchAll {
-            let positions = (0..child_count).chain(self.query.plan.is_launch_raced.then_some(0));
-            events.extend(positions.map(|position| self.invoke_child(position, 0, None)));
+            events.extend((0..child_count).map(|position| self.invoke_child(position, 0, None)));
+            if self.query.plan.is_launch_raced {
+                events.extend((0..child_count).map(|position| self.invoke_twin(position)));
+            }
         }
         let first_delay = match self.mode {
             LaunchMode::LaunchAll if self.query.plan.worker_count == 1 => FIRST_LIST_DELAY * 3,
@@ -315,6 +317,15 @@ impl Supervisor {
                 self.query.invoke_worker(worker_index, generation, Role::Worker { split_task }, invocation_type);
             Event::Returned { position, generation, result: result.await }
         })
+    }
+
+    /// Invokes a child a second time. A refusal is not repeated, since the first call is.
+    fn invoke_twin(&self, position: usize) -> BoxFuture<'_, Event> {
+        let ignore_refusal = |event| match event {
+            Event::Returned { result: Err(_), .. } => Event::Ignored,
+            event => event,
+        };
+        self.invoke_child(position, 0, None).map(ignore_refusal).boxed()
     }
 
     /// A piece that is refused or lost is run by the replacement.

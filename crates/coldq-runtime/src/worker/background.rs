@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::future::pending;
 use std::time::Duration;
 
+use bytes::Bytes;
 use coldq_cloud_api::CloudError;
 use coldq_protocol::{FailureKind, QueryFailure};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -43,20 +44,42 @@ impl Worker {
     }
 
     pub async fn write_heartbeat(&self, state: WorkerState) -> Result<(), CloudError> {
-        let body = HeartbeatBody { usage: self.measure_usage(), written_unix_ms: self.query.platform.get_unix_ms() };
         let location = self.query.locate_heartbeat(self.index, self.generation);
-        self.query.scratch.write_object(&location, vec![encode_heartbeat(state, &body)]).await
+        self.query.scratch.write_object(&location, vec![self.encode_own_heartbeat(state)]).await
+    }
+
+    fn encode_own_heartbeat(&self, state: WorkerState) -> Bytes {
+        let body = HeartbeatBody { usage: self.measure_usage(), written_unix_ms: self.query.platform.get_unix_ms() };
+        encode_heartbeat(state, &body)
+    }
+
+    /// Creates the first heartbeat, and ends the invocation if its twin has done so before.
+    ///
+    /// An invocation that has already sent a commit stays, because its twin may have lost that commit and exited.
+    async fn claim_worker(&self) -> Result<(), CloudError> {
+        let location = self.query.locate_heartbeat(self.index, self.generation);
+        let heartbeat = self.encode_own_heartbeat(WorkerState::Running { cpu_percent: None });
+        let is_claimed = self.query.scratch.claim_object(&location, heartbeat).await?;
+        if !is_claimed && self.committing_task.lock().is_none() {
+            self.mark_superseded();
+            match self.terminate_worker(WorkerEnd::WorkDone).await {}
+        }
+        Ok(())
     }
 
     async fn write_heartbeats(&self) -> Result<Infallible, CloudError> {
         if matches!(self.role, Role::Piece { .. }) {
             return pending().await;
         }
+        let mut first_interval = Some(FIRST_INTERVAL);
         if self.query.plan.worker_count == 1 {
             sleep(LONE_WORKER_HEARTBEAT_DELAY).await;
+        } else if self.query.plan.is_launch_raced && self.generation == 0 && !self.is_payload_stale {
+            let next_write_at = Instant::now() + first_interval.take().unwrap_or_default();
+            self.claim_worker().await?;
+            sleep_until(next_write_at).await;
         }
         let (mut sampled_busy_time, mut sampled_cpu_seconds) = (Duration::ZERO, 0.0);
-        let mut first_interval = Some(FIRST_INTERVAL);
         loop {
             let mut cpu_percent = *self.query.cpu_percent.lock();
             let next_write_at = Instant::now() + first_interval.take().unwrap_or(self.query.get_heartbeat_interval());
