@@ -200,6 +200,19 @@ pub fn encode_commit(stage: &StagePlan, committer: Committer, outputs: &[Vec<Sli
     object.chunks
 }
 
+/// Returns one record for each slice of each output of a whole object. Slice data is not copied.
+pub fn decode_commit(stage: &StagePlan, object: &Bytes) -> Result<Vec<Vec<SliceRecord>>, CorruptCommit> {
+    let size = object.len() as u64;
+    let read_range = |range: Range<u64>| vec![object.slice(range.start.min(range.end) as usize..range.end as usize)];
+    let decode_slice = |output_index, slice_index| {
+        let mut slot = read_range(locate_slot(stage, size, output_index, slice_index));
+        let prefix = SlotPrefix::take_from(&mut slot)?;
+        prefix.decode_record(prefix.locate_overflow(size)?.map_or(slot, read_range))
+    };
+    let outputs = (0..).zip(&stage.outputs);
+    outputs.map(|(index, output)| (0..output.slice_count).map(|slice| decode_slice(index, slice)).collect()).collect()
+}
+
 /// Frames have checksums of their own.
 fn compute_checksum(header: &[u8], data_length: u64) -> u32 {
     let mut hasher = crc32fast::Hasher::new();

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+use coldq_cloud_api::{GetOutput, ObjectLocation};
 use coldq_protocol::{Deployment, FailureKind, Outcome, QueryFailure, QueryId, Usage, decode_record, encode_record};
 use tokio::time::timeout;
 
@@ -25,6 +27,17 @@ pub async fn read_outcome(
     let object = platform.find_object(&location, None).await?;
     let outcome = object.map(|object| decode_record(&object.body)).transpose();
     outcome.map_err(|error| RuntimeError::from_unreadable(&location, error))
+}
+
+/// Decodes the outcome that starts with `head`, after reading the rest of it if there is any.
+pub async fn complete_outcome(
+    platform: &Platform,
+    location: &ObjectLocation,
+    head: GetOutput,
+) -> Result<Outcome, RuntimeError> {
+    let rest = head.body.len() as u64..head.object_size;
+    let rest = if rest.is_empty() { Bytes::new() } else { platform.read_object(location, Some(rest)).await?.body };
+    decode_record(&[head.body, rest].concat()).map_err(|error| RuntimeError::from_unreadable(location, error))
 }
 
 pub struct CommittedOutcome {

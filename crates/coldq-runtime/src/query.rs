@@ -14,6 +14,9 @@ use crate::scratch::ScratchWriter;
 
 /// One check in this many reads the outcome key, in case no process was left to delete the running signal.
 const DIRECT_CHECK_PERIOD: u32 = 8;
+const MIN_OUTCOME_POLL_INTERVAL: Duration = Duration::from_millis(400);
+const MAX_OUTCOME_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const OUTCOME_POLL_INTERVAL_PER_WORKER: Duration = Duration::from_micros(500);
 
 pub struct Query {
     pub platform: Platform,
@@ -62,6 +65,12 @@ impl Query {
     /// Returns the time since the start of the query, as timelines record it.
     pub fn get_timeline_ms(&self) -> u32 {
         self.platform.get_time_since(self.plan.started_unix_ms).as_millis() as u32
+    }
+
+    /// Returns how often a worker other than a finisher checks for the outcome. A wide query has a request budget.
+    pub fn get_outcome_poll_interval(&self) -> Duration {
+        (OUTCOME_POLL_INTERVAL_PER_WORKER * self.plan.worker_count)
+            .clamp(MIN_OUTCOME_POLL_INTERVAL, MAX_OUTCOME_POLL_INTERVAL)
     }
 
     /// Asks the store whether the outcome exists. Scratch deletion starts only after the answer has changed to true.

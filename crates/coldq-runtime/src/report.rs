@@ -25,12 +25,14 @@ const EXIT_USAGE: Usage = create_usage(0.09, 1, 1);
 /// The invocation of a worker that starts second: its claim, its checks for the outcome, and its first reads.
 const TWIN_USAGE: Usage = Usage { invocation_count: 1, cpu_seconds: TWIN_CPU_SECONDS, ..create_usage(0.11, 6, 1) };
 const TWIN_CPU_SECONDS: f64 = 0.01;
+/// A task whose planned attempt is not the one that the outcome was computed from: its polls, its reads and its commit.
+pub const OVERTAKEN_TASK_USAGE: Usage = create_usage(0.04, 4, 0);
 /// A root also writes a last heartbeat.
 const ROOT_EXIT_USAGE: Usage = create_usage(0.05, 0, 1);
 /// One second of a worker that only supervises: LISTs and heartbeats, and polls for commits and the outcome.
 const SUPERVISION_USAGE: Usage = create_usage(1.0, 3, 4);
 /// One second of a waiting client.
-const CLIENT_USAGE: Usage = create_usage(0.0, 12, 3);
+const CLIENT_USAGE: Usage = create_usage(0.0, 50, 3);
 /// The PUTs of the record and of the outcome.
 const QUERY_USAGE: Usage = create_usage(0.05, 0, 2);
 /// A finisher that loses the outcome's PUT and deletes scratch, and what it adds for each bucket.

@@ -1,12 +1,13 @@
 //! Waits for one query's outcome, and meanwhile supervises the roots of its launch tree.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldq_cloud_api::CloudError;
+use coldq_cloud_api::{CloudError, GetOutput, ObjectLocation};
 use coldq_protocol::{FailureKind, Outcome, QueryFailure, QueryRecord};
-use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -14,7 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::progress::CommitCounts;
 use crate::RuntimeError;
 use crate::heartbeat::{Heartbeat, WorkerState};
-use crate::outcome::read_outcome;
+use crate::outcome::complete_outcome;
 use crate::platform::limit_duration;
 use crate::query::Query;
 use crate::scratch::delete_scratch;
@@ -22,7 +23,12 @@ use crate::supervisor::{LaunchMode, SupervisionEnd, Supervisor};
 
 /// A look-up's outcome arrives in a response. Polls before the median cold start would only add to its cost.
 const FIRST_POLL_AGE: Duration = Duration::from_millis(250);
-const POLL_INTERVALS: std::ops::Range<Duration> = Duration::from_millis(20)..Duration::from_millis(500);
+const POLL_INTERVALS: std::ops::Range<Duration> = Duration::from_millis(12)..Duration::from_millis(500);
+/// The interval is the query's age divided by this.
+const POLL_COUNT_PER_AGE: u32 = 80;
+const MAX_CONCURRENT_POLL_COUNT: usize = 3;
+/// Concurrent polls share the client's link, so each asks for at most 5 ms of it.
+const POLL_BYTES: u64 = 256 << 10;
 /// How long before the deadline the client stops waiting for the store.
 const DEADLINE_MARGIN: Duration = Duration::from_millis(100);
 /// The time allowed for committing a failure if the deadline does not bound it.
@@ -130,23 +136,43 @@ impl QueryHandle {
         }
     }
 
-    /// The committer's response usually arrives first.
+    /// A poll that starts just after the commit is faster than the commit's PUT and the committer's response.
     async fn poll_outcome(&self) -> Result<Outcome, RuntimeError> {
-        let (query, plan) = (&self.query, &self.query.plan);
-        if plan.is_only_worker_raced() {
+        let query = &self.query;
+        if query.plan.is_only_worker_raced() {
             // The loser of the race may respond first, without the outcome.
             timeout(FIRST_POLL_AGE.saturating_sub(query.get_age()), self.supervision.clone()).await.ok();
         }
+        let ticks = stream::unfold(Duration::ZERO, |delay| async move {
+            sleep(delay).await;
+            Some(((), (query.get_age() / POLL_COUNT_PER_AGE).clamp(POLL_INTERVALS.start, POLL_INTERVALS.end)))
+        });
+        let mut polls = pin!(ticks.map(|()| self.find_outcome_head()).buffer_unordered(MAX_CONCURRENT_POLL_COUNT));
         loop {
-            let finished_write_count = query.scratch.count_finished_writes();
-            match read_outcome(&query.platform, &plan.deployment, plan.query_id).await {
+            let result = match polls.next().await.expect("the ticks do not end") {
+                Ok(Some(head)) => complete_outcome(&query.platform, &self.locate_outcome(), head).await.map(Some),
+                result => result.map(|_| None).map_err(RuntimeError::from),
+            };
+            match result {
                 Ok(Some(outcome)) => return Ok(outcome),
-                Ok(None) => query.scratch.confirm_writes(finished_write_count),
+                Ok(None) => {}
                 Err(RuntimeError::Cloud(error)) if error.is_retryable() => {}
                 Err(error) => return Err(error),
             }
-            sleep((query.get_age() / 50).clamp(POLL_INTERVALS.start, POLL_INTERVALS.end)).await;
         }
+    }
+
+    async fn find_outcome_head(&self) -> Result<Option<GetOutput>, CloudError> {
+        let finished_write_count = self.query.scratch.count_finished_writes();
+        let head = self.query.platform.find_object(&self.locate_outcome(), Some(0..POLL_BYTES)).await?;
+        if head.is_none() {
+            self.query.scratch.confirm_writes(finished_write_count);
+        }
+        Ok(head)
+    }
+
+    fn locate_outcome(&self) -> ObjectLocation {
+        self.query.plan.deployment.locate_outcome(self.query.plan.query_id)
     }
 
     /// Proposes a failure, and returns the stored outcome.

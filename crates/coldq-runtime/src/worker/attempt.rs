@@ -16,10 +16,11 @@ use tokio::time::{Instant, sleep};
 
 use super::context::{Worker, WorkerEnd};
 use super::input::AttemptInputs;
+use super::local_completion::LocalOutputs;
 use super::output::AttemptOutputs;
-use crate::commit_object::SliceRecord;
+use crate::commit_object::{AddressedReport, SliceRecord};
 use crate::error::{classify_cloud_error, convert_to_failure};
-use crate::plan::{TaskId, decompress_blob};
+use crate::plan::{Plan, TaskId, decompress_blob};
 use crate::report::Report;
 
 /// The delays between this many attempts add up to 13 s, which outlasts the failover of a store node.
@@ -45,6 +46,19 @@ pub struct AttemptOutput {
     pub outputs: Vec<Vec<SliceRecord>>,
     pub report: Report,
     pub task_ms: u32,
+}
+
+impl AttemptOutput {
+    /// Returns the records that the consumers of `task` read. One of them carries the report.
+    pub fn into_records(self, plan: &Plan, task: TaskId) -> Vec<Vec<SliceRecord>> {
+        let Self { mut outputs, report, task_ms } = self;
+        outputs.iter_mut().flatten().for_each(|record| record.header.task_ms = task_ms);
+        if let Some(reader) = plan.find_report_reader(task) {
+            let report = AddressedReport { consumer: reader.consumer, input_index: reader.input_index, report };
+            outputs[reader.output_index as usize][reader.slice_index as usize].header.report = Some(Box::new(report));
+        }
+        outputs
+    }
 }
 
 struct AttemptIo {
@@ -95,6 +109,7 @@ impl Worker {
                 return result;
             };
             tracing::warn!(?task, attempt_count, cause, "an attempt failed");
+            self.commits.discard_heads();
             // Inputs disappear when the query ends.
             if self.query.check_has_ended().await.map_err(classify_cloud_error)? {
                 return pending().await;
@@ -109,20 +124,22 @@ impl Worker {
     }
 
     async fn attempt_whole_task(self: &Arc<Self>, task: TaskId, kind: AttemptKind) -> Result<(), TaskError> {
-        let output = self.compute_attempt(task, Piece::WHOLE_TASK, kind).await?;
+        let output = self.compute_attempt(task, Piece::WHOLE_TASK, kind, None).await?;
         self.commit_task(task, output).await
     }
 
+    /// Reads its inputs from `local_outputs` if that is set, and otherwise from their commits.
     pub async fn compute_attempt(
         self: &Arc<Self>,
         task: TaskId,
         piece: Piece,
         kind: AttemptKind,
+        local_outputs: Option<Arc<LocalOutputs>>,
     ) -> Result<AttemptOutput, TaskError> {
         let plan = &self.query.plan;
         let (start_ms, initial_usage) = (self.query.get_timeline_ms(), self.measure_usage());
         let io = Arc::new(AttemptIo {
-            inputs: AttemptInputs::new(self, task)?,
+            inputs: AttemptInputs::new(self, task, local_outputs)?,
             outputs: AttemptOutputs::new(self, task, piece)?,
         });
         let is_manifest = task.stage_index > plan.result_stage_index;

@@ -15,7 +15,6 @@ use crate::heartbeat::{FIRST_INTERVAL, HeartbeatBody, WorkerState, encode_heartb
 use crate::plan::Role;
 use crate::usage_estimate::estimate_usage;
 
-const OUTCOME_POLL_INTERVAL: Duration = Duration::from_millis(1000);
 /// Finishers poll more often, because the other workers learn of the outcome only after they do.
 const FINISHER_OUTCOME_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A query with one worker usually ends before this, and then leaves no scratch to delete.
@@ -35,7 +34,8 @@ impl Worker {
     }
 
     async fn poll_outcome(&self) -> Result<Infallible, CloudError> {
-        let interval = if self.roots.is_some() { FINISHER_OUTCOME_POLL_INTERVAL } else { OUTCOME_POLL_INTERVAL };
+        let interval =
+            if self.roots.is_some() { FINISHER_OUTCOME_POLL_INTERVAL } else { self.query.get_outcome_poll_interval() };
         loop {
             let next_poll_at = Instant::now() + interval;
             self.query.check_has_ended().await?;
@@ -54,13 +54,10 @@ impl Worker {
     }
 
     /// Creates the first heartbeat, and ends the invocation if its twin has done so before.
-    ///
-    /// An invocation that has already sent a commit stays, because its twin may have lost that commit and exited.
     async fn claim_worker(&self) -> Result<(), CloudError> {
         let location = self.query.locate_heartbeat(self.index, self.generation);
         let heartbeat = self.encode_own_heartbeat(WorkerState::Running { cpu_percent: None });
-        let is_claimed = self.query.scratch.claim_object(&location, heartbeat).await?;
-        if !is_claimed && self.committing_task.lock().is_none() {
+        if !self.query.scratch.claim_object(&location, heartbeat).await? {
             self.mark_superseded();
             match self.terminate_worker(WorkerEnd::WorkDone).await {}
         }
@@ -74,7 +71,7 @@ impl Worker {
         let mut first_interval = Some(FIRST_INTERVAL);
         if self.query.plan.worker_count == 1 {
             sleep(LONE_WORKER_HEARTBEAT_DELAY).await;
-        } else if self.query.plan.is_launch_raced && self.generation == 0 && !self.is_payload_stale {
+        } else if self.has_twin() {
             let next_write_at = Instant::now() + first_interval.take().unwrap_or_default();
             self.claim_worker().await?;
             sleep_until(next_write_at).await;

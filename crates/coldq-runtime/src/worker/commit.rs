@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use super::attempt::AttemptOutput;
 use super::context::{Worker, WorkerEnd};
 use super::readiness::FoundCommit;
-use crate::commit_object::{AddressedReport, COMMITTER_LENGTH, Committer, SliceRecord, encode_commit};
+use crate::commit_object::{COMMITTER_LENGTH, Committer, SliceRecord, encode_commit};
 use crate::error::classify_cloud_error;
 use crate::plan::{InputSource, Role, TaskId};
 use crate::report::Report;
@@ -55,16 +55,16 @@ impl Worker {
         PendingUsage { worker: self, usage }
     }
 
-    pub async fn commit_task(&self, task: TaskId, output: AttemptOutput) -> Result<(), TaskError> {
+    pub async fn commit_task(&self, task: TaskId, mut output: AttemptOutput) -> Result<(), TaskError> {
         let plan = &self.query.plan;
-        let AttemptOutput { mut outputs, mut report, task_ms } = output;
-        let pending_usage = self.add_usage_to_report(&mut report);
+        let (report, task_ms) = (&mut output.report, output.task_ms);
+        let pending_usage = self.add_usage_to_report(report);
         if task == plan.get_final_task() {
             // The other finishers have waited and polled as this one has.
             let other_usage = Usage { invocation_count: 0, ..pending_usage.usage };
             let racer_count = if plan.is_final_task_raced { plan.count_finishers() } else { 1 };
             report.usage = report.usage.add_scaled(&other_usage, f64::from(racer_count - 1));
-            return self.commit_result(outputs, report).await;
+            return self.commit_result(output.outputs, output.report).await;
         }
         let own_tasks = plan.list_tasks(self.index);
         let is_last_report = own_tasks.last() == Some(&task);
@@ -75,11 +75,7 @@ impl Worker {
             report.supervisor_count += 1;
             report.supervisor_report_ms += u64::from(self.query.get_timeline_ms());
         }
-        outputs.iter_mut().flatten().for_each(|record| record.header.task_ms = task_ms);
-        if let Some(reader) = plan.find_report_reader(task) {
-            let report = AddressedReport { consumer: reader.consumer, input_index: reader.input_index, report };
-            outputs[reader.output_index as usize][reader.slice_index as usize].header.report = Some(Box::new(report));
-        }
+        let outputs = output.into_records(plan, task);
         // A piece's worker does not run the later tasks, so it must not displace the replacement that does.
         let generation = self.generation - u32::from(matches!(self.role, Role::Piece { .. }));
         let committer =
@@ -106,8 +102,11 @@ impl Worker {
         if winner == committer {
             pending_usage.mark_committed();
             self.cache_own_slices(task, &own_tasks, &outputs);
-        } else if self.is_own_task(task) && winner.worker_index == self.index && winner.generation >= self.generation {
-            self.mark_superseded();
+        } else if self.is_own_task(task) && winner.worker_index == self.index {
+            // A twin may win a commit before it learns that it must exit.
+            if winner.generation >= self.generation + u32::from(self.has_twin()) {
+                self.mark_superseded();
+            }
         }
         self.record_own_commit(task, size);
         Ok(())

@@ -125,6 +125,12 @@ impl Worker {
         Usage { worker_seconds: self.started_at.elapsed().as_secs_f64(), invocation_count: 1, ..usage }
     }
 
+    /// Returns true if the first heartbeat decides whether this invocation or another one continues as this worker.
+    pub fn has_twin(&self) -> bool {
+        let plan = &self.query.plan;
+        plan.is_launch_raced && plan.worker_count > 1 && self.generation == 0 && !self.is_payload_stale
+    }
+
     pub fn is_superseded(&self) -> bool {
         self.is_superseded.load(Ordering::Relaxed)
     }

@@ -25,6 +25,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::context::Worker;
+use super::local_completion::LocalOutputs;
 use super::readiness::FoundCommit;
 use super::stopwatch::{Stopwatch, StopwatchGuard};
 use crate::commit_object::{CorruptCommit, Extent, SliceHeader, SliceRecord, SlotPrefix, locate_slot};
@@ -49,6 +50,7 @@ pub struct Received {
 
 struct SharedState {
     worker: Arc<Worker>,
+    local_outputs: Option<Arc<LocalOutputs>>,
     received: Mutex<Received>,
     wait_time: Stopwatch,
     request_permits: Semaphore,
@@ -62,7 +64,11 @@ pub struct AttemptInputs {
 }
 
 impl AttemptInputs {
-    pub fn new(worker: &Arc<Worker>, task: TaskId) -> Result<Self, TaskError> {
+    pub fn new(
+        worker: &Arc<Worker>,
+        task: TaskId,
+        local_outputs: Option<Arc<LocalOutputs>>,
+    ) -> Result<Self, TaskError> {
         let plan = &worker.query.plan;
         let inputs = plan.list_inputs(task).into_iter().map(|source| {
             let schema =
@@ -71,6 +77,7 @@ impl AttemptInputs {
         });
         let shared = SharedState {
             worker: worker.clone(),
+            local_outputs,
             received: Mutex::default(),
             wait_time: Stopwatch::default(),
             request_permits: Semaphore::new(MAX_REQUEST_COUNT),
@@ -145,6 +152,9 @@ struct Fetcher {
 impl Fetcher {
     fn fetch_input(self) -> BoxFuture<'static, Result<(), TaskError>> {
         Box::pin(async move {
+            if let Some(outputs) = &self.shared.local_outputs {
+                return self.send_local_slices(outputs).await;
+            }
             let worker = &self.shared.worker;
             let (commit_sender, commit_receiver) = unbounded();
             let watch_commits = async {
@@ -159,18 +169,35 @@ impl Fetcher {
         })
     }
 
+    async fn send_local_slices(&self, outputs: &LocalOutputs) -> Result<(), TaskError> {
+        self.are_producers_committed.store(true, Ordering::Relaxed);
+        for producer in self.source.producers.clone().map(|task_index| self.source.get_producer(task_index)) {
+            let record = &outputs[&producer][self.source.output_index as usize][self.source.slice_index as usize];
+            self.send_record(producer, record.clone(), None).await?;
+        }
+        Ok(())
+    }
+
     /// Holds memory only while it reads or while the executor has the frames, so that slices cannot block each other.
     async fn fetch_slice(&self, producer: TaskId, commit: FoundCommit) -> Result<(), TaskError> {
         let worker = &self.shared.worker;
-        let location = worker.query.plan.locate_commit(producer);
         let slice_id = (producer, self.source.output_index, self.source.slice_index);
         let own_record = worker.own_slices.lock().get(&slice_id).map(|(_, record)| record.clone());
-        let (SliceRecord { mut header, data }, memory) = match own_record {
+        let (record, memory) = match own_record {
             Some(record) => (record, None),
-            None => self.fetch_record(&location, &commit).await?,
+            None => self.fetch_record(&worker.query.plan.locate_commit(producer), &commit).await?,
         };
+        self.send_record(producer, record, memory).await
+    }
+
+    async fn send_record(
+        &self,
+        producer: TaskId,
+        SliceRecord { mut header, data }: SliceRecord,
+        memory: Option<OwnedSemaphorePermit>,
+    ) -> Result<(), TaskError> {
         self.record_header(producer, &mut header);
-        self.send_frames(location, data, header.row_count, memory);
+        self.send_frames(self.shared.worker.query.plan.locate_commit(producer), data, header.row_count, memory);
         let extents = stream::iter(header.extents).map(|extent| self.fetch_extent(extent));
         extents.buffer_unordered(MAX_REQUEST_COUNT).try_collect().await
     }

@@ -7,6 +7,7 @@ mod background;
 mod commit;
 mod context;
 mod input;
+mod local_completion;
 mod output;
 mod readiness;
 mod scope;
@@ -122,7 +123,9 @@ async fn run_role(worker: &Arc<Worker>) -> WorkerEnd {
             run_own_tasks(worker, split_task).await;
             worker.watch_final_task().await
         };
-        let (_, _, never) = futures::join!(supervise_children, supervise_workers(worker, roots), run_finisher);
+        let supervise_roots = supervise_workers(worker, roots);
+        let (_, _, _, never) =
+            futures::join!(supervise_children, supervise_roots, worker.complete_query_locally(), run_finisher);
         match never {}
     }
     let children_done = CancellationToken::new();

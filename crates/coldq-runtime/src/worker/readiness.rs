@@ -4,6 +4,7 @@
 //! a small commit's data with them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,12 +25,10 @@ use super::stopwatch::Stopwatch;
 use crate::error::classify_cloud_error;
 use crate::plan::{InputSource, TaskId};
 
-/// With at most this many producers missing, each is polled with a GET. A stage with more consumers halves the number.
-const MAX_PROBED_COUNT: usize = 6;
-const MAX_PROBING_CONSUMER_COUNT: u32 = 128;
-/// How much of a commit a polling GET asks for: 2 ms of transfer, or 20 ms if all of it is for this consumer.
+/// How much of a commit a polling GET asks for: 2 ms of transfer, or 20 ms if most of it is for this consumer.
 const PROBE_BYTES: u64 = 128 << 10;
-const SINGLE_SLICE_PROBE_BYTES: u64 = 1 << 20;
+const WHOLE_COMMIT_PROBE_BYTES: u64 = 1 << 20;
+const MAX_HEAD_BYTES: usize = 8 << 20;
 /// The poll interval is this times the square root of the stage's pollers, which balances its cost against its delay.
 const POLL_INTERVAL_UNIT: Duration = Duration::from_millis(9);
 /// What a GET counts for in that number, where a LIST counts for 1.
@@ -53,11 +52,18 @@ pub struct FoundCommit {
     pub head: Bytes,
 }
 
+impl FoundCommit {
+    pub fn is_head_complete(&self) -> bool {
+        self.head.len() as u64 == self.size
+    }
+}
+
 /// The commits that a worker has seen. They never change.
 #[derive(Default)]
 pub struct KnownCommits {
     commits: Mutex<BTreeMap<TaskId, FoundCommit>>,
     notify: Notify,
+    poll_times: Mutex<BTreeMap<PollTarget, Instant>>,
 }
 
 impl KnownCommits {
@@ -76,17 +82,46 @@ impl KnownCommits {
         self.commits.lock().get(&task).map(|commit| commit.modified_unix_ms)
     }
 
-    /// Moves the head out, so that it does not stay in memory.
+    /// Returns false if `target` was polled within `min_interval`. Several inputs may wait for one producer.
+    fn try_start_poll(&self, target: PollTarget, min_interval: Duration) -> bool {
+        let mut poll_times = self.poll_times.lock();
+        let is_due = poll_times.get(&target).is_none_or(|polled_at| polled_at.elapsed() >= min_interval);
+        if is_due {
+            poll_times.insert(target, Instant::now());
+        }
+        is_due
+    }
+
+    /// Keeps the head for further readers only while all heads together are small.
     fn take_commit(&self, task: TaskId) -> Option<FoundCommit> {
         let mut commits = self.commits.lock();
-        commits.get_mut(&task).map(|commit| FoundCommit { head: std::mem::take(&mut commit.head), ..*commit })
+        let commit = commits.get(&task)?.clone();
+        if !commit.head.is_empty() && commits.values().map(|commit| commit.head.len()).sum::<usize>() > MAX_HEAD_BYTES {
+            commits.insert(task, FoundCommit { head: Bytes::new(), ..commit });
+        }
+        Some(commit)
+    }
+
+    /// Makes the next attempt read the commits again, since a head may have been damaged in transit.
+    pub fn discard_heads(&self) {
+        self.commits.lock().values_mut().for_each(|commit| commit.head = Bytes::new());
     }
 
     /// Sends no request.
     pub async fn wait_for_commit(&self, task: TaskId) {
+        self.wait_for_commit_in(task..=task).await;
+    }
+
+    /// Sends no request.
+    pub async fn wait_for_any_commit(&self, stage_index: u32) {
+        let [first, last] = [0, u32::MAX].map(|task_index| TaskId { stage_index, task_index });
+        self.wait_for_commit_in(first..=last).await;
+    }
+
+    async fn wait_for_commit_in(&self, tasks: RangeInclusive<TaskId>) {
         loop {
             let notified = self.notify.notified();
-            if self.get_commit_time(task).is_some() {
+            if self.commits.lock().range(tasks.clone()).next().is_some() {
                 return;
             }
             notified.await;
@@ -103,6 +138,10 @@ pub struct GroupProgress {
 }
 
 impl GroupProgress {
+    fn new(source: &InputSource) -> Self {
+        Self { started_at: Instant::now(), missing: source.producers.clone().collect(), found_times: Vec::new() }
+    }
+
     pub fn get_last_change(&self) -> Instant {
         self.found_times.last().copied().unwrap_or(self.started_at)
     }
@@ -120,6 +159,15 @@ pub fn compute_list_interval(task_count: u32) -> Duration {
     POLL_INTERVAL_UNIT.mul_f64(f64::from(task_count).sqrt())
 }
 
+/// With at most this many producers missing, each is polled with a GET. Twelve cost as much as one LIST.
+fn get_max_probed_count(consumer_count: u32) -> usize {
+    match consumer_count {
+        ..=16 => 12,
+        17..=128 => 6,
+        _ => 3,
+    }
+}
+
 impl Worker {
     /// Sends each producer's commit once, and returns after the last. Whenever `idle_time` runs, or always if it is
     /// `None`, the worker also runs overdue producers itself.
@@ -130,14 +178,25 @@ impl Worker {
         sender: UnboundedSender<(TaskId, FoundCommit)>,
     ) -> BoxFuture<'a, Result<(), TaskError>> {
         Box::pin(async move {
-            let missing = source.producers.clone().collect();
-            let progress = Mutex::new(GroupProgress { started_at: Instant::now(), missing, found_times: Vec::new() });
+            let progress = Mutex::new(GroupProgress::new(source));
             tokio::select! {
                 biased;
                 result = self.poll_until_committed(source, &progress, sender) => result.map_err(classify_cloud_error),
                 Err(error) = self.steal_overdue_producers(source, &progress, idle_time) => Err(error),
             }
         })
+    }
+
+    /// Sends the commit of each task of a stage once, and returns after the last.
+    pub async fn poll_stage_commits(
+        &self,
+        stage_index: u32,
+        sender: UnboundedSender<(TaskId, FoundCommit)>,
+    ) -> Result<(), CloudError> {
+        let (consumer, producers) =
+            (self.query.plan.get_final_task(), 0..self.query.plan.get_stage(stage_index).task_count);
+        let source = InputSource { consumer, input_index: 0, stage_index, output_index: 0, producers, slice_index: 0 };
+        self.poll_until_committed(&source, &Mutex::new(GroupProgress::new(&source)), sender).await
     }
 
     async fn poll_until_committed(
@@ -162,10 +221,11 @@ impl Worker {
                 next_poll_at = Instant::now() + self.query.platform.add_jitter(interval);
                 for target in targets {
                     let poll_count = poll_counts.entry(target).or_default();
-                    if *poll_count < MAX_CONCURRENT_POLL_COUNT {
+                    if *poll_count < MAX_CONCURRENT_POLL_COUNT && self.commits.try_start_poll(target, interval / 2) {
                         *poll_count += 1;
                         let started_at = Instant::now();
-                        polls.push(async move { self.poll_target(target).await.map(|()| (target, started_at)) });
+                        polls
+                            .push(async move { self.poll_target(source, target).await.map(|()| (target, started_at)) });
                     }
                 }
             }
@@ -204,8 +264,7 @@ impl Worker {
     fn choose_poll_targets(&self, source: &InputSource, missing: &BTreeSet<u32>) -> Vec<PollTarget> {
         let shard_size = self.query.plan.get_stage(source.stage_index).shard_size;
         let missing: Vec<u32> = missing.iter().copied().collect();
-        let is_wide = self.query.plan.get_stage(source.consumer.stage_index).task_count > MAX_PROBING_CONSUMER_COUNT;
-        let max_probed_count = if is_wide { MAX_PROBED_COUNT / 2 } else { MAX_PROBED_COUNT };
+        let max_probed_count = get_max_probed_count(self.query.plan.get_stage(source.consumer.stage_index).task_count);
         let mut targets = Vec::new();
         for shard in missing.chunk_by(|left, right| left / shard_size == right / shard_size) {
             if shard.len() == 1 || missing.len() <= max_probed_count {
@@ -237,7 +296,7 @@ impl Worker {
         interval.max(prefix_interval).max(MIN_POLL_INTERVAL).mul_f64(backoff).min(MAX_POLL_INTERVAL.max(age / 10))
     }
 
-    async fn poll_target(&self, target: PollTarget) -> Result<(), CloudError> {
+    async fn poll_target(&self, source: &InputSource, target: PollTarget) -> Result<(), CloudError> {
         let (platform, plan) = (&self.query.platform, &self.query.plan);
         match target {
             PollTarget::Shard(first_task) => {
@@ -253,9 +312,9 @@ impl Worker {
                 self.commits.insert_commits(commits);
             }
             PollTarget::Commit(task) => {
-                let is_single_slice =
-                    matches!(&plan.get_stage(task.stage_index).outputs[..], [output] if output.slice_count == 1);
-                let probe_bytes = if is_single_slice { SINGLE_SLICE_PROBE_BYTES } else { PROBE_BYTES };
+                let is_read_whole = plan.get_stage(source.consumer.stage_index).task_count == 1
+                    || matches!(&plan.get_stage(task.stage_index).outputs[..], [output] if output.slice_count == 1);
+                let probe_bytes = if is_read_whole { WHOLE_COMMIT_PROBE_BYTES } else { PROBE_BYTES };
                 if let Some(object) = platform.find_object(&plan.locate_commit(task), Some(0..probe_bytes)).await? {
                     let commit = FoundCommit {
                         size: object.object_size,
@@ -273,11 +332,12 @@ impl Worker {
     pub async fn find_ready_time(&self, task: TaskId) -> Result<Option<u64>, CloudError> {
         let sources = self.query.plan.list_inputs(task);
         let get_commit_time = |source: &InputSource, index| self.commits.get_commit_time(source.get_producer(index));
-        let targets = sources.iter().flat_map(|source| {
+        let polls = sources.iter().flat_map(|source| {
             let missing = source.producers.clone().filter(|&index| get_commit_time(source, index).is_none());
-            self.choose_poll_targets(source, &missing.collect())
+            let targets = self.choose_poll_targets(source, &missing.collect());
+            targets.into_iter().map(move |target| self.poll_target(source, target))
         });
-        futures::future::try_join_all(targets.map(|target| self.poll_target(target)).collect::<Vec<_>>()).await?;
+        futures::future::try_join_all(polls.collect::<Vec<_>>()).await?;
         let times =
             sources.iter().flat_map(|source| source.producers.clone().map(|index| get_commit_time(source, index)));
         Ok(times.collect::<Option<Vec<u64>>>().map(|times| times.into_iter().max().unwrap_or(0)))

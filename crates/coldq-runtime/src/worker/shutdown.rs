@@ -18,9 +18,10 @@ use crate::scratch::delete_scratch;
 /// Bounds each step if the store does not answer. `gc` completes what is left.
 const STEP_TIMEOUT: Duration = Duration::from_secs(20);
 const ABANDONED_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
-/// The slower of two hedged PUTs can take effect after its writer has exited. A second deletion catches it. After a
-/// failure, workers write until their next poll for the outcome, so the delay is three times as long.
+/// The slower of two hedged PUTs can take effect after its writer has exited. A second deletion catches it.
 const SECOND_PASS_DELAY: Duration = Duration::from_millis(400);
+/// After a failure, workers write until their next poll for the outcome. The second deletion follows this much later.
+const LAST_WRITE_MARGIN: Duration = Duration::from_millis(200);
 
 /// Returns `None` after logging why the step did not finish.
 async fn run_step<T>(name: &str, step: impl Future<Output = Result<T, RuntimeError>>) -> Option<T> {
@@ -103,7 +104,8 @@ impl Worker {
         let outcome = outcome.ok_or(RuntimeError::UnknownQuery(plan.query_id))?;
         delete_unnamed_files(platform, &plan.deployment, plan.query_id, &outcome, result_files).await?;
         if plan.worker_count > 1 {
-            sleep_until(started_at + SECOND_PASS_DELAY * if outcome.result.is_ok() { 1 } else { 3 }).await;
+            let failure_delay = self.query.get_outcome_poll_interval() + LAST_WRITE_MARGIN;
+            sleep_until(started_at + if outcome.result.is_ok() { SECOND_PASS_DELAY } else { failure_delay }).await;
             delete_scratch(platform, plan).await?;
         }
         Ok(())

@@ -1,10 +1,11 @@
 //! Limits on requests, workers and cost, and the accuracy of the reported figures.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::ensure;
 use coldq_runtime::{Policy, QueryRequest};
-use coldq_simulation::{Shape, measure_query};
+use coldq_simulation::{Shape, check_result, measure_query};
 
 use crate::{build_workload, create_builder, run_with_seeds};
 
@@ -41,6 +42,36 @@ fn one_task_writes_only_its_record_and_its_outcome() {
         let writes = run.counters.request_counts.keys().filter(|name| name.starts_with("PUT"));
         assert_eq!(writes.collect::<Vec<_>>(), ["PUT outcomes", "PUT queries"]);
     }
+}
+
+#[test]
+fn second_invocation_of_a_worker_exits_before_it_computes_much() {
+    let workload = build_workload(Shape::Aggregate, 8, 2.0);
+    for run in
+        run_with_seeds("fault-free", 20, async |world| measure_query(&world, &workload, Policy::default(), false).await)
+    {
+        assert_eq!(run.counters.usage.invocation_count, 16);
+        assert!(run.counters.usage.worker_seconds < 8.0 * 3.0, "usage={:?}", run.counters.usage);
+    }
+}
+
+/// Returns the number of workers that ran the tasks of the exchange's last level, in each of 20 runs.
+fn count_last_level_workers(task_seconds: f64) -> Vec<usize> {
+    let workload = build_workload(Shape::Shuffle, 9, task_seconds);
+    run_with_seeds("fault-free", 20, async |world| {
+        let request = QueryRequest { records_timeline: true, ..world.create_request(Duration::from_secs(60)) };
+        let handle = world.start_client().submit_query(request, &workload.graph).await?;
+        let outcome = handle.wait_for_outcome().await?;
+        check_result(&world, &workload, handle.get_record().query_id, &outcome).await?;
+        let attempts = outcome.statistics.attempts.iter().filter(|attempt| attempt.stage_index == 2);
+        Ok(BTreeSet::from_iter(attempts.map(|attempt| attempt.worker_index)).len())
+    })
+}
+
+#[test]
+fn one_finisher_runs_the_remaining_stages_only_if_they_are_cheap() {
+    assert_eq!(count_last_level_workers(0.001), [1; 20]);
+    assert_eq!(count_last_level_workers(1.0), [9; 20]);
 }
 
 #[test]

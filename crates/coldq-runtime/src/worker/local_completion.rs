@@ -1,0 +1,190 @@
+//! Runs all remaining stages on one finisher, if their committed inputs turn out to be small.
+//!
+//! Widths come from estimates, and each further stage costs a commit, its discovery and a read, however few its rows.
+//!
+//! Invariant: the outcome is computed from one consistent set of outputs. A stage before the cut is read only from its
+//! commits. A stage after the cut is read only from this invocation's own attempts, which nothing else reads. The
+//! planned workers continue meanwhile, and the outcome key decides between the two.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coldq_protocol::{AttemptKind, Piece, TaskError, Usage};
+use futures::channel::mpsc::unbounded;
+use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use tokio::time::timeout;
+
+use super::attempt::AttemptOutput;
+use super::context::Worker;
+use super::readiness::FoundCommit;
+use crate::commit_object::{SliceRecord, decode_commit};
+use crate::error::classify_cloud_error;
+use crate::plan::{Plan, TaskId};
+use crate::report::OVERTAKEN_TASK_USAGE;
+
+/// What one worker may take on for each stage that it saves, which is worth about 90 ms.
+const MAX_BYTES_PER_SAVED_STAGE: u64 = 1 << 20;
+const MAX_TASK_COUNT_PER_SAVED_STAGE: u32 = 32;
+const MAX_SECONDS_PER_SAVED_STAGE: f64 = 0.07;
+/// Small inputs can need a longer computation than estimated, which is then left to the planned workers.
+const TIMEOUT_PER_SAVED_STAGE: Duration = Duration::from_millis(150);
+const MAX_SAVED_STAGE_COUNT: u32 = 4;
+const MAX_PRODUCER_COUNT: u32 = 128;
+
+/// The record of each slice of each output, by task.
+pub type LocalOutputs = BTreeMap<TaskId, Vec<Vec<SliceRecord>>>;
+
+/// The stages from `first_stage_index` on, which scan nothing.
+struct Cut {
+    first_stage_index: u32,
+    /// The earlier stages that they read.
+    producer_stage_indices: BTreeSet<u32>,
+    /// The stages on their longest path, less the one that remains.
+    saved_stage_count: u32,
+}
+
+/// Returns the cuts whose tasks are few enough for one worker.
+fn list_cuts(plan: &Plan) -> Vec<Cut> {
+    let mut cuts = Vec::new();
+    let (mut producer_stage_indices, mut task_count, mut saved_stage_count) = (BTreeSet::new(), 0, 0);
+    let mut path_lengths = vec![0; plan.stages.len()];
+    for (stage_index, stage) in (0..plan.stages.len() as u32).zip(&plan.stages).rev() {
+        if stage.has_parameters || stage.inputs.is_empty() {
+            break;
+        }
+        let path_length = path_lengths[stage_index as usize];
+        for input in &stage.inputs {
+            let producer_path_length = &mut path_lengths[input.stage_index as usize];
+            *producer_path_length = u32::max(*producer_path_length, path_length + 1);
+            producer_stage_indices.insert(input.stage_index);
+        }
+        producer_stage_indices.remove(&stage_index);
+        task_count += stage.task_count;
+        saved_stage_count = path_length.clamp(saved_stage_count, MAX_SAVED_STAGE_COUNT);
+        let producer_count: u32 = producer_stage_indices.iter().map(|&index| plan.get_stage(index).task_count).sum();
+        if task_count <= saved_stage_count * MAX_TASK_COUNT_PER_SAVED_STAGE && producer_count <= MAX_PRODUCER_COUNT {
+            let producer_stage_indices = producer_stage_indices.clone();
+            cuts.push(Cut { first_stage_index: stage_index, producer_stage_indices, saved_stage_count });
+        }
+    }
+    cuts
+}
+
+impl Cut {
+    /// Returns the most bytes of commits for which one worker is faster than the planned ones. The planner's estimate
+    /// of the work is taken to shrink with its estimate of the bytes.
+    fn compute_max_bytes(&self, plan: &Plan) -> u64 {
+        let stages = plan.stages[self.first_stage_index as usize..].iter();
+        let estimated_seconds: f64 =
+            stages.map(|stage| stage.estimated_task_seconds * f64::from(stage.task_count)).sum();
+        let outputs = self.producer_stage_indices.iter().flat_map(|&index| &plan.get_stage(index).outputs);
+        let estimated_bytes: f64 = outputs.map(|output| output.estimated_bytes as f64).sum();
+        let max_bytes = MAX_BYTES_PER_SAVED_STAGE * u64::from(self.saved_stage_count);
+        let affordable_fraction = MAX_SECONDS_PER_SAVED_STAGE * f64::from(self.saved_stage_count) / estimated_seconds;
+        if affordable_fraction >= 1.0 {
+            max_bytes
+        } else {
+            max_bytes.min((estimated_bytes * affordable_fraction) as u64)
+        }
+    }
+}
+
+impl Worker {
+    /// Ends the invocation if it commits the outcome. Errors are left to the planned attempts, which meet them too.
+    pub async fn complete_query_locally(self: &Arc<Self>) -> Infallible {
+        let plan = &self.query.plan;
+        // Worker 0 has the most tasks of its own.
+        if plan.policy.races_final_task && (self.index > 0 || plan.worker_count == 1) {
+            let log_error = |error| tracing::debug!(%error, "cannot complete the query locally");
+            join_all(list_cuts(plan).iter().map(|cut| self.complete_cut(cut).unwrap_or_else(log_error))).await;
+        }
+        pending().await
+    }
+
+    async fn complete_cut(self: &Arc<Self>, cut: &Cut) -> Result<(), TaskError> {
+        self.commits.wait_for_any_commit(cut.first_stage_index - 1).await;
+        let Some(outputs) = self.read_small_commits(cut).await? else { return Ok(()) };
+        let _steal_guard = self.steal_lock.lock().await;
+        let waiting_usage = self.measure_usage().add_scaled(&self.reported_usage.lock(), -1.0);
+        let computation = timeout(TIMEOUT_PER_SAVED_STAGE * cut.saved_stage_count, self.compute_stages(cut, outputs));
+        let Ok(output) = computation.await else { return Ok(()) };
+        let mut output = output?;
+        // The planned workers of these stages have waited as this one has, and no report of theirs will arrive.
+        let plan = &self.query.plan;
+        let stages = &plan.stages[cut.first_stage_index as usize..plan.stages.len() - 1];
+        let task_counts = || stages.iter().map(|stage| stage.task_count);
+        let waiting_count = task_counts().max().unwrap_or(0).saturating_sub(plan.count_finishers());
+        output.report.usage = (output.report.usage)
+            .add_scaled(&Usage { invocation_count: 0, ..waiting_usage }, waiting_count.into())
+            .add_scaled(&OVERTAKEN_TASK_USAGE, task_counts().sum::<u32>().into());
+        tracing::debug!(cut.first_stage_index, "completed the query locally");
+        self.commit_task(plan.get_final_task(), output).await
+    }
+
+    /// Waits for all producers of `cut`. Returns `None` as soon as their outputs are known to be too large.
+    async fn read_small_commits(&self, cut: &Cut) -> Result<Option<LocalOutputs>, TaskError> {
+        let (sender, receiver) = unbounded();
+        let polls = cut.producer_stage_indices.iter().map(|&index| self.poll_stage_commits(index, sender.clone()));
+        let polls = try_join_all(polls.collect::<Vec<_>>()).map_err(classify_cloud_error);
+        drop(sender);
+        let mut remaining_bytes = Some(cut.compute_max_bytes(&self.query.plan));
+        let reads = receiver.map(|(task, commit): (TaskId, FoundCommit)| {
+            remaining_bytes = remaining_bytes.and_then(|byte_count| byte_count.checked_sub(commit.size));
+            let is_small = remaining_bytes.is_some();
+            async move { Ok((task, if is_small { self.read_whole_commit(task, commit).await? } else { None })) }
+        });
+        let mut reads = reads.buffer_unordered(MAX_PRODUCER_COUNT as usize);
+        let collect_outputs = async {
+            let mut outputs = LocalOutputs::new();
+            while let Some((task, records)) = reads.try_next().await? {
+                let Some(records) = records else { return Ok(None) };
+                outputs.insert(task, records);
+            }
+            Ok(Some(outputs))
+        };
+        // A failed poll closes the channel too, so it must be seen first.
+        tokio::select! {
+            biased;
+            Err(error) = polls => Err(error),
+            outputs = collect_outputs => outputs,
+        }
+    }
+
+    /// Returns `None` if the commit refers to segments, which only large output does.
+    async fn read_whole_commit(
+        &self,
+        task: TaskId,
+        commit: FoundCommit,
+    ) -> Result<Option<Vec<Vec<SliceRecord>>>, TaskError> {
+        let location = self.query.plan.locate_commit(task);
+        let object: Bytes = match commit.is_head_complete() {
+            true => commit.head,
+            false => self.query.platform.read_object(&location, None).await.map_err(classify_cloud_error)?.body,
+        };
+        let outputs = decode_commit(self.query.plan.get_stage(task.stage_index), &object)
+            .map_err(|error| TaskError::Transient(format!("{location} is corrupt: {error}")))?;
+        Ok(outputs.iter().flatten().all(|record| record.header.extents.is_empty()).then_some(outputs))
+    }
+
+    /// Returns the output of the final task.
+    async fn compute_stages(self: &Arc<Self>, cut: &Cut, outputs: LocalOutputs) -> Result<AttemptOutput, TaskError> {
+        let plan = &self.query.plan;
+        let compute_task = |task, outputs: &Arc<LocalOutputs>| {
+            self.compute_attempt(task, Piece::WHOLE_TASK, AttemptKind::Planned, Some(outputs.clone()))
+        };
+        let mut outputs = Arc::new(outputs);
+        for stage_index in cut.first_stage_index..plan.get_final_task().stage_index {
+            let tasks =
+                (0..plan.get_stage(stage_index).task_count).map(|task_index| TaskId { stage_index, task_index });
+            let attempts = try_join_all(tasks.clone().map(|task| compute_task(task, &outputs))).await?;
+            let records = tasks.zip(attempts).map(|(task, attempt)| (task, attempt.into_records(plan, task)));
+            Arc::make_mut(&mut outputs).extend(records);
+        }
+        compute_task(plan.get_final_task(), &outputs).await
+    }
+}
