@@ -88,7 +88,7 @@ def test_query_whose_workers_all_crash_fails_with_a_stored_error(tmp_path, table
 def test_corrupt_exchange_object_is_named(tmp_path):
     # With one concurrent worker, all eight producers run before any consumer, and each takes about a CPU second.
     directories = write_tables(tmp_path / "tables", {"numbers": pa.table({"n": range(48_000)})}, file_count=8)
-    distance = "levenshtein(repeat(n::VARCHAR, 40), repeat((7 * n)::VARCHAR, 40))"
+    distance = "levenshtein(repeat(n::VARCHAR, 80), repeat((7 * n)::VARCHAR, 80))"
     sql = f"SELECT n % 5003 AS k, sum({distance}) FROM numbers GROUP BY k"
     profile = write_profile(tmp_path, account_concurrency=1)
     with start_cloud(tmp_path / "cloud", profile=profile, node_count=1) as cloud, control_nodes(cloud) as controller:
