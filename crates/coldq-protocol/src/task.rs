@@ -61,6 +61,12 @@ pub trait TaskIo: Send + Sync {
         batch: RecordBatch,
         slice_indices: Option<&[u32]>,
     ) -> Result<(), TaskError>;
+
+    /// Encodes the remaining rows of all outputs on the calling thread. No row may be written afterwards. If the
+    /// executor does not call it, the thread that does the I/O encodes them.
+    fn close_outputs(&self) -> Result<(), TaskError> {
+        Ok(())
+    }
 }
 
 #[async_trait]

@@ -20,10 +20,22 @@ const MAX_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_NARROW_WORKER_COUNT: u32 = 1000;
 const MIN_PEER_CPU_PERCENT: u8 = 40;
 
-/// Returns true if a worker's CPU share is under a third of its peers'. If theirs is low too, the work is not CPU-bound
-/// or the machines are overloaded, and another worker would be no faster.
-pub fn is_slower(cpu_percent: Option<u8>, peer_cpu_percent: Option<u8>) -> bool {
-    cpu_percent.zip(peer_cpu_percent).is_some_and(|(own, peer)| peer >= MIN_PEER_CPU_PERCENT && own < peer / 3)
+/// How fast a worker computes.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct CpuShare {
+    /// The highest share of a CPU that the worker has had while it had work.
+    pub percent: Option<u8>,
+    /// True if it lately waited for cores that other processes used. A backup would only add to their load.
+    pub is_contended: bool,
+}
+
+impl CpuShare {
+    /// Returns true if the share is under a third of the peers'. If theirs is low too, the work is not CPU-bound, and
+    /// another worker would be no faster.
+    pub fn is_slower(self, peer_percent: Option<u8>) -> bool {
+        let is_below = |(own, peer): (u8, u8)| peer >= MIN_PEER_CPU_PERCENT && own < peer / 3;
+        !self.is_contended && self.percent.zip(peer_percent).is_some_and(is_below)
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -32,8 +44,7 @@ pub enum WorkerState {
     Claimed,
     /// The worker has exited, and needs no replacement.
     Finished,
-    /// `cpu_percent` is the highest share of a CPU that the worker has had while it had work.
-    Running { cpu_percent: Option<u8> },
+    Running(CpuShare),
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -56,7 +67,9 @@ pub fn encode_heartbeat(state: WorkerState, body: &HeartbeatBody) -> Bytes {
     let code = match state {
         WorkerState::Claimed => 0,
         WorkerState::Finished => 1,
-        WorkerState::Running { cpu_percent } => cpu_percent.map_or(2, |percent| 3 + u64::from(percent)),
+        WorkerState::Running(share) => {
+            2 + u64::from(share.is_contended) + 2 * share.percent.map_or(0, |percent| 1 + u64::from(percent))
+        }
     };
     let mut bytes = postcard::to_stdvec(body).expect("a heartbeat is serializable");
     bytes.resize((BODY_LENGTH + code) as usize, 0);
@@ -67,7 +80,10 @@ fn decode_state(object_size: u64) -> Option<WorkerState> {
     Some(match object_size.checked_sub(BODY_LENGTH)? {
         0 => WorkerState::Claimed,
         1 => WorkerState::Finished,
-        code => WorkerState::Running { cpu_percent: code.checked_sub(3).map(|percent| percent as u8) },
+        code => WorkerState::Running(CpuShare {
+            percent: (code / 2).checked_sub(2).map(|percent| percent as u8),
+            is_contended: code % 2 == 1,
+        }),
     })
 }
 
@@ -125,5 +141,26 @@ impl Query {
     pub fn is_heartbeat_recent(&self, written_unix_ms: u64) -> bool {
         let max_age = self.get_heartbeat_interval() * 2 + Duration::from_secs(1);
         self.platform.get_time_since(written_unix_ms) < max_age
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn object_size_encodes_every_state() {
+        let percents = (0..=100).map(Some).chain([None]);
+        let shares = percents.flat_map(|percent| [false, true].map(|is_contended| CpuShare { percent, is_contended }));
+        for state in shares.map(WorkerState::Running).chain([WorkerState::Claimed, WorkerState::Finished]) {
+            assert_eq!(decode_state(encode_heartbeat(state, &HeartbeatBody::default()).len() as u64), Some(state));
+        }
+    }
+
+    #[test]
+    fn worker_on_an_overloaded_machine_is_not_slow() {
+        let share = CpuShare { percent: Some(10), is_contended: false };
+        assert!(share.is_slower(Some(90)));
+        assert!(!CpuShare { is_contended: true, ..share }.is_slower(Some(90)));
     }
 }

@@ -29,6 +29,8 @@ pub struct Platform {
     pub(crate) store: Arc<dyn ObjectStore>,
     pub(crate) invoker: Arc<dyn FunctionInvoker>,
     pub(crate) meter: UsageMeter,
+    /// Returns the total time for which the process's threads were ready to run, but had no core.
+    pub(crate) run_queue_meter: Arc<dyn Fn() -> Duration + Send + Sync>,
     /// Returns Unix time in ms. Skew between machines affects timeouts and statistics, never a result.
     pub(crate) clock: Arc<dyn Fn() -> u64 + Send + Sync>,
     pub(crate) rng: Arc<Mutex<StdRng>>,
@@ -46,6 +48,7 @@ impl Platform {
             store,
             invoker,
             meter,
+            run_queue_meter: Arc::new(|| Duration::ZERO),
             clock: Arc::new(|| convert_to_unix_ms(SystemTime::now())),
             rng: Arc::new(Mutex::new(StdRng::from_rng(&mut rand::rng()))),
             retry_timeout: Duration::MAX,
@@ -57,6 +60,11 @@ impl Platform {
     /// Replaces the clock, which returns Unix time in ms, and the source of attempt IDs and jitter.
     pub fn with_clock_and_seed(self, clock: Arc<dyn Fn() -> u64 + Send + Sync>, seed: u64) -> Self {
         Self { clock, rng: Arc::new(Mutex::new(StdRng::seed_from_u64(seed))), ..self }
+    }
+
+    /// Lets supervisors tell an overloaded machine from a slow worker.
+    pub fn with_run_queue_meter(self, meter: impl Fn() -> Duration + Send + Sync + 'static) -> Self {
+        Self { run_queue_meter: Arc::new(meter), ..self }
     }
 
     /// Sizes the exchange buffers for a process that may use `memory_bytes`.

@@ -23,7 +23,7 @@ pub async fn estimate_usage(query: &Query) -> Result<UsageEstimate, CloudError> 
     let heartbeats = try_join_all(sample.map(|worker_index| query.read_heartbeat(worker_index, 0))).await?;
     let (mut usage, mut running_count) = (Usage::default(), 0);
     for (state, mut body) in heartbeats.into_iter().flatten() {
-        if matches!(state, WorkerState::Running { .. }) && query.is_heartbeat_recent(body.written_unix_ms) {
+        if matches!(state, WorkerState::Running(_)) && query.is_heartbeat_recent(body.written_unix_ms) {
             running_count += 1;
             body.usage.worker_seconds += query.platform.get_time_since(body.written_unix_ms).as_secs_f64();
         }

@@ -17,7 +17,7 @@ pub use executor::PlanExecutor;
 use lambda_runtime::{LambdaEvent, service_fn};
 use nix::time::ClockId;
 use serde_json::value::RawValue;
-use threads::{ComputeThread, MainThreadStore};
+use threads::{ComputeThread, MainThreadStore, read_run_queue_time};
 use tracing_subscriber::filter::{EnvFilter, LevelFilter};
 
 /// Memory that does not shrink with the function: the runtime, decoded pages and freed blocks that the allocator keeps.
@@ -46,7 +46,9 @@ pub fn run_worker() -> anyhow::Result<()> {
         let cpu_time = ClockId::CLOCK_PROCESS_CPUTIME_ID.now().map_or(Duration::ZERO, Duration::from);
         Usage { cpu_seconds: cpu_time.as_secs_f64(), ..cloud.meter.get_counts().into() }
     };
-    let platform = Platform::new(store, cloud.invoker, Arc::new(read_usage)).with_memory_size(memory_bytes);
+    let platform = Platform::new(store, cloud.invoker, Arc::new(read_usage))
+        .with_memory_size(memory_bytes)
+        .with_run_queue_meter(read_run_queue_time);
 
     let handle_event = |event: LambdaEvent<Box<RawValue>>| {
         let (platform, executor) = (platform.clone(), executor.clone());

@@ -1,6 +1,8 @@
 //! Keeps computation on one thread and network I/O on another.
 
+use std::fs::DirEntry;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -11,6 +13,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 /// Deeply nested plans and expressions are evaluated recursively. Only the pages in use take memory.
 const COMPUTE_STACK_BYTES: usize = 64 << 20;
+/// Gives the main thread three times the weight, so that launches, requests and heartbeats go first on a busy core.
+const COMPUTE_NICE_INCREMENT: i32 = 5;
 
 /// Runs the tasks of `executor` on a thread of their own.
 pub(crate) struct ComputeThread {
@@ -23,7 +27,11 @@ impl ComputeThread {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
         let handle = runtime.handle().clone();
         let thread = std::thread::Builder::new().name("compute".to_owned()).stack_size(COMPUTE_STACK_BYTES);
-        thread.spawn(move || runtime.block_on(std::future::pending::<()>()))?;
+        thread.spawn(move || {
+            // SAFETY: `nice` takes no pointer. On Linux it changes only the calling thread.
+            unsafe { libc::nice(COMPUTE_NICE_INCREMENT) };
+            runtime.block_on(std::future::pending::<()>());
+        })?;
         Ok(Self { executor: Arc::new(executor), runtime: handle })
     }
 }
@@ -32,10 +40,21 @@ impl ComputeThread {
 impl TaskExecutor for ComputeThread {
     async fn execute_task(&self, request: TaskRequest, io: Arc<dyn TaskIo>) -> Result<TaskMetrics, TaskError> {
         let executor = Arc::clone(&self.executor);
-        let attempt =
-            AbortOnDropHandle::new(self.runtime.spawn(async move { executor.execute_task(request, io).await }));
+        let attempt = AbortOnDropHandle::new(self.runtime.spawn(async move {
+            let metrics = executor.execute_task(request, Arc::clone(&io)).await?;
+            io.close_outputs().map(|()| metrics)
+        }));
         attempt.await.map_err(|error| TaskError::Deterministic(format!("internal error: {error}")))?
     }
+}
+
+/// Returns the total time that this process's threads have waited for a core, or zero if the kernel does not count it.
+pub(crate) fn read_run_queue_time() -> Duration {
+    let read_thread_time = |thread: DirEntry| {
+        let statistics = std::fs::read_to_string(thread.path().join("schedstat")).ok()?;
+        statistics.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
+    };
+    std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten().filter_map(read_thread_time).sum()
 }
 
 /// Runs each request on the main thread, whichever thread awaits it.

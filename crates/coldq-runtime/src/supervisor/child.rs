@@ -7,13 +7,15 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::heartbeat::{Heartbeat, WorkerState, is_slower};
+use crate::heartbeat::{CpuShare, Heartbeat, WorkerState};
 use crate::platform::find_median;
 
 /// The 99.9th percentile of a cold start, plus a heartbeat's PUT and a LIST.
 const START_TIMEOUT: Duration = Duration::from_millis(1100);
 /// The 99.9th percentile of a hedged PUT, less the time by which the previous heartbeat was seen late.
 const HEARTBEAT_MARGIN: Duration = Duration::from_millis(150);
+/// An overloaded machine delays both the worker and its requests.
+const CONTENDED_HEARTBEAT_MARGIN: Duration = Duration::from_millis(600);
 
 /// A task that is slow on this many workers in a row is slow by itself.
 const MAX_SLOW_GENERATION: u32 = 3;
@@ -45,7 +47,7 @@ pub struct Child {
     start_delay: Option<Duration>,
     /// The most by which a heartbeat has exceeded its interval.
     max_lateness: Duration,
-    cpu_percent: Option<u8>,
+    cpu_share: CpuShare,
 }
 
 impl Child {
@@ -58,12 +60,12 @@ impl Child {
             crash_count: 0,
             start_delay: None,
             max_lateness: Duration::ZERO,
-            cpu_percent: None,
+            cpu_share: CpuShare::default(),
         }
     }
 
     pub fn start_generation(&mut self, generation: u32) {
-        (self.generation, self.cpu_percent) = (generation, None);
+        (self.generation, self.cpu_share) = (generation, CpuShare::default());
         self.phase = Phase::Starting { since: Instant::now() };
     }
 
@@ -89,7 +91,7 @@ impl Child {
             (_, WorkerState::Claimed) => {}
             (_, WorkerState::Finished) => self.phase = Phase::Done,
             (Phase::Running { etag, .. }, _) if *etag == heartbeat.etag => {}
-            (phase, WorkerState::Running { cpu_percent }) => {
+            (phase, WorkerState::Running(share)) => {
                 match phase {
                     Phase::Starting { since } => self.start_delay = Some(since.elapsed()),
                     Phase::Running { due_at, .. } => {
@@ -97,7 +99,7 @@ impl Child {
                     }
                     Phase::Refused | Phase::Done => {}
                 }
-                self.cpu_percent = self.cpu_percent.max(cpu_percent);
+                self.cpu_share = CpuShare { percent: self.cpu_share.percent.max(share.percent), ..share };
                 self.phase = Phase::Running { etag: heartbeat.etag, due_at: Instant::now() + heartbeat_interval };
             }
         }
@@ -118,7 +120,7 @@ pub fn find_stragglers(children: &[Child], observation: &Observation) -> Vec<usi
     let lateness = find_median(children.iter().filter(|child| child.is_running()).map(|child| child.max_lateness));
     let margin = observation.extra_margin + lateness.unwrap_or_default() * 4;
     // The supervisor counts as a peer, and the upper median is used, so that an only child can be slow too.
-    let cpu_percents = children.iter().filter_map(|child| child.cpu_percent).chain(observation.own_cpu_percent);
+    let cpu_percents = children.iter().filter_map(|child| child.cpu_share.percent).chain(observation.own_cpu_percent);
     let median_cpu_percent = find_median(cpu_percents.map(Reverse)).map(|median| median.0);
 
     // How many times its timeout a child has been silent for.
@@ -129,12 +131,13 @@ pub fn find_stragglers(children: &[Child], observation: &Observation) -> Vec<usi
             observation.listed_at.duration_since(since).div_duration_f64(timeout)
         }
         Phase::Running { due_at, .. } => {
-            observation.listed_at.duration_since(due_at).div_duration_f64(HEARTBEAT_MARGIN + margin)
+            let own_margin = if child.cpu_share.is_contended { CONTENDED_HEARTBEAT_MARGIN } else { HEARTBEAT_MARGIN };
+            observation.listed_at.duration_since(due_at).div_duration_f64(own_margin + margin)
         }
         Phase::Refused | Phase::Done => 0.0,
     };
     let is_slow = |child: &Child| {
-        child.is_running() && child.generation < MAX_SLOW_GENERATION && is_slower(child.cpu_percent, median_cpu_percent)
+        child.is_running() && child.generation < MAX_SLOW_GENERATION && child.cpu_share.is_slower(median_cpu_percent)
     };
     // If many are silent at once, the cause is more likely the store or the launcher than the workers.
     let silent_count = children.iter().filter(|child| compute_silence_ratio(child) > 1.0).count();

@@ -80,6 +80,10 @@ impl TaskIo for AttemptIo {
     ) -> Result<(), TaskError> {
         self.outputs.write_output(output_index, batch, slice_indices).await
     }
+
+    fn close_outputs(&self) -> Result<(), TaskError> {
+        self.outputs.close_outputs()
+    }
 }
 
 impl Worker {

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::context::{Worker, WorkerEnd};
 use crate::error::convert_to_failure;
-use crate::heartbeat::{FIRST_INTERVAL, HeartbeatBody, WorkerState, encode_heartbeat};
+use crate::heartbeat::{CpuShare, FIRST_INTERVAL, HeartbeatBody, WorkerState, encode_heartbeat};
 use crate::plan::Role;
 use crate::usage_estimate::estimate_usage;
 
@@ -25,6 +25,14 @@ const COST_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// An estimate costs 32 GETs, so it starts only when the limit is near: if all workers used this many times as much as
 /// this one, the query would exceed it.
 const COST_CHECK_MARGIN: f64 = 4.0;
+
+/// Cumulative times.
+struct CpuSample {
+    /// While a task had work.
+    busy_time: Duration,
+    cpu_seconds: f64,
+    run_queue_time: Duration,
+}
 
 impl Worker {
     pub async fn run_background_checks(&self) -> WorkerEnd {
@@ -56,7 +64,7 @@ impl Worker {
     /// Creates the first heartbeat, and ends the invocation if its twin has done so before.
     async fn claim_worker(&self) -> Result<(), CloudError> {
         let location = self.query.locate_heartbeat(self.index, self.generation);
-        let heartbeat = self.encode_own_heartbeat(WorkerState::Running { cpu_percent: None });
+        let heartbeat = self.encode_own_heartbeat(WorkerState::Running(CpuShare::default()));
         if !self.query.scratch.claim_object(&location, heartbeat).await? {
             self.mark_superseded();
             match self.terminate_worker(WorkerEnd::WorkDone).await {}
@@ -68,7 +76,8 @@ impl Worker {
         if matches!(self.role, Role::Piece { .. }) {
             return pending().await;
         }
-        let mut first_interval = Some(FIRST_INTERVAL);
+        let (mut first_interval, mut share, mut sampled) =
+            (Some(FIRST_INTERVAL), CpuShare::default(), self.sample_cpu());
         if self.query.plan.worker_count == 1 {
             sleep(LONE_WORKER_HEARTBEAT_DELAY).await;
         } else if self.has_twin() {
@@ -76,21 +85,27 @@ impl Worker {
             self.claim_worker().await?;
             sleep_until(next_write_at).await;
         }
-        let (mut sampled_busy_time, mut sampled_cpu_seconds) = (Duration::ZERO, 0.0);
         loop {
-            let mut cpu_percent = *self.query.cpu_percent.lock();
             let next_write_at = Instant::now() + first_interval.take().unwrap_or(self.query.get_heartbeat_interval());
-            let busy_time = self.execution_time.get_total().saturating_sub(self.wait_time.get_total());
-            let sample_duration = busy_time.saturating_sub(sampled_busy_time);
-            if sample_duration >= MIN_CPU_SAMPLE_DURATION {
-                let cpu_seconds = self.measure_usage().cpu_seconds;
-                let cpu_share = (cpu_seconds - sampled_cpu_seconds) / sample_duration.as_secs_f64();
-                cpu_percent = cpu_percent.max(Some((cpu_share * 100.0).min(100.0) as u8));
-                *self.query.cpu_percent.lock() = cpu_percent;
-                (sampled_busy_time, sampled_cpu_seconds) = (busy_time, cpu_seconds);
+            let sample = self.sample_cpu();
+            let busy_time = sample.busy_time.saturating_sub(sampled.busy_time);
+            if busy_time >= MIN_CPU_SAMPLE_DURATION {
+                let cpu_fraction = (sample.cpu_seconds - sampled.cpu_seconds) / busy_time.as_secs_f64();
+                share.percent = share.percent.max(Some((cpu_fraction * 100.0).min(100.0) as u8));
+                share.is_contended = sample.run_queue_time.saturating_sub(sampled.run_queue_time) > busy_time / 2;
+                *self.query.cpu_percent.lock() = share.percent;
+                sampled = sample;
             }
-            self.write_heartbeat(WorkerState::Running { cpu_percent }).await?;
+            self.write_heartbeat(WorkerState::Running(share)).await?;
             sleep_until(next_write_at).await;
+        }
+    }
+
+    fn sample_cpu(&self) -> CpuSample {
+        CpuSample {
+            busy_time: self.execution_time.get_total().saturating_sub(self.wait_time.get_total()),
+            cpu_seconds: self.measure_usage().cpu_seconds,
+            run_queue_time: (self.query.platform.run_queue_meter)(),
         }
     }
 

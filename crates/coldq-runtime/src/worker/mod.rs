@@ -104,7 +104,7 @@ async fn is_duplicate(worker: &Worker) -> bool {
     }
     match worker.query.read_heartbeat(worker.index, worker.generation).await {
         Ok(Some((WorkerState::Finished, _))) => true,
-        Ok(Some((WorkerState::Running { .. }, body))) => worker.query.is_heartbeat_recent(body.written_unix_ms),
+        Ok(Some((WorkerState::Running(_), body))) => worker.query.is_heartbeat_recent(body.written_unix_ms),
         _ => false,
     }
 }

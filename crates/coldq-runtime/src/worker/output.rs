@@ -171,13 +171,17 @@ impl AttemptOutputs {
         }
     }
 
+    pub fn close_outputs(&self) -> Result<(), TaskError> {
+        let state = &mut *self.state.lock();
+        let mut encoders = std::mem::take(&mut state.encoders).into_iter().enumerate();
+        encoders.try_for_each(|(output_index, encoder)| self.finish_encoder(state, output_index, encoder))
+    }
+
     /// Returns after every object that the records refer to has been written.
     pub async fn finish_writing(&self) -> Result<WrittenOutput, TaskError> {
+        self.close_outputs()?;
         let (written, uploads) = {
             let state = &mut *self.state.lock();
-            for (output_index, encoder) in std::mem::take(&mut state.encoders).into_iter().enumerate() {
-                self.finish_encoder(state, output_index, encoder)?;
-            }
             (std::mem::take(&mut state.written), std::mem::take(&mut state.uploads))
         };
         try_join_all(uploads.into_iter().map(|upload| upload.result)).await?;

@@ -25,7 +25,7 @@ use super::readiness::{GroupProgress, compute_list_interval};
 use super::steal_schedule::{CHECK_INTERVAL, INQUIRY_DELAY, ReaderRank, STEAL_OVERHEAD, StealSchedule, StealState};
 use super::stopwatch::Stopwatch;
 use crate::error::{classify_cloud_error, convert_to_failure};
-use crate::heartbeat::{Heartbeat, WorkerState, is_slower};
+use crate::heartbeat::{Heartbeat, WorkerState};
 use crate::plan::{InputSource, Role, TaskId};
 
 /// A worker without any heartbeat this long after its invocation was due is taken for lost.
@@ -124,7 +124,7 @@ impl Worker {
                 WorkerState::Claimed => {
                     query.platform.get_time_since(heartbeat.modified_unix_ms) < CLAIMED_LAUNCH_TIMEOUT
                 }
-                WorkerState::Running { cpu_percent } => !is_slower(cpu_percent, *self.query.cpu_percent.lock()),
+                WorkerState::Running(share) => !share.is_slower(*self.query.cpu_percent.lock()),
                 WorkerState::Finished => false,
             };
             !heartbeats
