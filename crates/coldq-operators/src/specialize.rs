@@ -14,7 +14,7 @@ use datafusion::physical_plan::PlanProperties;
 use crate::{hash_aggregate, hash_join, packed_sort, top_k, window};
 
 #[derive(Debug, Clone)]
-struct Specialized {
+pub(crate) struct Specialized {
     run_node: fn(Plan, Arc<TaskContext>) -> BatchStream,
 }
 

@@ -12,6 +12,7 @@ mod planning;
 mod provider;
 mod pruning;
 mod read;
+mod runtime_filter;
 mod split;
 
 pub use codec::TableScanCodec;
@@ -19,6 +20,7 @@ pub use coldq_catalog::ColumnStatistics as ColumnBounds;
 pub use definition::POSITION_COLUMN_NAME;
 pub use exec::{TableScanExec, TaskAssignment};
 pub use provider::{Dataset, ParquetTable, load_dataset};
+pub use runtime_filter::RuntimeFilter;
 pub use split::{ScanFile, Split, divide_splits};
 
 /// Wraps `error` so that the worker reports it as transient or deterministic.

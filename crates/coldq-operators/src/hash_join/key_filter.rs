@@ -5,16 +5,14 @@ use std::sync::Arc;
 use coldq_fragment::{Expression, Plan, evaluate_expressions};
 use coldq_scan::TableScanExec;
 use datafusion::arrow::array::{Array, RecordBatch};
-use datafusion::common::{JoinType, NullEquality, ScalarValue};
+use datafusion::common::{NullEquality, ScalarValue};
 use datafusion::error::Result;
 use datafusion::physical_expr::expressions::{Column, in_list, lit};
 use datafusion::physical_plan::ExecutionPlan;
-use datafusion::physical_plan::coop::CooperativeExec;
-use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::HashJoinExec;
-use datafusion::physical_plan::projection::ProjectionExec;
 use itertools::Itertools;
 
+use super::runtime_filters::{drops_unmatched_probe_rows, find_source_column};
 use super::shared_input::replace_leaf;
 
 /// More keys rarely leave a page out, and the test of each row repeats the join's own work.
@@ -32,23 +30,13 @@ fn find_scan_column(plan: &Plan, column_index: usize) -> Option<(&TableScanExec,
     if let Some(scan) = plan.downcast_ref::<TableScanExec>() {
         return scan.get_limit().is_none().then_some((scan, column_index));
     }
-    let input_index = if let Some(projection) = plan.downcast_ref::<ProjectionExec>() {
-        projection.expr()[column_index].expr.downcast_ref::<Column>()?.index()
-    } else if let Some(filter) = plan.downcast_ref::<FilterExec>().filter(|_| plan.fetch().is_none()) {
-        filter.projection().as_ref().map_or(column_index, |projection| projection[column_index])
-    } else {
-        plan.is::<CooperativeExec>().then_some(column_index)?
-    };
+    let (_, input_index) = find_source_column(plan, column_index).filter(|_| plan.children().len() == 1)?;
     find_scan_column(plan.children()[0], input_index)
 }
 
 impl KeyFilter {
     pub fn detect(join: &HashJoinExec) -> Option<Self> {
-        let drops_unmatched_probe_rows = matches!(
-            join.join_type(),
-            JoinType::Inner | JoinType::Left | JoinType::LeftSemi | JoinType::LeftAnti | JoinType::RightSemi
-        );
-        if !drops_unmatched_probe_rows || join.null_equality() == NullEquality::NullEqualsNull {
+        if !drops_unmatched_probe_rows(join) || join.null_equality() == NullEquality::NullEqualsNull {
             return None;
         }
         join.on().iter().find_map(|(build_key, probe_key)| {

@@ -3,8 +3,11 @@
 //! DataFusion's hash join fails when its build side does not fit. Here the build side is buffered first. If it is too
 //! large, both inputs are partitioned to disk by a hash of their keys, and each pair of partitions is joined separately.
 
+mod build_side;
 mod key_filter;
+mod key_set;
 mod probe;
+mod runtime_filters;
 mod shared_input;
 
 use std::sync::Arc;
@@ -17,6 +20,8 @@ use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use self::key_filter::KeyFilter;
+use self::probe::BuildInput;
+use self::runtime_filters::RuntimeFilters;
 use self::shared_input::{buffer_shared_input, find_pipeline_leaf};
 use crate::spill::{BufferedInput, MAX_SPILL_DEPTH, SpilledPartition, StreamSource, buffer_input, spill_partitions};
 
@@ -53,12 +58,14 @@ async fn read_build_side(node: &Plan, context: &Arc<TaskContext>) -> Result<(Pla
 
 fn run_at_depth(node: Plan, depth: u64, context: Arc<TaskContext>) -> BatchStream {
     let batches = async move {
-        let node = buffer_shared_input(node, &context).await?;
+        let (node, has_probe_keys) = buffer_shared_input(node, &context).await?;
+        let (runtime_filters, probe) = RuntimeFilters::attach(get_hash_join(&node))?;
+        let node = replace_children(&node, vec![Arc::clone(get_hash_join(&node).left()), probe])?;
         let (node, build_input) = read_build_side(&node, &context).await?;
         let join = get_hash_join(&node);
         let build_batches = match build_input {
             BufferedInput::Complete(batches, budget) if probe::is_supported(join) => {
-                return probe::join_in_memory(join, batches, budget, context);
+                return probe::join_in_memory(join, BuildInput { batches, budget, has_probe_keys }, &runtime_filters, context);
             }
             BufferedInput::Complete(batches, _) => stream::iter(batches).map(Ok).boxed(),
             BufferedInput::TooLarge(batches) if depth == MAX_SPILL_DEPTH => batches,

@@ -1,15 +1,16 @@
-//! Joins probe rows to a build side in memory, for the join types whose output each probe row decides alone.
+//! Joins probe rows to a build side in memory.
+//!
+//! Every join type lists the pairs with equal keys and tests them with the join's filter. It then emits the pairs, or
+//! only records which rows have one. Probe rows with or without a pair follow their batch, and build rows the last one.
 
 use std::sync::Arc;
 
 use coldq_fragment::{BatchStream, Expression, evaluate_expressions};
-use datafusion::arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, RecordBatch, RecordBatchOptions, UInt32Array, new_null_array,
-};
+use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, UInt32Array, new_null_array};
 use datafusion::arrow::buffer::{BooleanBuffer, NullBuffer};
-use datafusion::arrow::compute::{filter, prep_null_mask_filter, take};
-use datafusion::arrow::datatypes::{SchemaRef, UInt32Type};
-use datafusion::common::{JoinSide, JoinType, NullEquality};
+use datafusion::arrow::compute::take;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::{JoinSide, JoinType};
 use datafusion::error::Result;
 use datafusion::execution::TaskContext;
 use datafusion::physical_plan::ExecutionPlan;
@@ -17,38 +18,55 @@ use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::joins::utils::{ColumnIndex, JoinFilter, build_join_schema};
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::build_side::{KeyIndex, NO_MATCH, RowsByKey};
+use super::runtime_filters::RuntimeFilters;
 use crate::batches::{coalesce_batches, concatenate_batches};
-use crate::key_table::{KeyTable, MISSING_KEY_ID};
 use crate::spill::MemoryBudget;
 
 pub(super) fn is_supported(join: &HashJoinExec) -> bool {
-    let is_existence_or_outer = matches!(join.join_type(), JoinType::Right | JoinType::RightSemi | JoinType::RightAnti);
-    join.fetch().is_none()
-        && (*join.join_type() == JoinType::Inner || (is_existence_or_outer && join.filter().is_none()))
+    let is_order_kept = join.properties().output_ordering().is_none()
+        || *join.join_type() != JoinType::Right
+        || join.filter().is_none();
+    join.fetch().is_none() && is_order_kept && !matches!(join.join_type(), JoinType::LeftMark | JoinType::RightMark)
+}
+
+pub(super) struct BuildInput {
+    pub batches: Vec<RecordBatch>,
+    pub budget: MemoryBudget,
+    /// True if the probe side has the same keys in the same order, so that they need no look-up.
+    pub has_probe_keys: bool,
 }
 
 pub(super) fn join_in_memory(
     join: &HashJoinExec,
-    build_batches: Vec<RecordBatch>,
-    budget: MemoryBudget,
+    input: BuildInput,
+    runtime_filters: &RuntimeFilters,
     context: Arc<TaskContext>,
 ) -> Result<BatchStream> {
-    let build_rows = concatenate_batches(join.left().schema(), build_batches)?;
-    if build_rows.num_rows() == 0 && matches!(join.join_type(), JoinType::Inner | JoinType::RightSemi) {
+    let join_type = *join.join_type();
+    let build_rows = concatenate_batches(join.left().schema(), input.batches)?;
+    if build_rows.num_rows() == 0 && !matches!(join_type, JoinType::Right | JoinType::RightAnti | JoinType::Full) {
         return Ok(stream::empty().boxed());
     }
     let (build_keys, probe_keys): (Vec<_>, Vec<_>) = join.on().iter().cloned().unzip();
     let build_keys = evaluate_expressions(&build_keys, &build_rows)?;
-    let mut table = KeyTable::try_new(&build_keys.iter().map(|key| key.data_type().clone()).collect::<Vec<_>>())?;
-    let mut key_ids = Vec::new();
-    table.insert_keys(&build_keys, &mut key_ids)?;
+    let (index, build_key_ids) = KeyIndex::build(&build_keys, join.null_equality())?;
+    runtime_filters.set_keys(&build_keys, index.get_bitmap());
 
-    let (_, join_columns) = build_join_schema(&join.left().schema(), &join.right().schema(), join.join_type());
+    let (_, join_columns) = build_join_schema(&join.left().schema(), &join.right().schema(), &join_type);
     let batch_size = context.session_config().batch_size();
-    let prober = Arc::new(Prober {
-        rows_by_key: (table.get_key_count() < key_ids.len()).then(|| RowsByKey::new(&key_ids, table.get_key_count())),
+    let emits_pairs = matches!(join_type, JoinType::Inner | JoinType::Left | JoinType::Right | JoinType::Full);
+    let needs_pairs = emits_pairs || join.filter().is_some();
+    let key_count = index.get_key_count();
+    let prober = Prober {
+        rows_by_key: needs_pairs.then(|| RowsByKey::new(&build_key_ids, key_count)),
+        are_build_rows_matched: vec![false; build_rows.num_rows()],
+        are_keys_matched: vec![false; key_count],
+        key_source: if input.has_probe_keys { KeySource::BuildRows(0) } else { KeySource::Index(index, probe_keys) },
+        build_key_ids,
         build_rows,
-        join_type: *join.join_type(),
+        join_type,
+        emits_pairs,
         filter: join.filter().cloned(),
         output_columns: match &join.projection {
             Some(projection) => projection.iter().map(|&index| join_columns[index].clone()).collect(),
@@ -56,75 +74,127 @@ pub(super) fn join_in_memory(
         },
         schema: join.schema(),
         batch_size,
-        _budget: budget,
-    });
-    let does_null_match = join.null_equality() == NullEquality::NullEqualsNull;
-    let join_batch = move |batch: Result<RecordBatch>| -> Result<_> {
-        let batch = batch?;
-        let key_ids = find_key_ids(&mut table, &probe_keys, &batch, does_null_match)?;
-        let mut cursor = Cursor { batch, key_ids, row_index: 0, match_index: 0 };
-        let prober = Arc::clone(&prober);
-        Ok(stream::iter(std::iter::from_fn(move || prober.join_next_rows(&mut cursor).transpose())))
+        _budget: input.budget,
     };
-    let batches = join.right().execute(0, context)?.map(join_batch).try_flatten().boxed();
-    Ok(coalesce_batches(batches, join.schema(), batch_size))
-}
-
-fn find_key_ids(
-    table: &mut KeyTable,
-    keys: &[Expression],
-    batch: &RecordBatch,
-    does_null_match: bool,
-) -> Result<Vec<usize>> {
-    let keys = evaluate_expressions(keys, batch)?;
-    let mut key_ids = Vec::new();
-    table.find_keys(&keys, &mut key_ids)?;
-    for nulls in keys.iter().filter(|_| !does_null_match).filter_map(|key| key.logical_nulls()) {
-        (!nulls.inner()).set_indices().for_each(|row_index| key_ids[row_index] = MISSING_KEY_ID);
-    }
-    Ok(key_ids)
-}
-
-/// The build rows of key `i` are `row_indices[offsets[i]..offsets[i + 1]]`.
-struct RowsByKey {
-    offsets: Vec<u32>,
-    row_indices: Vec<u32>,
-}
-
-impl RowsByKey {
-    fn new(key_ids: &[usize], key_count: usize) -> Self {
-        let mut offsets = vec![0; key_count + 1];
-        key_ids.iter().for_each(|&key_id| offsets[key_id] += 1);
-        (1..=key_count).for_each(|key_id| offsets[key_id] += offsets[key_id - 1]);
-        let mut row_indices = vec![0; key_ids.len()];
-        for (row_index, &key_id) in key_ids.iter().enumerate().rev() {
-            offsets[key_id] -= 1;
-            row_indices[offsets[key_id] as usize] = row_index as u32;
+    let probe_batches = join.right().execute(0, context)?;
+    let no_probe_rows = RecordBatch::new_empty(join.right().schema());
+    let state = (prober, probe_batches, Step::ReadBatch);
+    let batches = stream::try_unfold(state, move |(mut prober, mut probe_batches, step)| {
+        let no_probe_rows = no_probe_rows.clone();
+        async move {
+            let (pairs, probe_rows, next_step) = match step {
+                Step::ReadBatch => match probe_batches.try_next().await? {
+                    Some(batch) => {
+                        let cursor = prober.start_batch(batch)?;
+                        prober.join_next_rows(cursor)?
+                    }
+                    None => (Pairs::default(), no_probe_rows, Step::EmitBuildRows(prober.select_build_rows())),
+                },
+                Step::Join(cursor) => prober.join_next_rows(cursor)?,
+                Step::EmitProbeRows(cursor) => (prober.select_probe_rows(&cursor), cursor.batch, Step::ReadBatch),
+                Step::EmitBuildRows(indices) if indices.is_empty() => return Ok(None),
+                Step::EmitBuildRows(indices) => {
+                    let row_count = indices.len().min(batch_size);
+                    let pairs = Pairs { row_count, build: Rows::Some(indices.slice(0, row_count)), probe: Rows::Null };
+                    (pairs, no_probe_rows, Step::EmitBuildRows(indices.slice(row_count, indices.len() - row_count)))
+                }
+            };
+            let output = prober.take_columns(&pairs, &probe_rows, &prober.output_columns, &prober.schema)?;
+            Ok(Some((output, (prober, probe_batches, next_step))))
         }
-        Self { offsets, row_indices }
-    }
+    });
+    Ok(coalesce_batches(batches.boxed(), join.schema(), batch_size))
+}
+
+enum Step {
+    ReadBatch,
+    Join(Cursor),
+    EmitProbeRows(Cursor),
+    EmitBuildRows(UInt32Array),
+}
+
+enum KeySource {
+    Index(KeyIndex, Vec<Expression>),
+    /// The next probe row has the key of the build row with this index.
+    BuildRows(usize),
 }
 
 /// The position in one probe batch. A row with many matches spans several output batches.
 struct Cursor {
     batch: RecordBatch,
-    key_ids: Vec<usize>,
+    key_ids: Vec<u32>,
     row_index: usize,
     match_index: usize,
+    /// Empty unless the join has a filter and emits probe rows by whether they have a pair.
+    are_rows_matched: Vec<bool>,
 }
 
-/// Pairs of rows. A build index is NULL for an unmatched row of an outer join.
+/// The rows that one side contributes to a batch.
+#[derive(Default)]
+enum Rows {
+    /// Each row once, in order.
+    All,
+    Some(UInt32Array),
+    #[default]
+    Null,
+}
+
+impl Rows {
+    fn from_selection(is_selected: &BooleanBuffer) -> Self {
+        match is_selected.count_set_bits() == is_selected.len() {
+            true => Self::All,
+            false => Self::Some(list_set_indices(is_selected)),
+        }
+    }
+
+    /// Maps each of `row_count` rows, given its index on its side.
+    fn map_indices(&self, row_count: usize, map_index: impl FnMut(u32) -> u32) -> Vec<u32> {
+        match self {
+            Self::Some(indices) => indices.values().iter().copied().map(map_index).collect(),
+            _ => (0..row_count as u32).map(map_index).collect(),
+        }
+    }
+
+    fn mark_rows(&self, are_rows_matched: &mut [bool]) {
+        match self {
+            Self::All => are_rows_matched.fill(true),
+            Self::Some(indices) => indices.values().iter().for_each(|&index| are_rows_matched[index as usize] = true),
+            Self::Null => {}
+        }
+    }
+
+    fn select_rows(&self, selected: &UInt32Array) -> Self {
+        Self::Some(match self {
+            Self::Some(indices) => selected.unary(|index| indices.values()[index as usize]),
+            _ => selected.clone(),
+        })
+    }
+}
+
+fn list_set_indices(bits: &BooleanBuffer) -> UInt32Array {
+    let mut indices = Vec::with_capacity(bits.count_set_bits());
+    indices.extend(bits.set_indices_u32());
+    indices.into()
+}
+
+#[derive(Default)]
 struct Pairs {
-    build_indices: UInt32Array,
-    /// `None` if the pairs have each probe row once, in order.
-    probe_indices: Option<UInt32Array>,
+    row_count: usize,
+    build: Rows,
+    probe: Rows,
 }
 
 struct Prober {
     build_rows: RecordBatch,
-    /// `None` if the keys are unique: a key's identifier is then its row.
+    build_key_ids: Vec<u32>,
+    key_source: KeySource,
+    /// `None` if the keys alone decide the output, as in a semi join without a filter.
     rows_by_key: Option<RowsByKey>,
+    are_build_rows_matched: Vec<bool>,
+    /// Replaces `are_build_rows_matched` if there is no filter.
+    are_keys_matched: Vec<bool>,
     join_type: JoinType,
+    emits_pairs: bool,
     filter: Option<JoinFilter>,
     output_columns: Vec<ColumnIndex>,
     schema: SchemaRef,
@@ -133,77 +203,142 @@ struct Prober {
 }
 
 impl Prober {
-    fn join_next_rows(&self, cursor: &mut Cursor) -> Result<Option<RecordBatch>> {
-        if cursor.row_index == cursor.key_ids.len() {
-            return Ok(None);
-        }
-        let mut pairs = match &self.rows_by_key {
-            Some(rows_by_key) if matches!(self.join_type, JoinType::Inner | JoinType::Right) => {
-                self.expand_matches(rows_by_key, cursor)
+    fn emits_build_rows(&self) -> bool {
+        matches!(self.join_type, JoinType::Left | JoinType::LeftSemi | JoinType::LeftAnti | JoinType::Full)
+    }
+
+    /// Without a filter, an outer join pads its unmatched probe rows in place.
+    fn pads_in_place(&self) -> bool {
+        matches!(self.join_type, JoinType::Right | JoinType::Full) && self.filter.is_none()
+    }
+
+    fn emits_probe_rows(&self) -> bool {
+        matches!(self.join_type, JoinType::Right | JoinType::RightSemi | JoinType::RightAnti | JoinType::Full)
+            && !self.pads_in_place()
+    }
+
+    fn start_batch(&mut self, batch: RecordBatch) -> Result<Cursor> {
+        let key_ids = match &mut self.key_source {
+            KeySource::Index(index, keys) => index.find_key_ids(&evaluate_expressions(&*keys, &batch)?)?,
+            KeySource::BuildRows(row_index) => {
+                *row_index += batch.num_rows();
+                self.build_key_ids[*row_index - batch.num_rows()..*row_index].to_vec()
             }
-            _ => self.select_rows(cursor),
         };
-        if let Some(join_filter) = &self.filter {
-            let candidates =
-                self.take_columns(&pairs, &cursor.batch, join_filter.column_indices(), join_filter.schema())?;
-            let mask = join_filter.expression().evaluate(&candidates)?.into_array(candidates.num_rows())?;
-            let mask: BooleanArray = if mask.null_count() > 0 {
-                prep_null_mask_filter(mask.as_boolean())
-            } else {
-                mask.as_boolean().clone()
-            };
-            pairs = Pairs {
-                build_indices: filter(&pairs.build_indices, &mask)?.as_primitive::<UInt32Type>().clone(),
-                probe_indices: Some(match &pairs.probe_indices {
-                    Some(probe_indices) => filter(probe_indices, &mask)?.as_primitive::<UInt32Type>().clone(),
-                    None => UInt32Array::from_iter_values(mask.values().set_indices_u32()),
-                }),
-            };
+        if self.emits_build_rows() && self.filter.is_none() {
+            for &key_id in key_ids.iter().filter(|&&key_id| key_id != NO_MATCH) {
+                self.are_keys_matched[key_id as usize] = true;
+            }
         }
-        self.take_columns(&pairs, &cursor.batch, &self.output_columns, &self.schema).map(Some)
+        let has_flags = self.emits_probe_rows() && self.filter.is_some();
+        let are_rows_matched = vec![false; if has_flags { key_ids.len() } else { 0 }];
+        Ok(Cursor { batch, key_ids, row_index: 0, match_index: 0, are_rows_matched })
+    }
+
+    fn join_next_rows(&mut self, mut cursor: Cursor) -> Result<(Pairs, RecordBatch, Step)> {
+        let mut pairs = match &self.rows_by_key {
+            None => {
+                cursor.row_index = cursor.key_ids.len();
+                Pairs::default()
+            }
+            Some(RowsByKey::Identity) => self.list_single_matches(&mut cursor, |key_id| key_id),
+            Some(RowsByKey::Unique(rows)) => self.list_single_matches(&mut cursor, |key_id| rows[key_id as usize]),
+            Some(RowsByKey::Repeated { offsets, row_indices }) => self.list_matches(&mut cursor, offsets, row_indices),
+        };
+        if let Some(filter) = self.filter.as_ref().filter(|_| pairs.row_count > 0) {
+            pairs = self.filter_pairs(pairs, &cursor.batch, filter)?;
+            if self.emits_build_rows() {
+                pairs.build.mark_rows(&mut self.are_build_rows_matched);
+            }
+            if self.emits_probe_rows() {
+                pairs.probe.mark_rows(&mut cursor.are_rows_matched);
+            }
+        }
+        let probe_rows = cursor.batch.clone();
+        let next_step = match cursor.row_index < cursor.key_ids.len() {
+            true => Step::Join(cursor),
+            false if self.emits_probe_rows() => Step::EmitProbeRows(cursor),
+            false => Step::ReadBatch,
+        };
+        Ok((if self.emits_pairs { pairs } else { Pairs::default() }, probe_rows, next_step))
     }
 
     /// Returns the pairs of a whole batch in which each row has at most one.
-    fn select_rows(&self, cursor: &mut Cursor) -> Pairs {
+    fn list_single_matches(&self, cursor: &mut Cursor, get_build_row: impl Fn(u32) -> u32) -> Pairs {
         let key_ids = &cursor.key_ids;
         cursor.row_index = key_ids.len();
-        let is_matched = BooleanBuffer::collect_bool(key_ids.len(), |index| key_ids[index] != MISSING_KEY_ID);
-        let is_selected = if self.join_type == JoinType::RightAnti { !&is_matched } else { is_matched };
-        if self.join_type == JoinType::Right || is_selected.count_set_bits() == key_ids.len() {
-            let nulls = Some(NullBuffer::new(is_selected)).filter(|nulls| nulls.null_count() > 0);
-            let build_indices =
-                key_ids.iter().map(|&key_id| if key_id == MISSING_KEY_ID { 0 } else { key_id as u32 }).collect();
-            return Pairs { build_indices: UInt32Array::new(build_indices, nulls), probe_indices: None };
+        let is_matched = BooleanBuffer::collect_bool(key_ids.len(), |index| key_ids[index] != NO_MATCH);
+        if self.pads_in_place() {
+            let indices = key_ids.iter().map(|&key_id| if key_id == NO_MATCH { 0 } else { get_build_row(key_id) });
+            let nulls = Some(NullBuffer::new(is_matched)).filter(|nulls| nulls.null_count() > 0);
+            let build = Rows::Some(UInt32Array::new(indices.collect(), nulls));
+            return Pairs { row_count: key_ids.len(), build, probe: Rows::All };
         }
-        let probe_indices = UInt32Array::from_iter_values(is_selected.set_indices_u32());
-        let build_indices = probe_indices.values().iter().map(|&row_index| key_ids[row_index as usize] as u32);
-        Pairs { build_indices: UInt32Array::from_iter_values(build_indices), probe_indices: Some(probe_indices) }
+        let probe = Rows::from_selection(&is_matched);
+        let indices = probe.map_indices(key_ids.len(), |row_index| get_build_row(key_ids[row_index as usize]));
+        Pairs { row_count: indices.len(), build: Rows::Some(indices.into()), probe }
     }
 
-    fn expand_matches(&self, rows_by_key: &RowsByKey, cursor: &mut Cursor) -> Pairs {
-        let (mut build_indices, mut probe_indices) = (Vec::new(), Vec::new());
-        while cursor.row_index < cursor.key_ids.len() && build_indices.len() < self.batch_size {
-            let matches = match cursor.key_ids[cursor.row_index] {
-                MISSING_KEY_ID if self.join_type == JoinType::Right => &[u32::MAX][..],
-                MISSING_KEY_ID => &[],
-                key_id => {
-                    &rows_by_key.row_indices
-                        [rows_by_key.offsets[key_id] as usize..rows_by_key.offsets[key_id + 1] as usize]
-                }
+    /// Returns the next pairs, fewer than twice the batch size.
+    fn list_matches(&self, cursor: &mut Cursor, offsets: &[u32], row_indices: &[u32]) -> Pairs {
+        let unmatched_rows = if self.pads_in_place() { &[NO_MATCH][..] } else { &[] };
+        let (mut build_indices, mut probe_indices) =
+            (Vec::with_capacity(self.batch_size + 64), Vec::with_capacity(self.batch_size + 64));
+        let (mut row_index, mut match_index) = (cursor.row_index, cursor.match_index);
+        while row_index < cursor.key_ids.len() && build_indices.len() < self.batch_size {
+            let matches = match cursor.key_ids[row_index] {
+                NO_MATCH => unmatched_rows,
+                key_id => &row_indices[offsets[key_id as usize] as usize..offsets[key_id as usize + 1] as usize],
             };
-            let end_index = matches.len().min(cursor.match_index + self.batch_size);
-            for &build_index in &matches[cursor.match_index..end_index] {
+            let end_index = matches.len().min(match_index + self.batch_size);
+            for &build_index in &matches[match_index..end_index] {
                 build_indices.push(build_index);
-                probe_indices.push(cursor.row_index as u32);
+                probe_indices.push(row_index as u32);
             }
-            (cursor.row_index, cursor.match_index) =
-                if end_index == matches.len() { (cursor.row_index + 1, 0) } else { (cursor.row_index, end_index) };
+            (row_index, match_index) =
+                if end_index == matches.len() { (row_index + 1, 0) } else { (row_index, end_index) };
         }
-        let build_indices = match self.join_type {
-            JoinType::Right => build_indices.into_iter().map(|index| (index != u32::MAX).then_some(index)).collect(),
-            _ => build_indices.into(),
+        (cursor.row_index, cursor.match_index) = (row_index, match_index);
+        let row_count = build_indices.len();
+        let build_indices = match self.pads_in_place() {
+            true => build_indices.into_iter().map(|index| (index != NO_MATCH).then_some(index)).collect(),
+            false => build_indices.into(),
         };
-        Pairs { build_indices, probe_indices: Some(probe_indices.into()) }
+        Pairs { row_count, build: Rows::Some(build_indices), probe: Rows::Some(probe_indices.into()) }
+    }
+
+    fn filter_pairs(&self, pairs: Pairs, probe_rows: &RecordBatch, filter: &JoinFilter) -> Result<Pairs> {
+        let candidates = self.take_columns(&pairs, probe_rows, filter.column_indices(), filter.schema())?;
+        let results = filter.expression().evaluate(&candidates)?.into_array(pairs.row_count)?;
+        let selected = match (results.as_boolean_opt(), results.logical_nulls()) {
+            (Some(results), Some(nulls)) => list_set_indices(&(results.values() & nulls.inner())),
+            (Some(results), None) => list_set_indices(results.values()),
+            (None, _) => return Ok(Pairs::default()),
+        };
+        let (build, probe) = (pairs.build.select_rows(&selected), pairs.probe.select_rows(&selected));
+        Ok(Pairs { row_count: selected.len(), build, probe })
+    }
+
+    /// Returns the probe rows that are emitted without a build row, once all their pairs are known.
+    fn select_probe_rows(&self, cursor: &Cursor) -> Pairs {
+        let row_count = cursor.key_ids.len();
+        let is_matched = match self.filter {
+            Some(_) => BooleanBuffer::collect_bool(row_count, |index| cursor.are_rows_matched[index]),
+            None => BooleanBuffer::collect_bool(row_count, |index| cursor.key_ids[index] != NO_MATCH),
+        };
+        let is_selected = if self.join_type == JoinType::RightSemi { is_matched } else { !&is_matched };
+        Pairs { row_count: is_selected.count_set_bits(), build: Rows::Null, probe: Rows::from_selection(&is_selected) }
+    }
+
+    /// Returns the build rows that are emitted without a probe row, after the last batch.
+    fn select_build_rows(&self) -> UInt32Array {
+        let is_matched = |row_index: usize| match self.filter {
+            Some(_) => self.are_build_rows_matched[row_index],
+            None => self.are_keys_matched.get(self.build_key_ids[row_index] as usize) == Some(&true),
+        };
+        let row_count = if self.emits_build_rows() { self.build_rows.num_rows() } else { 0 };
+        let is_semi_join = self.join_type == JoinType::LeftSemi;
+        list_set_indices(&BooleanBuffer::collect_bool(row_count, |row_index| is_matched(row_index) == is_semi_join))
     }
 
     fn take_columns(
@@ -213,21 +348,22 @@ impl Prober {
         columns: &[ColumnIndex],
         schema: &SchemaRef,
     ) -> Result<RecordBatch> {
+        if pairs.row_count == 0 {
+            return Ok(RecordBatch::new_empty(Arc::clone(schema)));
+        }
         let take_column = |column: &ColumnIndex| -> Result<ArrayRef> {
-            Ok(match (column.side, &pairs.probe_indices) {
-                (JoinSide::Left, _) if self.build_rows.num_rows() == 0 => {
-                    new_null_array(self.build_rows.column(column.index).data_type(), pairs.build_indices.len())
-                }
-                (JoinSide::Left, _) => take(self.build_rows.column(column.index), &pairs.build_indices, None)?,
-                (_, Some(probe_indices)) => take(probe_rows.column(column.index), probe_indices, None)?,
-                (_, None) => Arc::clone(probe_rows.column(column.index)),
+            let (values, rows) = match column.side {
+                JoinSide::Left => (self.build_rows.column(column.index), &pairs.build),
+                _ => (probe_rows.column(column.index), &pairs.probe),
+            };
+            Ok(match rows {
+                Rows::All => Arc::clone(values),
+                Rows::Some(indices) if !values.is_empty() => take(values, indices, None)?,
+                _ => new_null_array(values.data_type(), pairs.row_count),
             })
         };
-        let options = RecordBatchOptions::new().with_row_count(Some(pairs.build_indices.len()));
-        Ok(RecordBatch::try_new_with_options(
-            Arc::clone(schema),
-            columns.iter().map(take_column).collect::<Result<_>>()?,
-            &options,
-        )?)
+        let columns = columns.iter().map(take_column).collect::<Result<_>>()?;
+        let options = RecordBatchOptions::new().with_row_count(Some(pairs.row_count));
+        Ok(RecordBatch::try_new_with_options(Arc::clone(schema), columns, &options)?)
     }
 }

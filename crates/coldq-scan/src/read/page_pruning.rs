@@ -40,6 +40,7 @@ fn list_prunable_columns(context: &ReadContext, plan: &RowGroupPlan) -> Vec<usiz
     let conjuncts = context.definition.list_open_conjuncts(plan.get_satisfied_conjuncts());
     let has_page_index =
         |chunk: &ChunkPlan| chunk.location.column_index.is_some() && chunk.location.offset_index.is_some();
+    let conjuncts = conjuncts.filter(|(_, conjunct)| !conjunct.expression.is::<crate::RuntimeFilter>());
     let columns = conjuncts.flat_map(|(_, conjunct)| conjunct.column_indices.iter().copied()).unique();
     // Each page of an unsorted string column spans nearly all its values, so its page index only costs a round trip.
     let is_unsorted_string = |column: &TableColumn| {
