@@ -26,7 +26,7 @@ pub use node::{
     wrap_task_error,
 };
 pub use operator::{BatchStream, Operator, OperatorCodec};
-pub use program::{EncodedProgram, OutputPlan, Program, encode_program};
+pub use program::{EncodedProgram, OutputPlan, Program, Specializer, encode_program};
 pub use range_partition::{AssignRanges, ReadSamples, SampleKeys, SelectBoundaries};
 pub use relabel::Relabel;
 pub use routing::{Partitioner, Routing};

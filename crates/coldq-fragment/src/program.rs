@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use coldq_protocol::StageInput;
+use datafusion::arrow::datatypes::Schema;
 use datafusion::common::{internal_datafusion_err, not_impl_datafusion_err};
 use datafusion::error::Result;
 use datafusion::execution::TaskContext;
@@ -119,19 +120,26 @@ pub struct Program {
     outputs: Vec<OutputRecord>,
 }
 
+/// May replace each of DataFusion's nodes, and each expression in them, as a worker decodes it.
+#[derive(Clone, Copy)]
+pub struct Specializer {
+    pub specialize_node: fn(Plan) -> Result<Plan>,
+    pub specialize_expression: fn(Expression, &Schema) -> Result<Expression>,
+}
+
 impl Program {
     pub fn parse(bytes: &[u8]) -> Result<Self> {
         decode_record(bytes)
     }
 
-    /// Creates the plans of the task that has `parameters`. `specialize_node` may replace each of DataFusion's nodes.
+    /// Creates the plans of the task that has `parameters`.
     pub fn decode_outputs(
         &self,
         parameters: &[u8],
         environment: &TaskEnvironment,
         task_context: &TaskContext,
         codecs: &[&dyn NodeCodec],
-        specialize_node: fn(Plan) -> Result<Plan>,
+        Specializer { specialize_node, specialize_expression }: Specializer,
     ) -> Result<Vec<OutputPlan>> {
         let parameter_slots: Vec<Bytes> = if parameters.is_empty() { Vec::new() } else { decode_record(parameters)? };
         let context = DecodeContext {
@@ -146,7 +154,7 @@ impl Program {
                 NodeRecord::BuiltIn(bytes) => {
                     specialize_node(decode_message::<PhysicalPlanNode>(bytes)?.try_into_physical_plan_with_context(
                         &PhysicalPlanDecodeContext::new(task_context, EXTENSION_CODEC),
-                        &ChildResolver { nodes: &nodes },
+                        &ChildResolver { nodes: &nodes, specialize_expression },
                     )?)?
                 }
                 NodeRecord::Custom { name, bytes, child_indices } => {
@@ -208,28 +216,7 @@ impl NodeEncoder<'_> {
 
 struct ChildResolver<'a> {
     nodes: &'a [Plan],
-}
-
-/// Both converters replace only the handling of child plans.
-macro_rules! delegate_expression_conversion {
-    () => {
-        fn proto_to_physical_expr(
-            &self,
-            proto: &PhysicalExprNode,
-            input_schema: &datafusion::arrow::datatypes::Schema,
-            context: &PhysicalPlanDecodeContext<'_>,
-        ) -> Result<Expression> {
-            DefaultPhysicalProtoConverter {}.proto_to_physical_expr(proto, input_schema, context)
-        }
-
-        fn physical_expr_to_proto(
-            &self,
-            expression: &Expression,
-            codec: &dyn PhysicalExtensionCodec,
-        ) -> Result<PhysicalExprNode> {
-            DefaultPhysicalProtoConverter {}.physical_expr_to_proto(expression, codec)
-        }
-    };
+    specialize_expression: fn(Expression, &Schema) -> Result<Expression>,
 }
 
 impl PhysicalProtoConverterExtension for NodeEncoder<'_> {
@@ -242,7 +229,22 @@ impl PhysicalProtoConverterExtension for NodeEncoder<'_> {
         Ok(PhysicalPlanNode { physical_plan_type: Some(PhysicalPlanType::Extension(reference)) })
     }
 
-    delegate_expression_conversion!();
+    fn proto_to_physical_expr(
+        &self,
+        _: &PhysicalExprNode,
+        _: &Schema,
+        _: &PhysicalPlanDecodeContext<'_>,
+    ) -> Result<Expression> {
+        Err(internal_datafusion_err!("the program encoder cannot decode"))
+    }
+
+    fn physical_expr_to_proto(
+        &self,
+        expression: &Expression,
+        codec: &dyn PhysicalExtensionCodec,
+    ) -> Result<PhysicalExprNode> {
+        DefaultPhysicalProtoConverter {}.physical_expr_to_proto(expression, codec)
+    }
 }
 
 impl PhysicalProtoConverterExtension for ChildResolver<'_> {
@@ -257,5 +259,17 @@ impl PhysicalProtoConverterExtension for ChildResolver<'_> {
         Err(internal_datafusion_err!("the program decoder cannot encode"))
     }
 
-    delegate_expression_conversion!();
+    fn proto_to_physical_expr(
+        &self,
+        proto: &PhysicalExprNode,
+        schema: &Schema,
+        context: &PhysicalPlanDecodeContext<'_>,
+    ) -> Result<Expression> {
+        let expression = DefaultPhysicalProtoConverter {}.proto_to_physical_expr(proto, schema, context)?;
+        (self.specialize_expression)(expression, schema)
+    }
+
+    fn physical_expr_to_proto(&self, _: &Expression, _: &dyn PhysicalExtensionCodec) -> Result<PhysicalExprNode> {
+        Err(internal_datafusion_err!("the program decoder cannot encode"))
+    }
 }

@@ -9,6 +9,7 @@ mod batches;
 pub mod capture;
 pub mod cells;
 mod co_moment;
+mod expressions;
 mod external_sort;
 mod hash_aggregate;
 mod hash_join;
@@ -30,6 +31,8 @@ use datafusion::error::Result;
 
 pub use crate::co_moment::CoMomentState;
 pub use crate::specialize::specialize_node;
+pub use crate::expressions::DistinctRows;
+pub use crate::specialize::{SPECIALIZER, specialize_node};
 
 /// The codecs of the scan and of this crate's nodes.
 pub const NODE_CODECS: &[&dyn NodeCodec] = &[

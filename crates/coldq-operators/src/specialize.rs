@@ -5,18 +5,21 @@
 
 use std::sync::Arc;
 
-use coldq_fragment::{BatchStream, Operator, Plan};
+use coldq_fragment::{BatchStream, Operator, Plan, Specializer};
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::error::Result;
 use datafusion::execution::TaskContext;
 use datafusion::physical_plan::PlanProperties;
 
 use crate::{hash_aggregate, hash_join, packed_sort, top_k, window};
+use crate::expressions::specialize_expression;
 
 #[derive(Debug, Clone)]
 pub(crate) struct Specialized {
     run_node: fn(Plan, Arc<TaskContext>) -> BatchStream,
 }
+
+pub const SPECIALIZER: Specializer = Specializer { specialize_node, specialize_expression };
 
 /// Returns a node with the rows of `node`.
 pub fn specialize_node(node: Plan) -> Result<Plan> {

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use async_trait::async_trait;
 use coldq_cloud_api::ObjectStore;
 use coldq_fragment::{OutputPlan, Program, ScanCounters, TaskEnvironment, classify_error, wrap_task_error};
-use coldq_operators::{NODE_CODECS, specialize_node};
+use coldq_operators::{NODE_CODECS, SPECIALIZER};
 use coldq_protocol::{ProgramKind, TaskError, TaskExecutor, TaskIo, TaskMetrics, TaskRequest};
 use datafusion::common::config::SpillCompression;
 use datafusion::error::Result;
@@ -46,8 +46,7 @@ impl PlanExecutor {
             io,
             scan_counters: Arc::new(ScanCounters::default()),
         };
-        let outputs =
-            program.decode_outputs(&request.parameters, &environment, &context, NODE_CODECS, specialize_node)?;
+        let outputs = program.decode_outputs(&request.parameters, &environment, &context, NODE_CODECS, SPECIALIZER)?;
         let mut outputs: Vec<(u32, OutputPlan)> = (0..).zip(outputs).collect();
         outputs.sort_by_key(|(_, output)| output.is_side_output);
         for (output_index, output) in outputs {

@@ -33,7 +33,10 @@ impl KeyIndex {
     pub fn build(columns: &[ArrayRef], null_equality: NullEquality) -> Result<(Self, Vec<u32>)> {
         let has_null_key = |column: &ArrayRef| null_equality == NullEquality::NullEqualsNull && column.null_count() > 0;
         let (keys, key_ids) = match columns {
-            [column] if !has_null_key(column) && let Some(bitmap) = RankedBitmap::try_new(column) => {
+            [column]
+                if !has_null_key(column)
+                    && let Some(bitmap) = RankedBitmap::try_new(column) =>
+            {
                 let key_ids = bitmap.find_ranks(column);
                 (Keys::Dense(Arc::new(bitmap)), key_ids)
             }

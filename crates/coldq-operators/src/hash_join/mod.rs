@@ -65,7 +65,12 @@ fn run_at_depth(node: Plan, depth: u64, context: Arc<TaskContext>) -> BatchStrea
         let join = get_hash_join(&node);
         let build_batches = match build_input {
             BufferedInput::Complete(batches, budget) if probe::is_supported(join) => {
-                return probe::join_in_memory(join, BuildInput { batches, budget, has_probe_keys }, &runtime_filters, context);
+                return probe::join_in_memory(
+                    join,
+                    BuildInput { batches, budget, has_probe_keys },
+                    &runtime_filters,
+                    context,
+                );
             }
             BufferedInput::Complete(batches, _) => stream::iter(batches).map(Ok).boxed(),
             BufferedInput::TooLarge(batches) if depth == MAX_SPILL_DEPTH => batches,

@@ -81,6 +81,9 @@ impl Resolver {
             _ if part == DatePart::Epoch => {
                 let value =
                     if value.data_type == DATE { self.cast(&value, &TIMESTAMP)? } else { drop_nanoseconds(&value)? };
+                if is_zoned(&value.data_type) {
+                    return value.apply("instant_seconds", [], DOUBLE);
+                }
                 let ticks_per_second = Typed::from_value(get_ticks_per_second(&value.data_type));
                 return self.calculate(&value.relabel(BIGINT)?, Arithmetic::Divide, &ticks_per_second);
             }

@@ -68,8 +68,8 @@ impl Resolver {
                 self.round_number("floor", &self.calculate(left, Arithmetic::Divide, right)?, 0)?
             }
             ("fmod", [left, right]) => {
-                let multiple = self.calculate(right, Arithmetic::Multiply, &self.call_function("fdiv", arguments)?)?;
-                self.calculate(left, Arithmetic::Subtract, &multiple)?
+                let data_type = self.calculate(left, Arithmetic::Divide, right)?.data_type;
+                self.coerce(left, &data_type)?.apply("floored_modulo", [self.coerce(right, &data_type)?], data_type)?
             }
             ("xor", [left, right]) => self.calculate_bits("bitwise_xor", left, right)?,
             ("gcd" | "greatest_common_divisor", [left, right]) => {

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use coldq_operators::DistinctRows;
 use datafusion::arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, Float64Array, Int64Array, IntervalMonthDayNanoArray, ListArray,
-    PrimitiveArray, StringViewArray, make_array,
+    Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, Int64Array, IntervalMonthDayNanoArray,
+    ListArray, PrimitiveArray, StringViewArray, make_array,
 };
 use datafusion::arrow::buffer::NullBuffer;
 use datafusion::arrow::datatypes::{
@@ -12,6 +13,10 @@ use datafusion::arrow::datatypes::{
 };
 use datafusion::common::{DataFusionError, Result, ScalarValue, internal_err};
 use datafusion::logical_expr::ColumnarValue;
+use itertools::Itertools;
+
+use super::Evaluate;
+use super::divisor::Divisor;
 
 pub(crate) struct Arguments<'a> {
     values: &'a [ColumnarValue],
@@ -65,6 +70,47 @@ impl<'a> Arguments<'a> {
 
     pub fn get_constant_integer(&self, index: usize) -> Result<i64> {
         i64::try_from(self.get_constant(index)?.clone())
+    }
+
+    /// Returns the argument as a divisor, if it is a constant integer or decimal that can be one.
+    pub fn get_divisor(&self, index: usize) -> Option<Divisor> {
+        match *self.get_constant(index).ok()? {
+            ScalarValue::Int32(value) => Divisor::try_new(value?),
+            ScalarValue::Int64(value) => Divisor::try_new(value?),
+            ScalarValue::Decimal128(value, ..) => Divisor::try_new(value?),
+            _ => None,
+        }
+    }
+
+    pub fn has_nulls(&self) -> bool {
+        self.values.iter().any(|value| match value {
+            ColumnarValue::Scalar(value) => value.is_null(),
+            ColumnarValue::Array(array) => array.logical_null_count() > 0,
+        })
+    }
+
+    /// Returns an argument without repeating a constant.
+    pub fn get_compact_array(&self, index: usize) -> Result<ArrayRef> {
+        self.values[index].to_array(1)
+    }
+
+    /// Returns the index and the values of the one argument that is not a constant.
+    pub fn find_only_array(&self) -> Option<(usize, &'a ArrayRef)> {
+        let arrays = self.values.iter().enumerate().filter_map(|(index, value)| match value {
+            ColumnarValue::Array(array) => Some((index, array)),
+            ColumnarValue::Scalar(_) => None,
+        });
+        arrays.exactly_one().ok()
+    }
+
+    /// Calls `evaluate` with one row for each group of `rows`, or else with all. Only argument `index` may be an array.
+    pub fn map_distinct(&self, index: usize, rows: Option<DistinctRows>, evaluate: Evaluate) -> Result<ArrayRef> {
+        let Some(rows) = rows else { return evaluate(self) };
+        rows.map_groups(&self.get_array(index)?, |column| {
+            let (mut values, row_count) = (self.values.to_vec(), column.len());
+            values[index] = ColumnarValue::Array(column);
+            evaluate(&Arguments::new(&values, row_count, self.return_type))
+        })
     }
 
     /// Applies `operation` to the first two arguments in one branch-free pass. It returns the result and whether it
@@ -125,7 +171,7 @@ impl<'a> Arguments<'a> {
     }
 
     /// Returns the rows in which any array is NULL. An array with one value stands for every row.
-    fn combine_nulls<'b>(&self, arrays: impl IntoIterator<Item = &'b dyn Array>) -> Option<NullBuffer> {
+    pub fn combine_nulls<'b>(&self, arrays: impl IntoIterator<Item = &'b dyn Array>) -> Option<NullBuffer> {
         arrays.into_iter().fold(None, |combined, array| match array.len() {
             1 if array.is_null(0) => Some(NullBuffer::new_null(self.row_count)),
             1 => combined,
@@ -184,6 +230,29 @@ implement_row_result!(
     String => StringViewArray,
     IntervalMonthDayNano => IntervalMonthDayNanoArray
 );
+
+/// Applies `operation` to every slot in one branch-free pass. Returns `None` if it gives false for any, NULL or not.
+pub(super) fn map_if_all<I: ArrowPrimitiveType, O: ArrowPrimitiveType>(
+    array: &PrimitiveArray<I>,
+    operation: impl Fn(I::Native) -> (O::Native, bool),
+) -> Option<PrimitiveArray<O>> {
+    let mut are_all_valid = true;
+    let apply = |&value| {
+        let (result, is_valid) = operation(value);
+        are_all_valid &= is_valid;
+        result
+    };
+    let results: Vec<O::Native> = array.values().iter().map(apply).collect();
+    are_all_valid.then(|| PrimitiveArray::new(results.into(), array.nulls().cloned()))
+}
+
+/// Applies `operation` to the unscaled values of decimals. Returns `None` unless all of them fit 64 bits.
+pub(super) fn map_narrow_decimals(
+    decimals: &Decimal128Array,
+    operation: impl Fn(i64) -> i128,
+) -> Option<Decimal128Array> {
+    map_if_all(decimals, |value| (operation(value as i64), i128::from(value as i64) == value))
+}
 
 fn view_primitive<T: ArrowPrimitiveType>(array: &ArrayRef) -> Result<PrimitiveArray<T>> {
     match array.as_primitive_opt::<T>() {

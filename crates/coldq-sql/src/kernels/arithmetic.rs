@@ -1,13 +1,17 @@
 //! Checked arithmetic. Both operands have the result's type; decimals may differ in precision, and in a product also
 //! in scale.
 
-use datafusion::arrow::array::ArrayRef;
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, AsArray};
 use datafusion::arrow::datatypes::{
     ArrowNativeTypeOp, ArrowPrimitiveType, DataType, Decimal128Type, Float32Type, Float64Type, Int8Type, Int16Type,
     Int32Type, Int64Type, UInt8Type, UInt16Type, UInt32Type, UInt64Type,
 };
 use datafusion::common::{Result, exec_datafusion_err, internal_err};
 
+use super::arguments::map_narrow_decimals;
+use super::divisor::Divisor;
 use super::{Arguments, Evaluate, canonicalize_nan};
 use crate::types::{MAX_NARROW_PRECISION, format_type};
 
@@ -57,9 +61,16 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
     ("add", define_operator!("+", checked_add, |left, right| left + right, add_decimals)),
     ("subtract", define_operator!("-", checked_sub, |left, right| left - right, subtract_decimals)),
     ("multiply", define_operator!("*", checked_mul, |left, right| left * right, multiply_decimals)),
-    ("modulo", define_operator!("%", checked_rem, |left, right| left % right, take_decimal_remainder)),
+    ("modulo", |arguments| divide_by_constant(arguments, Divisor::take_remainder, TAKE_REMAINDERS)),
+    ("floored_modulo", |arguments| {
+        apply_float(arguments, |left, right| match left % right {
+            0.0 => 0.0,
+            remainder if (remainder < 0.0) != (right < 0.0) => remainder + right,
+            remainder => remainder,
+        })
+    }),
     ("divide", |arguments| apply_float(arguments, |left, right| left / right)),
-    ("integer_divide", divide_integers),
+    ("integer_divide", |arguments| divide_by_constant(arguments, Divisor::divide_truncating, divide_integers)),
     ("bitwise_and", define_bitwise_operator!("&", |left, right| Some(left & right))),
     ("bitwise_or", define_bitwise_operator!("|", |left, right| Some(left | right))),
     ("bitwise_xor", define_bitwise_operator!("xor", |left, right| Some(left ^ right))),
@@ -77,6 +88,30 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
         }),
     ),
 ];
+
+const TAKE_REMAINDERS: Evaluate =
+    define_operator!("%", checked_rem, |left, right| left % right, take_decimal_remainder);
+
+/// Applies `operation` if the divisor is a constant and the dividends fit 64 bits, and `fallback` otherwise.
+fn divide_by_constant(
+    arguments: &Arguments,
+    operation: impl Fn(Divisor, i64) -> i64,
+    fallback: Evaluate,
+) -> Result<ArrayRef> {
+    let Some(divisor) = arguments.get_divisor(1) else { return fallback(arguments) };
+    let dividends = arguments.get_array(0)?;
+    let divide = |dividend: i64| operation(divisor, dividend);
+    Ok(match arguments.return_type {
+        DataType::Int64 => Arc::new(dividends.as_primitive::<Int64Type>().unary::<_, Int64Type>(divide)),
+        DataType::Int32 => {
+            Arc::new(dividends.as_primitive::<Int32Type>().unary::<_, Int32Type>(|value| divide(value.into()) as i32))
+        }
+        _ => match map_narrow_decimals(dividends.as_primitive(), |value| divide(value).into()) {
+            Some(results) => Arc::new(results),
+            None => return fallback(arguments),
+        },
+    })
+}
 
 fn to_shift_count(count: impl TryInto<u32>) -> Option<u32> {
     count.try_into().ok()
@@ -171,8 +206,22 @@ fn subtract_decimals(arguments: &Arguments) -> Result<ArrayRef> {
 
 fn multiply_decimals(arguments: &Arguments) -> Result<ArrayRef> {
     let multiply_narrow = |left: i128, right: i128| Some(i128::from(left as i64) * i128::from(right as i64));
-    if (0..2).all(|index| get_precision(&arguments.get_type(index)) <= MAX_NARROW_PRECISION) {
-        return apply_decimal(arguments, "*", multiply_narrow);
+    let precisions = [0, 1].map(|index| get_precision(&arguments.get_type(index)));
+    let precision = get_precision(arguments.return_type);
+    if precisions.iter().all(|&precision| precision <= MAX_NARROW_PRECISION) {
+        if precisions[0] + precisions[1] <= precision {
+            return apply_checked::<Decimal128Type>(arguments, "*", multiply_narrow);
+        }
+        if precision <= MAX_NARROW_PRECISION {
+            let max_value = 10_i64.pow(precision.into()) - 1;
+            let multiply = |left: i128, right: i128| {
+                let (product, is_overflow) = (left as i64).overflowing_mul(right as i64);
+                (product.into(), is_overflow | (product.wrapping_add(max_value) as u64 > 2 * max_value as u64))
+            };
+            return arguments.map_binary::<Decimal128Type, Decimal128Type, Decimal128Type>(multiply, |left, right| {
+                exec_datafusion_err!("overflow in {left} * {right} of type {}", format_type(arguments.return_type))
+            });
+        }
     }
     // Values of wide types usually fit 64 bits too, where a product is one instruction.
     let is_narrow = |value: i128| i128::from(value as i64) == value;

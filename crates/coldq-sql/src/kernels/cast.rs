@@ -13,10 +13,14 @@ use datafusion::arrow::datatypes::{
 };
 use datafusion::common::{Result, exec_err, not_impl_err};
 
+use super::arguments::{map_if_all, map_narrow_decimals};
 use super::calendar::{MICROSECONDS_PER_DAY, SECONDS_PER_DAY, Zone};
+use super::divisor::Divisor;
 use super::formatting::format_array;
 use super::{Arguments, Evaluate, canonicalize_nan, parsing, relabel_array};
-use crate::types::{DOUBLE, HUGEINT, UTC, format_type, get_decimal_shape, get_ticks_per_second, is_zoned};
+use crate::types::{
+    DOUBLE, HUGEINT, MAX_NARROW_PRECISION, UTC, format_type, get_decimal_shape, get_ticks_per_second, is_zoned,
+};
 
 /// Each takes the value and, for conversions from or to text, the session's time zone.
 pub(super) const KERNELS: &[(&str, Evaluate)] = &[
@@ -68,6 +72,11 @@ impl Conversion {
             (Utf8View, BinaryView) => cast(array, target)?,
             (_, Utf8View) => Arc::new(format_array(array, &self.zone)?),
             (Utf8View, _) => self.parse_strings(array, target)?,
+            (Boolean, DataType::Int32) => {
+                let flags = array.as_boolean().values();
+                let integers = (0..flags.len()).map(|index| i32::from(flags.value(index))).collect();
+                Arc::new(PrimitiveArray::<Int32Type>::new(integers, array.nulls().cloned()))
+            }
             (Boolean, Decimal128(..)) => self.convert_or_null(&cast(array, &DataType::Int8)?, target)?,
             (Boolean, _) if target.is_numeric() => cast(array, target)?,
             (_, Boolean) if source.is_numeric() => cast(&self.convert_or_null(array, &DOUBLE)?, target)?,
@@ -86,27 +95,50 @@ impl Conversion {
             }
             (Float32 | Float64, Decimal128(precision, scale)) => {
                 let (factor, limit) = (10_i128.pow(*scale as u32) as f64, 10_i128.pow((*precision).into()) as f64);
+                let doubles = cast(array, &DOUBLE)?;
+                let doubles = doubles.as_primitive::<Float64Type>();
+                let convert_narrow = |value: f64| {
+                    let rounded = (value * factor).round();
+                    (i128::from(rounded as i64), rounded.abs() < limit.min(1e18))
+                };
                 let round = if *target == HUGEINT { f64::round_ties_even } else { f64::round };
                 let convert = |value: f64| {
-                    let rounded = round(value * factor);
-                    let rounded = if *source == Float32 { f64::from(rounded as f32) } else { rounded };
-                    (rounded.abs() < limit).then_some(rounded as i128)
+                    Some(round(value * factor)).filter(|value| value.abs() < limit).map(|value| value as i128)
                 };
-                Arc::new(cast(array, &DOUBLE)?.as_primitive::<Float64Type>().unary_opt::<_, Decimal128Type>(convert))
+                let narrow = (*target != HUGEINT).then(|| map_if_all(doubles, convert_narrow)).flatten();
+                Arc::new(narrow.unwrap_or_else(|| doubles.unary_opt::<_, Decimal128Type>(convert)))
             }
             (Float32 | Float64, _) if target.is_integer() => {
                 let doubles = cast(array, &DOUBLE)?;
-                cast(&doubles.as_primitive::<Float64Type>().unary::<_, Float64Type>(f64::round_ties_even), target)?
+                let rounded = doubles.as_primitive::<Float64Type>().unary::<_, Float64Type>(f64::round_ties_even);
+                match map_if_all(&rounded, |value| (value as i64, value.abs() < 9e18)) {
+                    Some(integers) => narrow_integers(integers, target)?,
+                    None => cast(&rounded, target)?,
+                }
             }
             (_, Decimal128(..)) if source.is_numeric() => Arc::new(rescale_decimals(array, target)?),
             (Decimal128(..), _) if target.is_integer() => {
-                cast(&rescale_decimals(array, &HUGEINT)?.with_data_type(HUGEINT), target)?
+                let rounded = rescale_decimals(array, &HUGEINT)?;
+                match map_if_all(&rounded, |value| (value as i64, i128::from(value as i64) == value)) {
+                    Some(integers) => narrow_integers(integers, target)?,
+                    None => cast(&rounded.with_data_type(HUGEINT), target)?,
+                }
             }
+            (DataType::Int32, DataType::Int64) => {
+                Arc::new(array.as_primitive::<Int32Type>().unary::<_, Int64Type>(i64::from))
+            }
+            (DataType::Int32, Float64) => {
+                Arc::new(array.as_primitive::<Int32Type>().unary::<_, Float64Type>(f64::from))
+            }
+            (DataType::Int64, Float64) => {
+                Arc::new(array.as_primitive::<Int64Type>().unary::<_, Float64Type>(|value| value as f64))
+            }
+            (DataType::Int64, _) if target.is_integer() => narrow_integers(array.as_primitive().clone(), target)?,
             _ if source.is_numeric() && target.is_numeric() => cast(array, target)?,
             (Date32, Timestamp(..)) => {
                 let ticks_per_day = get_ticks_per_second(target) * SECONDS_PER_DAY;
                 let convert = |days: i32| i64::from(days).checked_mul(ticks_per_day);
-                Arc::new(array.as_primitive::<Date32Type>().unary_opt::<_, Int64Type>(convert))
+                Arc::new(map_or_null::<_, Int64Type>(array.as_primitive::<Date32Type>(), convert))
             }
             (Timestamp(..), Date32 | Time64(_) | Timestamp(..)) | (Time64(_), Time64(_)) => {
                 convert_ticks(relabel_array(array, &DataType::Int64)?.as_primitive(), source, target)
@@ -171,6 +203,22 @@ impl Conversion {
     }
 }
 
+/// Gives NULL where `convert` gives `None`. Unlike `unary_opt`, it builds no bitmap unless there is such a value.
+fn map_or_null<I: ArrowPrimitiveType, O: ArrowPrimitiveType>(
+    array: &PrimitiveArray<I>,
+    convert: impl Fn(I::Native) -> Option<O::Native>,
+) -> PrimitiveArray<O> {
+    let convert_or_default = |value| convert(value).map_or((O::Native::default(), false), |result| (result, true));
+    map_if_all(array, convert_or_default).unwrap_or_else(|| array.unary_opt(convert))
+}
+
+fn narrow_integers(integers: PrimitiveArray<Int64Type>, target: &DataType) -> Result<ArrayRef> {
+    Ok(match target {
+        DataType::Int32 => Arc::new(map_or_null::<_, Int32Type>(&integers, |value| value.try_into().ok())),
+        _ => cast(&integers, target)?,
+    })
+}
+
 pub(super) fn convert_decimals_to_doubles(decimals: &Decimal128Array, scale: i8) -> Float64Array {
     let divisor = 10_i128.pow(scale as u32);
     let double_divisor = divisor as f64;
@@ -198,16 +246,27 @@ fn rescale_decimals(array: &ArrayRef, target: &DataType) -> Result<Decimal128Arr
     let values: Decimal128Array = match array.data_type() {
         DataType::Decimal128(..) => array.as_primitive().clone(),
         DataType::UInt64 => cast(array, &HUGEINT)?.as_primitive().clone(),
+        DataType::Int32 => array.as_primitive::<Int32Type>().unary(i128::from),
         _ => cast(array, &DataType::Int64)?.as_primitive::<Int64Type>().unary(i128::from),
     };
     let factor = 10_i128.pow(scale.abs_diff(source_scale).into());
-    let is_in_range = |value: &i128| value.unsigned_abs() < 10_u128.pow(precision.into());
+    let limit = 10_u128.pow(precision.into());
+    let is_in_range = |value: &i128| value.unsigned_abs() < limit;
     let always_fits = source_precision - source_scale <= precision - scale;
     Ok(match scale.cmp(&source_scale) {
         std::cmp::Ordering::Equal if always_fits => values,
+        std::cmp::Ordering::Greater if always_fits && precision <= MAX_NARROW_PRECISION => {
+            values.unary(|value| (value as i64).wrapping_mul(factor as i64).into())
+        }
         std::cmp::Ordering::Greater if always_fits => values.unary(|value| value.wrapping_mul(factor)),
-        std::cmp::Ordering::Less => values.unary_opt(|value| Some(divide_rounding(value, factor)).filter(is_in_range)),
-        _ => values.unary_opt(|value| value.checked_mul(factor).filter(is_in_range)),
+        std::cmp::Ordering::Less => {
+            let narrow = Divisor::try_new(factor)
+                .and_then(|divisor| map_narrow_decimals(&values, |value| divisor.divide_rounding(value).into()));
+            let rounded = narrow.unwrap_or_else(|| values.unary(|value| divide_rounding(value, factor)));
+            let has_spare_digit = source_precision - source_scale < precision - scale;
+            if has_spare_digit { rounded } else { map_or_null(&rounded, |value| Some(value).filter(is_in_range)) }
+        }
+        _ => map_or_null(&values, |value| value.checked_mul(factor).filter(is_in_range)),
     })
 }
 
@@ -224,7 +283,7 @@ fn convert_ticks(ticks: &PrimitiveArray<Int64Type>, source: &DataType, target: &
             0.. => ((value as u64 + 500) / 1000) as i64,
             _ => value.saturating_sub(500) / 1000,
         }),
-        (false, true) => ticks.unary_opt(|value| value.checked_mul(1000)),
+        (false, true) => map_or_null(ticks, |value| value.checked_mul(1000)),
         _ => ticks.clone(),
     };
     match target {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use chrono::{Datelike, NaiveDate, Weekday};
 use datafusion::arrow::array::ArrayRef;
+use datafusion::arrow::compute::{max, min};
 use datafusion::arrow::datatypes::{DataType, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType};
 use datafusion::common::{Result, exec_datafusion_err, plan_err};
 
@@ -11,6 +12,7 @@ use super::calendar::{
     MICROSECONDS_PER_DAY, NANOSECONDS_PER_SECOND, add_months, convert_days_to_date, create_range_error,
     get_month_number, get_month_start,
 };
+use super::divisor::Divisor;
 use super::{Arguments, Evaluate};
 use crate::types::get_ticks_per_second;
 
@@ -157,18 +159,24 @@ fn get_part(arguments: &Arguments) -> Result<DatePart> {
     DatePart::parse(arguments.get_constant_string(arguments.get_count() - 1)?)
 }
 
-/// Applies a function of the date to microsecond timestamps. Neighboring rows usually share their date.
+/// Applies a function of the date to microsecond timestamps.
 pub(super) fn map_dates(arguments: &Arguments, function: impl Fn(NaiveDate) -> Option<i64>) -> Result<ArrayRef> {
+    let days =
+        arguments.get_primitive::<Int64Type>(0)?.unary::<_, Int64Type>(|ticks| ticks.div_euclid(MICROSECONDS_PER_DAY));
+    let map_day = |day| convert_days_to_date(day).and_then(&function);
+    if let Some((first, last)) = min(&days).zip(max(&days)).filter(|(first, last)| last - first < days.len() as i64)
+        && let Some(results) = (first..=last).map(map_day).collect::<Option<Vec<i64>>>()
+    {
+        return Ok(Arc::new(days.unary::<_, Int64Type>(|day| results[(day.clamp(first, last) - first) as usize])));
+    }
+    // Neighboring rows usually share their date.
     let previous = std::cell::Cell::new(None);
-    let results = arguments.get_primitive::<Int64Type>(0)?.try_unary::<_, Int64Type, _>(|microseconds| {
-        let days = microseconds.div_euclid(MICROSECONDS_PER_DAY);
-        match previous.get() {
-            Some((previous_days, result)) if previous_days == days => Ok(result),
-            _ => {
-                let result = convert_days_to_date(days).and_then(&function).ok_or_else(create_range_error)?;
-                previous.set(Some((days, result)));
-                Result::<_>::Ok(result)
-            }
+    let results = days.try_unary::<_, Int64Type, _>(|days| match previous.get() {
+        Some((previous_days, result)) if previous_days == days => Ok(result),
+        _ => {
+            let result = map_day(days).ok_or_else(create_range_error)?;
+            previous.set(Some((days, result)));
+            Result::<_>::Ok(result)
         }
     });
     Ok(Arc::new(results?))
@@ -228,9 +236,11 @@ fn count_boundaries(arguments: &Arguments) -> Result<ArrayRef> {
     // Weeks are counted as whole multiples of 7 day boundaries.
     let days_per_part = i64::from(length.days.max(1));
     let ticks = get_length_in_ticks(length, &arguments.get_type(0)) / days_per_part;
+    let divisor = Divisor::try_new(ticks);
+    let count_periods = |time| divisor.map_or(time, |divisor| divisor.divide_flooring(time));
     arguments.map_binary::<Int64Type, Int64Type, Int64Type>(
         |start, end| {
-            let (count, is_overflow) = end.div_euclid(ticks).overflowing_sub(start.div_euclid(ticks));
+            let (count, is_overflow) = count_periods(end).overflowing_sub(count_periods(start));
             (if days_per_part == 1 { count } else { count / days_per_part }, is_overflow)
         },
         |_, _| create_range_error(),

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array};
 use datafusion::arrow::compute::kernels::zip::zip;
 use datafusion::arrow::compute::{cast, is_null, or_kleene};
-use datafusion::arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type, IntervalMonthDayNanoType};
-use datafusion::common::Result;
+use datafusion::arrow::datatypes::{
+    ArrowPrimitiveType, DataType, Decimal128Type, Float64Type, Int32Type, Int64Type, IntervalMonthDayNanoType,
+};
+use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::logical_expr::{ColumnarValue, Operator};
 use datafusion::physical_expr_common::datum::apply_cmp;
 
@@ -28,7 +30,30 @@ fn get_keys(values: &ArrayRef) -> Result<ColumnarValue> {
     }))
 }
 
+/// Selects from two arguments without NULLs. NaN is above every number, and the first argument wins a tie.
+fn select_primitives<T: ArrowPrimitiveType>(arguments: &Arguments, operator: Operator) -> Result<ArrayRef> {
+    let is_nan = |value: T::Native| value.partial_cmp(&value).is_none();
+    let is_above = |left: T::Native, right: T::Native| (left > right) | is_nan(left);
+    let create_error = |_, _| internal_datafusion_err!("a selection cannot fail");
+    let select = |is_second: bool, first, second| (if is_second { second } else { first }, false);
+    match operator {
+        Operator::Gt => arguments
+            .map_binary::<T, T, T>(|first, second| select(is_above(second, first), first, second), create_error),
+        _ => arguments
+            .map_binary::<T, T, T>(|first, second| select(is_above(first, second), first, second), create_error),
+    }
+}
+
 fn select_extremes(arguments: &Arguments, operator: Operator) -> Result<ArrayRef> {
+    if arguments.get_count() == 2 && !arguments.has_nulls() {
+        match arguments.return_type {
+            DataType::Int32 | DataType::Date32 => return select_primitives::<Int32Type>(arguments, operator),
+            DataType::Int64 | DataType::Timestamp(..) => return select_primitives::<Int64Type>(arguments, operator),
+            DataType::Decimal128(..) => return select_primitives::<Decimal128Type>(arguments, operator),
+            DataType::Float64 => return select_primitives::<Float64Type>(arguments, operator),
+            _ => {}
+        }
+    }
     (1..arguments.get_count()).try_fold(arguments.get_array(0)?, |best, index| {
         let candidate = arguments.get_array(index)?;
         let is_better = apply_cmp(operator, &get_keys(&candidate)?, &get_keys(&best)?)?.into_array(best.len())?;

@@ -4,24 +4,47 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, AsArray, Float64Array, new_null_array};
 use datafusion::arrow::datatypes::{
-    DataType, Decimal128Type, Float32Type, Float64Type, Int8Type, Int16Type, Int32Type, Int64Type,
+    ArrowPrimitiveType, DataType, Decimal128Type, Float32Type, Float64Type, Int8Type, Int16Type, Int32Type, Int64Type,
 };
-use datafusion::common::{Result, exec_datafusion_err, exec_err, internal_datafusion_err};
+use datafusion::common::{Result, ScalarValue, exec_datafusion_err, exec_err, internal_datafusion_err};
 
+use super::arguments::{map_if_all, map_narrow_decimals};
 use super::cast::{cast_array, divide_rounding};
+use super::divisor::Divisor;
 use super::{Arguments, Evaluate, canonicalize_nan, relabel_array};
 use crate::types::{DOUBLE, HUGEINT, get_decimal_shape};
 
+const MAX_EXACT_POWER_OF_TEN: f64 = 1e22;
+
 /// The rounding kernels take a number and a constant count of fractional digits.
 pub(super) const KERNELS: &[(&str, Evaluate)] = &[
-    ("round", |arguments| round_numbers(arguments, f64::round, divide_rounding)),
-    ("round_even", |arguments| round_numbers(arguments, f64::round_ties_even, divide_ties_even)),
-    ("floor", |arguments| round_numbers(arguments, f64::floor, i128::div_euclid)),
-    ("ceil", |arguments| round_numbers(arguments, f64::ceil, |value, divisor| -(-value).div_euclid(divisor))),
-    ("trunc", |arguments| round_numbers(arguments, f64::trunc, |value, divisor| value / divisor)),
+    ("round", |arguments| {
+        round_numbers(arguments, round_to_nearest(f64::round), Divisor::divide_rounding, divide_rounding)
+    }),
+    ("round_even", |arguments| {
+        let divide_narrow =
+            |divisor: Divisor, value| divide_ties_even(i128::from(value), divisor.get_value().into()) as i64;
+        round_numbers(arguments, round_to_nearest(f64::round_ties_even), divide_narrow, divide_ties_even)
+    }),
+    ("floor", |arguments| {
+        round_numbers(arguments, |value, factor| (value * factor).floor(), Divisor::divide_flooring, i128::div_euclid)
+    }),
+    ("ceil", |arguments| {
+        let divide_narrow =
+            |divisor: Divisor, value| divisor.divide_truncating(value) + i64::from(divisor.take_remainder(value) > 0);
+        let divide = |value: i128, divisor| -(-value).div_euclid(divisor);
+        round_numbers(arguments, |value, factor| (value * factor).ceil(), divide_narrow, divide)
+    }),
+    ("trunc", |arguments| {
+        let divide = |value, divisor| value / divisor;
+        round_numbers(arguments, |value, factor| (value * factor).trunc(), Divisor::divide_truncating, divide)
+    }),
     ("abs", take_absolute_values),
     ("math", apply_unary_function),
-    ("pow", |arguments| apply_binary_function(arguments, f64::powf)),
+    ("pow", |arguments| match arguments.get_constant(1) {
+        Ok(ScalarValue::Float64(Some(2.0))) => apply_binary_function(arguments, |base, _| base * base),
+        _ => apply_binary_function(arguments, f64::powf),
+    }),
     ("atan2", |arguments| apply_binary_function(arguments, f64::atan2)),
     ("gcd", |arguments| arguments.map_rows(|row| Ok(Some(find_gcd(row.get_integer(0), row.get_integer(1)))))),
     ("average", divide_sums),
@@ -80,37 +103,60 @@ fn divide_ties_even(value: i128, divisor: i128) -> i128 {
     if is_tie && rounded % 2 != 0 { rounded - value.signum() } else { rounded }
 }
 
+/// Returns a function that rounds the product of a value and a power of ten. Where only the multiplication's own
+/// rounding makes it a tie, the exact product decides: the double nearest to 686.165 is below it, and gives 68,616.
+fn round_to_nearest(round: impl Fn(f64) -> f64) -> impl Fn(f64, f64) -> f64 {
+    move |value, factor| {
+        let product = value * factor;
+        let (rounded, error) = (round(product), value.mul_add(factor, -product));
+        let is_false_tie = ((rounded - product).abs() == 0.5) & (error != 0.0) & (factor <= MAX_EXACT_POWER_OF_TEN);
+        if is_false_tie { (product + 0.5_f64.copysign(error)).copysign(value) } else { rounded }
+    }
+}
+
+/// `round_product` rounds a double times a factor to an integer. The other two divide the digits of a decimal.
 fn round_numbers(
     arguments: &Arguments,
-    round_double: impl Fn(f64) -> f64,
-    divide_integer: impl Fn(i128, i128) -> i128,
+    round_product: impl Fn(f64, f64) -> f64,
+    divide_narrow: impl Fn(Divisor, i64) -> i64,
+    divide_wide: impl Fn(i128, i128) -> i128,
 ) -> Result<ArrayRef> {
     let (values, digit_count) = (arguments.get_array(0)?, arguments.get_constant_integer(1)?.clamp(-400, 400));
     let Some((_, scale)) = get_decimal_shape(values.data_type()) else {
         let factor = 10_f64.powf(digit_count.abs() as f64);
-        let round = |value: f64| match digit_count {
-            0.. => Some(round_double(value * factor) / factor).filter(|result| result.is_finite()).unwrap_or(value),
-            _ => Some(round_double(value / factor) * factor).filter(|result| result.is_finite()).unwrap_or(0.0),
-        };
+        let keep_finite = |result: f64, default| if result.is_finite() { result } else { default };
         let doubles = cast_array(&values, &DOUBLE)?.as_primitive::<Float64Type>().clone();
-        return cast_array(&(Arc::new(doubles.unary::<_, Float64Type>(round)) as ArrayRef), arguments.return_type);
+        let rounded: Float64Array = match digit_count {
+            0 => doubles.unary(|value| round_product(value, 1.0)),
+            1.. => doubles.unary(|value| keep_finite(round_product(value, factor) / factor, value)),
+            _ => doubles.unary(|value| keep_finite(round_product(value / factor, 1.0) * factor, 0.0)),
+        };
+        return cast_array(&(Arc::new(rounded) as ArrayRef), arguments.return_type);
     };
     let is_decimal = matches!(values.data_type(), DataType::Decimal128(..));
     let decimals = if is_decimal { values } else { cast_array(&values, &HUGEINT)? };
+    let decimals = decimals.as_primitive::<Decimal128Type>();
     let divisor = 10_i128.checked_pow((i64::from(scale) - digit_count).max(0) as u32);
     let factor = 10_i128.saturating_pow((-digit_count).max(0) as u32);
-    let round = |value| divisor.map_or(0, |divisor| divide_integer(value, divisor).saturating_mul(factor));
-    let rounded: ArrayRef = Arc::new(decimals.as_primitive::<Decimal128Type>().unary::<_, Decimal128Type>(round));
+    // The factor is at most the divisor, so it fits 64 bits if that does.
+    let narrow = divisor.and_then(Divisor::try_new).and_then(|divisor| {
+        map_narrow_decimals(decimals, |value| i128::from(divide_narrow(divisor, value)) * i128::from(factor as i64))
+    });
+    let round_wide = |value| divisor.map_or(0, |divisor| divide_wide(value, divisor).saturating_mul(factor));
+    let rounded: ArrayRef = Arc::new(narrow.unwrap_or_else(|| decimals.unary(round_wide)));
     if is_decimal { Ok(rounded) } else { cast_array(&relabel_array(&rounded, &HUGEINT)?, arguments.return_type) }
 }
 
 fn take_absolute_values(arguments: &Arguments) -> Result<ArrayRef> {
     macro_rules! take_checked {
-        ($T:ty) => {
-            Arc::new(arguments.get_primitive::<$T>(0)?.try_unary::<_, $T, _>(|value| {
+        ($T:ty) => {{
+            let values = arguments.get_primitive::<$T>(0)?;
+            let take_checked = |value: <$T as ArrowPrimitiveType>::Native| {
                 value.checked_abs().ok_or_else(|| exec_datafusion_err!("overflow in abs({value})"))
-            })?)
-        };
+            };
+            let results = map_if_all::<_, $T>(&values, |value| (value.wrapping_abs(), value.wrapping_abs() >= 0));
+            Arc::new(results.map_or_else(|| values.try_unary(take_checked), Ok)?)
+        }};
     }
     Ok(match arguments.return_type {
         DataType::Float32 => Arc::new(arguments.get_primitive::<Float32Type>(0)?.unary::<_, Float32Type>(f32::abs)),

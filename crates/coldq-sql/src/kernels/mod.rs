@@ -10,6 +10,7 @@ mod arithmetic;
 pub(crate) mod calendar;
 mod cast;
 pub(crate) mod date_part;
+mod divisor;
 mod extremum;
 mod formatting;
 mod interval;
@@ -29,6 +30,7 @@ use std::collections::HashMap;
 use std::hash::{Hash, Hasher};
 use std::sync::{Arc, LazyLock};
 
+use coldq_operators::DistinctRows;
 use datafusion::arrow::array::ArrayRef;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue, internal_datafusion_err, plan_err};
@@ -73,7 +75,11 @@ static KERNELS: LazyLock<HashMap<&'static str, Arc<ScalarUDF>>> = LazyLock::new(
     ];
     let create_entry = |&(name, evaluate): &(&'static str, Evaluate)| {
         let volatility = if VOLATILE_KERNELS.contains(&name) { Volatility::Volatile } else { Volatility::Immutable };
-        let kernel = Kernel { name, evaluate, signature: Signature::variadic_any(volatility) };
+        let is_string_function = [string::KERNELS, strftime::KERNELS, printf::KERNELS, cast::KERNELS]
+            .iter()
+            .any(|table| table.iter().any(|(candidate, _)| *candidate == name));
+        let is_costly_on_strings = is_string_function && !string::VIEW_KERNELS.contains(&name);
+        let kernel = Kernel { name, evaluate, is_costly_on_strings, signature: Signature::variadic_any(volatility) };
         (name, Arc::new(ScalarUDF::new_from_impl(kernel)))
     };
     tables.into_iter().flatten().map(create_entry).collect()
@@ -106,6 +112,8 @@ pub(crate) fn evaluate_kernel(name: &str, values: &[ColumnarValue], return_type:
 struct Kernel {
     name: &'static str,
     evaluate: Evaluate,
+    /// If so, a batch's repeated strings are evaluated once.
+    is_costly_on_strings: bool,
     signature: Signature,
 }
 
@@ -118,7 +126,11 @@ impl Kernel {
         return_type: &DataType,
     ) -> Result<ColumnarValue> {
         let arguments = Arguments::new(values, row_count.unwrap_or(1), return_type);
-        let result = relabel_array(&(self.evaluate)(&arguments)?, return_type)?;
+        let result = match arguments.find_only_array().filter(|_| self.is_costly_on_strings) {
+            Some((index, column)) => arguments.map_distinct(index, DistinctRows::find_strings(column), self.evaluate),
+            None => (self.evaluate)(&arguments),
+        };
+        let result = relabel_array(&result?, return_type)?;
         Ok(match row_count {
             Some(_) => ColumnarValue::Array(result),
             None => ColumnarValue::Scalar(ScalarValue::try_from_array(&result, 0)?),

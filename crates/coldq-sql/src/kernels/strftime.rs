@@ -2,16 +2,19 @@
 
 use chrono::format::{Item, Parsed, StrftimeItems};
 use chrono::{NaiveDate, NaiveTime};
-use datafusion::arrow::array::ArrayRef;
+use coldq_operators::DistinctRows;
+use datafusion::arrow::array::{Array, ArrayRef};
+use datafusion::arrow::datatypes::Int64Type;
 use datafusion::common::{Result, exec_datafusion_err, exec_err};
 
-use super::calendar::{MICROSECONDS_PER_SECOND, Zone, convert_ticks_to_datetime, create_range_error};
+use super::calendar::{MICROSECONDS_PER_SECOND, SECONDS_PER_DAY, Zone, convert_ticks_to_datetime, create_range_error};
+use super::divisor::Divisor;
 use super::formatting::format_offset;
 use super::{Arguments, Evaluate};
 use crate::types::{get_ticks_per_second, is_zoned};
 
 pub(super) const KERNELS: &[(&str, Evaluate)] = &[
-    ("strftime", format_timestamps),
+    ("strftime", |arguments| arguments.map_distinct(0, group_equal_texts(arguments)?, format_timestamps)),
     ("strptime", |arguments| parse_timestamps(arguments, false)),
     ("try_strptime", |arguments| parse_timestamps(arguments, true)),
 ];
@@ -49,6 +52,32 @@ fn translate_format(format: &str, offset: &str, zone_name: &str, is_parsing: boo
     }
     let items = StrftimeItems::new(&translated).parse_to_owned();
     items.map_err(|error| exec_datafusion_err!("format '{format}' is invalid: {error}"))
+}
+
+/// Groups the timestamps that differ only in fields which the format does not show.
+fn group_equal_texts(arguments: &Arguments) -> Result<Option<DistinctRows>> {
+    let (format, zone) = (arguments.get_constant_string(1)?, Zone::parse(arguments.get_constant_string(2)?)?);
+    let shows_any = |specifiers: &str| {
+        format
+            .split('%')
+            .skip(1)
+            .any(|rest| rest.trim_start_matches('-').starts_with(|first| specifiers.contains(first)))
+    };
+    let ticks = arguments.get_primitive::<Int64Type>(0)?;
+    if shows_any("fgn") || ticks.null_count() > 0 {
+        return Ok(None);
+    }
+    let units = [("ScXT", 1), ("M", 60), ("HIp", 3600)];
+    let unit_seconds =
+        units.iter().find(|(specifiers, _)| shows_any(specifiers)).map_or(SECONDS_PER_DAY, |unit| unit.1);
+    let second = Divisor::try_new(get_ticks_per_second(&arguments.get_type(0))).expect("a second has many ticks");
+    let unit = Divisor::try_new(unit_seconds);
+    Ok(DistinctRows::find(ticks.values().iter().map(|&ticks| {
+        let utc_seconds = second.divide_flooring(ticks);
+        let offset = zone.get_offset(utc_seconds);
+        let unit_count = unit.map_or(utc_seconds + offset, |unit| unit.divide_flooring(utc_seconds + offset));
+        (offset as u128) << 64 | u128::from(unit_count as u64)
+    })))
 }
 
 /// Takes a timestamp, the format and the name of the zone to show it in.

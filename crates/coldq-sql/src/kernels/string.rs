@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{
     Array, ArrayRef, AsArray, Int64Array, ListBuilder, MAX_INLINE_VIEW_LEN, StringViewArray, StringViewBuilder,
+    make_view,
 };
+use datafusion::arrow::buffer::Buffer;
 use datafusion::common::utils::datafusion_strsim::levenshtein;
 use datafusion::common::{Result, exec_datafusion_err, exec_err};
 use itertools::Itertools;
@@ -16,10 +18,15 @@ use super::{Arguments, Evaluate};
 
 /// `repeat`, `lpad` and `rpad` refuse to build a longer string.
 const MAX_GENERATED_LENGTH: i64 = 1 << 26;
+/// A view addresses its buffer with 32 bits.
+const MAX_BUFFER_BYTES: usize = 1 << 30;
+
+/// The kernels that read only the views of short strings, which is faster than finding the distinct ones.
+pub(super) const VIEW_KERNELS: &[&str] = &["length", "concat"];
 
 pub(super) const KERNELS: &[(&str, Evaluate)] = &[
-    ("lower", |arguments| map_strings(arguments, |text| change_case(text, char::to_lowercase))),
-    ("upper", |arguments| map_strings(arguments, |text| change_case(text, char::to_uppercase))),
+    ("lower", |arguments| map_strings(arguments, |text| change_case(text, char::to_lowercase, ('İ', 'i')))),
+    ("upper", |arguments| map_strings(arguments, |text| change_case(text, char::to_uppercase, ('ß', 'ẞ')))),
     ("reverse", |arguments| map_strings(arguments, |text| text.chars().rev().collect())),
     ("md5", |arguments| map_strings(arguments, |text| hex::encode(md5::Md5::digest(text)))),
     ("sha256", |arguments| map_strings(arguments, |text| hex::encode(sha2::Sha256::digest(text)))),
@@ -171,9 +178,16 @@ fn map_slices(arguments: &Arguments, function: impl for<'a> Fn(&Row<'a>) -> &'a 
     Ok(Arc::new(builder.finish()))
 }
 
-/// Maps each character to one character, as DuckDB does.
-fn change_case<I: ExactSizeIterator<Item = char>>(text: &str, convert: impl Fn(char) -> I) -> String {
-    text.chars().map(|character| convert(character).exactly_one().unwrap_or(character)).collect()
+/// Maps each character to one character, as DuckDB does. `exception` replaces a mapping to several characters.
+fn change_case<I: ExactSizeIterator<Item = char>>(
+    text: &str,
+    convert: impl Fn(char) -> I,
+    exception: (char, char),
+) -> String {
+    let keep_character = |character| if character == exception.0 { exception.1 } else { character };
+    text.chars()
+        .map(|character| convert(character).exactly_one().unwrap_or_else(|_| keep_character(character)))
+        .collect()
 }
 
 fn match_any(characters: &str) -> impl Fn(char) -> bool {
@@ -197,8 +211,7 @@ fn take_substring<'a>(row: &Row<'a>) -> &'a str {
 
 fn split_string<'a>(text: &'a str, separator: &str) -> Vec<&'a str> {
     match separator {
-        "" if !text.is_empty() => text.split_inclusive(|_| true).collect(),
-        "" => vec![text],
+        "" => text.split_inclusive(|_| true).collect(),
         _ => text.split(separator).collect(),
     }
 }
@@ -251,14 +264,30 @@ fn create_padding<'a>(row: &Row<'a>) -> Result<(&'a str, String)> {
 }
 
 fn concatenate_strings(arguments: &Arguments) -> Result<ArrayRef> {
-    let (mut builder, mut text) = (StringViewBuilder::with_capacity(arguments.row_count), String::new());
-    arguments.visit_rows(|row| {
-        text.clear();
-        text.extend(row.into_iter().flat_map(|row| [row.get_string(0), row.get_string(1)]));
-        builder.append_option(row.map(|_| &text));
-        Ok(())
-    })?;
-    Ok(Arc::new(builder.finish()))
+    let (left, right) = (arguments.get_compact_array(0)?, arguments.get_compact_array(1)?);
+    let nulls = arguments.combine_nulls([left.as_ref(), right.as_ref()]);
+    let (left, right) = (left.as_string_view(), right.as_string_view());
+    let (left_views, right_views) = (&left.views()[..], &right.views()[..]);
+    let (mut buffers, mut bytes) = (Vec::new(), Vec::new());
+    let concatenate_row = |row_index: usize| {
+        let (left_index, right_index) = (row_index.min(left_views.len() - 1), row_index.min(right_views.len() - 1));
+        let (left_view, right_view) = (left_views[left_index], right_views[right_index]);
+        // A view is a 32-bit length, followed by the bytes of a short string and zeros.
+        if u64::from(left_view as u32) + u64::from(right_view as u32) <= MAX_INLINE_VIEW_LEN.into() {
+            return left_view + u128::from(right_view as u32) + ((right_view >> 32) << (8 * left_view as u32) << 32);
+        }
+        if bytes.len() > MAX_BUFFER_BYTES {
+            buffers.push(std::mem::take(&mut bytes).into());
+        }
+        let offset = bytes.len();
+        bytes.extend_from_slice(left.value(left_index).as_bytes());
+        bytes.extend_from_slice(right.value(right_index).as_bytes());
+        make_view(&bytes[offset..], buffers.len() as u32, offset as u32)
+    };
+    let views = (0..arguments.row_count).map(concatenate_row).collect();
+    buffers.extend((!bytes.is_empty()).then(|| Buffer::from(bytes)));
+    // SAFETY: each view is inline or points into `buffers`, and holds two whole UTF-8 strings.
+    Ok(Arc::new(unsafe { StringViewArray::new_unchecked(views, buffers.into(), nulls) }))
 }
 
 /// Joins the other arguments that are not NULL with the first.

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use chrono::{Datelike, NaiveDate};
 use datafusion::arrow::array::{Array, ArrayRef, Int64Array};
-use datafusion::arrow::datatypes::{DataType, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType};
-use datafusion::common::{Result, exec_datafusion_err};
+use datafusion::arrow::compute::{max, min};
+use datafusion::arrow::datatypes::{DataType, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType};
+use datafusion::common::{Result, exec_datafusion_err, internal_datafusion_err};
 
 use super::calendar::{
     MICROSECONDS_PER_DAY, MICROSECONDS_PER_SECOND, NANOSECONDS_PER_SECOND, SECONDS_PER_DAY, Zone, add_months,
@@ -26,6 +27,11 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
     ("time_bucket", bucket_by_width),
     ("variable_bucket", bucket_by_variable_width),
     ("month_bucket", bucket_by_months),
+    // DuckDB's calendar holds milliseconds, and adds the rest in a second rounding step.
+    ("instant_seconds", |arguments| {
+        let convert = |ticks: i64| ticks.div_euclid(1000) as f64 / 1e3 + ticks.rem_euclid(1000) as f64 / 1e6;
+        Ok(Arc::new(arguments.get_primitive::<Int64Type>(0)?.unary::<_, Float64Type>(convert)))
+    }),
     ("last_day", |arguments| {
         map_dates(arguments, |date| {
             Some(i64::from(get_month_start(get_month_number(date) + 1)?.to_epoch_days() - 1) * MICROSECONDS_PER_DAY)
@@ -36,11 +42,17 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
 
 fn divide_ticks(arguments: &Arguments) -> Result<ArrayRef> {
     let ticks = arguments.get_primitive::<Int64Type>(0)?;
-    Ok(Arc::new(match arguments.get_constant_integer(1)? {
-        // Division by a literal compiles to a multiplication.
-        1000 => ticks.unary::<_, Int64Type>(|value| value.div_euclid(1000)),
-        divisor => ticks.unary(|value| value.div_euclid(divisor)),
-    }))
+    let divisor = arguments.get_divisor(1).ok_or_else(|| internal_datafusion_err!("the divisor must be above 1"))?;
+    Ok(Arc::new(ticks.unary::<_, Int64Type>(|value| divisor.divide_flooring(value))))
+}
+
+/// Returns the shift that `convert` applies to all of `ticks`, if they are so close that it is the same at both ends.
+fn find_common_shift(ticks: &Int64Array, ticks_per_second: i64, convert: impl Fn(i64) -> Option<i64>) -> Option<i64> {
+    let (first, last) = (min(ticks)?, max(ticks)?);
+    let shift = convert(first)? - first;
+    // No zone has changed its offset twice within three days.
+    let is_close = last.abs_diff(first) < 3 * (SECONDS_PER_DAY * ticks_per_second) as u64;
+    (is_close && convert(last)? - last == shift).then_some(shift)
 }
 
 /// Takes a timestamp and the name of a zone, which may differ between rows.
@@ -49,6 +61,11 @@ fn shift_zone(arguments: &Arguments, convert: impl Fn(&Zone, i64, i64) -> Option
     if let Ok(name) = arguments.get_constant_string(1) {
         let zone = Zone::parse(name)?;
         let ticks = arguments.get_primitive::<Int64Type>(0)?;
+        if let Some(shift) =
+            find_common_shift(&ticks, ticks_per_second, |value| convert(&zone, value, ticks_per_second))
+        {
+            return Ok(Arc::new(ticks.unary::<_, Int64Type>(|value| value.wrapping_add(shift))));
+        }
         // Neighboring rows usually fall in the same second, and so have the same offset.
         let last_shift = Cell::new((0..0, 0));
         let shift = |ticks: i64| {

@@ -73,6 +73,11 @@ impl KeyClass {
         self.keys.iter().find(|(input, _)| inputs >> input & 1 == 1).map(|(_, key)| key)
     }
 
+    /// If so, one equality at each join equates all keys below it.
+    fn has_one_key_per_input(&self) -> bool {
+        self.keys.iter().unique().map(|(input, _)| input).all_unique()
+    }
+
     fn contains(&self, expr: &Expr) -> bool {
         self.keys.iter().any(|(_, key)| key == expr)
     }
@@ -184,6 +189,9 @@ impl JoinGraph {
             .conditions
             .iter()
             .map(|condition| (self.find_inputs(condition), find_class(condition), condition.clone()))
+            .filter(|(inputs, class, _)| {
+                inputs.is_power_of_two() || class.is_none_or(|class| !classes[class].has_one_key_per_input())
+            })
             .collect_vec();
         let create_leaf =
             |(index, plan): (usize, _)| Subtree { plan, inputs: 1 << index, row_count: estimates[index].row_count };
