@@ -18,7 +18,6 @@ QUERIES = {
 }
 # The error message of each query that uses a construct which docs/sql.md lists as refused.
 REFUSALS = {
-    "bars/exponential_moving_average_recursive": "WITH RECURSIVE",
     "volatility/autocorrelation_by_lag": "the count in lag must be a constant",
 }
 

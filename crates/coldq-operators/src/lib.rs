@@ -17,6 +17,7 @@ mod key_interner;
 mod key_table;
 mod packed_sort;
 mod presorted;
+pub mod recursive_union;
 mod specialize;
 mod spill;
 mod time_encoding;
@@ -44,6 +45,8 @@ pub const NODE_CODECS: &[&dyn NodeCodec] = &[
     OperatorCodec::<capture::CaptureColumns>::INSTANCE,
     OperatorCodec::<capture::ReadCapturedColumns>::INSTANCE,
     OperatorCodec::<cells::RouteToCells>::INSTANCE,
+    OperatorCodec::<recursive_union::RecursionInput>::INSTANCE,
+    OperatorCodec::<recursive_union::RecursiveUnion>::INSTANCE,
     OperatorCodec::<window::AppendTaskIndex>::INSTANCE,
     OperatorCodec::<window::KeepTopRows>::INSTANCE,
     OperatorCodec::<window::ReadBoundaryRows>::INSTANCE,

@@ -21,6 +21,7 @@ use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJo
 use datafusion::physical_plan::limit::{GlobalLimitExec, LocalLimitExec};
 use datafusion::physical_plan::materialized_cte::{MaterializedCteExec, MaterializedCteScanExec};
 use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::union::UnionExec;
 use datafusion::physical_plan::unnest::UnnestExec;
@@ -127,6 +128,8 @@ impl Distributor {
             self.distribute_top_rows(node, operator)
         } else if let Some(join) = node.downcast_ref::<AsofJoinExec>() {
             self.distribute_asof_join(join, demand)
+        } else if let Some(query) = node.downcast_ref::<RecursiveQueryExec>() {
+            self.distribute_recursion(query)
         } else if node.is::<UnionExec>() {
             self.distribute_union(node, demand)
         } else if node.is::<MaterializedCteExec>() {

@@ -19,6 +19,7 @@ mod join;
 mod join_inputs;
 mod quantile;
 mod query;
+mod recursion;
 mod relation;
 mod row_pipeline;
 mod scan;

@@ -8,10 +8,42 @@ use datafusion::sql::sqlparser::ast::{self, MacroDefinition, Set, Statement};
 use crate::kernels::calendar::Zone;
 use crate::parser::VARIABLE_MARKER;
 
+/// DuckDB's settings that change no result. They have no meaning here, and are accepted so that scripts run unchanged.
+const RESOURCE_SETTINGS: &[&str] =
+    &["enable_progress_bar", "max_memory", "memory_limit", "preserve_insertion_order", "temp_directory", "threads"];
+
 #[derive(Debug)]
-pub(crate) struct Macro {
-    pub parameters: Vec<String>,
-    pub body: ast::Expr,
+pub(crate) struct Macro<Body> {
+    pub parameters: Vec<ast::MacroArg>,
+    pub body: Body,
+}
+
+impl<Body> Macro<Body> {
+    /// Returns the value of each parameter. The last of `values` have `names`.
+    pub fn match_arguments<T: Clone>(
+        &self,
+        name: &str,
+        values: &[T],
+        names: &[String],
+        mut bind_default: impl FnMut(&ast::Expr) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        let (positional, named) = values.split_at(values.len() - names.len());
+        let is_named = |parameter: &ast::MacroArg, name: &String| parameter.name.value.eq_ignore_ascii_case(name);
+        let Some(rest) = self.parameters.get(positional.len()..) else {
+            return plan_err!("macro `{name}` takes {} arguments, not {}", self.parameters.len(), values.len());
+        };
+        if let Some(unknown) = names.iter().find(|name| !rest.iter().any(|parameter| is_named(parameter, name))) {
+            return plan_err!("macro `{name}` has no remaining parameter `{unknown}`");
+        }
+        let find_value = |parameter: &ast::MacroArg| match names.iter().position(|name| is_named(parameter, name)) {
+            Some(index) => Ok(named[index].clone()),
+            None => match &parameter.default_expr {
+                Some(default) => bind_default(default),
+                None => plan_err!("macro `{name}` takes {} arguments, not {}", self.parameters.len(), values.len()),
+            },
+        };
+        positional.iter().cloned().map(Ok).chain(rest.iter().map(find_value)).collect()
+    }
 }
 
 /// A temporary table or view, which is bound like a common table expression.
@@ -26,7 +58,8 @@ pub(crate) struct TemporaryTable {
 pub(crate) struct Definitions {
     pub time_zone: Option<&'static str>,
     pub variables: BTreeMap<String, ast::Expr>,
-    pub macros: BTreeMap<String, Macro>,
+    pub macros: BTreeMap<String, Macro<ast::Expr>>,
+    pub table_macros: BTreeMap<String, Macro<ast::Query>>,
     pub tables: Vec<TemporaryTable>,
 }
 
@@ -35,6 +68,11 @@ impl Definitions {
     /// may follow a table, which must not see it.
     pub fn add_statement(&mut self, statement: Statement) -> Result<()> {
         match statement {
+            Statement::Set(Set::SingleAssignment { variable, .. })
+                if variable.0.len() == 1 && RESOURCE_SETTINGS.contains(&&*get_name(&variable)) =>
+            {
+                Ok(())
+            }
             Statement::Set(_) if !self.tables.is_empty() => not_impl_err!("SET after a temporary table or view"),
             Statement::Set(Set::SetTimeZone { value, .. }) => self.set_time_zone(&value),
             Statement::Set(Set::SingleAssignment { variable, mut values, .. }) if values.len() == 1 => {
@@ -48,11 +86,14 @@ impl Definitions {
                     }
                 }
             }
-            Statement::CreateMacro { name, args, definition: MacroDefinition::Expr(body), .. }
-                if args.iter().flatten().all(|parameter| parameter.default_expr.is_none()) =>
-            {
-                let parameters = args.into_iter().flatten().map(|parameter| parameter.name.value).collect();
-                insert_once(&mut self.macros, get_name(&name), Macro { parameters, body })
+            Statement::CreateMacro { name, args, definition, .. } => {
+                let (name, parameters) = (get_name(&name), args.unwrap_or_default());
+                match definition {
+                    MacroDefinition::Expr(body) => insert_once(&mut self.macros, name, Macro { parameters, body }),
+                    MacroDefinition::Table(body) => {
+                        insert_once(&mut self.table_macros, name, Macro { parameters, body: *body })
+                    }
+                }
             }
             Statement::CreateView(view) if view.temporary && view.columns.is_empty() => {
                 self.add_table(&view.name, *view.query)
@@ -64,8 +105,8 @@ impl Definitions {
             }
             Statement::Query(_) => plan_err!("the SQL text has several queries; `coldq shell < FILE` runs a script"),
             _ => not_impl_err!(
-                "this statement before the query; expected SET TimeZone, SET VARIABLE, CREATE MACRO name(parameters) AS \
-                 expression, or CREATE TEMP TABLE or VIEW name AS query"
+                "this statement before the query; expected SET TimeZone, SET VARIABLE, CREATE MACRO, or CREATE TEMP \
+                 TABLE or VIEW name AS query"
             ),
         }
     }

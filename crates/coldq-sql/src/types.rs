@@ -238,8 +238,21 @@ pub(crate) fn format_type(data_type: &DataType) -> String {
 
 /// Resolves a type name such as `DECIMAL(18,4)`, `int[]` or `TIMESTAMP WITH TIME ZONE`.
 pub(crate) fn parse_type(text: &str) -> Result<DataType> {
-    if let Some(element_text) = text.strip_suffix("[]") {
+    // An array of a fixed length is a list.
+    if let Some((element_text, _)) = text.strip_suffix(']').and_then(|text| text.rsplit_once('[')) {
         return Ok(create_list_type(parse_type(element_text)?));
+    }
+    if let Some(fields) = text.strip_prefix("STRUCT(").and_then(|text| text.strip_suffix(')')) {
+        let mut depth = 0;
+        let fields = fields.split(|character| {
+            depth += i32::from(character == '(') - i32::from(character == ')');
+            character == ',' && depth == 0
+        });
+        let parse_field = |field: &str| match field.trim().split_once(' ') {
+            Some((name, type_text)) => Ok((name.trim_matches('"').to_owned(), parse_type(type_text)?)),
+            None => plan_err!("each field of {text} needs a name and a type"),
+        };
+        return Ok(create_struct_type(fields.map(parse_field).collect::<Result<Vec<_>>>()?));
     }
     let lowercase_text = text.to_lowercase();
     let (name, modifiers) = lowercase_text.trim_end_matches(')').split_once('(').unwrap_or((&lowercase_text, ""));

@@ -37,12 +37,13 @@ async fn run_query(sql: &str, tables: &Tables, options: &SqlOptions) -> Result<R
     execute_query(plan_query(sql, tables, options).await?).await
 }
 
-/// Runs a query as a worker would: from its serialized plan. ASOF joins and materialized common table expressions
+/// Runs a query as a worker would: from its serialized plan. ASOF joins and materialized or recursive
+/// common table expressions
 /// are serialized by the distributed planner instead.
 async fn execute_query(PlannedQuery { mut plan, column_names, time_zone }: PlannedQuery) -> Result<RecordBatch> {
     let context = create_task_context(SessionConfig::new(), Arc::default(), &time_zone);
     let description = displayable(&*plan).indent(false).to_string();
-    if !description.contains("AsofJoin") && !description.contains("MaterializedCte") {
+    if !["AsofJoin", "MaterializedCte", "RecursiveQuery"].iter().any(|name| description.contains(name)) {
         plan = physical_plan_from_bytes(&physical_plan_to_bytes(plan)?, &context)?;
     }
     let batch = concat_batches(&plan.schema(), &collect(plan, context).await?)?;
@@ -156,6 +157,8 @@ async fn statements_other_than_queries_are_answered_or_refused() -> Result<()> {
              SELECT count(*), sum(n) FROM a, b",
             "9, 18",
         ),
+        ("SET threads = 4; CREATE MACRO f(x, y := 10) AS x * y; SELECT f(2), f(2, y := 3), f(2, 4)", "20, 6, 8"),
+        ("CREATE MACRO early(n) AS TABLE FROM trades WHERE id < n; SELECT count(early.id) FROM early(2 + 2)", "3"),
         ("SHOW TABLES", "quotes; sample; symbols; trades"),
         ("DESCRIBE SELECT 1.5 AS x", "x, DECIMAL(2,1), YES, NULL, NULL, NULL"),
         (
@@ -170,7 +173,10 @@ async fn statements_other_than_queries_are_answered_or_refused() -> Result<()> {
     for (sql, expected_message) in [
         ("", "no statement"),
         ("DELETE FROM trades", "DELETE"),
-        ("SET threads = 1; SELECT 1", "SET TimeZone"),
+        ("SET default_order = 'DESC'; SELECT 1", "SET TimeZone"),
+        ("CREATE OR REPLACE VIEW a AS SELECT 1; FROM a", "CREATE TEMP TABLE"),
+        ("CREATE MACRO f(x) AS TABLE FROM f(x); FROM f(1)", "limit of 100 nested macros"),
+        ("CREATE MACRO f(x, y := 1) AS x + y; SELECT f(1, z := 2)", "no remaining parameter `z`"),
         ("SET TimeZone = 'Nowhere'; SELECT 1", "unknown time zone"),
         ("CREATE TABLE a AS SELECT 1; FROM a", "CREATE TEMP TABLE"),
         ("SET VARIABLE a = 1; SET VARIABLE a = 2; SELECT 1", "defined twice"),

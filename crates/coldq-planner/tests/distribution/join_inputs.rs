@@ -109,3 +109,22 @@ async fn a_self_join_whose_rows_exceed_memory_reads_them_again() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn an_aggregation_skips_the_groups_that_a_small_side_cannot_match() -> Result<()> {
+    let mut database = create_database().await?;
+    database.add_random_table("wide", 20_000, 5000).await?;
+    let totals = "(SELECT key, sum(value) AS total FROM wide GROUP BY key) w";
+    for sql in [
+        format!("SELECT d.id, total FROM dimension d JOIN {totals} USING (key) WHERE d.id IN (1, 2)"),
+        format!("SELECT d.id, total FROM {totals} RIGHT JOIN dimension d ON d.key = w.key WHERE d.id > 2"),
+        "SELECT id, (SELECT count(*) FROM wide w WHERE w.key = d.key) FROM dimension d WHERE id > 2".to_owned(),
+    ] {
+        database.check_query(&sql).await?;
+        let exchanged_row_count = database.count_rows(&sql, WIDE_PLAN).await?.exchanged;
+        assert!(exchanged_row_count < 500, "{sql}\nexchanged_row_count={exchanged_row_count}");
+    }
+    let sql = format!("SELECT count(*) FROM {totals} LEFT JOIN (FROM dimension WHERE id = 1) d USING (key)");
+    assert!(database.count_rows(&sql, WIDE_PLAN).await?.exchanged > 4000);
+    Ok(())
+}

@@ -71,9 +71,11 @@ async fn joins_of_every_type_and_size_emit_each_row_once() -> Result<()> {
                 .push(format!("SELECT id FROM {left} WHERE key {condition} (SELECT id FROM {right} WHERE id % 2 = 0)"));
         }
         for condition in ["EXISTS", "NOT EXISTS", "value < 100 OR EXISTS"] {
-            queries.push(format!(
-                "SELECT id FROM {left} a WHERE {condition} (SELECT 1 FROM {right} b WHERE a.key = b.key)"
-            ));
+            for filter in ["true", "a.value < b.value"] {
+                queries.push(format!(
+                    "SELECT id FROM {left} a WHERE {condition} (SELECT 1 FROM {right} b WHERE a.key = b.key AND {filter})"
+                ));
+            }
         }
     }
     check_queries(&queries).await
@@ -183,4 +185,19 @@ async fn joins_sorts_and_aggregates_spill_beyond_the_memory_limit() -> Result<()
         assert!(rows == expected_rows, "{sql}: first row {}, expected {}", rows[0], expected_rows[0]);
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn a_recursive_table_iterates_over_distributed_inputs() -> Result<()> {
+    check_queries(&[
+        "WITH RECURSIVE t(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM t WHERE n < 3000) SELECT count(*), sum(n) FROM t",
+        "WITH RECURSIVE t(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM t) SELECT * FROM t LIMIT 5",
+        "WITH RECURSIVE t(id) AS (SELECT key FROM small UNION SELECT key FROM t JOIN large USING (id)) FROM t",
+        "WITH RECURSIVE t(id, depth) AS (
+             SELECT id, 0 FROM medium WHERE value < 100
+             UNION ALL SELECT min(key), max(depth) + 1 FROM t JOIN large USING (id) WHERE depth < 4 GROUP BY name)
+         SELECT a.depth, count(*) FROM t a JOIN t b USING (id) GROUP BY 1",
+        "WITH RECURSIVE t(id) AS (SELECT id FROM empty UNION ALL SELECT id + 1 FROM t) FROM t",
+    ])
+    .await
 }

@@ -7,7 +7,7 @@ use super::function_call::split_function_name;
 
 /// Function names that DuckDB quotes because they are keywords.
 const QUOTED_FUNCTIONS: &[&str] = &[
-    "day", "first", "hour", "last", "left", "minute", "mode", "month", "nullif", "quarter", "replace", "right",
+    "day", "first", "hour", "if", "last", "left", "minute", "mode", "month", "nullif", "quarter", "replace", "right",
     "second", "week", "year",
 ];
 
@@ -27,22 +27,52 @@ pub(super) fn get_column_name(expr: &Expr) -> String {
         }
         Expr::UnaryOp { op: UnaryOperator::Not, expr: operand } => format!("(NOT {})", name(operand)),
         Expr::BinaryOp { left, op: BinaryOperator::NotEq, right } => format!("({} != {})", name(left), name(right)),
+        Expr::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => {
+            let (mut first, mut operands) = (expr, Vec::new());
+            while let Expr::BinaryOp { left, op: inner_op, right } = first
+                && inner_op == op
+            {
+                operands.push(name(right));
+                first = left;
+            }
+            format!("({} {op} {})", name(first), operands.iter().rev().join(&format!(" {op} ")))
+        }
         Expr::BinaryOp { left, op, right } => format!("({} {op} {})", name(left), name(right)),
         Expr::IsNull(value) => format!("({} IS NULL)", name(value)),
         Expr::IsNotNull(value) => format!("({} IS NOT NULL)", name(value)),
-        Expr::Between { expr: value, negated: false, low, high } => {
-            format!("({} BETWEEN {} AND {})", name(value), name(low), name(high))
+        Expr::IsDistinctFrom(left, right) => format!("({} IS DISTINCT FROM {})", name(left), name(right)),
+        Expr::IsNotDistinctFrom(left, right) => format!("({} IS NOT DISTINCT FROM {})", name(left), name(right)),
+        Expr::Between { expr: value, negated, low, high } => {
+            let condition = format!("({} BETWEEN {} AND {})", name(value), name(low), name(high));
+            if *negated { format!("(NOT {condition})") } else { condition }
         }
         Expr::InList { expr: value, list, negated } => {
             format!("({} {}IN ({}))", name(value), prefix_not(*negated), join_names(list))
         }
-        Expr::Like { negated: false, expr: text, pattern, .. } => format!("({} ~~ {})", name(text), name(pattern)),
+        Expr::Like { negated, expr: text, pattern, .. } | Expr::ILike { negated, expr: text, pattern, .. } => {
+            let (prefix, suffix) =
+                (if *negated { "!" } else { "" }, if matches!(expr, Expr::ILike { .. }) { "*" } else { "" });
+            format!("({} {prefix}~~{suffix} {})", name(text), name(pattern))
+        }
+        Expr::Tuple(fields) => format!("\"row\"({})", join_names(fields)),
+        Expr::Trim { trim_where: None, trim_what: None, expr: text, trim_characters: None } => {
+            format!("\"trim\"({})", name(text))
+        }
+        Expr::Interval(ast::Interval { value, leading_field: Some(unit), .. }) => {
+            let unit = unit.to_string().to_lowercase();
+            let (unit, count) = (unit.trim_end_matches('s'), format!("CAST({} AS DOUBLE)", name(value)));
+            match unit {
+                "second" | "millisecond" => format!("to_{unit}s({count})"),
+                "hour" | "minute" | "microsecond" => format!("to_{unit}s(CAST(trunc({count}) AS BIGINT))"),
+                _ => format!("to_{unit}s(CAST(trunc({count}) AS INTEGER))"),
+            }
+        }
         Expr::Cast { kind, expr: value, data_type, .. } => {
             let prefix = if *kind == ast::CastKind::TryCast { "TRY_" } else { "" };
             format!("{prefix}CAST({} AS {})", name(value), get_type_name(data_type))
         }
         Expr::TypedString(literal) => format!("CAST({} AS {})", literal.value, get_type_name(&literal.data_type)),
-        Expr::Interval(interval) if interval.leading_field.is_none() => format!("CAST({} AS INTERVAL)", interval.value),
+        Expr::Interval(interval) => format!("CAST({} AS INTERVAL)", interval.value),
         Expr::Extract { field, expr: value, .. } => format!("date_part('{field}', {})", name(value)),
         Expr::Substring { expr: text, substring_from, substring_for, shorthand, .. } => {
             let start = substring_from.as_deref().map_or_else(|| "1".to_owned(), name);
@@ -53,10 +83,14 @@ pub(super) fn get_column_name(expr: &Expr) -> String {
         Expr::Ceil { expr: value, .. } => format!("ceil({})", name(value)),
         Expr::AtTimeZone { timestamp, time_zone } => format!("timezone({}, {})", name(time_zone), name(timestamp)),
         Expr::Array(array) => format!("list_value({})", join_names(&array.elem)),
-        Expr::Case { operand: None, conditions, else_result, .. } => {
+        Expr::Case { operand, conditions, else_result, .. } => {
+            let name_condition = |condition| match operand {
+                Some(operand) => format!("({} = {})", name(operand), name(condition)),
+                None => name(condition),
+            };
             let mut branches = conditions
                 .iter()
-                .map(|when| format!(" WHEN ({}) THEN ({})", name(&when.condition), name(&when.result)));
+                .map(|when| format!(" WHEN ({}) THEN ({})", name_condition(&when.condition), name(&when.result)));
             format!(
                 "CASE {} ELSE {} END",
                 branches.join(""),
@@ -71,6 +105,8 @@ pub(super) fn get_column_name(expr: &Expr) -> String {
 /// DuckDB normalizes the types that are keywords of its grammar, and echoes the others.
 fn get_type_name(data_type: &ast::DataType) -> String {
     match data_type {
+        ast::DataType::Real => "FLOAT".to_owned(),
+        ast::DataType::DoublePrecision => "DOUBLE".to_owned(),
         ast::DataType::Int(_) => "INTEGER".to_owned(),
         ast::DataType::Timestamp(_, ast::TimezoneInfo::Tz) => "TIMESTAMPTZ".to_owned(),
         ast::DataType::Decimal(digits) | ast::DataType::Numeric(digits) => {
@@ -90,7 +126,7 @@ fn get_call_name(function: &ast::Function) -> String {
     let arguments = list.args.iter().filter_map(format_argument).join(", ");
     let name = match split_function_name(&function.name).0 {
         name if name == "count" && arguments.is_empty() && function.over.is_none() => "count_star".to_owned(),
-        name if name == "coalesce" => name.to_uppercase(),
+        name if name == "coalesce" || name == "ifnull" => "COALESCE".to_owned(),
         name if QUOTED_FUNCTIONS.contains(&name.as_str()) => format!("\"{name}\""),
         name => name,
     };

@@ -105,6 +105,8 @@ impl Scope<'_, '_> {
                 &data_type.to_string(),
                 *kind == ast::CastKind::TryCast,
             ),
+            E::Overlay { expr: text, overlay_what, overlay_from, overlay_for } => self
+                .bind_call("overlay", [&**text, overlay_what, overlay_from].into_iter().chain(overlay_for.as_deref())),
             E::Case { operand, conditions, else_result, .. } => {
                 let operand = operand.as_deref().map(|operand| self.bind_expr(operand)).transpose()?;
                 let mut branches = Vec::new();
@@ -301,6 +303,8 @@ impl Scope<'_, '_> {
             BinaryOperator::PGILikeMatch | BinaryOperator::PGNotILikeMatch => {
                 Ok(negate_if(*operator != BinaryOperator::PGILikeMatch, resolver.match_like(left, right, None, true)?))
             }
+            BinaryOperator::Glob => resolver.match_glob(left, right),
+            BinaryOperator::PGOverlap => self.call_scalar_function("list_has_any", &operands),
             BinaryOperator::AtArrow => self.call_scalar_function("list_has_all", &operands),
             BinaryOperator::ArrowAt => self.call_scalar_function("list_has_all", &[right.clone(), left.clone()]),
             _ => not_impl_err!("the operator {operator}"),
@@ -340,6 +344,14 @@ impl Scope<'_, '_> {
                     let first = self.bind_all(lower_bound)?.pop().unwrap_or(Typed::from_value(1));
                     let last = self.bind_all(upper_bound)?.pop().unwrap_or(Typed::from_value(-1));
                     self.resolver.slice(&value, &first, &last)?
+                }
+                ast::AccessExpr::Subscript(ast::Subscript::Slice {
+                    lower_bound: Some(first),
+                    upper_bound: Some(last),
+                    stride: Some(step),
+                }) => {
+                    let arguments = [vec![value], self.bind_all([first, last, step])?].concat();
+                    self.call_scalar_function("list_slice", &arguments)?
                 }
                 _ => return not_impl_err!("the accessor `{access}`"),
             };

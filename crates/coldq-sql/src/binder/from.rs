@@ -128,6 +128,11 @@ impl Binder<'_> {
     }
 
     pub(super) fn bind_table_factor(&mut self, factor: &TableFactor) -> Result<Relation> {
+        if let TableFactor::Table { name, alias, args: Some(arguments), with_ordinality: false, .. } = factor
+            && let Some(relation) = self.call_table_macro(&split_function_name(name).0, &arguments.args)?
+        {
+            return relation.apply_alias(alias.as_ref());
+        }
         if let (Some(table), TableFactor::Table { alias, .. }) = (FileTable::from_factor(factor)?, factor) {
             let provider = self.tables.get(table.url);
             let provider = provider.ok_or_else(|| plan_datafusion_err!("the files `{}` were not opened", table.url))?;
@@ -137,6 +142,17 @@ impl Binder<'_> {
         }
         if let Some(function) = TableFunction::from_factor(factor) {
             return self.bind_table_function(Relation::create_single_row(), &function);
+        }
+        if let TableFactor::Table { sample: Some(kind), .. } | TableFactor::Derived { sample: Some(kind), .. } = factor
+            && let ast::TableSampleKind::AfterTableAlias(sample) = kind
+            && let Some(quantity) = &sample.quantity
+        {
+            let mut whole_table = factor.clone();
+            if let TableFactor::Table { sample, .. } | TableFactor::Derived { sample, .. } = &mut whole_table {
+                *sample = None;
+            }
+            let relation = self.bind_table_factor(&whole_table)?;
+            return self.sample_relation(relation, &quantity.value);
         }
         match factor {
             TableFactor::Table { name, alias, args: None, version: None, sample: None, with_hints, .. }
@@ -164,6 +180,9 @@ impl Binder<'_> {
             self.charge_expansion(&relation.plan)?;
             return self.rename_columns(relation);
         }
+        if path.last().is_some_and(|schema| is_same_name(&schema.value, "information_schema")) {
+            return self.bind_information_schema(&table_name);
+        }
         let is_in_default_schema =
             path.iter().all(|part| ["main", "memory"].iter().any(|known| is_same_name(known, &part.value)));
         match self.tables.iter().find(|(candidate, _)| is_in_default_schema && is_same_name(candidate, &table_name)) {
@@ -174,7 +193,7 @@ impl Binder<'_> {
         }
     }
 
-    fn scan_table(&mut self, table_name: &str, provider: &Arc<dyn TableProvider>) -> Result<Relation> {
+    pub(super) fn scan_table(&mut self, table_name: &str, provider: &Arc<dyn TableProvider>) -> Result<Relation> {
         let qualifier = TableReference::bare(self.create_column(table_name).name);
         let scan = LogicalPlanBuilder::scan(qualifier, provider_as_source(Arc::clone(provider)), None)?.build()?;
         let (mut columns, mut definitions) = (Vec::new(), Vec::new());

@@ -114,8 +114,7 @@ impl Scope<'_, '_> {
         if function.filter.is_none()
             && !call.is_distinct
             && call.order_by.is_empty()
-            && call.argument_names.is_empty()
-            && let Some(value) = self.call_defined_macro(&call.name, &call.arguments)?
+            && let Some(value) = self.call_defined_macro(&call)?
         {
             return Ok(value);
         }
@@ -132,6 +131,16 @@ impl Scope<'_, '_> {
             ("struct_insert", [value, fields @ ..]) if fields.len() == call.argument_names.len() => {
                 let new_fields = call.argument_names.into_iter().zip(fields.iter().cloned());
                 self.resolver.create_struct(self.resolver.list_fields(value)?.into_iter().chain(new_fields).collect())
+            }
+            ("struct_update", [value, updates @ ..]) if updates.len() == call.argument_names.len() => {
+                let mut fields = self.resolver.list_fields(value)?;
+                for (name, update) in call.argument_names.into_iter().zip(updates.iter().cloned()) {
+                    match fields.iter_mut().find(|(existing, _)| super::is_same_name(existing, &name)) {
+                        Some(field) => *field = (name, update),
+                        None => fields.push((name, update)),
+                    }
+                }
+                self.resolver.create_struct(fields)
             }
             ("unnest", [value, is_recursive]) if call.argument_names == ["recursive"] => {
                 let is_recursive = self.resolver.require_integer(is_recursive, "recursive")? != 0;
@@ -188,6 +197,9 @@ impl Scope<'_, '_> {
                         && let [selector] = selectors.args.as_slice() =>
                 {
                     call.arguments.extend(self.select_columns(selector)?.into_iter().map(|(column, _)| column.value));
+                }
+                FunctionArg::Unnamed(_) if !call.argument_names.is_empty() => {
+                    return plan_err!("in `{}`, the argument `{argument}` follows a named one", call.name);
                 }
                 FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => call.arguments.push(self.bind_expr(value)?),
                 FunctionArg::Unnamed(FunctionArgExpr::Wildcard) if call.name == "count" && !call.is_distinct => {}

@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::ast::{self, LambdaFunction};
 use datafusion_proto::bytes::Serializeable;
 
 use super::scope::Scope;
-use super::{ScopeColumn, check_count};
+use super::{Binder, ScopeColumn, check_count};
 use crate::functions::Typed;
 use crate::parser::COMPREHENSION_MARKER;
 use crate::types::{BIGINT, BOOLEAN, create_list_type, get_element_type};
@@ -61,6 +61,15 @@ fn transform_list(list: &Typed, body: &Typed, parameters: &[Typed]) -> Result<Ty
         std::slice::from_ref(list),
         create_list_type(body.data_type.clone()),
     )
+}
+
+impl Binder<'_> {
+    /// The caller decrements `expansion_depth` when it has bound the body.
+    pub(super) fn enter_expansion(&mut self) -> Result<()> {
+        self.charge_operators(1)?;
+        self.expansion_depth += 1;
+        check_count("nested macros and lambdas", self.expansion_depth, MAX_EXPANSION_DEPTH)
+    }
 }
 
 impl Scope<'_, '_> {
@@ -149,9 +158,7 @@ impl Scope<'_, '_> {
         names: impl Iterator<Item = &'n str>,
         values: &[Typed],
     ) -> Result<Typed> {
-        self.binder.charge_operators(1)?;
-        self.binder.expansion_depth += 1;
-        check_count("nested macros and lambdas", self.binder.expansion_depth, MAX_EXPANSION_DEPTH)?;
+        self.binder.enter_expansion()?;
         let outer_count = self.parameters.len();
         self.parameters.extend(names.zip(values).map(|(name, value)| ScopeColumn::new(name, value.clone())));
         let result = self.bind_expr(body);

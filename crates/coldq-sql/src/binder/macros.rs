@@ -1,9 +1,14 @@
 //! Functions that are defined in SQL: built-in ones, and the macros and variables of the text.
 
+use std::ops::ControlFlow;
+
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, plan_err};
+use datafusion::sql::sqlparser::ast;
 
+use super::function_call::BoundCall;
 use super::scope::Scope;
+use super::{Binder, Relation, is_same_name};
 use crate::functions::Typed;
 use crate::parser::parse_expression;
 
@@ -58,22 +63,106 @@ const MACROS: &[(&[&str], &[&str], &str)] = &[
     ),
     (&["timezone_hour"], &["t"], "(epoch(t::TIMESTAMP) - epoch(t))::BIGINT // 3600"),
     (&["timezone_minute"], &["t"], "(epoch(t::TIMESTAMP) - epoch(t))::BIGINT // 60 % 60"),
+    (
+        &["#zip_doubles"],
+        &["a", "b"],
+        "if(len(a) = len(b) AND list_count(a) + list_count(b) = 2 * len(a), list_zip(a::DOUBLE[], b::DOUBLE[]), \
+         if(a IS NULL OR b IS NULL, NULL, error('two vectors must have the same length and no NULLs')))",
+    ),
+    (&["#sum_vector"], &["a"], "if(len(a) = 0, 0, list_sum(a))"),
+    (
+        &["list_dot_product", "list_inner_product"],
+        &["a", "b"],
+        "\"#sum_vector\"([p[1] * p[2] FOR p IN \"#zip_doubles\"(a, b)])",
+    ),
+    (&["list_negative_dot_product", "list_negative_inner_product"], &["a", "b"], "-list_dot_product(a, b)"),
+    (&["list_distance"], &["a", "b"], "sqrt(\"#sum_vector\"([(p[1] - p[2]) ^ 2 FOR p IN \"#zip_doubles\"(a, b)]))"),
+    (&["#clamp_cosine"], &["x"], "CASE WHEN x > 1 AND NOT isnan(x) THEN 1 WHEN x < -1 THEN -1 ELSE x END"),
+    (
+        &["list_cosine_similarity"],
+        &["a", "b"],
+        "\"#clamp_cosine\"(list_dot_product(a, b) / sqrt(list_sum([x ^ 2 FOR x IN a]) * list_sum([x ^ 2 FOR x IN b])))",
+    ),
+    (&["list_cosine_distance"], &["a", "b"], "1 - list_cosine_similarity(a, b)"),
+    (
+        &["list_slice"],
+        &["a", "first", "last", "step"],
+        "CASE WHEN step > 0 THEN list_filter(a[first:last], lambda x, i: (i - 1) % step = 0) \
+         WHEN step < 0 THEN list_filter(list_reverse(a[last:first]), lambda x, i: (i - 1) % step = 0) \
+         WHEN step = 0 THEN error('the step of a slice must not be zero') END",
+    ),
+    (&["list_sem"], &["a"], "list_stddev_pop(a) / sqrt(list_count(a))"),
+    (
+        &["list_bit_and"],
+        &["a"],
+        "list_reduce([x FOR x IN a IF x NOTNULL], lambda result, x: result & x, list_any_value(a))",
+    ),
+    (
+        &["list_bit_or"],
+        &["a"],
+        "list_reduce([x FOR x IN a IF x NOTNULL], lambda result, x: result | x, list_any_value(a))",
+    ),
+    (&["grade_up"], &["a"], "list_grade_up(a)"),
+    (&["map_contains_value"], &["m", "v"], "v IN map_values(m)"),
+    (
+        &["approx_top_k"],
+        &["x", "k"],
+        "[e[2] FOR e IN list_sort([(-e.value::BIGINT, e.key) FOR e IN map_entries(histogram(x))])][:k]",
+    ),
+    (&["regexp_split_to_table"], &["s", "pattern"], "unnest(regexp_split_to_array(s, pattern))"),
+    (&["regexp_escape"], &["s"], r"regexp_replace(s, '([[:ascii:]--[:word:]])', '\\\1', 'g')"),
+    (&["overlay"], &["s", "part", "start", "count"], "substr(s, 1, start - 1) || part || substr(s, start + count)"),
+    (&["overlay"], &["s", "part", "start"], "substr(s, 1, start - 1) || part || substr(s, start + length(part))"),
+    (&["julian"], &["t"], "epoch(t::TIMESTAMP) / 86400 + 2440588"),
+    (&["era"], &["t"], "(year(t) > 0)::BIGINT"),
     (&["bit_length"], &["s"], "strlen(s) * 8"),
 ];
 
-impl Scope<'_, '_> {
-    /// Returns `None` unless the text defines a macro `name`.
-    pub fn call_defined_macro(&mut self, name: &str, arguments: &[Typed]) -> Result<Option<Typed>> {
-        let Some(definition) = self.binder.definitions.macros.get(name) else { return Ok(None) };
-        if definition.parameters.len() != arguments.len() {
-            return plan_err!(
-                "macro `{name}` takes {} arguments, not {}",
-                definition.parameters.len(),
-                arguments.len()
-            );
+impl Binder<'_> {
+    /// Returns `None` unless the text defines a table macro `name`. Its arguments must not read columns.
+    pub(super) fn call_table_macro(&mut self, name: &str, arguments: &[ast::FunctionArg]) -> Result<Option<Relation>> {
+        let Some(definition) = self.definitions.table_macros.get(name) else { return Ok(None) };
+        let (mut values, mut names) = (Vec::new(), Vec::new());
+        for argument in arguments {
+            values.push(match argument {
+                ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(value)) if names.is_empty() => value.clone(),
+                ast::FunctionArg::Named { name, arg: ast::FunctionArgExpr::Expr(value), .. } => {
+                    names.push(name.value.clone());
+                    value.clone()
+                }
+                _ => return plan_err!("`{argument}` is not a valid argument of macro `{name}`"),
+            });
         }
-        self.bind_with_parameters(&definition.body, definition.parameters.iter().map(String::as_str), arguments)
-            .map(Some)
+        let values = definition.match_arguments(name, &values, &names, |default| Ok(default.clone()))?;
+        if Scope::new(self, Vec::new()).bind_all(&values)?.iter().any(|value| value.expr.contains_outer()) {
+            return plan_err!("the arguments of table macro `{name}` must not read columns");
+        }
+        let mut body = definition.body.clone();
+        let _ = ast::visit_expressions_mut(&mut body, |expr| {
+            let is_parameter = |parameter: &ast::MacroArg| matches!(&*expr, ast::Expr::Identifier(name) if is_same_name(&name.value, &parameter.name.value));
+            if let Some(index) = definition.parameters.iter().position(is_parameter) {
+                // A bare number in GROUP BY or ORDER BY would be a position.
+                *expr = ast::Expr::Nested(Box::new(values[index].clone()));
+            }
+            ControlFlow::<()>::Continue(())
+        });
+        self.enter_expansion()?;
+        let mut relation = self.bind_query(&body)?;
+        self.expansion_depth -= 1;
+        self.charge_expansion(&relation.plan)?;
+        relation.columns.iter_mut().for_each(|column| column.table_name = Some(name.to_owned()));
+        Ok(Some(relation))
+    }
+}
+
+impl Scope<'_, '_> {
+    /// Returns `None` unless the text defines the macro that `call` names.
+    pub fn call_defined_macro(&mut self, call: &BoundCall) -> Result<Option<Typed>> {
+        let Some(definition) = self.binder.definitions.macros.get(&call.name) else { return Ok(None) };
+        let bind_default = |default: &ast::Expr| self.bind_with_parameters(default, std::iter::empty(), &[]);
+        let values = definition.match_arguments(&call.name, &call.arguments, &call.argument_names, bind_default)?;
+        let names = definition.parameters.iter().map(|parameter| &*parameter.name.value);
+        self.bind_with_parameters(&definition.body, names, &values).map(Some)
     }
 
     fn bind_variable(&mut self, name: &str) -> Result<Typed> {

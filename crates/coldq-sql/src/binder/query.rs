@@ -13,6 +13,7 @@ use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 
 use super::function_call::split_function_name;
+use super::recursion::reads_work_table;
 use super::scope::Scope;
 use super::{Binder, BoundQuery, Relation, ScopeColumn, is_same_name, plan};
 use crate::functions::Typed;
@@ -31,8 +32,10 @@ fn count_references(query: &ast::Query, table_name: &str) -> usize {
 /// Whether two evaluations of `plan` may differ, or one is likely to cost far more than storing its result.
 fn is_worth_materializing(plan: &LogicalPlan) -> bool {
     plan::list_nodes(plan).into_iter().any(|node| {
-        matches!(node, LogicalPlan::Aggregate(_) | LogicalPlan::Limit(_) | LogicalPlan::Window(_))
-            || node.expressions().iter().any(Expr::is_volatile)
+        matches!(
+            node,
+            LogicalPlan::Aggregate(_) | LogicalPlan::Limit(_) | LogicalPlan::Window(_) | LogicalPlan::RecursiveQuery(_)
+        ) || node.expressions().iter().any(Expr::is_volatile)
     })
 }
 
@@ -43,9 +46,7 @@ impl Binder<'_> {
             return not_impl_err!("a clause of `{query}`");
         }
         let common_table_count = self.common_tables.len();
-        for common_table in query.with.iter().flat_map(|with| &with.cte_tables) {
-            self.bind_common_table(common_table, query)?;
-        }
+        self.bind_common_tables(query)?;
         let relation = match (&*query.body, &query.order_by) {
             (ast::SetExpr::Select(select), order_by) => self.bind_select(select, order_by.as_ref())?,
             (body, None) => self.bind_query_body(body)?,
@@ -68,29 +69,38 @@ impl Binder<'_> {
         }
     }
 
-    fn bind_common_table(&mut self, common_table: &ast::Cte, query: &ast::Query) -> Result<()> {
-        let name = &common_table.alias.name.value;
-        if query.with.as_ref().is_some_and(|with| with.recursive) && count_references(&common_table.query, name) > 0 {
-            return not_impl_err!("WITH RECURSIVE");
-        }
-        self.define_table(&common_table.alias, &common_table.query, count_references(query, name))
+    /// Adds the tables of the `WITH` clause of `query` to the scope.
+    pub(super) fn bind_common_tables(&mut self, query: &ast::Query) -> Result<()> {
+        let Some(with) = &query.with else { return Ok(()) };
+        with.cte_tables.iter().try_for_each(|ast::Cte { alias, query: definition, .. }| {
+            let name = &alias.name.value;
+            let own_reference_count = if with.recursive { count_references(definition, name) } else { 0 };
+            let relation = match own_reference_count {
+                0 => self.bind_query(definition)?.apply_alias(Some(alias))?,
+                _ => self.bind_recursive_table(alias, definition)?,
+            };
+            self.define_table(name, relation, count_references(query, name) - own_reference_count)
+        })
     }
 
     /// Binds the temporary tables and views that precede `query`.
     pub(super) fn bind_temporary_tables(&mut self, query: &ast::Query) -> Result<()> {
         let tables = &self.definitions.tables;
         tables.iter().try_for_each(|table| {
-            let readers = tables.iter().map(|table| &table.query).chain([query]);
-            let reference_count = readers.map(|reader| count_references(reader, &table.alias.name.value)).sum();
-            self.define_table(&table.alias, &table.query, reference_count)
+            // A table macro may be called any number of times.
+            let macros = self.definitions.table_macros.values().flat_map(|definition| [&definition.body; 2]);
+            let readers = tables.iter().map(|table| &table.query).chain(macros).chain([query]);
+            let name = &table.alias.name.value;
+            let reference_count = readers.map(|reader| count_references(reader, name)).sum();
+            let relation = self.bind_query(&table.query)?.apply_alias(Some(&table.alias))?;
+            self.define_table(name, relation, reference_count)
         })
     }
 
-    fn define_table(&mut self, alias: &ast::TableAlias, query: &ast::Query, reference_count: usize) -> Result<()> {
-        let name = &alias.name.value;
-        let mut relation = self.bind_query(query)?.apply_alias(Some(alias))?;
+    fn define_table(&mut self, name: &str, mut relation: Relation, reference_count: usize) -> Result<()> {
         if reference_count > 1
             && is_worth_materializing(&relation.plan)
+            && !reads_work_table(&relation.plan)
             && plan::list_outer_references(&relation.plan).is_empty()
         {
             relation = self.rename_columns(relation)?;
@@ -98,9 +108,9 @@ impl Binder<'_> {
             let scan = MaterializedCteScan::new(id, name, Arc::clone(relation.plan.schema()));
             let body =
                 std::mem::replace(&mut relation.plan, LogicalPlan::MaterializedCte(MaterializedCtePlan::Scan(scan)));
-            self.materialized_tables.push((id, name.clone(), body));
+            self.materialized_tables.push((id, name.to_owned(), body));
         }
-        self.common_tables.push((name.clone(), relation));
+        self.common_tables.push((name.to_owned(), relation));
         Ok(())
     }
 

@@ -44,7 +44,11 @@ impl Resolver {
             true => self.calculate_numbers(left, operator, right)?,
             false => self.calculate_times(left, operator, right)?,
         };
-        result.ok_or_else(|| create_mismatch_error(operator.get_kernel_name(), &[left.clone(), right.clone()]))
+        let result =
+            result.ok_or_else(|| create_mismatch_error(operator.get_kernel_name(), &[left.clone(), right.clone()]))?;
+        // As in DuckDB, the other operand of a constant NULL is not evaluated, and so cannot fail.
+        let is_null = left.is_null_literal() || right.is_null_literal();
+        if is_null { Typed::create_null(&result.data_type) } else { Ok(result) }
     }
 
     pub fn negate(&self, value: &Typed) -> Result<Typed> {

@@ -1,12 +1,12 @@
 //! Explicit and implicit casts.
 
-use datafusion::arrow::datatypes::{DataType, TimeUnit};
+use datafusion::arrow::datatypes::{DataType, FieldRef, TimeUnit};
 use datafusion::common::{Result, ScalarValue, plan_datafusion_err, plan_err};
 
 use super::{Resolver, Typed};
 use crate::types::{
     BIGINT, BOOLEAN, DOUBLE, TIME_NS, TIMESTAMP, TIMESTAMP_NS, UTC, VARCHAR, find_common_type, find_result_type,
-    format_type, is_integer, is_zoned, parse_type,
+    format_type, is_integer, is_tuple, is_zoned, parse_type,
 };
 
 impl Resolver {
@@ -33,6 +33,19 @@ impl Resolver {
         match (source, target) {
             (DataType::Null, _) if value.expr.is_volatile() => value.apply("cast", [], target.clone()),
             (DataType::Null, _) => Typed::create_null(target),
+            // Named fields are matched by name.
+            (DataType::Struct(source_fields), DataType::Struct(fields))
+                if !is_tuple(source_fields)
+                    && !is_tuple(fields)
+                    && !source_fields.iter().map(|field| field.name()).eq(fields.iter().map(|field| field.name())) =>
+            {
+                let convert_field = |field: &FieldRef| {
+                    let source = self.extract_element(value, &Typed::from_text(field.name()))?;
+                    Ok((field.name().clone(), self.convert(&source, field.data_type(), is_try)?))
+                };
+                let converted = self.create_struct(fields.iter().map(convert_field).collect::<Result<_>>()?)?;
+                self.keep_if(value.expr.clone().is_not_null(), converted)
+            }
             (Timestamp(_, Some(_)), Time64(TimeUnit::Nanosecond)) => {
                 convert_plainly(&self.convert(value, &TIMESTAMP_NS, is_try)?, &TIME_NS)
             }

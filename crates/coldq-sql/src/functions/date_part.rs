@@ -46,6 +46,11 @@ impl Resolver {
         let get_part = |part: &Typed| part.require_text("a date part");
         Ok(Some(match (name, arguments) {
             (_, [value]) if PART_FUNCTIONS.contains(&name) => self.extract_part(name, value)?,
+            ("date_part" | "datepart", [parts, value]) if parts.data_type.is_nested() => {
+                let extract_field = |name: String| self.extract_named_part(&name, value).map(|part| (name, part));
+                let fields = parts.require_texts("the date parts")?.into_iter().map(extract_field);
+                self.keep_if(value.expr.clone().is_not_null(), self.create_struct(fields.collect::<Result<_>>()?)?)?
+            }
             ("date_part" | "datepart", [part, value]) => self.extract_named_part(&get_part(part)?, value)?,
             ("date_trunc" | "datetrunc", [part, value]) => self.truncate_time(&get_part(part)?, value)?,
             ("date_diff" | "datediff", [part, start, end]) => {

@@ -4,6 +4,8 @@ use datafusion::arrow::compute::SortOptions;
 use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::{Result, ScalarValue, plan_err};
 
+use itertools::Itertools;
+
 use super::{Arithmetic, Resolver, Typed};
 use crate::kernels::list::encode_sort_options;
 use crate::types::{
@@ -23,6 +25,14 @@ impl Resolver {
             }
             ("row", [_, ..]) => {
                 self.create_struct((0..).map(get_tuple_field_name).zip(arguments.iter().cloned()).collect())?
+            }
+            ("struct_concat", [_, ..]) => {
+                let fields =
+                    arguments.iter().map(|value| self.list_fields(value)).collect::<Result<Vec<_>>>()?.concat();
+                if let Some(name) = fields.iter().map(|(name, _)| name.to_lowercase()).duplicates().next() {
+                    return plan_err!("the structs of struct_concat share the field `{name}`");
+                }
+                self.create_struct(fields)?
             }
             ("map", [keys, values]) => {
                 let map_type =

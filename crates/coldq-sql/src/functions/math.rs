@@ -22,9 +22,27 @@ impl Resolver {
                 let take_logarithm = |index: usize| self.call_function("log10", &arguments[index..=index]);
                 self.calculate(&take_logarithm(1)?, Arithmetic::Divide, &take_logarithm(0)?)?
             }
-            ("pow" | "power" | "atan2", [left, right]) => {
-                let kernel = if name == "atan2" { name } else { "pow" };
+            ("pow" | "power" | "atan2" | "nextafter", [left, right]) => {
+                let kernel = if name == "power" { "pow" } else { name };
                 self.coerce_to_double(left)?.apply(kernel, [self.coerce_to_double(right)?], DOUBLE)?
+            }
+            ("signbit", [value]) => {
+                self.compare(&self.coerce_to_double(value)?.relabel(BIGINT)?, Operator::Lt, &Typed::from_value(0_i64))?
+            }
+            ("bit_count", [value]) if value.data_type.is_integer() => {
+                let bit_count = 8 * value.data_type.primitive_width().unwrap_or_default() as i64;
+                let word = if value.data_type == DataType::UInt64 {
+                    value.relabel(BIGINT)?
+                } else {
+                    self.cast(value, &BIGINT)?
+                };
+                self.cast(&word.apply("bit_count", [Typed::from_value(bit_count)], BIGINT)?, &DataType::Int8)?
+            }
+            ("hash", [_, ..]) => {
+                // Hashing NULLs reveals an unsupported type before the query starts.
+                let nulls = arguments.iter().map(|value| Typed::create_null(&value.data_type));
+                Typed::call_kernel(name, nulls.collect::<Result<Vec<_>>>()?, DataType::UInt64)?;
+                Typed::call_kernel(name, arguments.iter().cloned(), DataType::UInt64)?
             }
             ("pi", []) => Typed::from_value(std::f64::consts::PI),
             ("random", []) => Typed::call_kernel("random", [], DOUBLE)?,
@@ -52,6 +70,13 @@ impl Resolver {
             }
             ("round" | "trunc" | "round_even" | "roundbankers", [value, digit_count]) => {
                 let kernel = if name == "roundbankers" { "round_even" } else { name };
+                let value = &self.coerce_to_number(value)?;
+                // The digits decide the type of a rounded decimal.
+                if !value.data_type.is_decimal() && digit_count.expr.as_literal().is_none_or(ScalarValue::is_null) {
+                    return value
+                        .apply(kernel, [self.coerce_to_integer(digit_count)?], value.data_type.clone())
+                        .map(Some);
+                }
                 self.round_number(kernel, value, self.require_integer(digit_count, "the number of digits")?)?
             }
             ("isnan", [value]) => Typed::from_predicate(compare_double(value, Operator::Eq, f64::NAN)?),

@@ -24,6 +24,13 @@ const PLAIN_FUNCTIONS: &[(&[&str], &str, &[DataType], DataType)] = &[
     (&["ends_with", "suffix"], "ends_with", &[VARCHAR, VARCHAR], BOOLEAN),
     (&["strpos", "instr", "position"], "strpos", &[VARCHAR, VARCHAR], BIGINT),
     (&["levenshtein", "editdist3"], "levenshtein", &[VARCHAR, VARCHAR], BIGINT),
+    (&["damerau_levenshtein"], "damerau_levenshtein", &[VARCHAR, VARCHAR], BIGINT),
+    (&["hamming", "mismatches"], "hamming", &[VARCHAR, VARCHAR], BIGINT),
+    (&["jaccard"], "jaccard", &[VARCHAR, VARCHAR], DOUBLE),
+    (&["jaro_similarity"], "jaro_similarity", &[VARCHAR, VARCHAR], DOUBLE),
+    (&["jaro_winkler_similarity"], "jaro_winkler_similarity", &[VARCHAR, VARCHAR], DOUBLE),
+    (&["format_bytes", "formatreadablesize"], "format_bytes", &[BIGINT], VARCHAR),
+    (&["formatreadabledecimalsize"], "format_decimal_bytes", &[BIGINT], VARCHAR),
     (&["substring", "substr"], "substring", &[VARCHAR, BIGINT, BIGINT], VARCHAR),
     (&["left"], "left", &[VARCHAR, BIGINT], VARCHAR),
     (&["right"], "right", &[VARCHAR, BIGINT], VARCHAR),
@@ -104,6 +111,13 @@ impl Resolver {
         let get_group = || rest.first().map_or(Ok(0), |group| self.require_integer(group, "the group index"));
         Ok(Some(match (name, rest) {
             ("regexp_matches" | "regexp_full_match", [] | [_]) => text.apply("regexp_matches", [pattern], BOOLEAN)?,
+            ("regexp_extract", [names] | [names, _]) if names.data_type.is_nested() => {
+                let extract_group = |(group, name): (i64, String)| {
+                    Ok((name, text.apply("regexp_extract", [pattern.clone(), Typed::from_value(group)], VARCHAR)?))
+                };
+                let fields = (1..).zip(names.require_texts("the group names")?).map(extract_group);
+                self.keep_if(text.expr.clone().is_not_null(), self.create_struct(fields.collect::<Result<_>>()?)?)?
+            }
             ("regexp_extract", [] | [_] | [_, _]) => {
                 text.apply(name, [pattern, Typed::from_value(get_group()?)], VARCHAR)?
             }
@@ -119,6 +133,11 @@ impl Resolver {
             }
             _ => return Ok(None),
         }))
+    }
+
+    pub fn match_glob(&self, text: &Typed, pattern: &Typed) -> Result<Typed> {
+        let pattern = Typed::from_text(translate_glob(&pattern.require_text("the pattern of GLOB")?));
+        self.call_function("regexp_full_match", &[text.clone(), pattern, Typed::from_text("s")])
     }
 
     /// The `||` operator.
@@ -151,6 +170,30 @@ impl Resolver {
         let text = Box::new(self.coerce_to_text(text)?.expr);
         Ok(Typed::from_predicate(Expr::Like(Like::new(false, text, Box::new(pattern.expr), None, ignores_case))))
     }
+}
+
+fn translate_glob(pattern: &str) -> String {
+    let (mut translated, mut characters) = (String::new(), pattern.chars().peekable());
+    let escape_character = |character: char| format!("\\x{{{:x}}}", u32::from(character));
+    while let Some(character) = characters.next() {
+        match character {
+            '*' => translated.push_str(".*"),
+            '?' => translated.push('.'),
+            '[' => {
+                translated.push_str(if characters.next_if_eq(&'!').is_some() { "[^" } else { "[" });
+                // A bracket directly after the opening one is a member.
+                translated.extend(characters.next().map(escape_character));
+                while let Some(member) = characters.next_if(|&member| member != ']') {
+                    let is_range = member == '-' && characters.peek() != Some(&']');
+                    translated.push_str(&if is_range { member.into() } else { escape_character(member) });
+                }
+                translated.extend(characters.next());
+            }
+            '\\' => translated.extend(characters.next().map(escape_character)),
+            _ => translated.push_str(&escape_character(character)),
+        }
+    }
+    translated
 }
 
 fn translate_escapes(pattern: &str, escape: char) -> String {

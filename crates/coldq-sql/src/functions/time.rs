@@ -70,6 +70,17 @@ impl Resolver {
             ("age", [start]) => self.call_function("age", &[self.cast(&now, &DATE)?, start.clone()])?,
             ("strftime", [format, time]) if time.data_type.is_temporal() => self.format_time(time, format)?,
             ("strftime", [time, format]) => self.format_time(time, format)?,
+            ("strptime" | "try_strptime", [text, formats]) if formats.data_type.is_nested() => {
+                let formats = formats.require_texts("the formats of strptime")?;
+                let parse_text = |(index, format): (usize, &String)| {
+                    let name = if index + 1 == formats.len() { name } else { "try_strptime" };
+                    self.call_function(name, &[text.clone(), Typed::from_text(format)])
+                };
+                self.coalesce(&formats.iter().enumerate().map(parse_text).collect::<Result<Vec<_>>>()?)?
+            }
+            ("current_setting", [setting]) if setting.require_text("a setting")?.eq_ignore_ascii_case("timezone") => {
+                session_zone
+            }
             ("strptime" | "try_strptime", [text, format]) => {
                 let format = format.require_text("the format of strptime")?;
                 let unit = if format.contains("%n") { TimeUnit::Nanosecond } else { TimeUnit::Microsecond };

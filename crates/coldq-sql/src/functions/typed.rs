@@ -1,5 +1,6 @@
 //! An expression together with its type.
 
+use datafusion::arrow::array::AsArray;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Column, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::simplify::SimplifyContext;
@@ -103,6 +104,18 @@ impl Typed {
             return Ok(value);
         }
         plan_err!("{purpose} must be a constant")
+    }
+
+    /// Returns the strings of a constant list, which must not be empty.
+    pub fn require_texts(&self, purpose: &str) -> Result<Vec<String>> {
+        let texts = match self.require_constant(purpose)? {
+            ScalarValue::List(list) => list
+                .value(0)
+                .as_string_view_opt()
+                .and_then(|texts| texts.iter().map(|text| text.map(str::to_owned)).collect::<Option<Vec<_>>>()),
+            _ => None,
+        };
+        texts.filter(|texts| !texts.is_empty()).map_or_else(|| plan_err!("{purpose} must be a list of strings"), Ok)
     }
 
     pub fn require_text(&self, purpose: &str) -> Result<String> {

@@ -5,9 +5,11 @@ use std::sync::Arc;
 use coldq_operators::DistinctRows;
 use datafusion::arrow::array::{
     Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, Int64Array, IntervalMonthDayNanoArray,
-    ListArray, PrimitiveArray, StringViewArray, make_array,
+    ListArray, PrimitiveArray, Scalar, StringViewArray, make_array, new_null_array,
 };
 use datafusion::arrow::buffer::NullBuffer;
+use datafusion::arrow::compute::kernels::cmp::not_distinct;
+use datafusion::arrow::compute::{filter, interleave};
 use datafusion::arrow::datatypes::{
     ArrowPrimitiveType, DataType, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
 };
@@ -111,6 +113,35 @@ impl<'a> Arguments<'a> {
             values[index] = ColumnarValue::Array(column);
             evaluate(&Arguments::new(&values, row_count, self.return_type))
         })
+    }
+
+    /// Calls `evaluate` once for each distinct value of argument `index`, with that value as a constant. A NULL gives NULL.
+    pub fn map_parameter(&self, index: usize, evaluate: Evaluate) -> Result<ArrayRef> {
+        let parameters = match &self.values[index] {
+            ColumnarValue::Scalar(value) if !value.is_null() => return evaluate(self),
+            _ => self.get_array(index)?,
+        };
+        let (mut results, mut sources) = (vec![new_null_array(self.return_type, 1)], vec![(0, 0); self.row_count]);
+        for row_index in 0..self.row_count {
+            if sources[row_index].0 > 0 || parameters.is_null(row_index) {
+                continue;
+            }
+            let is_selected = not_distinct(&parameters, &Scalar::new(parameters.slice(row_index, 1)))?;
+            let select_rows = |(value_index, value): (usize, &ColumnarValue)| match value {
+                _ if value_index == index => {
+                    ScalarValue::try_from_array(&parameters, row_index).map(ColumnarValue::Scalar)
+                }
+                ColumnarValue::Array(array) => Ok(ColumnarValue::Array(filter(array, &is_selected)?)),
+                constant => Ok(constant.clone()),
+            };
+            let values = self.values.iter().enumerate().map(select_rows).collect::<Result<Vec<_>>>()?;
+            for (result_index, row_index) in is_selected.values().set_indices().enumerate() {
+                sources[row_index] = (results.len(), result_index);
+            }
+            let result = evaluate(&Arguments::new(&values, is_selected.true_count(), self.return_type))?;
+            results.push(relabel_array(&result, self.return_type)?);
+        }
+        Ok(interleave(&results.iter().map(AsRef::as_ref).collect_vec(), &sources)?)
     }
 
     /// Applies `operation` to the first two arguments in one branch-free pass. It returns the result and whether it

@@ -46,6 +46,11 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
         _ => apply_binary_function(arguments, f64::powf),
     }),
     ("atan2", |arguments| apply_binary_function(arguments, f64::atan2)),
+    ("nextafter", |arguments| apply_binary_function(arguments, libm::nextafter)),
+    // Takes an integer and the width of its type in bits.
+    ("bit_count", |arguments| {
+        arguments.map_rows(|row| Ok(Some(i64::from((row.get_integer(0) << (64 - row.get_integer(1))).count_ones()))))
+    }),
     ("gcd", |arguments| arguments.map_rows(|row| Ok(Some(find_gcd(row.get_integer(0), row.get_integer(1)))))),
     ("average", divide_sums),
     ("random", |arguments| Ok(Arc::new(Float64Array::from_iter_values(rand::random_iter().take(arguments.row_count))))),
@@ -71,6 +76,8 @@ pub(crate) const UNARY_FUNCTIONS: &[(&str, UnaryFunction)] = &[
     ("cot", |value| 1.0 / value.tan()),
     ("degrees", f64::to_degrees),
     ("exp", f64::exp),
+    ("gamma", libm::tgamma),
+    ("lgamma", libm::lgamma),
     ("ln", f64::ln),
     ("log10", f64::log10),
     ("log2", f64::log2),

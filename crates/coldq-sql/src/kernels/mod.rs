@@ -13,6 +13,7 @@ pub(crate) mod date_part;
 mod divisor;
 mod extremum;
 mod formatting;
+mod hash;
 mod interval;
 mod lambda;
 pub(crate) mod list;
@@ -50,10 +51,12 @@ type Evaluate = fn(&Arguments) -> Result<ArrayRef>;
 /// them, and sort orders survive them.
 const MONOTONIC_KERNELS: &[&str] =
     &["monotonic_cast", "relabel", "floor_divide", "date_trunc", "time_bucket", "month_bucket", "floor", "ceil"];
+/// Kernels that need their second argument as a constant, but may be called with a column.
+const ROUNDING_KERNELS: &[&str] = &["round", "round_even", "trunc"];
 const VOLATILE_KERNELS: &[&str] = &["random", "error"];
 
 /// Kernels whose arguments may have the type of a bare NULL.
-const UNTYPED_KERNELS: &[&str] = &["cast", "list_value", "list_position", "struct_pack", "sort_key"];
+const UNTYPED_KERNELS: &[&str] = &["cast", "hash", "list_value", "list_position", "struct_pack", "sort_key"];
 
 static KERNELS: LazyLock<HashMap<&'static str, Arc<ScalarUDF>>> = LazyLock::new(|| {
     let tables = [
@@ -61,6 +64,7 @@ static KERNELS: LazyLock<HashMap<&'static str, Arc<ScalarUDF>>> = LazyLock::new(
         cast::KERNELS,
         date_part::KERNELS,
         extremum::KERNELS,
+        hash::KERNELS,
         interval::KERNELS,
         lambda::KERNELS,
         list::KERNELS,
@@ -128,6 +132,7 @@ impl Kernel {
         let arguments = Arguments::new(values, row_count.unwrap_or(1), return_type);
         let result = match arguments.find_only_array().filter(|_| self.is_costly_on_strings) {
             Some((index, column)) => arguments.map_distinct(index, DistinctRows::find_strings(column), self.evaluate),
+            None if ROUNDING_KERNELS.contains(&self.name) => arguments.map_parameter(1, self.evaluate),
             None => (self.evaluate)(&arguments),
         };
         let result = relabel_array(&result?, return_type)?;

@@ -17,12 +17,12 @@ pub(super) const KERNELS: &[(&str, Evaluate)] =
 /// Each pattern matches an escape, a supported placeholder, or the first character of an unsupported one.
 static PRINTF: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
-        r"(?<escape>%%)|%(?<align>-)?(?<sign>\+)?(?<zero>0)?(?<comma>,)?(?<width>[0-9]{1,3})?(\.(?<precision>[0-9]{1,2}))?(?<kind>[dfis])|(?<unsupported>%)",
+        r"(?<escape>%%)|%(?<align>-)?(?<sign>\+)?(?<zero>0)?(?<comma>,)?(?<width>[0-9]{1,3})?(\.(?<precision>[0-9]{1,2}))?(?<kind>[deEfgGiosxX])|(?<unsupported>%)",
     )
 });
 static FORMAT: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
-        r"(?<escape>\{\{|\}\})|\{(?<index>[0-9]{1,3})?(:(?<align>[<>])?(?<sign>\+)?(?<zero>0)?(?<width>[0-9]{1,3})?(?<comma>,)?(\.(?<precision>[0-9]{1,2}))?(?<kind>[dfs])?)?\}|(?<unsupported>\{)",
+        r"(?<escape>\{\{|\}\})|\{(?<index>[0-9]{1,3})?(:((?<fill>[^{}])?(?<align>[<>^]))?(?<sign>\+)?(?<zero>0)?(?<width>[0-9]{1,3})?(?<comma>,)?(\.(?<precision>[0-9]{1,2}))?(?<kind>[bdeEfgGosxX])?)?\}|(?<unsupported>\{)",
     )
 });
 
@@ -64,6 +64,23 @@ fn format_value(placeholder: &Captures, row: &Row, index: usize, data_type: &Dat
     let precision = get_number(placeholder, "precision");
     let mut text = match (data_type, get_text("kind"), precision) {
         (DataType::Int64, "" | "d" | "i", None) => row.get_integer(index).to_string(),
+        (DataType::Int64, kind @ ("b" | "o" | "x" | "X"), None) => {
+            // `printf` shows the bits of a negative number, and `format` its sign.
+            let value = row.get_integer(index);
+            let has_sign = value < 0 && placeholder[0].starts_with('{');
+            let (sign, digits) = if has_sign { ("-", value.unsigned_abs()) } else { ("", value as u64) };
+            match kind {
+                "b" => format!("{sign}{digits:b}"),
+                "o" => format!("{sign}{digits:o}"),
+                "x" => format!("{sign}{digits:x}"),
+                _ => format!("{sign}{digits:X}"),
+            }
+        }
+        (DataType::Float64, kind @ ("e" | "E" | "g" | "G"), _) => {
+            let format = if kind.eq_ignore_ascii_case("e") { format_scientific } else { format_significant };
+            let text = format(row.get_double(index), precision.unwrap_or(6));
+            if kind == "E" || kind == "G" { text.to_uppercase() } else { text }
+        }
         (DataType::Float64, "f", _) => format!("{:.*}", precision.unwrap_or(6), row.get_double(index)).to_lowercase(),
         (DataType::Float64, "", None) => format_float(row.get_double(index)),
         (DataType::Utf8View, "" | "s", _) => {
@@ -86,6 +103,40 @@ fn format_value(placeholder: &Captures, row: &Row, index: usize, data_type: &Dat
         }
     }
     let is_left_default = !data_type.is_numeric() && placeholder[0].starts_with('{');
-    let is_left_aligned = matches!(get_text("align"), "-" | "<") || (get_text("align").is_empty() && is_left_default);
-    Some(if is_left_aligned { format!("{text:<width$}") } else { format!("{text:>width$}") })
+    let padding_count = width.saturating_sub(text.chars().count());
+    let left_count = match get_text("align") {
+        "-" | "<" => 0,
+        "" if is_left_default => 0,
+        "^" => padding_count / 2,
+        _ => padding_count,
+    };
+    let fill = placeholder.name("fill").map_or(" ", |found| found.as_str());
+    Some(fill.repeat(left_count) + &text + &fill.repeat(padding_count - left_count))
+}
+
+/// `%e`: the exponent has a sign and at least two digits.
+fn format_scientific(value: f64, precision: usize) -> String {
+    let text = format!("{value:.precision$e}").to_lowercase();
+    let Some((digits, exponent)) = text.split_once('e') else { return text };
+    format!("{digits}e{:+03}", exponent.parse::<i32>().unwrap_or_default())
+}
+
+/// `%g`: `digit_count` significant digits without trailing zeros, with an exponent only for very large or small values.
+fn format_significant(value: f64, digit_count: usize) -> String {
+    let fraction_count = digit_count.saturating_sub(1);
+    let text = format_scientific(value, fraction_count);
+    let Some((digits, exponent)) = text.split_once('e') else { return text };
+    let trim_zeros = |digits: &str| match digits.contains('.') {
+        true => digits.trim_end_matches('0').trim_end_matches('.').to_owned(),
+        false => digits.to_owned(),
+    };
+    match exponent
+        .parse::<isize>()
+        .ok()
+        .filter(|&power| power >= -4)
+        .and_then(|power| fraction_count.checked_add_signed(-power))
+    {
+        Some(precision) => trim_zeros(&format!("{value:.precision$}")),
+        None => format!("{}e{exponent}", trim_zeros(digits)),
+    }
 }

@@ -1,5 +1,6 @@
 //! String functions. Positions count characters from 1.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{
@@ -7,13 +8,12 @@ use datafusion::arrow::array::{
     make_view,
 };
 use datafusion::arrow::buffer::Buffer;
-use datafusion::common::utils::datafusion_strsim::levenshtein;
 use datafusion::common::{Result, exec_datafusion_err, exec_err};
 use itertools::Itertools;
 use md5::Digest;
 use regex::Regex;
 
-use super::arguments::Row;
+use super::arguments::{Row, RowResult};
 use super::{Arguments, Evaluate};
 
 /// `repeat`, `lpad` and `rpad` refuse to build a longer string.
@@ -64,9 +64,29 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
             Ok(Some(text.find(row.get_string(1)).map_or(0, |offset| count_characters(&text[..offset]) + 1)))
         })
     }),
-    ("levenshtein", |arguments| {
-        arguments.map_rows(|row| Ok(Some(levenshtein(row.get_string(0), row.get_string(1)) as i64)))
+    ("levenshtein", |arguments| map_pairs(arguments, |left, right| Some(strsim::levenshtein(left, right) as i64))),
+    ("damerau_levenshtein", |arguments| {
+        map_pairs(arguments, |left, right| Some(strsim::damerau_levenshtein(left, right) as i64))
     }),
+    ("hamming", |arguments| {
+        map_pairs(arguments, |left, right| strsim::hamming(left, right).ok().map(|count| count as i64))
+    }),
+    // DuckDB gives 0 for two empty strings.
+    ("jaro_similarity", |arguments| {
+        map_pairs(arguments, |left, right| Some(if left.is_empty() { 0.0 } else { strsim::jaro(left, right) }))
+    }),
+    ("jaro_winkler_similarity", |arguments| {
+        map_pairs(arguments, |left, right| Some(if left.is_empty() { 0.0 } else { strsim::jaro_winkler(left, right) }))
+    }),
+    ("jaccard", |arguments| {
+        map_pairs(arguments, |left, right| {
+            let [left, right] = [left, right].map(|text| text.chars().collect::<HashSet<_>>());
+            let similarity = left.intersection(&right).count() as f64 / left.union(&right).count() as f64;
+            (!left.is_empty() && !right.is_empty()).then_some(similarity)
+        })
+    }),
+    ("format_bytes", |arguments| format_sizes(arguments, 1024, ["KiB", "MiB", "GiB", "TiB", "PiB"])),
+    ("format_decimal_bytes", |arguments| format_sizes(arguments, 1000, ["kB", "MB", "GB", "TB", "PB"])),
     ("substring", |arguments| map_slices(arguments, take_substring)),
     ("string_slice", |arguments| {
         map_slices(arguments, |row| {
@@ -157,6 +177,30 @@ fn draw_bars(arguments: &Arguments) -> Result<ArrayRef> {
         let eighth_count = (length * 8.0) as usize;
         let last_block = ["", "▏", "▎", "▍", "▌", "▋", "▊", "▉"][eighth_count % 8];
         Ok(Some(format!("{:1$}", "█".repeat(eighth_count / 8) + last_block, width as usize)))
+    })
+}
+
+/// `compare` gives `None` for strings that it cannot compare.
+fn map_pairs<T: RowResult>(arguments: &Arguments, compare: impl Fn(&str, &str) -> Option<T>) -> Result<ArrayRef> {
+    arguments.map_rows(|row| {
+        let (left, right) = (row.get_string(0), row.get_string(1));
+        compare(left, right)
+            .map(Some)
+            .ok_or_else(|| exec_datafusion_err!("the lengths of '{left}' and '{right}' do not suit the function"))
+    })
+}
+
+/// Shows a number of bytes in the largest unit that it reaches, cut off after one fractional digit.
+fn format_sizes(arguments: &Arguments, base: u64, units: [&str; 5]) -> Result<ArrayRef> {
+    arguments.map_rows(|row| {
+        let (sign, size) = (if row.get_integer(0) < 0 { "-" } else { "" }, row.get_integer(0).unsigned_abs());
+        Ok(Some(match size.checked_ilog(base).unwrap_or(0).min(units.len() as u32) {
+            0 => format!("{sign}{size} byte{}", if size == 1 { "" } else { "s" }),
+            exponent => {
+                let tenth_count = size / base.pow(exponent - 1) * 10 / base;
+                format!("{sign}{}.{} {}", tenth_count / 10, tenth_count % 10, units[exponent as usize - 1])
+            }
+        }))
     })
 }
 

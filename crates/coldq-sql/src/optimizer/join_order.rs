@@ -45,7 +45,7 @@ fn list_conditions(join: &Join) -> Vec<Expr> {
     equalities.chain(join.filter.iter().flat_map(split_conjunction).cloned()).collect()
 }
 
-fn create_join(
+pub(super) fn create_join(
     left: LogicalPlan,
     right: LogicalPlan,
     join_type: JoinType,

@@ -6,6 +6,7 @@
 mod filter_pushdown;
 mod group_keys;
 mod join_order;
+mod key_reduction;
 mod local_time_bounds;
 mod requirements;
 mod row_estimate;
@@ -38,6 +39,7 @@ use crate::asof::{AsofJoinPlanner, InferAsofKeyFilters, lower_asof_joins};
 use filter_pushdown::PushDownSafeFilters;
 use group_keys::KeepGroupKeys;
 use join_order::order_joins;
+use key_reduction::reduce_aggregation_inputs;
 use local_time_bounds::AddLocalTimeBounds;
 use requirements::SatisfyRequirements;
 
@@ -61,7 +63,11 @@ pub(crate) async fn create_physical_plan(plan: LogicalPlan, session: &SessionSta
         Arc::new(CommonSubexprEliminate::new()),
     ];
     let plan = Optimizer::with_rules(filter_rules).optimize(plan, session, |_, _| {})?;
-    let plan = Optimizer::with_rules(column_rules).optimize(order_joins(plan)?, session, |_, _| {})?;
+    let plan = Optimizer::with_rules(column_rules).optimize(
+        order_joins(reduce_aggregation_inputs(plan)?)?,
+        session,
+        |_, _| {},
+    )?;
     let planner = DefaultPhysicalPlanner::with_extension_planners(vec![Arc::new(AsofJoinPlanner)]);
     planner.create_physical_plan(&lower_asof_joins(plan)?, session).await
 }

@@ -2,7 +2,7 @@
 
 use std::any::TypeId;
 
-use datafusion::sql::sqlparser::ast::{Expr, UnaryOperator};
+use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, UnaryOperator};
 use datafusion::sql::sqlparser::dialect::{Dialect, DuckDbDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
@@ -114,7 +114,14 @@ impl Dialect for AnalystDialect {
         if let Some(membership) = parser.maybe_parse(|parser| parse_membership(parser, left, precedence)).transpose() {
             return Some(membership);
         }
-        let create_expr = if parser.parse_keywords(&[Keyword::IS, Keyword::DISTINCT, Keyword::FROM]) {
+        let create_expr: fn(_, _) -> Expr = if parser.parse_keyword(Keyword::GLOB) {
+            |left, right| Expr::BinaryOp { left, op: BinaryOperator::Glob, right }
+        } else if parser.parse_keywords(&[Keyword::NOT, Keyword::GLOB]) {
+            |left, right| {
+                let expr = Box::new(Expr::BinaryOp { left, op: BinaryOperator::Glob, right });
+                Expr::UnaryOp { op: UnaryOperator::Not, expr }
+            }
+        } else if parser.parse_keywords(&[Keyword::IS, Keyword::DISTINCT, Keyword::FROM]) {
             Expr::IsDistinctFrom
         } else if parser.parse_keywords(&[Keyword::IS, Keyword::NOT, Keyword::DISTINCT, Keyword::FROM]) {
             Expr::IsNotDistinctFrom

@@ -8,6 +8,7 @@
 //! | `[e FOR x IN l IF c]` | `"#comprehension"(l, lambda x: e, lambda x: c)` |
 //! | `LIMIT 5%` | `LIMIT "#percent"(5)` |
 //! | `USING SAMPLE 5% (bernoulli)` | `SORT BY "#sample"("#percent"(5), 'bernoulli')` |
+//! | `TABLESAMPLE 5 ROWS` | `TABLESAMPLE ("#sample"(5, ''))` |
 //! | `* LIKE 'a%'` | `COLUMNS(lambda name: name LIKE 'a%')` |
 
 use datafusion::common::{Result, not_impl_err};
@@ -52,9 +53,15 @@ pub(super) fn rewrite_shorthand(
         }
         Keyword::FROM if is_query_start => move_select_list(tokens),
         Keyword::DESCRIBE | Keyword::DESC if has_source => Some(rewrite_description(tokens, DESCRIBE_MARKER)),
+        Keyword::SHOW
+            if has_source && get_keyword(second) != Keyword::TABLES && count_remaining_tokens(tokens) == 2 =>
+        {
+            Some(rewrite_description(tokens, DESCRIBE_MARKER))
+        }
         Keyword::LIMIT => rewrite_percentage(&tokens[1..])
             .map(|(length, percentage)| (1 + length, [&tokens[..1], &percentage].concat())),
-        Keyword::USING if is_word(second, "sample") => Some(rewrite_sample(tokens)?),
+        Keyword::USING if is_word(second, "sample") => Some(rewrite_sample(tokens, 2, &tokenize("SORT BY"), &[])?),
+        Keyword::TABLESAMPLE => Some(rewrite_sample(tokens, 1, &tokenize("TABLESAMPLE ("), &tokenize(")"))?),
         _ if has_source && is_word(first, "summarize") => Some(rewrite_description(tokens, SUMMARIZE_MARKER)),
         _ if *first == Token::LBracket => rewrite_comprehension(tokens),
         _ if *first == Token::Mul => rewrite_star_pattern(tokens),
@@ -131,18 +138,24 @@ fn rewrite_percentage(tokens: &[TokenWithSpan]) -> Option<Rewrite> {
         .then(|| (2, [&open_call(PERCENT_MARKER), &tokens[..1], &tokenize(")")].concat()))
 }
 
-/// Accepts `USING SAMPLE size [(method)]` and `USING SAMPLE method(size)`.
-fn rewrite_sample(tokens: &[TokenWithSpan]) -> Result<Rewrite> {
+/// Accepts `size [(method)]` and `method(size)` after `keyword_count` tokens. The call goes between `prefix` and `suffix`.
+fn rewrite_sample(
+    tokens: &[TokenWithSpan],
+    keyword_count: usize,
+    prefix: &[TokenWithSpan],
+    suffix: &[TokenWithSpan],
+) -> Result<Rewrite> {
     let get_token = |index: usize| tokens.get(index).map_or(&Token::EOF, |token| &token.token);
-    let is_method_first = *get_token(3) == Token::LParen && matches!(get_token(2), Token::Word(_));
-    let start = if is_method_first { 4 } else { 2 };
+    let is_method_first =
+        *get_token(keyword_count + 1) == Token::LParen && matches!(get_token(keyword_count), Token::Word(_));
+    let start = keyword_count + if is_method_first { 2 } else { 0 };
     let (size_length, size) = rewrite_percentage(&tokens[start..]).unwrap_or_else(|| {
         let has_unit = get_keyword(get_token(start + 1)) == Keyword::ROWS;
         (1 + usize::from(has_unit), tokens[start..].iter().take(1).cloned().collect())
     });
     let end = start + size_length;
     let (method, length) = match get_token(end) {
-        _ if is_method_first => (Some(get_token(2)), end + 1),
+        _ if is_method_first => (Some(get_token(keyword_count)), end + 1),
         Token::LParen => (Some(get_token(end + 1)), end + 3),
         _ => (None, end),
     };
@@ -153,10 +166,7 @@ fn rewrite_sample(tokens: &[TokenWithSpan]) -> Result<Rewrite> {
         return not_impl_err!("this sample; expected `USING SAMPLE size [(method)]`, without a seed");
     }
     let method = TokenWithSpan::wrap(Token::SingleQuotedString(method.map(Token::to_string).unwrap_or_default()));
-    Ok((
-        length,
-        [tokenize("SORT BY"), open_call(SAMPLE_MARKER), size, tokenize(","), vec![method], tokenize(")")].concat(),
-    ))
+    Ok((length, [prefix, &open_call(SAMPLE_MARKER), &size, &tokenize(","), &[method], &tokenize(")"), suffix].concat()))
 }
 
 fn rewrite_star_pattern(tokens: &[TokenWithSpan]) -> Option<Rewrite> {

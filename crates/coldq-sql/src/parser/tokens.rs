@@ -48,6 +48,15 @@ const UNRESERVED_KEYWORDS: &[Keyword] = &[
 ];
 const JOIN_KEYWORDS: &[Keyword] =
     &[Keyword::JOIN, Keyword::INNER, Keyword::LEFT, Keyword::RIGHT, Keyword::FULL, Keyword::SEMI, Keyword::ANTI];
+const ECHOED_TYPE_KEYWORDS: &[Keyword] = &[
+    Keyword::BOOL,
+    Keyword::DATE,
+    Keyword::DOUBLE,
+    Keyword::HUGEINT,
+    Keyword::STRING,
+    Keyword::TEXT,
+    Keyword::TIMESTAMPTZ,
+];
 /// Types whose literals sqlparser does not know.
 const LITERAL_TYPE_NAMES: &[&str] = &["time_ns", "timestamp_s", "timestamp_ms", "timestamp_ns", "timestamptz_ns"];
 pub(super) const SET_OPERATION_KEYWORDS: &[Keyword] = &[Keyword::UNION, Keyword::INTERSECT, Keyword::EXCEPT];
@@ -138,9 +147,13 @@ pub(super) fn rewrite_tokens(mut input: Vec<TokenWithSpan>) -> Result<Vec<TokenW
         level.has_started = !(token == Token::SemiColon
             || SET_OPERATION_KEYWORDS.contains(&keyword)
             || (keyword == Keyword::AS && level.is_in_table_definition)
+            || (keyword == Keyword::TABLE && get_keyword(&previous) == Keyword::AS)
             || (!level.has_started && QUERY_PREFIX_KEYWORDS.contains(&keyword)));
         level.is_in_table_definition = (matches!(keyword, Keyword::TABLE | Keyword::VIEW)
-            && matches!(get_keyword(&previous), Keyword::TEMP | Keyword::TEMPORARY))
+            && matches!(
+                get_keyword(&previous),
+                Keyword::TEMP | Keyword::TEMPORARY | Keyword::CREATE | Keyword::REPLACE
+            ))
             || (level.is_in_table_definition && level.has_started);
         level.is_in_select_list = keyword == Keyword::SELECT || (level.is_in_select_list && !is_clause_end);
         match token {
@@ -183,6 +196,18 @@ pub(super) fn rewrite_tokens(mut input: Vec<TokenWithSpan>) -> Result<Vec<TokenW
             }
             Token::Word(_) if get_keyword(&previous) == Keyword::SET && is_word(&token, "variable") => {
                 [Token::make_word(VARIABLE_MARKER, Some('"')), Token::Period].into_iter().for_each(emit);
+            }
+            Token::EscapedStringLiteral(text) => emit(Token::SingleQuotedString(text)),
+            // As the name of a custom type, it keeps its spelling, which DuckDB repeats in column names.
+            Token::Word(mut word)
+                if ECHOED_TYPE_KEYWORDS.contains(&keyword)
+                    && (previous == Token::DoubleColon
+                        || (get_keyword(&previous) == Keyword::AS && *peek(1) == Token::RParen))
+                    && get_keyword(peek(1)) != Keyword::PRECISION
+                    && !matches!(peek(1), Token::LParen | Token::Period) =>
+            {
+                word.keyword = Keyword::NoKeyword;
+                emit(Token::Word(word));
             }
             Token::Mul if get_keyword(&previous) == Keyword::BY => emit(Token::make_keyword("ALL")),
             // The sample's own `SORT BY` has no position in the text.

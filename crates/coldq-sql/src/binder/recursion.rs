@@ -1,0 +1,98 @@
+//! `WITH RECURSIVE`.
+
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::{Field, Schema};
+use datafusion::common::{Result, TableReference, not_impl_err, plan_err};
+use datafusion::datasource::cte_worktable::CteWorkTable;
+use datafusion::datasource::provider_as_source;
+use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, RecursiveQuery};
+use datafusion::sql::sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
+
+use super::{Binder, Relation, ScopeColumn, plan};
+use crate::functions::Typed;
+use crate::types::has_interval;
+
+/// Whether `plan` reads the previous iteration of a recursive table that is not defined inside it.
+pub(super) fn reads_work_table(plan: &LogicalPlan) -> bool {
+    let nodes = plan::list_nodes(plan);
+    let is_defined =
+        |name: &str| nodes.iter().any(|node| matches!(node, LogicalPlan::RecursiveQuery(query) if query.name == name));
+    nodes.iter().any(|node| {
+        matches!(node, LogicalPlan::TableScan(scan)
+            if scan.table_name.schema() == Some(WORK_SCHEMA)
+                && !is_defined(scan.table_name.table()))
+    })
+}
+
+/// Qualifies the names of work tables. No other scan has a schema.
+const WORK_SCHEMA: &str = "work";
+
+impl Binder<'_> {
+    /// Binds a common table expression whose query reads its own name. The first input of its union fixes the types.
+    pub(super) fn bind_recursive_table(&mut self, alias: &ast::TableAlias, query: &ast::Query) -> Result<Relation> {
+        let name = &alias.name.value;
+        let SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier, right } = &*query.body else {
+            return self.bind_query(query)?.apply_alias(Some(alias));
+        };
+        let is_distinct = *set_quantifier != SetQuantifier::All;
+        let is_by_name = !matches!(set_quantifier, SetQuantifier::All | SetQuantifier::Distinct | SetQuantifier::None);
+        if is_by_name || query.order_by.is_some() || query.limit_clause.is_some() || query.fetch.is_some() {
+            return plan_err!("the union of recursive table `{name}` cannot have BY NAME, ORDER BY or LIMIT");
+        }
+        let common_table_count = self.common_tables.len();
+        self.bind_common_tables(query)?;
+        let initial = self.bind_query_body(left)?.apply_alias(Some(alias))?;
+        let mut columns = Vec::new();
+        for column in &initial.columns {
+            let value = Typed::from_column(self.create_column(&column.name), column.value.data_type.clone());
+            columns.push(ScopeColumn { value, ..column.clone() });
+        }
+        if is_distinct && columns.iter().any(|column| has_interval(&column.value.data_type)) {
+            return not_impl_err!("an interval in a recursive UNION without ALL");
+        }
+        let work_table_name = self.create_column("recursion").name;
+        self.common_tables.push((name.clone(), scan_work_table(&work_table_name, &columns)?));
+        let step = self.bind_query_body(right)?.apply_alias(None)?;
+        self.common_tables.truncate(common_table_count);
+        if step.columns.len() != columns.len() {
+            let (initial_count, step_count) = (columns.len(), step.columns.len());
+            return plan_err!("the inputs of recursive table `{name}` have {initial_count} and {step_count} columns");
+        }
+        let project_term = |term: Relation| {
+            let cast_value = |(source, target): (&ScopeColumn, &ScopeColumn)| {
+                Ok(self.resolver.cast(&source.value, &target.value.data_type)?.expr.alias(get_field_name(target)))
+            };
+            let outputs = term.columns.iter().zip(&columns).map(cast_value).collect::<Result<Vec<_>>>()?;
+            plan::project(term.plan, outputs).map(Arc::new)
+        };
+        let query = RecursiveQuery::try_new(work_table_name, project_term(initial)?, project_term(step)?, is_distinct)?;
+        // A column of the initial rows may be NULL in later ones.
+        let schema = Arc::new(create_schema(&columns).try_into()?);
+        let plan = LogicalPlan::RecursiveQuery(RecursiveQuery { schema, ..query });
+        if !plan::list_outer_references(&plan).is_empty() {
+            return not_impl_err!("a correlated reference from inside recursive table `{name}`");
+        }
+        Ok(Relation { plan, columns, order: Vec::new() })
+    }
+}
+
+fn get_field_name(column: &ScopeColumn) -> &str {
+    &column.value.expr.try_as_col().expect("a recursive table has plain columns").name
+}
+
+fn create_schema(columns: &[ScopeColumn]) -> Schema {
+    let create_field = |column: &ScopeColumn| Field::new(get_field_name(column), column.value.data_type.clone(), true);
+    Schema::new(columns.iter().map(create_field).collect::<Vec<_>>())
+}
+
+fn scan_work_table(name: &str, columns: &[ScopeColumn]) -> Result<Relation> {
+    let source = provider_as_source(Arc::new(CteWorkTable::new(name, Arc::new(create_schema(columns)))));
+    let plan = LogicalPlanBuilder::scan(TableReference::partial(WORK_SCHEMA, name), source, None)?.build()?;
+    let qualify_column = |(column, expr): (&ScopeColumn, _)| ScopeColumn {
+        value: Typed::new(expr, column.value.data_type.clone()),
+        ..column.clone()
+    };
+    let columns = columns.iter().zip(plan::list_columns(&plan)).map(qualify_column).collect();
+    Ok(Relation { plan, columns, order: Vec::new() })
+}
