@@ -23,6 +23,7 @@ TIME_ZONES = ("UTC",) * 18 + ("America/New_York", "Asia/Kolkata")
 WORKER_COUNT_WEIGHTS = {None: 4, 1: 8, 2: 28, 3: 28, 4: 16, 5: 8, 8: 6, 13: 1.5, 27: 0.5}
 # A query that was launched has an ID. A panic or an internal error is no refusal either.
 FAILURE_PATTERN = re.compile(r"query [0-9a-f]{24}|panicked|[Ii]nternal error|exited with code (?!1:)")
+UNDERFLOW_PATTERN = re.compile(r"overflow in (\d+) - (\d+) of type U")
 
 # Skips lines of one stage, up to the next join or window.
 SAME_STAGE = r".*\n(?:(?!.*(?:Join|Window|Stage)).*\n)*? *"
@@ -59,8 +60,8 @@ class Case:
 class Outcome:
     case: Case
     status: str
-    """`equal`; `refused` before launch; `failed` after launch; `different`; or `optimizer_dependent`, if DuckDB
-    gives coldq's answer, or also overflows, once its optimizer is off."""
+    """`equal`; `refused` before launch; `failed` after launch; `different`; `optimizer_dependent`, if DuckDB
+    gives coldq's answer, or also overflows, once its optimizer is off; or `evaluation_order`."""
     message: str = ""
     row_count: int = 0
     plan_features: tuple[str, ...] = ()
@@ -133,6 +134,8 @@ class RandomDataset:
         except CommandError as error:
             if "overflow" in str(error) and self.reference.run_unoptimized_query(case.sql) is None:
                 return Outcome(case, "optimizer_dependent", str(error))
+            if self._is_right_without_underflow(case, str(error)):
+                return Outcome(case, "evaluation_order", str(error))
             is_refusal = FAILURE_PATTERN.search(str(error)) is None
             return Outcome(case, "refused" if is_refusal else "failed", str(error))
         ordered_columns = find_ordered_columns(case.sql, expected.column_names)
@@ -146,6 +149,21 @@ class RandomDataset:
                 return Outcome(case, "different", str(difference))
             return Outcome(case, "optimizer_dependent", str(difference))
         return Outcome(case, "equal", row_count=len(expected))
+
+    def _is_right_without_underflow(self, case: Case, message: str) -> bool:
+        """SQL does not fix the rows for which a condition is evaluated, so only one engine may see an unsigned
+        difference that is negative. Both must then agree on the query with signed types."""
+        underflow = UNDERFLOW_PATTERN.search(message)
+        signed_sql = re.sub(r"\bt\d+\.account\b", r"CAST(\g<0> AS BIGINT)", case.sql.replace("UTINYINT", "SMALLINT"))
+        if underflow is None or int(underflow[1]) >= int(underflow[2]):
+            return False
+        try:
+            expected = self.reference.run_query(signed_sql)
+            actual = self.cloud.run_query(signed_sql, *case.options, "--time-zone", case.time_zone).table
+            assert_tables_equal(actual, expected, find_ordered_columns(signed_sql, expected.column_names))
+        except (AssertionError, CommandError, duckdb.Error):
+            return False
+        return True
 
     def shrink_case(self, outcome: Outcome) -> Outcome:
         """Returns the shortest subquery with the same status, on one worker if that keeps the status."""

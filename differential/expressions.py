@@ -36,6 +36,7 @@ TEMPLATES = {
         "strpos({string}, {string})",
         "CAST({decimal} AS {INTEGER|BIGINT})",
         "CAST({boolean} AS INTEGER)",
+        "CAST(hash({string}) % 100 AS INTEGER)",
         "TRY_CAST({float} AS {SMALLINT|BIGINT})",
         "TRY_CAST({integer} AS {TINYINT|UTINYINT})",
         "extract({hour|minute|second|day|dow|doy|millisecond|microsecond|year|week} FROM {timestamp})",
@@ -70,6 +71,8 @@ TEMPLATES = {
         "({integer} / {2|8})",
         "{abs|floor|ceil|round|trunc|-}({float})",
         "CAST({integer} AS DOUBLE)",
+        # Doubles that print as a tie, but are slightly above or below it.
+        "round(round({decimal} / {2|4|1000}, {2|3|4}) * 10000)",
     ),
     "approximate": (
         "({number} / nullif({number}, 0))",

@@ -31,7 +31,6 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::error::Result;
 
 pub use crate::co_moment::CoMomentState;
-pub use crate::specialize::specialize_node;
 pub use crate::expressions::DistinctRows;
 pub use crate::specialize::{SPECIALIZER, specialize_node};
 

@@ -77,8 +77,11 @@ impl Distributor {
             [self.estimator.estimate_row_count(children[0])?, self.estimator.estimate_row_count(children[1])?];
         let [small_bytes, large_bytes] =
             [small_side, large_side].map(|side| row_counts[side] * estimate_row_bytes(&children[side].schema()));
+        // A selective filter can make the input with the costlier scan the smaller one.
+        let small_scan_seconds =
+            ScanSource::detect(children[small_side])?.map(|small| estimate_scan_seconds(&small.scan));
         let task_count = self.choose_scan_task_count(
-            estimate_scan_seconds(&source.scan),
+            estimate_scan_seconds(&source.scan).max(small_scan_seconds.unwrap_or(0.0)),
             match_seconds + row_counts[small_side] * JOIN_BUILD_SECONDS_PER_ROW,
         );
         let is_broadcast_within = |byte_limit: f64| join.can_broadcast(small_side) && small_bytes <= byte_limit;

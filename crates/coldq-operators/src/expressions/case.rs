@@ -12,8 +12,8 @@ use datafusion::arrow::datatypes::{ArrowNativeType, DataType, Schema};
 use datafusion::common::{ScalarValue, internal_datafusion_err};
 use datafusion::error::Result;
 use datafusion::logical_expr::ColumnarValue;
-use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::expressions::{CaseExpr, LikeExpr, Literal};
+use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 
 /// With more branches, few rows reach the later ones.
@@ -46,7 +46,6 @@ pub(super) fn is_supported(expression: &Expression, schema: &Schema) -> bool {
         // The first condition is evaluated for all rows anyway.
         let later_conditions = case.when_then_expr().iter().skip(1).map(|(condition, _)| condition);
         case.expr().is_none()
-            && case.else_expr().is_some()
             && case.when_then_expr().len() <= MAX_BRANCH_COUNT
             && is_mergeable
             && later_conditions.chain(list_results(case)).all(|part| is_cheap(part, schema))
@@ -68,7 +67,8 @@ pub(super) fn evaluate_case(expression: &Expression, batch: &RecordBatch) -> Res
         remaining = &remaining ^ &selected;
         branches.push((selected.count_set_bits(), selected, result));
     }
-    branches.extend(case.else_expr().map(|result| (remaining.count_set_bits(), remaining, result)));
+    let null: Expression = Arc::new(Literal::new(ScalarValue::try_new_null(&case.data_type(batch.schema_ref())?)?));
+    branches.push((remaining.count_set_bits(), remaining, case.else_expr().unwrap_or(&null)));
     // The branch with the most rows is copied whole, and the others overwrite their rows.
     branches.sort_by_key(|(row_count, ..)| std::cmp::Reverse(*row_count));
     branches.truncate(branches.iter().filter(|(row_count, ..)| *row_count > 0).count().max(1));

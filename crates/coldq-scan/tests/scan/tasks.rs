@@ -48,7 +48,7 @@ async fn run_stage(
             &environment,
             &session.task_ctx(),
             &[&TableScanCodec],
-            Ok,
+            coldq_fragment::Specializer { specialize_node: Ok, specialize_expression: |expression, _| Ok(expression) },
         )?;
         results.push(list_ids(&collect_rows(Arc::clone(&outputs[0].plan), session).await?));
     }

@@ -47,7 +47,7 @@ impl Resolver {
         let result =
             result.ok_or_else(|| create_mismatch_error(operator.get_kernel_name(), &[left.clone(), right.clone()]))?;
         // As in DuckDB, the other operand of a constant NULL is not evaluated, and so cannot fail.
-        let is_null = left.is_null_literal() || right.is_null_literal();
+        let is_null = left.is_constant_null() || right.is_constant_null();
         if is_null { Typed::create_null(&result.data_type) } else { Ok(result) }
     }
 
