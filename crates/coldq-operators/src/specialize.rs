@@ -11,8 +11,8 @@ use datafusion::error::Result;
 use datafusion::execution::TaskContext;
 use datafusion::physical_plan::PlanProperties;
 
-use crate::{hash_aggregate, hash_join, packed_sort, top_k, window};
 use crate::expressions::specialize_expression;
+use crate::{hash_aggregate, hash_join, packed_sort, top_k, window};
 
 #[derive(Debug, Clone)]
 pub(crate) struct Specialized {

@@ -43,6 +43,7 @@ impl KeyIndex {
             _ => {
                 let data_types: Vec<_> = columns.iter().map(|column| column.data_type().clone()).collect();
                 let (mut table, mut key_ids) = (KeyTable::try_new(&data_types)?, Vec::new());
+                table.reserve_keys(columns[0].len());
                 table.insert_keys(columns, &mut key_ids)?;
                 (Keys::Hashed(table), narrow_ids(key_ids))
             }

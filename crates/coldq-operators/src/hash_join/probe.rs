@@ -62,7 +62,11 @@ pub(super) fn join_in_memory(
         rows_by_key: needs_pairs.then(|| RowsByKey::new(&build_key_ids, key_count)),
         are_build_rows_matched: vec![false; build_rows.num_rows()],
         are_keys_matched: vec![false; key_count],
-        key_source: if input.has_probe_keys { KeySource::BuildRows(0) } else { KeySource::Index(index, probe_keys) },
+        key_source: if input.has_probe_keys {
+            KeySource::BuildRows(0)
+        } else {
+            KeySource::Index(Box::new(index), probe_keys)
+        },
         build_key_ids,
         build_rows,
         join_type,
@@ -114,7 +118,7 @@ enum Step {
 }
 
 enum KeySource {
-    Index(KeyIndex, Vec<Expression>),
+    Index(Box<KeyIndex>, Vec<Expression>),
     /// The next probe row has the key of the build row with this index.
     BuildRows(usize),
 }
