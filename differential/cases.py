@@ -34,6 +34,8 @@ PLAN_FEATURES = {
     "ASOF that reduces the right input": r"AsofJoinExec: mode=reduce",
     "markouts": r"AsofJoinExec.*probes=\[[^\]]*, ",
     "history look-back": r"HistoryScanExec",
+    "look-back by dictionaries": r"probes_dictionaries=true",
+    "top rows of a partition": r"KeepTopRowsExec",
     "band join": r"BandJoinExec",
     "equi-join in cells": rf"HashJoinExec{SAME_STAGE}TableScanExec.*cell_count",
     "band join in cells": rf"BandJoinExec{SAME_STAGE}TableScanExec.*cell_count",

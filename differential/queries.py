@@ -273,7 +273,10 @@ class QueryGenerator(ExpressionGenerator):
 
     def _draw_windows(self, scope: Relation, clauses: str) -> Relation:
         calls = [call for _ in range(self.random.choice((1, 1, 1, 2))) for call in draw_window_calls(self, scope)]
-        if calls[0].kind in EXACT_KINDS and self.draw_flag(0.2):
+        if calls[0].sql.startswith(("row_number(", "rank(", "dense_rank(")) and self.draw_flag(0.6):
+            calls = calls[:1]
+            clauses += f" QUALIFY {calls[0].sql} {self.random.choice(('= 1', '< 2', '<= 3', 'IN (2, 9)'))}"
+        elif calls[0].kind in EXACT_KINDS and self.draw_flag(0.2):
             clauses += f" QUALIFY {self.draw_predicate(replace(scope, columns=calls[:1]), 0)}"
         return self._create_select([*self._draw_columns(scope), *calls], clauses, scope.row_count, scope.unique_key)
 

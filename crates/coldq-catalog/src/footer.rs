@@ -100,6 +100,17 @@ pub async fn read_footer(
     size: u64,
     footer_length: Option<u64>,
 ) -> Result<FileIndex> {
+    Ok(read_footer_with_metadata(store, location, etag, size, footer_length).await?.0)
+}
+
+/// Like [`read_footer`], and also returns the whole decoded footer.
+pub async fn read_footer_with_metadata(
+    store: &dyn ObjectStore,
+    location: &ObjectLocation,
+    etag: &str,
+    size: u64,
+    footer_length: Option<u64>,
+) -> Result<(FileIndex, ParquetMetaData)> {
     let create_error = |cause: ParquetError| CatalogError::corrupt_file(location, cause);
     if size < MAGIC_BYTE_COUNT + FOOTER_SIZE as u64 {
         return Err(CatalogError::corrupt_file(location, format!("it has only {size} bytes")));
@@ -127,7 +138,7 @@ pub async fn read_footer(
             remove_column_extensions(footer).and_then(|footer| ParquetMetaDataReader::decode_metadata(&footer).ok());
         repaired.ok_or_else(|| create_error(error))
     })?;
-    index_metadata(&metadata, footer_length as u64, size - footer_length as u64).map_err(create_error)
+    Ok((index_metadata(&metadata, footer_length as u64, size - footer_length as u64).map_err(create_error)?, metadata))
 }
 
 fn index_metadata(metadata: &ParquetMetaData, footer_length: u64, data_end: u64) -> Result<FileIndex, ParquetError> {

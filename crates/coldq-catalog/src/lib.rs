@@ -27,7 +27,7 @@ pub use add_tables::{AddedTable, AddedTables, TableSource, add_tables, index_url
 pub use bounds::{RawBounds, decode_bounds};
 pub use column_types::convert_to_table_type;
 pub use error::{CatalogError, Result};
-pub use footer::{ChunkLocation, FileIndex, read_footer};
+pub use footer::{ChunkLocation, FileIndex, read_footer, read_footer_with_metadata};
 pub use hive::parse_partition_value;
 pub use index_stage::{create_index_schema, run_index_task};
 pub use layout::{FileColumn, FileLayout};

@@ -63,6 +63,10 @@ impl MemoryBudget {
         byte_count <= self.max_bytes && self.reservation.try_resize(byte_count).is_ok()
     }
 
+    pub fn into_reservation(self) -> MemoryReservation {
+        self.reservation
+    }
+
     pub fn release_bytes(&mut self, byte_count: usize) {
         self.reservation.shrink(byte_count.min(self.reservation.size()));
     }

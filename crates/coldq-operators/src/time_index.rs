@@ -45,19 +45,29 @@ pub(crate) fn compute_key_offsets<'a>(key_ids: impl Iterator<Item = &'a u32>, ke
     key_offsets
 }
 
-/// Up to this distance from its hint, a search steps through the values.
+/// Up to this distance from its hint, a search steps through the values. Then its steps double.
 const LINEAR_SEARCH_LENGTH: usize = 8;
 
 /// Returns `values.partition_point(predicate)`, quickly if it is near `hint`.
 #[inline(always)]
 pub(crate) fn search_from<T>(values: &[T], hint: usize, predicate: impl Fn(&T) -> bool) -> usize {
+    let (mut start, mut end, mut step) = (hint, hint, LINEAR_SEARCH_LENGTH);
     if hint > 0 && !predicate(&values[hint - 1]) {
-        let start = hint.saturating_sub(LINEAR_SEARCH_LENGTH);
-        let index = values[start..hint - 1].iter().rposition(&predicate);
-        index.map_or_else(|| values[..start].partition_point(&predicate), |index| start + index + 1)
+        start = hint.saturating_sub(step);
+        if let Some(index) = values[start..hint - 1].iter().rposition(&predicate) {
+            return start + index + 1;
+        }
+        while start > 0 && !predicate(&values[start]) {
+            (start, end, step) = (start.saturating_sub(2 * step), start, 2 * step);
+        }
     } else {
-        let end = values.len().min(hint + LINEAR_SEARCH_LENGTH);
-        let index = values[hint..end].iter().position(|value| !predicate(value));
-        index.map_or_else(|| end + values[end..].partition_point(&predicate), |index| hint + index)
+        end = values.len().min(hint + step);
+        if let Some(index) = values[hint..end].iter().position(|value| !predicate(value)) {
+            return hint + index;
+        }
+        while end < values.len() && predicate(&values[end - 1]) {
+            (start, end, step) = (end, values.len().min(end + 2 * step), 2 * step);
+        }
     }
+    start + values[start..end].partition_point(&predicate)
 }

@@ -56,7 +56,7 @@ pub(crate) struct CellScan {
     schema: SchemaRef,
     /// Columns of the scan. A row's time is that column plus `shift`.
     pub scan_columns: CellColumns,
-    shift: i64,
+    pub shift: i64,
     /// One entry for each split, with `shift` applied.
     pub extents: Extents,
     has_page_pruning: bool,

@@ -9,7 +9,7 @@ use coldq_scan::TableScanExec;
 use datafusion::arrow::array::{ArrayRef, AsArray};
 use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::{DataType, Int64Type, Schema};
-use datafusion::common::{JoinSide, ScalarValue};
+use datafusion::common::JoinSide;
 use datafusion::error::Result;
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::expressions::{BinaryExpr, Column, Literal};
@@ -70,14 +70,6 @@ fn try_split_shift(expression: &Expression, schema: &Schema) -> Option<(Expressi
     // Shifts of up to an eighth of the range can be added and subtracted without overflow.
     let shift = inner_shift.checked_add(shift).filter(|shift| shift.unsigned_abs() < 1 << 61)?;
     (get_time_type(operand)? == time_type).then_some((base, shift))
-}
-
-pub(crate) fn create_time_literal(time: i64, data_type: &DataType) -> Option<Expression> {
-    let value = match data_type.primitive_width()? {
-        4 => ScalarValue::from(i32::try_from(time).ok()?),
-        _ => ScalarValue::from(time),
-    };
-    Some(Arc::new(Literal::new(value.cast_to(data_type).ok()?)))
 }
 
 pub(crate) fn shift_bounds((first, last): TimeBounds, shift: i64) -> TimeBounds {

@@ -14,12 +14,13 @@ use datafusion::physical_expr::conjunction_opt;
 use datafusion::physical_expr::utils::reassign_expr_columns;
 use datafusion::physical_plan::statistics::StatisticsArgs;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
+use futures::stream::BoxStream;
 use itertools::Itertools;
 
 use crate::definition::{ScanDefinition, create_position_column, create_schema};
 use crate::estimates::estimate_statistics;
 use crate::planning::{SplitSet, describe_positions};
-use crate::read::{ReadContext, read_splits};
+use crate::read::{ReadContext, RowGroupSummary, read_splits, summarize_row_groups};
 use crate::{ColumnBounds, ParquetTable, Split, divide_splits};
 
 pub(crate) const NODE_NAME: &str = "TableScanExec";
@@ -186,6 +187,24 @@ impl TableScanExec {
             Arc::clone(&self.store),
             Arc::clone(&self.counters),
         ))
+    }
+
+    /// Describes each row group of `splits` without reading its rows: the values of the output column `listed_index`,
+    /// and the bounds of the output column `bounded_index`. The scan's filter is not applied.
+    pub fn summarize_row_groups(
+        &self,
+        splits: &[Split],
+        [listed_index, bounded_index]: [usize; 2],
+        context: &TaskContext,
+    ) -> Result<BoxStream<'static, Result<RowGroupSummary>>> {
+        let columns = [listed_index, bounded_index].map(|index| self.definition.projection[index]);
+        summarize_row_groups(self.create_read_context(context)?, splits, columns)
+    }
+
+    fn create_read_context(&self, context: &TaskContext) -> Result<Arc<ReadContext>> {
+        let (definition, store, counters) =
+            (Arc::clone(&self.definition), Arc::clone(&self.store), Arc::clone(&self.counters));
+        ReadContext::new(definition, store, counters, context).map(Arc::new)
     }
 
     /// Adds `filter`, whose columns are matched by name, and prunes again. On a worker it prunes only pages.
@@ -357,9 +376,6 @@ impl ExecutionPlan for TableScanExec {
         if matches!(self.distribution, Distribution::Assigned(_)) {
             return internal_err!("a scan with task assignments runs only as one task of a stage");
         }
-        let (definition, store, counters) =
-            (Arc::clone(&self.definition), Arc::clone(&self.store), Arc::clone(&self.counters));
-        let context = ReadContext::new(definition, store, counters, &context)?;
-        read_splits(Arc::new(context), &self.splits)
+        read_splits(self.create_read_context(&context)?, &self.splits)
     }
 }

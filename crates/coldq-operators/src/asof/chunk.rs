@@ -2,15 +2,19 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, BooleanArray, RecordBatch, RecordBatchOptions, UInt32Array};
+use coldq_fragment::{Expression, evaluate_expressions, evaluate_to_array};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, RecordBatchOptions, UInt32Array};
 use datafusion::arrow::buffer::{BooleanBuffer, NullBuffer};
-use datafusion::arrow::compute::{filter_record_batch, take};
+use datafusion::arrow::compute::{filter_record_batch, take, take_record_batch};
 use datafusion::error::Result;
 use datafusion::execution::memory_pool::MemoryReservation;
+use itertools::Itertools;
 
 use super::matcher::{Matches, NO_MATCH};
-use super::{AsofSpecification, OutputColumn};
+use super::{AsofSpecification, Direction, OutputColumn};
 use crate::batch_buffer::BatchBuffer;
+use crate::key_interner::{NULL_KEY_ID, mask_null_rows};
+use crate::time_encoding::EncodedTime;
 
 /// A left batch. Probe `p` of its row `r` is entry `first_entry + p * row_count + r`.
 pub(super) struct LeftBatch {
@@ -22,22 +26,82 @@ pub(super) struct LeftBatch {
     pub local_rows: Vec<BooleanBuffer>,
 }
 
+/// The look-ups of left rows. An entry with [`NULL_KEY_ID`] matches nothing.
+pub(super) struct LeftEntries<T> {
+    pub key_ids: Vec<u32>,
+    /// The latest time that matches, in the join's encoding.
+    pub times: Vec<T>,
+}
+
+impl<T: EncodedTime> LeftEntries<T> {
+    pub fn with_capacity(entry_count: usize) -> Self {
+        Self { key_ids: Vec::with_capacity(entry_count), times: Vec::with_capacity(entry_count) }
+    }
+
+    /// `probe_filters` is empty, or selects for each probe the rows to look up.
+    pub fn append_batch(
+        &mut self,
+        specification: &AsofSpecification,
+        probe_filters: &[Expression],
+        rows: RecordBatch,
+        row_key_ids: &[u32],
+    ) -> Result<LeftBatch> {
+        let keys = evaluate_expressions(&specification.left_keys, &rows)?;
+        let key_nulls =
+            keys.iter().fold(None, |nulls, key| NullBuffer::union(nulls.as_ref(), key.logical_nulls().as_ref()));
+        let all_rows = BooleanBuffer::new_set(rows.num_rows());
+        let mut batch =
+            LeftBatch { rows, first_entry: self.key_ids.len(), valid_rows: Vec::new(), local_rows: Vec::new() };
+        for (probe_index, probe) in specification.probes.iter().enumerate() {
+            let time_array = evaluate_to_array(&probe.left_time, &batch.rows)?;
+            let nulls = NullBuffer::union(key_nulls.as_ref(), time_array.logical_nulls().as_ref());
+            let valid_rows = nulls.map_or_else(|| all_rows.clone(), NullBuffer::into_inner);
+            let local_rows = match probe_filters.get(probe_index) {
+                Some(filter) => get_true_rows(evaluate_to_array(filter, &batch.rows)?.as_boolean()),
+                None => all_rows.clone(),
+            };
+            let first_entry = self.key_ids.len();
+            self.key_ids.extend_from_slice(row_key_ids);
+            self.times.extend(T::encode_array(&time_array, specification.direction == Direction::Forward)?);
+            let (key_ids, times) = (&mut self.key_ids[first_entry..], &mut self.times[first_entry..]);
+            mask_null_rows(key_ids, Some(&NullBuffer::new(&valid_rows & &local_rows)));
+            if probe.is_strict {
+                for (time, key_id) in std::iter::zip(times, key_ids) {
+                    match time.get_predecessor() {
+                        Some(predecessor) => *time = predecessor,
+                        None => *key_id = NULL_KEY_ID,
+                    }
+                }
+            }
+            batch.valid_rows.push(valid_rows);
+            batch.local_rows.push(local_rows);
+        }
+        Ok(batch)
+    }
+}
+
+fn get_true_rows(array: &BooleanArray) -> BooleanBuffer {
+    array.nulls().map_or_else(|| array.values().clone(), |nulls| array.values() & nulls.inner())
+}
+
 pub(super) struct JoinedChunk {
     pub specification: Arc<AsofSpecification>,
     pub left_batches: Vec<LeftBatch>,
     pub matches: Matches,
+    /// The right outputs of `matches.right_rows`, if several chunks share them.
+    pub right_columns: Option<Vec<ArrayRef>>,
     /// Right rows of a cell whose keys have no left rows and did not fit in the index. All are candidates.
     pub unindexed_rows: Option<BatchBuffer>,
     /// True if the right rows were only a part of the cell's, so that no match is final.
     pub is_partial: bool,
-    pub _reservation: MemoryReservation,
+    pub _reservation: Arc<MemoryReservation>,
 }
 
 impl JoinedChunk {
     /// Returns the joined rows, in the order of the left rows. With `is_cell`, it returns only the resolved rows.
     pub fn into_output_batches(self, is_cell: bool) -> Result<impl Iterator<Item = Result<RecordBatch>>> {
-        let right_columns =
-            coldq_fragment::evaluate_expressions(&self.specification.right_outputs, &self.matches.right_rows)?;
+        let evaluate_outputs = || evaluate_expressions(&self.specification.right_outputs, &self.matches.right_rows);
+        let right_columns = self.right_columns.clone().map_or_else(evaluate_outputs, Ok)?;
         Ok((0..self.left_batches.len()).map(move |batch_index| {
             let batch = &self.left_batches[batch_index];
             let output = self.build_output_batch(batch, &right_columns)?;
@@ -76,11 +140,9 @@ impl JoinedChunk {
     }
 
     fn select_right_rows(&self, row_indices: &[u32]) -> Result<RecordBatch> {
-        let mut is_selected = vec![false; self.matches.right_rows.num_rows()];
-        for &row_index in row_indices.iter().filter(|&&row_index| row_index != NO_MATCH) {
-            is_selected[row_index as usize] = true;
-        }
-        Ok(filter_record_batch(&self.matches.right_rows, &BooleanArray::from(is_selected))?)
+        let row_indices =
+            row_indices.iter().copied().filter(|&row_index| row_index != NO_MATCH).sorted_unstable().dedup();
+        Ok(take_record_batch(&self.matches.right_rows, &UInt32Array::from_iter_values(row_indices))?)
     }
 
     fn get_matches(&self, batch: &LeftBatch, probe_index: usize) -> &[u32] {

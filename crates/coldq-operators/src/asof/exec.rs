@@ -3,20 +3,13 @@
 use std::fmt;
 use std::sync::Arc;
 
-use coldq_fragment::{ExchangeInput, Expression, Operator, Plan, create_plan_properties};
+use coldq_fragment::{Expression, Plan, create_plan_properties};
 use coldq_protocol::Piece;
-use coldq_scan::TableScanExec;
-use datafusion::arrow::array::RecordBatch;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Statistics, internal_err};
-use datafusion::datasource::source::DataSourceExec;
 use datafusion::error::Result;
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::expressions::Column;
-use datafusion::physical_expr_common::physical_expr::is_volatile;
-use datafusion::physical_plan::empty::EmptyExec;
-use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::projection::{EmbeddedProjection, ProjectionExec, try_embed_projection};
 use datafusion::physical_plan::statistics::{ChildStats, StatisticsArgs};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
@@ -25,19 +18,10 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 
 use super::chunk::JoinedChunk;
-use super::joiner::ChunkJoiner;
+use super::reader::{JoinInputs, join_inputs};
 use super::side_output::SharedRun;
 use super::{AsofSpecification, OutputColumn};
-use crate::batch_buffer::BatchBuffer;
-use crate::batches::compact_batch;
-use crate::spill::{StreamSource, get_memory_share};
-use crate::time_encoding::{EncodedTime, WideTime, fits_in_i64};
-
-/// The index's bytes for each probe of a left row, while it is built.
-const INDEX_BYTES_PER_ENTRY: usize = 64;
-/// A chunk of left rows takes at most this fraction of the memory pool.
-const CHUNK_MEMORY_DIVISOR: usize = 4;
-const MAXIMUM_CHUNK_BYTES: usize = 512 << 20;
+use crate::time_encoding::{WideTime, fits_in_i64};
 
 #[derive(Debug, Clone)]
 pub enum JoinMode {
@@ -93,9 +77,9 @@ impl AsofJoinExec {
     }
 
     /// Tells a cell that its right input is only a piece of the cell's rows, while its left input is whole. It then
-    /// resolves no row, and only the first piece defers them.
+    /// resolves no row, and only the first piece defers them. If the left input is the larger one, pieces divide that.
     pub(super) fn with_piece(self, piece: Piece) -> Self {
-        Self { piece, ..self }
+        Self { piece: if self.specification.is_left_larger { Piece::WHOLE_TASK } else { piece }, ..self }
     }
 
     pub fn get_history(&self) -> Option<&Plan> {
@@ -118,7 +102,7 @@ impl AsofJoinExec {
         &self.mode
     }
 
-    /// Joins the left input in chunks that fit in memory, and reads the right input once for each.
+    /// Joins the left input in chunks that fit in memory.
     pub(super) fn join_chunks(&self, context: Arc<TaskContext>) -> Result<ChunkStream> {
         let probe_filters = match &self.mode {
             JoinMode::Cell { probe_filters } if probe_filters.len() > 1 => {
@@ -127,112 +111,22 @@ impl AsofJoinExec {
             JoinMode::Cell { probe_filters } => probe_filters.first().cloned().unwrap_or_default(),
             _ => Vec::new(),
         };
-        let chunk_byte_limit = get_memory_share(&context, CHUNK_MEMORY_DIVISOR).min(MAXIMUM_CHUNK_BYTES);
-        let reader = ChunkReader {
-            left_batches: self.left.execute(0, Arc::clone(&context))?,
-            is_left_finished: false,
+        let inputs = JoinInputs {
+            left_batches: self.left.execute(0, Arc::clone(&context))?.boxed(),
+            left_schema: self.left.schema(),
             right: Arc::clone(&self.right),
-            right_rows: None,
             history: self.history.clone(),
             specification: Arc::clone(&self.specification),
             probe_filters,
-            is_cell: matches!(self.mode, JoinMode::Cell { .. }),
-            is_first_chunk: true,
-            chunk_byte_limit,
+            needs_latest_rows: matches!(self.mode, JoinMode::Cell { .. }),
+            may_index_right: self.history.is_none() && !matches!(self.mode, JoinMode::Reduce),
+            spill_depth: 0,
             context,
         };
         Ok(match fits_in_i64(&self.specification.right_time.data_type(&self.right.schema())?) {
-            true => futures::stream::try_unfold(reader, ChunkReader::join_next_chunk::<i64>).boxed(),
-            false => futures::stream::try_unfold(reader, ChunkReader::join_next_chunk::<WideTime>).boxed(),
+            true => join_inputs::<i64>(inputs),
+            false => join_inputs::<WideTime>(inputs),
         })
-    }
-}
-
-/// True if every execution of `plan` gives the same rows.
-fn is_repeatable(plan: &Plan) -> Result<bool> {
-    let has_unrepeatable_node = plan.exists(|node| {
-        let is_source =
-            node.is::<TableScanExec>() || node.is::<DataSourceExec>() || ExchangeInput::find_in(node).is_some();
-        let is_stateless =
-            is_source || node.is::<EmptyExec>() || node.is::<FilterExec>() || node.is::<ProjectionExec>();
-        let mut has_volatile_expression = false;
-        node.apply_expressions(&mut |expression| {
-            has_volatile_expression |= is_volatile(expression);
-            Ok(TreeNodeRecursion::Continue)
-        })?;
-        Ok(!is_stateless || has_volatile_expression || node.fetch().is_some())
-    })?;
-    Ok(!has_unrepeatable_node)
-}
-
-struct ChunkReader {
-    left_batches: SendableRecordBatchStream,
-    is_left_finished: bool,
-    right: Plan,
-    /// Set if there are several chunks, and executing `right` again might give other rows.
-    right_rows: Option<BatchBuffer>,
-    history: Option<Plan>,
-    specification: Arc<AsofSpecification>,
-    probe_filters: Vec<Expression>,
-    /// A cell needs the right rows of all keys, even if it has no left rows.
-    is_cell: bool,
-    is_first_chunk: bool,
-    chunk_byte_limit: usize,
-    context: Arc<TaskContext>,
-}
-
-impl ChunkReader {
-    async fn join_next_chunk<T: EncodedTime>(mut self) -> Result<Option<(JoinedChunk, Self)>> {
-        let reservation = MemoryConsumer::new("AsofJoinExec").register(self.context.memory_pool());
-        let batches = self.read_left_chunk(&reservation).await?;
-        let is_first_chunk = std::mem::take(&mut self.is_first_chunk);
-        if batches.is_empty() && !(self.is_cell && is_first_chunk) {
-            return Ok(None);
-        }
-        if is_first_chunk && !self.is_left_finished && !is_repeatable(&self.right)? {
-            let batches = self.right.execute(0, Arc::clone(&self.context))?;
-            self.right_rows = Some(BatchBuffer::collect_batches(batches, &self.context).await?);
-        }
-        let right = match &self.right_rows {
-            Some(rows) => StreamSource::create_plan(rows.read_batches(), self.right.schema())?,
-            None => Arc::clone(&self.right),
-        };
-        let (specification, context) = (Arc::clone(&self.specification), Arc::clone(&self.context));
-        let mut joiner = ChunkJoiner::<T>::try_new(
-            specification,
-            &self.probe_filters,
-            batches,
-            self.right.schema(),
-            reservation,
-            context,
-        )?;
-        if self.is_cell && is_first_chunk {
-            joiner.add_cell_rows(&right).await?;
-        } else {
-            joiner.add_rows_of_left_keys(&right).await?;
-        }
-        if let Some(history) = &self.history {
-            joiner.add_history_rows(history).await?;
-        }
-        Ok(Some((joiner.finish_chunk()?, self)))
-    }
-
-    async fn read_left_chunk(&mut self, reservation: &MemoryReservation) -> Result<Vec<RecordBatch>> {
-        let (mut batches, mut index_byte_count) = (Vec::new(), 0);
-        while !self.is_left_finished && reservation.size() < self.chunk_byte_limit {
-            match self.left_batches.try_next().await? {
-                Some(batch) if batch.num_rows() == 0 => {}
-                Some(batch) => {
-                    let batch_index_bytes = batch.num_rows() * self.specification.probes.len() * INDEX_BYTES_PER_ENTRY;
-                    reservation.try_grow(crate::get_slice_memory_size(&batch)? + batch_index_bytes)?;
-                    index_byte_count += batch_index_bytes;
-                    batches.push(compact_batch(batch)?);
-                }
-                None => self.is_left_finished = true,
-            }
-        }
-        reservation.shrink(index_byte_count);
-        Ok(batches)
     }
 }
 

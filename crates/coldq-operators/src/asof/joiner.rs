@@ -2,23 +2,27 @@
 
 use std::sync::Arc;
 
-use coldq_fragment::{Expression, Operator, Plan, evaluate_to_array};
+use coldq_fragment::{BatchStream, Expression, Operator, Plan, evaluate_to_array};
 use coldq_scan::{TableScanExec, TaskAssignment};
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array};
-use datafusion::arrow::buffer::{BooleanBuffer, NullBuffer};
+use datafusion::arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch, UInt32Array};
+use datafusion::arrow::buffer::BooleanBuffer;
 use datafusion::arrow::compute::{filter_record_batch, interleave, take};
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::error::Result;
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryReservation;
-use datafusion::physical_expr::expressions::InListExpr;
+use datafusion::logical_expr;
+use datafusion::physical_expr::conjunction_opt;
+use datafusion::physical_expr::expressions::{BinaryExpr, InListExpr};
 use datafusion::physical_plan::ExecutionPlan;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 
-use super::chunk::{JoinedChunk, LeftBatch};
+use super::chunk::{JoinedChunk, LeftBatch, LeftEntries};
+use super::history_search::{HistorySearch, Unit};
 use super::matcher::{Matcher, RightRows};
 use super::{AsofSpecification, Direction, HistoryScan};
 use crate::batch_buffer::BatchBuffer;
+use crate::cells::create_time_literal;
 use crate::key_interner::{KeyInterner, NULL_KEY_ID, mask_null_rows};
 use crate::spill::get_memory_share;
 use crate::time_encoding::EncodedTime;
@@ -27,6 +31,8 @@ use crate::time_encoding::EncodedTime;
 const MEMORY_BYTES_PER_KEY: usize = 1024;
 /// The share of the memory pool for right batches that have not been compacted.
 const PENDING_MEMORY_DIVISOR: usize = 8;
+/// The parts of a history that are read at the same time.
+const CONCURRENT_UNIT_COUNT: usize = 16;
 
 pub(super) struct ChunkJoiner<T> {
     specification: Arc<AsofSpecification>,
@@ -50,43 +56,16 @@ impl<T: EncodedTime> ChunkJoiner<T> {
         reservation: MemoryReservation,
         context: Arc<TaskContext>,
     ) -> Result<Self> {
-        let is_reversed = specification.direction == Direction::Forward;
         let mut interner = KeyInterner::try_new(&specification.right_keys, &right_schema)?;
-        let (mut key_ids, mut times, mut left_batches) = (Vec::new(), Vec::new(), Vec::new());
+        let entry_count = specification.probes.len() * batches.iter().map(RecordBatch::num_rows).sum::<usize>();
+        let (mut entries, mut left_batches) = (LeftEntries::<T>::with_capacity(entry_count), Vec::new());
         for rows in batches {
-            let row_key_ids = interner.intern_keys(&specification.left_keys, &rows)?;
-            let mut batch =
-                LeftBatch { rows, first_entry: key_ids.len(), valid_rows: Vec::new(), local_rows: Vec::new() };
-            for (probe_index, probe) in specification.probes.iter().enumerate() {
-                let time_array = evaluate_to_array(&probe.left_time, &batch.rows)?;
-                let mut probe_times = T::encode_array(&time_array, is_reversed)?;
-                let mut probe_key_ids = row_key_ids.clone();
-                mask_null_rows(&mut probe_key_ids, time_array.logical_nulls().as_ref());
-                let local_rows = match probe_filters.get(probe_index) {
-                    Some(filter) => get_true_rows(evaluate_to_array(filter, &batch.rows)?.as_boolean()),
-                    None => BooleanBuffer::new_set(batch.rows.num_rows()),
-                };
-                batch
-                    .valid_rows
-                    .push(BooleanBuffer::collect_bool(probe_key_ids.len(), |row| probe_key_ids[row] != NULL_KEY_ID));
-                mask_null_rows(&mut probe_key_ids, Some(&NullBuffer::new(local_rows.clone())));
-                batch.local_rows.push(local_rows);
-                if probe.is_strict {
-                    for (time, key_id) in probe_times.iter_mut().zip(&mut probe_key_ids) {
-                        match time.get_predecessor() {
-                            Some(predecessor) => *time = predecessor,
-                            None => *key_id = NULL_KEY_ID,
-                        }
-                    }
-                }
-                key_ids.extend(probe_key_ids);
-                times.extend(probe_times);
-            }
-            left_batches.push(batch);
+            let key_ids = interner.intern_keys(&specification.left_keys, &rows)?;
+            left_batches.push(entries.append_batch(&specification, probe_filters, rows, &key_ids)?);
         }
         let matcher = Matcher::new(
-            &key_ids,
-            &times,
+            &entries.key_ids,
+            &entries.times,
             interner.get_key_count(),
             right_schema,
             get_memory_share(&context, PENDING_MEMORY_DIVISOR),
@@ -110,10 +89,14 @@ impl<T: EncodedTime> ChunkJoiner<T> {
     }
 
     async fn add_right_rows(&mut self, plan: &dyn ExecutionPlan) -> Result<()> {
+        let batches = plan.execute(0, Arc::clone(&self.context))?;
+        self.add_right_batches(batches.boxed()).await
+    }
+
+    async fn add_right_batches(&mut self, mut batches: BatchStream) -> Result<()> {
         let key_limit = get_memory_share(&self.context, MEMORY_BYTES_PER_KEY);
         let specification = &self.specification;
         let is_reversed = specification.direction == Direction::Forward;
-        let mut batches = plan.execute(0, Arc::clone(&self.context))?;
         while let Some(batch) = batches.try_next().await? {
             let time_array = evaluate_to_array(&specification.right_time, &batch)?;
             let should_add_keys = self.unindexed_rows.is_some() && self.interner.get_key_count() < key_limit;
@@ -166,17 +149,43 @@ impl<T: EncodedTime> ChunkJoiner<T> {
             return self.add_right_rows(history.as_ref()).await;
         };
         let key_values = self.gather_scan_keys(&keys)?;
-        let mut search = bounds.start_search(scan.get_splits().len(), key_values.as_ref(), keys.len())?;
-        while let Some(wave) = search.plan_wave(|index| self.matcher.get_first_match_time(keys[index].0)?.to_i64()) {
-            let key_indices = UInt32Array::from(wave.key_indices);
-            let filter = self.build_key_filter(
-                key_values.as_ref().map(|values| take(values, &key_indices, None)).transpose()?,
-                scan,
-            )?;
-            let splits = wave.split_indices.into_iter().map(|index| scan.get_splits()[index].clone()).collect();
-            self.add_right_rows(&scan.select_assignment(&TaskAssignment { splits, filter })?).await?;
+        let (specification, context) = (Arc::clone(&self.specification), Arc::clone(&self.context));
+        let mut search =
+            HistorySearch::try_new(bounds, scan, specification.direction, key_values.as_ref(), keys.len())?;
+        loop {
+            let get_best_time = |&(key_id, _): &(u32, u32)| self.matcher.get_first_match_time(key_id)?.to_i64();
+            let best_times: Vec<Option<i64>> = keys.iter().map(get_best_time).collect();
+            let units = search.plan_wave(&best_times, &context).await?;
+            if units.is_empty() {
+                return Ok(());
+            }
+            let create_assignment = |unit: Unit| {
+                let farthest_time = unit.key_indices.iter().map(|&index| best_times[index as usize]).min().flatten();
+                let key_indices = UInt32Array::from(unit.key_indices);
+                let values = key_values.as_ref().map(|values| take(values, &key_indices, None)).transpose()?;
+                let filters = [self.build_key_filter(values, scan)?, self.build_time_filter(farthest_time, scan)?];
+                Ok(TaskAssignment { splits: vec![unit.split], filter: conjunction_opt(filters.into_iter().flatten()) })
+            };
+            let assignments = units.into_iter().map(create_assignment).collect::<Result<Vec<_>>>()?;
+            let (scan, context) = (scan.clone(), Arc::clone(&context));
+            let read_unit = move |assignment| scan.select_assignment(&assignment)?.execute(0, Arc::clone(&context));
+            self.add_right_batches(
+                stream::iter(assignments).map(read_unit).try_flatten_unordered(CONCURRENT_UNIT_COUNT).boxed(),
+            )
+            .await?;
         }
-        Ok(())
+    }
+
+    /// Returns the predicate that a right row is at least as near as the encoded `time`.
+    fn build_time_filter(&self, time: Option<i64>, scan: &TableScanExec) -> Result<Option<Expression>> {
+        let Some(time) = time else { return Ok(None) };
+        let (operator, time) = match self.specification.direction {
+            Direction::Backward => (logical_expr::Operator::GtEq, time),
+            Direction::Forward => (logical_expr::Operator::LtEq, !time),
+        };
+        let right_time = Arc::clone(&self.specification.right_time);
+        let bound = create_time_literal(time, &right_time.data_type(&scan.schema())?);
+        Ok(bound.map(|bound| Arc::new(BinaryExpr::new(right_time, operator, bound)) as Expression))
     }
 
     /// Returns the value of the scan key at each `(key identifier, entry)`, unless the join has no scan key.
@@ -210,12 +219,9 @@ impl<T: EncodedTime> ChunkJoiner<T> {
             left_batches,
             matches,
             unindexed_rows,
+            right_columns: None,
             is_partial: false,
-            _reservation: reservation,
+            _reservation: Arc::new(reservation),
         })
     }
-}
-
-fn get_true_rows(array: &BooleanArray) -> BooleanBuffer {
-    array.nulls().map_or_else(|| array.values().clone(), |nulls| array.values() & nulls.inner())
 }

@@ -1,7 +1,8 @@
 //! The left outer ASOF join. An inner join is a filter above it.
 //!
 //! The operator indexes the left rows by key and time, and streams the right rows past the index. It keeps only the
-//! right rows that are the best match of some left row, so it never sorts or holds the right input.
+//! right rows that are the best match of some left row, so it never sorts or holds the right input. If the
+//! left input is the larger one, it indexes the right rows instead.
 //!
 //! A distributed join divides the (key, time) plane into cells, and runs one [`JoinMode::Cell`] operator for each.
 //! Invariant: the deferred left rows of all cells, joined to the candidate right rows of all cells, give exactly the
@@ -12,8 +13,11 @@ mod chunk;
 mod codec;
 mod exec;
 mod history;
+mod history_search;
 mod joiner;
 mod matcher;
+mod reader;
+mod right_index;
 mod row_store;
 mod side_output;
 mod specification;
@@ -22,6 +26,6 @@ mod tests;
 
 pub(crate) use codec::{AsofJoinCodec, AsofSideOutputCodec};
 pub use exec::{AsofJoinExec, JoinMode};
-pub use history::HistoryScan;
+pub use history::{DictionaryProbe, HistoryScan};
 pub use side_output::{AsofSideOutputExec, SideOutput};
 pub use specification::{AsofSpecification, Direction, OutputColumn, Probe};

@@ -48,6 +48,8 @@ pub struct AsofSpecification {
     pub scan_key_index: Option<usize>,
     /// The right scan is filtered by the left rows' keys if there are at most this many.
     pub key_filter_limit: usize,
+    /// True if the left input is expected to have more rows, so that the operator should hold the right one.
+    pub is_left_larger: bool,
     pub direction: Direction,
     /// Expressions on the right input. They are evaluated only for the rows that the join keeps.
     pub right_outputs: Vec<Expression>,

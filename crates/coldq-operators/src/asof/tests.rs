@@ -42,6 +42,7 @@ struct Case {
     time_type: DataType,
     direction: Direction,
     strict_probes: Vec<bool>,
+    is_left_larger: bool,
     batch_size: usize,
 }
 
@@ -93,6 +94,7 @@ impl Case {
             direction: *[Direction::Backward, Direction::Forward].choose(random).unwrap(),
             strict_probes: (0..random.random_range(1..=HORIZONS.len())).map(|_| random.random()).collect(),
             batch_size: *[3, 100, 8192].choose(random).unwrap(),
+            is_left_larger: random.random_bool(0.4),
         }
     }
 
@@ -141,6 +143,7 @@ impl Case {
             right_position: Some(get_column(ID_COLUMN)),
             scan_key_index: None,
             key_filter_limit: 0,
+            is_left_larger: self.is_left_larger,
             direction: self.direction,
             right_outputs: vec![get_column(ID_COLUMN)],
             output_columns,
@@ -288,7 +291,7 @@ async fn time_cells_and_their_side_outputs_match_nested_loop() {
 
 fn generate_large_left_input() -> (Case, Vec<Row>, Vec<Row>) {
     let mut random = StdRng::seed_from_u64(1);
-    let case = Case { batch_size: 100, ..Case::generate(&mut random) };
+    let case = Case { batch_size: 100, is_left_larger: false, ..Case::generate(&mut random) };
     (case, generate_rows(&mut random, 50_000, 10, 300), generate_rows(&mut random, 200, 10, 300))
 }
 
@@ -314,9 +317,23 @@ async fn right_input_that_cannot_run_twice_is_buffered_for_the_chunks() -> Resul
 }
 
 #[tokio::test]
+async fn inputs_that_both_exceed_memory_are_divided_on_disk() -> Result<()> {
+    for (seed, key_cardinality) in [(1, 1), (2, 50), (3, 5000), (4, 50)] {
+        let mut random = StdRng::seed_from_u64(seed);
+        let case = Case { batch_size: 100, key_count: 1, is_left_larger: seed == 4, ..Case::generate(&mut random) };
+        let [left, right] =
+            [30_000, 30_000].map(|row_count| generate_rows(&mut random, row_count, key_cardinality, 300));
+        let build_join = || case.build_join(case.build_input(&left), case.build_input(&right), JoinMode::Complete);
+        let batches = collect(build_join(), create_limited_context(4 << 20)).await?;
+        assert!(convert_result(&batches) == convert_result(&run_plan(build_join()).await), "seed={seed}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn cell_with_more_keys_than_memory_passes_them_all_on() -> Result<()> {
     let mut random = StdRng::seed_from_u64(1);
-    let case = Case { batch_size: 100, key_count: 1, ..Case::generate(&mut random) };
+    let case = Case { batch_size: 100, key_count: 1, is_left_larger: false, ..Case::generate(&mut random) };
     let right = generate_rows(&mut random, 50_000, 40_000, 300);
     let left: Vec<Row> = right.iter().copied().step_by(100).collect();
     let cell = case.build_join(

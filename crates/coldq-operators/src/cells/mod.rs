@@ -11,7 +11,7 @@ mod tests;
 mod tree;
 
 pub use builder::{Extents, build_cell_tree};
-pub use predicate::CellColumns;
+pub use predicate::{CellColumns, create_time_literal};
 pub use router::RouteToCells;
 pub(crate) use tree::convert_keys;
 pub use tree::{CellTree, ShiftRange, is_cell_time_type};

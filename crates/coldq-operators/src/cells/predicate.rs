@@ -51,6 +51,15 @@ impl CellBounds {
     }
 }
 
+/// Returns `None` if `time` is outside the range of `data_type`.
+pub fn create_time_literal(time: i64, data_type: &DataType) -> Option<Expression> {
+    let value = match data_type.primitive_width()? {
+        4 => ScalarValue::from(i32::try_from(time).ok()?),
+        _ => ScalarValue::from(time),
+    };
+    Some(lit(value.cast_to(data_type).ok()?))
+}
+
 fn combine(left: Expression, operator: Operator, right: Expression) -> Expression {
     Arc::new(BinaryExpr::new(left, operator, right))
 }
@@ -152,7 +161,8 @@ impl PredicateBuilder<'_> {
             _ => Operator::LtEq,
         };
         let bound = bound.clamp(minimum.into(), maximum.into()) as i64;
-        let value = if maximum == i64::MAX { ScalarValue::from(bound) } else { ScalarValue::from(bound as i32) };
-        Ok(combine(Arc::clone(&self.columns.time), operator, lit(value.cast_to(&self.time_type)?)))
+        let bound = create_time_literal(bound, &self.time_type)
+            .ok_or_else(|| internal_datafusion_err!("a cell's time cannot have type {}", self.time_type))?;
+        Ok(combine(Arc::clone(&self.columns.time), operator, bound))
     }
 }

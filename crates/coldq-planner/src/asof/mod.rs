@@ -112,12 +112,17 @@ fn create_exchange_demand(plan: &Plan) -> Demand {
 
 impl Distributor {
     pub fn distribute_asof_join(&mut self, node: &AsofJoinExec, demand: Demand) -> Result<Relation> {
-        let (left, right, specification) = (node.get_left(), node.get_right(), node.get_specification());
+        let (left, right) = (node.get_left(), node.get_right());
+        let (left_row_count, right_row_count) =
+            (self.estimator.estimate_row_count(left)?, self.estimator.estimate_row_count(right)?);
+        let is_left_larger = left_row_count >= right_row_count;
+        let specification =
+            &Arc::new(AsofSpecification { is_left_larger, ..AsofSpecification::clone(node.get_specification()) });
         let join = Join {
             node,
             specification,
-            left_row_count: self.estimator.estimate_row_count(left)?,
-            right_row_count: self.estimator.estimate_row_count(right)?,
+            left_row_count,
+            right_row_count,
             key_count: self.estimator.estimate_distinct_count(&specification.right_keys, right)?,
             seconds_per_left_row: specification.probes.len() as f64 * SECONDS_PER_PROBE + demand.seconds_per_row,
         };
@@ -226,10 +231,15 @@ impl Distributor {
         let left_router = RouteToCells { tree: Arc::clone(&tree), columns, shifts };
         let right_router =
             RouteToCells { tree: Arc::clone(&tree), columns: join.get_right_columns(), shifts: NO_SHIFT.to_vec() };
-        let (left, left_scan) = self.place_in_cells(join.node.get_left(), &left_router, PieceRows::Whole, 1)?;
+        // The pieces of a split attempt divide the input that is streamed.
+        let (left_rows, right_rows) = match join.specification.is_left_larger {
+            true => (PieceRows::Divided, PieceRows::Whole),
+            false => (PieceRows::Whole, PieceRows::Divided),
+        };
+        let (left, left_scan) = self.place_in_cells(join.node.get_left(), &left_router, left_rows, 1)?;
         let (right, right_scan) =
-            self.place_in_cells(join.node.get_right(), &right_router, PieceRows::Divided, SAMPLING_STAGE_COUNT)?;
-        let is_splittable = right_scan.is_some();
+            self.place_in_cells(join.node.get_right(), &right_router, right_rows, SAMPLING_STAGE_COUNT)?;
+        let is_splittable = if join.specification.is_left_larger { left_scan.is_some() } else { right_scan.is_some() };
 
         let boundary_row_count =
             (join.key_count * tree.count_cells_per_key()).min(join.right_row_count) + f64::from(tree.get_cell_count());
@@ -297,14 +307,15 @@ impl Distributor {
         deferred_count: f64,
         candidate_count: f64,
     ) -> Result<Unresolved> {
-        let mut create_output = |output, row_count| -> Result<Relation> {
-            let plan = Arc::new(AsofSideOutputExec::try_new(Arc::clone(&cells.plan), output)?);
-            Ok(self.stages.create_side_output(cells, plan, row_count).into())
-        };
         Ok(Unresolved {
-            left: create_output(SideOutput::DeferredRows, deferred_count)?,
-            right: create_output(SideOutput::CandidateRows, candidate_count)?,
+            left: self.create_side_output(cells, SideOutput::DeferredRows, deferred_count)?.into(),
+            right: self.create_side_output(cells, SideOutput::CandidateRows, candidate_count)?.into(),
         })
+    }
+
+    fn create_side_output(&mut self, cells: &mut Fragment, output: SideOutput, row_count: f64) -> Result<Fragment> {
+        let plan = Arc::new(AsofSideOutputExec::try_new(Arc::clone(&cells.plan), output)?);
+        Ok(self.stages.create_side_output(cells, plan, row_count))
     }
 
     fn choose_resolver_count(&self, join: &Join<'_>, rows: &Unresolved) -> u32 {

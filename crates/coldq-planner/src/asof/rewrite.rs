@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use coldq_fragment::{Expression, Plan};
 use coldq_operators::asof::{AsofJoinExec, AsofSpecification, Direction, JoinMode, OutputColumn, Probe};
+use coldq_operators::cells::create_time_literal;
 use coldq_scan::{POSITION_COLUMN_NAME, TableScanExec};
 use datafusion::arrow::datatypes::{Field, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode};
@@ -23,9 +24,7 @@ use crate::cardinality::CardinalityEstimator;
 use crate::cells::choose_cell_key;
 use crate::columns::{create_column, get_column_index};
 use crate::row_pipeline::{RowPipeline, ScanSource, list_columns, project_columns, substitute_all, substitute_columns};
-use crate::time_bounds::{
-    TimeBounds, create_time_literal, find_time_bounds, list_split_bounds, shift_bounds, split_shift, unite_bounds,
-};
+use crate::time_bounds::{TimeBounds, find_time_bounds, list_split_bounds, shift_bounds, split_shift, unite_bounds};
 
 /// A history that is smaller than this share of the other rows is read with them.
 const MIN_HISTORY_SHARE: f64 = 0.25;

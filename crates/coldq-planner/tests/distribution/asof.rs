@@ -136,8 +136,15 @@ impl Query {
 #[tokio::test]
 async fn random_joins_match_a_nested_loop_in_every_strategy() -> Result<()> {
     let seed_count = std::env::var("COLDQ_TEST_SEED_COUNT").map_or(Ok(40), |count| count.parse())?;
-    let markers =
-        ["mode=complete", "mode=cell", "mode=reduce", "RouteToCellsExec", "HistoryScanExec", "AssignRangesExec"];
+    let markers = [
+        "mode=complete",
+        "mode=cell",
+        "mode=reduce",
+        "RouteToCellsExec",
+        "HistoryScanExec",
+        "AssignRangesExec",
+        "probes_dictionaries=true",
+    ];
     let mut seen_markers = BTreeSet::new();
     for seed in 0..seed_count {
         let mut random = StdRng::seed_from_u64(seed);
@@ -221,6 +228,34 @@ async fn one_day_of_trades_reads_few_earlier_quotes() -> Result<()> {
         );
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn a_key_without_quotes_reads_only_the_dictionaries_of_a_long_history() -> Result<()> {
+    let (mut database, random) = (TestDatabase::new(), &mut StdRng::seed_from_u64(0));
+    let table = TickTable {
+        layout: Layout::Arrival,
+        day_count: 200,
+        row_count: 300_000,
+        symbol_count: 40,
+        null_probability: 0.0,
+        row_group_size: 250,
+    };
+    table.add_to(&mut database, "quotes", random).await?;
+    let build_sql = |quotes: &str| {
+        format!(
+            "SELECT count(q.id), count(*) FROM (SELECT ts, CASE WHEN id % 9 = 0 THEN symbol || '.new' ELSE symbol END AS symbol \
+             FROM quotes WHERE day = 199) t ASOF LEFT JOIN {quotes} q USING (symbol, ts)"
+        )
+    };
+    for worker_count in [None, Some(7)] {
+        let one_day = measure_rows(&database, &build_sql("(FROM quotes WHERE day = 199)"), worker_count).await?;
+        let all_days = measure_rows(&database, &build_sql("quotes"), worker_count).await?;
+        // Each day has 1,500 quotes.
+        let extra_count = all_days.scanned - one_day.scanned;
+        assert!(extra_count < 20_000, "worker_count={worker_count:?}, extra_count={extra_count}");
+    }
+    database.check_query(&build_sql("quotes")).await
 }
 
 #[tokio::test]

@@ -40,6 +40,9 @@ type Result<T> = std::result::Result<T, FlatError>;
 pub(super) trait FlatColumn: Send {
     /// See [`super::ColumnDecoder::decode_rows`].
     fn decode_rows(&mut self, rows: Range<usize>, mask: Option<&RowMask>) -> Result<ColumnValues>;
+
+    /// Reads the first page, which must be a dictionary.
+    fn decode_dictionary(&mut self) -> Result<Arc<Dictionary>>;
 }
 
 pub(super) struct FlatDecoder<P> {
@@ -260,6 +263,11 @@ impl<P: PhysicalDecoder> FlatDecoder<P> {
 }
 
 impl<P: PhysicalDecoder> FlatColumn for FlatDecoder<P> {
+    fn decode_dictionary(&mut self) -> Result<Arc<Dictionary>> {
+        self.pages.get_next_page()?.map(|page| self.start_page(page)).transpose()?;
+        self.get_dictionary()
+    }
+
     fn decode_rows(&mut self, rows: Range<usize>, mask: Option<&RowMask>) -> Result<ColumnValues> {
         self.seek_row(rows.start)?;
         let Some(index) = self.take_constant(rows.end)? else { return self.read_values(rows.end, mask) };

@@ -52,6 +52,15 @@ impl StoredColumn {
         Ok(Box::new(StoredColumnDecoder { flat: self.create_flat_decoder()?, library: None, column: self }))
     }
 
+    /// Returns the entries of the dictionary page that the source starts with, unless only the library decodes its type.
+    pub fn decode_dictionary(&self) -> Result<Option<arrow::array::ArrayRef>> {
+        match self.create_flat_decoder()?.map(|mut decoder| decoder.decode_dictionary()) {
+            Some(Ok(dictionary)) => Ok(Some(dictionary.list_entries()?)),
+            Some(Err(FlatError::Failed(error))) => Err(error),
+            Some(Err(FlatError::UnsupportedEncoding)) | None => Ok(None),
+        }
+    }
+
     fn create_flat_decoder(&self) -> Result<Option<Box<dyn FlatColumn>>> {
         let column = &self.layout.columns[self.column_index];
         let Some(leaf) = &column.flat_leaf else { return Ok(None) };

@@ -10,6 +10,7 @@ mod page_pruning;
 mod prefetch;
 mod request_budget;
 mod row_group;
+mod summaries;
 
 use std::collections::HashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -35,6 +36,8 @@ use self::prefetch::{FetchedRowGroup, Prefetcher};
 use self::request_budget::{RequestBudget, allot_budget_seconds};
 pub(crate) use self::request_budget::{count_tasks_per_prefix, get_prefix};
 use self::row_group::RowGroupReader;
+pub use self::summaries::RowGroupSummary;
+pub(crate) use self::summaries::summarize_row_groups;
 use crate::definition::ScanDefinition;
 use crate::{ScanFile, Split, convert_error};
 

@@ -106,6 +106,7 @@ impl ExtensionPlanner for AsofJoinPlanner {
             right_position: None,
             scan_key_index: None,
             key_filter_limit: 0,
+            is_left_larger: false,
             right_outputs: right_schema
                 .fields()
                 .iter()

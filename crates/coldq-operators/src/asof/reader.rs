@@ -1,0 +1,253 @@
+//! Joins two inputs of any size within the task's memory.
+//!
+//! | Inputs | Method |
+//! |---|---|
+//! | The left one fits | index it, and stream the right one |
+//! | The right one fits, and the left one is larger | index it, and stream the left one |
+//! | Neither fits | one pass over the right input for each chunk of the left one |
+//! | That would take many passes | divide both on disk by the hash of their keys, and join each pair of parts |
+
+use std::sync::Arc;
+
+use coldq_fragment::{BatchStream, ExchangeInput, Expression, Operator, Plan};
+use coldq_scan::TableScanExec;
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::datasource::source::DataSourceExec;
+use datafusion::error::Result;
+use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::physical_expr_common::physical_expr::is_volatile;
+use datafusion::physical_plan::empty::EmptyExec;
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::projection::ProjectionExec;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::AsofSpecification;
+use super::chunk::JoinedChunk;
+use super::exec::ChunkStream;
+use super::joiner::ChunkJoiner;
+use super::right_index::RightIndex;
+use crate::batch_buffer::BatchBuffer;
+use crate::batches::{compact_batch, concatenate_batches};
+use crate::get_slice_memory_size;
+use crate::spill::{
+    BufferedInput, MAX_SPILL_DEPTH, SpilledPartition, StreamSource, buffer_input, get_memory_share, spill_partitions,
+};
+use crate::time_encoding::EncodedTime;
+
+/// The index's bytes for each probe of a left row, while it is built.
+const INDEX_BYTES_PER_ENTRY: usize = 64;
+/// A chunk of left rows takes at most this fraction of the memory pool.
+const CHUNK_MEMORY_DIVISOR: usize = 4;
+const MAXIMUM_CHUNK_BYTES: usize = 512 << 20;
+/// Writing the right input to disk and reading it back costs about this many passes over it.
+const MAX_PASS_COUNT: usize = 3;
+
+pub(super) struct JoinInputs {
+    pub left_batches: BatchStream,
+    pub left_schema: SchemaRef,
+    pub right: Plan,
+    pub history: Option<Plan>,
+    pub specification: Arc<AsofSpecification>,
+    pub probe_filters: Vec<Expression>,
+    /// A cell needs the latest right row of every key, even if it has no left rows.
+    pub needs_latest_rows: bool,
+    pub may_index_right: bool,
+    /// How often the inputs have been divided on disk.
+    pub spill_depth: u64,
+    pub context: Arc<TaskContext>,
+}
+
+pub(super) fn join_inputs<T: EncodedTime>(inputs: JoinInputs) -> ChunkStream {
+    let reader = ChunkReader { inputs, right_rows: None, is_left_finished: false, pass_count: 0 };
+    stream::try_unfold(Some(reader), |reader| async move {
+        match reader {
+            Some(reader) => reader.join_next_rows::<T>().await.map(Some),
+            None => Ok(None),
+        }
+    })
+    .try_flatten()
+    .boxed()
+}
+
+/// True if every execution of `plan` gives the same rows.
+fn is_repeatable(plan: &Plan) -> Result<bool> {
+    let has_unrepeatable_node = plan.exists(|node| {
+        let is_source =
+            node.is::<TableScanExec>() || node.is::<DataSourceExec>() || ExchangeInput::find_in(node).is_some();
+        let is_stateless =
+            is_source || node.is::<EmptyExec>() || node.is::<FilterExec>() || node.is::<ProjectionExec>();
+        let mut has_volatile_expression = false;
+        node.apply_expressions(&mut |expression| {
+            has_volatile_expression |= is_volatile(expression);
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        Ok(!is_stateless || has_volatile_expression || node.fetch().is_some())
+    })?;
+    Ok(!has_unrepeatable_node)
+}
+
+struct ChunkReader {
+    inputs: JoinInputs,
+    /// Set if the right input is read several times, and executing it again might give other rows.
+    right_rows: Option<BatchBuffer>,
+    is_left_finished: bool,
+    pass_count: usize,
+}
+
+impl ChunkReader {
+    /// Returns the next chunks, and the reader unless they are the last.
+    async fn join_next_rows<T: EncodedTime>(mut self) -> Result<(ChunkStream, Option<Self>)> {
+        let has_keys = !self.inputs.specification.left_keys.is_empty();
+        if self.pass_count == MAX_PASS_COUNT && has_keys && self.inputs.spill_depth < MAX_SPILL_DEPTH {
+            return Ok((self.join_partitions::<T>().await?, None));
+        }
+        let reservation = MemoryConsumer::new("AsofJoinExec").register(self.inputs.context.memory_pool());
+        let is_left_larger = self.inputs.may_index_right && self.inputs.specification.is_left_larger;
+        let batches = if is_left_larger { Vec::new() } else { self.read_left_chunk(&reservation).await? };
+        if !self.is_left_finished && std::mem::take(&mut self.inputs.may_index_right) {
+            if let Some(index) = self.index_right_rows::<T>().await? {
+                return Ok((self.stream_left_rows(index, batches, reservation), None));
+            }
+            if is_left_larger {
+                return Ok((stream::empty().boxed(), Some(self)));
+            }
+        }
+        if batches.is_empty() && !self.inputs.needs_latest_rows {
+            return Ok((stream::empty().boxed(), None));
+        }
+        let chunk = self.join_chunk::<T>(batches, reservation).await?;
+        Ok((stream::iter([Ok(chunk)]).boxed(), (!self.is_left_finished).then_some(self)))
+    }
+
+    async fn read_left_chunk(&mut self, reservation: &MemoryReservation) -> Result<Vec<RecordBatch>> {
+        let byte_limit = get_memory_share(&self.inputs.context, CHUNK_MEMORY_DIVISOR).min(MAXIMUM_CHUNK_BYTES);
+        let (mut batches, mut index_byte_count) = (Vec::new(), 0);
+        while !self.is_left_finished && reservation.size() < byte_limit {
+            match self.inputs.left_batches.try_next().await? {
+                Some(batch) if batch.num_rows() == 0 => {}
+                Some(batch) => {
+                    let batch_index_bytes =
+                        batch.num_rows() * self.inputs.specification.probes.len() * INDEX_BYTES_PER_ENTRY;
+                    reservation.try_grow(get_slice_memory_size(&batch)? + batch_index_bytes)?;
+                    index_byte_count += batch_index_bytes;
+                    batches.push(compact_batch(batch)?);
+                }
+                None => self.is_left_finished = true,
+            }
+        }
+        reservation.shrink(index_byte_count);
+        Ok(batches)
+    }
+
+    fn create_right_plan(&self) -> Result<Plan> {
+        match &self.right_rows {
+            Some(rows) => StreamSource::create_plan(rows.read_batches(), self.inputs.right.schema()),
+            None => Ok(Arc::clone(&self.inputs.right)),
+        }
+    }
+
+    /// Prepares for several passes over the right input, whose rows are `batches` if it has been started.
+    async fn keep_right_rows(&mut self, batches: Option<BatchStream>) -> Result<()> {
+        let JoinInputs { right, context, .. } = &self.inputs;
+        if self.right_rows.is_none() && !is_repeatable(right)? {
+            let right = batches
+                .map_or_else(|| Ok(Arc::clone(right)), |batches| StreamSource::create_plan(batches, right.schema()))?;
+            let batches = right.execute(0, Arc::clone(context))?;
+            let context = Arc::clone(context);
+            self.right_rows = Some(BatchBuffer::collect_batches(batches, &context).await?);
+        }
+        Ok(())
+    }
+
+    async fn join_chunk<T: EncodedTime>(
+        &mut self,
+        batches: Vec<RecordBatch>,
+        reservation: MemoryReservation,
+    ) -> Result<JoinedChunk> {
+        if !self.is_left_finished {
+            self.keep_right_rows(None).await?;
+        }
+        self.pass_count += 1;
+        let (right, inputs) = (self.create_right_plan()?, &mut self.inputs);
+        let (specification, context) = (Arc::clone(&inputs.specification), Arc::clone(&inputs.context));
+        let mut joiner = ChunkJoiner::<T>::try_new(
+            specification,
+            &inputs.probe_filters,
+            batches,
+            right.schema(),
+            reservation,
+            context,
+        )?;
+        match std::mem::take(&mut inputs.needs_latest_rows) {
+            true => joiner.add_cell_rows(&right).await?,
+            false => joiner.add_rows_of_left_keys(&right).await?,
+        }
+        if let Some(history) = &inputs.history {
+            joiner.add_history_rows(history).await?;
+        }
+        joiner.finish_chunk()
+    }
+
+    /// Returns `None` if the right input exceeds memory.
+    async fn index_right_rows<T: EncodedTime>(&mut self) -> Result<Option<RightIndex<T>>> {
+        let (right, context) = (Arc::clone(&self.inputs.right), Arc::clone(&self.inputs.context));
+        match buffer_input(&right, RightIndex::<T>::BYTES_PER_ROW, &context).await? {
+            BufferedInput::Complete(batches, budget) => {
+                let (specification, rows) =
+                    (Arc::clone(&self.inputs.specification), concatenate_batches(right.schema(), batches)?);
+                RightIndex::try_new(specification, rows, budget.into_reservation()).map(Some)
+            }
+            BufferedInput::TooLarge(batches) => self.keep_right_rows(Some(batches)).await.map(|()| None),
+        }
+    }
+
+    /// `reservation` covers `first_batches`, which precede the remaining left rows.
+    fn stream_left_rows<T: EncodedTime>(
+        self,
+        mut index: RightIndex<T>,
+        first_batches: Vec<RecordBatch>,
+        reservation: MemoryReservation,
+    ) -> ChunkStream {
+        let JoinInputs { left_batches, probe_filters, needs_latest_rows, .. } = self.inputs;
+        let latest_rows = needs_latest_rows.then(|| Ok(index.collect_latest_rows()));
+        let mut unread_count = first_batches.len();
+        let join_batch = move |batch: Result<RecordBatch>| {
+            unread_count = unread_count.saturating_sub(1);
+            if unread_count == 0 {
+                reservation.free();
+            }
+            index.join_batch(batch?, &probe_filters)
+        };
+        stream::iter(latest_rows).chain(stream::iter(first_batches).map(Ok).chain(left_batches).map(join_batch)).boxed()
+    }
+
+    async fn join_partitions<T: EncodedTime>(self) -> Result<ChunkStream> {
+        let right = self.create_right_plan()?;
+        let JoinInputs {
+            left_batches, left_schema, history, specification, probe_filters, spill_depth, context, ..
+        } = self.inputs;
+        let (left_keys, right_keys) = (&specification.left_keys, &specification.right_keys);
+        let left_parts =
+            spill_partitions(left_batches, Arc::clone(&left_schema), left_keys, spill_depth, &context).await?;
+        let right_batches = right.execute(0, Arc::clone(&context))?.boxed();
+        let right_parts = spill_partitions(right_batches, right.schema(), right_keys, spill_depth, &context).await?;
+        let join_parts = move |(left_part, right_part): (SpilledPartition, SpilledPartition)| {
+            Result::<_>::Ok(join_inputs::<T>(JoinInputs {
+                left_batches: left_part.batches,
+                left_schema: Arc::clone(&left_schema),
+                right: StreamSource::create_plan(right_part.batches, right.schema())?,
+                history: history.clone(),
+                specification: Arc::clone(&specification),
+                probe_filters: probe_filters.clone(),
+                needs_latest_rows: false,
+                may_index_right: false,
+                spill_depth: spill_depth + 1,
+                context: Arc::clone(&context),
+            }))
+        };
+        Ok(stream::iter(std::iter::zip(left_parts, right_parts)).map(join_parts).try_flatten().boxed())
+    }
+}
