@@ -25,7 +25,7 @@ const PAGE_OVERHEAD_ROW_COUNT: f64 = 50_000.0;
 /// The stages that sampled cells take beyond scanned cells.
 pub(crate) const SAMPLING_STAGE_COUNT: u32 = 3;
 /// The share of the rows that the most frequent key is assumed to have, if keys repeat often.
-const HOT_KEY_SHARE: f64 = 0.1;
+pub(crate) const HOT_KEY_SHARE: f64 = 0.1;
 const ROUTING_SECONDS_PER_ROW: f64 = 10.0 * EXPRESSION_SECONDS_PER_ROW;
 
 /// Returns the index of the one of `keys` by which cells of `source` should be cut: a column, if possible the one by

@@ -10,6 +10,7 @@
 //! | Hash partitions | otherwise | both inputs |
 
 mod history;
+mod horizons;
 mod rewrite;
 
 use std::sync::Arc;
@@ -246,14 +247,12 @@ impl Distributor {
         let (first_shift, last_shift) =
             left_router.shifts.iter().map(|shift| shift.first).minmax().into_option().unwrap_or_default();
         let deferred_share = scan.count_cells_in_span(&tree, last_shift.abs_diff(first_shift)).min(1.0);
+        let left = Fragment { is_splittable, ..left };
+        if self.should_separate_probes(join, deferred_share)? {
+            return self.join_separate_probes(join, [left, right], &left_router, boundary_row_count);
+        }
         let mode = JoinMode::Cell { probe_filters: build_probe_filters(&left_router, &left.plan)? };
-        let mut relation = self.join_cells(
-            join,
-            [Fragment { is_splittable, ..left }, right],
-            mode,
-            boundary_row_count,
-            deferred_share,
-        )?;
+        let mut relation = self.join_cells(join, [left, right], mode, boundary_row_count, deferred_share)?;
 
         if let Some(rows) = left_scan.map(|scan| self.scan_rows_outside_cells(&scan)).transpose()?.flatten() {
             let plan = join.create_plan(&rows.plan, &join.create_empty_right(), JoinMode::Complete);

@@ -144,6 +144,7 @@ async fn random_joins_match_a_nested_loop_in_every_strategy() -> Result<()> {
         "HistoryScanExec",
         "AssignRangesExec",
         "probes_dictionaries=true",
+        "probe_index",
     ];
     let mut seen_markers = BTreeSet::new();
     for seed in 0..seed_count {
