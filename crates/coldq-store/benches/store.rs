@@ -1,4 +1,4 @@
-//! Measures local clusters: `cargo bench -p coldq-store -- [cpu] [failover] [hot] [memory] [idle]`.
+//! Measures local clusters: `cargo bench -p coldq-store -- [cpu] [sparse] [failover] [hot] [memory] [idle]`.
 
 #[expect(dead_code, reason = "shared with the tests")]
 #[path = "../tests/cluster/support/mod.rs"]
@@ -31,11 +31,16 @@ async fn main() -> Result<()> {
     let names: Vec<String> = std::env::args().skip(1).filter(|argument| !argument.starts_with('-')).collect();
     let is_selected = |name: &str| names.is_empty() || names.iter().any(|selected| selected == name);
     if is_selected("cpu") {
-        measure_cpu("zero-latency", 256).await?;
-        measure_cpu("fault-free", 2000).await?;
+        measure_cpu("zero-latency", 256, 100_000).await?;
+        measure_cpu("fault-free", 2000, 100_000).await?;
+    }
+    if is_selected("sparse") {
+        // The request rate that each index node of a large cluster sees, with little to batch at the gateways.
+        measure_cpu("fault-free", 64, 8000).await?;
     }
     if is_selected("failover") {
         measure_failover().await?;
+        measure_silent_node().await?;
     }
     if is_selected("hot") {
         measure_hot_object().await?;
@@ -108,8 +113,7 @@ impl Load<'_> {
     }
 }
 
-async fn measure_cpu(profile: &str, concurrency: usize) -> Result<()> {
-    const SMALL_COUNT: usize = 100_000;
+async fn measure_cpu(profile: &str, concurrency: usize, small_count: usize) -> Result<()> {
     const LARGE_COUNT: usize = 64;
     const LARGE_SIZE: usize = 16 << 20;
     println!("CPU per request: {profile}, {STORE_COUNT} store nodes, 3 index nodes, {concurrency} at once");
@@ -139,36 +143,36 @@ async fn measure_cpu(profile: &str, concurrency: usize) -> Result<()> {
             }
         }
     };
-    load.measure_requests("PUT 1 KiB", SMALL_COUNT, put_objects(1024, locate_small)).await?;
+    load.measure_requests("PUT 1 KiB", small_count, put_objects(1024, locate_small)).await?;
     let get_small =
         |client: Arc<S3Client>, index| async move { verify_object(&client, &locate_small(index), 1024).await };
-    load.measure_requests("GET 1 KiB", SMALL_COUNT, get_small).await?;
+    load.measure_requests("GET 1 KiB", small_count, get_small).await?;
     let get_missing = |client: Arc<S3Client>, index| async move {
-        let result = client.get_object(&locate_small(SMALL_COUNT + index), GetOptions::default()).await;
+        let result = client.get_object(&locate_small(small_count + index), GetOptions::default()).await;
         ensure!(result.is_err_and(|error| error.kind == CloudErrorKind::NotFound));
         Ok(())
     };
-    load.measure_requests("GET 404", SMALL_COUNT, get_missing).await?;
+    load.measure_requests("GET 404", small_count, get_missing).await?;
     let list_keys = |client: Arc<S3Client>, index| async move {
         let (prefix, start_after) = (locate_key(format!("small/{}/", index % 61)), locate_small(index).key);
         ensure!(client.list_page(&prefix, Some(&start_after), 45).await?.objects.len() == 45);
         Ok(())
     };
-    load.measure_requests("LIST 45 keys", SMALL_COUNT / 2, list_keys).await?;
+    load.measure_requests("LIST 45 keys", small_count / 2, list_keys).await?;
     let locate_medium = |index: usize| locate_key(format!("medium/{}/{index}", index % 61));
-    load.measure_requests("PUT 48 KiB", 4000, put_objects(48 << 10, locate_medium)).await?;
+    load.measure_requests("PUT 48 KiB", small_count / 25, put_objects(48 << 10, locate_medium)).await?;
     let locate_block = |index: usize| locate_key(format!("block/{}/{index}", index % 61));
-    load.measure_requests("PUT 128 KiB", 4000, put_objects(128 << 10, locate_block)).await?;
+    load.measure_requests("PUT 128 KiB", small_count / 25, put_objects(128 << 10, locate_block)).await?;
     load.concurrency = 32;
     load.measure_requests("PUT 16 MiB", LARGE_COUNT, put_objects(LARGE_SIZE, locate_large)).await?;
     load.measure_requests("GET 8 MiB of 16 MiB", 1000, get_ranges(8 << 20)).await?;
     load.concurrency = concurrency;
-    load.measure_requests("GET 4 KiB of 16 MiB", SMALL_COUNT, get_ranges(4 << 10)).await?;
+    load.measure_requests("GET 4 KiB of 16 MiB", small_count, get_ranges(4 << 10)).await?;
     let delete_keys = |client: Arc<S3Client>, batch_index: usize| async move {
         let keys: Vec<String> = (0..1000).map(|index| locate_small(batch_index * 1000 + index).key).collect();
         Ok(client.delete_objects(BUCKET, &keys).await?)
     };
-    load.measure_requests("DELETE 1,000 keys", SMALL_COUNT / 1000, delete_keys).await?;
+    load.measure_requests("DELETE 1,000 keys", small_count / 1000, delete_keys).await?;
     print_peak_memory(&cluster)
 }
 
@@ -215,6 +219,30 @@ async fn measure_failover() -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Pauses one of many store nodes. Each gateway then makes its first requests, so it has no experience of that node.
+async fn measure_silent_node() -> Result<()> {
+    const NODE_COUNT: usize = 48;
+    const ROUND_COUNT: usize = 3;
+    const SIZE: usize = 100_000;
+    let cluster = Cluster::start(ClusterOptions { store_count: NODE_COUNT, ..Default::default() }).await?;
+    cluster.signal_node(Node::Store(0), Signal::SIGSTOP)?;
+    let (cluster, pause_time) = (&cluster, Instant::now());
+    let run_round = |round_index: usize| async move {
+        sleep(round_index as u32 * Duration::from_secs(1)).await;
+        let start_time = Instant::now();
+        let write_objects = |store_index: usize| async move {
+            let client = cluster.create_client(store_index);
+            let locations = Vec::from_iter((0..16).map(|index| locate_key(format!("{store_index}/{index}"))));
+            try_join_all(locations.iter().map(|location| write_object(&client, location, SIZE))).await
+        };
+        try_join_all((1 + round_index..NODE_COUNT - 1).step_by(ROUND_COUNT).map(write_objects)).await?;
+        let (age, seconds) = ((start_time - pause_time).as_secs_f64(), start_time.elapsed().as_secs_f64());
+        println!("{age:.0} s after a pause of 1 of {NODE_COUNT} nodes: longest PUT on a new gateway {seconds:.2} s");
+        anyhow::Ok(())
+    };
+    try_join_all((0..ROUND_COUNT).map(run_round)).await.map(drop)
 }
 
 async fn measure_hot_object() -> Result<()> {

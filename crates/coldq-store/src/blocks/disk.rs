@@ -27,6 +27,9 @@ const CHUNK_SIZE: usize = 16 << 10;
 const CHECKSUM_SIZE: usize = 4;
 /// Below this size, direct I/O saves nothing.
 const MIN_DIRECT_SIZE: usize = 256 << 10;
+/// A write of 2 MiB makes Linux allocate a huge page, which a virtual machine must often get back from its host. That
+/// costs seven times the CPU of the whole write; see `journal/store-data-path.md`.
+const MAX_BUFFERED_WRITE_SIZE: usize = 512 << 10;
 const DIRECT_ALIGNMENT: usize = 4096;
 /// Holds 1 MiB and the checksums of a block, so that those need no write of their own.
 const DIRECT_BUFFER_SIZE: usize = (1 << 20) + DIRECT_ALIGNMENT;
@@ -145,7 +148,8 @@ fn write_file(path: &Path, slices: [&[u8]; 2], is_direct: bool) -> io::Result<()
             Some(Ok(file)) => write_aligned(file, slices[0].chain(slices[1]))?,
             _ => {
                 let mut file = File::create(path)?;
-                slices.iter().try_for_each(|slice| file.write_all(slice))?;
+                let mut chunks = slices.iter().flat_map(|slice| slice.chunks(MAX_BUFFERED_WRITE_SIZE));
+                chunks.try_for_each(|chunk| file.write_all(chunk))?;
                 file
             }
         };

@@ -8,6 +8,7 @@ pub mod client;
 mod commands;
 mod hot_ranges;
 mod maintenance;
+mod proposals;
 pub mod protocol;
 mod queries;
 mod raft_log;

@@ -12,7 +12,6 @@ use anyhow::Context;
 use bytes::Bytes;
 use coldq_profile::{get_unix_ms, write_file_atomically};
 use openraft::async_runtime::WatchReceiver;
-use openraft::errors::{ClientWriteError, RaftError};
 use openraft::raft::SnapshotResponse;
 use openraft::raft::linearizable_read::Linearizer;
 use openraft::type_config::alias::{LogIdOf, SnapshotMetaOf, VoteOf};
@@ -20,6 +19,7 @@ use openraft::{Config, LinearizerOption, Raft, Snapshot, SnapshotPolicy};
 use parking_lot::Mutex;
 use serde::Serialize;
 
+use super::proposals::ProposalQueue;
 use super::protocol::{Charge, Command, Proposal, WriteOutcome};
 use super::raft_log::RaftLog;
 use super::raft_network::{AppendRefusal, RaftMessage, RaftNetwork, RaftRequest, ReplicaStatus, SNAPSHOT_TIMEOUT};
@@ -57,6 +57,7 @@ pub struct Replica {
     pub recovery: Mutex<Recovery>,
     /// Held shared by every proposal. A transfer of leadership holds it exclusively, so that it interrupts none.
     pub proposal_gate: tokio::sync::RwLock<()>,
+    proposals: ProposalQueue,
     pub data_directory: Arc<DataDirectory>,
     pub is_disk_full: AtomicBool,
     directory: PathBuf,
@@ -75,8 +76,10 @@ impl Replica {
         let state_machine = StateMachine::open(&state_path)?;
         let network = RaftNetwork::new(&context.topology, group);
         let config = Arc::new(create_raft_config().validate()?);
+        let raft = Raft::new(raft_id, config, network.clone(), log.clone(), state_machine.clone()).await?;
         Ok(Arc::new(Self {
-            raft: Raft::new(raft_id, config, network.clone(), log.clone(), state_machine.clone()).await?,
+            proposals: ProposalQueue::start(raft.clone(), &context.profile.store),
+            raft,
             nodes: context.topology.get_replicas(group),
             log,
             state_machine,
@@ -114,12 +117,7 @@ impl Replica {
         if adds_data && self.is_disk_full.load(Ordering::Relaxed) {
             return Err(StoreError::DiskFull);
         }
-        match self.raft.client_write(Proposal { time_ms: get_unix_ms(), command }).await {
-            Ok(response) => response.data,
-            // Raft refused the proposal before appending it.
-            Err(RaftError::APIError(ClientWriteError::ForwardToLeader(_))) => Err(StoreError::NotLeader),
-            Err(_) => Err(StoreError::OutcomeUnknown),
-        }
+        self.proposals.submit_proposal(Proposal { time_ms: get_unix_ms(), command }).await
     }
 
     pub fn get_status(&self) -> ReplicaStatus {
