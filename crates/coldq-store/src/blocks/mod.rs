@@ -3,6 +3,7 @@
 //! The index says which nodes hold a block. Reads and writes go to another node when one fails or is late, and each
 //! node repairs and sweeps its own disk by comparing it with the index.
 
+mod deletion;
 mod disk;
 mod hedging;
 pub mod liveness;
@@ -17,6 +18,7 @@ use coldq_profile::PeerCycle;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, RwLock, Semaphore};
 
+use self::deletion::DeletionQueue;
 use self::disk::BlockDisk;
 use self::hedging::{HedgePolicy, PeerHealth};
 use self::range_cache::RangeCache;
@@ -52,6 +54,7 @@ pub struct BlockNode {
     pub health: PeerHealth,
     read_policy: HedgePolicy,
     write_policy: HedgePolicy,
+    deletions: DeletionQueue,
     pub cache: RangeCache,
     /// Held shared from copying a block here until the index records the copy, and exclusively by a sweep, which would
     /// otherwise delete that copy.
@@ -73,6 +76,7 @@ impl BlockNode {
             index,
             read_policy: HedgePolicy::for_reads(),
             write_policy: HedgePolicy::for_writes(),
+            deletions: DeletionQueue::default(),
             cache: RangeCache::default(),
             sweep_lock: RwLock::default(),
             damage_signal: Notify::new(),

@@ -1,24 +1,17 @@
-//! Reads, writes and deletes blocks wherever they are in the cluster.
+//! Reads and writes blocks wherever they are in the cluster.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use parking_lot::Mutex;
 
+use super::deletion::MIN_DELETION_GRACE;
 use super::disk::WriteMode;
 use super::{BlockNode, BlockRange, BlockRequest};
 use crate::error::StoreResult;
 use crate::object::{Block, BlockId, LocatedBlock};
 use crate::topology::NodeIndex;
-
-/// Downloads that started before a deletion get this long, and a second per `GRACE_BYTES_PER_SECOND`, to finish.
-const MIN_DELETION_GRACE: Duration = Duration::from_secs(5);
-const MAX_DELETION_GRACE: Duration = Duration::from_secs(120);
-const GRACE_BYTES_PER_SECOND: u64 = 50 << 20;
-const DELETION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A stored block that is deleted on drop, unless the index may refer to it.
 pub struct UncommittedBlock {
@@ -124,36 +117,5 @@ impl BlockNode {
         let memory_bytes = data.len();
         self.get_peer(node)?.call_with_payload::<()>(&BlockRequest::Write { id }, data, memory_bytes).await?;
         Ok(())
-    }
-
-    /// Deletes the blocks of deleted or replaced objects, after downloads have had time to finish.
-    pub fn delete_freed_blocks(self: &Arc<Self>, objects: Vec<Vec<LocatedBlock>>) {
-        let get_size = |blocks: &Vec<LocatedBlock>| blocks.iter().map(|located| u64::from(located.block.size)).sum();
-        let max_size: u64 = objects.iter().map(get_size).max().unwrap_or_default();
-        let grace = MIN_DELETION_GRACE + Duration::from_secs(max_size / GRACE_BYTES_PER_SECOND);
-        self.delete_blocks(objects.into_iter().flatten().collect(), grace.min(MAX_DELETION_GRACE));
-    }
-
-    /// Deletes in the background. A sweep removes any copy that this misses.
-    pub fn delete_blocks(self: &Arc<Self>, blocks: Vec<LocatedBlock>, delay: Duration) {
-        if blocks.is_empty() {
-            return;
-        }
-        let mut ids_by_node: HashMap<NodeIndex, Vec<BlockId>> = HashMap::new();
-        for located in blocks {
-            located.nodes.iter().for_each(|&node| ids_by_node.entry(node).or_default().push(located.block.id));
-        }
-        let this = self.clone();
-        tokio::spawn(async move {
-            tokio::time::sleep(delay).await;
-            let peers = &this.peers;
-            let delete_on_node = |(node, ids): (NodeIndex, _)| async move {
-                if let Some(peer) = peers.get(usize::from(node)) {
-                    let request = BlockRequest::Delete { ids };
-                    let _ = tokio::time::timeout(DELETION_TIMEOUT, peer.call::<()>(&request, 0)).await;
-                }
-            };
-            futures::stream::iter(ids_by_node).for_each_concurrent(16, delete_on_node).await;
-        });
     }
 }
