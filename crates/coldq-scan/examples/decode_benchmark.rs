@@ -15,7 +15,7 @@ use futures::TryStreamExt;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const RUN_COUNT: u64 = 5;
+const RUN_COUNT: u64 = 10;
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> anyhow::Result<()> {

@@ -2,9 +2,10 @@
 
 use parquet::errors::{ParquetError, Result};
 
+#[cfg(target_arch = "x86_64")]
+use super::avx2;
+
 pub(super) const GROUP_LENGTH: usize = 8;
-/// A value is cut from a load of up to 16 bytes, which may extend past its group.
-const LOAD_BYTES: usize = 16;
 
 pub(super) fn create_truncation_error() -> ParquetError {
     ParquetError::EOF("a page ends before its last value".into())
@@ -24,80 +25,85 @@ pub(super) fn read_varint(bytes: &[u8], offset: &mut usize) -> Result<u64> {
     Err(ParquetError::General("a varint has more than 10 bytes".into()))
 }
 
-/// With a constant width, every offset, shift and mask is a constant, and the bounds checks disappear.
-#[inline(always)]
-fn unpack_group<const WIDTH: usize>(window: &[u8]) -> [u64; GROUP_LENGTH] {
-    let window = &window[..WIDTH + LOAD_BYTES];
-    let mask = u64::MAX.checked_shr(64 - WIDTH as u32).unwrap_or(0);
-    std::array::from_fn(|index| {
-        let (offset, shift) = (index * WIDTH / 8, index * WIDTH % 8);
-        let shifted = if shift + WIDTH <= 64 {
-            u64::from_le_bytes(window[offset..offset + 8].try_into().expect("8 bytes")) >> shift
-        } else {
-            (u128::from_le_bytes(window[offset..offset + 16].try_into().expect("16 bytes")) >> shift) as u64
-        };
-        shifted & mask
-    })
-}
-
-/// Turns unpacked values into output. It is passed by value, so that its state stays in registers.
-pub(super) trait Transform: Copy {
-    type Output: Copy + Default;
-
-    fn apply(&mut self, unpacked: u64) -> Self::Output;
-}
-
-#[inline(never)]
-fn unpack_with_width<const WIDTH: usize, T: Transform>(
-    bytes: &[u8],
-    group_count: usize,
-    mut transform: T,
-    output: &mut Vec<T::Output>,
-) -> T {
-    output.reserve(group_count * GROUP_LENGTH);
-    let groups = &mut output.spare_capacity_mut().as_chunks_mut::<GROUP_LENGTH>().0[..group_count];
-    let mut padded = [0; 64 + LOAD_BYTES];
-    for (group_index, group) in groups.iter_mut().enumerate() {
-        let start = group_index * WIDTH;
-        let window =
-            bytes.get(start..start + WIDTH + LOAD_BYTES).unwrap_or_else(|| pad_window(bytes, start, &mut padded));
-        for (slot, unpacked) in group.iter_mut().zip(unpack_group::<WIDTH>(window)) {
-            slot.write(transform.apply(unpacked));
-        }
-    }
-    // SAFETY: the loop has initialized `group_count` groups of the reserved capacity.
-    unsafe { output.set_len(output.len() + group_count * GROUP_LENGTH) };
-    transform
+/// Returns the `index`th value of `width` bits, which is at most 64. Bits past the end of `bytes` are zero, because a
+/// writer may omit the padding of the last group.
+#[inline]
+pub(super) fn unpack_value(bytes: &[u8], width: usize, index: usize) -> u64 {
+    let rest = bytes.get(index * width / 8..).unwrap_or_default();
+    let window = rest.first_chunk().copied().unwrap_or_else(|| pad_window(rest));
+    (u128::from_le_bytes(window) >> (index * width % 8)) as u64 & u64::MAX.unbounded_shr(64 - width as u32)
 }
 
 #[cold]
-fn pad_window<'a>(bytes: &[u8], start: usize, padded: &'a mut [u8]) -> &'a [u8] {
-    let rest = bytes.get(start..).unwrap_or_default();
-    padded[..rest.len()].copy_from_slice(rest);
-    padded
+fn pad_window(bytes: &[u8]) -> [u8; 16] {
+    std::array::from_fn(|index| bytes.get(index).copied().unwrap_or(0))
 }
 
-/// Appends `group_count` groups of `width`-bit values. Values past the end of `bytes` are unspecified, because a writer
-/// may omit the padding of the last group; the caller checks that the values that it uses are present.
+/// Appends the first `count` values of `width` bits, which is at most 32.
 #[inline]
-pub(super) fn unpack_groups<T: Transform>(
-    bytes: &[u8],
-    width: usize,
-    group_count: usize,
-    transform: T,
-    output: &mut Vec<T::Output>,
-) -> Result<T> {
-    let max_width = 8 * size_of::<T::Output>();
-    macro_rules! dispatch_width {
-        ($($width:literal)*) => {
-            match width {
-                $($width if width <= max_width => Ok(unpack_with_width::<$width, T>(bytes, group_count, transform, output)),)*
-                _ => Err(ParquetError::General(format!("bit_width={width} exceeds {max_width}"))),
-            }
-        };
+pub(super) fn unpack_values(bytes: &[u8], width: usize, count: usize, output: &mut Vec<u32>) {
+    let start = output.len();
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") {
+        // SAFETY: the processor has AVX2.
+        unsafe { avx2::unpack_values(bytes, width, count, output) };
     }
-    dispatch_width!(
-        0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31 32
-        33 34 35 36 37 38 39 40 41 42 43 44 45 46 47 48 49 50 51 52 53 54 55 56 57 58 59 60 61 62 63 64
-    )
+    output.extend((output.len() - start..count).map(|index| unpack_value(bytes, width, index) as u32));
+}
+
+/// The state of a delta decoder. Sums wrap around, so their low bits are also right for a 32-bit column.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct RunningSum {
+    pub sum: i64,
+    pub min_delta: i64,
+}
+
+/// Adds each of the first `count` deltas of `width` bits to `state`, and appends the sums.
+#[inline]
+pub(super) fn unpack_sums(bytes: &[u8], width: usize, count: usize, state: &mut RunningSum, output: &mut Vec<i64>) {
+    let start = output.len();
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") {
+        // SAFETY: the processor has AVX2.
+        unsafe { avx2::unpack_sums(bytes, width, count, state, output) };
+    }
+    output.extend((output.len() - start..count).map(|index| {
+        state.sum = state.sum.wrapping_add((unpack_value(bytes, width, index) as i64).wrapping_add(state.min_delta));
+        state.sum
+    }));
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    fn read_bit_by_bit(bytes: &[u8], width: usize, index: usize) -> u64 {
+        let get_bit = |position: usize| u64::from(bytes[position / 8] >> (position % 8) & 1);
+        (0..width).map(|bit| get_bit(index * width + bit) << bit).sum()
+    }
+
+    #[test]
+    fn every_width_is_unpacked_with_and_without_trailing_bytes() {
+        let rng = &mut StdRng::seed_from_u64(0);
+        for (width, count, trailing_bytes) in itertools::iproduct!(0..=64_usize, [0, 1, 8, 61, 128], [0, 7, 100]) {
+            let bytes: Vec<u8> = (0..(count * width).div_ceil(8) + trailing_bytes).map(|_| rng.random()).collect();
+            let expected = (0..count).map(|index| read_bit_by_bit(&bytes, width, index));
+            if width <= 32 {
+                let mut values = vec![7];
+                unpack_values(&bytes, width, count, &mut values);
+                assert!(values[1..].iter().map(|&value| u64::from(value)).eq(expected.clone()), "width={width}");
+            }
+            let RunningSum { mut sum, min_delta } = RunningSum { sum: rng.random(), min_delta: rng.random() };
+            let (mut state, mut sums) = (RunningSum { sum, min_delta }, vec![7]);
+            unpack_sums(&bytes, width, count, &mut state, &mut sums);
+            let add_delta = |delta: u64| {
+                sum = sum.wrapping_add(min_delta).wrapping_add(delta as i64);
+                sum
+            };
+            assert_eq!(sums[1..], expected.map(add_delta).collect::<Vec<_>>(), "width={width} count={count}");
+            assert_eq!(state.sum, sum, "width={width} count={count}");
+        }
+    }
 }

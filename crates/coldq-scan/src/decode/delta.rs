@@ -1,56 +1,18 @@
 //! Decodes `DELTA_BINARY_PACKED`, unpacking and summing the deltas in one pass.
 
-use std::marker::PhantomData;
-
 use bytes::Bytes;
 use parquet::errors::{ParquetError, Result};
 
-use super::bit_packing::{GROUP_LENGTH, Transform, create_truncation_error, read_varint, unpack_groups};
+use super::bit_packing::{GROUP_LENGTH, RunningSum, create_truncation_error, read_varint, unpack_sums};
 
 /// Writers use 32 to 512. The limit bounds the memory that a corrupt header can demand.
 const MAX_MINIBLOCK_LENGTH: usize = 1 << 20;
 
-/// Sums wrap around, so the low bits of a 64-bit sum are also right for a 32-bit column.
-pub(super) trait DeltaValue: Copy + Default {
-    fn from_sum(sum: u64) -> Self;
+fn read_zigzag(bytes: &[u8], offset: &mut usize) -> Result<i64> {
+    read_varint(bytes, offset).map(|encoded| ((encoded >> 1) ^ (encoded & 1).wrapping_neg()) as i64)
 }
 
-impl DeltaValue for i32 {
-    #[inline(always)]
-    fn from_sum(sum: u64) -> Self {
-        sum as i32
-    }
-}
-
-impl DeltaValue for i64 {
-    #[inline(always)]
-    fn from_sum(sum: u64) -> Self {
-        sum as i64
-    }
-}
-
-#[derive(Clone, Copy)]
-struct RunningSum<T> {
-    sum: u64,
-    min_delta: u64,
-    output: PhantomData<T>,
-}
-
-impl<T: DeltaValue> Transform for RunningSum<T> {
-    type Output = T;
-
-    #[inline(always)]
-    fn apply(&mut self, unpacked: u64) -> T {
-        self.sum = self.sum.wrapping_add(unpacked.wrapping_add(self.min_delta));
-        T::from_sum(self.sum)
-    }
-}
-
-fn read_zigzag(bytes: &[u8], offset: &mut usize) -> Result<u64> {
-    read_varint(bytes, offset).map(|encoded| (encoded >> 1) ^ (encoded & 1).wrapping_neg())
-}
-
-pub(super) struct DeltaDecoder<T> {
+pub(super) struct DeltaDecoder {
     bytes: Bytes,
     offset: usize,
     miniblock_count: usize,
@@ -59,12 +21,12 @@ pub(super) struct DeltaDecoder<T> {
     width_offsets: std::ops::Range<usize>,
     /// The values that are still packed.
     packed_count: usize,
-    running_sum: RunningSum<T>,
+    running_sum: RunningSum,
     /// Values that were unpacked with their miniblock, but not yet requested.
-    pending: Vec<T>,
+    pending: Vec<i64>,
 }
 
-impl<T: DeltaValue> DeltaDecoder<T> {
+impl DeltaDecoder {
     pub fn new(bytes: Bytes) -> Result<Self> {
         let mut offset = 0;
         let mut read_count = || read_varint(&bytes, &mut offset).map(|count| count as usize);
@@ -82,12 +44,12 @@ impl<T: DeltaValue> DeltaDecoder<T> {
             miniblock_length,
             width_offsets: 0..0,
             packed_count: value_count.saturating_sub(1),
-            running_sum: RunningSum { sum: first_value, min_delta: 0, output: PhantomData },
-            pending: vec![T::from_sum(first_value); value_count.min(1)],
+            running_sum: RunningSum { sum: first_value, min_delta: 0 },
+            pending: vec![first_value; value_count.min(1)],
         })
     }
 
-    pub fn append_values(&mut self, count: usize, output: &mut Vec<T>) -> Result<()> {
+    pub fn append_values(&mut self, count: usize, output: &mut Vec<i64>) -> Result<()> {
         if count > self.pending.len().saturating_add(self.packed_count) {
             return Err(create_truncation_error());
         }
@@ -105,8 +67,8 @@ impl<T: DeltaValue> DeltaDecoder<T> {
         Ok(())
     }
 
-    #[inline]
-    fn unpack_miniblock(&mut self, output: &mut Vec<T>) -> Result<()> {
+    #[inline(always)]
+    fn unpack_miniblock(&mut self, output: &mut Vec<i64>) -> Result<()> {
         if self.width_offsets.is_empty() {
             self.running_sum.min_delta = read_zigzag(&self.bytes, &mut self.offset)?;
             self.width_offsets = self.offset..self.offset.saturating_add(self.miniblock_count);
@@ -117,9 +79,10 @@ impl<T: DeltaValue> DeltaDecoder<T> {
         let (width, count) = (usize::from(*width), self.miniblock_length.min(self.packed_count));
         let packed = self.bytes.get(self.offset..).filter(|packed| packed.len() * 8 >= count * width);
         let packed = packed.ok_or_else(create_truncation_error)?;
-        let end = output.len() + count;
-        self.running_sum = unpack_groups(packed, width, count.div_ceil(GROUP_LENGTH), self.running_sum, output)?;
-        output.truncate(end);
+        if width > 64 {
+            return Err(ParquetError::General(format!("deltas have bit_width={width}")));
+        }
+        unpack_sums(packed, width, count, &mut self.running_sum, output);
         self.offset += self.miniblock_length / GROUP_LENGTH * width;
         self.packed_count -= count;
         Ok(())

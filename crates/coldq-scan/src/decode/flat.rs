@@ -12,16 +12,17 @@ use arrow::compute::concat;
 use arrow::datatypes::DataType;
 use bytes::Bytes;
 use coldq_catalog::convert_to_table_type;
+use itertools::Itertools;
 use parquet::basic::Encoding;
 use parquet::column::page::{Page, PageReader};
 use parquet::errors::ParquetError;
-use parquet::file::serialized_reader::SerializedPageReader;
 
 use super::bit_packing::create_truncation_error;
-use super::hybrid::{HybridDecoder, decode_validity};
+use super::hybrid::{HybridDecoder, SHORT_RUN_LENGTH, decode_validity};
+use super::pages::ChunkPages;
 use super::physical::PhysicalDecoder;
-use super::values::EncodedValues;
-use super::{ChunkSource, ColumnValues, Dictionary, RowMask, StoredColumn};
+use super::values::{EncodedValues, spread_values};
+use super::{ColumnValues, Dictionary, RowMask, StoredColumn};
 
 pub(super) enum FlatError {
     /// The chunk has a page that only the Parquet crate's reader decodes.
@@ -46,7 +47,7 @@ pub(super) trait FlatColumn: Send {
 }
 
 pub(super) struct FlatDecoder<P> {
-    pages: SerializedPageReader<ChunkSource>,
+    pages: ChunkPages,
     is_optional: bool,
     stored_type: DataType,
     table_type: DataType,
@@ -62,21 +63,48 @@ pub(super) struct FlatDecoder<P> {
     next_row: usize,
 }
 
-/// The non-null values of consecutive rows whose pages either all use the dictionary or all do not.
+/// The non-null values of rows whose pages either all use the dictionary or all do not.
 struct DenseValues<V> {
+    is_encoded: bool,
     row_count: usize,
+    /// Set while all rows have this index, as is common in a sorted column. Then `indices` is empty.
+    repeated_index: Option<u32>,
     indices: Vec<u32>,
     values: Vec<V>,
     /// Empty until a row is null.
     validity: BooleanBufferBuilder,
 }
 
-/// Moves each value to its row, and puts `filler` in the null rows.
-fn spread_values<V: Copy>(values: Vec<V>, validity: Option<&BooleanBuffer>, filler: V) -> Vec<V> {
-    let Some(validity) = validity else { return values };
-    let mut spread = vec![filler; validity.len()];
-    validity.set_indices().zip(values).for_each(|(row, value)| spread[row] = value);
-    spread
+impl<V> DenseValues<V> {
+    fn new(is_encoded: bool) -> Self {
+        let validity = BooleanBufferBuilder::new(0);
+        Self { is_encoded, row_count: 0, repeated_index: None, indices: Vec::new(), values: Vec::new(), validity }
+    }
+
+    /// Appends `value_count` indices for `row_count` rows. The whole batch has up to `capacity` rows.
+    fn append_indices(
+        &mut self,
+        decoder: &mut HybridDecoder,
+        value_count: usize,
+        row_count: usize,
+        capacity: usize,
+    ) -> Result<()> {
+        let may_be_repeated = value_count == row_count && (self.row_count == 0 || self.repeated_index.is_some());
+        let run_index = if may_be_repeated { decoder.take_repeated_value(row_count)? } else { None };
+        if run_index.is_some() && (self.row_count == 0 || run_index == self.repeated_index) {
+            self.repeated_index = run_index;
+            return Ok(());
+        }
+        self.indices.reserve_exact(capacity + SHORT_RUN_LENGTH - self.indices.len());
+        if let Some(index) = self.repeated_index.take() {
+            self.indices.resize(self.row_count, index);
+        }
+        match run_index {
+            Some(index) => self.indices.resize(self.row_count + row_count, index),
+            None => decoder.append_values(value_count, &mut self.indices)?,
+        }
+        Ok(())
+    }
 }
 
 impl<P: PhysicalDecoder> FlatDecoder<P> {
@@ -85,7 +113,7 @@ impl<P: PhysicalDecoder> FlatDecoder<P> {
         let leaf = column.layout.schema.column(file_column.leaf_indices.start);
         Ok(Self {
             is_optional: leaf.max_def_level() > 0,
-            pages: column.sources[0].open_page_reader(leaf)?,
+            pages: ChunkPages::new(&column.sources[0], leaf)?,
             stored_type: file_column.stored_type.clone(),
             table_type: column.table_type.clone(),
             physical,
@@ -184,36 +212,29 @@ impl<P: PhysicalDecoder> FlatDecoder<P> {
         Ok(())
     }
 
-    /// Consumes the rows up to `end` if one run of one page covers them, as is common in a sorted column.
-    fn take_constant(&mut self, end: usize) -> Result<Option<u32>> {
-        let is_eligible = self.page_validity.is_none() && end <= self.page_rows.end;
-        let Some(indices) = self.page_indices.as_mut().filter(|_| is_eligible) else { return Ok(None) };
-        let index = indices.take_repeated_value(end - self.next_row)?;
-        self.next_row = index.map_or(self.next_row, |_| end);
-        Ok(index)
-    }
-
-    /// Reads up to `end`, or up to where the chunk stops or resumes using its dictionary.
-    fn read_dense_values(&mut self, end: usize) -> Result<DenseValues<P::Value>> {
-        let is_encoded = self.page_indices.is_some();
-        // Indices are unpacked in groups, the last of which may overshoot.
-        let capacity = end - self.next_row + 16;
-        let mut dense = DenseValues {
-            row_count: 0,
-            indices: Vec::with_capacity(if is_encoded { capacity } else { 0 }),
-            values: Vec::with_capacity(if is_encoded { 0 } else { capacity }),
-            validity: BooleanBufferBuilder::new(0),
-        };
-        while self.next_row < end {
+    /// Appends `rows` to the last of `parts`, and starts a part wherever the chunk stops or resumes using its dictionary.
+    fn read_dense_values(
+        &mut self,
+        rows: Range<usize>,
+        capacity: usize,
+        parts: &mut Vec<DenseValues<P::Value>>,
+    ) -> Result<()> {
+        self.seek_row(rows.start)?;
+        while self.next_row < rows.end {
             self.advance_to_page(self.next_row)?;
-            if self.page_indices.is_some() != is_encoded {
-                break;
+            let is_encoded = self.page_indices.is_some();
+            if parts.last().is_none_or(|part| part.is_encoded != is_encoded) {
+                parts.push(DenseValues::new(is_encoded));
             }
-            let row_count = end.min(self.page_rows.end) - self.next_row;
+            let dense = parts.last_mut().expect("a part was pushed");
+            let row_count = rows.end.min(self.page_rows.end) - self.next_row;
             let (validity, value_count) = self.consume_levels(row_count);
             match &mut self.page_indices {
-                Some(indices) => indices.append_values(value_count, &mut dense.indices)?,
-                None => self.physical.append_values(value_count, &mut dense.values)?,
+                Some(indices) => dense.append_indices(indices, value_count, row_count, capacity)?,
+                None => {
+                    dense.values.reserve_exact(capacity - dense.values.len());
+                    self.physical.append_values(value_count, &mut dense.values)?;
+                }
             }
             if let Some(validity) = validity {
                 dense.validity.append_n(dense.row_count - dense.validity.len(), true);
@@ -221,45 +242,36 @@ impl<P: PhysicalDecoder> FlatDecoder<P> {
             }
             dense.row_count += row_count;
         }
-        Ok(dense)
+        Ok(())
     }
 
-    fn read_values(&mut self, end: usize, mask: Option<&RowMask>) -> Result<ColumnValues> {
-        let (start, is_encoded) = (self.next_row, self.page_indices.is_some());
-        let DenseValues { row_count, indices, values, mut validity } = self.read_dense_values(end)?;
+    fn finish_values(&mut self, dense: DenseValues<P::Value>, mask: Option<&RowMask>) -> Result<ColumnValues> {
+        let DenseValues { is_encoded, row_count, repeated_index, indices, values, mut validity } = dense;
         let validity = (!validity.is_empty()).then(|| {
             validity.append_n(row_count - validity.len(), true);
             validity.finish()
         });
-        let is_complete = start + row_count == end;
-        let early_mask = mask.filter(|_| is_complete);
-        let mut first = if is_encoded {
-            let dictionary = self.get_dictionary()?;
-            dictionary.check_indices(&indices)?;
-            let indices = spread_values(indices, validity.as_ref(), dictionary.get_null_index());
-            let indices = match early_mask {
-                Some(mask) => mask.gather_values(&indices),
-                None => indices,
-            };
-            ColumnValues::Encoded(EncodedValues::new(dictionary, indices, validity.is_some()))
-        } else {
-            let values = spread_values(values, validity.as_ref(), P::Value::default());
-            let (values, validity) = match early_mask {
-                Some(mask) => (mask.gather_values(&values), validity.map(|validity| mask.gather_bits(&validity))),
-                None => (values, validity),
-            };
-            ColumnValues::Plain(self.create_array(values, validity.map(NullBuffer::new))?)
-        };
-        if is_complete {
-            return Ok(first);
+        if is_encoded {
+            let encoded = ColumnValues::Encoded(match repeated_index {
+                Some(index) => EncodedValues::repeat_index(self.get_dictionary()?, index, row_count)?,
+                None => EncodedValues::new(self.get_dictionary()?, indices, validity.as_ref())?,
+            });
+            return apply_mask(encoded, mask);
         }
-        let (first, rest) = (first.materialize_array()?, self.read_values(end, None)?.materialize_array()?);
-        let joined = ColumnValues::Plain(concat(&[&first, &rest])?);
-        Ok(match mask {
-            Some(mask) => joined.select_rows(mask)?,
-            None => joined,
-        })
+        let values = spread_values(values, validity.as_ref(), P::Value::default());
+        let (values, validity) = match mask {
+            Some(mask) => (mask.gather_values(&values), validity.map(|validity| mask.gather_bits(&validity))),
+            None => (values, validity),
+        };
+        Ok(ColumnValues::Plain(self.create_array(values, validity.map(NullBuffer::new))?))
     }
+}
+
+fn apply_mask(values: ColumnValues, mask: Option<&RowMask>) -> Result<ColumnValues> {
+    Ok(match mask {
+        Some(mask) => values.select_rows(mask)?,
+        None => values,
+    })
 }
 
 impl<P: PhysicalDecoder> FlatColumn for FlatDecoder<P> {
@@ -268,12 +280,21 @@ impl<P: PhysicalDecoder> FlatColumn for FlatDecoder<P> {
         self.get_dictionary()
     }
 
-    fn decode_rows(&mut self, rows: Range<usize>, mask: Option<&RowMask>) -> Result<ColumnValues> {
-        self.seek_row(rows.start)?;
-        let Some(index) = self.take_constant(rows.end)? else { return self.read_values(rows.end, mask) };
-        let dictionary = self.get_dictionary()?;
-        dictionary.check_indices(&[index])?;
-        let row_count = mask.map_or(rows.len(), RowMask::get_selected_count);
-        Ok(ColumnValues::Encoded(EncodedValues::repeat_index(dictionary, index, row_count)))
+    fn decode_rows(&mut self, rows: Range<usize>, mut mask: Option<&RowMask>) -> Result<ColumnValues> {
+        let mut parts = Vec::new();
+        match mask.take_if(|mask| mask.is_sparse()) {
+            Some(mask) => {
+                for row in mask.get_indices().iter().map(|&index| rows.start + index as usize) {
+                    self.read_dense_values(row..row + 1, mask.get_selected_count(), &mut parts)?;
+                }
+            }
+            None => self.read_dense_values(rows.clone(), rows.len(), &mut parts)?,
+        }
+        if parts.len() == 1 {
+            return self.finish_values(parts.remove(0), mask);
+        }
+        let materialize_part = |part| Result::Ok(self.finish_values(part, None)?.materialize_array()?);
+        let arrays: Vec<ArrayRef> = parts.into_iter().map(materialize_part).try_collect()?;
+        apply_mask(ColumnValues::Plain(concat(&arrays.iter().map(AsRef::as_ref).collect_vec())?), mask)
     }
 }

@@ -23,7 +23,7 @@ impl ConstantDecoder {
 impl ColumnDecoder for ConstantDecoder {
     fn decode_rows(&mut self, rows: Range<usize>, mask: Option<&RowMask>) -> Result<ColumnValues> {
         let row_count = mask.map_or(rows.len(), RowMask::get_selected_count);
-        Ok(ColumnValues::Encoded(EncodedValues::repeat_index(Arc::clone(&self.dictionary), 0, row_count)))
+        Ok(ColumnValues::Encoded(EncodedValues::repeat_index(Arc::clone(&self.dictionary), 0, row_count)?))
     }
 }
 

@@ -5,19 +5,10 @@ use arrow::buffer::BooleanBuffer;
 use bytes::Bytes;
 use parquet::errors::{ParquetError, Result};
 
-use super::bit_packing::{GROUP_LENGTH, Transform, create_truncation_error, read_varint, unpack_groups};
+use super::bit_packing::{GROUP_LENGTH, create_truncation_error, read_varint, unpack_value, unpack_values};
 
-#[derive(Clone, Copy)]
-struct Truncate;
-
-impl Transform for Truncate {
-    type Output = u32;
-
-    #[inline(always)]
-    fn apply(&mut self, unpacked: u64) -> u32 {
-        unpacked as u32
-    }
-}
+/// A run of up to this length is written whole and then cut, which spares the branches of a loop of variable length.
+pub(super) const SHORT_RUN_LENGTH: usize = 32;
 
 #[derive(Clone, Copy)]
 enum Run {
@@ -46,7 +37,7 @@ impl HybridDecoder {
         Ok(Self { bytes, width, next_header_offset: 0, run: Run::Repeated(0), remaining_count: 0 })
     }
 
-    #[inline]
+    #[inline(always)]
     fn start_run_if_needed(&mut self) -> Result<()> {
         while self.remaining_count == 0 {
             let header = read_varint(&self.bytes, &mut self.next_header_offset)?;
@@ -61,7 +52,10 @@ impl HybridDecoder {
             } else {
                 self.next_header_offset += self.width.div_ceil(8);
                 let value = self.bytes.get(offset..self.next_header_offset).ok_or_else(create_truncation_error)?;
-                self.run = Run::Repeated(value.iter().rfold(0, |value, &byte| value << 8 | u32::from(byte)));
+                self.run = Run::Repeated(match *value {
+                    [byte] => byte.into(),
+                    _ => value.iter().rfold(0, |value, &byte| value << 8 | u32::from(byte)),
+                });
                 self.remaining_count = length;
             }
         }
@@ -69,7 +63,7 @@ impl HybridDecoder {
     }
 
     /// Consumes up to `max_count` values of one run. Returns the run as it was before, and the count.
-    #[inline]
+    #[inline(always)]
     fn consume_run(&mut self, max_count: usize) -> Result<(Run, usize)> {
         self.start_run_if_needed()?;
         let (run, count) = (self.run, max_count.min(self.remaining_count));
@@ -104,31 +98,22 @@ impl HybridDecoder {
         while output.len() < end {
             let start = output.len();
             match self.consume_run(end - start)? {
+                (Run::Repeated(value), count @ ..=SHORT_RUN_LENGTH) => {
+                    output.extend([value; SHORT_RUN_LENGTH]);
+                    output.truncate(start + count);
+                }
                 (Run::Repeated(value), count) => output.resize(start + count, value),
                 (Run::Packed { offset, consumed_count }, count) => {
-                    let excess_count = consumed_count % GROUP_LENGTH;
+                    let (bytes, width) = (&self.bytes[offset..], self.width);
                     // The first group may have been partly consumed.
-                    let count = if excess_count == 0 { count } else { self.limit_to_group(count, excess_count) };
-                    let bytes = &self.bytes[offset + consumed_count / GROUP_LENGTH * self.width..];
-                    unpack_groups(bytes, self.width, (excess_count + count).div_ceil(GROUP_LENGTH), Truncate, output)?;
-                    if excess_count > 0 {
-                        output.drain(start..start + excess_count);
-                    }
-                    output.truncate(start + count);
+                    let group_start = consumed_count.next_multiple_of(GROUP_LENGTH).min(consumed_count + count);
+                    output.extend((consumed_count..group_start).map(|index| unpack_value(bytes, width, index) as u32));
+                    let groups = &bytes[group_start / GROUP_LENGTH * width..];
+                    unpack_values(groups, width, consumed_count + count - group_start, output);
                 }
             }
         }
         Ok(())
-    }
-
-    /// Of `count` packed values that were just consumed, gives back those past the end of their first group.
-    fn limit_to_group(&mut self, count: usize, excess_count: usize) -> usize {
-        let kept_count = count.min(GROUP_LENGTH - excess_count);
-        self.remaining_count += count - kept_count;
-        if let Run::Packed { consumed_count, .. } = &mut self.run {
-            *consumed_count -= count - kept_count;
-        }
-        kept_count
     }
 }
 

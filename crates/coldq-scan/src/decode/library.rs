@@ -18,6 +18,7 @@ use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::{FileMetaData, ParquetMetaData, RowGroupMetaData};
 use parquet::schema::types::{SchemaDescPtr, SchemaDescriptor, Type};
 
+use super::pages::ChunkPages;
 use super::{ChunkSource, ColumnDecoder, ColumnValues, RowMask, StoredColumn};
 
 /// One row group of a file that has only the decoded column.
@@ -45,7 +46,7 @@ impl RowGroups for SingleColumn {
 
     fn column_chunks(&self, leaf_index: usize) -> Result<Box<dyn PageIterator>> {
         let leaf = self.metadata.file_metadata().schema_descr().column(leaf_index);
-        Ok(Box::new(SingleChunk(Some(Box::new(self.sources[leaf_index].open_page_reader(leaf)?)))))
+        Ok(Box::new(SingleChunk(Some(Box::new(ChunkPages::new(&self.sources[leaf_index], leaf)?)))))
     }
 
     fn row_groups(&self) -> Box<dyn Iterator<Item = &RowGroupMetaData> + '_> {

@@ -1,8 +1,10 @@
 //! Decodes column chunks to Arrow arrays of the table's types.
 //!
 //! The common types and encodings of flat columns have decoders of their own (`flat`). Everything else goes through
-//! the Parquet crate's Arrow reader (`library`). Both get their pages from that crate's page reader.
+//! the Parquet crate's Arrow reader (`library`). Both get their pages from `pages`.
 
+#[cfg(target_arch = "x86_64")]
+mod avx2;
 mod bit_packing;
 mod delta;
 mod flat;
@@ -10,6 +12,7 @@ mod generated;
 mod hybrid;
 mod library;
 mod mask;
+mod pages;
 mod physical;
 mod source;
 mod values;
@@ -17,7 +20,7 @@ mod values;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, TimeUnit};
 use coldq_catalog::FileLayout;
 use parquet::basic::Type as PhysicalType;
 use parquet::errors::Result;
@@ -26,7 +29,7 @@ use self::flat::{FlatColumn, FlatDecoder, FlatError};
 pub(crate) use self::generated::{ConstantDecoder, PositionDecoder};
 use self::library::LibraryDecoder;
 pub(crate) use self::mask::RowMask;
-use self::physical::{FixedDecimalDecoder, PhysicalDecoder, ViewDecoder, WordDecoder};
+use self::physical::{FixedDecimalDecoder, Int96Decoder, PhysicalDecoder, ViewDecoder, WordDecoder};
 pub(crate) use self::source::ChunkSource;
 pub(crate) use self::values::{ColumnValues, Dictionary, EntryResults};
 
@@ -55,7 +58,7 @@ impl StoredColumn {
     /// Returns the entries of the dictionary page that the source starts with, unless only the library decodes its type.
     pub fn decode_dictionary(&self) -> Result<Option<arrow::array::ArrayRef>> {
         match self.create_flat_decoder()?.map(|mut decoder| decoder.decode_dictionary()) {
-            Some(Ok(dictionary)) => Ok(Some(dictionary.list_entries()?)),
+            Some(Ok(dictionary)) => Ok(Some(Arc::clone(dictionary.list_entries()))),
             Some(Err(FlatError::Failed(error))) => Err(error),
             Some(Err(FlatError::UnsupportedEncoding)) | None => Ok(None),
         }
@@ -68,6 +71,9 @@ impl StoredColumn {
             (_, DataType::Null) => Ok(None),
             (PhysicalType::INT32 | PhysicalType::FLOAT, _) => self.wrap_physical(WordDecoder::<i32>::default()),
             (PhysicalType::INT64 | PhysicalType::DOUBLE, _) => self.wrap_physical(WordDecoder::<i64>::default()),
+            (PhysicalType::INT96, DataType::Timestamp(TimeUnit::Microsecond, _)) => {
+                self.wrap_physical(Int96Decoder::default())
+            }
             (PhysicalType::BYTE_ARRAY, DataType::Utf8View) => self.wrap_physical(ViewDecoder::new(true)),
             (PhysicalType::BYTE_ARRAY, DataType::BinaryView) => self.wrap_physical(ViewDecoder::new(false)),
             (PhysicalType::FIXED_LEN_BYTE_ARRAY, DataType::Decimal128(..)) => {

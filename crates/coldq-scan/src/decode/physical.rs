@@ -1,17 +1,22 @@
 //! Decodes the values of pages that use no dictionary, and of dictionary pages, for each physical type.
 
+use std::marker::PhantomData;
 use std::sync::Arc;
 
-use arrow::array::{ArrayData, ArrayRef, BinaryViewArray, ByteView, Decimal128Array, StringViewArray, make_array};
+use arrow::array::{
+    ArrayData, ArrayRef, BinaryViewArray, ByteView, Decimal128Array, StringViewArray, TimestampMicrosecondArray,
+    make_array,
+};
 use arrow::buffer::{Buffer, NullBuffer};
 use arrow::compute::cast;
 use arrow::datatypes::{ArrowNativeType, DataType};
 use bytes::Bytes;
 use parquet::basic::Encoding;
+use parquet::data_type::Int96;
 use parquet::errors::{ParquetError, Result};
 
 use super::bit_packing::create_truncation_error;
-use super::delta::{DeltaDecoder, DeltaValue};
+use super::delta::DeltaDecoder;
 
 /// Skipped values that must be decoded go through a buffer of this length, which stays in the L1 cache.
 const SKIP_BUFFER_LENGTH: usize = 2048;
@@ -41,10 +46,12 @@ fn take_bytes(bytes: &mut Bytes, length: usize) -> Result<Bytes> {
     if length <= bytes.len() { Ok(bytes.split_to(length)) } else { Err(create_truncation_error()) }
 }
 
-pub(super) trait Word: ArrowNativeType + DeltaValue + Into<i128> {
+pub(super) trait Word: ArrowNativeType + Into<i128> {
     const DATA_TYPE: DataType;
 
     fn append_plain(bytes: &[u8], output: &mut Vec<Self>);
+
+    fn append_deltas(decoder: &mut DeltaDecoder, count: usize, output: &mut Vec<Self>) -> Result<()>;
 }
 
 impl Word for i32 {
@@ -52,6 +59,13 @@ impl Word for i32 {
 
     fn append_plain(bytes: &[u8], output: &mut Vec<Self>) {
         output.extend(bytes.as_chunks().0.iter().map(|bytes| Self::from_le_bytes(*bytes)));
+    }
+
+    fn append_deltas(decoder: &mut DeltaDecoder, count: usize, output: &mut Vec<Self>) -> Result<()> {
+        let mut sums = Vec::with_capacity(count);
+        decoder.append_values(count, &mut sums)?;
+        output.extend(sums.iter().map(|&sum| sum as Self));
+        Ok(())
     }
 }
 
@@ -61,17 +75,21 @@ impl Word for i64 {
     fn append_plain(bytes: &[u8], output: &mut Vec<Self>) {
         output.extend(bytes.as_chunks().0.iter().map(|bytes| Self::from_le_bytes(*bytes)));
     }
+
+    fn append_deltas(decoder: &mut DeltaDecoder, count: usize, output: &mut Vec<Self>) -> Result<()> {
+        decoder.append_values(count, output)
+    }
 }
 
 /// `INT32`, `INT64`, and the bits of `FLOAT` and `DOUBLE`.
 pub(super) enum WordDecoder<T> {
-    Plain(Bytes),
-    Delta(DeltaDecoder<T>),
+    Plain(Bytes, PhantomData<T>),
+    Delta(DeltaDecoder),
 }
 
 impl<T> Default for WordDecoder<T> {
     fn default() -> Self {
-        Self::Plain(Bytes::new())
+        Self::Plain(Bytes::new(), PhantomData)
     }
 }
 
@@ -80,7 +98,7 @@ impl<T: Word> PhysicalDecoder for WordDecoder<T> {
 
     fn start_page(&mut self, encoding: Encoding, bytes: Bytes) -> Result<bool> {
         *self = match encoding {
-            Encoding::PLAIN => Self::Plain(bytes),
+            Encoding::PLAIN => Self::Plain(bytes, PhantomData),
             Encoding::DELTA_BINARY_PACKED => Self::Delta(DeltaDecoder::new(bytes)?),
             _ => return Ok(false),
         };
@@ -89,18 +107,18 @@ impl<T: Word> PhysicalDecoder for WordDecoder<T> {
 
     fn append_values(&mut self, count: usize, output: &mut Vec<T>) -> Result<()> {
         match self {
-            Self::Plain(bytes) => {
+            Self::Plain(bytes, _) => {
                 take_bytes(bytes, count * size_of::<T>()).map(|bytes| T::append_plain(&bytes, output))
             }
-            Self::Delta(decoder) => decoder.append_values(count, output),
+            Self::Delta(decoder) => T::append_deltas(decoder, count, output),
         }
     }
 
     fn skip_values(&mut self, count: usize) -> Result<()> {
         match self {
-            Self::Plain(bytes) => take_bytes(bytes, count * size_of::<T>()).map(drop),
+            Self::Plain(bytes, _) => take_bytes(bytes, count * size_of::<T>()).map(drop),
             Self::Delta(decoder) => {
-                let mut skipped = Vec::with_capacity(SKIP_BUFFER_LENGTH);
+                let mut skipped = Vec::with_capacity(SKIP_BUFFER_LENGTH.min(count));
                 (0..count).step_by(SKIP_BUFFER_LENGTH).try_for_each(|start| {
                     skipped.clear();
                     decoder.append_values(SKIP_BUFFER_LENGTH.min(count - start), &mut skipped)
@@ -126,6 +144,47 @@ impl<T: Word> PhysicalDecoder for WordDecoder<T> {
             return Err(ParquetError::General(format!("a value is outside the range of {stored_type}")));
         }
         Ok(narrowed)
+    }
+}
+
+/// Spark's timestamps: 8 bytes of nanoseconds, then 4 bytes of the Julian day.
+#[derive(Default)]
+pub(super) struct Int96Decoder(Bytes);
+
+impl Int96Decoder {
+    const VALUE_BYTES: usize = 12;
+}
+
+impl PhysicalDecoder for Int96Decoder {
+    type Value = i64;
+
+    fn start_page(&mut self, encoding: Encoding, bytes: Bytes) -> Result<bool> {
+        self.0 = bytes;
+        Ok(encoding == Encoding::PLAIN)
+    }
+
+    fn append_values(&mut self, count: usize, output: &mut Vec<i64>) -> Result<()> {
+        let convert_value = |bytes: &[u8; Self::VALUE_BYTES]| {
+            let get_word = |index: usize| u32::from_le_bytes(bytes.as_chunks().0[index]);
+            let mut value = Int96::new();
+            value.set_data(get_word(0), get_word(1), get_word(2));
+            value.to_micros()
+        };
+        output.extend(take_bytes(&mut self.0, count * Self::VALUE_BYTES)?.as_chunks().0.iter().map(convert_value));
+        Ok(())
+    }
+
+    fn skip_values(&mut self, count: usize) -> Result<()> {
+        take_bytes(&mut self.0, count * Self::VALUE_BYTES).map(drop)
+    }
+
+    fn create_array(
+        &mut self,
+        values: Vec<i64>,
+        nulls: Option<NullBuffer>,
+        stored_type: &DataType,
+    ) -> Result<ArrayRef> {
+        Ok(Arc::new(TimestampMicrosecondArray::new(values.into(), nulls).with_data_type(stored_type.clone())))
     }
 }
 

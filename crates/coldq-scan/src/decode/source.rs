@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use coldq_catalog::{ChunkLocation, FetchedRanges};
+use parquet::basic::CompressionCodec;
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::page_index::offset_index::PageLocation;
@@ -22,10 +23,14 @@ pub(crate) struct ChunkSource {
 }
 
 impl ChunkSource {
-    /// The reader decompresses pages, and checks their CRCs where they have one.
-    pub(super) fn open_page_reader(&self, leaf: ColumnDescPtr) -> Result<SerializedPageReader<Self>> {
+    /// The reader decompresses pages with `codec`, and checks their CRCs where they have one.
+    pub(super) fn open_page_reader(
+        &self,
+        leaf: ColumnDescPtr,
+        codec: CompressionCodec,
+    ) -> Result<SerializedPageReader<Self>> {
         let metadata = ColumnChunkMetaData::builder(leaf)
-            .set_compression_codec(self.location.get_codec())
+            .set_compression_codec(codec)
             .set_data_page_offset(self.location.offset as i64)
             .set_total_compressed_size(self.location.length as i64)
             .build()?;

@@ -1,6 +1,6 @@
 //! The decoded values of one column in one batch. Dictionary indices are resolved as late as possible.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use arrow::array::{Array, ArrayRef, UInt32Array, new_null_array};
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
@@ -8,18 +8,29 @@ use arrow::compute::{concat, take};
 use arrow::error::ArrowError;
 
 use super::RowMask;
+use super::mask::gather_array;
+
+/// Moves each value to its row, and puts `filler` in the null rows.
+pub(super) fn spread_values<V: Copy>(values: Vec<V>, validity: Option<&BooleanBuffer>, filler: V) -> Vec<V> {
+    let Some(validity) = validity else { return values };
+    let mut spread = vec![filler; validity.len()];
+    validity.set_indices().zip(values).for_each(|(row, value)| spread[row] = value);
+    spread
+}
 
 /// Values of the table's type. The index past the last one stands for null.
 #[derive(Debug)]
 pub(crate) struct Dictionary {
     values: ArrayRef,
+    /// `values` and one null.
+    entries: OnceLock<ArrayRef>,
     /// The last array that repeated one entry, with the entry's index. A long run reuses it for every batch.
     last_repetition: Mutex<Option<(u32, ArrayRef)>>,
 }
 
 impl Dictionary {
     pub fn new(values: ArrayRef) -> Self {
-        Self { values, last_repetition: Mutex::new(None) }
+        Self { values, entries: OnceLock::new(), last_repetition: Mutex::new(None) }
     }
 
     pub fn get_null_index(&self) -> u32 {
@@ -27,11 +38,12 @@ impl Dictionary {
     }
 
     /// Returns the value of every index, the null index included.
-    pub fn list_entries(&self) -> Result<ArrayRef, ArrowError> {
-        concat(&[&self.values, &new_null_array(self.values.data_type(), 1)])
+    pub fn list_entries(&self) -> &ArrayRef {
+        let append_null = || concat(&[&self.values, &new_null_array(self.values.data_type(), 1)]);
+        self.entries.get_or_init(|| append_null().expect("the arrays have one type"))
     }
 
-    pub(super) fn check_indices(&self, indices: &[u32]) -> Result<(), ArrowError> {
+    fn check_indices(&self, indices: &[u32]) -> Result<(), ArrowError> {
         let length = self.get_null_index();
         // A fold without an early exit is vectorized.
         if indices.iter().fold(false, |is_invalid, &index| is_invalid | (index >= length)) {
@@ -80,7 +92,11 @@ impl EntryResults {
     fn look_up_indices(&self, indices: &[u32]) -> BooleanBuffer {
         match self {
             Self::Single { index, is_true } => pack_results(indices, |other| u8::from((other == *index) == *is_true)),
-            Self::Table(table) => pack_results(indices, |index| table[index as usize]),
+            Self::Table(table) => {
+                // Clamping replaces the bounds check, so that the loop has no branch.
+                let last_index = table.len().checked_sub(1).expect("the table has the null entry");
+                pack_results(indices, |index| table[last_index.min(index as usize)])
+            }
         }
     }
 }
@@ -110,13 +126,20 @@ pub(crate) struct EncodedValues {
 }
 
 impl EncodedValues {
-    pub(super) fn new(dictionary: Arc<Dictionary>, indices: Vec<u32>, may_have_nulls: bool) -> Self {
-        Self { dictionary, indices: Indices::Varying { indices: indices.into(), may_have_nulls } }
+    /// `indices` has one index for each valid row.
+    pub(super) fn new(
+        dictionary: Arc<Dictionary>,
+        indices: Vec<u32>,
+        validity: Option<&BooleanBuffer>,
+    ) -> Result<Self, ArrowError> {
+        dictionary.check_indices(&indices)?;
+        let indices = spread_values(indices, validity, dictionary.get_null_index()).into();
+        Ok(Self { dictionary, indices: Indices::Varying { indices, may_have_nulls: validity.is_some() } })
     }
 
-    /// `index` is not the null index.
-    pub(super) fn repeat_index(dictionary: Arc<Dictionary>, index: u32, row_count: usize) -> Self {
-        Self { dictionary, indices: Indices::Repeated { index, row_count } }
+    pub(super) fn repeat_index(dictionary: Arc<Dictionary>, index: u32, row_count: usize) -> Result<Self, ArrowError> {
+        dictionary.check_indices(&[index])?;
+        Ok(Self { dictionary, indices: Indices::Repeated { index, row_count } })
     }
 
     pub fn get_dictionary(&self) -> &Arc<Dictionary> {
@@ -139,7 +162,9 @@ impl EncodedValues {
             Indices::Varying { indices, may_have_nulls } => {
                 let validity = EntryResults::Single { index: self.dictionary.get_null_index(), is_true: false };
                 let nulls = may_have_nulls.then(|| NullBuffer::new(validity.look_up_indices(indices)));
-                take(&self.dictionary.values, &UInt32Array::new(indices.clone(), nulls), None)
+                let entries = if nulls.is_some() { self.dictionary.list_entries() } else { &self.dictionary.values };
+                // SAFETY: `new` has checked the indices, and adds the null index only with `may_have_nulls`.
+                unsafe { gather_array(entries, indices, nulls) }
             }
         }
     }

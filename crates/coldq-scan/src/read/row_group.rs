@@ -147,9 +147,9 @@ impl RowGroupReader {
             let predicate = &predicate.expression;
             let selected_row_count: usize = self.plan.selection.iter().map(|selected| selected.rows.len()).sum();
             let evaluate_entries = || {
-                let entries = dictionary.list_entries().ok()?;
+                let entries = dictionary.list_entries();
                 // An error may come from an entry that no remaining row uses, so only the rows can decide it.
-                let results = evaluate_on_arrays(predicate, vec![Arc::clone(&entries)], entries.len()).ok()?;
+                let results = evaluate_on_arrays(predicate, vec![Arc::clone(entries)], entries.len()).ok()?;
                 Some(EntryResults::new(&select_true_rows(&results)))
             };
             let should_evaluate_entries =

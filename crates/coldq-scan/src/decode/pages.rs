@@ -1,0 +1,114 @@
+//! Reads and decompresses the pages of one column chunk.
+//!
+//! The Parquet crate creates a zstd context for each chunk, and the page faults of its fresh tables cost as much as
+//! decompressing a small chunk. So that crate only locates and checks zstd pages, and one context serves the thread.
+
+use std::cell::RefCell;
+
+use bytes::Bytes;
+use parquet::basic::CompressionCodec;
+use parquet::column::page::{Page, PageMetadata, PageReader};
+use parquet::errors::{ParquetError, Result};
+use parquet::file::serialized_reader::SerializedPageReader;
+use parquet::schema::types::ColumnDescPtr;
+use zstd::zstd_safe::zstd_sys::{ZSTD_ErrorCode, ZSTD_getErrorCode};
+use zstd::zstd_safe::{DCtx, get_error_name, get_frame_content_size};
+
+use super::ChunkSource;
+use super::bit_packing::create_truncation_error;
+
+/// A page header holds its size in 32 signed bits.
+const MAX_PAGE_BYTES: usize = i32::MAX as usize;
+/// The first guess at the compression ratio of a frame that does not state its size.
+const ASSUMED_COMPRESSION_RATIO: usize = 8;
+
+thread_local! {
+    static ZSTD_CONTEXT: RefCell<DCtx<'static>> = RefCell::new(DCtx::create());
+}
+
+/// Returns `prefix`, followed by the contents of `frames`.
+fn decompress_zstd(prefix: &[u8], frames: &[u8]) -> Result<Bytes> {
+    let stated_bytes = get_frame_content_size(frames).ok().flatten().map(|bytes| bytes as usize);
+    let mut capacity = stated_bytes.unwrap_or(frames.len() * ASSUMED_COMPRESSION_RATIO).min(MAX_PAGE_BYTES);
+    loop {
+        let mut page = std::io::Cursor::new(Vec::with_capacity(prefix.len() + capacity));
+        std::io::Write::write_all(&mut page, prefix)?;
+        let Err(code) = ZSTD_CONTEXT.with_borrow_mut(|context| context.decompress(&mut page, frames)) else {
+            return Ok(page.into_inner().into());
+        };
+        // SAFETY: the function only computes on its integer argument.
+        let is_too_small = unsafe { ZSTD_getErrorCode(code) } == ZSTD_ErrorCode::ZSTD_error_dstSize_tooSmall;
+        if !is_too_small || capacity == MAX_PAGE_BYTES {
+            return Err(ParquetError::General(format!("a zstd page is invalid: {}", get_error_name(code))));
+        }
+        capacity = (4 * capacity + frames.len()).min(MAX_PAGE_BYTES);
+    }
+}
+
+pub(super) struct ChunkPages {
+    reader: SerializedPageReader<ChunkSource>,
+    /// If true, `reader` returns pages that are still compressed.
+    is_zstd: bool,
+}
+
+impl ChunkPages {
+    pub fn new(source: &ChunkSource, leaf: ColumnDescPtr) -> Result<Self> {
+        let is_zstd = source.location.get_codec() == CompressionCodec::ZSTD;
+        let codec = if is_zstd { CompressionCodec::UNCOMPRESSED } else { source.location.get_codec() };
+        Ok(Self { reader: source.open_page_reader(leaf, codec)?, is_zstd })
+    }
+}
+
+impl Iterator for ChunkPages {
+    type Item = Result<Page>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.get_next_page().transpose()
+    }
+}
+
+impl PageReader for ChunkPages {
+    fn get_next_page(&mut self) -> Result<Option<Page>> {
+        let mut page = self.reader.get_next_page()?;
+        // The levels of a version 2 page precede its compressed values.
+        let (bytes, level_bytes) = match page.as_mut().filter(|_| self.is_zstd) {
+            None | Some(Page::DataPageV2 { is_compressed: false, .. }) => return Ok(page),
+            Some(Page::DataPage { buf, .. } | Page::DictionaryPage { buf, .. }) => (buf, 0),
+            Some(Page::DataPageV2 { buf, def_levels_byte_len, rep_levels_byte_len, .. }) => {
+                (buf, *def_levels_byte_len as usize + *rep_levels_byte_len as usize)
+            }
+        };
+        let (levels, frames) = bytes.split_at_checked(level_bytes).ok_or_else(create_truncation_error)?;
+        *bytes = decompress_zstd(levels, frames)?;
+        Ok(page)
+    }
+
+    fn peek_next_page(&mut self) -> Result<Option<PageMetadata>> {
+        self.reader.peek_next_page()
+    }
+
+    fn skip_next_page(&mut self) -> Result<()> {
+        self.reader.skip_next_page()
+    }
+
+    fn at_record_boundary(&mut self) -> Result<bool> {
+        self.reader.at_record_boundary()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frames_are_decompressed_whether_or_not_they_state_their_size() {
+        let contents = vec![7; 300_000];
+        let sized_frame = zstd::bulk::compress(&contents, 1).unwrap();
+        let unsized_frame = zstd::stream::encode_all(&contents[..], 1).unwrap();
+        assert_eq!(get_frame_content_size(&unsized_frame).ok(), Some(None));
+        for (frames, copy_count) in [(vec![], 0), (unsized_frame, 1), (sized_frame.repeat(3), 3)] {
+            assert_eq!(decompress_zstd(b"ab", &frames).unwrap(), [&b"ab"[..], &contents.repeat(copy_count)].concat());
+        }
+        assert!(decompress_zstd(b"", &sized_frame[..sized_frame.len() - 1]).is_err());
+    }
+}
