@@ -3,11 +3,17 @@
 //! A wide query makes 200,000 requests and waits for the slowest, which alone takes about a second. A request is slow
 //! if its first byte takes several times the recent median, or if its body stops while the link is idle. The median
 //! rises on an overloaded machine, and a budget caps hedges at a tenth of all requests, so overload is not amplified.
+//! While several requests are overdue together, the cause is probably the network, and each waits longer. Of two reads
+//! that both get a response, the later one is dropped.
 //!
 //! Like a retry, a hedged PUT may take effect twice, and a hedged `PutMode::Create` may fail on its own write.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Poll;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -18,7 +24,8 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    CloudError, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, PutMode, RequestMeter, TransferProgress,
+    CloudError, CloudErrorKind, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, PutMode, RequestMeter,
+    TransferProgress,
 };
 
 /// S3's first-byte latency has its 98th percentile at about this multiple of its median.
@@ -40,6 +47,35 @@ const MAX_HEDGED_PUT_BYTES: usize = 1 << 20;
 const BODY_STALL_INTERVAL: Duration = Duration::from_millis(500);
 /// A timer that fires later than this shows that the process was busy, and has not yet looked at its sockets.
 const MAX_TIMER_LATENESS: Duration = Duration::from_millis(10);
+/// The hedge delay is multiplied by the number of overdue requests, up to this.
+const MAX_DELAY_FACTOR: u32 = 8;
+/// A request counts as overdue this long before it may be hedged, so that requests of one batch see each other.
+const OVERDUE_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+/// A response with more bytes than this is not an error document.
+const MIN_WINNING_BYTES: u64 = 16 << 10;
+
+/// Runs `attempt`, unless another one that shares `has_winner` starts to receive a long body first.
+async fn race_for_body<T>(
+    attempt: impl Future<Output = Result<T, CloudError>>,
+    progress: Arc<TransferProgress>,
+    has_winner: Arc<AtomicBool>,
+) -> Result<T, CloudError> {
+    let (mut attempt, mut is_winner) = (pin!(attempt), false);
+    poll_fn(|context| {
+        let poll = attempt.as_mut().poll(context);
+        if poll.is_pending() && !is_winner && progress.get_received_bytes() >= MIN_WINNING_BYTES {
+            is_winner = !has_winner.swap(true, Ordering::Relaxed);
+            if !is_winner {
+                return Poll::Ready(Err(CloudError::new(
+                    CloudErrorKind::Transient,
+                    "another attempt was answered first",
+                )));
+            }
+        }
+        poll
+    })
+    .await
+}
 
 #[derive(Debug)]
 struct LatencyModel {
@@ -73,6 +109,8 @@ pub struct HedgingStore {
     put_model: Mutex<LatencyModel>,
     list_model: Mutex<LatencyModel>,
     budget: Mutex<f64>,
+    /// Each request that is overdue for its first byte holds a clone.
+    overdue_token: Arc<()>,
 }
 
 impl HedgingStore {
@@ -85,6 +123,7 @@ impl HedgingStore {
             put_model: LatencyModel::new(TYPICAL_WRITE_LATENCY),
             list_model: LatencyModel::new(TYPICAL_WRITE_LATENCY),
             budget: Mutex::new(INITIAL_BUDGET),
+            overdue_token: Arc::default(),
         }
     }
 
@@ -106,9 +145,14 @@ impl HedgingStore {
         self.adjust_budget(BUDGET_PER_REQUEST);
         let start_time = Instant::now();
         let mut transfers = vec![Arc::new(TransferProgress::default())];
-        let mut attempts = FuturesUnordered::from_iter([send_request(transfers[0].clone())]);
+        let start_attempt = |transfer: &Arc<TransferProgress>, has_winner: &Arc<AtomicBool>| {
+            race_for_body(send_request(Arc::clone(transfer)), Arc::clone(transfer), Arc::clone(has_winner))
+        };
+        let mut has_winner = Arc::default();
+        let mut attempts = FuturesUnordered::from_iter([start_attempt(&transfers[0], &has_winner)]);
+        let mut overdue_token = None;
         let mut hedge_delay = model.lock().compute_hedge_delay();
-        let mut check_time = start_time + hedge_delay;
+        let mut check_time = start_time + hedge_delay - OVERDUE_CHECK_INTERVAL;
         let mut previous_byte_counts = None;
         let mut earlier_error: Option<CloudError> = None;
         let result = loop {
@@ -131,7 +175,13 @@ impl HedgingStore {
                         continue;
                     }
                     let is_receiving = transfers.iter().any(|transfer| transfer.get_first_byte_time().is_some());
-                    let is_slow = !is_receiving || {
+                    overdue_token = (!is_receiving).then(|| overdue_token.unwrap_or_else(|| Arc::clone(&self.overdue_token)));
+                    let overdue_count = Arc::strong_count(&self.overdue_token) as u32 - 1;
+                    let is_slow = if !is_receiving {
+                        start_time.elapsed() >= hedge_delay * overdue_count.min(MAX_DELAY_FACTOR)
+                    } else {
+                        // A stalled body must not exclude its replacement.
+                        has_winner = Arc::default();
                         let received_bytes: u64 = transfers.iter().map(|transfer| transfer.get_received_bytes()).sum();
                         let byte_counts = Some((received_bytes, self.meter.get_counts().bytes_read));
                         std::mem::replace(&mut previous_byte_counts, byte_counts) == byte_counts
@@ -139,11 +189,11 @@ impl HedgingStore {
                     if is_slow && self.adjust_budget(-1.0) {
                         self.meter.record_hedge();
                         let transfer = Arc::new(TransferProgress::default());
-                        attempts.push(send_request(transfer.clone()));
+                        attempts.push(start_attempt(&transfer, &has_winner));
                         transfers.push(transfer);
-                        hedge_delay *= 2;
+                        hedge_delay = start_time.elapsed() + 2 * hedge_delay;
                     }
-                    check_time = Instant::now() + if is_receiving { BODY_STALL_INTERVAL } else { hedge_delay };
+                    check_time = Instant::now() + if is_receiving { BODY_STALL_INTERVAL } else { OVERDUE_CHECK_INTERVAL };
                 }
             }
         };

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -25,12 +26,17 @@ enum Response {
         gap_ms: u64,
         gap_count: u32,
     },
+    /// After the delay, 1 MiB arrives in each of 10 intervals of 100 ms.
+    Download {
+        delay_ms: u64,
+    },
 }
 
 /// Repeats the last response for ever.
 #[derive(Debug)]
 struct ScriptedStore {
     responses: Mutex<VecDeque<Response>>,
+    downloaded_mib: AtomicU64,
 }
 
 impl ScriptedStore {
@@ -44,6 +50,14 @@ impl ScriptedStore {
             Response::Fail { delay_ms, kind } => {
                 sleep(Duration::from_millis(delay_ms)).await;
                 return Err(CloudError::new(kind, "scripted"));
+            }
+            Response::Download { delay_ms } => {
+                sleep(Duration::from_millis(delay_ms)).await;
+                for _ in 0..10 {
+                    progress.record_bytes(1 << 20);
+                    self.downloaded_mib.fetch_add(1, Ordering::Relaxed);
+                    sleep(Duration::from_millis(100)).await;
+                }
             }
             Response::Stream { gap_ms, gap_count } => {
                 progress.record_bytes(0);
@@ -81,6 +95,7 @@ const FAST: Response = Response::Succeed { delay_ms: 30 };
 
 struct Fixture {
     store: Arc<dyn ObjectStore>,
+    scripted_store: Arc<ScriptedStore>,
     meter: Arc<RequestMeter>,
     start_time: Instant,
 }
@@ -88,8 +103,16 @@ struct Fixture {
 impl Fixture {
     fn new(responses: &[Response]) -> Self {
         let meter = Arc::new(RequestMeter::default());
-        let scripted_store = Arc::new(ScriptedStore { responses: Mutex::new(responses.iter().copied().collect()) });
-        Self { store: wrap_store(scripted_store, meter.clone(), 1), meter, start_time: Instant::now() }
+        let scripted_store = Arc::new(ScriptedStore {
+            responses: Mutex::new(responses.iter().copied().collect()),
+            downloaded_mib: 0.into(),
+        });
+        Self {
+            store: wrap_store(scripted_store.clone(), meter.clone(), 1),
+            scripted_store,
+            meter,
+            start_time: Instant::now(),
+        }
     }
 
     async fn get_object(&self) -> Result<GetOutput, CloudError> {
@@ -178,6 +201,24 @@ async fn stalled_body_is_hedged_and_a_long_body_is_not() {
         let fixture = Fixture::new(&[Response::Stream { gap_ms, gap_count }, FAST]);
         fixture.get_object().await.unwrap();
         assert_eq!(fixture.meter.get_counts().hedge_count, expected_hedge_count, "gap_ms={gap_ms}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_first_of_two_long_bodies_is_downloaded() {
+    let fixture = Fixture::new(&[Response::Download { delay_ms: 200 }, Response::Download { delay_ms: 30 }]);
+    fixture.get_object().await.unwrap();
+    assert_eq!(fixture.meter.get_counts().hedge_count, 1);
+    assert_eq!(fixture.scripted_store.downloaded_mib.load(Ordering::Relaxed), 11);
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_that_are_late_together_wait_longer_for_a_hedge() {
+    for (delay_ms, expected_hedge_count) in [(300, 0), (10_000, 4)] {
+        let fixture = Fixture::new(&[vec![Response::Succeed { delay_ms }; 4], vec![FAST]].concat());
+        futures::future::try_join_all((0..4).map(|_| fixture.get_object())).await.unwrap();
+        assert_eq!(fixture.meter.get_counts().hedge_count, expected_hedge_count, "delay_ms={delay_ms}");
+        assert!(fixture.get_elapsed_ms() < 500, "delay_ms={delay_ms}");
     }
 }
 

@@ -3,20 +3,19 @@
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, Plan, replace_children};
-use datafusion::arrow::datatypes::{DataType, Schema};
+use datafusion::arrow::datatypes::DataType;
 use datafusion::error::Result;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
-use datafusion::physical_expr::expressions::{Literal, lit};
+use datafusion::physical_expr::expressions::Literal;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateInputMode, AggregateMode, AggregateOutputMode};
-use datafusion::physical_plan::placeholder_row::PlaceholderRowExec;
 
 use crate::columns::get_column_index;
 use crate::cost::{AGGREGATE_SECONDS_PER_ROW, MERGE_SECONDS_PER_ROW, estimate_row_bytes, estimate_transfer_seconds};
 use crate::distribute::{Demand, Distributor};
 use crate::quantile::QuantileAggregate;
 use crate::relation::{Fragment, Relation};
-use crate::row_pipeline::{ScanSource, project_columns};
 use crate::sort::add_required_sorts;
+use crate::top_rows::answer_aggregate_from_statistics;
 
 /// The estimates from which the stages of an aggregate get their widths.
 pub(crate) struct AggregateSize {
@@ -28,8 +27,8 @@ pub(crate) struct AggregateSize {
 impl Distributor {
     pub fn distribute_aggregate(&mut self, node: &Plan, demand: Demand) -> Result<Relation> {
         let Some(aggregate) = find_raw_aggregate(node) else { return self.run_in_one_task(node) };
-        if let Some(plan) = count_from_statistics(aggregate, &node.schema())? {
-            return Ok(Fragment::new(plan, 1, 1.0).into());
+        if let Some(plan) = answer_aggregate_from_statistics(node)? {
+            return self.distribute(&plan, demand);
         }
         let group_by = aggregate.group_expr();
         let input_row_count = self.estimator.estimate_row_count(aggregate.input())?.max(1.0);
@@ -132,25 +131,11 @@ fn list_key_sources(aggregate: &AggregateExec) -> Vec<Option<usize>> {
     }
 }
 
-/// Returns the result of `aggregate` as constants, if it only counts rows whose number the catalog has.
-fn count_from_statistics(aggregate: &AggregateExec, schema: &Schema) -> Result<Option<Plan>> {
+/// Returns true for `count(*)` and its equivalents.
+pub(crate) fn counts_all_rows(function: &AggregateFunctionExpr) -> bool {
     let is_value =
         |argument: &Expression| argument.downcast_ref().is_some_and(|value: &Literal| !value.value().is_null());
-    let counts_rows = |function: &Arc<AggregateFunctionExpr>| {
-        function.fun().name() == "count" && !function.is_distinct() && function.expressions().iter().all(is_value)
-    };
-    if !aggregate.group_expr().is_true_no_grouping()
-        || !aggregate.aggr_expr().iter().all(counts_rows)
-        || aggregate.filter_expr().iter().any(Option::is_some)
-    {
-        return Ok(None);
-    }
-    let row_count = ScanSource::detect(aggregate.input())?.and_then(|source| source.scan.get_exact_output_row_count());
-    let create_row = |row_count: u64| {
-        let columns = vec![lit(row_count as i64); schema.fields().len()];
-        project_columns(Arc::new(PlaceholderRowExec::new(Arc::new(Schema::empty()))), &columns, schema)
-    };
-    row_count.map(create_row).transpose()
+    function.fun().name() == "count" && !function.is_distinct() && function.expressions().iter().all(is_value)
 }
 
 /// Returns the aggregate over raw rows whose final values `node` emits: `node` itself, or its partial child.

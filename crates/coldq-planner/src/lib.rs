@@ -27,6 +27,7 @@ mod self_join;
 mod sort;
 mod stages;
 mod time_bounds;
+mod top_rows;
 mod union;
 mod window;
 

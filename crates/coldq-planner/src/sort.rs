@@ -14,6 +14,7 @@ use crate::cost::{AGGREGATE_SECONDS_PER_ROW, SORT_SECONDS_PER_ROW, estimate_row_
 use crate::distribute::{Demand, Distributor, OrderDemand};
 use crate::exchange::KEEP_ROWS;
 use crate::relation::{Fragment, Relation};
+use crate::top_rows::limit_scan_to_top_rows;
 
 impl Distributor {
     pub fn distribute_sort(&mut self, sort: &SortExec, demand: Demand) -> Result<Relation> {
@@ -24,7 +25,8 @@ impl Distributor {
                     Arc::new(SortExec::new(ordering.clone(), Arc::clone(&fragment.plan)).with_fetch(Some(fetch)));
                 Ok(limit_fragment(fragment, plan, fetch, AGGREGATE_SECONDS_PER_ROW))
             };
-            let relation = self.distribute(sort.input(), Demand::unordered(AGGREGATE_SECONDS_PER_ROW))?;
+            let input = limit_scan_to_top_rows(sort.input(), ordering.first(), fetch)?;
+            let relation = self.distribute(&input, Demand::unordered(AGGREGATE_SECONDS_PER_ROW))?;
             // Each level would draw new values of a volatile key, which favors the rows of small tasks.
             if relation.is_single_task() || has_volatile_key(ordering) {
                 return Ok(keep_first_rows(self.gather(relation, KEEP_ROWS)?)?.into());

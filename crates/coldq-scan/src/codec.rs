@@ -3,9 +3,11 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use arrow::compute::SortOptions;
 use bytes::Bytes;
 use coldq_fragment::{DecodeContext, EncodeContext, NodeCodec, Plan, decode_record, encode_record};
 use datafusion::error::Result;
+use datafusion::physical_expr::PhysicalSortExpr;
 use datafusion::physical_expr::utils::reassign_expr_columns;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -15,15 +17,24 @@ use crate::exec::{Distribution, NODE_NAME};
 use crate::pruning::prune_containers;
 use crate::read::count_tasks_per_prefix;
 use crate::split::RowGroupLocation;
-use crate::{ScanFile, Split, TableScanExec, TaskAssignment, divide_splits};
+use crate::{ScanFile, Split, TableScanExec, TaskAssignment, TopRows, divide_splits};
 
 #[derive(Serialize, Deserialize)]
 struct ScanRecord {
     /// A layout that no split uses is empty.
     definition: ScanDefinition,
     conjuncts: Vec<Vec<u8>>,
+    top_rows: Option<TopRowsRecord>,
     source: AssignmentSource,
     is_divided_among_pieces: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct TopRowsRecord {
+    key: Vec<u8>,
+    is_descending: bool,
+    has_nulls_first: bool,
+    count: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -127,11 +138,21 @@ impl NodeCodec for TableScanCodec {
             .map(|conjunct| context.encode_expression(&conjunct.expression))
             .try_collect()?;
         let is_divided_among_pieces = scan.is_divided_among_pieces;
-        encode_record(&ScanRecord { definition, conjuncts, source, is_divided_among_pieces })
+        let encode_top_rows = |TopRows { key, count }: &TopRows| -> Result<TopRowsRecord> {
+            let SortOptions { descending: is_descending, nulls_first: has_nulls_first } = key.options;
+            Ok(TopRowsRecord {
+                key: context.encode_expression(&key.expr)?,
+                is_descending,
+                has_nulls_first,
+                count: *count,
+            })
+        };
+        let top_rows = definition.top_rows.as_ref().map(encode_top_rows).transpose()?;
+        encode_record(&ScanRecord { definition, conjuncts, top_rows, source, is_divided_among_pieces })
     }
 
     fn decode_node(&self, bytes: &[u8], _: &[Plan], context: &DecodeContext<'_>) -> Result<Plan> {
-        let ScanRecord { mut definition, conjuncts, source, is_divided_among_pieces } = decode_record(bytes)?;
+        let ScanRecord { mut definition, conjuncts, top_rows, source, is_divided_among_pieces } = decode_record(bytes)?;
         let environment = context.environment;
         let assignment = match source {
             AssignmentSource::Replicated(assignment) => assignment,
@@ -141,6 +162,11 @@ impl NodeCodec for TableScanCodec {
         let schema = create_schema(&definition.columns);
         for filter in conjuncts.iter().chain(&assignment.filter) {
             definition.add_filter(&context.decode_expression(filter, &schema)?)?;
+        }
+        if let Some(TopRowsRecord { key, is_descending, has_nulls_first, count }) = top_rows {
+            let options = SortOptions::new(is_descending, has_nulls_first);
+            let key = PhysicalSortExpr::new(context.decode_expression(&key, &schema)?, options);
+            definition.top_rows = Some(TopRows { key, count });
         }
         let splits =
             divide_splits(&decode_splits(assignment.files), piece.count as usize).swap_remove(piece.index as usize);

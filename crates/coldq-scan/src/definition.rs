@@ -12,6 +12,8 @@ use datafusion::physical_expr::utils::{collect_columns, reassign_expr_columns};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use crate::TopRows;
+
 /// A `UInt64` column with each row's number in dataset order: by file key, then by row number in the file.
 pub const POSITION_COLUMN_NAME: &str = "__coldq_position";
 
@@ -54,6 +56,13 @@ pub(crate) struct Conjunct {
     pub column_indices: Vec<usize>,
 }
 
+impl Conjunct {
+    pub fn new(expression: Expression) -> Self {
+        let column_indices = collect_columns(&expression).iter().map(|column| column.index()).sorted().collect();
+        Self { expression, column_indices }
+    }
+}
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct ScanDefinition {
     pub bucket: String,
@@ -66,6 +75,9 @@ pub(crate) struct ScanDefinition {
     /// A row is returned if all are true. The codec serializes them.
     #[serde(skip)]
     pub conjuncts: Vec<Conjunct>,
+    /// If set, a task may omit all rows but these. The key reads `columns`, and the codec serializes it.
+    #[serde(skip)]
+    pub top_rows: Option<TopRows>,
     /// Each task may stop after this many rows.
     pub limit: Option<usize>,
     /// The number of tasks that share the request rate of the busiest prefix. The codec sets it.
@@ -82,10 +94,7 @@ impl ScanDefinition {
     /// Appends the terms of `filter`, whose columns are matched by name.
     pub fn add_filter(&mut self, filter: &Expression) -> Result<()> {
         let filter = reassign_expr_columns(Arc::clone(filter), &create_schema(&self.columns))?;
-        for expression in split_conjunction(&filter) {
-            let column_indices = collect_columns(expression).iter().map(|column| column.index()).sorted().collect();
-            self.conjuncts.push(Conjunct { expression: Arc::clone(expression), column_indices });
-        }
+        self.conjuncts.extend(split_conjunction(&filter).into_iter().cloned().map(Conjunct::new));
         Ok(())
     }
 

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
+use arrow::buffer::BooleanBuffer;
 use coldq_catalog::{ChunkLocation, Containers};
 use coldq_cloud_api::ObjectStore;
 use coldq_fragment::{Expression, Plan, ScanCounters, create_plan_properties};
@@ -21,7 +22,7 @@ use crate::definition::{ScanDefinition, create_position_column, create_schema};
 use crate::estimates::estimate_statistics;
 use crate::planning::{SplitSet, describe_positions};
 use crate::read::{ReadContext, RowGroupSummary, read_splits, summarize_row_groups};
-use crate::{ColumnBounds, ParquetTable, Split, divide_splits};
+use crate::{ColumnBounds, ParquetTable, Split, TopRows, divide_splits};
 
 pub(crate) const NODE_NAME: &str = "TableScanExec";
 
@@ -105,7 +106,8 @@ impl TableScanExec {
     /// Returns the number of output rows, if statistics prove that every row to read passes the filter.
     pub fn get_exact_output_row_count(&self) -> Option<u64> {
         let is_proven = |split: &Split| self.definition.list_open_conjuncts(split.satisfied).next().is_none();
-        (self.definition.limit.is_none() && self.splits.iter().all(is_proven)).then(|| self.get_row_count())
+        (self.definition.limit.is_none() && self.definition.top_rows.is_none() && self.splits.iter().all(is_proven))
+            .then(|| self.get_row_count())
     }
 
     /// Returns the compressed bytes to fetch, before page pruning.
@@ -215,6 +217,26 @@ impl TableScanExec {
         }
         self.check_no_limit()?;
         self.replan_scan(|definition, _| definition.add_filter(filter))
+    }
+
+    /// Drops the splits that statistics prove to have no row of any of `selections`, whose columns are matched by name.
+    pub fn keep_candidate_splits(&self, selections: &[TopRows]) -> Result<Self> {
+        self.replan_scan(|definition, SplitSet { splits, containers }| {
+            let mut is_candidate = BooleanBuffer::new_unset(splits.len());
+            for top_rows in selections {
+                is_candidate |=
+                    &top_rows.bind_columns(definition)?.find_candidate_splits(definition, splits, containers)?;
+            }
+            splits.retain(|split| is_candidate.value(split.bounds_index));
+            Ok(())
+        })
+    }
+
+    /// Returns a scan that may omit all rows but `top_rows` and their ties. The key's columns are matched by name.
+    pub fn with_top_rows(&self, top_rows: TopRows) -> Result<Self> {
+        let mut scan = self.keep_candidate_splits(std::slice::from_ref(&top_rows))?;
+        Arc::make_mut(&mut scan.definition).top_rows = Some(top_rows.bind_columns(&self.definition)?);
+        Ok(scan)
     }
 
     /// Keeps only the given output columns. The tasks' assignments stay as they are.
@@ -338,6 +360,9 @@ impl DisplayAs for TableScanExec {
         }
         if let Some(filter) = self.get_filter() {
             write!(formatter, ", filter={filter}")?;
+        }
+        if let Some(TopRows { key, count }) = &self.definition.top_rows {
+            write!(formatter, ", top={count} by {key}")?;
         }
         self.get_limit().map_or(Ok(()), |limit| write!(formatter, ", limit={limit}"))
     }

@@ -14,6 +14,7 @@ mod pruning;
 mod read;
 mod runtime_filter;
 mod split;
+mod top_rows;
 
 pub use codec::TableScanCodec;
 pub use coldq_catalog::ColumnStatistics as ColumnBounds;
@@ -23,6 +24,7 @@ pub use provider::{Dataset, ParquetTable, load_dataset};
 pub use read::RowGroupSummary;
 pub use runtime_filter::RuntimeFilter;
 pub use split::{ScanFile, Split, divide_splits};
+pub use top_rows::TopRows;
 
 /// Wraps `error` so that the worker reports it as transient or deterministic.
 fn convert_error(error: coldq_catalog::CatalogError) -> datafusion::error::DataFusionError {

@@ -40,13 +40,16 @@ pub(crate) fn describe_positions(first_positions: Vec<u64>, row_counts: &[u64]) 
 }
 
 impl SplitSet {
-    /// Drops the splits in which no row passes the filter of `definition` or precedes its limit.
+    /// Drops the splits in which no row passes the filter of `definition` or precedes its limit, and the
+    /// containers without a split.
     pub fn prune_splits(self, definition: &ScanDefinition) -> Result<Self> {
         let pruning_results = prune_containers(&definition.conjuncts, &self.containers);
         let mut missing_row_count = definition.limit.map_or(u64::MAX, |limit| limit as u64);
         let (mut splits, mut kept_indices) = (Vec::new(), Vec::new());
-        for (mut split, satisfied) in self.splits.into_iter().zip(pruning_results) {
-            let Some(satisfied) = satisfied.filter(|_| missing_row_count > 0) else { continue };
+        for mut split in self.splits {
+            let Some(satisfied) = pruning_results[split.bounds_index].filter(|_| missing_row_count > 0) else {
+                continue;
+            };
             let columns = self.containers.columns.iter().enumerate();
             let needed_columns = columns.filter(|(index, _)| definition.is_column_needed(*index, satisfied));
             let container_bytes: u64 =

@@ -131,6 +131,7 @@ impl TableProvider for ParquetTable {
                 .map(|index| column_indices.partition_point(|other| other < index))
                 .collect(),
             conjuncts: Vec::new(),
+            top_rows: None,
             limit,
             prefix_task_count: 1,
             sort_hint: self.record.sort_hint.iter().map(|&index| self.columns[index].name.clone()).collect(),

@@ -85,7 +85,7 @@ impl Outcomes {
 pub(crate) struct ValueRanges {
     pub minimums: ColumnarValue,
     pub maximums: ColumnarValue,
-    may_be_null: BooleanBuffer,
+    pub may_be_null: BooleanBuffer,
     may_be_value: BooleanBuffer,
 }
 
@@ -354,6 +354,11 @@ pub(crate) fn evaluate_on_arrays(expression: &Expression, arrays: Vec<ArrayRef>,
     let options = RecordBatchOptions::new().with_row_count(Some(row_count));
     let batch = RecordBatch::try_new_with_options(Arc::new(Schema::new(fields)), arrays, &options)?;
     expression.evaluate(&batch)?.into_array(row_count)
+}
+
+pub(crate) fn select_true_rows(results: &ArrayRef) -> BooleanBuffer {
+    let Some(results) = results.as_boolean_opt() else { return BooleanBuffer::new_unset(results.len()) };
+    results.nulls().map_or_else(|| results.values().clone(), |nulls| results.values() & nulls.inner())
 }
 
 /// Returns true if `expression`, whose other children are literals, never decreases as its argument increases.

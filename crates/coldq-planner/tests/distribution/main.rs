@@ -9,3 +9,4 @@ mod plan_shapes;
 mod quantiles;
 mod test_database;
 mod ticks;
+mod top_rows;

@@ -19,7 +19,6 @@ use std::sync::atomic::Ordering;
 
 use arrow::array::RecordBatch;
 use arrow::compute::BatchCoalescer;
-use arrow::datatypes::SchemaRef;
 use coldq_catalog::{CatalogError, FileLayout};
 use coldq_cloud_api::{ObjectLocation, ObjectStore};
 use coldq_fragment::ScanCounters;
@@ -39,6 +38,7 @@ use self::row_group::RowGroupReader;
 pub use self::summaries::RowGroupSummary;
 pub(crate) use self::summaries::summarize_row_groups;
 use crate::definition::ScanDefinition;
+use crate::top_rows::TopRowsFilter;
 use crate::{ScanFile, Split, convert_error};
 
 /// The read-ahead takes a quarter as much memory as the operators' pool, within these bounds.
@@ -53,7 +53,8 @@ pub(crate) struct ReadContext {
     batch_size: usize,
     /// Bounds the read-ahead of all scans of the process, such as the branches of a union. Each may always hold one unit.
     max_buffered_bytes: u64,
-    output_schema: SchemaRef,
+    /// Has the output schema.
+    empty_batch: RecordBatch,
     /// In the order of evaluation.
     predicates: Vec<Predicate>,
     request_budget: RequestBudget,
@@ -73,7 +74,7 @@ impl ReadContext {
         };
         let predicates = order_predicates(&definition.conjuncts)?;
         Ok(Self {
-            output_schema: definition.create_output_schema(),
+            empty_batch: RecordBatch::new_empty(definition.create_output_schema()),
             request_budget: RequestBudget::new(definition.prefix_task_count),
             definition,
             store,
@@ -135,6 +136,7 @@ struct ScanStream {
     /// Joins the small batches that a selective filter or small files leave. Large batches pass through uncopied.
     coalescer: BatchCoalescer,
     missing_row_count: usize,
+    top_rows: Option<TopRowsFilter>,
 }
 
 impl ScanStream {
@@ -182,9 +184,10 @@ impl ScanStream {
     fn decode_batch(&mut self) -> Result<()> {
         let Some(reader) = &mut self.reader else { return Ok(()) };
         // The Parquet crate panics on some malformed pages.
-        let batch = catch_unwind(AssertUnwindSafe(|| reader.read_batch()))
+        let batch = catch_unwind(AssertUnwindSafe(|| reader.read_batch(self.top_rows.as_mut())))
             .unwrap_or_else(|_| Err(reader.get_file().report_corruption("a page could not be decoded")))?;
         match batch {
+            Some(batch) if batch.num_rows() == 0 => {}
             Some(batch) => {
                 let batch = batch.slice(0, batch.num_rows().min(self.missing_row_count));
                 self.missing_row_count -= batch.num_rows();
@@ -197,13 +200,14 @@ impl ScanStream {
 }
 
 pub(crate) fn read_splits(context: Arc<ReadContext>, splits: &[Split]) -> Result<SendableRecordBatchStream> {
-    let schema = Arc::clone(&context.output_schema);
+    let schema = context.empty_batch.schema();
     let stream = ScanStream {
         prefetcher: Prefetcher::new(Arc::clone(&context), open_files(&context.definition, splits)?),
         reader: None,
         coalescer: BatchCoalescer::new(Arc::clone(&schema), context.batch_size)
             .with_biggest_coalesce_batch_size(Some(context.batch_size / 4)),
         missing_row_count: context.definition.limit.unwrap_or(usize::MAX),
+        top_rows: context.definition.top_rows.as_ref().map(TopRowsFilter::new).transpose()?,
         context,
     };
     // A join executes both inputs at once but polls one later, by which time its first row groups have arrived.

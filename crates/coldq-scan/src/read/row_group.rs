@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, new_null_array};
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, new_null_array};
 use arrow::buffer::BooleanBuffer;
 use coldq_catalog::{FetchedRanges, parse_partition_value};
 use datafusion::error::Result;
@@ -20,8 +20,9 @@ use crate::decode::{
     ChunkSource, ColumnDecoder, ColumnValues, ConstantDecoder, Dictionary, EntryResults, PositionDecoder, RowMask,
     StoredColumn,
 };
-use crate::definition::ConjunctSet;
-use crate::pruning::evaluate_on_arrays;
+use crate::definition::{ConjunctSet, ScanDefinition};
+use crate::pruning::{evaluate_on_arrays, select_true_rows};
+use crate::top_rows::TopRowsFilter;
 use crate::{POSITION_COLUMN_NAME, convert_error};
 
 /// While more than one row in this many passes, a simple conjunct on all rows costs less than dropping rows first.
@@ -47,14 +48,21 @@ struct PartialBatch {
     /// `None` if all rows have passed.
     mask: Option<RowMask>,
     row_count: usize,
+    /// The conjuncts that are proven or have been applied.
+    evaluated: ConjunctSet,
     /// The columns that have been decoded, for the passing rows only.
     columns: Vec<Option<ColumnValues>>,
 }
 
 impl PartialBatch {
-    fn drop_rejected_rows(&mut self, passing: RowMask, is_column_needed: impl Fn(usize) -> bool) -> Result<()> {
+    fn drop_rejected_rows(&mut self, passing: BooleanBuffer, definition: &ScanDefinition) -> Result<()> {
+        let passing = RowMask::new(passing);
+        if [0, self.row_count].contains(&passing.get_selected_count()) {
+            self.row_count = passing.get_selected_count();
+            return Ok(());
+        }
         for (index, column) in self.columns.iter_mut().enumerate() {
-            let values = column.take().filter(|_| is_column_needed(index));
+            let values = column.take().filter(|_| definition.is_column_needed(index, self.evaluated));
             *column = values.map(|values| values.select_rows(&passing)).transpose()?;
         }
         self.row_count = passing.get_selected_count();
@@ -64,11 +72,6 @@ impl PartialBatch {
         });
         Ok(())
     }
-}
-
-fn select_true_rows(results: &ArrayRef) -> BooleanBuffer {
-    let Some(results) = results.as_boolean_opt() else { return BooleanBuffer::new_unset(results.len()) };
-    results.nulls().map_or_else(|| results.values().clone(), |nulls| results.values() & nulls.inner())
 }
 
 impl RowGroupReader {
@@ -89,35 +92,55 @@ impl RowGroupReader {
     }
 
     /// Returns a batch that may be empty, or `None` after the last selected row.
-    pub fn read_batch(&mut self) -> Result<Option<RecordBatch>> {
-        let Some((rows, satisfied)) = self.take_next_rows() else { return Ok(None) };
+    pub fn read_batch(&mut self, top_rows: Option<&mut TopRowsFilter>) -> Result<Option<RecordBatch>> {
+        let Some((rows, evaluated)) = self.take_next_rows() else { return Ok(None) };
         let context = Arc::clone(&self.context);
         let definition = &context.definition;
-        let mut batch =
-            PartialBatch { row_count: rows.len(), rows, mask: None, columns: vec![None; definition.columns.len()] };
-        let mut predicates =
-            context.predicates.iter().filter(|predicate| !satisfied.contains(predicate.conjunct_index)).peekable();
-        let mut evaluated = satisfied;
-        let mut deferred: Option<BooleanBuffer> = None;
-        while let Some(predicate) = predicates.next() {
-            let results = self.evaluate_predicate(predicate, &mut batch)?;
-            let results = deferred.take().map_or_else(|| results.clone(), |deferred| &deferred & &results);
-            evaluated.insert(predicate.conjunct_index);
-            let passing_count = results.count_set_bits();
-            if passing_count == 0 {
-                return Ok(Some(RecordBatch::new_empty(Arc::clone(&context.output_schema))));
+        let columns = vec![None; definition.columns.len()];
+        let mut batch = PartialBatch { row_count: rows.len(), rows, mask: None, evaluated, columns };
+        // The threshold of a top-k soon rejects nearly every row, so only cheap conjuncts precede it.
+        let is_cheap = |predicate: &&Predicate| {
+            predicate.is_simple || definition.conjuncts[predicate.conjunct_index].column_indices.len() <= 1
+        };
+        let (cheap_predicates, costly_predicates) =
+            context.predicates.split_at(context.predicates.iter().take_while(is_cheap).count());
+        self.apply_predicates(cheap_predicates, &mut batch)?;
+        if let Some(top_rows) = top_rows.as_deref().filter(|top_rows| top_rows.has_threshold() && batch.row_count > 0) {
+            let key_columns = self.materialize_columns(&top_rows.column_indices, &mut batch)?;
+            if let Some(candidates) = top_rows.select_candidates(key_columns, batch.row_count) {
+                batch.drop_rejected_rows(candidates, definition)?;
             }
-            let is_dense = passing_count * DEFERRAL_DENSITY_DIVISOR > batch.row_count;
-            if is_dense && predicates.peek().is_some_and(|next| next.is_simple) {
-                deferred = Some(results);
-            } else if passing_count < batch.row_count {
-                batch
-                    .drop_rejected_rows(RowMask::new(results), |index| definition.is_column_needed(index, evaluated))?;
-            }
+        }
+        self.apply_predicates(costly_predicates, &mut batch)?;
+        if batch.row_count == 0 {
+            return Ok(Some(context.empty_batch.clone()));
+        }
+        if let Some(top_rows) = top_rows {
+            let key_columns = self.materialize_columns(&top_rows.column_indices, &mut batch)?;
+            top_rows.record_emitted_rows(key_columns, batch.row_count)?;
         }
         let arrays = self.materialize_columns(&definition.projection, &mut batch)?;
         let options = RecordBatchOptions::new().with_row_count(Some(batch.row_count));
-        Ok(Some(RecordBatch::try_new_with_options(Arc::clone(&context.output_schema), arrays, &options)?))
+        Ok(Some(RecordBatch::try_new_with_options(context.empty_batch.schema(), arrays, &options)?))
+    }
+
+    fn apply_predicates(&mut self, predicates: &[Predicate], batch: &mut PartialBatch) -> Result<()> {
+        let satisfied = batch.evaluated;
+        let mut predicates =
+            predicates.iter().filter(|predicate| !satisfied.contains(predicate.conjunct_index)).peekable();
+        let mut deferred: Option<BooleanBuffer> = None;
+        while let Some(predicate) = predicates.next().filter(|_| batch.row_count > 0) {
+            let results = self.evaluate_predicate(predicate, batch)?;
+            let results = deferred.take().map_or_else(|| results.clone(), |deferred| &deferred & &results);
+            batch.evaluated.insert(predicate.conjunct_index);
+            let is_dense = || results.count_set_bits() * DEFERRAL_DENSITY_DIVISOR > batch.row_count;
+            if predicates.peek().is_some_and(|next| next.is_simple) && is_dense() {
+                deferred = Some(results);
+            } else {
+                batch.drop_rejected_rows(results, &self.context.definition)?;
+            }
+        }
+        Ok(())
     }
 
     fn take_next_rows(&mut self) -> Option<(Range<usize>, ConjunctSet)> {
