@@ -128,7 +128,7 @@ fn main() -> Result<()> {
     let mut parts = Vec::new();
     for slice_index in 0..SLICE_COUNT {
         let mask: BooleanArray = slice_indices.iter().map(|&index| Some(index == slice_index)).collect();
-        let slice = filter_record_batch(&all_rows, &mask)?;
+        let slice = compact_views(&filter_record_batch(&all_rows, &mask)?)?;
         let offsets = (0..slice.num_rows()).step_by(4096);
         parts.extend(offsets.map(|offset| slice.slice(offset, 4096.min(slice.num_rows() - offset))));
     }

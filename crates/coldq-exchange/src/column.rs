@@ -11,14 +11,14 @@ use arrow::array::{
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer};
 use arrow::compute::{filter, take};
-use arrow::datatypes::{ArrowNativeType, DataType, FieldRef, Float64Type};
+use arrow::datatypes::{ArrowNativeType, DataType, FieldRef, Float64Type, i256};
 use arrow::ipc::CompressionType;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
 use arrow_select::dictionary::garbage_collect_any_dictionary;
 
 use crate::error::{ExchangeError, Result};
-use crate::integers::{decode_integers, encode_integers};
+use crate::integers::{decode_integers, decode_integers_with, encode_integers};
 use crate::strings::{decode_strings, encode_strings};
 use crate::wire::{WireReader, write_sized_bytes, write_varint};
 
@@ -144,7 +144,7 @@ fn read_bitmap(reader: &mut WireReader, bit_count: usize) -> Result<BooleanBuffe
 }
 
 /// Encodes any primitive type as signed integers. A value of 16 or 32 bytes is split into 8-byte words, and each word
-/// is stored relative to the sign extension of the word below: the upper words of small decimals are then zero.
+/// is stored relative to the sign extension of the word below. A flag replaces the upper words of small decimals.
 fn encode_fixed_width(data: &ArrayData, byte_width: usize, output: &mut Vec<u8>) {
     fn widen_values<T: ArrowNativeType + Into<i64>>(buffer: &Buffer) -> Vec<i64> {
         buffer.typed_data::<T>().iter().map(|&value| value.into()).collect()
@@ -154,33 +154,40 @@ fn encode_fixed_width(data: &ArrayData, byte_width: usize, output: &mut Vec<u8>)
         1 => encode_integers(&mut widen_values::<i8>(&buffer), output),
         2 => encode_integers(&mut widen_values::<i16>(&buffer), output),
         4 => encode_integers(&mut widen_values::<i32>(&buffer), output),
-        _ => {
-            let values = buffer.chunks_exact(byte_width);
-            let read_word = |value: &[u8], word_index: usize| i64::from_le_bytes(value.as_chunks().0[word_index]);
-            encode_integers(&mut values.clone().map(|value| read_word(value, 0)).collect::<Vec<_>>(), output);
-            for word_index in 1..byte_width / 8 {
-                let words =
-                    values.clone().map(|value| read_word(value, word_index) ^ (read_word(value, word_index - 1) >> 63));
-                encode_integers(&mut words.collect::<Vec<_>>(), output);
-            }
-        }
+        8 => encode_words::<1>(&buffer, output),
+        16 => encode_words::<2>(&buffer, output),
+        _ => encode_words::<4>(&buffer, output),
+    }
+}
+
+fn encode_words<const WORD_COUNT: usize>(bytes: &[u8], output: &mut Vec<u8>) {
+    let values = bytes.as_chunks().0.as_chunks::<WORD_COUNT>().0.iter().map(|value| value.map(i64::from_le_bytes));
+    let get_upper_word = |value: [i64; WORD_COUNT], index: usize| value[index] ^ value[index - 1] >> 63;
+    let upper_bits = values
+        .clone()
+        .fold(0, |bits, value| (1..WORD_COUNT).fold(bits, |bits, word_index| bits | get_upper_word(value, word_index)));
+    output.extend((WORD_COUNT > 1).then_some(u8::from(upper_bits != 0)));
+    encode_integers(&mut values.clone().map(|value| value[0]).collect::<Vec<_>>(), output);
+    for word_index in (1..WORD_COUNT).filter(|_| upper_bits != 0) {
+        encode_integers(&mut values.clone().map(|value| get_upper_word(value, word_index)).collect::<Vec<_>>(), output);
     }
 }
 
 fn decode_fixed_width(reader: &mut WireReader, byte_width: usize, row_count: usize) -> Result<Buffer> {
-    let low_words = decode_integers(reader, row_count)?;
+    let has_upper_words = byte_width > 8 && reader.read_byte()? != 0;
     Ok(match byte_width {
-        1 => Buffer::from_vec(low_words.iter().map(|&word| word as i8).collect()),
-        2 => Buffer::from_vec(low_words.iter().map(|&word| word as i16).collect()),
-        4 => Buffer::from_vec(low_words.iter().map(|&word| word as i32).collect()),
-        8 => Buffer::from_vec(low_words),
+        1 => Buffer::from_vec(decode_integers_with(reader, row_count, |word| word as i8)?),
+        2 => Buffer::from_vec(decode_integers_with(reader, row_count, |word| word as i16)?),
+        4 => Buffer::from_vec(decode_integers_with(reader, row_count, |word| word as i32)?),
+        8 => Buffer::from_vec(decode_integers(reader, row_count)?),
+        16 if !has_upper_words => Buffer::from_vec(decode_integers_with(reader, row_count, i128::from)?),
+        32 if !has_upper_words => Buffer::from_vec(decode_integers_with(reader, row_count, i256::from)?),
         _ => {
             let word_count = byte_width / 8;
             let mut words = vec![0; row_count * word_count];
-            words.chunks_exact_mut(word_count).zip(low_words).for_each(|(value, word)| value[0] = word);
-            for word_index in 1..word_count {
+            for word_index in 0..word_count {
                 for (value, word) in words.chunks_exact_mut(word_count).zip(decode_integers(reader, row_count)?) {
-                    value[word_index] = word ^ (value[word_index - 1] >> 63);
+                    value[word_index] = word ^ value[..word_index].last().map_or(0, |lower_word| lower_word >> 63);
                 }
             }
             Buffer::from_vec(words)
@@ -212,10 +219,9 @@ fn encode_doubles(values: &[f64], output: &mut Vec<u8>) {
 
 fn decode_doubles(reader: &mut WireReader, row_count: usize) -> Result<Buffer> {
     let scale = DECIMAL_SCALES.get(usize::from(reader.read_byte()?));
-    let integers = decode_integers(reader, row_count)?;
     Ok(match scale {
-        Some(scale) => Buffer::from_vec(integers.into_iter().map(|integer| integer as f64 / scale).collect()),
-        None => Buffer::from_vec(integers),
+        Some(scale) => Buffer::from_vec(decode_integers_with(reader, row_count, |integer| integer as f64 / scale)?),
+        None => Buffer::from_vec(decode_integers(reader, row_count)?),
     })
 }
 

@@ -4,6 +4,8 @@
 //! block stores either its values or their differences, whichever spans fewer bits, as offsets from their minimum.
 //! All arithmetic wraps, so every sequence round-trips.
 
+use std::hint::select_unpredictable;
+
 use crate::error::{ExchangeError, Result};
 use crate::wire::{WireReader, write_signed_varint, write_varint};
 
@@ -22,26 +24,36 @@ pub fn encode_integers(values: &mut [i64], output: &mut Vec<u8>) {
     }
     let mut previous = values[0];
     write_signed_varint(output, previous);
-    for block in values.chunks_mut(BLOCK_LENGTH) {
-        let last = block[block.len() - 1];
+    for block in values.chunks(BLOCK_LENGTH) {
         encode_block(block, previous, output);
-        previous = last;
+        previous = block[block.len() - 1];
     }
 }
 
 pub fn decode_integers(reader: &mut WireReader, value_count: usize) -> Result<Vec<i64>> {
+    decode_integers_with(reader, value_count, |value| value)
+}
+
+/// Converts each value while its block is in the CPU cache.
+pub fn decode_integers_with<T>(
+    reader: &mut WireReader,
+    value_count: usize,
+    convert_value: impl Fn(i64) -> T,
+) -> Result<Vec<T>> {
     let step = reader.read_varint()?;
-    let mut values = vec![0; value_count];
     if step == ZERO_STEP {
-        return Ok(values);
+        return Ok((0..value_count).map(|_| convert_value(0)).collect());
     }
     let mut previous = reader.read_signed_varint()?;
-    for block in values.chunks_mut(BLOCK_LENGTH) {
-        decode_block(reader, previous, block)?;
-        previous = block[block.len() - 1];
-    }
-    if step != 1 {
-        values.iter_mut().for_each(|value| *value = value.wrapping_mul(step as i64));
+    let (mut values, mut block) = (Vec::with_capacity(value_count), [0; BLOCK_LENGTH]);
+    while values.len() < value_count {
+        let block_length = BLOCK_LENGTH.min(value_count - values.len());
+        decode_block(reader, previous, block_length, &mut block)?;
+        previous = block[block_length - 1];
+        if step != 1 {
+            block.iter_mut().for_each(|value| *value = value.wrapping_mul(step as i64));
+        }
+        values.extend(block[..block_length].iter().map(|&value| convert_value(value)));
     }
     Ok(values)
 }
@@ -103,15 +115,20 @@ fn count_span_bits(min: i64, max: i64) -> u32 {
     64 - (max.wrapping_sub(min) as u64).leading_zeros()
 }
 
-fn encode_block(block: &mut [i64], previous: i64, output: &mut Vec<u8>) {
-    let (mut min, mut max, mut min_delta, mut max_delta) = (i64::MAX, i64::MIN, i64::MAX, i64::MIN);
+/// `i64::min` may compile to a branch, which random values mispredict.
+fn widen_bounds((min, max): (i64, i64), value: i64) -> (i64, i64) {
+    (select_unpredictable(value < min, value, min), select_unpredictable(value > max, value, max))
+}
+
+fn encode_block(block: &[i64], previous: i64, output: &mut Vec<u8>) {
+    let [(mut min, mut max), (mut min_delta, mut max_delta)] = [(i64::MAX, i64::MIN); 2];
     let mut deltas = [0; BLOCK_LENGTH];
     let mut predecessor = previous;
     for (&value, delta) in block.iter().zip(&mut deltas) {
         *delta = value.wrapping_sub(predecessor);
         predecessor = value;
-        (min, max) = (min.min(value), max.max(value));
-        (min_delta, max_delta) = (min_delta.min(*delta), max_delta.max(*delta));
+        (min, max) = widen_bounds((min, max), value);
+        (min_delta, max_delta) = widen_bounds((min_delta, max_delta), *delta);
     }
     let (value_bits, delta_bits) = (count_span_bits(min, max), count_span_bits(min_delta, max_delta));
     if delta_bits < value_bits {
@@ -125,14 +142,21 @@ fn encode_block(block: &mut [i64], previous: i64, output: &mut Vec<u8>) {
     }
 }
 
-fn decode_block(reader: &mut WireReader, previous: i64, block: &mut [i64]) -> Result<()> {
+/// Leaves arbitrary values after the first `value_count`.
+fn decode_block(
+    reader: &mut WireReader,
+    previous: i64,
+    value_count: usize,
+    block: &mut [i64; BLOCK_LENGTH],
+) -> Result<()> {
     let header = reader.read_byte()?;
     let bit_width = usize::from(header & !DELTA_FLAG);
     if bit_width > 64 {
         return Err(ExchangeError::Corrupt(format!("a block has bit_width={bit_width}")));
     }
     let base = reader.read_signed_varint()?;
-    unpack_bits(reader.read_bytes((block.len() * bit_width).div_ceil(8))?, bit_width, block);
+    unpack_bits(reader.remaining, bit_width, block);
+    reader.read_bytes((value_count * bit_width).div_ceil(8))?;
     if header & DELTA_FLAG == 0 {
         let min = previous.wrapping_add(base);
         block.iter_mut().for_each(|value| *value = value.wrapping_add(min));
@@ -146,43 +170,79 @@ fn decode_block(reader: &mut WireReader, previous: i64, block: &mut [i64]) -> Re
     Ok(())
 }
 
-/// Room for a block of 64-bit values, and for one 16-byte access that starts in its last byte.
-type PackedBlock = [u8; BLOCK_LENGTH * 8 + 16];
-
-fn pack_bits(values: &[i64], base: i64, bit_width: u32, output: &mut Vec<u8>) {
-    if bit_width == 0 {
-        return;
-    }
-    let end = output.len() + (values.len() * bit_width as usize).div_ceil(8);
-    let (mut word, mut filled_bits) = (0u64, 0);
-    for value in values {
-        let offset = value.wrapping_sub(base) as u64;
-        word |= offset << filled_bits;
-        filled_bits += bit_width;
-        if filled_bits >= 64 {
-            output.extend_from_slice(&word.to_le_bytes());
-            filled_bits -= 64;
-            word = offset.unbounded_shr(bit_width - filled_bits);
+/// Calls `$function::<W>` with the constant `W` that equals `$bit_width`, which is 1 to 64.
+macro_rules! call_with_bit_width {
+    ($function:ident $arguments:tt, $bit_width:expr) => {
+        call_with_bit_width!($function $arguments, $bit_width, 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22
+            23 24 25 26 27 28 29 30 31 32 33 34 35 36 37 38 39 40 41 42 43 44 45 46 47 48 49 50 51 52 53 54 55 56 57 58
+            59 60 61 62 63 64)
+    };
+    ($function:ident $arguments:tt, $bit_width:expr, $($width:literal)*) => {
+        match $bit_width {
+            $($width => $function::<$width> $arguments,)*
+            _ => {}
         }
-    }
-    output.extend_from_slice(&word.to_le_bytes());
-    output.truncate(end);
+    };
 }
 
-/// Leaves `values` unchanged if `bit_width` is 0.
-fn unpack_bits(packed: &[u8], bit_width: usize, values: &mut [i64]) {
-    if bit_width == 0 {
-        return;
+/// Eight values take a whole number of bytes, so every shift within such a group is a constant.
+const GROUP_LENGTH: usize = 8;
+/// Room for a block of 64-bit values, and for the words that an access to its last group touches.
+type PackedBlock = [u8; BLOCK_LENGTH * 8 + 8];
+
+fn pack_bits(values: &[i64], base: i64, bit_width: u32, output: &mut Vec<u8>) {
+    let mut offsets = [0; BLOCK_LENGTH];
+    offsets.iter_mut().zip(values).for_each(|(offset, value)| *offset = value.wrapping_sub(base) as u64);
+    let mut packed: PackedBlock = [0; _];
+    call_with_bit_width!(pack_block(&offsets, &mut packed), bit_width);
+    output.extend_from_slice(&packed[..(values.len() * bit_width as usize).div_ceil(8)]);
+}
+
+fn pack_block<const BIT_WIDTH: usize>(values: &[u64; BLOCK_LENGTH], packed: &mut PackedBlock) {
+    for (group_index, group) in values.as_chunks::<GROUP_LENGTH>().0.iter().enumerate() {
+        let mut words = [0u64; GROUP_LENGTH + 1];
+        for (index, value) in group.iter().enumerate() {
+            let (word_index, shift) = (index * BIT_WIDTH / 64, index * BIT_WIDTH % 64);
+            words[word_index] |= value << shift;
+            if shift + BIT_WIDTH > 64 {
+                words[word_index + 1] |= value >> (64 - shift);
+            }
+        }
+        let (targets, _) = packed[group_index * BIT_WIDTH..].as_chunks_mut();
+        for (target, word) in targets.iter_mut().zip(&words[..BIT_WIDTH.div_ceil(8)]) {
+            *target = word.to_le_bytes();
+        }
     }
-    let mut padded: PackedBlock = [0; _];
-    padded[..packed.len()].copy_from_slice(packed);
-    let mask = u64::MAX >> (64 - bit_width);
-    for (index, value) in values.iter_mut().enumerate() {
-        let bit_index = index * bit_width;
-        // The remainder changes no index, and lets the compiler drop the bounds check.
-        let byte_index = bit_index / 8 % (BLOCK_LENGTH * 8);
-        let window: [u8; 16] = std::array::from_fn(|offset| padded[byte_index + offset]);
-        *value = ((u128::from_le_bytes(window) >> (bit_index % 8)) as u64 & mask) as i64;
+}
+
+/// `packed` may continue after the block.
+fn unpack_bits(packed: &[u8], bit_width: usize, values: &mut [i64; BLOCK_LENGTH]) {
+    if bit_width == 0 {
+        return values.fill(0);
+    }
+    let mut padded: PackedBlock;
+    let packed = match packed.first_chunk() {
+        Some(packed) => packed,
+        None => {
+            padded = [0; _];
+            padded[..packed.len()].copy_from_slice(packed);
+            &padded
+        }
+    };
+    call_with_bit_width!(unpack_block(packed, values), bit_width);
+}
+
+fn unpack_block<const BIT_WIDTH: usize>(packed: &PackedBlock, values: &mut [i64; BLOCK_LENGTH]) {
+    for (group_index, group) in values.as_chunks_mut::<GROUP_LENGTH>().0.iter_mut().enumerate() {
+        let (words, _) = packed[group_index * BIT_WIDTH..][..BIT_WIDTH.next_multiple_of(8)].as_chunks();
+        for (index, value) in group.iter_mut().enumerate() {
+            let (word_index, shift) = (index * BIT_WIDTH / 64, index * BIT_WIDTH % 64);
+            let mut bits = u64::from_le_bytes(words[word_index]) >> shift;
+            if shift + BIT_WIDTH > 64 {
+                bits |= u64::from_le_bytes(words[word_index + 1]) << (64 - shift);
+            }
+            *value = (bits & u64::MAX >> (64 - BIT_WIDTH)) as i64;
+        }
     }
 }
 

@@ -5,6 +5,7 @@
 mod column;
 mod error;
 mod frame;
+mod identifiers;
 mod integers;
 mod result_file;
 mod result_types;

@@ -13,7 +13,11 @@ use crate::error::Result;
 use crate::frame::encode_frames;
 
 const TARGET_FRAME_ROW_COUNT: usize = 4096;
+/// Pending rows beyond this count leave the CPU cache and take fresh pages, which costs more than shorter frames do.
+const TARGET_PENDING_ROW_COUNT: usize = 65_536;
+const MIN_FRAME_ROW_COUNT: usize = 1024;
 const MAX_FRAME_ROW_COUNT: usize = 16_384;
+const MIN_MEAN_RUN_LENGTH: usize = 8;
 const MAX_PENDING_BYTES: usize = 24 << 20;
 
 #[derive(Debug, Clone, Default)]
@@ -70,7 +74,9 @@ impl SliceBuffer {
         }
         self.pending_batches.push(batch);
         self.pending_bytes += batch_bytes;
-        if self.pending_slice_indices.len() >= TARGET_FRAME_ROW_COUNT * self.slices.len() {
+        let frame_row_count =
+            (TARGET_PENDING_ROW_COUNT / self.slices.len()).clamp(MIN_FRAME_ROW_COUNT, TARGET_FRAME_ROW_COUNT);
+        if self.pending_slice_indices.len() >= frame_row_count * self.slices.len() {
             self.encode_pending_rows()?;
         }
         Ok(())
@@ -168,17 +174,29 @@ impl SliceBuffer {
 
 /// A stable counting sort. Returns the row indices, and the position at which each slice's rows end.
 fn sort_rows_by_slice(slice_indices: &[u32], slice_count: usize) -> (UInt32Array, Vec<usize>) {
-    // Counting and moving whole runs avoids a chain of dependent stores when the input is sorted by its key.
-    let get_runs = || slice_indices.chunk_by(|left, right| left == right);
+    // Moving whole runs avoids a chain of dependent stores, but the ends of short runs are mispredicted.
+    let run_count = slice_indices.iter().zip(&slice_indices[1..]).filter(|(left, right)| left != right).count();
+    if run_count < slice_indices.len() / MIN_MEAN_RUN_LENGTH {
+        sort_runs(slice_indices.chunk_by(|left, right| left == right), slice_indices.len(), slice_count)
+    } else {
+        sort_runs(slice_indices.iter().map(std::slice::from_ref), slice_indices.len(), slice_count)
+    }
+}
+
+fn sort_runs<'a>(
+    runs: impl Iterator<Item = &'a [u32]> + Clone,
+    row_count: usize,
+    slice_count: usize,
+) -> (UInt32Array, Vec<usize>) {
     let mut positions = vec![0; slice_count];
-    get_runs().for_each(|run| positions[run[0] as usize] += run.len());
+    runs.clone().for_each(|run| positions[run[0] as usize] += run.len());
     let mut start = 0;
     for position in &mut positions {
         start += std::mem::replace(position, start);
     }
-    let mut row_indices = vec![0; slice_indices.len()];
+    let mut row_indices = vec![0; row_count];
     let mut row_index = 0;
-    for run in get_runs() {
+    for run in runs {
         let position = &mut positions[run[0] as usize];
         for entry in &mut row_indices[*position..][..run.len()] {
             *entry = row_index;

@@ -1,16 +1,19 @@
 //! String and binary columns: the distinct values of a frame, and one index for each row.
 
+use std::cell::RefCell;
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, Int64Array, LargeBinaryArray};
-use arrow::buffer::Buffer;
+use arrow::buffer::{Buffer, OffsetBuffer};
 use arrow::compute::{CastOptions, cast, cast_with_options, take};
 use arrow::datatypes::DataType;
 use foldhash::fast::RandomState;
+use zstd::bulk::{Compressor, Decompressor};
 
 use crate::column::convert_lengths_to_offsets;
 use crate::error::{ExchangeError, Result};
+use crate::identifiers::{MAX_IDENTIFIER_LENGTH, decode_identifiers, encode_identifiers};
 use crate::integers::{decode_integers, encode_integers};
 use crate::wire::{WireReader, write_sized_bytes, write_varint};
 
@@ -19,7 +22,20 @@ const MAX_INLINE_LENGTH: u32 = 12;
 /// Shorter text, such as a frame's symbols, gains too little to pay for starting zstd.
 const MIN_COMPRESSED_LENGTH: usize = 4096;
 /// Deduplication stops if nearly all of this many leading rows are distinct.
-const SAMPLE_ROW_COUNT: usize = 2048;
+const SAMPLE_ROW_COUNT: usize = 512;
+/// Text that packs to this fraction as identifiers is not worth the time of zstd.
+const MAX_IDENTIFIER_PERCENT: usize = 45;
+const MIN_IDENTIFIER_TEXT_LENGTH: usize = 1024;
+
+const PLAIN_TEXT: u8 = 0;
+const ZSTD_TEXT: u8 = 1;
+const IDENTIFIER_TEXT: u8 = 2;
+
+thread_local! {
+    /// Creating a context takes longer than using it on one frame.
+    static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::new(Compressor::new(1).expect("level 1 is valid"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
 
 pub fn encode_strings(array: &dyn Array, output: &mut Vec<u8>) -> Result<()> {
     let views = match array.data_type() {
@@ -31,28 +47,62 @@ pub fn encode_strings(array: &dyn Array, output: &mut Vec<u8>) -> Result<()> {
     let (distinct_values, mut indices) = deduplicate_values(&views);
     write_varint(output, distinct_values.len() as u64);
     encode_integers(&mut distinct_values.iter().map(|value| value.len() as i64).collect::<Vec<_>>(), output);
-    let text = distinct_values.concat();
-    if text.len() < MIN_COMPRESSED_LENGTH {
-        output.extend_from_slice(&text);
-    } else {
-        write_sized_bytes(output, &zstd::bulk::compress(&text, 1).map_err(arrow::error::ArrowError::from)?);
-    }
+    encode_text(&distinct_values, output)?;
     if distinct_values.len() < views.len() {
         encode_integers(&mut indices, output);
     }
     Ok(())
 }
 
+/// Appends the bytes of `values` without their lengths.
+fn encode_text(values: &[&[u8]], output: &mut Vec<u8>) -> Result<()> {
+    let lengths = || values.iter().map(|value| value.len());
+    let (text_length, max_length) = (lengths().sum::<usize>(), lengths().max().unwrap_or(0));
+    if max_length <= MAX_IDENTIFIER_LENGTH && text_length >= MIN_IDENTIFIER_TEXT_LENGTH {
+        let start = output.len();
+        output.push(IDENTIFIER_TEXT);
+        encode_identifiers(values, max_length, output);
+        if output.len() - start <= text_length * MAX_IDENTIFIER_PERCENT / 100 {
+            return Ok(());
+        }
+        output.truncate(start);
+    }
+    if text_length < MIN_COMPRESSED_LENGTH {
+        output.push(PLAIN_TEXT);
+        values.iter().for_each(|value| output.extend_from_slice(value));
+    } else {
+        output.push(ZSTD_TEXT);
+        let compressed = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(&values.concat()));
+        write_sized_bytes(output, &compressed.map_err(arrow::error::ArrowError::from)?);
+    }
+    Ok(())
+}
+
+fn decode_text(reader: &mut WireReader, offsets: &OffsetBuffer<i64>) -> Result<Vec<u8>> {
+    let text_length = offsets[offsets.len() - 1] as usize;
+    match reader.read_byte()? {
+        PLAIN_TEXT => Ok(reader.read_bytes(text_length)?.to_vec()),
+        IDENTIFIER_TEXT => decode_identifiers(reader, offsets, offsets.lengths().max().unwrap_or(0)),
+        ZSTD_TEXT => {
+            let compressed = reader.read_sized_bytes()?;
+            let text = DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(compressed, text_length));
+            text.map_err(|error| ExchangeError::Corrupt(format!("cannot decompress a string column: {error}")))
+        }
+        encoding => Err(ExchangeError::Corrupt(format!("a string column has encoding={encoding}"))),
+    }
+}
+
 /// Returns the values in order of first occurrence, and each row's index among them.
 fn deduplicate_values(array: &BinaryViewArray) -> (Vec<&[u8]>, Vec<i64>) {
     let mut distinct_values = Vec::new();
     let mut indices = Vec::with_capacity(array.len());
-    let mut inline_indices: HashMap<u128, i64, RandomState> = HashMap::default();
-    let mut long_indices: HashMap<&[u8], i64, RandomState> = HashMap::default();
+    let capacity = array.len().min(SAMPLE_ROW_COUNT);
+    let mut inline_indices = HashMap::with_capacity_and_hasher(capacity, RandomState::default());
+    let mut long_indices = HashMap::with_capacity_and_hasher(capacity, RandomState::default());
     let mut previous: Option<(u128, i64)> = None;
     for (row_index, &view) in array.views().iter().enumerate() {
-        if row_index == SAMPLE_ROW_COUNT && distinct_values.len() > SAMPLE_ROW_COUNT * 9 / 10 {
-            return ((0..array.len()).map(|row_index| array.value(row_index)).collect(), Vec::new());
+        if row_index == SAMPLE_ROW_COUNT && distinct_values.len() > SAMPLE_ROW_COUNT * 19 / 20 {
+            return (array.bytes_iter().collect(), Vec::new());
         }
         let add_value = || {
             distinct_values.push(array.value(row_index));
@@ -72,13 +122,7 @@ fn deduplicate_values(array: &BinaryViewArray) -> (Vec<&[u8]>, Vec<i64>) {
 pub fn decode_strings(reader: &mut WireReader, data_type: &DataType, row_count: usize) -> Result<ArrayRef> {
     let distinct_count = reader.read_varint()? as usize;
     let offsets = convert_lengths_to_offsets::<i64>(&decode_integers(reader, distinct_count)?)?;
-    let text_length = offsets[distinct_count] as usize;
-    let text = if text_length < MIN_COMPRESSED_LENGTH {
-        reader.read_bytes(text_length)?.to_vec()
-    } else {
-        zstd::bulk::decompress(reader.read_sized_bytes()?, text_length)
-            .map_err(|error| ExchangeError::Corrupt(format!("cannot decompress a string column: {error}")))?
-    };
+    let text = decode_text(reader, &offsets)?;
     let mut values: ArrayRef = Arc::new(LargeBinaryArray::try_new(offsets, Buffer::from_vec(text), None)?);
     let strict = CastOptions { safe: false, ..CastOptions::default() };
     if matches!(data_type, DataType::Utf8 | DataType::Utf8View) {

@@ -35,6 +35,10 @@ impl<'a> WireReader<'a> {
         Ok(self.read_bytes(1)?[0])
     }
 
+    pub fn read_word(&mut self) -> Result<u64> {
+        Ok(u64::from_le_bytes(self.read_bytes(size_of::<u64>())?.as_chunks().0[0]))
+    }
+
     pub fn read_varint(&mut self) -> Result<u64> {
         let mut value = 0;
         for shift in (0..64).step_by(7) {

@@ -29,7 +29,7 @@ pub use operator::{BatchStream, Operator, OperatorCodec};
 pub use program::{EncodedProgram, OutputPlan, Program, Specializer, encode_program};
 pub use range_partition::{AssignRanges, ReadSamples, SampleKeys, SelectBoundaries};
 pub use relabel::Relabel;
-pub use routing::{Partitioner, Routing};
+pub use routing::{Partitioner, Router, Routing};
 
 pub type Plan = Arc<dyn ExecutionPlan>;
 pub type Expression = Arc<dyn PhysicalExpr>;

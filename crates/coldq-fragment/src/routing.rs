@@ -46,27 +46,9 @@ impl Routing {
         slice_count: 1,
     };
 
-    /// Returns each row's slice index, or `None` if there is only one slice.
-    pub fn compute_slice_indices(&self, batch: &RecordBatch) -> Result<Option<Vec<u32>>> {
-        if self.slice_count == 1 {
-            return Ok(None);
-        }
-        // A table look-up replaces two divisions per row.
-        let slices: Vec<u32> = (0..self.partition_count)
-            .map(|partition| partition / self.partitions_per_slice % self.slice_count)
-            .collect();
-        Ok(Some(match &self.partitioner {
-            Partitioner::Column(column_index) => {
-                let partitions = batch.column(*column_index).as_primitive::<UInt32Type>().values();
-                partitions.iter().map(|&partition| slices[partition as usize]).collect()
-            }
-            Partitioner::Hash(keys) => {
-                let key_arrays = evaluate_expressions(keys, batch)?;
-                let mut hashes = vec![0; batch.num_rows()];
-                create_hashes(&key_arrays, REPARTITION_RANDOM_STATE.random_state(), &mut hashes)?;
-                hashes.iter().map(|&hash| slices[reduce_hash(hash, self.partition_count)]).collect()
-            }
-        }))
+    pub fn create_router(&self) -> Router<'_> {
+        let get_slice_index = |partition| partition / self.partitions_per_slice % self.slice_count;
+        Router { routing: self, slice_indices: (0..self.partition_count).map(get_slice_index).collect() }
     }
 
     pub(crate) fn encode(&self, context: &EncodeContext<'_>) -> Result<RoutingRecord> {
@@ -76,6 +58,34 @@ impl Routing {
         };
         let Self { partition_count, partitions_per_slice, slice_count, .. } = *self;
         Ok(RoutingRecord { hash_keys, column_index, partition_count, partitions_per_slice, slice_count })
+    }
+}
+
+/// Applies a [`Routing`] to the batches of one output.
+pub struct Router<'a> {
+    routing: &'a Routing,
+    /// By partition. A table look-up replaces two divisions per row.
+    slice_indices: Vec<u32>,
+}
+
+impl Router<'_> {
+    /// Returns each row's slice index, or `None` if there is only one slice.
+    pub fn compute_slice_indices(&self, batch: &RecordBatch) -> Result<Option<Vec<u32>>> {
+        if self.routing.slice_count == 1 {
+            return Ok(None);
+        }
+        Ok(Some(match &self.routing.partitioner {
+            Partitioner::Column(column_index) => {
+                let partitions = batch.column(*column_index).as_primitive::<UInt32Type>().values();
+                partitions.iter().map(|&partition| self.slice_indices[partition as usize]).collect()
+            }
+            Partitioner::Hash(keys) => {
+                let key_arrays = evaluate_expressions(keys, batch)?;
+                let mut hashes = vec![0; batch.num_rows()];
+                create_hashes(&key_arrays, REPARTITION_RANDOM_STATE.random_state(), &mut hashes)?;
+                hashes.iter().map(|&hash| self.slice_indices[reduce_hash(hash, self.routing.partition_count)]).collect()
+            }
+        }))
     }
 }
 

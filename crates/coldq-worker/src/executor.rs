@@ -65,10 +65,11 @@ async fn write_output(
     io: &dyn TaskIo,
     context: &Arc<TaskContext>,
 ) -> Result<()> {
+    let router = output.routing.create_router();
     let mut batches = output.plan.execute(0, Arc::clone(context))?;
     while let Some(batch) = batches.try_next().await? {
         if batch.num_rows() > 0 {
-            let slice_indices = output.routing.compute_slice_indices(&batch)?;
+            let slice_indices = router.compute_slice_indices(&batch)?;
             io.write_output(output_index, batch, slice_indices.as_deref()).await.map_err(wrap_task_error)?;
         }
         // An attempt can be cancelled only where it yields.
