@@ -63,3 +63,20 @@ The whole time of a command is still above 50 ms, so its parts were timed with `
 them. The medians of 40 runs at a load average of 230 were 25 ms from `execve` to the Invoke request, 25 ms of waiting
 for its response, and 15 ms from there to the end of the process. The client's own time had a median of 40 ms, and of
 62 ms at a load average of 610. Page faults take 40% of its CPU time.
+
+## The overhead, measured directly
+
+The launcher records each worker's spawn and exit, so the benchmark now subtracts that interval from the whole time. At
+a load average of 45 this left medians of 26 ms for the command line and 11 ms for the shell and Python. A command
+uses 2.5 ms of CPU for `--version` and 10 ms for `--dry-run`. In a profile of 40 commands the kernel had 62%, and no function
+of the client had more than 1%, so the function registries and the session were not worth caching.
+
+The worst cases were the real finding: 254, 229 and 373 ms in 20 runs each.
+
+| Cause | Fix | Worst overhead after |
+|---|---|---|
+| A look-up is invoked twice. If the loser of the outcome's PUT responded first, its response had no outcome, and the client slept until its first poll at 250 ms | Poll as soon as a response arrives | 37 ms for the command line, 24 ms for the shell |
+| `pyarrow.table(stream)` imports pandas to check its argument, once in each process | `RecordBatchReader.from_stream` | 18 ms for Python |
+
+The second fix also took Python's 50 million rows from 82% to 90% of the link, and from 9.7 to 6.7 s of CPU. Those are
+runs of different days on a shared machine.
