@@ -45,19 +45,26 @@ impl Usage {
             + self.write_request_count as f64 * DOLLARS_PER_WRITE_REQUEST
     }
 
-    /// Returns `self + factor * other`, with counts rounded and no field below zero.
+    /// Returns `self + factor * other`.
     pub fn add_scaled(&self, other: &Self, factor: f64) -> Self {
-        let add_seconds = |own: f64, other: f64| (own + other * factor).max(0.0);
-        let add_counts = |own: u64, other: u64| add_seconds(own as f64, other as f64).round() as u64;
+        Self::sum_scaled(&[(*self, 1.0), (*other, factor)])
+    }
+
+    /// Returns the sum of each usage times its factor, with counts rounded last and no field below zero.
+    pub fn sum_scaled(terms: &[(Self, f64)]) -> Self {
+        let sum_field = |get_field: &dyn Fn(&Self) -> f64| {
+            terms.iter().map(|(usage, factor)| get_field(usage) * factor).sum::<f64>().max(0.0)
+        };
+        let sum_counts = |get_count: fn(&Self) -> u64| sum_field(&|usage| get_count(usage) as f64).round() as u64;
         Self {
-            worker_seconds: add_seconds(self.worker_seconds, other.worker_seconds),
-            cpu_seconds: add_seconds(self.cpu_seconds, other.cpu_seconds),
-            invocation_count: add_counts(self.invocation_count, other.invocation_count),
-            read_request_count: add_counts(self.read_request_count, other.read_request_count),
-            write_request_count: add_counts(self.write_request_count, other.write_request_count),
-            throttled_request_count: add_counts(self.throttled_request_count, other.throttled_request_count),
-            bytes_read: add_counts(self.bytes_read, other.bytes_read),
-            bytes_written: add_counts(self.bytes_written, other.bytes_written),
+            worker_seconds: sum_field(&|usage| usage.worker_seconds),
+            cpu_seconds: sum_field(&|usage| usage.cpu_seconds),
+            invocation_count: sum_counts(|usage| usage.invocation_count),
+            read_request_count: sum_counts(|usage| usage.read_request_count),
+            write_request_count: sum_counts(|usage| usage.write_request_count),
+            throttled_request_count: sum_counts(|usage| usage.throttled_request_count),
+            bytes_read: sum_counts(|usage| usage.bytes_read),
+            bytes_written: sum_counts(|usage| usage.bytes_written),
         }
     }
 }

@@ -91,9 +91,13 @@ impl Query {
     /// The interval grows with the query's age, so that noticing a lost worker delays any query by a similar fraction.
     /// A wide query has longer intervals: 8 s then take 9 heartbeats from each worker.
     pub fn get_heartbeat_interval(&self) -> Duration {
+        self.compute_heartbeat_interval(self.get_age())
+    }
+
+    pub fn compute_heartbeat_interval(&self, query_age: Duration) -> Duration {
         let is_wide = self.plan.worker_count > MAX_NARROW_WORKER_COUNT;
         let (divisor, min_interval) = if is_wide { (4, FIRST_INTERVAL * 2) } else { (6, FIRST_INTERVAL) };
-        (self.get_age() / divisor).clamp(min_interval, MAX_INTERVAL)
+        (query_age / divisor).clamp(min_interval, MAX_INTERVAL)
     }
 
     pub fn locate_heartbeat(&self, worker_index: u32, generation: u32) -> ObjectLocation {

@@ -18,6 +18,7 @@ mod result_files;
 mod scratch;
 mod supervisor;
 mod usage_estimate;
+mod usage_ledger;
 mod worker;
 
 pub use client::{

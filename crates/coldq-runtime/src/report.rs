@@ -5,39 +5,8 @@ use std::collections::BTreeMap;
 use coldq_protocol::{AttemptKind, AttemptRecord, QueryStatistics, StageStatistics, TaskMetrics, Usage};
 use serde::{Deserialize, Serialize};
 
-use crate::plan::{LaunchTree, Plan};
-
-const fn create_usage(worker_seconds: f64, read_request_count: u64, write_request_count: u64) -> Usage {
-    Usage {
-        worker_seconds,
-        cpu_seconds: 0.0,
-        invocation_count: 0,
-        read_request_count,
-        write_request_count,
-        throttled_request_count: 0,
-        bytes_read: 0,
-        bytes_written: 0,
-    }
-}
-
-/// What a worker uses after its last report: the commit, and the last check for the outcome.
-const EXIT_USAGE: Usage = create_usage(0.09, 1, 1);
-/// The invocation of a worker that starts second: its claim, its checks for the outcome, and its first reads.
-const TWIN_USAGE: Usage = Usage { invocation_count: 1, cpu_seconds: TWIN_CPU_SECONDS, ..create_usage(0.11, 6, 1) };
-const TWIN_CPU_SECONDS: f64 = 0.01;
-/// A task whose planned attempt is not the one that the outcome was computed from: its polls, its reads and its commit.
-pub const OVERTAKEN_TASK_USAGE: Usage = create_usage(0.04, 4, 0);
-/// A root also writes a last heartbeat.
-const ROOT_EXIT_USAGE: Usage = create_usage(0.05, 0, 1);
-/// One second of a worker that only supervises: LISTs and heartbeats, and polls for commits and the outcome.
-const SUPERVISION_USAGE: Usage = create_usage(1.0, 3, 4);
-/// One second of a waiting client.
-const CLIENT_USAGE: Usage = create_usage(0.0, 50, 3);
-/// The PUTs of the record and of the outcome.
-const QUERY_USAGE: Usage = create_usage(0.05, 0, 2);
-/// A finisher that loses the outcome's PUT and deletes scratch, and what it adds for each bucket.
-const CLEANUP_USAGE: Usage = create_usage(0.6, 3, 2);
-const BUCKET_CLEANUP_USAGE: Usage = create_usage(0.0, 0, 2);
+use crate::plan::Plan;
+use crate::usage_ledger::UsageLedger;
 
 /// The sum over a task's committed attempt and the committed attempts that reported to it.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -45,15 +14,7 @@ pub struct Report {
     /// Without labels and task counts, which the plan has.
     stages: BTreeMap<u32, StageStatistics>,
     attempts: Vec<AttemptRecord>,
-    /// `invocation_count` is the number of invocations that have reported.
-    pub usage: Usage,
-    /// Reporting invocations that were not in the launch tree. Each replacement stands for one that may never report.
-    pub extra_invocation_count: u32,
-    /// True if the launcher refused a call. Workers that have not reported then probably never started.
-    pub is_launch_throttled: bool,
-    /// Workers that stay to supervise after their last report, and the sum of the times of those reports.
-    pub supervisor_count: u32,
-    pub supervisor_report_ms: u64,
+    pub ledger: UsageLedger,
 }
 
 impl Report {
@@ -97,11 +58,7 @@ impl Report {
             stage.last_finish_ms = stage.last_finish_ms.max(other.last_finish_ms);
         }
         self.attempts.extend(other.attempts);
-        self.usage = self.usage.add_scaled(&other.usage, 1.0);
-        self.extra_invocation_count += other.extra_invocation_count;
-        self.is_launch_throttled |= other.is_launch_throttled;
-        self.supervisor_count += other.supervisor_count;
-        self.supervisor_report_ms += other.supervisor_report_ms;
+        self.ledger.merge_ledger(other.ledger);
     }
 
     /// Counts the merged pieces of one task as that one task.
@@ -112,39 +69,8 @@ impl Report {
         }
     }
 
-    /// Adds an estimate of what no report covers. `now_ms` is the time since the start of the query.
-    fn estimate_total_usage(&self, plan: &Plan, now_ms: u32) -> Usage {
-        let client_seconds = f64::from(now_ms) / 1e3 - (plan.launched_unix_ms - plan.started_unix_ms) as f64 / 1e3;
-        let invocation_count = match self.is_launch_throttled {
-            true => self.usage.invocation_count as u32,
-            false => plan.worker_count + self.extra_invocation_count + u32::from(plan.is_only_worker_raced()),
-        };
-        // Workers that have not reported are taken to be like those that have.
-        let scale = (f64::from(invocation_count) / self.usage.invocation_count.max(1) as f64).max(1.0);
-        let usage = QUERY_USAGE.add_scaled(&self.usage, scale);
-        if plan.worker_count == 1 {
-            // The client's first LIST follows after a second. The loser of a race often gets as far as its PUT.
-            let usage = usage.add_scaled(&Usage { write_request_count: 0, ..CLIENT_USAGE }, client_seconds - 0.25);
-            let usage = usage.add_scaled(&CLIENT_USAGE, (client_seconds - 1.0).max(0.0));
-            return usage.add_scaled(&create_usage(0.0, 0, 1), f64::from(plan.is_launch_raced));
-        }
-        let supervision_ms =
-            (u64::from(self.supervisor_count) * u64::from(now_ms)).saturating_sub(self.supervisor_report_ms);
-        let root_count = invocation_count.min(LaunchTree::new(plan.worker_count).list_children(None).end);
-        let cleaner_count = f64::from(plan.count_finishers() - 1);
-        let twin_count = if plan.is_launch_raced && !self.is_launch_throttled { plan.worker_count } else { 0 };
-        usage
-            .add_scaled(&TWIN_USAGE, f64::from(twin_count))
-            .add_scaled(&EXIT_USAGE, f64::from(invocation_count.saturating_sub(self.supervisor_count + 1)))
-            .add_scaled(&ROOT_EXIT_USAGE, f64::from(root_count.saturating_sub(self.supervisor_count + 1)))
-            .add_scaled(&SUPERVISION_USAGE, supervision_ms as f64 / 1e3)
-            .add_scaled(&CLIENT_USAGE, client_seconds)
-            .add_scaled(&CLEANUP_USAGE, cleaner_count)
-            .add_scaled(&BUCKET_CLEANUP_USAGE, cleaner_count * f64::from(plan.bucket_count))
-    }
-
-    pub fn convert_to_statistics(mut self, plan: &Plan, now_ms: u32) -> QueryStatistics {
-        let mut statistics = create_statistics(plan, self.estimate_total_usage(plan, now_ms));
+    pub fn convert_to_statistics(mut self, plan: &Plan, worker_usage: Usage) -> QueryStatistics {
+        let mut statistics = create_statistics(plan, worker_usage);
         for (stage_index, stage) in (0..).zip(&mut statistics.stages) {
             let reported = self.stages.remove(&stage_index).unwrap_or_default();
             *stage =

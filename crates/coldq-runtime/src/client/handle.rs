@@ -22,7 +22,7 @@ use crate::scratch::delete_scratch;
 use crate::supervisor::{LaunchMode, SupervisionEnd, Supervisor};
 
 /// A look-up's outcome arrives in a response. Polls before the median cold start would only add to its cost.
-const FIRST_POLL_AGE: Duration = Duration::from_millis(250);
+pub const FIRST_POLL_AGE: Duration = Duration::from_millis(250);
 const POLL_INTERVALS: std::ops::Range<Duration> = Duration::from_millis(12)..Duration::from_millis(500);
 /// The interval is the query's age divided by this.
 const POLL_COUNT_PER_AGE: u32 = 80;
@@ -35,6 +35,10 @@ const DEADLINE_MARGIN: Duration = Duration::from_millis(100);
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Finishers delete scratch too, if any is running.
 const DELETION_TIMEOUT: Duration = Duration::from_millis(300);
+
+pub fn compute_poll_interval(query_age: Duration) -> Duration {
+    (query_age / POLL_COUNT_PER_AGE).clamp(POLL_INTERVALS.start, POLL_INTERVALS.end)
+}
 
 /// Dropping the handle does not stop the query.
 pub struct QueryHandle {
@@ -145,7 +149,7 @@ impl QueryHandle {
         }
         let ticks = stream::unfold(Duration::ZERO, |delay| async move {
             sleep(delay).await;
-            Some(((), (query.get_age() / POLL_COUNT_PER_AGE).clamp(POLL_INTERVALS.start, POLL_INTERVALS.end)))
+            Some(((), compute_poll_interval(query.get_age())))
         });
         let mut polls = pin!(ticks.map(|()| self.find_outcome_head()).buffer_unordered(MAX_CONCURRENT_POLL_COUNT));
         loop {

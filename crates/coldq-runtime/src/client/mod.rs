@@ -18,6 +18,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 pub use self::handle::QueryHandle;
+pub(crate) use self::handle::{FIRST_POLL_AGE, compute_poll_interval};
 pub use self::maintenance::{GarbageReport, HistoryEntry};
 pub use self::progress::{QueryProgress, StageProgress};
 pub use self::result::ResultStream;

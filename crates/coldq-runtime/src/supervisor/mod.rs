@@ -31,8 +31,14 @@ const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(3);
 /// No child can have written a heartbeat earlier.
 const FIRST_LIST_DELAY: Duration = Duration::from_millis(350);
+pub const LISTS_PER_HEARTBEAT: u32 = 3;
 /// The budget of replacements grows by one in this time.
 const BUDGET_REFILL_INTERVAL: Duration = Duration::from_secs(2);
+
+/// A lone worker writes its first heartbeat late.
+pub fn get_first_list_delay(worker_count: u32) -> Duration {
+    FIRST_LIST_DELAY * if worker_count == 1 { 3 } else { 1 }
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum LaunchMode {
@@ -123,8 +129,7 @@ impl Supervisor {
             }
         }
         let first_delay = match self.mode {
-            LaunchMode::LaunchAll if self.query.plan.worker_count == 1 => FIRST_LIST_DELAY * 3,
-            LaunchMode::LaunchAll => FIRST_LIST_DELAY,
+            LaunchMode::LaunchAll => get_first_list_delay(self.query.plan.worker_count),
             LaunchMode::LaunchMissing | LaunchMode::Standby { .. } => Duration::ZERO,
         };
         events.push(self.list_heartbeats(first_delay));
@@ -175,7 +180,7 @@ impl Supervisor {
     }
 
     fn get_list_interval(&self) -> Duration {
-        let divisor = if matches!(self.mode, LaunchMode::Standby { .. }) { 1 } else { 3 };
+        let divisor = if matches!(self.mode, LaunchMode::Standby { .. }) { 1 } else { LISTS_PER_HEARTBEAT };
         self.query.get_heartbeat_interval() / divisor
     }
 

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coldq_protocol::{Outcome, ResultManifest, TaskError, Usage};
+use coldq_protocol::{Outcome, ResultManifest, TaskError};
 use tokio::time::{Instant, sleep};
 
 use super::attempt::AttemptOutput;
@@ -19,62 +19,40 @@ use crate::commit_object::{COMMITTER_LENGTH, Committer, SliceRecord, encode_comm
 use crate::error::classify_cloud_error;
 use crate::plan::{InputSource, Role, TaskId};
 use crate::report::Report;
+use crate::usage_ledger::{InvocationKey, NextActivity, UsageSample};
 
 /// The first check of whether an attempt that takes longer than its peers has been overtaken.
 const MIN_OVERTAKEN_CHECK_DELAY: Duration = Duration::from_secs(1);
 
-/// Usage that a report carries. Unless the report is committed, a later report carries it again.
-pub struct PendingUsage<'a> {
-    worker: &'a Worker,
-    usage: Usage,
-}
-
-impl PendingUsage<'_> {
-    pub fn mark_committed(mut self) {
-        self.usage = Usage::default();
-    }
-}
-
-impl Drop for PendingUsage<'_> {
-    fn drop(&mut self) {
-        let mut reported_usage = self.worker.reported_usage.lock();
-        *reported_usage = reported_usage.add_scaled(&self.usage, -1.0);
-    }
-}
-
 impl Worker {
-    /// Adds what this invocation has used since its last committed report.
-    pub fn add_usage_to_report(&self, report: &mut Report) -> PendingUsage<'_> {
-        let total_usage = self.measure_usage();
-        let usage = total_usage.add_scaled(&std::mem::replace(&mut self.reported_usage.lock(), total_usage), -1.0);
-        report.usage = report.usage.add_scaled(&usage, 1.0);
-        report.is_launch_throttled |= self.query.is_launch_throttled.load(Ordering::Relaxed);
-        if self.generation > 0 {
-            report.extra_invocation_count += usage.invocation_count as u32;
-        }
-        PendingUsage { worker: self, usage }
+    /// Returns this invocation's usage so far.
+    fn sample_usage(&self, next_activity: NextActivity) -> (InvocationKey, UsageSample) {
+        let piece_index = if let Role::Piece { piece_index, .. } = self.role { Some(piece_index) } else { None };
+        let (worker_index, generation, start_ms) = (self.index, self.generation, self.start_timeline_ms);
+        let sample = UsageSample { time_ms: self.query.get_timeline_ms(), usage: self.measure_usage(), next_activity };
+        (InvocationKey { worker_index, generation, piece_index, start_ms }, sample)
+    }
+
+    /// `task` is the one whose output, or a piece of it, carries `report`.
+    pub fn add_usage_to_report(&self, task: TaskId, report: &mut Report) {
+        let next_activity = match self.role {
+            Role::Piece { .. } => NextActivity::Exit,
+            _ if self.query.plan.list_tasks(self.index).last() != Some(&task) => NextActivity::Task,
+            _ if self.children.is_done() => NextActivity::Exit,
+            _ => NextActivity::Supervision,
+        };
+        let (key, sample) = self.sample_usage(next_activity);
+        report.ledger.insert_sample(key, sample);
+        report.ledger.is_launch_throttled |= self.query.is_launch_throttled.load(Ordering::Relaxed);
     }
 
     pub async fn commit_task(&self, task: TaskId, mut output: AttemptOutput) -> Result<(), TaskError> {
         let plan = &self.query.plan;
-        let (report, task_ms) = (&mut output.report, output.task_ms);
-        let pending_usage = self.add_usage_to_report(report);
         if task == plan.get_final_task() {
-            // The other finishers have waited and polled as this one has.
-            let other_usage = Usage { invocation_count: 0, ..pending_usage.usage };
-            let racer_count = if plan.is_final_task_raced { plan.count_finishers() } else { 1 };
-            report.usage = report.usage.add_scaled(&other_usage, f64::from(racer_count - 1));
             return self.commit_result(output.outputs, output.report).await;
         }
-        let own_tasks = plan.list_tasks(self.index);
-        let is_last_report = own_tasks.last() == Some(&task);
-        if is_last_report
-            && matches!(self.role, Role::Worker { .. })
-            && (self.roots.is_some() || !self.children.is_done())
-        {
-            report.supervisor_count += 1;
-            report.supervisor_report_ms += u64::from(self.query.get_timeline_ms());
-        }
+        self.add_usage_to_report(task, &mut output.report);
+        let (own_tasks, task_ms) = (plan.list_tasks(self.index), output.task_ms);
         let outputs = output.into_records(plan, task);
         // A piece's worker does not run the later tasks, so it must not displace the replacement that does.
         let generation = self.generation - u32::from(matches!(self.role, Role::Piece { .. }));
@@ -100,7 +78,6 @@ impl Worker {
         };
         tracing::debug!(?task, is_won = winner == committer, task_ms, "sent a commit");
         if winner == committer {
-            pending_usage.mark_committed();
             self.cache_own_slices(task, &own_tasks, &outputs);
         } else if self.is_own_task(task) && winner.worker_index == self.index {
             // A twin may win a commit before it learns that it must exit.
@@ -133,14 +110,16 @@ impl Worker {
     }
 
     /// The final task's commit is the query's outcome.
-    async fn commit_result(&self, outputs: Vec<Vec<SliceRecord>>, report: Report) -> Result<(), TaskError> {
+    async fn commit_result(&self, outputs: Vec<Vec<SliceRecord>>, mut report: Report) -> Result<(), TaskError> {
         let plan = &self.query.plan;
+        let (mut ledger, (key, sample)) = (std::mem::take(&mut report.ledger), self.sample_usage(NextActivity::Exit));
+        ledger.is_launch_throttled |= self.query.is_launch_throttled.load(Ordering::Relaxed);
         let parts = outputs.into_iter().flatten().flat_map(|record| record.header.result_parts).collect();
         let schema = plan.get_stage(plan.result_stage_index).outputs[0].schema.clone();
         let outcome = Outcome {
             finished_unix_ms: self.query.platform.get_unix_ms(),
             result: Ok(ResultManifest { schema, parts }),
-            statistics: report.convert_to_statistics(plan, self.query.get_timeline_ms()),
+            statistics: report.convert_to_statistics(plan, ledger.project_usage(&self.query, key, sample)),
         };
         let committed =
             self.query.commit_outcome(outcome).await.map_err(|error| TaskError::Transient(error.to_string()))?;

@@ -67,8 +67,6 @@ pub struct Worker {
     pub steal_lock: tokio::sync::Mutex<()>,
     /// `None` until an inquiry finds a lost worker. Then the number of healthy ones that were found since the last.
     pub healthy_owner_count: Mutex<Option<u32>>,
-    /// The part of this invocation's usage that its attempts have reported.
-    pub reported_usage: Mutex<Usage>,
     is_superseded: AtomicBool,
     task_durations_ms: Mutex<BTreeMap<u32, Vec<u32>>>,
     started_at: Instant,
@@ -109,7 +107,6 @@ impl Worker {
 
             steal_lock: tokio::sync::Mutex::default(),
             healthy_owner_count: Mutex::default(),
-            reported_usage: Mutex::default(),
             is_superseded: AtomicBool::new(false),
             task_durations_ms: Mutex::default(),
             started_at: Instant::now(),

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coldq_protocol::{AttemptKind, Piece, TaskError, Usage};
+use coldq_protocol::{AttemptKind, Piece, TaskError};
 use futures::channel::mpsc::unbounded;
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
@@ -25,7 +25,6 @@ use super::readiness::FoundCommit;
 use crate::commit_object::{SliceRecord, decode_commit};
 use crate::error::classify_cloud_error;
 use crate::plan::{Plan, TaskId};
-use crate::report::OVERTAKEN_TASK_USAGE;
 
 /// What one worker may take on for each stage that it saves, which is worth about 90 ms.
 const MAX_BYTES_PER_SAVED_STAGE: u64 = 1 << 20;
@@ -110,20 +109,10 @@ impl Worker {
         self.commits.wait_for_any_commit(cut.first_stage_index - 1).await;
         let Some(outputs) = self.read_small_commits(cut).await? else { return Ok(()) };
         let _steal_guard = self.steal_lock.lock().await;
-        let waiting_usage = self.measure_usage().add_scaled(&self.reported_usage.lock(), -1.0);
         let computation = timeout(TIMEOUT_PER_SAVED_STAGE * cut.saved_stage_count, self.compute_stages(cut, outputs));
         let Ok(output) = computation.await else { return Ok(()) };
-        let mut output = output?;
-        // The planned workers of these stages have waited as this one has, and no report of theirs will arrive.
-        let plan = &self.query.plan;
-        let stages = &plan.stages[cut.first_stage_index as usize..plan.stages.len() - 1];
-        let task_counts = || stages.iter().map(|stage| stage.task_count);
-        let waiting_count = task_counts().max().unwrap_or(0).saturating_sub(plan.count_finishers());
-        output.report.usage = (output.report.usage)
-            .add_scaled(&Usage { invocation_count: 0, ..waiting_usage }, waiting_count.into())
-            .add_scaled(&OVERTAKEN_TASK_USAGE, task_counts().sum::<u32>().into());
         tracing::debug!(cut.first_stage_index, "completed the query locally");
-        self.commit_task(plan.get_final_task(), output).await
+        self.commit_task(self.query.plan.get_final_task(), output?).await
     }
 
     /// Waits for all producers of `cut`. Returns `None` as soon as their outputs are known to be too large.

@@ -60,11 +60,10 @@ impl Worker {
     /// Returns the stored output of the piece, whichever attempt wrote it.
     async fn run_piece(self: &Arc<Self>, task: TaskId, piece: Piece) -> Result<AttemptOutput, TaskError> {
         let mut output = self.compute_attempt(task, piece, AttemptKind::Piece, None).await?;
-        let pending_usage = self.add_usage_to_report(&mut output.report);
+        self.add_usage_to_report(task, &mut output.report);
         let location = self.query.plan.locate_piece(task, piece.index);
         let stored = self.query.scratch.create_object(&location, vec![encode_piece(&output)], None).await;
         let Some(stored) = stored.map_err(classify_cloud_error)? else {
-            pending_usage.mark_committed();
             return Ok(output);
         };
         decode_piece(stored.body).ok_or_else(|| TaskError::Transient(format!("{location} is corrupt")))

@@ -118,6 +118,14 @@ fn reported_cost_is_within_a_tenth_of_the_metered_cost() {
         let reported_dollars: f64 = runs.iter().map(|run| run.statistics.cost_dollars).sum();
         let ratio = reported_dollars / runs.iter().map(|run| run.counters.usage.compute_cost_dollars()).sum::<f64>();
         assert!((0.9..1.1).contains(&ratio), "shape={shape:?}, worker_count={worker_count}, ratio={ratio}");
+        // Whether the second invocation of a look-up sends its PUT is not known in time, and is a quarter of the cost.
+        let ratios = runs.iter().map(|run| run.statistics.cost_dollars / run.counters.usage.compute_cost_dollars());
+        let accurate_count = ratios.filter(|ratio| (0.9..1.1).contains(ratio)).count();
+        assert!(
+            worker_count == 1 || accurate_count * 4 >= runs.len() * 3,
+            "shape={shape:?}, worker_count={worker_count}, accurate_count={accurate_count} of {}",
+            runs.len()
+        );
     }
 }
 

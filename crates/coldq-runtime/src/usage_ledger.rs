@@ -1,0 +1,241 @@
+//! A query's billed usage: what its invocations have measured, and a projection of the rest.
+//!
+//! The outcome holds the cost, so it is computed while the finishers still run. Each report carries its invocation's
+//! usage since its start. Merging keeps the latest sample of each invocation, so a report that is repeated, or whose
+//! commit loses, counts nothing twice. The constants are fitted in `journal/cost-accounting.md`.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use coldq_protocol::Usage;
+use serde::{Deserialize, Serialize};
+
+use crate::client::{FIRST_POLL_AGE, compute_poll_interval};
+use crate::platform::find_median;
+use crate::query::Query;
+use crate::supervisor::{LISTS_PER_HEARTBEAT, get_first_list_delay};
+
+const fn create_usage(worker_seconds: f64, read_request_count: u64, write_request_count: u64) -> Usage {
+    Usage {
+        worker_seconds,
+        cpu_seconds: 0.0,
+        invocation_count: 0,
+        read_request_count,
+        write_request_count,
+        throttled_request_count: 0,
+        bytes_read: 0,
+        bytes_written: 0,
+    }
+}
+
+/// The PUTs of the record and of the outcome.
+const QUERY_USAGE: Usage = create_usage(0.05, 0, 2);
+/// What a worker uses after its last report: the commit, and the last check for the outcome.
+const EXIT_USAGE: Usage = create_usage(0.09, 1, 1);
+/// A root also writes a last heartbeat.
+const ROOT_EXIT_USAGE: Usage = create_usage(0.05, 0, 1);
+/// The invocation of a worker that starts second: its claim, its checks for the outcome, and its first reads.
+const TWIN_USAGE: Usage = Usage { invocation_count: 1, cpu_seconds: 0.01, ..create_usage(0.13, 11, 1) };
+/// Hedged PUTs, and heartbeats that fall due between the last report and the exit.
+const LATE_WRITES_PER_INVOCATION: f64 = 0.25;
+/// The slower invocation of the only worker often learns of the outcome before it has done all the work.
+const LONE_TWIN_FRACTION: f64 = 0.85;
+/// A finisher that loses the outcome's PUT and deletes scratch, and what it adds for each bucket.
+const CLEANUP_USAGE: Usage = create_usage(0.55, 3, 3);
+const BUCKET_CLEANUP_USAGE: Usage = create_usage(0.0, 0, 2);
+/// One second of waiting for producers. It counts for `WAITING_PRIOR_SECONDS` beside the measured wait.
+const WAITING_USAGE: Usage = create_usage(1.0, 60, 5);
+const WAITING_PRIOR_SECONDS: f64 = 0.2;
+/// The mean time that a poll of the client waits for an earlier one to return.
+const POLL_DELAY: Duration = Duration::from_millis(5);
+/// From the final report until the outcome is stored and the client has it.
+const OUTCOME_DELAY_MS: u32 = 60;
+
+/// Two invocations of one worker and generation differ in their start.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct InvocationKey {
+    pub worker_index: u32,
+    pub generation: u32,
+    pub piece_index: Option<u32>,
+    pub start_ms: u32,
+}
+
+/// What an invocation does after it has sent the commit that carries its sample.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NextActivity {
+    Task,
+    Supervision,
+    Exit,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct UsageSample {
+    /// Since the start of the query, as are all times here.
+    pub time_ms: u32,
+    pub usage: Usage,
+    pub next_activity: NextActivity,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct UsageLedger {
+    samples: BTreeMap<InvocationKey, UsageSample>,
+    /// True if the launcher refused a call. Workers that have not reported then probably never started.
+    pub is_launch_throttled: bool,
+}
+
+impl UsageLedger {
+    pub fn insert_sample(&mut self, key: InvocationKey, sample: UsageSample) {
+        let latest = self.samples.entry(key).or_insert(sample);
+        if sample.time_ms >= latest.time_ms {
+            *latest = sample;
+        }
+    }
+
+    pub fn merge_ledger(&mut self, other: Self) {
+        other.samples.into_iter().for_each(|(key, sample)| self.insert_sample(key, sample));
+        self.is_launch_throttled |= other.is_launch_throttled;
+    }
+
+    /// Returns the usage of the whole query, if the invocation `own_key` commits the outcome after `own_sample`.
+    pub fn project_usage(mut self, query: &Query, own_key: InvocationKey, own_sample: UsageSample) -> Usage {
+        let earlier_usage = self.samples.remove(&own_key).map(|sample| sample.usage).unwrap_or_default();
+        let waited_usage = own_sample.usage.add_scaled(&earlier_usage, -1.0);
+        let waited_usage =
+            Usage { invocation_count: 0, ..waited_usage.add_scaled(&WAITING_USAGE, WAITING_PRIOR_SECONDS) };
+        let projection = Projection {
+            query,
+            ledger: &self,
+            own_key,
+            outcome_ms: own_sample.time_ms + OUTCOME_DELAY_MS,
+            waited_usage,
+        };
+        let mut parts = vec![(QUERY_USAGE, 1.0), (own_sample.usage, 1.0), (projection.project_client(), 1.0)];
+        if query.plan.is_only_worker_raced() {
+            let twin_usage = Usage { write_request_count: 1, ..own_sample.usage };
+            parts.push((twin_usage, LONE_TWIN_FRACTION));
+        } else if query.plan.is_launch_raced && !self.is_launch_throttled {
+            parts.push((TWIN_USAGE, query.plan.worker_count.into()));
+        }
+        for (key, sample) in &self.samples {
+            parts.push((sample.usage, 1.0));
+            projection.project_remainder(key, sample, &mut parts);
+        }
+        if !self.is_launch_throttled {
+            projection.project_silent_workers(own_sample.usage, &mut parts);
+        }
+        if query.plan.worker_count > 1 {
+            let invocation_count = Usage::sum_scaled(&parts).invocation_count as f64;
+            parts.push((create_usage(0.0, 0, 1), invocation_count * LATE_WRITES_PER_INVOCATION));
+        }
+        Usage::sum_scaled(&parts)
+    }
+}
+
+struct Projection<'a> {
+    query: &'a Query,
+    /// Without the committing invocation.
+    ledger: &'a UsageLedger,
+    own_key: InvocationKey,
+    outcome_ms: u32,
+    /// What the committing invocation has used since its previous report. Other waiting workers poll as it does.
+    waited_usage: Usage,
+}
+
+/// Counts the repetitions of a request whose interval depends on the age of the query.
+fn count_repetitions(ages: Range<Duration>, get_interval: impl Fn(Duration) -> Duration) -> f64 {
+    let (mut age, mut count) = (ages.start, 0.0);
+    while age < ages.end {
+        let interval = get_interval(age);
+        count += (ages.end - age).div_duration_f64(interval).min(1.0);
+        age += interval;
+    }
+    count
+}
+
+impl Projection<'_> {
+    fn get_age(&self, time_ms: u32) -> Duration {
+        let plan = &self.query.plan;
+        Duration::from_millis((plan.started_unix_ms + u64::from(time_ms)).saturating_sub(plan.launched_unix_ms))
+    }
+
+    fn count_heartbeats(&self, ages: Range<Duration>) -> f64 {
+        count_repetitions(ages, |age| self.query.compute_heartbeat_interval(age))
+    }
+
+    fn project_client(&self) -> Usage {
+        let (plan, end_age) = (&self.query.plan, self.get_age(self.outcome_ms));
+        let first_poll_age = if plan.is_only_worker_raced() { FIRST_POLL_AGE } else { Duration::ZERO };
+        let first_list_age = get_first_list_delay(plan.worker_count);
+        let read_count = count_repetitions(first_poll_age..end_age, |age| compute_poll_interval(age) + POLL_DELAY);
+        let list_count = self.count_heartbeats(first_list_age..end_age) * f64::from(LISTS_PER_HEARTBEAT);
+        let signal_count = plan.list_running_signals().len() as u64;
+        create_usage(0.0, read_count.round() as u64, list_count.round() as u64 + signal_count)
+    }
+
+    /// Returns when the last task of a worker was committed by any of its invocations, or else the time of the outcome.
+    fn find_end_ms(&self, worker_index: u32) -> u32 {
+        let done_samples = self
+            .list_samples(worker_index)
+            .filter(|(key, sample)| key.piece_index.is_none() && sample.next_activity != NextActivity::Task);
+        done_samples.map(|(_, sample)| sample.time_ms).min().unwrap_or(self.outcome_ms)
+    }
+
+    fn list_samples(&self, worker_index: u32) -> impl Iterator<Item = (&InvocationKey, &UsageSample)> {
+        let first_key = InvocationKey { worker_index, generation: 0, piece_index: None, start_ms: 0 };
+        self.ledger.samples.range(first_key..).take_while(move |(key, _)| key.worker_index == worker_index)
+    }
+
+    /// Adds what an invocation uses after `sample`.
+    fn project_remainder(&self, key: &InvocationKey, sample: &UsageSample, parts: &mut Vec<(Usage, f64)>) {
+        let (plan, tree) = (&self.query.plan, &self.query.tree);
+        let is_finisher = key.worker_index < plan.count_finishers() && key.piece_index.is_none();
+        let end_ms = match sample.next_activity {
+            _ if is_finisher => self.outcome_ms,
+            NextActivity::Task => self.find_end_ms(key.worker_index),
+            NextActivity::Supervision => {
+                tree.list_children(Some(key.worker_index)).map(|index| self.find_end_ms(index)).max().unwrap_or(0)
+            }
+            NextActivity::Exit => 0,
+        };
+        let end_ms = end_ms.max(sample.time_ms);
+        let seconds = f64::from(end_ms - sample.time_ms) / 1e3;
+        if sample.next_activity == NextActivity::Task || is_finisher && plan.is_final_task_raced {
+            parts.push((self.waited_usage, seconds / self.waited_usage.worker_seconds));
+        } else {
+            // Its own heartbeats, and its LISTs of those of its children or of the roots.
+            let list_count = if is_finisher { 1 } else { LISTS_PER_HEARTBEAT };
+            let heartbeat_count = self.count_heartbeats(self.get_age(sample.time_ms)..self.get_age(end_ms));
+            parts.push((create_usage(0.0, 0, 1 + u64::from(list_count)), heartbeat_count));
+            parts.push((create_usage(1.0, 3, 0), seconds));
+        }
+        if is_finisher {
+            parts.extend([(CLEANUP_USAGE, 1.0), (BUCKET_CLEANUP_USAGE, plan.bucket_count.into())]);
+        } else {
+            let is_root = tree.find_parent(key.worker_index).is_none() || key.generation > 0;
+            parts.extend([(EXIT_USAGE, 1.0), (ROOT_EXIT_USAGE, f64::from(is_root && key.piece_index.is_none()))]);
+        }
+    }
+
+    /// Adds the planned workers without a sample. They are taken to start and to send requests as the others do, until
+    /// a replacement has done their tasks or the query ends.
+    fn project_silent_workers(&self, own_usage: Usage, parts: &mut Vec<(Usage, f64)>) {
+        let keys = || self.ledger.samples.keys().chain([&self.own_key]);
+        let start_ms = find_median(keys().map(|key| key.start_ms)).unwrap_or_default();
+        let usages = self.ledger.samples.values().map(|sample| sample.usage).chain([own_usage]);
+        let total_usage = usages.fold(Usage::default(), |sum, usage| sum.add_scaled(&usage, 1.0));
+        let total_usage = Usage { invocation_count: 0, ..total_usage };
+        for worker_index in 0..self.query.plan.worker_count {
+            let is_planned = |key: &InvocationKey| key.worker_index == worker_index && key.generation == 0;
+            if is_planned(&self.own_key) || self.list_samples(worker_index).any(|(key, _)| is_planned(key)) {
+                continue;
+            }
+            let (time_ms, next_activity) = (self.find_end_ms(worker_index).max(start_ms), NextActivity::Exit);
+            let seconds = f64::from(time_ms - start_ms) / 1e3;
+            let usage = Usage { invocation_count: 1, ..Usage::default() };
+            parts.extend([(usage, 1.0), (total_usage, seconds / total_usage.worker_seconds.max(1e-3))]);
+            let key = InvocationKey { worker_index, generation: 0, piece_index: None, start_ms };
+            self.project_remainder(&key, &UsageSample { time_ms, usage, next_activity }, parts);
+        }
+    }
+}
