@@ -60,11 +60,16 @@ def get_worker_count(options: Namespace) -> int | None:
     return int(options.cores) if options.workers is None else options.workers or None
 
 
-def plan_jobs(options: Namespace, workload: Workload, cloud: Cloud, lookup_repeat_count: int = 1) -> list[Job]:
-    """Each round runs every query once on each layout in a random order, so an interrupted benchmark is unbiased."""
-    draws = draw_queries(options, workload)
+def plan_jobs(options: Namespace, workload: Workload, cloud: Cloud) -> list[Job]:
+    return plan_rounds(options, workload, cloud, draw_queries(options, workload), options.runs)
+
+
+def plan_rounds(
+    options: Namespace, workload: Workload, cloud: Cloud, draws: Sequence[Sequence[Query]], round_count: int
+) -> list[Job]:
+    """Each round runs one of `draws` on each layout in a random order, so an interrupted benchmark is unbiased."""
     jobs = []
-    for round_index in range(options.runs):
+    for round_index in range(round_count):
         round_jobs = [
             Job(
                 query,
@@ -74,7 +79,6 @@ def plan_jobs(options: Namespace, workload: Workload, cloud: Cloud, lookup_repea
             )
             for query in draws[round_index % len(draws)]
             for layout in options.layouts
-            for _ in range(lookup_repeat_count if query.query_class == "lookup" else 1)
         ]
         random.Random(options.seed + round_index).shuffle(round_jobs)
         jobs += round_jobs

@@ -5,7 +5,7 @@ import random
 import tempfile
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import date, timedelta
 from functools import cached_property
 from itertools import count, islice
@@ -24,6 +24,7 @@ QUOTES_PER_DAY_PER_CORE = 4_760_000
 # The scan class reads this many days. At 6.5 bytes of the 10 to 13 in a row, that is 250 MB per core.
 SCAN_DAY_COUNT = 8
 LOAD_ATTEMPT_COUNT = 4
+POPULAR_SYMBOL_COUNT = 100
 START_DATE = date(2026, 1, 5)
 
 
@@ -112,6 +113,15 @@ class Workload:
         return [
             query.bind(draw_parameters(random.Random(f"{self.seed}/{query.name}/{draw_index}"), days, self.tickers))
             for query in queries
+        ]
+
+    def bind_popular_lookups(self, queries: Sequence[Query]) -> list[Query]:
+        """Binds the last day and one of the most active symbols, whose rank has a uniform logarithm."""
+        day, candidate_count = str(self.list_days()[-1]), min(POPULAR_SYMBOL_COUNT, self.symbol_count)
+        ranks = [int(candidate_count ** random.Random(f"{self.seed}/{query.name}").random()) for query in queries]
+        return [
+            replace(query.bind({"day": day, "symbol": self.tickers[rank - 1]}), name=f"popular_{query.name}")
+            for query, rank in zip(queries, ranks, strict=True)
         ]
 
 

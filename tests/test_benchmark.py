@@ -13,7 +13,7 @@ import pyarrow as pa
 import pytest
 
 from benchmarks.answers import check_runs, merge_partials
-from benchmarks.cluster.command import PHASES
+from benchmarks.cluster.command import PHASES, STANDALONE_PHASES
 from benchmarks.measurement import Run, RunLog
 from benchmarks.queries import Query, load_queries
 from benchmarks.report import summarize_runs
@@ -98,11 +98,12 @@ def test_cluster_benchmark_runs_every_phase_on_three_loopback_machines(tmp_path)
             list(executor.map(run_on_host, [None, *hosts]))
 
     try:
-        run_everywhere(*(phase for phase in PHASES if phase != "stop" and "trino" not in phase))
+        run_everywhere("prepare-reference")
+        run_everywhere(*(phase for phase in PHASES if phase not in STANDALONE_PHASES and "trino" not in phase))
     finally:
         run_everywhere("stop")
 
-    for name, run_count in [("benchmark", 3), ("analysts", 5), ("tpch", 3), ("archive", 1)]:
+    for name, run_count in [("benchmark", 3), ("analysts", 6), ("launch", 1), ("tpch", 3), ("archive", 1)]:
         rows = json.loads((tmp_path / f"runs/main-{name}/report.json").read_text())["classes"]
         assert [sum(row[key] for row in rows) for key in ("runs", "misses", "unchecked")] == [run_count, 0, 0]
 

@@ -10,7 +10,7 @@ import pyarrow as pa
 
 from benchmarks import suite
 from benchmarks.answers import check_runs
-from benchmarks.cluster import archive, ticks, tpch, trino
+from benchmarks.cluster import archive, reference, ticks, tpch, trino
 from benchmarks.cluster.machine import ClusterMachine
 from benchmarks.measurement import RunLog
 from benchmarks.queries import Query
@@ -23,7 +23,7 @@ def collect_reports(machine: ClusterMachine) -> None:
     if not machine.is_client:
         return
     answers_by_class = {"tpch": tpch.open_answers(machine), "archive": archive.open_answers(machine)}
-    tick_answers = ticks.open_answers(machine)
+    tick_answers = reference.open_answers(machine)
     answer_cache: dict[Query, pa.Table | None] = {}
 
     def get_answer(query: Query) -> pa.Table | None:
@@ -45,6 +45,7 @@ def collect_reports(machine: ClusterMachine) -> None:
 
 
 PHASES: dict[str, Callable[[ClusterMachine], None]] = {
+    "prepare-reference": reference.prepare_hot_shards,
     "start": ClusterMachine.start_nodes,
     "load": ticks.load_ticks,
     "index": ticks.index_ticks,
@@ -55,7 +56,7 @@ PHASES: dict[str, Callable[[ClusterMachine], None]] = {
     "prepare-trino": trino.prepare_trino,
     "trino": trino.measure_trino,
     "stop-trino": trino.stop_trino,
-    "reference": ticks.compute_reference,
+    "reference": reference.store_partials,
     "load-tpch": tpch.load_tpch,
     "tpch": tpch.measure_tpch,
     "load-archive": archive.load_archive,
@@ -65,6 +66,7 @@ PHASES: dict[str, Callable[[ClusterMachine], None]] = {
     "compare-trino": trino.compare_trino,
     "stop": ClusterMachine.stop_nodes,
 }
+STANDALONE_PHASES = {"prepare-reference", "stop"}
 
 
 def add_options(parser: ArgumentParser) -> None:
@@ -81,6 +83,7 @@ def add_options(parser: ArgumentParser) -> None:
     add("--base-port", type=int, default=9400, help="the first of five ports (default: %(default)s)")
     add("--keep-paths-active", action="store_true", help="see `coldq cloud join --help`")
     add("--cloud-directory", type=Path, help="for the nodes' data (default: DIRECTORY/cloud)")
+    add("--answers-directory", type=Path, help="for partial reference answers (default: DIRECTORY/answers)")
     add("--label", default="main", help="names the reports and barriers; use a new one for each command")
     add("--phase-timeout", type=int, default=600, metavar="SECONDS", help="default: %(default)s")
     add("--class-runs", type=int, help="runs of each class on each layout, in place of --runs for each query")
@@ -99,8 +102,8 @@ def run_command(options: Namespace) -> bool:
     """A failed phase does not end the run: the other machines wait for this one, and later figures still count."""
     if options.host not in (None, *options.hosts, *options.index_hosts):
         raise ValueError(f"--host {options.host} is in neither --hosts nor --index-hosts")
-    if "stop" in options.phases and len(options.phases) > 1:
-        raise ValueError("the phase `stop` must run alone, since the barriers between phases need the store")
+    if STANDALONE_PHASES & {*options.phases} and len(options.phases) > 1:
+        raise ValueError(f"{sorted(STANDALONE_PHASES)} must each run alone: the barriers between phases need the store")
     options.cores = options.cores or len(options.hosts)
     options.directory.mkdir(parents=True, exist_ok=True)
     machine = ClusterMachine(options)

@@ -1,16 +1,14 @@
-"""The phases that load the benchmark's ticks, time its queries and compute their reference answers."""
+"""The phases that load the benchmark's ticks and time its queries."""
 
 import time
-from argparse import Namespace
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from itertools import count, product
 
 from benchmarks import suite
-from benchmarks.answers import ShardedAnswers
 from benchmarks.cluster.machine import ClusterMachine
 from benchmarks.measurement import Job, Run, RunLog, measure_jobs
-from benchmarks.queries import load_queries
+from benchmarks.queries import Query, load_queries
 from benchmarks.report import write_json
 from benchmarks.wide_join import measure_wide_query
 
@@ -40,11 +38,10 @@ def measure_queries(machine: ClusterMachine) -> None:
     options = machine.options
     if not machine.is_client:
         return
-    if options.class_runs is None:
-        jobs = suite.plan_jobs(options, machine.workload, machine.cloud)
-    else:
-        round_options = Namespace(**{**vars(options), "runs": options.class_runs})
-        jobs = limit_class_runs(suite.plan_jobs(round_options, machine.workload, machine.cloud), options.class_runs)
+    draws = suite.draw_queries(options, machine.workload)
+    jobs = suite.plan_rounds(options, machine.workload, machine.cloud, draws, options.class_runs or options.runs)
+    if options.class_runs:
+        jobs = limit_class_runs(jobs, options.class_runs)
     measure_jobs(jobs, create_run_log(machine, "benchmark"), options.analysts, options.timeout, options.phase_timeout)
 
 
@@ -54,11 +51,23 @@ def limit_class_runs(jobs: Sequence[Job], run_count: int) -> list[Job]:
     return [job for job in jobs if next(counters[job.layout, job.query.query_class]) < run_count]
 
 
+def list_analyst_queries(machine: ClusterMachine) -> list[Query]:
+    """Analysts run more look-ups than anything else: each with three median symbols, and with a popular one."""
+    workload, queries = machine.workload, load_queries(machine.options.queries)
+    lookups = [query for query in queries if query.query_class == "lookup"]
+    return [
+        *workload.bind_queries(queries, 0),
+        *workload.bind_queries(lookups, 1),
+        *workload.bind_queries(lookups, 2),
+        *workload.bind_popular_lookups(lookups),
+    ]
+
+
 def measure_concurrent_analysts(machine: ClusterMachine) -> None:
-    """Analysts run more look-ups than anything else, so each look-up appears three times in a round."""
-    options = Namespace(**{**vars(machine.options), "runs": machine.options.draws})
+    options = machine.options
     if machine.is_client:
-        jobs = suite.plan_jobs(options, machine.workload, machine.cloud, lookup_repeat_count=3)
+        draws = [list_analyst_queries(machine)]
+        jobs = suite.plan_rounds(options, machine.workload, machine.cloud, draws, options.runs)
         log = create_run_log(machine, "analysts")
         measure_jobs(jobs, log, CONCURRENT_ANALYST_COUNT, options.timeout, options.phase_timeout)
 
@@ -84,34 +93,3 @@ def measure_launch(machine: ClusterMachine) -> None:
         log.append_run(run, result.table)
         reports.append({"query": query.name, **figures})
         write_json(log.directory / "launch.json", {"runs": reports})
-
-
-def count_hot_shards(machine: ClusterMachine) -> int:
-    """Shard `i` holds the symbol of rank `i`, so the first shards are many times the mean size."""
-    return min(32, machine.worker_machine_count // 4 + 1)
-
-
-def open_answers(machine: ClusterMachine) -> ShardedAnswers:
-    shard_count = count_hot_shards(machine) + machine.worker_machine_count
-    return ShardedAnswers(machine.cloud, machine.workload.name, shard_count)
-
-
-def compute_reference(machine: ClusterMachine) -> None:
-    """Each worker machine takes one small shard. The larger machines, the client first, share the hot ones."""
-    hot_shard_count = count_hot_shards(machine)
-    if machine.worker_index is None:
-        position = machine.other_hosts.index(machine.options.host)
-        shard_indexes = list(range(position, hot_shard_count, len(machine.other_hosts)))
-    else:
-        shard_indexes = [hot_shard_count + machine.worker_index]
-    answers = open_answers(machine)
-    queries = dict.fromkeys(query for draw in suite.draw_queries(machine.options, machine.workload) for query in draw)
-    for shard_index in shard_indexes:
-        missing_queries = [query for query in queries if not answers.has_partial(query, shard_index)]
-        if not missing_queries:
-            continue
-        with machine.workload.open_shard(machine.options.directory, shard_index, answers.shard_count) as reference:
-            for query in missing_queries:
-                start = time.monotonic()
-                answers.write_partial(query, shard_index, reference.run_query(query.partial_sql))
-                print(f"shard {shard_index}: {query.name} took {time.monotonic() - start:.1f} s", flush=True)

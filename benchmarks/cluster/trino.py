@@ -20,7 +20,7 @@ from pyarrow import parquet
 
 from benchmarks import suite
 from benchmarks.answers import check_runs
-from benchmarks.cluster import ticks
+from benchmarks.cluster import reference, ticks
 from benchmarks.cluster.machine import ClusterMachine
 from benchmarks.measurement import Run, RunLog
 from benchmarks.peers import trino_server
@@ -159,7 +159,7 @@ def compare_trino(machine: ClusterMachine) -> None:
     """Checks both engines' answers of this label, and reports their times side by side."""
     if not machine.is_client:
         return
-    get_answer, log = cache(ticks.open_answers(machine).get_answer), open_run_log(machine)
+    get_answer, log = cache(reference.open_answers(machine).get_answer), open_run_log(machine)
     coldq_runs = check_runs(ticks.create_run_log(machine, "benchmark"), get_answer)
     # Trino cannot see a row's position in its file, which decides among quotes of equal time.
     trino_runs = check_runs(log, lambda query: None if is_asof_query(query) else get_answer(query))
