@@ -71,3 +71,18 @@ pub(crate) fn search_from<T>(values: &[T], hint: usize, predicate: impl Fn(&T) -
     }
     start + values[start..end].partition_point(&predicate)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_search_from_any_hint_finds_the_partition_point() {
+        for length in [0, 1, 3, 4, 9, 100] {
+            let values: Vec<usize> = (0..length).collect();
+            for (hint, expected_index) in itertools::iproduct!(0..=length, 0..=length) {
+                assert_eq!(search_from(&values, hint, |&value| value < expected_index), expected_index, "hint={hint}");
+            }
+        }
+    }
+}

@@ -76,13 +76,14 @@ impl CellScan {
             return Ok(None);
         }
         let key_bounds = key_index.and_then(|index| scan.get_bounds(index));
+        let is_sort_column =
+            |index: usize| scan.get_sort_hint().first() == Some(&scan.schema().field(index).name().as_str());
         let extents = Extents {
+            is_sorted_by_key: key_index.is_some_and(is_sort_column),
             key_bounds: key_bounds.map(|bounds| (Arc::clone(&bounds.minimums), Arc::clone(&bounds.maximums))),
             time_bounds: time_bounds.into_iter().map(|bounds| shift_bounds(bounds, shift)).collect(),
             row_counts: scan.get_splits().iter().map(|split| split.row_count as f64).collect(),
         };
-        let is_sort_column =
-            |index: usize| scan.get_sort_hint().first() == Some(&scan.schema().field(index).name().as_str());
         let has_page_pruning = key_index
             .into_iter()
             .chain([time_index])
@@ -141,6 +142,16 @@ impl CellScan {
     fn project_scan(&self, scan: TableScanExec) -> Result<Plan> {
         project_columns(Arc::new(scan), &self.source.columns, &self.schema)
     }
+}
+
+/// Says that the first fragment of a node's relation has task `i` in cell `i`, and that no row has a null key or time.
+#[derive(Debug, Clone)]
+pub(crate) struct CellPlacement {
+    pub tree: Arc<CellTree>,
+    /// Output columns of the node. A row's time is that column plus `shift`.
+    pub key_column: Option<usize>,
+    pub time_column: usize,
+    pub shift: i64,
 }
 
 /// Whether the pieces of a split attempt divide a cell's scanned rows.
@@ -202,11 +213,19 @@ impl Distributor {
         self.partition_by_last_column(labelled_relation, router.tree.get_cell_count())
     }
 
-    /// Returns true if cells from sampled boundaries finish `seconds` of work sooner than hash partitions of the keys.
-    pub fn is_sampling_cheaper(&self, seconds: f64, row_count: f64, key_count: f64, task_count: u32) -> bool {
-        let largest_share =
+    /// Returns true if cells that take `stage_count` more stages finish `seconds` of work sooner than hash partitions.
+    pub fn are_cells_cheaper(
+        &self,
+        seconds: f64,
+        row_count: f64,
+        key_count: f64,
+        task_count: u32,
+        stage_count: u32,
+    ) -> bool {
+        let key_share =
             if 100.0 * key_count <= row_count { HOT_KEY_SHARE.max(1.0 / key_count) } else { 1.0 / key_count };
-        let stage_seconds = f64::from(SAMPLING_STAGE_COUNT) * self.width_policy.get_stage_latency_seconds();
+        let largest_share = key_share + (1.0 - key_share) / f64::from(task_count);
+        let stage_seconds = f64::from(stage_count) * self.width_policy.get_stage_latency_seconds();
         task_count > 1 && seconds * largest_share > 1.3 * seconds / f64::from(task_count) + stage_seconds
     }
 

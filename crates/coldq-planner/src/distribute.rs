@@ -28,6 +28,7 @@ use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 
 use crate::cardinality::CardinalityEstimator;
+use crate::cells::CellPlacement;
 use crate::columns::get_column_index;
 use crate::cost::{EXPRESSION_SECONDS_PER_ROW, WidthPolicy};
 use crate::exchange::KEEP_ROWS;
@@ -72,6 +73,8 @@ pub(crate) struct Distributor {
     pub estimator: CardinalityEstimator,
     /// The rows of each materialized common table expression, by ID.
     pub materialized_outputs: HashMap<u64, Vec<CommittedOutput>>,
+    /// The address of the last node that was distributed in cells, and those cells.
+    pub last_placement: Option<(usize, CellPlacement)>,
 }
 
 impl Distributor {
@@ -83,6 +86,7 @@ impl Distributor {
             stages: StageBuilder::default(),
             estimator: CardinalityEstimator::default(),
             materialized_outputs: HashMap::new(),
+            last_placement: None,
         }
     }
 

@@ -89,6 +89,27 @@ fn encode_assignment(
     Ok(AssignmentRecord { files, filter: assignment.filter.as_ref().map(encode_filter).transpose()? })
 }
 
+/// Pruning 2,000 assignments by their filters takes a tenth of a second before the launch, so threads share it.
+fn encode_assignments(
+    scan: &TableScanExec,
+    assignments: &[TaskAssignment],
+    context: &EncodeContext<'_>,
+) -> Result<Vec<Bytes>> {
+    const ASSIGNMENTS_PER_THREAD: usize = 256;
+    let encode_task = |assignment| encode_record(&encode_assignment(scan, assignment, context)?).map(Bytes::from);
+    let (first_assignments, other_assignments) = assignments.split_at(assignments.len().min(ASSIGNMENTS_PER_THREAD));
+    std::thread::scope(|scope| {
+        let threads = (other_assignments.chunks(ASSIGNMENTS_PER_THREAD))
+            .map(|assignments| scope.spawn(|| assignments.iter().map(encode_task).collect::<Result<Vec<_>>>()))
+            .collect_vec();
+        let mut parameters: Vec<Bytes> = first_assignments.iter().map(encode_task).try_collect()?;
+        for thread in threads {
+            parameters.extend(thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?);
+        }
+        Ok(parameters)
+    })
+}
+
 fn decode_splits(files: Vec<(Arc<ScanFile>, Vec<SplitRecord>)>) -> Vec<Split> {
     let mut splits = Vec::new();
     for (file, records) in files {
@@ -111,9 +132,7 @@ impl NodeCodec for TableScanCodec {
     fn encode_node(&self, node: &Plan, context: &EncodeContext<'_>) -> Result<Vec<u8>> {
         let scan = node.downcast_ref::<TableScanExec>().expect("the codec is selected by the node's name");
         let register_assignments = |assignments: &[TaskAssignment]| -> Result<(AssignmentSource, u32)> {
-            let encode_task =
-                |assignment| encode_record(&encode_assignment(scan, assignment, context)?).map(Bytes::from);
-            let parameters = assignments.iter().map(encode_task).collect::<Result<_>>()?;
+            let parameters = encode_assignments(scan, assignments, context)?;
             let prefix_task_count = count_tasks_per_prefix(assignments.iter().map(|assignment| &assignment.splits[..]));
             Ok((AssignmentSource::ParameterSlot(context.add_task_parameters(parameters)?), prefix_task_count))
         };

@@ -152,7 +152,10 @@ impl JoinedChunk {
 
     fn find_matched_rows(&self, batch: &LeftBatch, probe_index: usize) -> BooleanBuffer {
         let matches = self.get_matches(batch, probe_index);
-        BooleanBuffer::collect_bool(matches.len(), |row_index| matches[row_index] != NO_MATCH)
+        match matches.iter().fold(true, |all, &index| all & (index != NO_MATCH)) {
+            true => BooleanBuffer::new_set(matches.len()),
+            false => BooleanBuffer::collect_bool(matches.len(), |row_index| matches[row_index] != NO_MATCH),
+        }
     }
 
     /// A row is resolved if it belongs to this cell, and each probe has a match here or has a null and matches nowhere.

@@ -4,18 +4,31 @@
 //! key within days get cuts between days, then between keys, then inside frequent keys. Files in arrival order get
 //! time slices.
 
+use std::collections::HashSet;
+
 use datafusion::arrow::array::{Array, ArrayRef};
 use datafusion::error::Result;
 use itertools::Itertools;
 
+use super::interpolation::interpolate_keys;
 use super::tree::{CellTree, Cut, KeyPosition, Nodes, Region, SortedKeys, convert_keys};
 
 /// The assumed share of each of the two outer keys of an extent that has several keys.
 const OUTER_KEY_SHARE: f64 = 0.2;
+/// The same in an extent that is sorted by key, if the key fills another extent and if it does not.
+const FREQUENT_OUTER_KEY_SHARE: f64 = 0.45;
+const RARE_OUTER_KEY_SHARE: f64 = 0.07;
 /// The least share of a region that a cut between keys leaves on each side. It exceeds [`OUTER_KEY_SHARE`], so that
 /// the assumed rows of an outer key cannot make a cut through files in arrival order look balanced.
 const MINIMUM_KEY_CUT_SHARE: f64 = 0.25;
 const BISECTION_STEP_COUNT: usize = 20;
+/// An extent that is sorted by key gets this many possible cuts for each cell that it fills.
+const KEYS_PER_CELL: f64 = 3.0;
+const MAX_INTERPOLATED_KEY_COUNT: u32 = 64;
+/// A cut by time through rows that are sorted by key makes both sides decode every page, not one.
+const DECODING_COST_FACTOR: f64 = 3.0;
+/// The two sides of a cut with more cells than this are divided by different threads.
+const MAX_SERIAL_CELL_COUNT: u32 = 300;
 
 /// The bounds of groups of rows, such as Parquet row groups. Every field has one entry for each group.
 #[derive(Debug, Clone)]
@@ -25,6 +38,8 @@ pub struct Extents {
     /// `i64::MIN` and `i64::MAX` where unknown.
     pub time_bounds: Vec<(i64, i64)>,
     pub row_counts: Vec<f64>,
+    /// True if a reader can skip the pages of a group that are outside a range of keys.
+    pub is_sorted_by_key: bool,
 }
 
 impl Extents {
@@ -51,6 +66,7 @@ struct Block {
     extent_index: usize,
     region: Region,
     weight: f64,
+    is_sorted_by_key: bool,
 }
 
 impl Block {
@@ -85,12 +101,19 @@ impl Block {
 
 /// Returns `cell_count` cells that hold about equal shares of the rows of `inputs`, whose keys have one type.
 pub fn build_cell_tree(inputs: &[&Extents], cell_count: u32) -> Result<CellTree> {
+    let cell_row_count = inputs.iter().flat_map(|input| &input.row_counts).sum::<f64>() / f64::from(cell_count);
     let mut key_rows = Vec::new();
-    for bounds in inputs.iter().flat_map(|input| &input.key_bounds).flat_map(|bounds| [&bounds.0, &bounds.1]) {
-        let rows = convert_keys(bounds)?;
-        key_rows.extend(
-            (0..bounds.len()).filter(|&index| bounds.is_valid(index)).map(|index| rows.row(index).data().to_vec()),
-        );
+    for input in inputs {
+        let Some((minimums, maximums)) = &input.key_bounds else { continue };
+        let count_parts =
+            |row_count: &f64| ((KEYS_PER_CELL * row_count / cell_row_count) as u32).min(MAX_INTERPOLATED_KEY_COUNT);
+        let part_counts = input.row_counts.iter().filter(|_| input.is_sorted_by_key).map(count_parts).collect_vec();
+        for keys in [minimums, maximums, &interpolate_keys(minimums, maximums, &part_counts)?] {
+            let rows = convert_keys(keys)?;
+            key_rows.extend(
+                (0..keys.len()).filter(|&index| keys.is_valid(index)).map(|index| rows.row(index).data().to_vec()),
+            );
+        }
     }
     let keys = SortedKeys(key_rows.into_iter().sorted_unstable().dedup().collect());
 
@@ -99,17 +122,30 @@ pub fn build_cell_tree(inputs: &[&Extents], cell_count: u32) -> Result<CellTree>
     let (first_time, last_time) = known_times.minmax().into_option().unwrap_or((0, 0));
     let mut blocks = Vec::new();
     for input in inputs {
-        for (region, &row_count) in input.compute_regions(&keys)?.into_iter().zip(&input.row_counts) {
+        let regions = input.compute_regions(&keys)?;
+        let frequent_keys: HashSet<KeyPosition> =
+            regions.iter().filter(|region| region.keys.0 == region.keys.1).map(|region| region.keys.0).collect();
+        let get_outer_share = |key: KeyPosition| match input.is_sorted_by_key {
+            true if frequent_keys.contains(&key) => FREQUENT_OUTER_KEY_SHARE,
+            true => RARE_OUTER_KEY_SHARE,
+            false => OUTER_KEY_SHARE,
+        };
+        for (region, &row_count) in regions.into_iter().zip(&input.row_counts) {
             let (Region { keys: (first_key, last_key), times }, extent_index) = (region, blocks.len());
             let times = (times.0.clamp(first_time, last_time), times.1.clamp(first_time, last_time));
-            let create_block =
-                |keys, share: f64| Block { extent_index, region: Region { keys, times }, weight: row_count * share };
+            let create_block = |keys, share: f64| Block {
+                extent_index,
+                region: Region { keys, times },
+                weight: row_count * share,
+                is_sorted_by_key: input.is_sorted_by_key,
+            };
             if first_key + 2 > last_key {
                 blocks.push(create_block((first_key, last_key.max(first_key)), 1.0));
             } else {
-                blocks.push(create_block((first_key, first_key), OUTER_KEY_SHARE));
-                blocks.push(create_block((first_key + 1, last_key - 1), 1.0 - 2.0 * OUTER_KEY_SHARE));
-                blocks.push(create_block((last_key, last_key), OUTER_KEY_SHARE));
+                let (first_share, last_share) = (get_outer_share(first_key), get_outer_share(last_key));
+                blocks.push(create_block((first_key, first_key), first_share));
+                blocks.push(create_block((first_key + 1, last_key - 1), 1.0 - first_share - last_share));
+                blocks.push(create_block((last_key, last_key), last_share));
             }
         }
     }
@@ -130,8 +166,18 @@ fn add_subtree(blocks: Vec<Block>, cell_count: u32, key_count: usize, nodes: &mu
         lower_blocks.extend(lower);
         upper_blocks.extend(upper);
     }
-    add_subtree(lower_blocks, lower_count, key_count, nodes);
-    add_subtree(upper_blocks, cell_count - lower_count, key_count, nodes);
+    let (upper_count, mut upper_nodes) = (cell_count - lower_count, Nodes::default());
+    let add_upper_subtree = || add_subtree(upper_blocks, upper_count, key_count, &mut upper_nodes);
+    if cell_count > MAX_SERIAL_CELL_COUNT {
+        std::thread::scope(|scope| {
+            scope.spawn(add_upper_subtree);
+            add_subtree(lower_blocks, lower_count, key_count, nodes);
+        });
+    } else {
+        add_subtree(lower_blocks, lower_count, key_count, nodes);
+        add_upper_subtree();
+    }
+    nodes.0.append(&mut upper_nodes.0);
 }
 
 /// Returns the cheapest of a few cuts, and the number of cells below it.
@@ -139,7 +185,8 @@ fn choose_cut(blocks: &[Block], cell_count: u32, key_count: usize) -> (Cut, u32)
     let total_weight: f64 = blocks.iter().map(|block| block.weight).sum();
     let target_weight = total_weight * f64::from(cell_count / 2) / f64::from(cell_count);
     let mut best = (f64::INFINITY, Cut::Time(0), cell_count / 2);
-    let time_cuts = [Some(bisect_time(blocks, target_weight, Cut::Time)), find_time_gap(blocks, target_weight)];
+    let time_cuts =
+        [Some(bisect_time(blocks, target_weight, Cut::Time)), find_time_gap(blocks, target_weight).map(Cut::Time)];
     for cut in time_cuts.into_iter().flatten().chain(list_key_cuts(blocks, target_weight, key_count)) {
         let lower_weight = compute_weight_below(blocks, cut);
         let lower_share = lower_weight / total_weight;
@@ -166,7 +213,10 @@ fn compute_cut_weight(blocks: &[Block], cut: Cut) -> f64 {
     let compute_extent_cost = |extent: &[Block]| {
         let is_cut = extent.iter().any(|block| block.compute_share_below(cut) > 0.0)
             && extent.iter().any(|block| block.compute_share_below(cut) < 1.0);
-        if is_cut { extent.iter().map(|block| block.weight).sum() } else { 0.0 }
+        let has_several_keys = extent[0].region.keys.0 < extent[extent.len() - 1].region.keys.1;
+        let is_decoded_twice = matches!(cut, Cut::Time(_)) && extent[0].is_sorted_by_key && has_several_keys;
+        let factor = if is_decoded_twice { DECODING_COST_FACTOR } else { 1.0 };
+        if is_cut { factor * extent.iter().map(|block| block.weight).sum::<f64>() } else { 0.0 }
     };
     blocks.chunk_by(|left, right| left.extent_index == right.extent_index).map(compute_extent_cost).sum()
 }
@@ -175,29 +225,34 @@ fn compute_cut_weight(blocks: &[Block], cut: Cut) -> f64 {
 fn bisect_time(blocks: &[Block], target_weight: f64, create_cut: impl Fn(i64) -> Cut) -> Cut {
     let times = blocks.iter().flat_map(|block| [block.region.times.0, block.region.times.1]);
     let (mut first, mut last) = times.minmax().into_option().unwrap_or((0, 0));
+    // A block that is wholly on one side of the remaining range is not visited again.
+    let (mut open_blocks, mut missing_weight) = (blocks.to_vec(), target_weight);
     for _ in 0..BISECTION_STEP_COUNT {
         let middle = first.midpoint(last);
-        if compute_weight_below(blocks, create_cut(middle)) < target_weight {
+        if compute_weight_below(&open_blocks, create_cut(middle)) < missing_weight {
             first = middle;
+            let passed_blocks = open_blocks.extract_if(.., |block| block.region.times.1 < first);
+            missing_weight -= passed_blocks.map(|block| block.weight).sum::<f64>();
         } else {
             last = middle;
+            open_blocks.retain(|block| block.region.times.0 < last);
         }
     }
     create_cut(last)
 }
 
-/// Returns the cut through no block whose weight below is nearest to `target_weight`.
-fn find_time_gap(blocks: &[Block], target_weight: f64) -> Option<Cut> {
+/// Returns the time that divides no block and whose weight below is nearest to `target_weight`.
+fn find_time_gap(blocks: &[Block], target_weight: f64) -> Option<i64> {
     let (mut weight, mut last_time) = (0.0, None);
     let mut gaps = Vec::new();
     for block in blocks.iter().sorted_unstable_by_key(|block| block.region.times.0) {
         if last_time.is_some_and(|last_time| last_time < block.region.times.0) {
-            gaps.push(((weight - target_weight).abs(), Cut::Time(block.region.times.0)));
+            gaps.push(((weight - target_weight).abs(), block.region.times.0));
         }
         weight += block.weight;
         last_time = last_time.max(Some(block.region.times.1));
     }
-    gaps.into_iter().min_by(|left, right| left.0.total_cmp(&right.0)).map(|(_, cut)| cut)
+    gaps.into_iter().min_by(|left, right| left.0.total_cmp(&right.0)).map(|(_, time)| time)
 }
 
 /// Returns the cuts before, inside and after the key at which `target_weight` is reached.
@@ -221,6 +276,7 @@ fn list_key_cuts(blocks: &[Block], target_weight: f64, key_count: usize) -> Vec<
         cuts.extend(
             (!key_blocks.is_empty()).then(|| bisect_time(&key_blocks, missing_weight, |time| Cut::Key(key, time))),
         );
+        cuts.extend(find_time_gap(&key_blocks, missing_weight).map(|time| Cut::Key(key, time)));
     }
     cuts
 }

@@ -4,6 +4,7 @@
 //! cell's rows are all in other cells, and all precede the cell's interval. Joins and windows rely on that.
 
 mod builder;
+mod interpolation;
 mod predicate;
 mod router;
 #[cfg(test)]

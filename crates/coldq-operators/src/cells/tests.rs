@@ -60,6 +60,7 @@ fn compute_extents(points: &[Point], group_size: usize) -> Extents {
         key_bounds: Some((minimums, maximums)),
         time_bounds: groups().map(|group| group.iter().map(|point| point.1).minmax().into_option().unwrap()).collect(),
         row_counts: groups().map(|group| group.len() as f64).collect(),
+        is_sorted_by_key: points[..points.len().min(100)].is_sorted(),
     }
 }
 
@@ -165,6 +166,19 @@ fn cells_of_sorted_files_are_balanced_despite_a_frequent_key() {
             "imbalance={imbalance}, amplification={amplification}, cell_count={cell_count}"
         );
     }
+}
+
+#[test]
+fn cells_that_are_smaller_than_a_sorted_extent_have_ranges_of_keys() {
+    let points = generate_points(1, Layout::Sorted, 1, 100_000);
+    let tree = build_cell_tree(&[&compute_extents(&points, 5000)], 80).unwrap();
+    let cells = select_rows(&tree, &build_batch(&points), NO_SHIFT);
+    let spanned_row_count: usize = cells.iter().filter_map(|rows| Some(rows.last()? - rows.first()? + 1)).sum();
+    let balanced_count = cells.iter().filter(|rows| (600..2500).contains(&rows.len())).count();
+    assert!(
+        spanned_row_count < 120_000 && balanced_count >= 60,
+        "spanned_row_count={spanned_row_count}, balanced_count={balanced_count}"
+    );
 }
 
 #[test]

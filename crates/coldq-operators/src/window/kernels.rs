@@ -45,7 +45,10 @@ fn run_kernel(
     Ok(Some(match call {
         WindowCall::RowNumber => {
             let mut numbers = Vec::with_capacity(rows.num_rows());
-            ranges.iter().for_each(|range| numbers.extend(1..range.len() as u64 + 1));
+            for range in ranges {
+                let first_number = 1 + if range.start == 0 { partitions.preceding_row_count as u64 } else { 0 };
+                numbers.extend(first_number..first_number + range.len() as u64);
+            }
             Arc::new(UInt64Array::from(numbers))
         }
         WindowCall::Rank | WindowCall::DenseRank => {

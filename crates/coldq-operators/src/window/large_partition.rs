@@ -32,8 +32,14 @@ pub(super) async fn compute_large_partition(
     if std::iter::zip(windows, &totals).any(|(window, total)| total.is_none() && !window.uses_bounded_memory()) {
         let rows = concatenate_batches(schema, batches.try_collect::<Vec<_>>().await?)?;
         let own_rows = 0..rows.num_rows();
-        let partition =
-            Partitions { rows, ranges: vec![own_rows.clone()], own_rows, is_continued: false, is_closed: true };
+        let partition = Partitions {
+            rows,
+            ranges: vec![own_rows.clone()],
+            own_rows,
+            is_continued: false,
+            preceding_row_count: 0,
+            is_closed: true,
+        };
         let output = compute_windows(&node, &partition)?;
         return Ok(split_into_batches(output, context.session_config().batch_size()));
     }

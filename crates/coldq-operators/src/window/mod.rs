@@ -24,9 +24,9 @@ use coldq_fragment::{BatchStream, Expression, Plan};
 use datafusion::arrow::array::RecordBatch;
 use datafusion::error::Result;
 use datafusion::execution::TaskContext;
-use datafusion::physical_plan::InputOrderMode;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::windows::BoundedWindowAggExec;
+use datafusion::physical_plan::{InputOrderMode, WindowExpr};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 pub use task_index::AppendTaskIndex;
 pub use top_rows::KeepTopRows;
@@ -46,10 +46,14 @@ pub(crate) fn is_supported(node: &Plan) -> bool {
     get_window_expressions(node).is_some() && node.downcast_ref::<BoundedWindowAggExec>().is_none_or(is_sorted)
 }
 
-/// Short `ROWS` frames and offsets need no whole partition, so a frequent key's rows are processed in the cache too.
+/// Short `ROWS` frames, offsets and row numbers need no whole partition, so a frequent key's rows are processed in the cache too.
 fn find_division(node: &Plan) -> Option<Division> {
     let input_schema = node.children()[0].schema();
-    let mut reaches = get_window_expressions(node)?.iter().map(|window| Reach::find(window.as_ref(), &input_schema));
+    let find_reach = |window: &Arc<dyn WindowExpr>| match WindowCall::parse(window.as_ref())? {
+        WindowCall::RowNumber => Some(Reach::default()),
+        _ => Reach::find(window.as_ref(), &input_schema),
+    };
+    let mut reaches = get_window_expressions(node)?.iter().map(find_reach);
     let overlap = reaches.try_fold(Reach::default(), |all, reach| Some(all.unite(reach?)))?.get_short_row_counts()?;
     Some(Division { row_count: PART_ROW_COUNT + 16 * (overlap[0] + overlap[1]), byte_count: usize::MAX, overlap })
 }

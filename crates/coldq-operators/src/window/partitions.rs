@@ -41,6 +41,8 @@ pub(super) struct Partitions {
     pub own_rows: Range<usize>,
     /// True if the first partition began in an earlier chunk.
     pub is_continued: bool,
+    /// The rows of the first partition before `rows`.
+    pub preceding_row_count: usize,
     /// True if the last partition is known to end here.
     pub is_closed: bool,
 }
@@ -112,6 +114,8 @@ struct PartitionReader {
     repeated_row_count: usize,
     /// True if the previous chunk has rows of the open partition.
     is_continued: bool,
+    /// The rows of the open partition before the open ones.
+    preceding_row_count: usize,
 }
 
 impl PartitionReader {
@@ -125,6 +129,7 @@ impl PartitionReader {
             rows,
             ranges: offsets.dedup().tuple_windows().map(|(start, end)| start..end).collect(),
             is_continued: std::mem::take(&mut self.is_continued),
+            preceding_row_count: std::mem::take(&mut self.preceding_row_count),
             is_closed: true,
         })
     }
@@ -137,6 +142,7 @@ impl PartitionReader {
         let kept_rows = part.rows.slice(part.rows.num_rows() - self.open_row_count, self.open_row_count);
         self.open_batches.extend((self.open_row_count > 0).then_some(kept_rows));
         self.is_continued = true;
+        self.preceding_row_count = part.preceding_row_count + part.rows.num_rows() - self.open_row_count;
         Ok(part)
     }
 
@@ -175,7 +181,9 @@ impl PartitionReader {
                 false => batch.starts.first(),
             };
             self.unread_batch = end.copied().map(|end| batch.split_off(end));
-            self.is_continued &= batch.starts.first() != Some(&0);
+            if batch.starts.first() == Some(&0) {
+                (self.is_continued, self.preceding_row_count) = (false, 0);
+            }
             self.open_row_count += batch.rows.num_rows();
             self.open_batches.extend((batch.rows.num_rows() > 0).then(|| batch.rows.clone()));
             if batch.is_closed {
@@ -216,6 +224,7 @@ pub(super) fn read_partitions(
         open_row_count: 0,
         repeated_row_count: 0,
         is_continued: false,
+        preceding_row_count: 0,
     };
     stream::try_unfold(reader, async |mut reader| Ok(reader.read_chunk().await?.map(|chunk| (chunk, reader)))).boxed()
 }

@@ -115,7 +115,7 @@ async fn kernels_match_datafusion_for_every_function_and_frame() -> Result<()> {
 #[tokio::test]
 async fn short_frames_are_whole_where_a_large_partition_is_divided() -> Result<()> {
     let context = create_context(&mut StdRng::seed_from_u64(0), 60_000)?;
-    let sql = "SELECT lead(value, 2) OVER w AS a, count(value) OVER w AS b \
+    let sql = "SELECT lead(value, 2) OVER w AS a, count(value) OVER w AS b, row_number() OVER w AS c \
                FROM ticks WINDOW w AS (PARTITION BY key < 4 ORDER BY time, value, key \
                ROWS BETWEEN 9 PRECEDING AND 4 FOLLOWING)";
     let expected_rows = format_rows(context.sql(sql).await?.create_physical_plan().await?, context.task_ctx()).await?;

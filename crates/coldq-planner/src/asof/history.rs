@@ -72,8 +72,11 @@ impl Distributor {
         let task_count =
             resolver_count.max(self.width_policy.choose_task_count(expected_seconds)).min(join.key_count as u32).max(1);
 
-        let extents =
-            Extents { time_bounds: vec![(0, 0); history.extents.row_counts.len()], ..history.extents.clone() };
+        let extents = Extents {
+            time_bounds: vec![(0, 0); history.extents.row_counts.len()],
+            is_sorted_by_key: false,
+            ..history.extents.clone()
+        };
         let tree = Arc::new(build_cell_tree(&[&extents], task_count.max(2))?);
         let assignments = tree.assign_extents(&extents, NO_SHIFT)?;
         let largest_split_count = assignments.iter().map(Vec::len).max().unwrap_or(0);

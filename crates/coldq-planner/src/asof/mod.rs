@@ -18,16 +18,18 @@ use std::sync::Arc;
 use coldq_fragment::{Expression, Plan};
 use coldq_operators::asof::{AsofJoinExec, AsofSideOutputExec, AsofSpecification, JoinMode, OutputColumn, SideOutput};
 use coldq_operators::cells::{CellColumns, CellTree, RouteToCells, ShiftRange, build_cell_tree};
+use datafusion::common::tree_node::TreeNode;
 use datafusion::error::Result;
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::PhysicalSortExpr;
-use datafusion::physical_expr::expressions::BinaryExpr;
+use datafusion::physical_expr::expressions::{BinaryExpr, Literal};
 use datafusion::physical_plan::empty::EmptyExec;
 use itertools::Itertools;
 pub(crate) use rewrite::rewrite_asof_joins;
 
 use self::rewrite::get_right_scan;
-use crate::cells::{CellScan, PieceRows, SAMPLING_STAGE_COUNT};
+use crate::cells::{CellPlacement, CellScan, HOT_KEY_SHARE, PieceRows, SAMPLING_STAGE_COUNT};
+use crate::columns::get_column_index;
 use crate::cost::{
     MAX_TASK_INPUT_BYTES, STAGE_LATENCY_SECONDS, WidthPolicy, estimate_row_bytes, estimate_transfer_seconds,
 };
@@ -40,6 +42,8 @@ use crate::time_bounds::split_shift;
 
 const SECONDS_PER_PROBE: f64 = 60e-9;
 const SECONDS_PER_RIGHT_ROW: f64 = 6e-9;
+/// More than a candidate takes, so that the stage between the cells and the result has short tasks.
+const SECONDS_PER_CANDIDATE: f64 = 800e-9;
 /// Reducing the right input takes one stage more than cells, so the left input must be this many times smaller.
 const MIN_REDUCTION_RATIO: f64 = 200.0;
 const MAX_BROADCAST_LEFT_BYTES: f64 = 10e6;
@@ -78,6 +82,21 @@ impl Join<'_> {
         left.extend(Arc::new(plan), 1.0, self.get_probe_seconds(), &source_columns)
     }
 
+    /// Describes the cells of the output, if it has the columns by which `router` places the left rows.
+    fn describe_placement(&self, router: &RouteToCells) -> Option<(usize, CellPlacement)> {
+        let find_output = |expression: &Expression| {
+            let column = OutputColumn::Left { column_index: get_column_index(expression)? };
+            self.specification.output_columns.iter().position(|other| *other == column)
+        };
+        let key_column = match &router.columns.key {
+            Some(key) => Some(find_output(key)?),
+            None => None,
+        };
+        let (tree, time_column) = (Arc::clone(&router.tree), find_output(&router.columns.time)?);
+        let placement = CellPlacement { tree, key_column, time_column, shift: router.shifts[0].first };
+        Some((std::ptr::from_ref(self.node).addr(), placement))
+    }
+
     fn get_probe_seconds(&self) -> f64 {
         self.specification.probes.len() as f64 * SECONDS_PER_PROBE
     }
@@ -107,6 +126,17 @@ fn estimate_byte_count(plan: &Plan, row_count: f64) -> f64 {
     row_count * estimate_row_bytes(&plan.schema())
 }
 
+/// Returns the rows that a broadcast of `plan` must be able to carry. The estimate `row_count` for a filter such as
+/// `symbol = 'X'` is that of an average value, and the most frequent one can have a thousand times more.
+fn allow_for_frequent_value(plan: &Plan, row_count: f64) -> Result<f64> {
+    let Some(ScanSource { scan, .. }) = ScanSource::detect(plan)? else { return Ok(row_count) };
+    let is_string = |node: &Expression| {
+        Ok(node.downcast_ref::<Literal>().is_some_and(|literal| literal.value().data_type().is_string()))
+    };
+    let selects_strings = scan.get_filter().map(|filter| filter.exists(is_string)).transpose()? == Some(true);
+    Ok(if selects_strings { row_count.max(HOT_KEY_SHARE * scan.get_row_count() as f64) } else { row_count })
+}
+
 fn create_exchange_demand(plan: &Plan) -> Demand {
     Demand::unordered(estimate_transfer_seconds(estimate_byte_count(plan, 1.0)))
 }
@@ -131,15 +161,18 @@ impl Distributor {
         let right_byte_count = estimate_byte_count(right, join.right_row_count);
         let task_count = self.choose_asof_task_count(&join, left_byte_count + right_byte_count)?;
 
-        let broadcast_seconds = estimate_transfer_seconds(right_byte_count) * f64::from(task_count);
-        let is_right_small = right_byte_count <= MAX_TASK_INPUT_BYTES / 3.0
+        let (max_left_row_count, max_right_row_count) =
+            (allow_for_frequent_value(left, left_row_count)?, allow_for_frequent_value(right, right_row_count)?);
+        let max_right_byte_count = estimate_byte_count(right, max_right_row_count);
+        let broadcast_seconds = estimate_transfer_seconds(max_right_byte_count) * f64::from(task_count);
+        let is_right_small = max_right_byte_count <= MAX_TASK_INPUT_BYTES / 3.0
             && broadcast_seconds <= join.left_row_count * join.seconds_per_left_row;
         if task_count > 1 && is_right_small && node.get_history().is_none() {
             return self.broadcast_right_input(&join);
         }
         if task_count > 1
-            && left_byte_count <= MAX_BROADCAST_LEFT_BYTES
-            && join.left_row_count * MIN_REDUCTION_RATIO <= join.right_row_count
+            && estimate_byte_count(left, max_left_row_count) <= MAX_BROADCAST_LEFT_BYTES
+            && max_left_row_count * MIN_REDUCTION_RATIO <= join.right_row_count
         {
             return self.reduce_right_input(&join);
         }
@@ -167,7 +200,7 @@ impl Distributor {
         let rows = Unresolved { left: left_rows, right: right_rows };
         let seconds = estimate_transfer_seconds(left_byte_count + right_byte_count) + join.estimate_compute_seconds();
         if specification.probes.len() == 1
-            && self.is_sampling_cheaper(seconds, join.right_row_count, join.key_count, task_count)
+            && self.are_cells_cheaper(seconds, join.right_row_count, join.key_count, task_count, SAMPLING_STAGE_COUNT)
         {
             self.join_in_sampled_cells(&join, rows, task_count)
         } else {
@@ -254,7 +287,10 @@ impl Distributor {
         let mode = JoinMode::Cell { probe_filters: build_probe_filters(&left_router, &left.plan)? };
         let mut relation = self.join_cells(join, [left, right], mode, boundary_row_count, deferred_share)?;
 
-        if let Some(rows) = left_scan.map(|scan| self.scan_rows_outside_cells(&scan)).transpose()?.flatten() {
+        let outside_rows = left_scan.map(|scan| self.scan_rows_outside_cells(&scan)).transpose()?;
+        self.last_placement =
+            outside_rows.as_ref().filter(|rows| rows.is_none()).and_then(|_| join.describe_placement(&left_router));
+        if let Some(rows) = outside_rows.flatten() {
             let plan = join.create_plan(&rows.plan, &join.create_empty_right(), JoinMode::Complete);
             relation.fragments.push(join.extend_left(rows, plan));
         }
@@ -319,8 +355,9 @@ impl Distributor {
 
     fn choose_resolver_count(&self, join: &Join<'_>, rows: &Unresolved) -> u32 {
         let byte_count = rows.left.get_byte_count() + rows.right.get_byte_count();
-        let task_count =
-            self.width_policy.choose_consumer_count(byte_count, rows.left.get_row_count() * join.seconds_per_left_row);
+        let seconds =
+            rows.left.get_row_count() * join.seconds_per_left_row + rows.right.get_row_count() * SECONDS_PER_CANDIDATE;
+        let task_count = self.width_policy.choose_consumer_count(byte_count, seconds);
         task_count.min(join.key_count as u32).max(1)
     }
 

@@ -7,23 +7,26 @@ mod top_rows;
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, Plan};
-use coldq_operators::cells::{CellColumns, ShiftRange, build_cell_tree};
+use coldq_operators::cells::{CellColumns, CellTree, RouteToCells, ShiftRange, build_cell_tree};
 use datafusion::error::Result;
 use datafusion::physical_expr::PhysicalSortExpr;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::WindowExpr;
+use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::union::UnionExec;
 
 use self::across_cells::{CellInput, CellWindows};
 pub(crate) use self::top_rows::rewrite_rank_filters;
-use crate::cells::{CellScan, SAMPLING_STAGE_COUNT, choose_cell_key};
-use crate::columns::get_column_indices;
+use crate::cells::{CellPlacement, CellScan, SAMPLING_STAGE_COUNT, choose_cell_key};
+use crate::columns::{get_column_index, get_column_indices};
 use crate::cost::{SORT_SECONDS_PER_ROW, WINDOW_SECONDS_PER_ROW, estimate_row_bytes, estimate_transfer_seconds};
 use crate::distribute::{Demand, Distributor};
 use crate::exchange::KEEP_ROWS;
 use crate::relation::{Fragment, Relation};
-use crate::row_pipeline::ScanSource;
+use crate::row_pipeline::{RowPipeline, ScanSource, substitute_all};
 use crate::scan::estimate_scan_seconds;
+use crate::time_bounds::split_shift;
 
 /// Cells exchange a few rows for each partition that they divide, so partitions must have many more rows than that.
 const MAX_BOUNDARY_SHARE: f64 = 0.5;
@@ -54,23 +57,32 @@ impl Distributor {
         }
 
         let transfer_seconds = estimate_transfer_seconds(estimate_row_bytes(&child.schema()));
+        self.last_placement = None;
         let mut relation = self.distribute(child, Demand::unordered(transfer_seconds))?;
+        let placement = self.last_placement.take();
         let row_count = relation.get_row_count();
         let task_count =
             self.width_policy.choose_consumer_count(relation.get_byte_count(), row_count * total_seconds_per_row);
         let is_partitioned =
             relation.is_partitioned_by(&get_column_indices(&keys)) && 4 * relation.get_task_count() >= task_count;
-        if let Some(windows) = cell_windows.filter(|_| !is_partitioned)
-            && self.is_sampling_cheaper(
-                row_count * (total_seconds_per_row + transfer_seconds),
-                row_count,
-                key_count,
-                task_count,
-            )
-        {
-            let fragment =
-                self.partition_by_range(vec![(relation, windows.get_sort_keys())], task_count, false)?.remove(0);
-            return self.compute_across_cells(&windows, CellInput::from_exchange(fragment, key_count));
+        if let Some(windows) = cell_windows.filter(|_| !is_partitioned) {
+            let seconds = row_count * (total_seconds_per_row + transfer_seconds);
+            let are_cells_cheaper =
+                |stage_count| self.are_cells_cheaper(seconds, row_count, key_count, task_count, stage_count);
+            let (is_keeping_cheaper, is_sampling_cheaper) =
+                (are_cells_cheaper(1), are_cells_cheaper(SAMPLING_STAGE_COUNT));
+            if let Some(router) = find_input_cells(&windows, placement)?.filter(|_| is_keeping_cheaper)
+                && 2 * router.tree.get_cell_count() >= task_count
+                && count_parts(&windows, &router.tree) <= MAX_BOUNDARY_SHARE * row_count
+            {
+                let input = self.keep_input_cells(&windows, relation, &router)?;
+                return self.compute_across_cells(&windows, input);
+            }
+            if is_sampling_cheaper {
+                let fragment =
+                    self.partition_by_range(vec![(relation, windows.get_sort_keys())], task_count, false)?.remove(0);
+                return self.compute_across_cells(&windows, CellInput::from_exchange(fragment, key_count));
+            }
         }
         let input = if is_partitioned {
             relation.fragments.remove(0)
@@ -89,8 +101,7 @@ impl Distributor {
         child: &Plan,
         seconds_per_row: f64,
     ) -> Result<Option<CellInput>> {
-        let child =
-            child.downcast_ref::<SortExec>().filter(|sort| sort.fetch().is_none()).map_or(child, SortExec::input);
+        let child = skip_sort(child);
         let Some(source) = ScanSource::detect(child)? else { return Ok(None) };
         let row_count = self.estimator.estimate_row_count(child)?;
         let task_count = self.choose_scan_task_count(estimate_scan_seconds(&source.scan), row_count * seconds_per_row);
@@ -106,15 +117,80 @@ impl Distributor {
         };
         let key: Option<Expression> =
             choose_cell_key(&source, windows.keys).map(|index| Arc::clone(&windows.keys[index]));
-        let Some(scan) = CellScan::detect(child, &CellColumns { key, time: Arc::clone(time) })? else {
-            return Ok(None);
-        };
-        let tree = build_cell_tree(&[&scan.extents], task_count)?;
-        let boundary_count = windows.key_count * tree.count_cells_per_key() + f64::from(task_count);
+        let columns = CellColumns { key, time: Arc::clone(time) };
+        let Some(scan) = CellScan::detect(child, &columns)? else { return Ok(None) };
+        let tree = Arc::new(build_cell_tree(&[&scan.extents], task_count)?);
+        let boundary_count = count_parts(windows, &tree);
         // A filter such as `symbol = 'X'` can keep far more rows than estimated. If it keeps few, any plan is cheap.
         let is_suitable = boundary_count <= MAX_BOUNDARY_SHARE * scan.get_row_count()
             && scan.is_cheaper_in_place(&tree, &[ShiftRange::NONE], SAMPLING_STAGE_COUNT)?
             && scan.select_rows_outside_cells()?.is_none();
-        is_suitable.then(|| self.scan_ordered_cells(&scan, &tree, boundary_count, options.descending)).transpose()
+        if !is_suitable {
+            return Ok(None);
+        }
+        self.last_placement = describe_placement(windows, &tree, &columns, 0);
+        self.scan_ordered_cells(&scan, &tree, boundary_count, options.descending).map(Some)
     }
+
+    /// Leaves the rows of the first fragment of `relation` in their cells, and sends the others to theirs.
+    fn keep_input_cells(
+        &mut self,
+        windows: &CellWindows<'_>,
+        mut relation: Relation,
+        router: &RouteToCells,
+    ) -> Result<CellInput> {
+        let mut rows = self.merge_fragments(relation.fragments.remove(0).into())?;
+        if !relation.fragments.is_empty() {
+            let late_rows = self.route_relation(relation, router)?;
+            let union = UnionExec::try_new(vec![rows.plan, late_rows.plan])?;
+            rows.plan = Arc::new(CoalescePartitionsExec::new(union));
+        }
+        self.last_placement = describe_placement(windows, &router.tree, &router.columns, router.shifts[0].first);
+        let (is_reversed, part_count) = (windows.ordering[0].options.descending, count_parts(windows, &router.tree));
+        Ok(CellInput { rows, source: None, is_reversed, part_count })
+    }
+}
+
+fn skip_sort(plan: &Plan) -> &Plan {
+    plan.downcast_ref::<SortExec>().filter(|sort| sort.fetch().is_none()).map_or(plan, SortExec::input)
+}
+
+/// Returns the estimated number of pairs of a partition and a cell that has rows of it.
+fn count_parts(windows: &CellWindows<'_>, tree: &CellTree) -> f64 {
+    windows.key_count * tree.count_cells_per_key() + f64::from(tree.get_cell_count())
+}
+
+/// Describes the output of `windows`, whose input is in the cells of `columns` and has no null in them.
+fn describe_placement(
+    windows: &CellWindows<'_>,
+    tree: &Arc<CellTree>,
+    columns: &CellColumns,
+    shift: i64,
+) -> Option<(usize, CellPlacement)> {
+    let key_column = match &columns.key {
+        Some(key) => Some(get_column_index(key)?),
+        None => None,
+    };
+    let placement =
+        CellPlacement { tree: Arc::clone(tree), key_column, time_column: get_column_index(&columns.time)?, shift };
+    Some((Arc::as_ptr(windows.node).addr(), placement))
+}
+
+/// Returns the cells of the input of `windows`, if it is a projection of the node with `placement`, and the cells divide
+/// its partitions in their order.
+fn find_input_cells(
+    windows: &CellWindows<'_>,
+    placement: Option<(usize, CellPlacement)>,
+) -> Result<Option<RouteToCells>> {
+    let pipeline = RowPipeline::decompose(skip_sort(windows.node.children()[0]))?;
+    let placement = placement.filter(|(node_address, _)| *node_address == Arc::as_ptr(&pipeline.source).addr());
+    let Some((_, CellPlacement { tree, key_column, time_column, shift })) = placement else { return Ok(None) };
+    let lowered_keys = substitute_all(windows.keys, &pipeline.columns)?;
+    let key_index = lowered_keys.iter().position(|key| key_column.is_some() && get_column_index(key) == key_column);
+    let time = Arc::clone(&windows.ordering[0].expr);
+    let (base_time, own_shift) = split_shift(&pipeline.lower_expression(&time)?, &pipeline.source.schema());
+    let is_compatible =
+        get_column_index(&base_time) == Some(time_column) && key_index.is_some() == key_column.is_some();
+    let columns = CellColumns { key: key_index.map(|index| Arc::clone(&windows.keys[index])), time };
+    Ok(is_compatible.then(|| RouteToCells { tree, columns, shifts: vec![ShiftRange::from_shift(shift - own_shift)] }))
 }

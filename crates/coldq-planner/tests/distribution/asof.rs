@@ -281,6 +281,21 @@ async fn a_symbol_filter_anywhere_prunes_both_tables_in_one_task() -> Result<()>
 }
 
 #[tokio::test]
+async fn the_rows_of_a_frequent_symbol_are_not_broadcast() -> Result<()> {
+    for layout in [Layout::Sorted, Layout::Arrival] {
+        let database = create_tick_database(layout, 100_000, 0.0).await?;
+        for (left_filter, key) in [("symbol = 'S020'", "symbol, "), ("true", "")] {
+            let sql = format!(
+                "SELECT sum(q.id) FROM (FROM trades WHERE {left_filter}) ASOF JOIN (FROM quotes WHERE symbol = 'S020') q USING ({key}ts)"
+            );
+            let counts = measure_rows(&database, &sql, Some(7)).await?;
+            assert!(counts.exchanged < 500, "{layout:?}, {counts:?}, {sql}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn joins_feed_limits_other_joins_and_windows() -> Result<()> {
     let database = create_tick_database(Layout::Arrival, 3000, 0.02).await?;
     let joined = "SELECT t.id, t.symbol, t.ts, q.second FROM trades t ASOF LEFT JOIN quotes q USING (symbol, ts)";

@@ -121,6 +121,31 @@ async fn a_filter_on_a_rank_drops_rows_before_the_sort() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_window_keeps_the_cells_of_a_window_or_an_asof_join_below_it() -> Result<()> {
+    let by_symbol = "PARTITION BY symbol ORDER BY ts, id";
+    let gaps = format!("SELECT *, second - lag(second) OVER ({by_symbol}) AS gap FROM quotes");
+    let sessions = format!("SELECT *, count(*) FILTER (gap > 9) OVER ({by_symbol}) AS session FROM ({gaps})");
+    let joined = "SELECT t.*, q.second AS quoted FROM quotes t ASOF LEFT JOIN quotes q \
+                  ON t.symbol = q.symbol AND t.ts + INTERVAL 3 SECOND >= q.ts";
+    let queries = [
+        format!("SELECT id, lead(session, 2) OVER (PARTITION BY venue, symbol ORDER BY ts DESC, id) FROM ({sessions})"),
+        format!(
+            "SELECT id, sum(gap) OVER (PARTITION BY symbol ORDER BY ts RANGE INTERVAL 9 SECOND PRECEDING) FROM ({gaps}) WHERE gap <> 1"
+        ),
+        format!("SELECT id, lag(quoted) OVER ({by_symbol}), sum(quoted) OVER ({by_symbol}) FROM ({joined})"),
+        format!("SELECT id, lag(gap) OVER (PARTITION BY venue ORDER BY ts, id) FROM ({gaps})"),
+    ];
+    for layout in [Layout::Sorted, Layout::Arrival] {
+        let database = create_tick_database(layout, 20_000, 0.0).await?;
+        for sql in [&queries[0], &queries[2]] {
+            let stages = describe_stages(&database, sql).await?;
+            assert!(stages.contains("RouteToCellsExec") && !stages.contains("AssignRangesExec"), "{sql}\n{stages}");
+        }
+    }
+    check_on_all_layouts(&queries).await
+}
+
+#[tokio::test]
 async fn tied_rows_keep_one_order_in_both_stages_of_a_window() -> Result<()> {
     let chain = "SELECT lag(id) OVER (PARTITION BY symbol ORDER BY second // 100) AS previous_id FROM quotes";
     check_on_all_layouts(&[
