@@ -8,6 +8,8 @@ use anyhow::Context;
 
 /// Shorter than the half minute after which some overlay networks drop an idle path.
 const PATH_REFRESH_PERIOD: Duration = Duration::from_secs(24);
+/// A wake-up costs an idle node more than a packet does.
+const MAX_TICKS_PER_PERIOD: usize = 96;
 
 #[derive(Debug, Clone, clap::Args)]
 pub struct CommonNodeArgs {
@@ -49,23 +51,50 @@ impl CommonNodeArgs {
     }
 }
 
-/// Visits each of `peer_count` peers every 24 s, spread evenly. Different nodes start at different peers.
+/// Visits each of `peer_count` peers every 24 s, a few at a time. Different nodes start at different peers.
 pub struct PeerCycle {
     ticker: tokio::time::Interval,
     peer_count: usize,
-    peer_index: usize,
+    peers_per_tick: usize,
+    /// Not reduced modulo `peer_count`.
+    position: usize,
 }
 
 impl PeerCycle {
     pub fn new(peer_count: usize, node_index: u16) -> Self {
-        let ticker = tokio::time::interval(PATH_REFRESH_PERIOD / peer_count as u32);
-        Self { ticker, peer_count, peer_index: node_index.into() }
+        let peers_per_tick = peer_count.div_ceil(MAX_TICKS_PER_PERIOD);
+        let ticker = tokio::time::interval(PATH_REFRESH_PERIOD * peers_per_tick as u32 / peer_count as u32);
+        Self { ticker, peer_count, peers_per_tick, position: node_index.into() }
     }
 
     /// Returns the index of the next peer when it is due.
     pub async fn wait_for_next_peer(&mut self) -> usize {
-        self.ticker.tick().await;
-        self.peer_index = (self.peer_index + 1) % self.peer_count;
-        self.peer_index
+        if self.position.is_multiple_of(self.peers_per_tick) {
+            self.ticker.tick().await;
+        }
+        self.position += 1;
+        self.position % self.peer_count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn every_peer_is_visited_once_per_period() {
+        for peer_count in [2, 97, 1013] {
+            let mut cycle = PeerCycle::new(peer_count, 1);
+            let mut visit_counts = vec![0; peer_count];
+            let start_time = tokio::time::Instant::now();
+
+            for _ in 0..10 * peer_count {
+                visit_counts[cycle.wait_for_next_peer().await] += 1;
+            }
+
+            assert_eq!(visit_counts, vec![10; peer_count]);
+            let period_count = start_time.elapsed().div_duration_f64(PATH_REFRESH_PERIOD);
+            assert!((9.4..=10.1).contains(&period_count), "period_count={period_count}");
+        }
     }
 }

@@ -321,12 +321,8 @@ async fn measure_memory() -> Result<()> {
 
 async fn measure_idle_nodes() -> Result<()> {
     const IDLE_TIME: Duration = Duration::from_secs(24);
-    let options = ClusterOptions {
-        index_count: 24,
-        store_count: 1000,
-        arguments: &["--keep-paths-active"],
-        ..Default::default()
-    };
+    // With `--keep-paths-active`, one kernel would hold a million connections.
+    let options = ClusterOptions { index_count: 24, store_count: 1000, ..Default::default() };
     let cluster = Cluster::start(options).await?;
     // Connects the first store node to most others.
     let client = cluster.create_client(0);
