@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use coldq_launcher::probe_node;
-use coldq_profile::{AccessKey, accept_connection, bind_listener};
+use coldq_profile::{AccessKey, accept_connection, bind_listener, configure_transport};
 use tokio::io::copy_bidirectional_with_sizes;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, watch};
@@ -112,7 +112,7 @@ impl FailoverProxy {
                 backend.is_healthy.send_replace(false);
                 continue;
             };
-            server.set_nodelay(true)?;
+            configure_transport(&server)?;
             if !is_loader {
                 self.current_index.store(index, Ordering::Relaxed);
             }

@@ -15,7 +15,7 @@ pub use clock::get_unix_ms;
 pub use credentials::{AccessKey, ClusterSecret, Credentials, KeyClass, REGION, SecretError};
 pub use durable_file::{TEMPORARY_EXTENSION, sync_parent_directory, write_file_atomically};
 pub use latency::{LatencyQuantiles, LogNormalLatency};
-pub use listener::{accept_connection, bind_listener, format_local_endpoint};
+pub use listener::{accept_connection, bind_listener, configure_transport, format_local_endpoint};
 pub use node_args::{CommonNodeArgs, PeerCycle};
 pub use peer_authentication::{authenticate_incoming_peer, authenticate_outgoing_peer};
 pub use profile::{

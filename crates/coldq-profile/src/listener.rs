@@ -2,8 +2,10 @@
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::os::fd::AsFd;
 use std::time::Duration;
 
+use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 /// The kernel lowers this to `net.core.somaxconn`.
@@ -13,10 +15,18 @@ const LISTEN_BACKLOG: u32 = 65_535;
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
     socket.set_reuseaddr(true)?;
-    // Accepted sockets inherit this option.
-    socket.set_nodelay(true)?;
+    // Accepted sockets inherit the options.
+    configure_transport(&socket)?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)
+}
+
+/// Makes a TCP socket send at once. Where BBR is the default, it paces every segment with a timer, and each segment
+/// then costs wake-ups along its whole path; see `journal/store-data-path.md`. Linux lets any user select Reno.
+pub fn configure_transport(socket: &impl AsFd) -> io::Result<()> {
+    let socket = SockRef::from(socket);
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_congestion(b"reno")
 }
 
 /// Returns the URL at which this machine reaches a listener, without a name to resolve.

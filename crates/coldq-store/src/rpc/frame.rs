@@ -2,8 +2,10 @@
 
 use std::borrow::Borrow;
 use std::io::{self, IoSlice};
+use std::os::fd::AsRawFd;
 
 use bytes::{Buf, BufMut, Bytes};
+use nix::errno::Errno;
 use serde::Serialize;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
@@ -12,6 +14,8 @@ const HEADER_SIZE: usize = 20;
 const MAX_FRAME_SIZE: usize = 64 << 20;
 /// Small, because a node may have 2,000 connections. Larger frames bypass the buffer.
 const READ_BUFFER_SIZE: usize = 8 << 10;
+/// About two segments of a network with the largest packets.
+const MIN_WAKE_THRESHOLD: usize = 128 << 10;
 /// Two slices per frame must stay within `IOV_MAX`.
 pub const MAX_FRAMES_PER_WRITE: usize = 256;
 
@@ -85,12 +89,34 @@ impl FrameReader {
             return Err(io::Error::other(format!("a frame has {size} bytes, the limit is {MAX_FRAME_SIZE}")));
         }
         let mut buffer = Vec::with_capacity(size).limit(size);
+        let mut has_wake_threshold = false;
         while buffer.has_remaining_mut() {
             if self.0.read_buf(&mut buffer).await? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
+            // A frame that arrives in many segments wakes this task once.
+            has_wake_threshold |= buffer.remaining_mut() > MIN_WAKE_THRESHOLD;
+            if has_wake_threshold {
+                self.set_wake_threshold(buffer.remaining_mut().max(1))?;
+            }
         }
         let mut payload = Bytes::from(buffer.into_inner());
         Ok((payload.split_to(header.message_size), payload))
+    }
+
+    /// Makes the socket readable once it has `byte_count` bytes, or once its receive buffer is full.
+    fn set_wake_threshold(&self, byte_count: usize) -> io::Result<()> {
+        let (socket, value) = (self.0.get_ref().as_ref().as_raw_fd(), byte_count as libc::c_int);
+        // SAFETY: the pointer and the length describe `value`.
+        let result = unsafe {
+            libc::setsockopt(
+                socket,
+                libc::SOL_SOCKET,
+                libc::SO_RCVLOWAT,
+                (&raw const value).cast(),
+                size_of_val(&value) as _,
+            )
+        };
+        Ok(Errno::result(result).map(drop)?)
     }
 }

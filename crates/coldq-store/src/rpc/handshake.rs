@@ -3,7 +3,7 @@
 use std::time::Duration;
 use std::{fmt, io};
 
-use coldq_profile::{ClusterSecret, authenticate_incoming_peer, authenticate_outgoing_peer};
+use coldq_profile::{ClusterSecret, authenticate_incoming_peer, authenticate_outgoing_peer, configure_transport};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter};
 use tokio::net::TcpStream;
@@ -42,7 +42,8 @@ impl fmt::Display for Identity {
 
 pub async fn connect_to_peer(address: &str, identity: Identity, secret: &ClusterSecret) -> io::Result<TcpStream> {
     let mut stream = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-    configure_socket(&stream)?;
+    configure_transport(&stream)?;
+    set_stall_timeout(&stream)?;
     let handshake = async {
         // The buffer sends the preamble in the same packet as the first message of the authentication.
         let mut writer = BufWriter::with_capacity(64, &mut stream);
@@ -55,7 +56,7 @@ pub async fn connect_to_peer(address: &str, identity: Identity, secret: &Cluster
 }
 
 pub async fn accept_peer(stream: &mut TcpStream, identity: Identity, secret: &ClusterSecret) -> io::Result<()> {
-    configure_socket(stream)?;
+    set_stall_timeout(stream)?;
     let handshake = async {
         let mut preamble = [0; 8];
         stream.read_exact(&mut preamble).await?;
@@ -71,7 +72,6 @@ pub async fn accept_peer(stream: &mut TcpStream, identity: Identity, secret: &Cl
     tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await?
 }
 
-fn configure_socket(stream: &TcpStream) -> io::Result<()> {
-    stream.set_nodelay(true)?;
+fn set_stall_timeout(stream: &TcpStream) -> io::Result<()> {
     socket2::SockRef::from(stream).set_tcp_user_timeout(Some(STALL_TIMEOUT))
 }
