@@ -54,8 +54,10 @@ impl WidthPolicy {
     /// Returns the task count for `work_seconds` of work.
     pub fn choose_task_count(self, work_seconds: f64) -> u32 {
         let (task_count, max_task_count) = match self {
-            // Tasks of 0.3 s for 1 s of work, 1 s for 100 s, and 2.6 s where the 2,000 tasks are reached.
-            Self::Automatic => ((work_seconds.powf(0.75) / 0.3).floor(), MAX_WORKER_COUNT),
+            Self::Automatic if work_seconds < 2.0 * STAGE_LATENCY_SECONDS => (1.0, 1),
+            // The second task brings an exchange and finishers, which two more tasks make worthwhile. Tasks take 0.2 s
+            // for 1 s of work, 1 s for 100 s, and 2.6 s where the 2,000 tasks are reached.
+            Self::Automatic => ((work_seconds.powf(0.75) / 0.3).floor() + 2.0, MAX_WORKER_COUNT),
             Self::Fixed { worker_count, largest_scan_seconds, .. } => {
                 ((f64::from(worker_count) * work_seconds / largest_scan_seconds).round(), worker_count)
             }

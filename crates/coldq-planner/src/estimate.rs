@@ -1,14 +1,35 @@
 //! Predicts a query's time and cost from its stage graph.
+//!
+//! It assumes a free core for each worker. The constants are fitted in `journal/cost-accounting.md`.
 
-use coldq_protocol::{StageGraph, Usage};
+use coldq_protocol::{Stage, StageGraph, Usage};
 
-use crate::cost::{SLICE_READ_SECONDS, STAGE_LATENCY_SECONDS};
+use crate::cost::SLICE_READ_SECONDS;
 
-/// From the client's invocation to a running worker.
-const FIRST_START_SECONDS: f64 = 0.35;
-/// Added for each factor of e in the worker count: 2,000 workers run after 1.5 s.
-const LAUNCH_SECONDS_PER_LOG: f64 = 0.15;
-const SCAN_BYTES_PER_REQUEST: u64 = 2 << 20;
+/// Planning, the first cold start, the first read and the commit of the outcome.
+const QUERY_SECONDS: f64 = 0.45;
+/// From a commit to its consumer's first row.
+const HANDOFF_SECONDS: f64 = 0.1;
+/// Times the squared logarithm of the worker count, for the launch and the slowest task: 1.7 s at 2,000 workers.
+const STRAGGLER_SECONDS: f64 = 0.03;
+/// A worker's first read, its last commit and its exit.
+const WORKER_SECONDS: f64 = 0.2;
+/// The workers that stay until the outcome exists, and the time in which they then delete scratch.
+const FINISHER_COUNT: u32 = 3;
+const CLEANUP_SECONDS: f64 = 0.3;
+
+const SCAN_BYTES_PER_READ: f64 = 1e6;
+/// Page indexes, partial ranges and polls.
+const READS_PER_TASK: f64 = 14.0;
+/// The commit, the first heartbeat and the listing of producers.
+const WRITES_PER_TASK: f64 = 2.5;
+/// Heartbeats and their listings. They are half as frequent above 1,000 workers.
+const WRITES_PER_WORKER_SECOND: f64 = 3.0;
+/// The polls and listings of the client and the finishers.
+const READS_PER_QUERY_SECOND: f64 = 120.0;
+const WRITES_PER_QUERY_SECOND: f64 = 15.0;
+/// A lone worker with at most this much work is invoked twice.
+const MAX_RACED_SECONDS: f64 = 0.3;
 
 #[derive(Debug, Clone, Copy)]
 pub struct QueryEstimate {
@@ -24,38 +45,82 @@ pub struct QueryEstimate {
 
 pub(crate) fn estimate_query(graph: &StageGraph, bytes_scanned: u64, exchange_level_count: u32) -> QueryEstimate {
     let worker_count = graph.stages.iter().map(|stage| stage.task_count).max().unwrap_or(1);
-    let mut usage = Usage {
-        invocation_count: worker_count.into(),
-        read_request_count: bytes_scanned / SCAN_BYTES_PER_REQUEST,
-        ..Usage::default()
-    };
     let mut finish_seconds: Vec<f64> = Vec::new();
     for stage in &graph.stages {
-        let start_seconds =
-            stage.inputs.iter().map(|input| finish_seconds[input.stage_index as usize]).fold(0.0, f64::max);
-        let read_count: u32 = stage.inputs.iter().map(|input| input.group_size).sum();
-        let task_seconds =
-            STAGE_LATENCY_SECONDS + f64::from(read_count) * SLICE_READ_SECONDS + stage.estimated_task_seconds;
-        finish_seconds.push(start_seconds + task_seconds);
-        usage.read_request_count += u64::from(stage.task_count) * u64::from(read_count + 2);
-        // One commit, and a few listings to find the producers' commits.
-        usage.write_request_count += u64::from(stage.task_count) * (2 + 4 * stage.inputs.len() as u64);
+        let arrivals = stage.inputs.iter().map(|input| finish_seconds[input.stage_index as usize] + HANDOFF_SECONDS);
+        let read_seconds = f64::from(count_slice_reads(stage)) * SLICE_READ_SECONDS;
+        finish_seconds.push(arrivals.fold(0.0, f64::max) + read_seconds + stage.estimated_task_seconds);
     }
-    // Worker `i` lives until the end of the last stage that has a task `i`.
-    let get_lifetime_seconds = |worker_index: u32| {
-        let stages =
-            std::iter::zip(&graph.stages, &finish_seconds).filter(|(stage, _)| worker_index < stage.task_count);
-        stages.map(|(_, &seconds)| seconds).fold(0.0, f64::max)
+    let work_seconds = finish_seconds.iter().copied().fold(0.0, f64::max);
+    let straggler_seconds = STRAGGLER_SECONDS * f64::from(worker_count).ln().powi(2);
+    let usage = match worker_count {
+        1 => estimate_lone_worker_usage(work_seconds, bytes_scanned),
+        _ => estimate_parallel_usage(graph, worker_count, &finish_seconds, straggler_seconds, bytes_scanned),
     };
-    usage.worker_seconds = (0..worker_count).map(get_lifetime_seconds).sum();
-
     let exchange_outputs = graph.stages.iter().rev().skip(1).flat_map(|stage| &stage.outputs);
     QueryEstimate {
         bytes_scanned,
         bytes_exchanged: exchange_outputs.fold(0, |sum, output| output.estimated_bytes.saturating_add(sum)),
         worker_count,
         exchange_level_count,
-        seconds: FIRST_START_SECONDS + LAUNCH_SECONDS_PER_LOG * f64::from(worker_count).ln() + get_lifetime_seconds(0),
+        seconds: QUERY_SECONDS + straggler_seconds + work_seconds,
         usage,
+    }
+}
+
+/// Returns the reads of one task.
+fn count_slice_reads(stage: &Stage) -> u32 {
+    stage.inputs.iter().map(|input| input.group_size).sum()
+}
+
+/// Such a query has no scratch, and no heartbeats in its first second.
+fn estimate_lone_worker_usage(work_seconds: f64, bytes_scanned: u64) -> Usage {
+    let invocation_count: u32 = if work_seconds <= MAX_RACED_SECONDS { 2 } else { 1 };
+    let worker_seconds = f64::from(invocation_count) * (work_seconds + WORKER_SECONDS / 2.0);
+    let read_count = bytes_scanned as f64 / SCAN_BYTES_PER_READ + READS_PER_QUERY_SECOND * worker_seconds;
+    Usage {
+        worker_seconds,
+        invocation_count: invocation_count.into(),
+        read_request_count: read_count as u64,
+        // The listing of versions, the record, and each invocation's outcome.
+        write_request_count: u64::from(2 + invocation_count) + (WRITES_PER_QUERY_SECOND * (work_seconds - 0.8)) as u64,
+        ..Usage::default()
+    }
+}
+
+fn estimate_parallel_usage(
+    graph: &StageGraph,
+    worker_count: u32,
+    finish_seconds: &[f64],
+    straggler_seconds: f64,
+    bytes_scanned: u64,
+) -> Usage {
+    let query_seconds = finish_seconds.iter().copied().fold(0.0, f64::max) + straggler_seconds + WORKER_SECONDS;
+    // Worker `i` lives until the end of the last stage that has a task `i`. Only a consumer waits for stragglers.
+    let get_lifetime_seconds = |worker_index: u32| {
+        if worker_index < FINISHER_COUNT {
+            return query_seconds + CLEANUP_SECONDS;
+        }
+        let stages = std::iter::zip(&graph.stages, finish_seconds).filter(|(stage, _)| worker_index < stage.task_count);
+        let ends = stages
+            .map(|(stage, seconds)| seconds + if stage.inputs.is_empty() { 0.0 } else { straggler_seconds / 2.0 });
+        ends.fold(0.0, f64::max) + WORKER_SECONDS
+    };
+    let worker_seconds: f64 = (0..worker_count).map(get_lifetime_seconds).sum();
+    let sum_over_tasks = |get_value: fn(&Stage) -> f64| -> f64 {
+        graph.stages.iter().map(|stage| f64::from(stage.task_count) * get_value(stage)).sum()
+    };
+    let read_count = sum_over_tasks(|stage| READS_PER_TASK + f64::from(count_slice_reads(stage)))
+        + bytes_scanned as f64 / SCAN_BYTES_PER_READ
+        + READS_PER_QUERY_SECOND * query_seconds;
+    let write_count = sum_over_tasks(|_| WRITES_PER_TASK)
+        + WRITES_PER_WORKER_SECOND * worker_seconds / if worker_count > 1000 { 2.0 } else { 1.0 }
+        + WRITES_PER_QUERY_SECOND * query_seconds;
+    Usage {
+        worker_seconds,
+        invocation_count: worker_count.into(),
+        read_request_count: read_count as u64,
+        write_request_count: write_count as u64,
+        ..Usage::default()
     }
 }
