@@ -1,6 +1,5 @@
 //! Waits for one query's outcome, and meanwhile supervises the roots of its launch tree.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -151,7 +150,8 @@ impl QueryHandle {
             sleep(delay).await;
             Some(((), compute_poll_interval(query.get_age())))
         });
-        let mut polls = pin!(ticks.map(|()| self.find_outcome_head()).buffer_unordered(MAX_CONCURRENT_POLL_COUNT));
+        // Without the box, the compiler cannot prove that a caller in another crate has a `Send` future.
+        let mut polls = ticks.map(|()| self.find_outcome_head()).buffer_unordered(MAX_CONCURRENT_POLL_COUNT).boxed();
         loop {
             let result = match polls.next().await.expect("the ticks do not end") {
                 Ok(Some(head)) => complete_outcome(&query.platform, &self.locate_outcome(), head).await.map(Some),
