@@ -39,6 +39,7 @@ PLAN_FEATURES = {
     "band join": r"BandJoinExec",
     "equi-join in cells": rf"HashJoinExec{SAME_STAGE}TableScanExec.*cell_count",
     "band join in cells": rf"BandJoinExec{SAME_STAGE}TableScanExec.*cell_count",
+    "aggregate in cells": r"AggregateExec: mode=Single.*\n(?:.*Projection.*\n)*.*TableScanExec.*cell_count",
     "bounded window in cells": r"SplitBoundaryRowsExec",
     "running window in cells": r"AppendTaskIndexExec",
     "bracketed quantiles": r"collapse_run",

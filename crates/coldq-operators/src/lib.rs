@@ -23,6 +23,7 @@ mod spill;
 mod time_encoding;
 mod time_index;
 mod top_k;
+mod value_sort;
 pub mod window;
 
 use coldq_fragment::{NodeCodec, OperatorCodec};

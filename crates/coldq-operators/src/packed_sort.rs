@@ -24,6 +24,7 @@ use crate::key_table::{KeyTable, find_first_rows};
 use crate::presorted::sort_within_batches;
 use crate::spill::{BufferedInput, buffer_input};
 use crate::time_encoding::{EncodedTime, fits_in_i64};
+use crate::value_sort::{ValueSort, sort_values};
 
 /// Up to this many tied rows are sorted by comparing their keys.
 const MAX_COMPARED_ROW_COUNT: usize = 8;
@@ -35,7 +36,11 @@ pub(crate) fn is_supported(node: &Plan) -> bool {
 pub(crate) fn run_sort(node: Plan, context: Arc<TaskContext>) -> BatchStream {
     let batches = async move {
         let sort = node.downcast_ref::<SortExec>().expect("is_supported checked the type");
-        let (batches, mut budget) = match buffer_input(sort.input(), 8 * (sort.expr().len() + 1), &context).await? {
+        let input = match sort_values(sort, &context).await? {
+            ValueSort::Sorted(batches) => return Ok(batches),
+            ValueSort::Unsorted(input) => input,
+        };
+        let (batches, mut budget) = match buffer_input(&input, 8 * (sort.expr().len() + 1), &context).await? {
             BufferedInput::Complete(batches, budget) => (batches, budget),
             BufferedInput::TooLarge(batches) => {
                 return sort_externally(batches, node.schema(), sort.expr(), &context).await;

@@ -1,5 +1,6 @@
 //! Runs stage graphs in one process and compares their results with those of the undivided plans.
 
+mod aggregates;
 mod asof;
 mod cells;
 mod graph_runner;

@@ -119,6 +119,10 @@ async fn sorts_and_limits_keep_the_global_order() -> Result<()> {
         "SELECT name FROM large ORDER BY name NULLS FIRST -- ordered",
         "SELECT id FROM large ORDER BY value + key, id -- ordered",
         "SELECT * FROM empty ORDER BY id -- ordered",
+        "SELECT (id * 7919 % 1000 - 500)::INTEGER FROM large ORDER BY 1 DESC -- ordered",
+        "SELECT make_timestamp(id * 7919 % 1000)::TIMESTAMPTZ FROM large ORDER BY 1 -- ordered",
+        "SELECT nullif(-id, -2900) FROM large ORDER BY 1 -- ordered",
+        "SELECT -id::DECIMAL(20, 2) * 35000000000000 FROM large ORDER BY 1 -- ordered",
         "SELECT id FROM large ORDER BY value, id LIMIT 17 OFFSET 5 -- ordered",
         "SELECT id FROM large ORDER BY name DESC NULLS FIRST, -value / 7, id LIMIT 300 -- ordered",
         "SELECT id FROM large ORDER BY id // 3 DESC, id LIMIT 10 -- ordered",
@@ -175,6 +179,7 @@ async fn joins_sorts_and_aggregates_spill_beyond_the_memory_limit() -> Result<()
         "SELECT count(*), sum(n) FROM (SELECT id, key, name, count(*) AS n FROM first GROUP BY id, key, name)"
             .to_owned(),
         "SELECT name, id FROM first ORDER BY value, name, id".to_owned(),
+        "SELECT unnest([id, -id]) FROM first ORDER BY 1".to_owned(),
         // The encoded keys are several times as large as the rows.
         "SELECT id FROM first ORDER BY id % 2, id % 3, id % 5, id % 7, id % 11, id % 13, id".to_owned(),
     ] {

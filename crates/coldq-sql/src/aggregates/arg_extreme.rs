@@ -20,8 +20,8 @@ use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
 
 use super::{
-    Definition, convert_rows_to_states, convert_to_scalars, get_constant, get_types, has_long_runs, iterate_runs,
-    select_rows,
+    Definition, compact_strings, convert_rows_to_states, convert_to_scalars, get_constant, get_types, has_long_runs,
+    iterate_runs, select_rows,
 };
 use crate::kernels::list::decode_sort_options;
 
@@ -229,8 +229,7 @@ impl GroupedExtreme {
                 ));
             }
             let arrays: Vec<&dyn Array> = self.batches.iter().map(|batch| batch[column].as_ref()).collect();
-            let values = interleave(&arrays, &positions)?;
-            Ok(values.as_string_view_opt().map_or_else(|| Arc::clone(&values), |strings| Arc::new(strings.gc())))
+            Ok(compact_strings(interleave(&arrays, &positions)?))
         };
         (0..self.ranking.empty_row.len()).map(gather_column).collect()
     }

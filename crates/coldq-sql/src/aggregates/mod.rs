@@ -12,6 +12,7 @@ mod count;
 mod min_max;
 mod reduce;
 mod reducers;
+mod top_values;
 mod value_lists;
 mod word_states;
 
@@ -20,7 +21,7 @@ use std::hash::{Hash, Hasher};
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
-use datafusion::arrow::array::{Array, ArrayRef, BooleanArray};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
 use datafusion::arrow::buffer::NullBuffer;
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
@@ -47,6 +48,7 @@ static AGGREGATES: LazyLock<Vec<Arc<AggregateUDF>>> = LazyLock::new(|| {
         Aggregate::create("product", reducers::Product),
         Aggregate::create("co_moment", reducers::CoMoment),
         Aggregate::create("collect", collect::Collect),
+        Aggregate::create("top_values", top_values::TopValues),
     ];
     aggregates.extend(ArgExtreme::VARIANTS.iter().map(|&(name, variant)| Aggregate::create(name, variant)));
     aggregates
@@ -175,6 +177,12 @@ fn iterate_runs(group_indices: &[usize]) -> impl Iterator<Item = Range<usize>> {
         start = run.end;
         Some(run)
     })
+}
+
+/// Copies gathered strings, which would otherwise keep every buffer of their sources alive.
+fn compact_strings(values: ArrayRef) -> ArrayRef {
+    let strings = values.as_string_view_opt().filter(|strings| !strings.data_buffers().is_empty());
+    strings.map_or_else(|| Arc::clone(&values), |strings| Arc::new(strings.gc()))
 }
 
 fn convert_to_scalars(arrays: &[ArrayRef]) -> Result<Vec<ScalarValue>> {

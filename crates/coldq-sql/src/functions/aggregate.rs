@@ -440,6 +440,18 @@ impl Composer<'_> {
 
     /// Returns the values of the `count` rows with the smallest or largest keys.
     fn select_top(&mut self, is_descending: bool, value: &Typed, key: &Typed, count: &Typed) -> Result<Typed> {
+        let constant_count = self.resolver.coerce_to_integer(count)?.require_constant("the count");
+        if let Ok(count @ ScalarValue::Int64(Some(1..))) = constant_count
+            && has_integer_key(&key.data_type)
+            && !self.call.is_distinct
+        {
+            let mut integer_key = key.apply("integer_key", [], BIGINT)?;
+            if is_descending {
+                integer_key = self.resolver.calculate_bits("bitwise_xor", &integer_key, &Typed::from_value(-1_i64))?;
+            }
+            let arguments = [value.clone(), integer_key, Typed::from_value(count)];
+            return self.reduce("top_values", &arguments, create_list_type(value.data_type.clone()));
+        }
         self.restrict_rows(value.expr.clone().is_not_null().and(key.expr.clone().is_not_null()));
         self.call.order_by = vec![SortKey { value: key.clone(), options: SortOptions::new(is_descending, false) }];
         self.resolver.slice(&self.collect("list", value, &[])?, &Typed::from_value(1), count)

@@ -2,7 +2,6 @@
 //! group at once finish with these kernels.
 
 use std::cmp::Ordering;
-use std::collections::HashMap;
 use std::convert::identity;
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,7 +15,7 @@ use datafusion::arrow::compute::{SortOptions, take};
 use datafusion::arrow::datatypes::{
     ArrowNativeTypeOp, ArrowPrimitiveType, DataType, Decimal128Type, Float32Type, Float64Type, Int32Type, Int64Type,
 };
-use datafusion::common::{Result, ScalarValue, exec_datafusion_err, internal_err};
+use datafusion::common::{HashMap, Result, ScalarValue, exec_datafusion_err, internal_err};
 
 use super::list::{build_lists, encode_rows, iterate_ranges};
 use super::{Arguments, Evaluate, canonicalize_nan, relabel_array};

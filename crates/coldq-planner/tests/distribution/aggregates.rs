@@ -1,0 +1,44 @@
+//! Aggregates that use the order of the files, and aggregates with shortcuts of their own.
+
+use anyhow::Result;
+use coldq_planner::PlanOptions;
+
+use crate::test_database::TestDatabase;
+use crate::ticks::{Layout, create_tick_database};
+
+const SEVEN_WORKERS: PlanOptions = PlanOptions { worker_count: Some(7), exchange_levels: None };
+
+#[tokio::test]
+async fn groups_with_a_clustered_time_key_need_no_exchange() -> Result<()> {
+    let grouping = "SELECT symbol, ts, count(*), median(id) FROM quotes GROUP BY symbol, ts";
+    for (layout, null_probability) in [(Layout::Sorted, 0.0), (Layout::Arrival, 0.0), (Layout::Arrival, 0.03)] {
+        let database = create_tick_database(layout, 3000, null_probability).await?;
+        let stages = database.plan_stages(grouping, SEVEN_WORKERS).await?.describe_stages()?;
+        assert_eq!(stages.contains("by hash"), null_probability > 0.0, "{layout:?}\n{stages}");
+        database.check_query(grouping).await?;
+        database.check_query("SELECT venue, count(*), count(DISTINCT ts) FROM quotes GROUP BY venue").await?;
+        database.check_query("SELECT DISTINCT second + 5, symbol % 3, day FROM quotes WHERE venue > 0").await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn shortcuts_equal_the_sorted_lists_of_all_values() -> Result<()> {
+    let mut database = TestDatabase::new();
+    database.add_random_table("large", 30_000, 1_000_000).await?;
+    let text = "substr(name, 1, 3 + value % 9) || repeat(chr(0), key % 2) || repeat(key::VARCHAR, value % 3)";
+    let pairs = [
+        ("max(key, 3)".to_owned(), "(list(key ORDER BY key DESC) FILTER (key IS NOT NULL))[:3]".to_owned()),
+        ("arg_min(name, -id, 40)".to_owned(), "(list(name ORDER BY -id) FILTER (name IS NOT NULL))[:40]".to_owned()),
+        (format!("min({text})"), format!("any_value({text} ORDER BY {text})")),
+        (format!("max({text})"), format!("any_value({text} ORDER BY {text} DESC)")),
+    ];
+    for (call, equivalent) in pairs {
+        for key in ["value % 50", "id // 2", "()"] {
+            let sql = format!("SELECT {call} AS a, {equivalent} AS b FROM large GROUP BY {key}");
+            let sql = format!("SELECT count(a) > 0, count(*) FILTER (a IS DISTINCT FROM b) FROM ({sql})");
+            assert_eq!(database.run_stages(&sql, SEVEN_WORKERS, 2).await?, ["true | 0"], "{sql}");
+        }
+    }
+    Ok(())
+}
