@@ -138,8 +138,11 @@ async fn buffer_states(
     let (mut buffer, mut compacted_bytes) = (create_buffer(), 0);
     while let Some(batch) = states.try_next().await? {
         buffer.push_batch(batch)?;
-        // The rest is for the table of one partition, or for the compacted states.
-        if budget.try_resize(buffer.get_memory_size() * 3 / 2) {
+        // The rest is for the compacted states, or for merging one partition. That copies its collected values three
+        // times, and one group may have nearly all of them.
+        let spare_bytes =
+            if merge.collects_values() { 2 * buffer.get_memory_size() } else { buffer.get_memory_size() / 2 };
+        if budget.try_resize(buffer.get_memory_size() + spare_bytes) {
             continue;
         }
         let sample = buffer.copy_first_partition()?;

@@ -21,6 +21,8 @@ use words::WordEncoder;
 
 /// [`KeyTable::into_keys`] needs a memory size of at most this, because a string view has a 32-bit offset.
 pub(crate) const MAX_DECODED_BYTES: usize = 1 << 30;
+/// Long columns are resolved in chunks, whose words stay in the cache.
+const CHUNK_ROW_COUNT: usize = 8192;
 /// One word is kept for the NULL bits, and one for the columns that do not fit.
 const MAX_SINGLE_WORD_COUNT: usize = MAX_WORD_COUNT - 2;
 /// Each field has a NULL bit.
@@ -130,6 +132,20 @@ impl KeyTable {
         key_ids: &mut Vec<usize>,
     ) -> Result<()> {
         let row_count = columns[0].len();
+        if row_count > 2 * CHUNK_ROW_COUNT {
+            let mut chunk_ids = Vec::new();
+            key_ids.clear();
+            key_ids.reserve(row_count);
+            for offset in (0..row_count).step_by(CHUNK_ROW_COUNT) {
+                let slice_column = |column: &ArrayRef| column.slice(offset, CHUNK_ROW_COUNT.min(row_count - offset));
+                self.resolve_keys::<SHOULD_INSERT>(
+                    &columns.iter().map(slice_column).collect::<Vec<_>>(),
+                    &mut chunk_ids,
+                )?;
+                key_ids.extend_from_slice(&chunk_ids);
+            }
+            return Ok(());
+        }
         if columns.iter().all(is_constant) {
             let first_row: Vec<_> = columns.iter().map(|column| column.slice(0, 1)).collect();
             self.resolve_keys::<SHOULD_INSERT>(&first_row, key_ids)?;
@@ -169,7 +185,7 @@ impl KeyTable {
         let word_count = self.words.len();
         self.words.push(Vec::new());
         self.has_null_bits = true;
-        for keys in std::mem::take(&mut self.word_table).into_words().chunks(word_count << 13) {
+        for keys in std::mem::take(&mut self.word_table).into_words().chunks(word_count * CHUNK_ROW_COUNT) {
             for (word_index, words) in self.words.iter_mut().enumerate() {
                 words.clear();
                 words.extend(keys.chunks(word_count).map(|key| key.get(word_index).unwrap_or(&0)));

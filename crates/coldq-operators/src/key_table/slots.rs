@@ -32,7 +32,10 @@ impl Slots {
     pub fn reserve_ids(&mut self, id_count: usize, get_hash: impl Fn(usize) -> u32) {
         let slots_per_id = if self.slots.len() < MAX_SPARSE_SLOT_COUNT { 4 } else { 2 };
         if id_count * slots_per_id > self.slots.len() {
-            self.resize_slots((4 * id_count).next_power_of_two(), &get_hash);
+            // An empty table knows its final size. One that grows is likely to grow further.
+            let max_slot_count =
+                if self.used_count == 0 { MAX_SPARSE_SLOT_COUNT.max(2 * id_count) } else { usize::MAX };
+            self.resize_slots((4 * id_count).min(max_slot_count).next_power_of_two(), &get_hash);
         }
     }
 
@@ -106,7 +109,8 @@ impl Slots {
     }
 }
 
-fn prefetch_value<T>(value: &T) {
+#[inline(always)]
+pub(super) fn prefetch_value<T>(value: &T) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: SSE is part of x86-64, and a prefetch has no effect on the program's state.
     unsafe {

@@ -1,14 +1,16 @@
 //! A hash table from keys of a few words to consecutive identifiers.
 
-use super::slots::Slots;
+use super::slots::{Slots, prefetch_value};
 
 /// The identifier of a key that was looked up and not found.
 pub(crate) const MISSING_KEY_ID: usize = usize::MAX;
 pub(super) const MAX_WORD_COUNT: usize = 8;
 /// Runs are searched in blocks of this many rows, without a branch for each row.
 const BLOCK_ROW_COUNT: usize = 16;
+/// Larger keys are prefetched.
+const MAX_CACHED_KEY_BYTES: usize = 1 << 20;
 const CACHE_ENTRY_COUNT: usize = 4096;
-const MAX_INITIAL_MISS_COUNT: usize = 256;
+const MAX_INITIAL_MISS_COUNT: usize = 96;
 const CACHE_RETRY_CALL_COUNT: u32 = 8;
 
 #[derive(Default)]
@@ -176,7 +178,7 @@ impl WordTable {
         cache.resize(CACHE_ENTRY_COUNT, 0);
         let entries: &mut [u32; CACHE_ENTRY_COUNT] = cache.first_chunk_mut().expect("the cache has this size");
         let (mut row_index, mut miss_count) = (0, 0);
-        while row_index < key_ids.len() && miss_count <= MAX_INITIAL_MISS_COUNT + row_index / 16 {
+        while row_index < key_ids.len() && miss_count <= MAX_INITIAL_MISS_COUNT + row_index / 32 {
             let keys = self.keys.as_chunks::<WORD_COUNT>().0;
             while let Some(key_id) = key_ids.get_mut(row_index) {
                 let key = rows.get_key(row_index);
@@ -207,6 +209,12 @@ impl WordTable {
         let (rows, keys) = (KeyRows::new(rows.0, key_ids.len()), self.keys.as_chunks::<WORD_COUNT>().0);
         self.slots.guess_ids((0..key_ids.len()).map(|row_index| hash_key(&rows.get_key(row_index))), key_ids);
         for start in (0..key_ids.len()).step_by(64) {
+            if size_of_val(keys) > MAX_CACHED_KEY_BYTES {
+                for key in key_ids.iter().skip(start + 64).take(64).map(|&key_id| &keys[key_id]) {
+                    prefetch_value(&key[0]);
+                    prefetch_value(&key[WORD_COUNT - 1]);
+                }
+            }
             let mut missed_bits = 0_u64;
             for row_index in (start..key_ids.len().min(start + 64)).rev() {
                 let is_hit = are_equal(&rows.get_key(row_index), &keys[key_ids[row_index]]);

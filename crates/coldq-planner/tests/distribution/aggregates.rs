@@ -10,9 +10,9 @@ const SEVEN_WORKERS: PlanOptions = PlanOptions { worker_count: Some(7), exchange
 
 #[tokio::test]
 async fn groups_with_a_clustered_time_key_need_no_exchange() -> Result<()> {
-    let grouping = "SELECT symbol, ts, count(*), median(id) FROM quotes GROUP BY symbol, ts";
+    let grouping = "SELECT symbol, ts, count(*), median(id) FROM quotes GROUP BY symbol, venue, ts";
     for (layout, null_probability) in [(Layout::Sorted, 0.0), (Layout::Arrival, 0.0), (Layout::Arrival, 0.03)] {
-        let database = create_tick_database(layout, 3000, null_probability).await?;
+        let database = create_tick_database(layout, 20_000, null_probability).await?;
         let stages = database.plan_stages(grouping, SEVEN_WORKERS).await?.describe_stages()?;
         assert_eq!(stages.contains("by hash"), null_probability > 0.0, "{layout:?}\n{stages}");
         database.check_query(grouping).await?;

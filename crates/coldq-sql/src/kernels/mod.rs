@@ -25,6 +25,7 @@ mod printf;
 mod quantile_runs;
 mod strftime;
 mod string;
+mod string_writer;
 mod timestamp;
 
 use std::collections::HashMap;

@@ -14,12 +14,11 @@ use md5::Digest;
 use regex::Regex;
 
 use super::arguments::{Row, RowResult};
+use super::string_writer::{MAX_BUFFER_BYTES, StringWriter};
 use super::{Arguments, Evaluate};
 
 /// `repeat`, `lpad` and `rpad` refuse to build a longer string.
 const MAX_GENERATED_LENGTH: i64 = 1 << 26;
-/// A view addresses its buffer with 32 bits.
-const MAX_BUFFER_BYTES: usize = 1 << 30;
 
 /// The kernels that read only the views of short strings, which is faster than finding the distinct ones.
 pub(super) const VIEW_KERNELS: &[&str] = &["length", "concat"];
@@ -338,17 +337,22 @@ fn concatenate_strings(arguments: &Arguments) -> Result<ArrayRef> {
 fn join_strings(arguments: &Arguments) -> Result<ArrayRef> {
     let arrays = arguments.get_arrays()?;
     let columns: Vec<&StringViewArray> = arrays.iter().map(|array| array.as_string_view()).collect();
-    let (mut builder, mut text) = (StringViewBuilder::with_capacity(arguments.row_count), String::new());
-    for (row, separator) in columns[0].iter().enumerate() {
-        text.clear();
-        let mut pending_separator = "";
-        for column in columns[1..].iter().filter(|column| column.is_valid(row)) {
-            text.extend([pending_separator, column.value(row)]);
-            pending_separator = separator.unwrap_or_default();
+    let columns: Vec<_> = columns.into_iter().map(|column| (column, &column.views()[..], column.nulls())).collect();
+    let ((separators, separator_views, nulls), mut writer) = (columns[0], StringWriter::new(arguments.row_count));
+    for (row, &separator_view) in separator_views.iter().enumerate() {
+        let mut needs_separator = false;
+        for &(column, views, _) in
+            columns[1..].iter().filter(|(_, _, nulls)| nulls.is_none_or(|nulls| nulls.is_valid(row)))
+        {
+            if needs_separator {
+                writer.append_view(separator_view, separators, row);
+            }
+            writer.append_view(views[row], column, row);
+            needs_separator = separator_view != 0;
         }
-        builder.append_option(separator.map(|_| &text));
+        writer.finish_string();
     }
-    Ok(Arc::new(builder.finish()))
+    Ok(Arc::new(writer.into_array(nulls.cloned())))
 }
 
 fn compile_regex(arguments: &Arguments) -> Result<Regex> {

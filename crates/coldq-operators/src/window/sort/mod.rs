@@ -76,7 +76,9 @@ impl PartitionSort {
         let mut partition_columns: Vec<SortColumn> = sort.expr().iter().map(get_column).collect::<Option<_>>()?;
         let key_count = sort.expr().iter().take_while(|key| keys.contains(&key.expr)).count();
         let has_key = |key: &Expression| sort.expr()[..key_count].iter().any(|other| other.expr == Arc::clone(key));
-        if sort.fetch().is_some() || !keys.iter().all(has_key) {
+        // One column is sorted faster without row indices.
+        let is_one_column = keys.is_empty() && sort.schema().fields().len() == 1;
+        if sort.fetch().is_some() || !keys.iter().all(has_key) || is_one_column {
             return None;
         }
         let (order_columns, schema) = (partition_columns.split_off(key_count), sort.schema());
