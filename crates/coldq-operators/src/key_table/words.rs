@@ -22,7 +22,9 @@ const INTERNED_TAG: u64 = 0xFF;
 const UNKNOWN_WORD: u64 = 0xFE;
 const NULL_STRING_WORD: u64 = 0xFD;
 /// Equal views of a batch are found through a direct-mapped cache with `2^VIEW_CACHE_BIT_COUNT` entries.
-const VIEW_CACHE_BIT_COUNT: u32 = 12;
+const VIEW_CACHE_BIT_COUNT: u32 = 9;
+/// The cache is abandoned once it has missed this often, and for half of the rows.
+const MAX_INITIAL_MISS_COUNT: usize = 64;
 
 pub(super) enum WordEncoder {
     /// Values of this many bytes.
@@ -169,35 +171,57 @@ fn create_interned_word(id: Option<usize>) -> u64 {
     id.map_or(UNKNOWN_WORD, |id| (id as u64) << 8 | INTERNED_TAG)
 }
 
-fn encode_strings(strings: &StringViewArray, interner: &mut BytesInterner, should_intern: bool, words: &mut Vec<u64>) {
-    // A view is a 32-bit length, followed by the bytes of a short string and zeros.
-    let views = &strings.views()[..];
-    let mut length_bits = 0;
-    let encode_short = |&view: &u128| {
-        length_bits |= view as u32;
-        ((view >> 32) as u64) << 8 | view as u64 & 0xFF
-    };
-    write_bits(views.iter().map(encode_short), 0, words);
-    if length_bits > MAX_SHORT_STRING_BYTES {
-        // Strings from a dictionary or a join have equal views, and then only the first is hashed. A NULL row has a
-        // valid view too, which is interned like any other.
-        let mut cached_rows = [u32::MAX; 1 << VIEW_CACHE_BIT_COUNT];
-        let (mut first_rows, mut repeats) = (Vec::with_capacity(views.len()), Vec::with_capacity(views.len()));
-        for (row_index, &view) in (0..).zip(views).filter(|&(_, &view)| view as u32 > MAX_SHORT_STRING_BYTES) {
-            let hash = ((view >> 64) as u64 ^ (view as u64).rotate_left(13)).wrapping_mul(0x9E37_79B9_7F4A_7C15);
-            let cached_row = &mut cached_rows[(hash >> (u64::BITS - VIEW_CACHE_BIT_COUNT)) as usize];
-            if views.get(*cached_row as usize) == Some(&view) {
-                repeats.push((row_index, *cached_row));
-            } else {
-                *cached_row = row_index;
-                first_rows.push(row_index as usize);
+/// A view is a 32-bit length, followed by the bytes of a short string and zeros.
+#[inline(always)]
+fn encode_short_string(view: u128) -> u64 {
+    ((view >> 32) as u64) << 8 | view as u64 & 0xFF
+}
+
+/// Writes the words of the leading rows while their views repeat, as do those from a dictionary or a join. Returns the
+/// number of those rows.
+fn encode_repeated_views(
+    strings: &StringViewArray,
+    interner: &mut BytesInterner,
+    should_intern: bool,
+    words: &mut [u64],
+) -> usize {
+    // The empty string has the view 0 and the word 0.
+    let (mut cache, mut miss_count) = ([(0, 0); 1 << VIEW_CACHE_BIT_COUNT], 0);
+    for (row_index, (&view, word)) in std::iter::zip(strings.views(), words).enumerate() {
+        let hash = ((view >> 64) as u64 ^ (view as u64).rotate_left(13)).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+        let entry = &mut cache[(hash >> (u64::BITS - VIEW_CACHE_BIT_COUNT)) as usize];
+        if entry.0 != view {
+            miss_count += 1;
+            if miss_count > MAX_INITIAL_MISS_COUNT + row_index / 2 {
+                return row_index;
+            }
+            *entry = (view, encode_short_string(view));
+            if view as u32 > MAX_SHORT_STRING_BYTES {
+                let value = [strings.value(row_index).as_bytes()];
+                entry.1 = create_interned_word(interner.resolve_values(&value, should_intern).next().flatten());
             }
         }
-        let values: Vec<_> = first_rows.iter().map(|&row_index| strings.value(row_index).as_bytes()).collect();
-        for (row_index, id) in std::iter::zip(first_rows, interner.resolve_values(&values, should_intern)) {
+        *word = entry.1;
+    }
+    strings.len()
+}
+
+fn encode_strings(strings: &StringViewArray, interner: &mut BytesInterner, should_intern: bool, words: &mut Vec<u64>) {
+    let (views, mut length_bits) = (&strings.views()[..], 0);
+    let encode_view = |&view: &u128| {
+        length_bits |= view as u32;
+        encode_short_string(view)
+    };
+    write_bits(views.iter().map(encode_view), 0, words);
+    if length_bits > MAX_SHORT_STRING_BYTES {
+        // A NULL row has a valid view too, which is interned like any other.
+        let other_rows = encode_repeated_views(strings, interner, should_intern, words)..views.len();
+        let long_rows: Vec<_> =
+            other_rows.filter(|&row_index| views[row_index] as u32 > MAX_SHORT_STRING_BYTES).collect();
+        let values: Vec<_> = long_rows.iter().map(|&row_index| strings.value(row_index).as_bytes()).collect();
+        for (row_index, id) in std::iter::zip(long_rows, interner.resolve_values(&values, should_intern)) {
             words[row_index] = create_interned_word(id);
         }
-        repeats.into_iter().for_each(|(row_index, first_row)| words[row_index as usize] = words[first_row as usize]);
     }
     if let Some(nulls) = strings.nulls().filter(|nulls| nulls.null_count() > 0) {
         (!nulls.inner()).set_indices().for_each(|row_index| words[row_index] = NULL_STRING_WORD);

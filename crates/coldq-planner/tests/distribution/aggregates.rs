@@ -2,9 +2,11 @@
 
 use anyhow::Result;
 use coldq_planner::PlanOptions;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
 use crate::test_database::TestDatabase;
-use crate::ticks::{Layout, create_tick_database};
+use crate::ticks::{Layout, TickTable};
 
 const SEVEN_WORKERS: PlanOptions = PlanOptions { worker_count: Some(7), exchange_levels: None };
 
@@ -12,12 +14,22 @@ const SEVEN_WORKERS: PlanOptions = PlanOptions { worker_count: Some(7), exchange
 async fn groups_with_a_clustered_time_key_need_no_exchange() -> Result<()> {
     let grouping = "SELECT symbol, ts, count(*), median(id) FROM quotes GROUP BY symbol, venue, ts";
     for (layout, null_probability) in [(Layout::Sorted, 0.0), (Layout::Arrival, 0.0), (Layout::Arrival, 0.03)] {
-        let database = create_tick_database(layout, 20_000, null_probability).await?;
-        let stages = database.plan_stages(grouping, SEVEN_WORKERS).await?.describe_stages()?;
+        let (mut database, mut random) = (TestDatabase::new(), StdRng::seed_from_u64(1));
+        let table = TickTable {
+            layout,
+            day_count: 3,
+            row_count: 12_000,
+            symbol_count: 40,
+            null_probability,
+            row_group_size: 1100,
+        };
+        table.add_to(&mut database, "quotes", &mut random).await?;
+        let two_workers = PlanOptions { worker_count: Some(2), ..SEVEN_WORKERS };
+        let stages = database.plan_stages(grouping, two_workers).await?.describe_stages()?;
         assert_eq!(stages.contains("by hash"), null_probability > 0.0, "{layout:?}\n{stages}");
         database.check_query(grouping).await?;
         database.check_query("SELECT venue, count(*), count(DISTINCT ts) FROM quotes GROUP BY venue").await?;
-        database.check_query("SELECT DISTINCT second + 5, symbol % 3, day FROM quotes WHERE venue > 0").await?;
+        database.check_query("SELECT DISTINCT second + 5, symbol < 'S010', day FROM quotes WHERE venue > 0").await?;
     }
     Ok(())
 }

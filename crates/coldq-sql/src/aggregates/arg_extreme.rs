@@ -134,12 +134,20 @@ impl Ranking {
         rows.map(|row| (keys[row], row)).reduce(select).map(|(_, row)| row)
     }
 
-    /// Like [`Self::find_best_row`], in passes that have no unpredictable branch.
+    /// Like [`Self::find_best_row`], but most rows are compared in blocks, without a branch.
     fn find_best_in_run(&self, run: Range<usize>, keys: &[i64], compare_ties: &DynComparator) -> usize {
-        let run_keys = keys[run.clone()].iter().copied();
-        let best_key = if self.variant.is_max { run_keys.max() } else { run_keys.min() }.expect("a run has a row");
-        let blocks = (run.start..).step_by(16).zip(keys[run].chunks(16)).filter(|(_, block)| block.contains(&best_key));
-        let rows = blocks.flat_map(|(start, block)| start..start + block.len()).filter(|&row| keys[row] == best_key);
+        // With inverted bits, the smallest key is the largest.
+        let mask = if self.variant.is_max { 0 } else { -1 };
+        let (blocks, _) = keys[run.clone()].as_chunks::<16>();
+        let (mut best_key, mut best_rows) = (i64::MIN, run.start..run.start);
+        for (start, block) in (run.start..).step_by(16).zip(blocks) {
+            let key = block.iter().fold(i64::MIN, |best_key, key| best_key.max(key ^ mask));
+            if key >= best_key {
+                best_rows = if key > best_key { start } else { best_rows.start }..start + 16;
+                best_key = key;
+            }
+        }
+        let rows = best_rows.filter(|&row| keys[row] == best_key ^ mask).chain(run.start + 16 * blocks.len()..run.end);
         self.find_best_row(rows, keys, compare_ties).expect("a row has the best key")
     }
 

@@ -264,7 +264,13 @@ impl<const IS_MAX: bool> Extremes<IS_MAX> {
         rows.visit_values(
             values,
             &mut self.0[..],
-            |words, group, value| words[group] = select(words[group], value),
+            // New extremes are rare, and a store for each row would delay the next row of its group.
+            |words, group, value| {
+                let word = convert(value);
+                if if IS_MAX { word > words[group] } else { word < words[group] } {
+                    words[group] = word;
+                }
+            },
             |words, group, values| words[group] = values.iter().copied().fold(words[group], select),
         );
     }
