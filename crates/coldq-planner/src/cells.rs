@@ -22,8 +22,12 @@ use crate::time_bounds::{list_split_bounds, shift_bounds, split_shift};
 
 /// What opening a split costs beyond its selected rows if its page index narrows them: the pages at both ends.
 const PAGE_OVERHEAD_ROW_COUNT: f64 = 50_000.0;
+/// Rows that several tasks read load the network of all tasks, which the estimate of one scan leaves out.
+const WASTED_TIME_WEIGHT: f64 = 3.0;
 /// The stages that sampled cells take beyond scanned cells.
 pub(crate) const SAMPLING_STAGE_COUNT: u32 = 3;
+/// What each further stage of cells adds to the work: samples, boundary rows and uneven sizes.
+const WORK_SHARE_PER_STAGE: f64 = 0.2;
 /// The share of the rows that the most frequent key is assumed to have, if keys repeat often.
 pub(crate) const HOT_KEY_SHARE: f64 = 0.1;
 const ROUTING_SECONDS_PER_ROW: f64 = 10.0 * EXPRESSION_SECONDS_PER_ROW;
@@ -103,15 +107,14 @@ impl CellScan {
             false => self.extents.row_counts[index],
         };
         let cells = tree.assign_extents(&self.extents, shifts)?;
-        let wasted_row_count =
+        let opened_row_count =
             cells.iter().map(|indices| indices.iter().map(count_wasted_rows).sum()).fold(0.0, f64::max);
+        let cell_row_count = self.get_row_count() / f64::from(tree.get_cell_count());
+        let wasted_row_count = opened_row_count - if self.has_page_pruning { 0.0 } else { cell_row_count };
         let wasted_seconds =
             estimate_scan_seconds(&self.source.scan) * wasted_row_count / self.get_row_count().max(1.0);
-        let cell_byte_count =
-            self.get_row_count() * estimate_row_bytes(&self.schema) / f64::from(tree.get_cell_count());
-        // Every task pays for its wasted time, so only half of the exchange's delay is counted.
-        Ok(wasted_seconds
-            <= estimate_transfer_seconds(cell_byte_count) + f64::from(stage_count) * STAGE_LATENCY_SECONDS / 2.0)
+        let transfer_seconds = estimate_transfer_seconds(cell_row_count * estimate_row_bytes(&self.schema));
+        Ok(WASTED_TIME_WEIGHT * wasted_seconds <= transfer_seconds + f64::from(stage_count) * STAGE_LATENCY_SECONDS)
     }
 
     /// Returns false if most cells would open most splits, because the files are in no useful order.
@@ -226,7 +229,8 @@ impl Distributor {
             if 100.0 * key_count <= row_count { HOT_KEY_SHARE.max(1.0 / key_count) } else { 1.0 / key_count };
         let largest_share = key_share + (1.0 - key_share) / f64::from(task_count);
         let stage_seconds = f64::from(stage_count) * self.width_policy.get_stage_latency_seconds();
-        task_count > 1 && seconds * largest_share > 1.3 * seconds / f64::from(task_count) + stage_seconds
+        let cell_seconds = (1.0 + WORK_SHARE_PER_STAGE * f64::from(stage_count)) * seconds / f64::from(task_count);
+        task_count > 1 && seconds * largest_share > cell_seconds + stage_seconds
     }
 
     /// Puts the rows of `plan` into their cells: in place, unless an exchange of `stage_count` stages is cheaper.

@@ -23,8 +23,8 @@ const RARE_OUTER_KEY_SHARE: f64 = 0.07;
 const MINIMUM_KEY_CUT_SHARE: f64 = 0.25;
 const BISECTION_STEP_COUNT: usize = 20;
 /// An extent that is sorted by key gets this many possible cuts for each cell that it fills.
-const KEYS_PER_CELL: f64 = 3.0;
-const MAX_INTERPOLATED_KEY_COUNT: u32 = 64;
+const KEYS_PER_CELL: f64 = 20.0;
+const MAX_INTERPOLATED_KEY_COUNT: u32 = 128;
 /// A cut by time through rows that are sorted by key makes both sides decode every page, not one.
 const DECODING_COST_FACTOR: f64 = 3.0;
 /// The two sides of a cut with more cells than this are divided by different threads.

@@ -11,10 +11,10 @@ use coldq_operators::cells::{CellColumns, CellTree, RouteToCells, ShiftRange, bu
 use datafusion::error::Result;
 use datafusion::physical_expr::PhysicalSortExpr;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
-use datafusion::physical_plan::WindowExpr;
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::union::UnionExec;
+use datafusion::physical_plan::{ExecutionPlan, WindowExpr};
 
 use self::across_cells::{CellInput, CellWindows};
 pub(crate) use self::top_rows::rewrite_rank_filters;
@@ -121,8 +121,11 @@ impl Distributor {
         let Some(scan) = CellScan::detect(child, &columns)? else { return Ok(None) };
         let tree = Arc::new(build_cell_tree(&[&scan.extents], task_count)?);
         let boundary_count = count_parts(windows, &tree);
+        // Bounds that all overlap say nothing about the distribution, and only times are likely to be nearly uniform.
+        let is_timestamp = scan.scan_columns.time.data_type(&source.scan.schema())?.is_temporal();
         // A filter such as `symbol = 'X'` can keep far more rows than estimated. If it keeps few, any plan is cheap.
         let is_suitable = boundary_count <= MAX_BOUNDARY_SHARE * scan.get_row_count()
+            && (is_timestamp || scan.is_clustered(&tree)?)
             && scan.is_cheaper_in_place(&tree, &[ShiftRange::NONE], SAMPLING_STAGE_COUNT)?
             && scan.select_rows_outside_cells()?.is_none();
         if !is_suitable {
