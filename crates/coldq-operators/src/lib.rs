@@ -24,6 +24,7 @@ mod time_encoding;
 mod time_index;
 mod top_k;
 mod value_sort;
+mod vectorized;
 pub mod window;
 
 use coldq_fragment::{NodeCodec, OperatorCodec};
@@ -34,6 +35,7 @@ use datafusion::error::Result;
 pub use crate::co_moment::CoMomentState;
 pub use crate::expressions::DistinctRows;
 pub use crate::specialize::{SPECIALIZER, specialize_node};
+pub use crate::vectorized::map_values;
 
 /// The codecs of the scan and of this crate's nodes.
 pub const NODE_CODECS: &[&dyn NodeCodec] = &[

@@ -4,6 +4,8 @@ use datafusion::arrow::array::{Array, ArrayRef, AsArray, MAX_INLINE_VIEW_LEN};
 use datafusion::arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use datafusion::arrow::datatypes::{ArrowNativeType, DECIMAL64_MAX_PRECISION, DataType, Decimal128Type};
 
+use crate::map_values;
+
 /// A bitmap with its ranks takes 1.5 bits for each value of the range: at most 24 bytes for each row, or 768 KiB.
 const MAX_RANGE_PER_ROW: u64 = 128;
 const MAX_SMALL_RANGE: u64 = 1 << 22;
@@ -66,7 +68,8 @@ impl RankedBitmap {
     /// Returns `None` unless the values are integers in a narrow range.
     pub fn try_new(column: &ArrayRef) -> Option<Self> {
         let values = has_exact_words(column.data_type()).then(|| read_valid_words(column))?;
-        let (minimum, maximum) = (*values.iter().min()?, *values.iter().max()?);
+        let widen_range = |(minimum, maximum): (i64, i64), &value: &i64| (minimum.min(value), maximum.max(value));
+        let (minimum, maximum) = values.iter().fold((*values.first()?, values[0]), widen_range);
         if maximum.abs_diff(minimum) > MAX_SMALL_RANGE.max(MAX_RANGE_PER_ROW * values.len() as u64) {
             return None;
         }
@@ -92,12 +95,12 @@ impl RankedBitmap {
 
     /// Returns the number of each row's value, or `u32::MAX` if it is absent. That of a NULL is arbitrary.
     pub fn find_ranks(&self, column: &ArrayRef) -> Vec<u32> {
-        let find_rank = |&value: &i64| {
+        let find_rank = |value: i64| {
             let (word_index, bits) = self.locate_value(value);
             let is_present = (bits >> 63) as u32;
-            (self.ranks[word_index] + bits.count_ones()).wrapping_sub(1) | is_present.wrapping_sub(1)
+            ((self.ranks[word_index] + bits.count_ones()).wrapping_sub(1) | is_present.wrapping_sub(1), true)
         };
-        read_words(column).iter().map(find_rank).collect()
+        map_values(&read_words(column), find_rank).0
     }
 
     pub fn test_rows(&self, column: &ArrayRef) -> BooleanBuffer {

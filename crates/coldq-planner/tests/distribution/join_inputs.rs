@@ -128,3 +128,15 @@ async fn an_aggregation_skips_the_groups_that_a_small_side_cannot_match() -> Res
     assert!(database.count_rows(&sql, WIDE_PLAN).await?.exchanged > 4000);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_materialized_table_reads_only_the_rows_that_its_readers_keep() -> Result<()> {
+    let mut database = TestDatabase::new();
+    database.add_random_table("sorted", 400_000, 1 << 40).await?;
+    let sql = "WITH t AS (SELECT id, sum(value) AS total, max(name) AS name FROM sorted GROUP BY id)
+               SELECT a.total, b.total FROM t a, t b WHERE a.id = 7 AND b.id BETWEEN 300000 AND 300009";
+    database.check_query(sql).await?;
+    let scanned_row_count = database.count_rows(sql, WIDE_PLAN).await?.scanned;
+    assert!(scanned_row_count < 100_000, "scanned_row_count={scanned_row_count}");
+    Ok(())
+}

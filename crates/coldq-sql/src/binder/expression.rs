@@ -297,6 +297,10 @@ impl Scope<'_, '_> {
                 *operator != BinaryOperator::PGRegexMatch,
                 resolver.call_function("regexp_matches", &operands)?,
             )),
+            BinaryOperator::PGRegexIMatch | BinaryOperator::PGRegexNotIMatch => Ok(negate_if(
+                *operator != BinaryOperator::PGRegexIMatch,
+                resolver.call_function("regexp_matches", &[left.clone(), right.clone(), Typed::from_text("i")])?,
+            )),
             BinaryOperator::PGLikeMatch | BinaryOperator::PGNotLikeMatch => {
                 Ok(negate_if(*operator != BinaryOperator::PGLikeMatch, resolver.match_like(left, right, None, false)?))
             }

@@ -96,6 +96,9 @@ const AGGREGATE_NAMES: &[&str] = &[
     "weighted_avg",
 ];
 
+/// Each bin is an aggregate of its own.
+const MAX_BIN_COUNT: i64 = 200;
+
 pub(crate) fn is_aggregate(name: &str) -> bool {
     AGGREGATE_NAMES.contains(&name)
 }
@@ -313,6 +316,7 @@ impl Composer<'_> {
             (_, [y, x]) if name == "corr" || name.starts_with("covar_") || name.starts_with("regr_") => {
                 self.compute_regression(name, &resolver.coerce_to_double(y)?, &resolver.coerce_to_double(x)?)
             }
+            ("histogram", [value, bounds]) => self.count_in_bins(value, bounds),
             (_, [value, parameters @ ..]) => self.collect(name, value, parameters),
             _ => Err(create_mismatch_error(name, arguments)),
         }
@@ -399,6 +403,51 @@ impl Composer<'_> {
                 }
             }
         }
+    }
+
+    /// Maps each upper bound to the number of values above the previous bound and up to it. Any larger values have the
+    /// largest value of the type as their bound.
+    fn count_in_bins(&mut self, value: &Typed, bounds: &Typed) -> Result<Typed> {
+        let resolver = self.resolver;
+        let last_bound = match &value.data_type {
+            DataType::Float32 => Some(f32::INFINITY.into()),
+            number if number.is_floating() || number.is_decimal() => Some(f64::INFINITY.into()),
+            integer => ScalarValue::max(integer).filter(|_| integer.is_integer()),
+        };
+        let last_bound =
+            Typed::from_value(last_bound.ok_or_else(|| create_mismatch_error("histogram", self.call.arguments))?);
+        let value = resolver.cast(value, &last_bound.data_type)?;
+        let bounds = resolver.cast(bounds, &create_list_type(value.data_type.clone()))?;
+        let bounds = resolver.call_function("list_sort", &[resolver.call_function("list_distinct", &[bounds])?])?;
+        let bin_count = resolver.call_function("len", std::slice::from_ref(&bounds))?;
+        let bin_count = resolver.require_integer(&bin_count, "the list of bounds of a histogram")?;
+        if bin_count > MAX_BIN_COUNT {
+            return plan_err!("a histogram has {bin_count} bounds; the limit is {MAX_BIN_COUNT}");
+        }
+        let (filter, total) = (self.call.filter.clone(), self.count(&value)?);
+        let (mut counts, mut previous_count) = (Vec::new(), Typed::from_value(0_i64));
+        for position in 1..=bin_count {
+            self.restrict_rows(
+                value.expr.clone().lt_eq(resolver.extract_element(&bounds, &Typed::from_value(position))?.expr),
+            );
+            let count = self.count(&value)?;
+            self.call.filter.clone_from(&filter);
+            counts.push(resolver.calculate(
+                &count,
+                Subtract,
+                &std::mem::replace(&mut previous_count, count.clone()),
+            )?);
+        }
+        let create_map = |bounds: Typed, counts: &[Typed]| {
+            let counts = resolver.cast(&resolver.create_list(counts)?, &create_list_type(DataType::UInt64))?;
+            resolver.call_function("map", &[bounds, counts])
+        };
+        let bounded = create_map(bounds.clone(), &counts)?;
+        counts.push(resolver.calculate(&total, Subtract, &previous_count)?);
+        let unbounded = create_map(resolver.call_function("list_append", &[bounds, last_bound])?, &counts)?;
+        let (has_larger_values, has_values) =
+            (total.expr.clone().gt(previous_count.expr), total.expr.gt(Typed::from_value(0_i64).expr));
+        resolver.create_case(vec![(has_larger_values, unbounded), (has_values, bounded)], None)
     }
 
     fn select_extreme(&mut self, variant: ArgExtreme, value: &Typed, key: &Typed) -> Result<Typed> {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use coldq_operators::DistinctRows;
+use coldq_operators::{DistinctRows, map_values};
 use datafusion::arrow::array::{
     Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, Int64Array, IntervalMonthDayNanoArray,
     ListArray, PrimitiveArray, Scalar, StringViewArray, make_array, new_null_array,
@@ -267,14 +267,14 @@ pub(super) fn map_if_all<I: ArrowPrimitiveType, O: ArrowPrimitiveType>(
     array: &PrimitiveArray<I>,
     operation: impl Fn(I::Native) -> (O::Native, bool),
 ) -> Option<PrimitiveArray<O>> {
-    let mut are_all_valid = true;
-    let apply = |&value| {
-        let (result, is_valid) = operation(value);
-        are_all_valid &= is_valid;
-        result
-    };
-    let results: Vec<O::Native> = array.values().iter().map(apply).collect();
+    let (results, are_all_valid) = map_values(array.values(), operation);
     are_all_valid.then(|| PrimitiveArray::new(results.into(), array.nulls().cloned()))
+}
+
+/// Like Arrow's `unary`, with the instructions of newer processors.
+pub(super) fn map_doubles(doubles: &Float64Array, operation: impl Fn(f64) -> f64) -> Float64Array {
+    let (results, _) = map_values(doubles.values(), |value| (operation(value), true));
+    Float64Array::new(results.into(), doubles.nulls().cloned())
 }
 
 /// Applies `operation` to the unscaled values of decimals. Returns `None` unless all of them fit 64 bits.

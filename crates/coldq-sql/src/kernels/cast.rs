@@ -13,7 +13,7 @@ use datafusion::arrow::datatypes::{
 };
 use datafusion::common::{Result, exec_err, not_impl_err};
 
-use super::arguments::{map_if_all, map_narrow_decimals};
+use super::arguments::{map_doubles, map_if_all, map_narrow_decimals};
 use super::calendar::{MICROSECONDS_PER_DAY, SECONDS_PER_DAY, Zone};
 use super::divisor::Divisor;
 use super::formatting::format_array;
@@ -110,7 +110,7 @@ impl Conversion {
             }
             (Float32 | Float64, _) if target.is_integer() => {
                 let doubles = cast(array, &DOUBLE)?;
-                let rounded = doubles.as_primitive::<Float64Type>().unary::<_, Float64Type>(f64::round_ties_even);
+                let rounded = map_doubles(doubles.as_primitive(), f64::round_ties_even);
                 match map_if_all(&rounded, |value| (value as i64, value.abs() < 9e18)) {
                     Some(integers) => narrow_integers(integers, target)?,
                     None => cast(&rounded, target)?,
@@ -222,16 +222,15 @@ fn narrow_integers(integers: PrimitiveArray<Int64Type>, target: &DataType) -> Re
 pub(super) fn convert_decimals_to_doubles(decimals: &Decimal128Array, scale: i8) -> Float64Array {
     let divisor = 10_i128.pow(scale as u32);
     let double_divisor = divisor as f64;
-    let mut is_exact = true;
-    let convert_exact = |&value: &i128| {
-        is_exact &= value.wrapping_add(MAX_EXACT_DOUBLE) as u128 <= 2 * MAX_EXACT_DOUBLE as u128;
-        value as i64 as f64
+    // An integer below 2^51 is converted by adding it to the bits of a double, which vectorizes without AVX-512.
+    const BIAS: f64 = (3_u64 << 51) as f64;
+    let convert_small = |value: i128| {
+        let (low, high) = (value as i64, (value >> 64) as i64);
+        let is_small = (high == low >> 63) & (low.wrapping_add(1 << 51) as u64 >> 52 == 0);
+        ((f64::from_bits(BIAS.to_bits().wrapping_add(low as u64)) - BIAS) / double_divisor, is_small)
     };
-    let mut values: Vec<f64> = decimals.values().iter().map(convert_exact).collect();
-    if is_exact {
-        // A separate pass, which the compiler vectorizes.
-        values.iter_mut().for_each(|value| *value /= double_divisor);
-        return Float64Array::new(values.into(), decimals.nulls().cloned());
+    if let Some(doubles) = map_if_all(decimals, convert_small) {
+        return doubles;
     }
     decimals.unary(|value| match value.unsigned_abs() <= MAX_EXACT_DOUBLE as u128 {
         true => value as f64 / double_divisor,

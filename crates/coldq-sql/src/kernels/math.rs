@@ -8,7 +8,7 @@ use datafusion::arrow::datatypes::{
 };
 use datafusion::common::{Result, ScalarValue, exec_datafusion_err, exec_err, internal_datafusion_err};
 
-use super::arguments::{map_if_all, map_narrow_decimals};
+use super::arguments::{map_doubles, map_if_all, map_narrow_decimals};
 use super::cast::{cast_array, divide_rounding};
 use super::divisor::Divisor;
 use super::{Arguments, Evaluate, canonicalize_nan, relabel_array};
@@ -115,9 +115,14 @@ fn divide_ties_even(value: i128, divisor: i128) -> i128 {
 fn round_to_nearest(round: impl Fn(f64) -> f64) -> impl Fn(f64, f64) -> f64 {
     move |value, factor| {
         let product = value * factor;
-        let (rounded, error) = (round(product), value.mul_add(factor, -product));
-        let is_false_tie = ((rounded - product).abs() == 0.5) & (error != 0.0) & (factor <= MAX_EXACT_POWER_OF_TEN);
-        if is_false_tie { (product + 0.5_f64.copysign(error)).copysign(value) } else { rounded }
+        let rounded = round(product);
+        if (rounded - product).abs() != 0.5 || factor > MAX_EXACT_POWER_OF_TEN {
+            return rounded;
+        }
+        match value.mul_add(factor, -product) {
+            0.0 => rounded,
+            error => (product + 0.5_f64.copysign(error)).copysign(value),
+        }
     }
 }
 
@@ -134,9 +139,9 @@ fn round_numbers(
         let keep_finite = |result: f64, default| if result.is_finite() { result } else { default };
         let doubles = cast_array(&values, &DOUBLE)?.as_primitive::<Float64Type>().clone();
         let rounded: Float64Array = match digit_count {
-            0 => doubles.unary(|value| round_product(value, 1.0)),
-            1.. => doubles.unary(|value| keep_finite(round_product(value, factor) / factor, value)),
-            _ => doubles.unary(|value| keep_finite(round_product(value / factor, 1.0) * factor, 0.0)),
+            0 => map_doubles(&doubles, |value| round_product(value, 1.0)),
+            1.. => map_doubles(&doubles, |value| keep_finite(round_product(value, factor) / factor, value)),
+            _ => map_doubles(&doubles, |value| keep_finite(round_product(value / factor, 1.0) * factor, 0.0)),
         };
         return cast_array(&(Arc::new(rounded) as ArrayRef), arguments.return_type);
     };

@@ -1,7 +1,7 @@
 //! Orders inner joins greedily: it always joins the two connected inputs whose result is estimated to be smallest.
 //!
-//! Keys that are equated with each other form a class. All keys of a class are assumed to draw from the smallest
-//! domain among them, which exposes a many-to-many join of two large tables on a key of a small one.
+//! Keys that are equated with each other form a class. All keys of a class are assumed to draw from the values in the
+//! smallest of their tables, which exposes a many-to-many join of two large tables on a key of a small one.
 
 use std::sync::Arc;
 
@@ -171,8 +171,10 @@ impl JoinGraph {
             members.extend(
                 classes.extract_if(.., |class| keys.iter().any(|key| class.contains(key))).flat_map(|class| class.keys),
             );
-            let domain_size =
-                members.iter().map(|(input, key)| estimates[*input].get_domain_size(key)).fold(f64::MAX, f64::min);
+            let get_table_size = |(input, _): &&(usize, Expr)| estimates[*input].unfiltered_row_count;
+            let smallest =
+                members.iter().min_by(|first, second| get_table_size(first).total_cmp(&get_table_size(second)));
+            let domain_size = smallest.map_or(1.0, |(input, key)| estimates[*input].get_domain_size(key));
             classes.push(KeyClass { keys: members, domain_size });
         }
         classes

@@ -8,6 +8,7 @@ mod group_keys;
 mod join_order;
 mod key_reduction;
 mod local_time_bounds;
+mod materialized_tables;
 mod requirements;
 mod row_estimate;
 
@@ -41,6 +42,7 @@ use group_keys::KeepGroupKeys;
 use join_order::order_joins;
 use key_reduction::reduce_aggregation_inputs;
 use local_time_bounds::AddLocalTimeBounds;
+use materialized_tables::{filter_bodies, prune_bodies};
 use requirements::SatisfyRequirements;
 
 pub(crate) async fn create_physical_plan(plan: LogicalPlan, session: &SessionState) -> Result<Arc<dyn ExecutionPlan>> {
@@ -62,12 +64,13 @@ pub(crate) async fn create_physical_plan(plan: LogicalPlan, session: &SessionSta
         Arc::new(OptimizeProjections::new()),
         Arc::new(CommonSubexprEliminate::new()),
     ];
-    let plan = Optimizer::with_rules(filter_rules).optimize(plan, session, |_, _| {})?;
-    let plan = Optimizer::with_rules(column_rules).optimize(
-        order_joins(reduce_aggregation_inputs(plan)?)?,
-        session,
-        |_, _| {},
-    )?;
+    let (filter_optimizer, column_optimizer) =
+        (Optimizer::with_rules(filter_rules), Optimizer::with_rules(column_rules));
+    let push_down_filters = |plan| filter_optimizer.optimize(plan, session, |_, _| {});
+    let prune_columns = |plan| column_optimizer.optimize(plan, session, |_, _| {});
+    let plan = filter_bodies(push_down_filters(plan)?, push_down_filters)?;
+    let plan = order_joins(reduce_aggregation_inputs(plan)?)?;
+    let plan = prune_bodies(prune_columns(plan)?, prune_columns)?;
     let planner = DefaultPhysicalPlanner::with_extension_planners(vec![Arc::new(AsofJoinPlanner)]);
     planner.create_physical_plan(&lower_asof_joins(plan)?, session).await
 }

@@ -88,6 +88,8 @@ impl Dialect for AnalystDialect {
             | Token::CaretAt
             | Token::Tilde
             | Token::ExclamationMarkTilde
+            | Token::TildeAsterisk
+            | Token::ExclamationMarkTildeAsterisk
             | Token::DoubleTilde
             | Token::ExclamationMarkDoubleTilde => OTHER_OPERATOR_PRECEDENCE,
             Token::Colon => self.prec_unknown(),

@@ -1,0 +1,31 @@
+//! A loop that is compiled a second time for processors with AVX2, which also round and count bits in one instruction.
+
+/// Applies `operation` to each value. Also returns whether the flags that it gave are all true.
+pub fn map_values<I: Copy, O>(values: &[I], operation: impl Fn(I) -> (O, bool)) -> (Vec<O>, bool) {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("bmi2") && is_x86_feature_detected!("fma") {
+        // SAFETY: the processor has these features, and each one that they imply.
+        return unsafe { run_loop_with_avx2(values, operation) };
+    }
+    run_loop(values, operation)
+}
+
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2,bmi2,fma,popcnt")]
+fn run_loop_with_avx2<I: Copy, O>(values: &[I], operation: impl Fn(I) -> (O, bool)) -> (Vec<O>, bool) {
+    run_loop(values, operation)
+}
+
+/// `collect` would not be inlined, and so would not get the features of its caller.
+#[inline(always)]
+fn run_loop<I: Copy, O>(values: &[I], operation: impl Fn(I) -> (O, bool)) -> (Vec<O>, bool) {
+    let (mut results, mut are_all_true) = (Vec::with_capacity(values.len()), true);
+    for (slot, &value) in results.spare_capacity_mut().iter_mut().zip(values) {
+        let (result, flag) = operation(value);
+        slot.write(result);
+        are_all_true &= flag;
+    }
+    // SAFETY: the loop has written one result for each value.
+    unsafe { results.set_len(values.len()) };
+    (results, are_all_true)
+}
