@@ -23,7 +23,7 @@ TIME_ZONES = ("UTC",) * 18 + ("America/New_York", "Asia/Kolkata")
 WORKER_COUNT_WEIGHTS = {None: 4, 1: 8, 2: 28, 3: 28, 4: 16, 5: 8, 8: 6, 13: 1.5, 27: 0.5}
 # A query that was launched has an ID. A panic or an internal error is no refusal either.
 FAILURE_PATTERN = re.compile(r"query [0-9a-f]{24}|panicked|[Ii]nternal error|exited with code (?!1:)")
-UNDERFLOW_PATTERN = re.compile(r"overflow in (\d+) - (\d+) of type U")
+NARROW_OVERFLOW_PATTERN = re.compile(r"overflow in .* of type (U[A-Z]+|TINYINT)")
 
 # Skips lines of one stage, up to the next join or window.
 SAME_STAGE = r".*\n(?:(?!.*(?:Join|Window|Stage)).*\n)*? *"
@@ -137,7 +137,7 @@ class RandomDataset:
         except CommandError as error:
             if "overflow" in str(error) and self.reference.run_unoptimized_query(case.sql) is None:
                 return Outcome(case, "optimizer_dependent", str(error))
-            if self._is_right_without_underflow(case, str(error)):
+            if self._is_right_with_wide_types(case, str(error)):
                 return Outcome(case, "evaluation_order", str(error))
             is_refusal = FAILURE_PATTERN.search(str(error)) is None
             return Outcome(case, "refused" if is_refusal else "failed", str(error))
@@ -153,17 +153,16 @@ class RandomDataset:
             return Outcome(case, "optimizer_dependent", str(difference))
         return Outcome(case, "equal", row_count=len(expected))
 
-    def _is_right_without_underflow(self, case: Case, message: str) -> bool:
-        """SQL does not fix the rows for which a condition is evaluated, so only one engine may see an unsigned
-        difference that is negative. Both must then agree on the query with signed types."""
-        underflow = UNDERFLOW_PATTERN.search(message)
-        signed_sql = re.sub(r"\bt\d+\.account\b", r"CAST(\g<0> AS BIGINT)", case.sql.replace("UTINYINT", "SMALLINT"))
-        if underflow is None or int(underflow[1]) >= int(underflow[2]):
+    def _is_right_with_wide_types(self, case: Case, message: str) -> bool:
+        """SQL does not fix the rows for which a condition is evaluated, so only one engine may see a narrow or unsigned
+        integer overflow. Both must then agree on the query with wide, signed types."""
+        if NARROW_OVERFLOW_PATTERN.search(message) is None:
             return False
+        wide_sql = re.sub(r"\bt\d+\.account\b", r"CAST(\g<0> AS BIGINT)", re.sub(r"\bU?TINYINT\b", "BIGINT", case.sql))
         try:
-            expected = self.reference.run_query(signed_sql)
-            actual = self.cloud.run_query(signed_sql, *case.options, "--time-zone", case.time_zone).table
-            assert_tables_equal(actual, expected, find_ordered_columns(signed_sql, expected.column_names))
+            expected = self.reference.run_query(wide_sql)
+            actual = self.cloud.run_query(wide_sql, *case.options, "--time-zone", case.time_zone).table
+            assert_tables_equal(actual, expected, find_ordered_columns(wide_sql, expected.column_names))
         except (AssertionError, CommandError, duckdb.Error):
             return False
         return True

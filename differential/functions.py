@@ -48,6 +48,7 @@ def draw_aggregate(generator: ExpressionGenerator, scope: Relation, is_window: b
         text = generator.draw_value(scope, ("string",))
         text_ordering = generator.draw_ordering([text] if distinct else [value, text])
         calls[Value(f"string_agg({distinct}{text.sql}, ',' ORDER BY {text_ordering})", "list")] = 1
+        calls[Value(f"{random.choice(('min', 'max'))}({first}, {random.choice((1, 3))})", "list")] = 0.5
         calls[Value(f"list({first} ORDER BY {ordering}, {first})", "list")] = 0.5
     if generator.is_plain and is_window:
         calls = {call: weight for call, weight in calls.items() if weight >= 2 and "arg_" not in call.sql}

@@ -10,7 +10,7 @@ use coldq_fragment::{
 };
 use datafusion::arrow::array::{RecordBatch, UInt32Array};
 use datafusion::arrow::compute::take_record_batch;
-use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{exec_err, internal_err, resources_err};
 use datafusion::error::Result;
@@ -45,7 +45,7 @@ impl Operator for RecursiveUnion {
     fn get_schema(&self, children: &[Plan]) -> Result<SchemaRef> {
         let fields = children[1].schema().fields().clone();
         let fields: Vec<_> = fields.iter().map(|field| field.as_ref().clone().with_nullable(true)).collect();
-        Ok(Arc::new(datafusion::arrow::datatypes::Schema::new(fields)))
+        Ok(Arc::new(Schema::new(fields)))
     }
 
     fn describe_parameters(&self) -> String {
@@ -170,7 +170,13 @@ impl Recursion {
             let Some(RecursionInput { index, schema }) = RecursionInput::find_in(&node).cloned() else {
                 return Ok(Transformed::no(node));
             };
-            let batches = self.replay_input(index).map(move |batch| relabel_batch(batch?, &schema));
+            // The recursive term may read only some columns of the previous iteration.
+            let find_column = |(position, field): (usize, &FieldRef)| match index {
+                0 => self.schema.index_of(field.name()),
+                _ => Ok(position),
+            };
+            let columns = schema.fields().iter().enumerate().map(find_column).collect::<Result<Vec<_>, _>>()?;
+            let batches = self.replay_input(index).map(move |batch| relabel_batch(batch?.project(&columns)?, &schema));
             StreamSource::create_plan(batches.boxed(), node.schema()).map(Transformed::yes)
         };
         let plan = reset_plan_states(Arc::clone(&self.recursive_term).transform_up(bind_input)?.data)?;

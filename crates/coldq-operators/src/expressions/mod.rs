@@ -55,8 +55,8 @@ fn evaluate_like(expression: &Expression, batch: &RecordBatch) -> Result<ArrayRe
     let like_on_texts = Arc::clone(expression).with_new_children(children)?;
     let match_texts = |texts| evaluate_to_array(&like_on_texts, &RecordBatch::try_from_iter([("text", texts)])?);
     let texts = evaluate_to_array(like.expr(), batch)?;
-    match DistinctRows::find_strings(&texts) {
-        Some(rows) => rows.map_groups(&texts, match_texts),
+    match DistinctRows::find_in_columns([&texts]) {
+        Some(rows) => rows.expand_results(&match_texts(rows.select_groups(&texts)?)?),
         None => match_texts(texts),
     }
 }

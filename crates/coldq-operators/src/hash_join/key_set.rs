@@ -47,6 +47,14 @@ fn read_words(column: &ArrayRef) -> ScalarBuffer<i64> {
     }
 }
 
+fn test_words(column: &ArrayRef, test: impl Fn(i64) -> bool) -> BooleanBuffer {
+    let (mut flags, _) = map_values(&read_words(column), |word| (u8::from(test(word)), true));
+    flags.resize(flags.len().next_multiple_of(8), 0);
+    // The product gathers the lowest bit of each byte in its highest byte.
+    let pack_flags = |&flags: &[u8; 8]| (u64::from_le_bytes(flags).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8;
+    BooleanBuffer::new(flags.as_chunks().0.iter().map(pack_flags).collect::<Vec<_>>().into(), 0, column.len())
+}
+
 fn read_valid_words(column: &ArrayRef) -> ScalarBuffer<i64> {
     let words = read_words(column);
     match column.nulls() {
@@ -104,8 +112,7 @@ impl RankedBitmap {
     }
 
     pub fn test_rows(&self, column: &ArrayRef) -> BooleanBuffer {
-        let values = read_words(column);
-        BooleanBuffer::collect_bool(values.len(), |index| self.locate_value(values[index]).1 >> 63 == 1)
+        test_words(column, |value| self.locate_value(value).1 >> 63 == 1)
     }
 }
 
@@ -134,9 +141,8 @@ impl BloomFilter {
 
     /// Returns true for each row whose value is in the set, and for a few others.
     pub fn test_rows(&self, column: &ArrayRef) -> BooleanBuffer {
-        let values = read_words(column);
-        BooleanBuffer::collect_bool(values.len(), |index| {
-            let (word_index, mask) = self.locate_value(values[index]);
+        test_words(column, |value| {
+            let (word_index, mask) = self.locate_value(value);
             self.words[word_index] & mask == mask
         })
     }

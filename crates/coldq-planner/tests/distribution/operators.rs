@@ -202,6 +202,7 @@ async fn a_recursive_table_iterates_over_distributed_inputs() -> Result<()> {
              SELECT id, 0 FROM medium WHERE value < 100
              UNION ALL SELECT min(key), max(depth) + 1 FROM t JOIN large USING (id) WHERE depth < 4 GROUP BY name)
          SELECT a.depth, count(*) FROM t a JOIN t b USING (id) GROUP BY 1",
+        "WITH RECURSIVE t AS (SELECT id, name, key FROM small UNION ALL SELECT id + 9, 'x', key FROM t WHERE id < 30) FROM t",
         "WITH RECURSIVE t(id) AS (SELECT id FROM empty UNION ALL SELECT id + 1 FROM t) FROM t",
     ])
     .await

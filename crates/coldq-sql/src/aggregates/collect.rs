@@ -16,7 +16,7 @@ use datafusion::logical_expr::{Accumulator, ColumnarValue, EmitTo, GroupsAccumul
 use super::value_lists::ValueLists;
 use super::{Definition, get_constant};
 use crate::kernels::evaluate_kernel;
-use crate::kernels::list::{deduplicate_elements, sort_elements};
+use crate::kernels::list::{deduplicate_elements, select_first_elements, sort_elements};
 use crate::types::create_list_type;
 
 /// Lists are finished in pieces that fit the cache.
@@ -89,7 +89,23 @@ impl Finish {
         }
     }
 
-    fn apply(&self, mut lists: ArrayRef) -> Result<ArrayRef> {
+    /// Drops the values of partial lists that cannot affect the result: repetitions, and those past a top-n.
+    fn shrink_lists(&self, lists: ArrayRef) -> Result<ArrayRef> {
+        let (partial_lists, values) = (lists.as_list::<i32>(), lists.as_list::<i32>().values());
+        match (self.kernel_name.as_str(), &self.parameters[..]) {
+            _ if self.is_distinct => deduplicate_elements(partial_lists, values),
+            ("list_slice", &[_, ScalarValue::Int64(Some(count))]) if self.is_keyed => select_first_elements(
+                partial_lists,
+                values.as_struct().column(1),
+                SortOptions::default(),
+                count as usize,
+            ),
+            _ => Ok(lists),
+        }
+    }
+
+    fn apply(&self, lists: ArrayRef) -> Result<ArrayRef> {
+        let mut lists = if self.is_keyed { self.shrink_lists(lists)? } else { lists };
         if self.is_keyed {
             let pairs = lists.as_list::<i32>();
             let (values, keys) = (pairs.values().as_struct().column(0), pairs.values().as_struct().column(1));
@@ -143,7 +159,7 @@ impl<A: GroupedLists + ?Sized> GroupsAccumulator for Collection<Box<A>> {
     }
 
     fn state(&mut self, emit_to: EmitTo) -> Result<Vec<ArrayRef>> {
-        self.lists.state(emit_to)
+        self.lists.state(emit_to)?.into_iter().map(|lists| self.finish.shrink_lists(lists)).collect()
     }
 
     fn evaluate(&mut self, emit_to: EmitTo) -> Result<ArrayRef> {

@@ -1,7 +1,7 @@
 //! `USING SAMPLE`, and limits whose row count depends on the data.
 
 use datafusion::common::{Result, not_impl_err, plan_err};
-use datafusion::logical_expr::Operator;
+use datafusion::logical_expr::{LogicalPlan, Operator};
 use datafusion::sql::sqlparser::ast;
 
 use super::function_call::find_marked_arguments;
@@ -10,17 +10,20 @@ use super::{Binder, Relation, plan};
 use crate::functions::Typed;
 use crate::functions::aggregate::SortKey;
 use crate::parser::{PERCENT_MARKER, SAMPLE_MARKER, parse_expression};
-use crate::types::DOUBLE;
+use crate::types::{DOUBLE, VARCHAR};
 
 impl Binder<'_> {
     /// Applies the call that the parser has made from `USING SAMPLE`.
     pub(super) fn sample_relation(&mut self, mut relation: Relation, call: &ast::Expr) -> Result<Relation> {
-        let Some(&[size, method]) = find_marked_arguments(call, SAMPLE_MARKER).as_deref() else {
+        let Some(&[size, method, seed]) = find_marked_arguments(call, SAMPLE_MARKER).as_deref() else {
             return not_impl_err!("SORT BY");
         };
         let mut scope = Scope::new(self, Vec::new());
         let method = scope.bind_expr(method)?.require_text("the sampling method")?.to_lowercase();
-        let random = scope.resolver.call_function("random", &[])?;
+        let random = match scope.bind_expr(seed)? {
+            seed if seed.is_null_literal() => scope.resolver.call_function("random", &[])?,
+            seed => scope.draw_from_row(&relation, seed)?,
+        };
         let fraction = scope.bind_fraction(size)?;
         let mut definitions = Vec::new();
         let random = self.define_column(&random, "random", &mut definitions);
@@ -66,6 +69,30 @@ impl Binder<'_> {
 }
 
 impl Scope<'_, '_> {
+    /// Returns a fraction that depends only on `seed` and the row's values, and so is the same in every run.
+    fn draw_from_row(&mut self, relation: &Relation, seed: Typed) -> Result<Typed> {
+        // Equal rows are sampled together. A table has few, but a subquery of one column may have little else.
+        let is_table = match &relation.plan {
+            LogicalPlan::Projection(projection) => {
+                matches!(*projection.input, LogicalPlan::TableScan(_))
+                    && projection.expr.starts_with(&plan::list_columns(&projection.input))
+            }
+            other => matches!(other, LogicalPlan::TableScan(_)),
+        };
+        if !is_table {
+            return not_impl_err!("a sample with a seed of a join or subquery; sample one table with TABLESAMPLE");
+        }
+        let hash_value = |value: &Typed| {
+            self.resolver
+                .call_function("hash", std::slice::from_ref(value))
+                .or_else(|_| self.resolver.cast(value, &VARCHAR))
+        };
+        let values = relation.columns.iter().map(|column| hash_value(&column.value));
+        let row_hash =
+            self.resolver.call_function("hash", &[Ok(seed)].into_iter().chain(values).collect::<Result<Vec<_>>>()?)?;
+        self.bind_with_parameters(&parse_expression("(hash(h) >> 11) / 2 ^ 53")?, ["h"].into_iter(), &[row_hash])
+    }
+
     /// `row_count` is an SQL expression that reads `size`.
     fn limit_by_position(
         mut self,

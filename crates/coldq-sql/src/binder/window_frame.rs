@@ -8,6 +8,7 @@ use datafusion::sql::sqlparser::ast;
 use super::scope::Scope;
 use crate::functions::Typed;
 use crate::functions::aggregate::SortKey;
+use crate::parser::parse_expression;
 use crate::types::{BIGINT, DATE, INTERVAL, TIMESTAMP, UTC, format_type, get_ticks_per_second, is_zoned};
 
 impl Scope<'_, '_> {
@@ -30,7 +31,14 @@ impl Scope<'_, '_> {
         }))?;
         let offsets = match (frame.units, &mut *order_by) {
             _ if offsets.is_empty() => offsets,
-            (ast::WindowFrameUnits::Range, [key]) => self.align_range_offsets(&mut key.value, &offsets)?,
+            (ast::WindowFrameUnits::Range, [key]) => {
+                let bounds = bounds.iter().filter(|bound| matches!(bound, Preceding(Some(_)) | Following(Some(_))));
+                for (bound, offset) in bounds.zip(&offsets) {
+                    let is_backward = matches!(bound, Preceding(_)) != key.options.descending;
+                    key.value = self.check_month_offset(&key.value, offset, is_backward)?;
+                }
+                self.align_range_offsets(&mut key.value, &offsets)?
+            }
             (ast::WindowFrameUnits::Range, _) => {
                 return plan_err!("a RANGE frame with an offset needs exactly one ORDER BY key");
             }
@@ -69,6 +77,24 @@ impl Scope<'_, '_> {
             }
             _ => Ok(WindowFrame::new_bounds(frame.units.into(), start, end)),
         }
+    }
+
+    /// Returns `key`, made to fail where its frame would be wrong. One month before July 30 at 20:00 is later than one
+    /// month before July 31 at 18:00, but DataFusion's search for a bound only moves forward.
+    fn check_month_offset(&mut self, key: &Typed, offset: &Typed, is_backward: bool) -> Result<Typed> {
+        const CHECK: &str = "if(k::TIMESTAMP <> k::DATE AND k::DATE + i IN (k::DATE - 1 + i, k::DATE + 1 + i), \
+            error('a RANGE offset in months is not supported for a time of day near the end of a month; \
+            order by a date, or give the offset in days'), k)";
+        if !matches!(key.data_type, DataType::Timestamp(..)) {
+            return Ok(key.clone());
+        }
+        let offset = self.resolver.cast(offset, &INTERVAL)?;
+        if !matches!(offset.expr.as_literal(), Some(ScalarValue::IntervalMonthDayNano(Some(length))) if length.months != 0)
+        {
+            return Ok(key.clone());
+        }
+        let shift = if is_backward { self.resolver.negate(&offset)? } else { offset };
+        self.bind_with_parameters(&parse_expression(CHECK)?, ["k", "i"].into_iter(), &[key.clone(), shift])
     }
 
     /// Gives the key and the offsets of a `RANGE` frame types that DataFusion can add.

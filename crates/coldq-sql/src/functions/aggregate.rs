@@ -206,6 +206,10 @@ impl Resolver {
             ("list" | "array_agg", [], _) => {
                 describe("identity", element_type, vec![], create_list_type(element_type.clone()))
             }
+            ("#head", [count], _) => {
+                let bounds = vec![Typed::from_value(1_i64), count.clone()];
+                describe("list_slice", element_type, bounds, create_list_type(element_type.clone()))
+            }
             ("string_agg" | "group_concat" | "listagg", [] | [_], _) => {
                 let separator = parameters.first().map(|separator| separator.require_text("the separator"));
                 let separator = Typed::from_text(separator.transpose()?.unwrap_or_else(|| ",".to_owned()));
@@ -503,7 +507,10 @@ impl Composer<'_> {
         }
         self.restrict_rows(value.expr.clone().is_not_null().and(key.expr.clone().is_not_null()));
         self.call.order_by = vec![SortKey { value: key.clone(), options: SortOptions::new(is_descending, false) }];
-        self.resolver.slice(&self.collect("list", value, &[])?, &Typed::from_value(1), count)
+        match self.resolver.require_integer(count, &format!("the count in {}", self.call.name))? {
+            count @ 1.. => self.collect("#head", value, &[Typed::from_value(count)]),
+            count => plan_err!("the count in {} must be positive, but is {count}", self.call.name),
+        }
     }
 
     fn collect(&mut self, name: &str, value: &Typed, parameters: &[Typed]) -> Result<Typed> {
@@ -527,8 +534,8 @@ impl Composer<'_> {
         if is_quantile && element.data_type.is_decimal() && has_integer_key(&element.data_type) {
             element = element.apply("integer_key", [], BIGINT)?;
         }
-        let is_keyed =
-            matches!(statistic.kernel, "identity" | "list_join" | "list_mode") && !self.get_order().is_empty();
+        let is_keyed = matches!(statistic.kernel, "identity" | "list_join" | "list_mode" | "list_slice")
+            && !self.get_order().is_empty();
         if is_keyed {
             let key = resolver.encode_sort_keys(self.get_order())?;
             element = resolver.create_struct(vec![("value".to_owned(), element), ("key".to_owned(), key)])?;

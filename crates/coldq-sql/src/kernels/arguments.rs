@@ -96,23 +96,22 @@ impl<'a> Arguments<'a> {
         self.values[index].to_array(1)
     }
 
-    /// Returns the index and the values of the one argument that is not a constant.
-    pub fn find_only_array(&self) -> Option<(usize, &'a ArrayRef)> {
-        let arrays = self.values.iter().enumerate().filter_map(|(index, value)| match value {
-            ColumnarValue::Array(array) => Some((index, array)),
+    pub fn find_distinct_rows(&self) -> Option<DistinctRows> {
+        DistinctRows::find_in_columns(self.values.iter().filter_map(|value| match value {
+            ColumnarValue::Array(array) => Some(array),
             ColumnarValue::Scalar(_) => None,
-        });
-        arrays.exactly_one().ok()
+        }))
     }
 
-    /// Calls `evaluate` with one row for each group of `rows`, or else with all. Only argument `index` may be an array.
-    pub fn map_distinct(&self, index: usize, rows: Option<DistinctRows>, evaluate: Evaluate) -> Result<ArrayRef> {
+    /// Calls `evaluate` with one row for each group of `rows`, or else with all.
+    pub fn map_distinct(&self, rows: Option<DistinctRows>, evaluate: Evaluate) -> Result<ArrayRef> {
         let Some(rows) = rows else { return evaluate(self) };
-        rows.map_groups(&self.get_array(index)?, |column| {
-            let (mut values, row_count) = (self.values.to_vec(), column.len());
-            values[index] = ColumnarValue::Array(column);
-            evaluate(&Arguments::new(&values, row_count, self.return_type))
-        })
+        let select_groups = |value: &ColumnarValue| match value {
+            ColumnarValue::Array(array) => rows.select_groups(array).map(ColumnarValue::Array),
+            constant => Ok(constant.clone()),
+        };
+        let values = self.values.iter().map(select_groups).collect::<Result<Vec<_>>>()?;
+        rows.expand_results(&evaluate(&Arguments::new(&values, rows.get_group_count(), self.return_type))?)
     }
 
     /// Calls `evaluate` once for each distinct value of argument `index`, with that value as a constant. A NULL gives NULL.

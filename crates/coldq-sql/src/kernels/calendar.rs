@@ -71,6 +71,10 @@ impl Zone {
         self.rules.name()
     }
 
+    pub fn is_utc(&self) -> bool {
+        self.rules == Tz::UTC
+    }
+
     /// Returns the seconds by which local time is ahead of UTC at an instant.
     pub fn get_offset(&self, utc_seconds: i64) -> i64 {
         let hour = utc_seconds.div_euclid(SECONDS_PER_HOUR);

@@ -6,10 +6,12 @@
 use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::array::{
-    Array, ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions, UInt32Array, new_empty_array, new_null_array,
+    Array, ArrayRef, AsArray, Int64Array, ListViewArray, RecordBatch, RecordBatchOptions, UInt32Array, new_empty_array,
+    new_null_array,
 };
 use datafusion::arrow::compute::{concat, interleave, take};
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue, exec_err, internal_err};
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::Expr;
@@ -19,7 +21,7 @@ use datafusion::prelude::SessionConfig;
 use datafusion_proto::bytes::Serializeable;
 use itertools::Itertools;
 
-use super::list::{build_lists, iterate_ranges};
+use super::list::{LIST_VIEW_KERNELS, build_lists, iterate_ranges};
 use super::{Arguments, Evaluate};
 use crate::create_task_context;
 use crate::types::{BIGINT, UTC, get_element_type};
@@ -39,17 +41,37 @@ struct Body {
     captures: Vec<ArrayRef>,
 }
 
+/// Whether `body` only indexes and measures the list in column `name`.
+fn accepts_list_view(body: &Expr, name: &str) -> Result<bool> {
+    let is_list = |expr: &Expr| expr.try_as_col().is_some_and(|column| column.name == name);
+    let mut other_use_count = 0;
+    body.apply(|node| {
+        let is_accepting = matches!(node, Expr::ScalarFunction(call) if LIST_VIEW_KERNELS.contains(&call.name()) && is_list(&call.args[0]));
+        other_use_count += i32::from(is_list(node)) - i32::from(is_accepting);
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(other_use_count == 0)
+}
+
 impl Body {
     fn decode(arguments: &Arguments, parameter_types: &[DataType], first_capture: usize) -> Result<Self> {
         let ScalarValue::Binary(Some(bytes)) = arguments.get_constant(0)? else {
             return internal_err!("argument 0 must be an encoded expression");
         };
-        let captures: Vec<_> =
-            (first_capture..arguments.get_count()).map(|index| arguments.get_array(index)).try_collect()?;
+        let expr = Expr::from_bytes_with_ctx(bytes, &FUNCTION_REGISTRY)?;
+        let read_capture = |index: usize| -> Result<ArrayRef> {
+            let capture = arguments.get_array(index)?;
+            let name = (parameter_types.len() + index - first_capture).to_string();
+            // Rows of a list view can repeat without copying their elements.
+            Ok(match capture.as_list_opt::<i32>() {
+                Some(lists) if accepts_list_view(&expr, &name)? => Arc::new(ListViewArray::from(lists.clone())),
+                _ => capture,
+            })
+        };
+        let captures: Vec<_> = (first_capture..arguments.get_count()).map(read_capture).try_collect()?;
         let types = parameter_types.iter().chain(captures.iter().map(|capture| capture.data_type()));
         let fields = types.enumerate().map(|(index, data_type)| Field::new(index.to_string(), data_type.clone(), true));
         let schema = DFSchema::try_from(Schema::new(fields.collect_vec()))?;
-        let expr = Expr::from_bytes_with_ctx(bytes, &FUNCTION_REGISTRY)?;
         let expr = create_physical_expr(&expr, &schema, &ExecutionProps::new(), &Default::default())?;
         Ok(Self { expr, schema: Arc::clone(schema.inner()), captures })
     }

@@ -1,6 +1,6 @@
 //! Kernels that build, index and reorder lists and structs.
 
-use std::collections::HashSet;
+use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,12 +9,11 @@ use datafusion::arrow::array::{
     new_empty_array,
 };
 use datafusion::arrow::buffer::{NullBuffer, OffsetBuffer};
-use datafusion::arrow::compute::kernels::length::length;
-use datafusion::arrow::compute::{SortOptions, cast, interleave, is_null, nullif, take};
+use datafusion::arrow::compute::{SortOptions, interleave, is_null, nullif, take};
 use datafusion::arrow::datatypes::{DataType, Field, Int64Type, IntervalMonthDayNano};
 use datafusion::arrow::row::{RowConverter, Rows, SortField};
 use datafusion::common::float_semantics::normalize_floats;
-use datafusion::common::{Result, exec_err, internal_err};
+use datafusion::common::{HashSet, Result, exec_err, internal_err};
 use itertools::Itertools;
 
 use super::calendar::{Zone, create_range_error};
@@ -25,9 +24,16 @@ use crate::types::{get_element_type, get_ticks_per_second};
 /// The most values that `range` and `generate_series` produce for one batch of rows.
 const MAX_SERIES_LENGTH: usize = 100_000_000;
 
+/// The kernels whose first argument may also be a list view.
+pub(super) const LIST_VIEW_KERNELS: &[&str] = &["list_extract", "list_length"];
+
 pub(super) const KERNELS: &[(&str, Evaluate)] = &[
     ("list_value", create_lists),
-    ("list_length", |arguments| Ok(cast(&length(&arguments.get_array(0)?)?, &DataType::Int64)?)),
+    ("list_length", |arguments| {
+        let lists = arguments.get_array(0)?;
+        let lengths = read_lists(&lists).1.into_iter().map(|range| range.len() as i64).collect();
+        Ok(Arc::new(Int64Array::new(lengths, lists.nulls().cloned())))
+    }),
     ("list_extract", extract_elements),
     ("list_slice", slice_lists),
     ("list_concat", concatenate_lists),
@@ -138,10 +144,56 @@ pub(crate) fn deduplicate_elements(lists: &ListArray, keys: &ArrayRef) -> Result
     })
 }
 
+/// Sorts each list by `keys`, which are parallel to the elements. Equal keys keep their order.
 pub(crate) fn sort_elements(lists: &ListArray, keys: &ArrayRef, options: SortOptions) -> Result<ArrayRef> {
-    let keys = if keys.data_type().is_nested() { encode_nested_keys(keys)? } else { Arc::clone(keys) };
-    let compare = make_comparator(&keys, &keys, options)?;
-    select_elements(lists, |_, range| range.sorted_by(|&left, &right| compare(left, right)).collect())
+    select_first_elements(lists, keys, options, usize::MAX)
+}
+
+/// Like [`sort_elements`], but keeps only the first `max_length` elements of each list.
+pub(crate) fn select_first_elements(
+    lists: &ListArray,
+    keys: &ArrayRef,
+    options: SortOptions,
+    max_length: usize,
+) -> Result<ArrayRef> {
+    let keys = match keys.as_binary_opt::<i32>() {
+        Some(keys) if !options.descending && keys.null_count() == 0 => keys.clone(),
+        _ if keys.data_type().is_nested() => encode_rows(&encode_nested_keys(keys)?, options)?.try_into_binary()?,
+        _ => encode_rows(keys, options)?.try_into_binary()?,
+    };
+    // The first 16 bytes decide most comparisons without reading the key again.
+    let create_entry = |index: usize| {
+        let (mut prefix, key) = ([0; 16], keys.value(index));
+        prefix[..key.len().min(16)].copy_from_slice(&key[..key.len().min(16)]);
+        (u128::from_be_bytes(prefix), key.len().min(17) as u32, index as u32)
+    };
+    let compare = |left: &(u128, u32, u32), right: &(u128, u32, u32)| match (left.0, left.1).cmp(&(right.0, right.1)) {
+        Ordering::Equal if left.1 > 16 => {
+            (keys.value(left.2 as usize), left.2).cmp(&(keys.value(right.2 as usize), right.2))
+        }
+        ordering => ordering.then(left.2.cmp(&right.2)),
+    };
+    select_elements(lists, |_, range| {
+        let mut entries = range.map(create_entry).collect_vec();
+        if entries.len() > max_length {
+            entries.select_nth_unstable_by(max_length, compare);
+            entries.truncate(max_length);
+        }
+        entries.sort_unstable_by(compare);
+        entries.into_iter().map(|(.., index)| index as usize).collect()
+    })
+}
+
+/// Returns the elements of a list or list view, and the range of those in each row. That of a NULL is empty.
+fn read_lists(lists: &ArrayRef) -> (&ArrayRef, Vec<Range<usize>>) {
+    let Some(views) = lists.as_list_view_opt::<i32>() else {
+        return (lists.as_list::<i32>().values(), iterate_ranges(lists.as_list()).collect());
+    };
+    let get_range = |row: usize| match views.is_valid(row) {
+        true => views.value_offset(row) as usize..(views.value_offset(row) + views.value_size(row)) as usize,
+        false => 0..0,
+    };
+    (views.values(), (0..views.len()).map(get_range).collect())
 }
 
 fn create_lists(arguments: &Arguments) -> Result<ArrayRef> {
@@ -156,11 +208,12 @@ fn create_lists(arguments: &Arguments) -> Result<ArrayRef> {
 }
 
 fn extract_elements(arguments: &Arguments) -> Result<ArrayRef> {
-    let (lists, positions) = (arguments.get_list(0)?, arguments.get_primitive::<Int64Type>(1)?);
+    let (lists, positions) = (arguments.get_array(0)?, arguments.get_primitive::<Int64Type>(1)?);
+    let (values, ranges) = read_lists(&lists);
     let find_index = |(range, position): (Range<usize>, Option<i64>)| {
         Some(range.start as u32 + resolve_index(range.len() as i64, position?)? as u32)
     };
-    Ok(take(lists.values(), &iterate_ranges(&lists).zip(&positions).map(find_index).collect::<UInt32Array>(), None)?)
+    Ok(take(values, &ranges.into_iter().zip(&positions).map(find_index).collect::<UInt32Array>(), None)?)
 }
 
 fn slice_lists(arguments: &Arguments) -> Result<ArrayRef> {

@@ -32,7 +32,6 @@ use std::collections::HashMap;
 use std::hash::{Hash, Hasher};
 use std::sync::{Arc, LazyLock};
 
-use coldq_operators::DistinctRows;
 use datafusion::arrow::array::ArrayRef;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue, internal_datafusion_err, plan_err};
@@ -54,6 +53,19 @@ const MONOTONIC_KERNELS: &[&str] =
     &["monotonic_cast", "relabel", "floor_divide", "date_trunc", "time_bucket", "month_bucket", "floor", "ceil"];
 /// Kernels that need their second argument as a constant, but may be called with a column.
 const ROUNDING_KERNELS: &[&str] = &["round", "round_even", "trunc"];
+/// Besides those of strings, the kernels that take much longer than finding the distinct rows of their arguments.
+const COSTLY_KERNELS: &[&str] = &[
+    "add_interval",
+    "age",
+    "format",
+    "interval_multiply",
+    "list_extract",
+    "list_position",
+    "make_timestamp",
+    "printf",
+    "strptime",
+    "try_strptime",
+];
 const VOLATILE_KERNELS: &[&str] = &["random", "error"];
 
 /// Kernels whose arguments may have the type of a bare NULL.
@@ -80,11 +92,9 @@ static KERNELS: LazyLock<HashMap<&'static str, Arc<ScalarUDF>>> = LazyLock::new(
     ];
     let create_entry = |&(name, evaluate): &(&'static str, Evaluate)| {
         let volatility = if VOLATILE_KERNELS.contains(&name) { Volatility::Volatile } else { Volatility::Immutable };
-        let is_string_function = [string::KERNELS, strftime::KERNELS, printf::KERNELS, cast::KERNELS]
-            .iter()
-            .any(|table| table.iter().any(|(candidate, _)| *candidate == name));
-        let is_costly_on_strings = is_string_function && !string::VIEW_KERNELS.contains(&name);
-        let kernel = Kernel { name, evaluate, is_costly_on_strings, signature: Signature::variadic_any(volatility) };
+        let is_string_function = string::KERNELS.iter().any(|(candidate, _)| *candidate == name);
+        let is_costly = COSTLY_KERNELS.contains(&name) || (is_string_function && !string::VIEW_KERNELS.contains(&name));
+        let kernel = Kernel { name, evaluate, is_costly, signature: Signature::variadic_any(volatility) };
         (name, Arc::new(ScalarUDF::new_from_impl(kernel)))
     };
     tables.into_iter().flatten().map(create_entry).collect()
@@ -117,8 +127,8 @@ pub(crate) fn evaluate_kernel(name: &str, values: &[ColumnarValue], return_type:
 struct Kernel {
     name: &'static str,
     evaluate: Evaluate,
-    /// If so, a batch's repeated strings are evaluated once.
-    is_costly_on_strings: bool,
+    /// If so, a batch's repeated rows are evaluated once.
+    is_costly: bool,
     signature: Signature,
 }
 
@@ -131,10 +141,14 @@ impl Kernel {
         return_type: &DataType,
     ) -> Result<ColumnarValue> {
         let arguments = Arguments::new(values, row_count.unwrap_or(1), return_type);
-        let result = match arguments.find_only_array().filter(|_| self.is_costly_on_strings) {
-            Some((index, column)) => arguments.map_distinct(index, DistinctRows::find_strings(column), self.evaluate),
-            None if ROUNDING_KERNELS.contains(&self.name) => arguments.map_parameter(1, self.evaluate),
-            None => (self.evaluate)(&arguments),
+        let is_text_cast =
+            matches!(self.name, "cast" | "try_cast") && (return_type.is_string() || arguments.get_type(0).is_string());
+        let result = if self.is_costly || is_text_cast {
+            arguments.map_distinct(arguments.find_distinct_rows(), self.evaluate)
+        } else if ROUNDING_KERNELS.contains(&self.name) {
+            arguments.map_parameter(1, self.evaluate)
+        } else {
+            (self.evaluate)(&arguments)
         };
         let result = relabel_array(&result?, return_type)?;
         Ok(match row_count {

@@ -14,7 +14,7 @@ use super::{Arguments, Evaluate};
 use crate::types::{get_ticks_per_second, is_zoned};
 
 pub(super) const KERNELS: &[(&str, Evaluate)] = &[
-    ("strftime", |arguments| arguments.map_distinct(0, group_equal_texts(arguments)?, format_timestamps)),
+    ("strftime", |arguments| arguments.map_distinct(group_equal_texts(arguments)?, format_timestamps)),
     ("strptime", |arguments| parse_timestamps(arguments, false)),
     ("try_strptime", |arguments| parse_timestamps(arguments, true)),
 ];

@@ -92,7 +92,9 @@ fn shift_zone(arguments: &Arguments, convert: impl Fn(&Zone, i64, i64) -> Option
 /// Adds months and days on the calendar of `zone`, then the fixed duration.
 pub(super) fn add_interval(ticks: i64, interval: IntervalMonthDayNano, per_second: i64, zone: &Zone) -> Option<i64> {
     let mut ticks = ticks;
-    if interval.months != 0 || interval.days != 0 {
+    if interval.months == 0 && zone.is_utc() {
+        ticks = ticks.checked_add(i64::from(interval.days).checked_mul(per_second * SECONDS_PER_DAY)?)?;
+    } else if interval.months != 0 || interval.days != 0 {
         let ticks_per_day = per_second * SECONDS_PER_DAY;
         let local = zone.convert_to_local(ticks, per_second)?;
         let offset_ticks = local - ticks;
@@ -138,7 +140,7 @@ fn subtract_timestamps(arguments: &Arguments) -> Result<ArrayRef> {
     let ticks_per_second = get_ticks_per_second(&arguments.get_type(0));
     let ticks_per_day = ticks_per_second * SECONDS_PER_DAY;
     let nanoseconds_per_tick = NANOSECONDS_PER_SECOND / ticks_per_second;
-    let is_utc = zone.get_name() == UTC;
+    let is_utc = zone.is_utc();
     let subtract = |end: i64, start: i64| {
         let difference = end.checked_sub(start)?;
         // No day is shorter than half of 24 hours.

@@ -7,8 +7,8 @@
 //! | `DESCRIBE t`, `SUMMARIZE query` | `SELECT "#describe"() FROM t`, `SELECT "#summarize"() FROM (query)` |
 //! | `[e FOR x IN l IF c]` | `"#comprehension"(l, lambda x: e, lambda x: c)` |
 //! | `LIMIT 5%` | `LIMIT "#percent"(5)` |
-//! | `USING SAMPLE 5% (bernoulli)` | `SORT BY "#sample"("#percent"(5), 'bernoulli')` |
-//! | `TABLESAMPLE 5 ROWS` | `TABLESAMPLE ("#sample"(5, ''))` |
+//! | `USING SAMPLE 5% (bernoulli)` | `SORT BY "#sample"("#percent"(5), 'bernoulli', NULL)` |
+//! | `TABLESAMPLE 5 ROWS` | `TABLESAMPLE ("#sample"(5, '', NULL))` |
 //! | `* LIKE 'a%'` | `COLUMNS(lambda name: name LIKE 'a%')` |
 
 use datafusion::common::{Result, not_impl_err};
@@ -138,7 +138,8 @@ fn rewrite_percentage(tokens: &[TokenWithSpan]) -> Option<Rewrite> {
         .then(|| (2, [&open_call(PERCENT_MARKER), &tokens[..1], &tokenize(")")].concat()))
 }
 
-/// Accepts `size [(method)]` and `method(size)` after `keyword_count` tokens. The call goes between `prefix` and `suffix`.
+/// Accepts `size [(method [, seed])]` and `method(size) [REPEATABLE (seed)]` after `keyword_count` tokens. The call goes
+/// between `prefix` and `suffix`.
 fn rewrite_sample(
     tokens: &[TokenWithSpan],
     keyword_count: usize,
@@ -154,19 +155,36 @@ fn rewrite_sample(
         (1 + usize::from(has_unit), tokens[start..].iter().take(1).cloned().collect())
     });
     let end = start + size_length;
-    let (method, length) = match get_token(end) {
+    let (method, mut length) = match get_token(end) {
         _ if is_method_first => (Some(get_token(keyword_count)), end + 1),
         Token::LParen => (Some(get_token(end + 1)), end + 3),
         _ => (None, end),
     };
-    if length >= tokens.len()
-        || (method.is_some() && *get_token(length - 1) != Token::RParen)
-        || get_keyword(get_token(length)) == Keyword::REPEATABLE
-    {
-        return not_impl_err!("this sample; expected `USING SAMPLE size [(method)]`, without a seed");
+    let mut seed = Token::make_keyword("NULL");
+    if method.is_some() && *get_token(length - 1) == Token::Comma {
+        (seed, length) = (get_token(length).clone(), length + 2);
+    } else if get_keyword(get_token(length)) == Keyword::REPEATABLE && *get_token(length + 1) == Token::LParen {
+        (seed, length) = (get_token(length + 2).clone(), length + 4);
+    }
+    if length >= tokens.len() || (length > end && *get_token(length - 1) != Token::RParen) {
+        return not_impl_err!("this sample; expected `size [(method [, seed])]` or `method(size) [REPEATABLE (seed)]`");
     }
     let method = TokenWithSpan::wrap(Token::SingleQuotedString(method.map(Token::to_string).unwrap_or_default()));
-    Ok((length, [prefix, &open_call(SAMPLE_MARKER), &size, &tokenize(","), &[method], &tokenize(")"), suffix].concat()))
+    Ok((
+        length,
+        [
+            prefix,
+            &open_call(SAMPLE_MARKER),
+            &size,
+            &tokenize(","),
+            &[method],
+            &tokenize(","),
+            &[TokenWithSpan::wrap(seed)],
+            &tokenize(")"),
+            suffix,
+        ]
+        .concat(),
+    ))
 }
 
 fn rewrite_star_pattern(tokens: &[TokenWithSpan]) -> Option<Rewrite> {
