@@ -1,7 +1,7 @@
 //! The leaf that reads committed outputs of earlier stages.
 
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use coldq_protocol::{StageInput, TaskIo};
 use datafusion::arrow::datatypes::SchemaRef;
@@ -15,7 +15,9 @@ use crate::{BatchStream, DecodeContext, EncodeContext, Operator, Plan, decode_re
 /// Emits the rows of all `sources`, which have the same column types, in no particular order.
 #[derive(Clone)]
 pub struct ExchangeInput {
-    pub sources: Vec<ExchangeSource>,
+    sources: Vec<ExchangeSource>,
+    /// Replaces `sources` once the stages are numbered. Rebuilding the plans would separate the nodes that they share.
+    numbered_sources: OnceLock<Vec<ExchangeSource>>,
     schema: SchemaRef,
     /// Set on a worker: the exchange, and the indices there of the inputs that this task reads.
     reader: Option<(Arc<dyn TaskIo>, Vec<u32>)>,
@@ -36,13 +38,27 @@ impl From<StageInput> for ExchangeSource {
 
 impl ExchangeInput {
     pub fn new(sources: Vec<ExchangeSource>, schema: SchemaRef) -> Self {
-        Self { sources, schema, reader: None }
+        Self { sources, numbered_sources: OnceLock::new(), schema, reader: None }
+    }
+
+    /// Replaces each source's provisional stage index by its final one. Only the first call has an effect.
+    pub fn number_stages(&self, mut get_final_index: impl FnMut(u32) -> Result<u32>) -> Result<()> {
+        let mut sources = self.sources.clone();
+        for source in &mut sources {
+            source.input.stage_index = get_final_index(source.input.stage_index)?;
+        }
+        self.numbered_sources.get_or_init(|| sources);
+        Ok(())
+    }
+
+    fn get_sources(&self) -> &[ExchangeSource] {
+        self.numbered_sources.get().unwrap_or(&self.sources)
     }
 }
 
 impl fmt::Debug for ExchangeInput {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_list().entries(&self.sources).finish()
+        formatter.debug_list().entries(self.get_sources()).finish()
     }
 }
 
@@ -58,7 +74,7 @@ impl Operator for ExchangeInput {
             0 => format!("stage {}", source.input.stage_index),
             output_index => format!("stage {} output {output_index}", source.input.stage_index),
         };
-        self.sources.iter().map(describe_source).collect::<Vec<_>>().join(", ")
+        self.get_sources().iter().map(describe_source).collect::<Vec<_>>().join(", ")
     }
 
     fn execute(&self, _: &[Plan], schema: SchemaRef, _: Arc<TaskContext>) -> Result<BatchStream> {
@@ -70,7 +86,7 @@ impl Operator for ExchangeInput {
 
     fn encode(&self, context: &EncodeContext<'_>) -> Result<Vec<u8>> {
         let sources: Vec<(u32, u32)> =
-            self.sources.iter().map(|source| (context.add_input(source.input), source.reader_count)).collect();
+            self.get_sources().iter().map(|source| (context.add_input(source.input), source.reader_count)).collect();
         encode_record(&(sources, context.encode_schema(&self.schema)?))
     }
 
@@ -80,6 +96,6 @@ impl Operator for ExchangeInput {
         let input_indices =
             sources.iter().filter(|(_, reader_count)| task_index < *reader_count).map(|source| source.0);
         let reader = Some((Arc::clone(&context.environment.io), input_indices.collect()));
-        Ok(Self { sources: Vec::new(), schema: context.decode_schema(&schema)?, reader })
+        Ok(Self { reader, ..Self::new(Vec::new(), context.decode_schema(&schema)?) })
     }
 }

@@ -1,10 +1,8 @@
 //! Describes stages for `EXPLAIN` and for progress displays.
 
 use std::fmt::Write;
-use std::sync::Arc;
 
-use coldq_fragment::{ExchangeInput, Operator, OutputPlan, Partitioner, Plan, Routing};
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use coldq_fragment::{OutputPlan, Partitioner, Plan, Routing};
 use datafusion::error::Result;
 use datafusion::physical_plan::displayable;
 use itertools::Itertools;
@@ -41,10 +39,9 @@ pub(crate) fn describe_stages(stages: &FinishedStages) -> Result<String> {
             let is_result = stage_index + 1 == stages.drafts.len();
             let destination = if is_result { "result".to_owned() } else { describe_routing(&output.routing) };
             writeln!(text, "  output {output_index}: {destination}")?;
-            let plan = renumber_inputs(&output.plan, &stages.stage_indices)?;
             // A side output repeats the nodes of the main plan below its own.
             let line_limit = if output.is_side_output { 1 } else { usize::MAX };
-            for line in displayable(plan.as_ref()).indent(false).to_string().lines().take(line_limit) {
+            for line in displayable(output.plan.as_ref()).indent(false).to_string().lines().take(line_limit) {
                 writeln!(text, "    {line}")?;
             }
         }
@@ -59,15 +56,4 @@ fn describe_routing(routing: &Routing) -> String {
         Partitioner::Column(_) => "range".to_owned(),
     };
     format!("{} slices for {} partitions by {method}", routing.slice_count, routing.partition_count)
-}
-
-fn renumber_inputs(plan: &Plan, stage_indices: &[u32]) -> Result<Plan> {
-    let renumber_node = |node: Plan| {
-        let Some(mut input) = ExchangeInput::find_in(&node).cloned() else { return Ok(Transformed::no(node)) };
-        for source in &mut input.sources {
-            source.input.stage_index = stage_indices[source.input.stage_index as usize];
-        }
-        Ok(Transformed::yes(input.into_plan(Vec::new())?))
-    };
-    Ok(Arc::clone(plan).transform_up(renumber_node)?.data)
 }

@@ -10,8 +10,10 @@ use datafusion::error::Result;
 use crate::cost::{EXCHANGE_COMPRESSION_RATIO, estimate_transfer_seconds};
 use crate::relation::Fragment;
 
-/// A stage before encoding. Its `ExchangeInput` nodes name stages by their index in the [`StageBuilder`].
-#[derive(Debug)]
+/// A stage before encoding.
+///
+/// Its `ExchangeInput` nodes name stages by their index in the [`StageBuilder`], until that finishes.
+#[derive(Debug, Clone)]
 pub(crate) struct StageDraft {
     pub task_count: u32,
     pub outputs: Vec<OutputPlan>,
@@ -90,31 +92,26 @@ impl StageBuilder {
     pub fn finish(self, result_stage_index: u32, time_zone: &str) -> Result<FinishedStages> {
         let mut draft_indices = Vec::new();
         self.order_drafts(result_stage_index, &mut draft_indices)?;
-        let mut stage_indices = vec![u32::MAX; self.drafts.len()];
-        for (stage_index, &draft_index) in (0..).zip(&draft_indices) {
-            stage_indices[draft_index as usize] = stage_index;
-        }
-        let mut drafts: Vec<_> = std::iter::zip(stage_indices.iter().copied(), self.drafts).collect();
-        drafts.sort_by_key(|(stage_index, _)| *stage_index);
-        let drafts: Vec<_> = drafts.into_iter().take(draft_indices.len()).map(|(_, draft)| draft).collect();
-        let stages = drafts.iter().map(|draft| draft.encode(&stage_indices, time_zone)).collect::<Result<_>>()?;
-        Ok(FinishedStages { graph: StageGraph { stages }, drafts, stage_indices })
+        let drafts: Vec<_> = draft_indices.into_iter().map(|index| self.drafts[index as usize].clone()).collect();
+        let stages = drafts.iter().map(|draft| draft.encode(time_zone)).collect::<Result<_>>()?;
+        Ok(FinishedStages { graph: StageGraph { stages }, drafts })
     }
 
-    fn order_drafts(&self, draft_index: u32, ordered_indices: &mut Vec<u32>) -> Result<()> {
-        if ordered_indices.contains(&draft_index) {
-            return Ok(());
+    /// Appends a draft to `ordered_indices` after its producers, and returns its position there.
+    fn order_drafts(&self, draft_index: u32, ordered_indices: &mut Vec<u32>) -> Result<u32> {
+        if let Some(position) = ordered_indices.iter().position(|&index| index == draft_index) {
+            return Ok(position as u32);
         }
         for output in &self.drafts[draft_index as usize].outputs {
             output.plan.apply(|node| {
-                for source in ExchangeInput::find_in(node).map_or(&[][..], |input| &input.sources) {
-                    self.order_drafts(source.input.stage_index, ordered_indices)?;
+                if let Some(input) = ExchangeInput::find_in(node) {
+                    input.number_stages(|producer_index| self.order_drafts(producer_index, ordered_indices))?;
                 }
                 Ok(TreeNodeRecursion::Continue)
             })?;
         }
         ordered_indices.push(draft_index);
-        Ok(())
+        Ok(ordered_indices.len() as u32 - 1)
     }
 }
 
@@ -123,15 +120,11 @@ pub(crate) struct FinishedStages {
     pub graph: StageGraph,
     /// In the order of `graph.stages`.
     pub drafts: Vec<StageDraft>,
-    /// The index in `graph.stages` of each index that the drafts' plans name.
-    pub stage_indices: Vec<u32>,
 }
 
 impl StageDraft {
-    fn encode(&self, stage_indices: &[u32], time_zone: &str) -> Result<Stage> {
+    fn encode(&self, time_zone: &str) -> Result<Stage> {
         let encoded = encode_program(&self.outputs, self.task_count, time_zone, coldq_operators::NODE_CODECS)?;
-        let renumber_input =
-            |input: StageInput| StageInput { stage_index: stage_indices[input.stage_index as usize], ..input };
         let describe_output = |(output, byte_count): (&OutputPlan, &f64)| StageOutput {
             schema: output.plan.schema(),
             slice_count: output.routing.slice_count,
@@ -143,7 +136,7 @@ impl StageDraft {
             program_kind: ProgramKind::Fragment,
             program: encoded.program,
             task_parameters: encoded.task_parameters,
-            inputs: encoded.inputs.into_iter().map(renumber_input).collect(),
+            inputs: encoded.inputs,
             outputs: std::iter::zip(&self.outputs, &self.output_byte_counts).map(describe_output).collect(),
             is_splittable: self.is_splittable,
             estimated_task_seconds: self.work_seconds / f64::from(self.task_count),
