@@ -19,6 +19,9 @@ const MIN_FRAME_ROW_COUNT: usize = 1024;
 const MAX_FRAME_ROW_COUNT: usize = 16_384;
 const MIN_MEAN_RUN_LENGTH: usize = 8;
 const MAX_PENDING_BYTES: usize = 24 << 20;
+/// A few long lists fill a frame, so their batches are not worth joining.
+const MIN_WIDE_VALUE_BYTES: usize = 256;
+const MAX_PENDING_WIDE_BYTES: usize = 2 << 20;
 
 #[derive(Debug, Clone, Default)]
 pub struct EncodedSlice {
@@ -61,11 +64,15 @@ impl SliceBuffer {
         if batch.num_rows() == 0 {
             return Ok(());
         }
-        let mut batch_bytes = batch.num_rows() * size_of::<u32>();
+        let (mut batch_bytes, mut max_pending_bytes) = (batch.num_rows() * size_of::<u32>(), MAX_PENDING_BYTES);
         for column in batch.columns() {
-            batch_bytes += column.to_data().get_slice_memory_size()?;
+            let column_bytes = column.to_data().get_slice_memory_size()?;
+            batch_bytes += column_bytes;
+            if column.data_type().is_nested() && column_bytes > batch.num_rows() * MIN_WIDE_VALUE_BYTES {
+                max_pending_bytes = MAX_PENDING_WIDE_BYTES;
+            }
         }
-        if self.pending_bytes + batch_bytes > MAX_PENDING_BYTES {
+        if self.pending_bytes + batch_bytes > max_pending_bytes {
             self.encode_pending_rows()?;
         }
         match slice_indices {
@@ -76,7 +83,9 @@ impl SliceBuffer {
         self.pending_bytes += batch_bytes;
         let frame_row_count =
             (TARGET_PENDING_ROW_COUNT / self.slices.len()).clamp(MIN_FRAME_ROW_COUNT, TARGET_FRAME_ROW_COUNT);
-        if self.pending_slice_indices.len() >= frame_row_count * self.slices.len() {
+        if self.pending_slice_indices.len() >= frame_row_count * self.slices.len()
+            || self.pending_bytes > max_pending_bytes
+        {
             self.encode_pending_rows()?;
         }
         Ok(())
