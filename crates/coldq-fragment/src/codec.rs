@@ -2,7 +2,7 @@
 
 use std::fmt::Debug;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use coldq_cloud_api::ObjectStore;
@@ -39,6 +39,22 @@ pub trait NodeCodec: Debug + Send + Sync {
 pub struct ScanCounters {
     pub bytes_scanned: AtomicU64,
     pub rows_scanned: AtomicU64,
+    /// Of the scans that have started, before page pruning.
+    pub assigned_bytes: AtomicU64,
+    pub assigned_row_count: AtomicU64,
+    /// Assigned rows that have been decoded or skipped.
+    pub passed_row_count: AtomicU64,
+}
+
+impl ScanCounters {
+    /// Returns the finished fraction of the scans, of which fetching and decoding each make up half.
+    pub fn compute_progress(&self) -> f64 {
+        let divide = |part: &AtomicU64, total: &AtomicU64| {
+            (part.load(Ordering::Relaxed) as f64 / total.load(Ordering::Relaxed).max(1) as f64).min(1.0)
+        };
+        let row_fraction = divide(&self.passed_row_count, &self.assigned_row_count);
+        row_fraction.midpoint(divide(&self.bytes_scanned, &self.assigned_bytes).max(row_fraction))
+    }
 }
 
 /// What the nodes of one attempt may use on a worker.

@@ -16,4 +16,4 @@ pub use records::{
 };
 pub use stage_graph::{ProgramKind, Stage, StageGraph, StageInput, StageOutput};
 pub use statistics::{AttemptKind, AttemptRecord, QueryStatistics, StageStatistics, Usage};
-pub use task::{Piece, TaskError, TaskExecutor, TaskIo, TaskMetrics, TaskRequest};
+pub use task::{Piece, ProgressMeter, TaskError, TaskExecutor, TaskIo, TaskMetrics, TaskRequest};

@@ -47,6 +47,9 @@ pub enum TaskError {
     Deterministic(String),
 }
 
+/// Returns the fraction of an attempt's work that is done, or 0 if that is unknown.
+pub type ProgressMeter = Box<dyn Fn() -> f64 + Send>;
+
 /// An attempt's view of the exchange.
 #[async_trait]
 pub trait TaskIo: Send + Sync {
@@ -61,6 +64,9 @@ pub trait TaskIo: Send + Sync {
         batch: RecordBatch,
         slice_indices: Option<&[u32]>,
     ) -> Result<(), TaskError>;
+
+    /// Lets the runtime predict the attempt's end, and launch a backup if that would be sooner.
+    fn set_progress_meter(&self, _meter: ProgressMeter) {}
 
     /// Encodes the remaining rows of all outputs on the calling thread. No row may be written afterwards. If the
     /// executor does not call it, the thread that does the I/O encodes them.

@@ -19,22 +19,28 @@ pub const FIRST_INTERVAL: Duration = Duration::from_millis(300);
 const MAX_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_NARROW_WORKER_COUNT: u32 = 1000;
 const MIN_PEER_CPU_PERCENT: u8 = 40;
+/// These keep a heartbeat under 1,600 bytes.
+const PERCENT_STEP: u8 = 4;
+const PERCENT_CODE_COUNT: u64 = 2 + 100 / PERCENT_STEP as u64;
+const TIME_CODE_COUNT: u64 = 27;
 
-/// How fast a worker computes.
+/// How fast a worker advances.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct CpuShare {
+pub struct Pace {
     /// The highest share of a CPU that the worker has had while it had work.
-    pub percent: Option<u8>,
+    pub cpu_percent: Option<u8>,
     /// True if it lately waited for cores that other processes used. A backup would only add to their load.
     pub is_contended: bool,
+    /// Predicted for a task that a split backup could shorten. Zero once that task has been computed.
+    pub remaining_time: Option<Duration>,
 }
 
-impl CpuShare {
+impl Pace {
     /// Returns true if the share is under a third of the peers'. If theirs is low too, the work is not CPU-bound, and
     /// another worker would be no faster.
     pub fn is_slower(self, peer_percent: Option<u8>) -> bool {
         let is_below = |(own, peer): (u8, u8)| peer >= MIN_PEER_CPU_PERCENT && own < peer / 3;
-        !self.is_contended && self.percent.zip(peer_percent).is_some_and(is_below)
+        !self.is_contended && self.cpu_percent.zip(peer_percent).is_some_and(is_below)
     }
 }
 
@@ -44,7 +50,7 @@ pub enum WorkerState {
     Claimed,
     /// The worker has exited, and needs no replacement.
     Finished,
-    Running(CpuShare),
+    Running(Pace),
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -67,8 +73,12 @@ pub fn encode_heartbeat(state: WorkerState, body: &HeartbeatBody) -> Bytes {
     let code = match state {
         WorkerState::Claimed => 0,
         WorkerState::Finished => 1,
-        WorkerState::Running(share) => {
-            2 + u64::from(share.is_contended) + 2 * share.percent.map_or(0, |percent| 1 + u64::from(percent))
+        WorkerState::Running(pace) => {
+            let percent_code = pace.cpu_percent.map_or(0, |percent| 1 + u64::from(percent / PERCENT_STEP));
+            let is_covered = |time, code: &u64| decode_remaining_time(*code) <= Some(time);
+            let time_code =
+                pace.remaining_time.and_then(|time| (1..TIME_CODE_COUNT).rfind(|code| is_covered(time, code)));
+            2 + u64::from(pace.is_contended) + 2 * (percent_code + PERCENT_CODE_COUNT * time_code.unwrap_or(0))
         }
     };
     let mut bytes = postcard::to_stdvec(body).expect("a heartbeat is serializable");
@@ -76,12 +86,24 @@ pub fn encode_heartbeat(state: WorkerState, body: &HeartbeatBody) -> Bytes {
     bytes.into()
 }
 
+/// Times rise in steps of a third of an octave, from 0.4 s to 100 s.
+fn decode_remaining_time(code: u64) -> Option<Duration> {
+    match code {
+        1 => Some(Duration::ZERO),
+        2..TIME_CODE_COUNT => Some(Duration::from_secs_f64(0.4 * ((code - 2) as f64 / 3.0).exp2())),
+        _ => None,
+    }
+}
+
 fn decode_state(object_size: u64) -> Option<WorkerState> {
     Some(match object_size.checked_sub(BODY_LENGTH)? {
         0 => WorkerState::Claimed,
         1 => WorkerState::Finished,
-        code => WorkerState::Running(CpuShare {
-            percent: (code / 2).checked_sub(2).map(|percent| percent as u8),
+        code => WorkerState::Running(Pace {
+            cpu_percent: ((code / 2 - 1) % PERCENT_CODE_COUNT)
+                .checked_sub(1)
+                .map(|step_count| step_count as u8 * PERCENT_STEP),
+            remaining_time: decode_remaining_time((code / 2 - 1) / PERCENT_CODE_COUNT),
             is_contended: code % 2 == 1,
         }),
     })
@@ -154,17 +176,22 @@ mod tests {
 
     #[test]
     fn object_size_encodes_every_state() {
-        let percents = (0..=100).map(Some).chain([None]);
-        let shares = percents.flat_map(|percent| [false, true].map(|is_contended| CpuShare { percent, is_contended }));
-        for state in shares.map(WorkerState::Running).chain([WorkerState::Claimed, WorkerState::Finished]) {
+        let percents = (0..=100).step_by(PERCENT_STEP.into()).map(Some).chain([None]);
+        let times = (0..TIME_CODE_COUNT).map(decode_remaining_time);
+        let paces = percents.flat_map(|percent| times.clone().map(move |time| (percent, time))).flat_map(
+            |(percent, remaining_time)| {
+                [false, true].map(|is_contended| Pace { cpu_percent: percent, is_contended, remaining_time })
+            },
+        );
+        for state in paces.map(WorkerState::Running).chain([WorkerState::Claimed, WorkerState::Finished]) {
             assert_eq!(decode_state(encode_heartbeat(state, &HeartbeatBody::default()).len() as u64), Some(state));
         }
     }
 
     #[test]
     fn worker_on_an_overloaded_machine_is_not_slow() {
-        let share = CpuShare { percent: Some(10), is_contended: false };
-        assert!(share.is_slower(Some(90)));
-        assert!(!CpuShare { is_contended: true, ..share }.is_slower(Some(90)));
+        let pace = Pace { cpu_percent: Some(10), ..Pace::default() };
+        assert!(pace.is_slower(Some(90)));
+        assert!(!Pace { is_contended: true, ..pace }.is_slower(Some(90)));
     }
 }

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use crate::Platform;
+use crate::heartbeat::Pace;
 use crate::plan::{Invocation, LaunchTree, Plan, Role, SharedPayload};
 use crate::scratch::ScratchWriter;
 
@@ -28,8 +29,8 @@ pub struct Query {
     pub ended: CancellationToken,
     /// Set once the launcher has refused a call of this process for lack of capacity.
     pub is_launch_throttled: AtomicBool,
-    /// The highest share of a CPU that this process has had while it ran a task.
-    pub cpu_percent: Mutex<Option<u8>>,
+    /// What this process's latest heartbeat says.
+    pub pace: Mutex<Pace>,
     running_signal: Option<ObjectLocation>,
     has_seen_running_signal: AtomicBool,
     check_count: AtomicU32,
@@ -51,7 +52,7 @@ impl Query {
             payload,
             ended: CancellationToken::new(),
             is_launch_throttled: AtomicBool::new(false),
-            cpu_percent: Mutex::default(),
+            pace: Mutex::default(),
             has_seen_running_signal: AtomicBool::new(false),
             check_count: AtomicU32::new(0),
         }

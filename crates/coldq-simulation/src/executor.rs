@@ -6,6 +6,7 @@
 //! task.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, AsArray, BinaryArray, RecordBatch, UInt64Array};
@@ -19,6 +20,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::process::Process;
 
+/// A long task reports its progress this many times.
+const MAX_STEP_COUNT: u32 = 50;
 const BATCH_ROW_COUNT: usize = 2048;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -151,11 +154,17 @@ impl TaskExecutor for ToyExecutor {
         let skew_seconds = if request.task_index == 0 { program.skew_seconds } else { 0.0 };
         let spread =
             SmallRng::seed_from_u64(request.task_index.into()).random_range(-1.0..1.0) * program.duration_spread;
-        self.process
-            .consume_cpu_time(Duration::from_secs_f64(
-                (program.cpu_seconds * (1.0 + spread) + skew_seconds) / f64::from(piece.count),
-            ))
-            .await;
+        let cpu_seconds = (program.cpu_seconds * (1.0 + spread) + skew_seconds) / f64::from(piece.count);
+        let finished_step_count = Arc::new(AtomicU32::new(0));
+        let metered_count = finished_step_count.clone();
+        io.set_progress_meter(Box::new(move || {
+            f64::from(metered_count.load(Ordering::Relaxed)) / f64::from(MAX_STEP_COUNT)
+        }));
+        let step_count = if cpu_seconds < 0.5 { 1 } else { MAX_STEP_COUNT };
+        for _ in 0..step_count {
+            self.process.consume_cpu_time(Duration::from_secs_f64(cpu_seconds) / step_count).await;
+            finished_step_count.fetch_add(MAX_STEP_COUNT / step_count, Ordering::Relaxed);
+        }
         rows.iter_mut().for_each(|row| row.1 = row.1.wrapping_add(token));
         write_rows(io.as_ref(), &program, &rows, &mut rng).await?;
         match program.failure {

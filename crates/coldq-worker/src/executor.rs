@@ -46,6 +46,8 @@ impl PlanExecutor {
             io,
             scan_counters: Arc::new(ScanCounters::default()),
         };
+        let counters = Arc::clone(&environment.scan_counters);
+        environment.io.set_progress_meter(Box::new(move || counters.compute_progress()));
         let outputs = program.decode_outputs(&request.parameters, &environment, &context, NODE_CODECS, SPECIALIZER)?;
         let mut outputs: Vec<(u32, OutputPlan)> = (0..).zip(outputs).collect();
         outputs.sort_by_key(|(_, output)| output.is_side_output);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::heartbeat::{CpuShare, Heartbeat, WorkerState};
+use crate::heartbeat::{Heartbeat, Pace, WorkerState};
 use crate::platform::find_median;
 
 /// The 99.9th percentile of a cold start, plus a heartbeat's PUT and a LIST.
@@ -16,6 +16,9 @@ const START_TIMEOUT: Duration = Duration::from_millis(1100);
 const HEARTBEAT_MARGIN: Duration = Duration::from_millis(150);
 /// An overloaded machine delays both the worker and its requests.
 const CONTENDED_HEARTBEAT_MARGIN: Duration = Duration::from_millis(600);
+
+/// What a split backup takes besides its pieces: a claim, the slowest of their cold starts, and the merge.
+const BACKUP_OVERHEAD: Duration = Duration::from_millis(700);
 
 /// A task that is slow on this many workers in a row is slow by itself.
 const MAX_SLOW_GENERATION: u32 = 3;
@@ -47,7 +50,7 @@ pub struct Child {
     start_delay: Option<Duration>,
     /// The most by which a heartbeat has exceeded its interval.
     max_lateness: Duration,
-    cpu_share: CpuShare,
+    pace: Pace,
 }
 
 impl Child {
@@ -60,12 +63,12 @@ impl Child {
             crash_count: 0,
             start_delay: None,
             max_lateness: Duration::ZERO,
-            cpu_share: CpuShare::default(),
+            pace: Pace::default(),
         }
     }
 
     pub fn start_generation(&mut self, generation: u32) {
-        (self.generation, self.cpu_share) = (generation, CpuShare::default());
+        (self.generation, self.pace) = (generation, Pace::default());
         self.phase = Phase::Starting { since: Instant::now() };
     }
 
@@ -91,7 +94,7 @@ impl Child {
             (_, WorkerState::Claimed) => {}
             (_, WorkerState::Finished) => self.phase = Phase::Done,
             (Phase::Running { etag, .. }, _) if *etag == heartbeat.etag => {}
-            (phase, WorkerState::Running(share)) => {
+            (phase, WorkerState::Running(pace)) => {
                 match phase {
                     Phase::Starting { since } => self.start_delay = Some(since.elapsed()),
                     Phase::Running { due_at, .. } => {
@@ -99,7 +102,7 @@ impl Child {
                     }
                     Phase::Refused | Phase::Done => {}
                 }
-                self.cpu_share = CpuShare { percent: self.cpu_share.percent.max(share.percent), ..share };
+                self.pace = Pace { cpu_percent: self.pace.cpu_percent.max(pace.cpu_percent), ..pace };
                 self.phase = Phase::Running { etag: heartbeat.etag, due_at: Instant::now() + heartbeat_interval };
             }
         }
@@ -111,7 +114,38 @@ pub struct Observation {
     pub listed_at: Instant,
     /// Added to every timeout.
     pub extra_margin: Duration,
-    pub own_cpu_percent: Option<u8>,
+    pub own_pace: Pace,
+    /// The pieces of a split backup, or `None` if the launcher would refuse them.
+    pub piece_count: Option<u32>,
+    /// The time since the first workers started.
+    pub running_time: Duration,
+}
+
+/// Returns the positions of the children that a split backup would overtake, the latest first.
+///
+/// Two thirds of the peers must be near their end, so that the backup gets capacity that would otherwise be idle.
+fn find_lagging_children(children: &[Child], observation: &Observation) -> Vec<usize> {
+    let get_remaining_time = |child: &Child| match child.phase {
+        Phase::Done => Some(Duration::ZERO),
+        _ => child.pace.remaining_time,
+    };
+    // An unknown time sorts last.
+    let times = children.iter().map(get_remaining_time).map(|time| time.unwrap_or(Duration::MAX));
+    let mut times: Vec<Duration> = times.chain(observation.own_pace.remaining_time).collect();
+    times.sort_unstable();
+    // Of three workers, two may lag.
+    let peer_index = if times.len() <= 3 { 0 } else { times.len() * 2 / 3 - 1 };
+    let peer_time = times.get(peer_index).copied().filter(|&time| time < Duration::MAX);
+    let Some((peer_time, piece_count)) = peer_time.zip(observation.piece_count) else { return Vec::new() };
+    let backup_time = BACKUP_OVERHEAD + (observation.running_time + peer_time) / piece_count;
+    // The margin covers the error of both predictions, and the age of the heartbeat.
+    let max_time = peer_time * 2 + backup_time * 3 / 2;
+    let is_lagging = |child: &Child| {
+        child.is_running() && child.generation < MAX_SLOW_GENERATION && get_remaining_time(child) > Some(max_time)
+    };
+    let mut positions: Vec<usize> = (0..children.len()).filter(|&position| is_lagging(&children[position])).collect();
+    positions.sort_by_key(|&position| Reverse(get_remaining_time(&children[position])));
+    positions
 }
 
 /// Returns the positions of the children that should be replaced.
@@ -120,7 +154,8 @@ pub fn find_stragglers(children: &[Child], observation: &Observation) -> Vec<usi
     let lateness = find_median(children.iter().filter(|child| child.is_running()).map(|child| child.max_lateness));
     let margin = observation.extra_margin + lateness.unwrap_or_default() * 4;
     // The supervisor counts as a peer, and the upper median is used, so that an only child can be slow too.
-    let cpu_percents = children.iter().filter_map(|child| child.cpu_share.percent).chain(observation.own_cpu_percent);
+    let cpu_percents =
+        children.iter().filter_map(|child| child.pace.cpu_percent).chain(observation.own_pace.cpu_percent);
     let median_cpu_percent = find_median(cpu_percents.map(Reverse)).map(|median| median.0);
 
     // How many times its timeout a child has been silent for.
@@ -131,17 +166,19 @@ pub fn find_stragglers(children: &[Child], observation: &Observation) -> Vec<usi
             observation.listed_at.duration_since(since).div_duration_f64(timeout)
         }
         Phase::Running { due_at, .. } => {
-            let own_margin = if child.cpu_share.is_contended { CONTENDED_HEARTBEAT_MARGIN } else { HEARTBEAT_MARGIN };
+            let own_margin = if child.pace.is_contended { CONTENDED_HEARTBEAT_MARGIN } else { HEARTBEAT_MARGIN };
             observation.listed_at.duration_since(due_at).div_duration_f64(own_margin + margin)
         }
         Phase::Refused | Phase::Done => 0.0,
     };
     let is_slow = |child: &Child| {
-        child.is_running() && child.generation < MAX_SLOW_GENERATION && child.cpu_share.is_slower(median_cpu_percent)
+        child.is_running() && child.generation < MAX_SLOW_GENERATION && child.pace.is_slower(median_cpu_percent)
     };
     // If many are silent at once, the cause is more likely the store or the launcher than the workers.
     let silent_count = children.iter().filter(|child| compute_silence_ratio(child) > 1.0).count();
     let max_ratio = if silent_count > 1 + children.len() / 8 { 8.0 } else { 1.0 };
     let is_straggler = |child: &Child| compute_silence_ratio(child) > max_ratio || is_slow(child);
-    (0..children.len()).filter(|&position| is_straggler(&children[position])).collect()
+    let lagging_positions = find_lagging_children(children, observation).into_iter();
+    let positions = (0..children.len()).filter(|&position| is_straggler(&children[position]));
+    positions.chain(lagging_positions.filter(|&position| !is_straggler(&children[position]))).collect()
 }

@@ -216,16 +216,22 @@ impl Supervisor {
         let single_worker_margin =
             if self.query.plan.worker_count == 1 { Duration::from_secs(1) } else { Duration::ZERO };
         let extra_margin = overload_margin + standby_delay + single_worker_margin;
-        let stragglers = find_stragglers(
-            &state.children,
-            &Observation { listed_at, extra_margin, own_cpu_percent: *self.query.cpu_percent.lock() },
-        );
+        let plan = &self.query.plan;
+        let piece_counts = (0..plan.stages.len() as u32).map(|stage_index| plan.count_pieces(stage_index));
+        let is_launch_throttled = self.query.is_launch_throttled.load(Ordering::Relaxed);
+        let observation = Observation {
+            listed_at,
+            extra_margin,
+            own_pace: *self.query.pace.lock(),
+            piece_count: piece_counts.max().filter(|_| !is_launch_throttled),
+            running_time: self.query.get_age().saturating_sub(FIRST_LIST_DELAY),
+        };
+        let stragglers = find_stragglers(&state.children, &observation);
         let refill_count = self.created_at.elapsed().div_duration_f64(BUDGET_REFILL_INTERVAL) as u32;
         let budget = 2 + state.children.len() as u32 / 8 + refill_count;
         let finisher_count = self.query.plan.count_finishers();
         // While the launcher refuses calls, a standby would only add to them. Consumers run the missing tasks.
-        let is_throttled_standby =
-            matches!(self.mode, LaunchMode::Standby { .. }) && self.query.is_launch_throttled.load(Ordering::Relaxed);
+        let is_throttled_standby = matches!(self.mode, LaunchMode::Standby { .. }) && is_launch_throttled;
         let replaces_any_worker = self.query.plan.policy.replaces_stragglers && !is_throttled_standby;
         for position in stragglers {
             let is_needed = replaces_any_worker || state.children[position].worker_index < finisher_count;

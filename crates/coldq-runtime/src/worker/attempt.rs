@@ -7,7 +7,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use bytes::Bytes;
-use coldq_protocol::{AttemptKind, AttemptRecord, Piece, TaskError, TaskIo, TaskMetrics, TaskRequest};
+use coldq_protocol::{AttemptKind, AttemptRecord, Piece, ProgressMeter, TaskError, TaskIo, TaskMetrics, TaskRequest};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use futures::stream::BoxStream;
@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::context::{Worker, WorkerEnd};
+use super::forecast::Forecast;
 use super::input::AttemptInputs;
 use super::local_completion::LocalOutputs;
 use super::output::AttemptOutputs;
@@ -64,6 +65,16 @@ impl AttemptOutput {
 struct AttemptIo {
     inputs: AttemptInputs,
     outputs: AttemptOutputs,
+    /// Set if the worker's heartbeats predict the end of this attempt.
+    forecasting_worker: Option<Arc<Worker>>,
+}
+
+impl AttemptIo {
+    fn set_forecast(&self, forecast: Forecast) {
+        if let Some(worker) = &self.forecasting_worker {
+            *worker.forecast.lock() = forecast;
+        }
+    }
 }
 
 #[async_trait]
@@ -81,6 +92,10 @@ impl TaskIo for AttemptIo {
         self.outputs.write_output(output_index, batch, slice_indices).await
     }
 
+    fn set_progress_meter(&self, meter: ProgressMeter) {
+        self.set_forecast(Forecast::Running { meter, first_sample: None });
+    }
+
     fn close_outputs(&self) -> Result<(), TaskError> {
         self.outputs.close_outputs()
     }
@@ -92,7 +107,12 @@ impl Worker {
         let may_be_committed = mode != TaskMode::Own || self.generation > 0 || self.is_payload_stale;
         tokio::select! {
             biased;
-            () = self.wait_for_other_commit(task, may_be_committed) => {}
+            () = self.wait_for_other_commit(task, may_be_committed) => {
+                // An attempt that was overtaken must not leave its prediction behind.
+                if mode == TaskMode::Own && self.committing_task.lock().is_none_or(|committing| committing < task) {
+                    *self.forecast.lock() = Forecast::Unknown;
+                }
+            }
             error = self.attempt_until_committed(task, mode) => if let Err(error) = error {
                 match self.terminate_worker(WorkerEnd::Failed(convert_to_failure(error))).await {}
             },
@@ -142,7 +162,11 @@ impl Worker {
     ) -> Result<AttemptOutput, TaskError> {
         let plan = &self.query.plan;
         let (start_ms, initial_usage) = (self.query.get_timeline_ms(), self.measure_usage());
+        let is_forecast = matches!(kind, AttemptKind::Planned | AttemptKind::Backup)
+            && local_outputs.is_none()
+            && plan.count_pieces(task.stage_index) > 1;
         let io = Arc::new(AttemptIo {
+            forecasting_worker: is_forecast.then(|| self.clone()),
             inputs: AttemptInputs::new(self, task, local_outputs)?,
             outputs: AttemptOutputs::new(self, task, piece)?,
         });
@@ -159,6 +183,7 @@ impl Worker {
             let _execution = self.execution_time.start_interval();
             self.executor.execute_task(request, io.clone()).await?
         };
+        io.set_forecast(Forecast::Finished);
         let computed_ms = self.query.get_timeline_ms();
         let received = io.inputs.finish_reading();
         let mut written = io.outputs.finish_writing().await?;

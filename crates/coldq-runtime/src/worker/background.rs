@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::context::{Worker, WorkerEnd};
 use crate::error::convert_to_failure;
-use crate::heartbeat::{CpuShare, FIRST_INTERVAL, HeartbeatBody, WorkerState, encode_heartbeat};
+use crate::heartbeat::{FIRST_INTERVAL, HeartbeatBody, Pace, WorkerState, encode_heartbeat};
 use crate::plan::Role;
 use crate::usage_estimate::estimate_usage;
 
@@ -64,7 +64,7 @@ impl Worker {
     /// Creates the first heartbeat, and ends the invocation if its twin has done so before.
     async fn claim_worker(&self) -> Result<(), CloudError> {
         let location = self.query.locate_heartbeat(self.index, self.generation);
-        let heartbeat = self.encode_own_heartbeat(WorkerState::Running(CpuShare::default()));
+        let heartbeat = self.encode_own_heartbeat(WorkerState::Running(Pace::default()));
         if !self.query.scratch.claim_object(&location, heartbeat).await? {
             self.mark_superseded();
             match self.terminate_worker(WorkerEnd::WorkDone).await {}
@@ -76,8 +76,7 @@ impl Worker {
         if matches!(self.role, Role::Piece { .. }) {
             return pending().await;
         }
-        let (mut first_interval, mut share, mut sampled) =
-            (Some(FIRST_INTERVAL), CpuShare::default(), self.sample_cpu());
+        let (mut first_interval, mut pace, mut sampled) = (Some(FIRST_INTERVAL), Pace::default(), self.sample_cpu());
         if self.query.plan.worker_count == 1 {
             sleep(LONE_WORKER_HEARTBEAT_DELAY).await;
         } else if self.has_twin() {
@@ -91,12 +90,16 @@ impl Worker {
             let busy_time = sample.busy_time.saturating_sub(sampled.busy_time);
             if busy_time >= MIN_CPU_SAMPLE_DURATION {
                 let cpu_fraction = (sample.cpu_seconds - sampled.cpu_seconds) / busy_time.as_secs_f64();
-                share.percent = share.percent.max(Some((cpu_fraction * 100.0).min(100.0) as u8));
-                share.is_contended = sample.run_queue_time.saturating_sub(sampled.run_queue_time) > busy_time / 2;
-                *self.query.cpu_percent.lock() = share.percent;
+                pace.cpu_percent = pace.cpu_percent.max(Some((cpu_fraction * 100.0).min(100.0) as u8));
+                pace.is_contended = sample.run_queue_time.saturating_sub(sampled.run_queue_time) > busy_time / 2;
                 sampled = sample;
             }
-            self.write_heartbeat(WorkerState::Running(share)).await?;
+            // A backup would be throttled too, and would take requests from the other tasks.
+            let is_throttled = self.measure_usage().throttled_request_count > 0;
+            pace.remaining_time =
+                self.forecast.lock().predict_remaining_time().filter(|time| time.is_zero() || !is_throttled);
+            *self.query.pace.lock() = pace;
+            self.write_heartbeat(WorkerState::Running(pace)).await?;
             sleep_until(next_write_at).await;
         }
     }

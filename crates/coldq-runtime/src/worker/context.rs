@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use super::forecast::Forecast;
 use super::readiness::KnownCommits;
 use super::scope::Scope;
 use super::stopwatch::Stopwatch;
@@ -59,6 +60,8 @@ pub struct Worker {
     pub commit_notify: Notify,
     /// Slices of commits that this invocation won, each with the last of its own tasks that reads it.
     pub own_slices: Mutex<BTreeMap<SliceId, (TaskId, SliceRecord)>>,
+    /// Of the latest own task that a split backup could shorten.
+    pub forecast: Mutex<Forecast>,
     /// Runs while an executor does, and while one waits for a producer.
     pub execution_time: Stopwatch,
     pub wait_time: Stopwatch,
@@ -102,6 +105,7 @@ impl Worker {
             committing_task: Mutex::default(),
             commit_notify: Notify::new(),
             own_slices: Mutex::default(),
+            forecast: Mutex::default(),
             execution_time: Stopwatch::default(),
             wait_time: Stopwatch::default(),
 

@@ -6,6 +6,7 @@ mod attempt;
 mod background;
 mod commit;
 mod context;
+mod forecast;
 mod input;
 mod local_completion;
 mod output;

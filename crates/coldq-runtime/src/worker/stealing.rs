@@ -124,7 +124,7 @@ impl Worker {
                 WorkerState::Claimed => {
                     query.platform.get_time_since(heartbeat.modified_unix_ms) < CLAIMED_LAUNCH_TIMEOUT
                 }
-                WorkerState::Running(share) => !share.is_slower(*self.query.cpu_percent.lock()),
+                WorkerState::Running(pace) => !pace.is_slower(self.query.pace.lock().cpu_percent),
                 WorkerState::Finished => false,
             };
             !heartbeats

@@ -8,6 +8,7 @@ mod filter_order;
 mod oversized;
 mod page_pruning;
 mod prefetch;
+mod progress;
 mod request_budget;
 mod row_group;
 mod summaries;
@@ -32,6 +33,7 @@ use futures::{FutureExt, TryFutureExt};
 
 use self::filter_order::{Predicate, order_predicates};
 use self::prefetch::{FetchedRowGroup, Prefetcher};
+use self::progress::ScanProgress;
 use self::request_budget::{RequestBudget, allot_budget_seconds};
 pub(crate) use self::request_budget::{count_tasks_per_prefix, get_prefix};
 use self::row_group::RowGroupReader;
@@ -133,6 +135,7 @@ struct ScanStream {
     context: Arc<ReadContext>,
     prefetcher: Prefetcher,
     reader: Option<RowGroupReader>,
+    progress: ScanProgress,
     /// Joins the small batches that a selective filter or small files leave. Large batches pass through uncopied.
     coalescer: BatchCoalescer,
     missing_row_count: usize,
@@ -183,6 +186,7 @@ impl ScanStream {
 
     fn decode_batch(&mut self) -> Result<()> {
         let Some(reader) = &mut self.reader else { return Ok(()) };
+        self.progress.advance_to(reader.get_next_position());
         // The Parquet crate panics on some malformed pages.
         let batch = catch_unwind(AssertUnwindSafe(|| reader.read_batch(self.top_rows.as_mut())))
             .unwrap_or_else(|_| Err(reader.get_file().report_corruption("a page could not be decoded")))?;
@@ -204,6 +208,7 @@ pub(crate) fn read_splits(context: Arc<ReadContext>, splits: &[Split]) -> Result
     let stream = ScanStream {
         prefetcher: Prefetcher::new(Arc::clone(&context), open_files(&context.definition, splits)?),
         reader: None,
+        progress: ScanProgress::new(Arc::clone(&context.counters), splits),
         coalescer: BatchCoalescer::new(Arc::clone(&schema), context.batch_size)
             .with_biggest_coalesce_batch_size(Some(context.batch_size / 4)),
         missing_row_count: context.definition.limit.unwrap_or(usize::MAX),

@@ -91,6 +91,11 @@ impl RowGroupReader {
         &self.plan.file
     }
 
+    /// Returns the position in dataset order of the first row that has not been passed.
+    pub fn get_next_position(&self) -> u64 {
+        self.plan.file.file.first_position + self.plan.first_row + self.next_row as u64
+    }
+
     /// Returns a batch that may be empty, or `None` after the last selected row.
     pub fn read_batch(&mut self, top_rows: Option<&mut TopRowsFilter>) -> Result<Option<RecordBatch>> {
         let Some((rows, evaluated)) = self.take_next_rows() else { return Ok(None) };

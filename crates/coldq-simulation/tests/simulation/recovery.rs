@@ -70,6 +70,20 @@ fn query_finishes_with_every_speed_mechanism_off() {
 }
 
 #[test]
+fn worker_at_half_speed_is_overtaken_by_a_split_backup() {
+    let workload = build_workload(Shape::Aggregate, 40, 8.0);
+    let mut profile = coldq_profile::Profile::load("fault-free").unwrap();
+    (profile.launcher.faults.slow_probability, profile.launcher.faults.slow_factor) = (0.1, 2.0);
+    for seed in 0..5 {
+        let run = coldq_simulation::run_simulation(profile.clone(), seed, async |world| {
+            measure_query(&world, &workload, Policy::default(), false).await.unwrap()
+        });
+        // A slow worker would take at least 14.4 s.
+        assert!(run.statistics.backup_count > 0 && run.latency < Duration::from_secs(14), "seed={seed}, run={run:?}");
+    }
+}
+
+#[test]
 fn output_beyond_the_buffer_limits_streams() {
     let mut builder = create_builder(0.0);
     builder.padding_length = 4096;
