@@ -51,3 +51,43 @@ integers. Nulls are removed first, so that the arbitrary values under them do no
 - The first comparison did not compact string views before IPC, and measured 335 to 3,870 bytes a row. That says
   nothing about IPC, but shows what one missing compaction costs. The frames cannot make that mistake: they only ever
   read the values of their own rows.
+
+## Identifiers, and a faster bit packer
+
+In `distinct_messages`, zstd took about 15% of all worker CPU time, on 27-byte keys that are all distinct. Such strings mostly have
+one format, so they are now aligned at their ends, cut into 8-byte words, reduced to the bits that vary, and packed as
+integers. Text that does not shrink to 45% this way still goes to zstd. Two runs each, at a load of 45:
+
+| Rows | Bytes before, after | Encode ns before | After | Decode ns before | After |
+|---|---|---|---|---|---|
+| Keys, sorted | 7.7, 7.9 | 114, 139 | 42, 40 | 47, 34 | 32, 32 |
+| Keys, arrival order | 8.6, 9.5 | 95, 123 | 41, 41 | 30, 39 | 32, 34 |
+| Quotes, sorted | 10.6, 10.6 | 41, 55 | 49, 37 | 20, 31 | 15, 12 |
+| Quotes, arrival order | 14.3, 14.3 | 65, 61 | 52, 36 | 31, 30 | 18, 13 |
+
+The quotes' gain comes from one packing routine for each bit width, and from a flag instead of the upper words of small
+decimals. `distinct_messages` went from 31 and 26 to 24 and 20 CPU seconds. Three numeric shuffles did not change beyond the noise.
+
+**Wrong guess.** Separate loops for a block's minimum and maximum were meant to vectorize. Baseline x86-64 has no 64-bit
+comparison of vectors, the compiler turned them into branches, and encoding quotes went from 42 to 70 ns.
+
+## Forwarding at an intermediate level
+
+A level that merges nothing could forward frames without decoding them, if producers cut frames for all 2,000 final consumers.
+The cost of that was measured first, on a task's 524,000 rows, in ns per row:
+
+| Rows | Slices | Partition and encode | Decode | Bytes |
+|---|---|---|---|---|
+| Keys | 45 | 110, 134 | 28, 29 | 7.7 |
+| Keys | 2,000 | 203, 186 | 31, 38 | 8.9 |
+| Quotes | 45 | 73, 53 | 17, 11 | 10.3 |
+| Quotes | 2,000 | 163, 132 | 43, 31 | 12.7 |
+
+Two levels as built cost twice the first figures, 300 ns for keys and 155 for quotes. Forwarding would cost the second, 230 and
+185, and move 16 to 23% more bytes twice, at 11 ns each on small machines. It was not built.
+
+## Huge pages
+
+Page faults are a fifth of a shuffle's CPU time. Touching 400 MB took 290 to 430 ms in small pages. In huge pages it took
+17 ms if they had just been freed, but 1,300 to 1,550 ms after a pause of 4 s, because this virtual machine returns free 2 MB
+pages to its host. A cold worker is the second case, so they stay off.

@@ -53,7 +53,7 @@ So a one-task query estimated under 0.3 s is invoked twice at once.
 It doubles a look-up's worker CPU and data reads; the whole query still costs $0.000025, a fortieth of its budget. It also
 makes the reported cost uncertain by one PUT, since the winner cannot know how far the loser gets.
 
-Doubling every invocation of a wider query was not built. The second calls would queue behind the first at 4 ms each.
+Queries of up to 32 workers later got [twins](fixed-latency.md) too.
 
 ## Tasks to workers
 

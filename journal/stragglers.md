@@ -70,3 +70,39 @@ With 2,000 real workers on 32 shared cores (a group-by of 40 million quotes, two
 44,000, of which 23 were replacements. These are single runs at loads of 160 and 250, with different stage widths. There was
 no launch storm, because every threshold is relative to siblings. There were 902 tries to steal for 38 useful backups, each
 of which started its reads before its claim returned; above 128 workers a stealing worker now waits for the claim.
+
+## Real machines: the CPU share was not enough
+
+Two runs on real machines showed both kinds of error.
+
+| Run | Symptom |
+|---|---|
+| 2,000 workers on 224 cores, a shuffle | 500 backups for about 30 faults, when there was no capacity to spare |
+| 120 workers on 60 cores, a scan | The median task ended at 8.3 s and the query at 15 to 17.7 s: machines with three workers were never backed up |
+
+**Needless backups.** With 108 workers on 12 cores, the log showed late starters with a tenth of a core, beside peers whose best
+share dated from before the machine filled up. One worker was replaced three times. A heartbeat now says whether its worker
+spent half of its time in the run queue, and such a worker is not slow. Two more changes went in with it: the last rows of an output
+were encoded on the thread that sends heartbeats, and that thread now has a higher priority than the computation. Together they
+cut the replacements in six queries from 16 to 1, with a threshold of a quarter. The elapsed times, 5.0 to 6.0 s against 4.9 to
+6.7 s at a load of 100, did not improve, probably because 7 really slow workers were then left alone too. So the threshold became a half.
+
+**Missed stragglers.** A heartbeat now carries the remaining time of its scan, from the rate at which bytes arrive and rows are
+passed. A parent splits a task whose remaining time exceeds twice its peers' plus 1.5 times a split backup's, where the peers'
+figure is that of the fastest two thirds. A throttled worker predicts nothing, since pieces would only add requests.
+
+Simulated `aggregate`, p50 / p95 in seconds. "Uneven" is `standard` with 10% of the workers at half speed instead of 1% at a tenth.
+
+| Workers, task, profile (runs) | Before | After | Cost before, after (cents) |
+|---|---|---|---|
+| 8 x 3 s, uneven (200) | 5.80 / 6.81 | 3.67 / 4.73 | 0.23, 0.20 |
+| 120 x 7 s, uneven (30) | 15.99 / 16.23 | 8.69 / 9.07 | 4.4, 4.3 |
+| 2,000 x 3 s, uneven (8) | 7.86 / 8.15 | 6.71 / 7.82 | 30, 34 |
+| 120 x 7 s, `standard` (30) | 8.62 / 8.93 | 8.67 / 8.94 | 3.9, 3.9 |
+| 2,000 x 3 s, `standard` (8) | 5.46 / 6.60 | 5.49 / 6.61 | 28, 28 |
+
+The simulation has a free core for every piece, so real machines gain less. One `standard` run of 120 took 17 s both before and after: a
+parent's only two children were both slow, and so were the median. Among three workers, the fastest now sets the peers' time.
+
+**No gain.** Polling less often while many producers are missing, in proportion to their number, changed neither the requests of a
+2,000-worker shuffle (238,900 against 238,700) nor those of narrower ones by more than 2%, and was dropped.
