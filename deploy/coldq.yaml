@@ -159,6 +159,11 @@ Resources:
             Effect: Allow
             Action: [s3:GetObject, s3:PutObject]
             Resource: !Sub ${MainBucket.Arn}/queries/*
+          # The client lists the files of `coldq table add`, and reads the footers of those that a query names by URL.
+          - Sid: ReadArchive
+            Effect: Allow
+            Action: [s3:GetObject, s3:ListBucket]
+            Resource: !Ref ArchiveArns
 
   CatalogWriterPolicy:
     Type: AWS::IAM::ManagedPolicy
@@ -170,10 +175,6 @@ Resources:
             Effect: Allow
             Action: s3:PutObject
             Resource: !Sub ${MainBucket.Arn}/catalog/*
-          - Sid: ReadArchive
-            Effect: Allow
-            Action: [s3:GetObject, s3:ListBucket]
-            Resource: !Ref ArchiveArns
 
 Outputs:
   ColdqUrl:
