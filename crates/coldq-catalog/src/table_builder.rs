@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
+use std::panic::resume_unwind;
 
 use bytes::Bytes;
 use coldq_cloud_api::{GetOptions, ObjectLocation, ObjectStore, ObjectSummary};
@@ -23,6 +24,8 @@ const MAX_MANIFEST_ROW_GROUP_COUNT: usize = 4096;
 const MAX_MANIFEST_FILE_COUNT: usize = 1024;
 /// Hints come from the last manifests, which are therefore always rebuilt.
 const HINT_MANIFEST_COUNT: usize = 2;
+/// Building the manifests of a million row groups takes about 15 s of CPU time.
+const MAX_THREAD_COUNT: usize = 16;
 pub(crate) const CONCURRENT_MANIFEST_COUNT: usize = 32;
 
 /// A file whose footer has been read, now or for an earlier version.
@@ -105,10 +108,12 @@ impl TableBuilder {
                 manifests.extend_from_slice(&previous.record.manifests[..reused_count]);
             }
         }
+        let mut built = self.build_manifests_in_parallel(&file_ranges[manifests.len()..first_hint_manifest])?;
         let mut hints = HintCollector::new(self.columns.len());
-        for (index, file_range) in file_ranges.into_iter().enumerate().skip(manifests.len()) {
-            let (manifest, summary) =
-                self.build_manifest(file_range, (index >= first_hint_manifest).then_some(&mut hints))?;
+        for file_range in &file_ranges[first_hint_manifest..] {
+            built.push(self.build_manifest(file_range.clone(), Some(&mut hints))?);
+        }
+        for (manifest, summary) in built {
             manifests.push(manifest);
             summaries.push(summary);
         }
@@ -153,6 +158,19 @@ impl TableBuilder {
             }
         }
         Ok(())
+    }
+
+    fn build_manifests_in_parallel(&self, file_ranges: &[Range<usize>]) -> Result<Vec<(ManifestRecord, Containers)>> {
+        let thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREAD_COUNT);
+        let build_manifests = |file_ranges: &[Range<usize>]| -> Result<Vec<_>> {
+            file_ranges.iter().map(|file_range| self.build_manifest(file_range.clone(), None)).collect()
+        };
+        std::thread::scope(|scope| {
+            let shares = file_ranges.chunks(file_ranges.len().div_ceil(thread_count).max(1));
+            let threads = shares.map(|share| scope.spawn(move || build_manifests(share))).collect_vec();
+            let results = threads.into_iter().map(|thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic)));
+            results.flatten_ok().collect()
+        })
     }
 
     /// Returns the manifest, and its statistics as one container.

@@ -25,8 +25,8 @@ const INITIAL_WINDOW_BYTES: u64 = 32 * MIB;
 const MAX_WINDOW_BYTES: u64 = 96 * MIB;
 /// Concurrent requests share the link, so more would only delay the row group that the decoder needs next.
 const MAX_IN_FLIGHT_BYTES: u64 = 48 * MIB;
-const MAX_IN_FLIGHT_REQUEST_COUNT: usize = 64;
-const CONCURRENT_FILE_COUNT: usize = 32;
+const MAX_IN_FLIGHT_REQUEST_COUNT: usize = 96;
+const CONCURRENT_FILE_COUNT: usize = 64;
 const MAX_PLANNED_ROW_GROUP_COUNT: usize = 1024;
 const MAX_UNIT_RANGE_COUNT: usize = 4096;
 /// A unit with a smaller request budget takes further row groups, so that one request can span several.

@@ -29,6 +29,8 @@ const PREFIX_READS_PER_SECOND: f64 = 0.9 * 5500.0;
 /// The prefix's burst of one second, and the time over which the tasks of a wide stage start.
 const BURST_SECONDS: f64 = 1.5;
 const MIN_REQUESTS_PER_SECOND: f64 = 1.0;
+/// What one task achieves with all its concurrent requests.
+const MAX_REQUESTS_PER_SECOND: f64 = 2000.0;
 const CONNECTION_BYTES_PER_SECOND: f64 = 55.0 * MIB as f64;
 /// A worker's sustained link, and about the rate at which a query consumes compressed bytes.
 const LINK_BYTES_PER_SECOND: f64 = 75.0 * MIB as f64;
@@ -84,7 +86,8 @@ pub(super) struct RequestBudget {
 
 impl RequestBudget {
     pub fn new(prefix_task_count: u32) -> Self {
-        Self { requests_per_second: Mutex::new(PREFIX_READS_PER_SECOND / f64::from(prefix_task_count)) }
+        let rate = PREFIX_READS_PER_SECOND / f64::from(prefix_task_count);
+        Self { requests_per_second: Mutex::new(rate.min(MAX_REQUESTS_PER_SECOND)) }
     }
 
     /// Other queries share the prefix, or the bucket has not scaled yet. The rate falls to half of the throttled one.
