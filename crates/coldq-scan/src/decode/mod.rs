@@ -16,6 +16,7 @@ mod pages;
 mod physical;
 mod source;
 mod values;
+mod vectorize;
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -17,6 +17,7 @@ use parquet::errors::{ParquetError, Result};
 
 use super::bit_packing::create_truncation_error;
 use super::delta::DeltaDecoder;
+use super::vectorize::map_vectorized;
 
 /// Skipped values that must be decoded go through a buffer of this length, which stays in the L1 cache.
 const SKIP_BUFFER_LENGTH: usize = 2048;
@@ -129,7 +130,7 @@ impl<T: Word> PhysicalDecoder for WordDecoder<T> {
 
     fn create_array(&mut self, values: Vec<T>, nulls: Option<NullBuffer>, stored_type: &DataType) -> Result<ArrayRef> {
         if let DataType::Decimal128(..) = stored_type {
-            let widened = values.iter().map(|&value| value.into()).collect();
+            let widened = map_vectorized(&values, T::into).into();
             return Ok(Arc::new(Decimal128Array::new(widened, nulls).with_data_type(stored_type.clone())));
         }
         let has_same_width = stored_type.primitive_width() == Some(size_of::<T>());

@@ -9,6 +9,7 @@ use arrow::error::ArrowError;
 
 use super::RowMask;
 use super::mask::gather_array;
+use super::vectorize::{map_vectorized, run_vectorized};
 
 /// Moves each value to its row, and puts `filler` in the null rows.
 pub(super) fn spread_values<V: Copy>(values: Vec<V>, validity: Option<&BooleanBuffer>, filler: V) -> Vec<V> {
@@ -46,7 +47,9 @@ impl Dictionary {
     fn check_indices(&self, indices: &[u32]) -> Result<(), ArrowError> {
         let length = self.get_null_index();
         // A fold without an early exit is vectorized.
-        if indices.iter().fold(false, |is_invalid, &index| is_invalid | (index >= length)) {
+        if !indices.is_empty()
+            && run_vectorized(|| indices.iter().fold(0, |maximum, &index| index.max(maximum))) >= length
+        {
             return Err(ArrowError::ParquetError(format!("an index exceeds the dictionary's {length} entries")));
         }
         Ok(())
@@ -91,7 +94,9 @@ impl EntryResults {
 
     fn look_up_indices(&self, indices: &[u32]) -> BooleanBuffer {
         match self {
-            Self::Single { index, is_true } => pack_results(indices, |other| u8::from((other == *index) == *is_true)),
+            &Self::Single { index, is_true } => {
+                pack_results(indices, move |other| u8::from((other == index) == is_true))
+            }
             Self::Table(table) => {
                 // Clamping replaces the bounds check, so that the loop has no branch.
                 let last_index = table.len().checked_sub(1).expect("the table has the null entry");
@@ -105,8 +110,7 @@ impl EntryResults {
 fn pack_results(indices: &[u32], get_result: impl Fn(u32) -> u8) -> BooleanBuffer {
     // The product has the low bit of each of the 8 bytes in its top byte.
     const GATHER_LOW_BITS: u64 = 0x0102_0408_1020_4080;
-    let mut entry_results = Vec::with_capacity(indices.len().next_multiple_of(8));
-    entry_results.extend(indices.iter().map(|&index| get_result(index)));
+    let mut entry_results = map_vectorized(indices, get_result);
     entry_results.resize(indices.len().next_multiple_of(8), 0);
     let pack_byte =
         |entry_results: &[u8; 8]| (u64::from_le_bytes(*entry_results).wrapping_mul(GATHER_LOW_BITS) >> 56) as u8;
