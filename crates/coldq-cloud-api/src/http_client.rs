@@ -32,6 +32,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(1800);
 /// S3 closes idle connections after about 20 s. Closing first avoids writing a request into a closed connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const BODY_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Each connection's buffer is fresh memory, whose page faults cost more than additional reads.
+const MAX_READ_BUFFER_BYTES: usize = 128 << 10;
 /// A Content-Length above this is not trusted with an allocation up front.
 const MAX_PREALLOCATED_BYTES: u64 = 1 << 30;
 
@@ -97,6 +99,7 @@ impl HttpClient {
         connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
         connector.enforce_http(false);
         let mut builder = Client::builder(TokioExecutor::new());
+        builder.http1_max_buf_size(MAX_READ_BUFFER_BYTES);
         builder.pool_idle_timeout(IDLE_TIMEOUT).pool_max_idle_per_host(MAX_CONNECTION_COUNT);
         let transport = if get_endpoint(service, config).to_ascii_lowercase().starts_with("https:") {
             #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds without CMake")]

@@ -24,7 +24,7 @@ const INITIAL_WINDOW_BYTES: u64 = 32 * MIB;
 /// Over a second of a worker's link, to ride out a slow request.
 const MAX_WINDOW_BYTES: u64 = 96 * MIB;
 /// Concurrent requests share the link, so more would only delay the row group that the decoder needs next.
-const MAX_IN_FLIGHT_BYTES: u64 = 48 * MIB;
+const MAX_IN_FLIGHT_BYTES: u64 = 64 * MIB;
 const MAX_IN_FLIGHT_REQUEST_COUNT: usize = 96;
 const CONCURRENT_FILE_COUNT: usize = 64;
 const MAX_PLANNED_ROW_GROUP_COUNT: usize = 1024;
@@ -69,6 +69,8 @@ pub(super) struct Prefetcher {
     context: Arc<ReadContext>,
     file_plans: Fuse<BoxStream<'static, Result<Vec<RowGroupPlan>>>>,
     planned: VecDeque<RowGroupPlan>,
+    /// The bytes of all splits, before page pruning.
+    scan_bytes: u64,
     window_bytes: u64,
     /// True if the decoder has waited for the next unit.
     has_stalled: bool,
@@ -84,12 +86,16 @@ pub(super) struct Prefetcher {
 
 impl Prefetcher {
     pub fn new(context: Arc<ReadContext>, files: Vec<(Arc<OpenFile>, Vec<Split>)>) -> Self {
+        let scan_bytes = files.iter().flat_map(|(_, splits)| splits).map(|split| split.byte_count).sum();
         let file_context = Arc::clone(&context);
         let file_plans =
             futures::stream::iter(files).map(move |(file, splits)| plan_file(Arc::clone(&file_context), file, splits));
         let concurrent_file_count = if context.definition.limit.is_some() { 4 } else { CONCURRENT_FILE_COUNT };
+        // A short scan requests everything at once, because a second round trip would be much of its time.
+        let window_bytes = if scan_bytes <= MAX_IN_FLIGHT_BYTES { MAX_IN_FLIGHT_BYTES } else { INITIAL_WINDOW_BYTES };
         Self {
-            window_bytes: INITIAL_WINDOW_BYTES.min(context.max_buffered_bytes / 2),
+            window_bytes: window_bytes.min(context.max_buffered_bytes / 2),
+            scan_bytes,
             context,
             file_plans: file_plans.buffered(concurrent_file_count).boxed().fuse(),
             has_stalled: false,
@@ -180,7 +186,7 @@ impl Prefetcher {
 
     fn start_unit(&mut self) {
         let available_bytes = self.started_bytes.min(self.window_bytes);
-        let preferred_request_bytes = choose_request_bytes(available_bytes);
+        let preferred_request_bytes = choose_request_bytes(available_bytes, self.scan_bytes);
         let (budget, max_unit_bytes) = (&self.context.request_budget, self.window_bytes.min(INITIAL_WINDOW_BYTES) / 2);
         let file = Arc::clone(&self.planned[0].file);
         let (mut plans, mut ranges, mut needed_bytes, mut budget_seconds) = (VecDeque::new(), Vec::new(), 0, 0.0);

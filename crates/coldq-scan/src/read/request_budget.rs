@@ -73,9 +73,10 @@ pub(super) struct UnitLimits {
     pub max_unneeded_bytes: u64,
 }
 
-/// `available_bytes` is the part of the prefetch window in use, which should hold several requests.
-pub(super) fn choose_request_bytes(available_bytes: u64) -> u64 {
-    (available_bytes / 4).clamp(MIN_REQUEST_BYTES, STEADY_REQUEST_BYTES)
+/// `available_bytes` is the part of the prefetch window in use, which should hold several requests. The transfer of
+/// the last request overlaps with nothing, so it is also kept to a small part of `scan_bytes`.
+pub(super) fn choose_request_bytes(available_bytes: u64, scan_bytes: u64) -> u64 {
+    (available_bytes / 4).min(scan_bytes / 24).clamp(MIN_REQUEST_BYTES, STEADY_REQUEST_BYTES)
 }
 
 /// One task's share of a prefix's request rate.
