@@ -46,11 +46,62 @@ Bypassing `s3s` for GET was not tried.
 The ETag of a large `UNSIGNED-PAYLOAD` body is XXH3, 2% of a PUT's profile, because MD5 is limited to about 0.6 GB/s per
 core. Other bodies get MD5, which some clients compare.
 
+### Bytes on one-core machines
+
+On those machines a transferred byte costs 11 ns, and more than half of that is in the nodes' and the workers' socket
+calls. To see it locally, four store nodes and two workers ran on one core, and the traffic between the nodes passed a TUN
+device with an MTU of 60,000 and a forwarding process. CPU in ns per scanned byte, as the mean of 8 or 12 queries in
+alternating runs:
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| Reno instead of the kernel's default BBR, which paces each segment with a timer (loopback) | 1.41 | 1.23 | Yes |
+| Reno, and `SO_RCVLOWAT` set to the rest of a large frame (TUN, with the forwarder) | 1.93 | 1.53 | Yes |
+| Socket buffers of 2 MiB on top of Reno (loopback) | 1.23 | 1.24 | No |
+| `sendfile` on the holder, with the checksums verified by the gateway (TUN, store nodes only) | 1.16 | 1.24 | No |
+| The same over loopback | 1.25 | 1.21 | No |
+| `MIMALLOC_PURGE_DELAY` of 60 s (loopback) | 1.27 | 1.29 | No |
+
+I expected a fifth from `sendfile`. The profile showed that it ran, and cost about as much as the copies that it replaced.
+The worker's side costs about another 0.9 ns. The forwarder here is much cheaper than a real tunnel, and delivers segments in
+bursts, so the gains on separate machines may differ.
+
+### Huge pages in the page cache
+
+A profile from a cluster showed the store clearing huge pages. One `write` of 4 MiB makes ext4 take 2 MiB folios, and these
+virtual machines return free huge pages to their host. CPU for 200 MB in synced files of 4 MiB, two runs:
+
+| Size of a write | 4 MiB | 1 MiB | 256 KiB | 16 KiB | `O_DIRECT` |
+|---|---|---|---|---|---|
+| ns a byte | 3.9, 3.8 | 0.44, 0.56 | 0.56, 0.62 | 0.95, 0.96 | 0.30, 0.33 |
+
+Blocks are now written in calls of 512 KiB. A 16 MiB PUT cost 46 to 64 ms in four runs of `-- sparse`, but 118 and 121 ms in a
+later run of `-- cpu`, as much as before. Probably small pages are cheap only while the guest has recently freed ones.
+
 ## Hot objects
 
-10 MB to 1,000 machines from two copies would take 55 s. Marking objects as hot in the index would misjudge exchange
-objects, which many workers read in disjoint slices. So the block's holder counts reads of the identical range. After
-eight, it answers with the reader's ancestors in a ternary tree of gateways, in order of arrival.
+10 MB to 1,000 machines from two copies would take 55 s. Marking objects as hot would misjudge exchange objects, which
+many workers read in disjoint slices. So reads of the identical range are counted. After eight, each reader is told its
+ancestors in a ternary tree of gateways, in order of arrival.
+
+At first the block's holder counted, and redirected each reader of each 1 MiB piece. On 290 one-core machines, 2,030 GETs
+of 10 MB took 4.2 and 2.3 s. I suspected that the tree was not pipelined, but it was. Reading the code gave three other causes:
+
+- A gateway merged its readers only after the redirection. So three holders could get 20,000 calls, at 0.4 ms each.
+- Each piece had its own tree, so a gateway connected to ten parents and to every holder.
+- A parent that did not have a piece yet went to the holders instead of its own parent.
+
+Now the index leader counts, since it sees every GET anyway, and one tree serves all pieces of a request. With 700 GETs
+through 100 local nodes, two runs each:
+
+| | Before | After |
+|---|---|---|
+| New connections of the median and the busiest node | 12 and 106; 13 and 105 | 1 and 14; 1 and 11 |
+| Socket writes of the median and the busiest node | 145 and 473; 140 and 470 | 132 and 202; 130 and 176 |
+| Seconds | 0.88, 0.82 | 0.94, 0.75 |
+
+Loopback hides the cost of calls and connections, so the time did not change here. The table does not show the time on
+separate machines.
 
 Cached ranges have their own memory budget, so that 250 readers of one range do not each take a share of the download
 budget. For 2,000 GETs of 10 MB through 8 or 64 nodes, 23 to 54 copies were read from disk instead of 2,000, and the
@@ -61,6 +112,16 @@ store used 6 to 11 CPU seconds for the 20 GB.
 A fixed hedge delay would double the traffic of a gateway whose own link is saturated, since all its reads are then
 late. The delay is three times the recent mean, from 0.25 to 2 s. With a store node paused or partitioned, the longest
 GET took 0.26 s and the longest PUT 0.76 s.
+
+That is enough for a few nodes. Among 1,000, every gateway had to find the silent node by its own timeout and forgot it
+after 3 s, so each wide query would wait for several timeouts for as long as the node was down. Now a node pings its
+successor every 0.3 s and reports it to the index nodes, whose replies to block reads and writes carry the list. A node
+reports only if a later successor answers, so an overloaded one accuses nobody. Among 48 nodes, the longest PUT on a
+gateway without experience took 0.91 s at the moment of a pause, and 0.10 and 0.14 s one and two seconds later.
+
+With 12 nodes and a stream of one-second queries on 24 workers, each of these was paused and, separately, killed: a worker
+machine, a scheduler's machine, the client's endpoint and an index node. The slowest query after a fault took 1.1 to
+1.9 s, and from the third query on none took more than 1.2 s, the worst time without a fault.
 
 ## Memory
 
@@ -83,8 +144,16 @@ The full-disk test found that a block write that failed on its second copy left 
 when space was short. Such copies are now deleted after 5 s. The grace period before deleting was first based on a whole
 batch, which kept 15 GB of scratch for up to two minutes; it now follows the largest object.
 
+One worker deletes a query's scratch, in batches of 1,000 keys whose blocks are on all nodes. Its gateway made a call per
+node and batch: by arithmetic 8,000 calls for 4,000 objects on 1,000 machines, or 3 s of its core, during the next query.
+Deletions are now merged by node and sent at 100 calls a second.
+
 ## Idle cost with 1,000 peers
 
-Each node pings only its successor, and connections open on first use. `--keep-paths-active` sends one-way datagrams,
-half the packets of a ping. With it, among 1,024 local processes, an idle store node used 0.3% of a core and an index
-node 0.7%. That is on loopback; an overlay network adds its own cost for 42 packets a second each way.
+Each node pings only its successor, and connections open on first use. Among 1,024 local processes, an idle store node used
+0.1% of a core and an index node 0.6%.
+
+`--keep-paths-active` sends one-way datagrams, half the packets of a ping; an overlay network adds its own cost for 42 packets
+a second each way. It also opens all connections in advance. Otherwise the first queries pay for them: a scan reads from
+hundreds of nodes per gateway, and a handshake is about three round trips. Among 100 local nodes that took 17 KB per peer in a store
+node and 36 KB in a launcher node, for both directions.

@@ -53,6 +53,23 @@ The last one gained nothing, since the gateways had already formed the batches, 
 heartbeats. It was removed. The gateways' delay is now 3 ms, under the shortest injected latency of 11 ms; 2 and 3 ms
 were within noise of each other.
 
+### Sparse writes
+
+In a large cluster the gateways have nothing to batch: 1,000 of them send a few hundred writes a second to each group.
+Each write then paid for its own syncs, transactions and round trips on three replicas. Index CPU under `fault-free` at
+1,150 PUTs a second over three groups (`-- sparse`), one run each; the GET shows how the machine's speed varied:
+
+| Leader | 1 KiB PUT | 1 KiB GET | Ratio |
+|---|---|---|---|
+| Proposes at once | 1,532 µs | 139 µs | 11.0 |
+| Releases proposals every 6 ms, one call each | 1,354 µs | 168 µs | 8.1 |
+| Submits one batch at most every 9 ms (chosen) | 1,016 µs | 158 µs | 6.4 |
+
+The 9 ms are half of the shortest injected write latency, and a write to an idle group does not wait.
+
+Small calls also start in their connection's task instead of a task of their own, so that a batch of reads is answered in one
+packet. On loopback that changed the index's CPU per GET from 43 to 40 µs, which is within the noise.
+
 ## Elections without a fault
 
 A 2,000-worker join logged 1,380 failed writes from leader changes while no node was down. The first guess was CPU

@@ -49,6 +49,33 @@ Three alternating runs of one day on one thread, at a load average near 20, so o
 | Dictionary instead of delta encoding for prices | 224.6, 4.1 to 5.2 | 260.6, 6.5 to 7.2 | No: slower in arrival order |
 | Snappy instead of Zstandard | 248.6, 4.0 to 5.3 | 296.2, 4.6 to 6.0 | No: it reaches 60 MB/s mostly by making the files larger |
 
-At the density of a real day (2.9 billion quotes, 26,000 symbols) the rates are 35 and 43 MB/s: sorted rows compress
-better, and the files of inactive symbols visit many empty cells. So the 60 MB/s aim is missed by up to 40%. I stopped
-there: two thirds of the time is in the Parquet library, and loading is not part of any timed query.
+At the density of a real day (2.9 billion quotes, 26,000 symbols) the rates were 35 and 43 MB/s: sorted rows compress
+better, and the files of inactive symbols visit many empty cells. I stopped there at first, because loading is not part
+of any timed query.
+
+## Loading 14 GB per core
+
+Loading is part of the bill, though: on 1,000 machines each minute costs 17 core-hours. The rows had to stay identical,
+and the files equally compressed. User CPU seconds on one thread, at load averages of 20 to 60:
+
+| Change | Data | Sorted | Arrival |
+|---|---|---|---|
+| Own page encoders, and a bucket sort instead of the merge sort | 2.9 billion a day, 35 and 47 million rows | 7.6 to 5.1 | 13.0 to 8.9 |
+| Those, with cached price segments, quotes written in place, and one pass per dictionary column | 4.76 billion a day, 37 and 40 million rows | 10.3 to 4.6 | 9.1 to 5.8 |
+| AVX2 for this crate (not kept) | the same | 3.1 to 3.5, against 2.8 to 2.9 | |
+
+The changes within a row were not measured separately. Three later runs of each version, side by side and with system
+time, gave 42 to 53 MB/s before and 73 to 87 MB/s after. The files are at most 0.3% larger, and pyarrow read equal tables
+from old and new files.
+
+- The library's column writers take strings and integers of any kind, so they hash each value and compare it with the
+  page's bounds. The generator's rows already hold small codes in sort order. Its pages use the library's block sizes, run
+  rules and Zstandard level, and the library still writes the headers and the footer.
+- I had estimated 30 ns a row from instruction counts, and got about 95. A SplitMix64 step takes 1.3 ns on these shared
+  2.7 GHz cores, and the first version of the burst loop stalled on copying rows that it had just written field by field.
+- The profile is now flat: Zstandard 25%, the model 20%, encoding 25% and the sort 6%. A faster Zstandard level would
+  change the files, and AVX2's 12% did not justify dispatching at run time.
+
+The store's part mattered as much. A single-copy bucket striped its blocks, which on the small machines costs 11 ns a byte,
+as much as generating them. They now stay on the receiving node. With the generator, the endpoint and three store nodes on
+one core, 573 MB took 14.3 s before and 7.2 s after (one run each, over loopback, so without those 11 ns).

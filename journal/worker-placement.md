@@ -52,6 +52,18 @@ too, which added to its overload. A longer timeout would only slow the detection
 cancellation of the HTTP/2 stream cancels the worker, unless it has already received its event. A test pauses a node,
 resumes it, and counts executions: 5 for 4 calls before the change, 4 after.
 
+## Silent machines and the client's front
+
+These changes come from counting messages for 1,000 machines, and were not timed at that size.
+
+- A silent machine stayed in its scheduler's view for 4 s, and each failed placement made it the least loaded again. A machine
+  that has not reported 0.4 s after a reservation is now chosen last. It is not excluded, since under overload all may be late.
+- The comparison of two cells fell back to the first cell when either was late, also if that was the silent one. It also
+  cancelled the call, so the front never learned of the silence. The cell that answers now wins, and the call runs on.
+- A client's 198 calls for 2,000 workers all passed one worker machine: each a new connection, three calls to schedulers, and
+  one to a machine, about 1 s of that core in all. `--gateway-hosts` gives the client a front and a store node on its own
+  machine. They belong to no cell, so the cells stay equal in size.
+
 ## Events
 
 The accepting node and its successor each hold the event in memory and keep a call open to the other, so either one
