@@ -4,7 +4,8 @@
 
 The reported cost must be within 10% of what the platform meters. The tests compared sums over many runs, and passed.
 `python -m benchmarks cost --quotes-per-day 10000000 --days 4 --tpch-scale-factor 1` compares each of 86 queries, at
-default widths under `standard`. Only 34 were within 10%, and queries of several workers were 18% high in total. All
+default widths under `standard`. Only 34 were within 10%, and queries of several workers were 18% high in total. That
+was before narrow queries invoked each worker twice. All
 figures on the stand-ins are single runs on a 32-core machine with a load average of 30 to 60.
 
 ## Reported cost
@@ -21,7 +22,7 @@ was reported a second time.
 | Take usage back only after a known loss | Fixes that case, but still cannot tell which workers are running at the end |
 | Exact totals in the workers' responses | The finishers respond 0.6 s after the outcome, when the client has exited |
 | A usage record after cleanup | One more PUT, and `--stats` would still need the projection |
-| **Each invocation's cumulative usage, merged by keeping the latest** | Idempotent. About 60 bytes for each invocation, and no request |
+| **Each invocation's cumulative usage, merged by keeping the latest** | Idempotent. About 40 bytes for each invocation, and no request |
 
 With samples, the projection is made for each invocation: a leaf exits, a parent stays until its last child's sample,
 and a finisher or an overtaken worker waits at the request rate that the committing worker has measured for itself. The

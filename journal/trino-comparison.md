@@ -25,4 +25,4 @@ get the loose check of the other peers, and the other 21 the exact one.
 
 Two Trino workers of two cores each, on four days of 4 million quotes, passed all 52 checks. The same queries took 1.5
 to over 5 s in the warm-up and mostly 1 to 4 s after it, so a cold Trino would have flattered coldq. The times of that run say
-nothing about the target: the machine was shared, and a third of a cold query of this size is its launch.
+nothing about the target: the machine was shared, and the data was a fifth of the size for four cores.

@@ -71,6 +71,12 @@ def test_temporary_table_is_computed_once_and_can_be_replaced(run_script):
     assert "table `total` does not exist" in completed.stderr
 
 
+def test_empty_temporary_table_with_a_keyword_as_its_name_is_created_once(run_script):
+    create = 'CREATE TEMP TABLE IF NOT EXISTS "order" AS FROM numbers WHERE n < {};'
+    completed = run_script(create.format(0) + create.format(5) + 'SELECT count(n) AS a FROM "order"')
+    assert completed.stdout == "a\n0\n", completed.stderr
+
+
 @pytest.mark.parametrize(
     ("script", "message"),
     [

@@ -34,7 +34,7 @@ def convert_values(values: Iterable[Any]) -> pa.Array:
     for value in values:
         if getattr(value, "nanosecond", 0) > 0:
             return pa.array(values, pa.timestamp("ns", pa.scalar(value).type.tz))
-        if getattr(value, "nanoseconds", 0) > 0:
+        if isinstance(value, timedelta) and getattr(value, "nanoseconds", 0) > 0:
             return pa.array(values, pa.duration("ns"))
         if isinstance(value, int) and int(value) not in INT64_RANGE:
             return pa.array(values, pa.decimal128(38, 0))

@@ -4,11 +4,12 @@
 //! result. A variable is evaluated again with each statement, so nothing that it reads may be replaced.
 
 use anyhow::{Result, bail, ensure};
+use datafusion::sql::sqlparser::ast::Ident;
 use datafusion::sql::sqlparser::dialect::DuckDbDialect;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 use itertools::Itertools;
 
-use super::editing::{is_whitespace, quote_identifier};
+use super::editing::is_whitespace;
 
 /// In the order in which definitions precede a statement.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,6 +28,8 @@ pub struct Definition {
     /// The whole statement. For a table it is the query, until `bind_result`.
     pub sql: String,
     may_replace: bool,
+    /// Set by `IF NOT EXISTS`.
+    is_optional: bool,
 }
 
 fn tokenize_words(sql: &str) -> Vec<TokenWithSpan> {
@@ -42,6 +45,11 @@ fn get_name(token: &TokenWithSpan) -> String {
         Token::SingleQuotedString(text) => text.to_lowercase(),
         _ => String::new(),
     }
+}
+
+/// Also quotes a plain name, which may be a keyword.
+fn quote_name(name: &str) -> Ident {
+    Ident::with_quote('"', name)
 }
 
 fn list_names(sql: &str) -> Vec<String> {
@@ -66,7 +74,11 @@ impl Definition {
     pub fn parse_statement(statement: &str) -> Option<Self> {
         let tokens = tokenize_words(statement);
         let names = tokens.iter().map(get_name).collect_vec();
-        let words = names.iter().map(String::as_str).collect_vec();
+        let mut words = names.iter().map(String::as_str).collect_vec();
+        let is_optional = matches!(words[..], ["create", _, "table" | "view", "if", "not", "exists", ..]);
+        if is_optional {
+            words.drain(3..6);
+        }
         let (may_replace, words) = match &words[..] {
             ["set", rest @ ..] | ["create", "or", "replace", rest @ ..] => (true, rest),
             ["create", rest @ ..] => (false, rest),
@@ -84,12 +96,12 @@ impl Definition {
             }
             _ => return None,
         };
-        Some(Self { kind, name: (*name).to_owned(), sql, may_replace })
+        Some(Self { kind, name: (*name).to_owned(), sql, may_replace, is_optional })
     }
 
     /// Makes a table read the saved result of its query.
     pub fn bind_result(&mut self, result_table_name: &str) {
-        self.sql = format!("CREATE TEMP VIEW {} AS FROM {result_table_name}", quote_identifier(&self.name));
+        self.sql = format!("CREATE TEMP VIEW {} AS FROM {result_table_name}", quote_name(&self.name));
     }
 
     fn is_relation(&self) -> bool {
@@ -111,6 +123,10 @@ impl Definition {
 pub struct Definitions(Vec<Definition>);
 
 impl Definitions {
+    pub fn is_redundant(&self, definition: &Definition) -> bool {
+        definition.is_optional && self.0.iter().any(|other| other.has_same_name(definition))
+    }
+
     /// Returns a copy in which `definition` replaces any of its name.
     pub fn with_definition(&self, definition: Definition) -> Result<Self> {
         let name = &definition.name;
@@ -160,11 +176,8 @@ impl Definitions {
 
     /// Returns a statement whose planning checks `definition`.
     pub fn create_check_statement(&self, definition: &Definition) -> String {
-        let source = if definition.is_relation() {
-            format!(" FROM {}", quote_identifier(&definition.name))
-        } else {
-            String::new()
-        };
+        let source =
+            if definition.is_relation() { format!(" FROM {}", quote_name(&definition.name)) } else { String::new() };
         self.prepend_to_statement(&format!("SELECT 1{source}"))
     }
 }

@@ -89,7 +89,7 @@ fn is_identifier_character(character: char) -> bool {
     character.is_alphanumeric() || character == '_'
 }
 
-pub fn quote_identifier(name: &str) -> String {
+fn quote_identifier(name: &str) -> String {
     let is_plain = name.chars().all(is_identifier_character) && !name.starts_with(char::is_numeric);
     if is_plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
 }

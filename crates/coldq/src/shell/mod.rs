@@ -108,6 +108,7 @@ impl Shell {
         for statement in split_statements(input) {
             match classify_statement(statement) {
                 StatementKind::Empty => {}
+                StatementKind::Definition(definition) if self.definitions.is_redundant(&definition) => {}
                 StatementKind::Definition(definition) => self.add_definition(definition).await?,
                 StatementKind::Drop { name, may_be_missing } => ensure!(
                     self.definitions.remove_relation(&name) || may_be_missing,
