@@ -41,7 +41,8 @@ def test_script_runs_statements_and_commands_in_order(run_script, samples, tmp_p
     completed = run_script(
         "\ufeff-- a comment; with a semicolon\r\nSELECT count(*) AS a\r\nFROM samples; SELECT ';' AS b;\n"
         ".once 'all rows.parquet'\nSELECT * FROM samples ORDER BY id;\n"
-        "SET TimeZone = 'America/New_York';\n.options --workers 2\n.mode jsonl\nSELECT hour(ts) AS h FROM samples WHERE id = 1"
+        "SET TimeZone = 'America/New_York';\n.options --workers 2\n"
+        ".mode jsonl\nSELECT hour(ts) AS h FROM samples WHERE id = 1"
     )
     assert completed.stdout == 'a\n4\nb\n;\n{"h":9}\n', completed.stderr
     assert parquet.read_table(tmp_path / "all rows.parquet").equals(samples)
