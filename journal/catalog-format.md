@@ -39,6 +39,29 @@ oldest file still shifts every boundary and rebuilds all. Content-defined bounda
 **Wrong guess.** The distinct count of the sort column was the sum over all row groups, which counts each symbol once per
 day. It is now the largest sum within one directory.
 
+## At the size of the full archive
+
+170,610 files of 8 row groups (1.35 million), `standard`, one store node, load 60 to 80. Dry runs with 2,000 workers, 20 each:
+
+| Query | p50 / p95 | Client CPU |
+|---|---|---|
+| `SELECT 1` | 0.08 / 0.11 s | 20 ms |
+| One day | 0.16 / 0.22 s | 40 ms |
+| One symbol, all days | 0.44 / 0.54 s | 280 ms |
+| One column, all days | 0.52 / 0.64 s | 420 ms |
+| Four columns, all days | 0.63 / 0.75 s | 500 ms |
+
+Planning was not changed for this. The earlier p95 of 1.10 s was taken at a load of 1,000. The profile is still flat:
+page faults about 25%, zstd 10%, the allocator 8%.
+
+The first `table add` took 61 s: about 10 s for 171 serial LIST pages, 12 s for the footers on 128 workers, and 26 s of client CPU,
+mostly to build manifests. Building them on up to 16 threads gives 42 s (one run each). The rest was not broken down; it
+includes moving the indexes down and the manifests up the client's link. Listing key ranges in parallel could save about 8 s, and was not built.
+
+A one-column scan of 30,000 of these files on 32 workers took 5.5 s, with 0.4 s of CPU per worker: each file needs its footer and
+then its data. 64 files and 96 requests at a time, instead of 32 and 64, gave 4.1 s (one run each). At 2,000 workers, a
+task of the whole archive has 85 files.
+
 ## What real files needed
 
 - DuckDB types a partition value before decoding its escapes, keeps `007` a string, and reads `NULL` as null only in a

@@ -32,6 +32,27 @@ every request slow, and a constant would then double the load. Three further lim
 
 Uploads above 1 MiB are not hedged, since the copy would share the link with the original.
 
+## When every request is slow
+
+On 56 machines with 9 workers per core, a scan downloaded 21 to 22 GB where its committed attempts read 16.5 GB. Backups were
+part of that, but hedging had two faults. A new worker sends its first requests together, before it has measured any
+latency, so a slow network spent the 4 initial hedges at once: 4 of about 20 requests. And both copies of a read ran until
+one had ended. Now the delay is multiplied by the number of requests that are overdue together, up to 8, and the second
+response to deliver 16 KiB is dropped. In the paused-clock tests, four requests that all take 300 ms cause no hedge
+instead of four, and a hedged read of 10 MiB downloads 11 MiB. The gain on real machines was not measured separately.
+
+## After a 503
+
+Each throttled request used to back off alone, from 100 ms doubling to 2 s. A worker with 20 waiting requests then retried 20
+times as often as one with a single request, and the unluckiest request slept for up to 2 s after the prefix was free. Now a
+process has one interval for each throttled prefix. It doubles on a 503 up to 400 ms, at which 2,000 workers send less than one
+prefix serves, and shrinks by 0.6 on each success. It was measured only together with the request budget
+([scan-requests.md](scan-requests.md)).
+
+**Failure.** The first version queued waiting requests on a fair async mutex. The simulation found queries that hung until
+their timeout, probably because a request whose caller had stopped polling it held the lock. Waiting requests now race
+for each turn and hold nothing, and those schedules pass.
+
 ## Why not the `object_store` crate
 
 It retries a conditional create after a 500, and then reports the caller's own write as a conflict. It does not show

@@ -53,11 +53,52 @@ output on real pages:
 The exact loads tested a guess that store forwarding stalls on short offsets; they gave under 10%. No variant wins
 everywhere, and timestamps are most of the bytes, so no unsafe decoder was added.
 
+## Second round
+
+Nanoseconds per row for all nine columns, as the range of three alternating rounds at a load of 70 to 90. DuckDB (one thread,
+`count` and `any_value` of each column, from tmpfs) and pyarrow (`iter_batches`) are the best of five runs.
+
+| Files | Before | After | DuckDB | pyarrow |
+|---|---|---|---|---|
+| generated, sorted | 22.2-25.7 | 19.1-23.6 | 34.8 | 43.0 |
+| generated, arrival | 31.0-37.6 | 22.8-27.7 | 49.5 | 48.0 |
+| pyarrow, sorted | 23.0-25.2 | 21.4-27.5 | 45.2 | 116 |
+| pyarrow, arrival | 29.9-36.7 | 26.7-33.8 | 51.5 | 178 |
+| DuckDB, sorted | 22.5-28.1 | 22.2-26.4 | 33.2 | 64.8 |
+| Polars, sorted | 58.6-65.1 | 43.4-49.4 | 72.1 | 68.5 |
+| `INT96` and doubles in one row group, as Spark writes | 29.6-30.2 | 22.9-24.1 | 49.6 | 67.4 |
+
+The changes were measured together, since each is within this machine's noise. The files show which matters where:
+
+- One zstd context for each thread instead of each chunk. Polars' files have zstd and 8 times as many row groups, and gain about a quarter.
+- A flat decoder for `INT96`.
+- Table-driven AVX2 unpacking, widening and index tests, and gathers without bounds checks. Snappy files of pyarrow and DuckDB have only these,
+  and gain nothing measurable. The guess that unpacking would be twice as fast was too hopeful: a delta still takes 0.45 ns. The kernels stay because
+  they replace 130 functions of constant width.
+- A selection of under 1 row in 128 is decoded row by row, and a constant column stays constant across pages.
+
+## Thresholds for top-k
+
+A scan below `ORDER BY ... LIMIT` keeps the best first keys that it has emitted, and tests the threshold before costly
+conjuncts, so most pages of the other columns are never decompressed. DataFusion's dynamic filter was not used: it reads all sort keys, which in
+`largest_late_quotes` are most columns. That query on one worker took 0.77 s of CPU against 1.35 s on sorted files, and 1.45 against 1.50 s in arrival order (one run each,
+other changes included). There nearly every page has a row above the threshold, because the threshold comes from the few rows that pass the filter.
+
+The client finds a first threshold in the bounds. It trusts only that a bound is a bound: a row group's minimum proves that its
+rows reach that value, but its maximum need not occur. So `min(ts), max(ts)` reads the first and last day of files sorted by symbol, and a quarter of the column for one day in arrival order.
+The first version dropped splits without dropping their statistics, and returned a row that the filter excluded; the comparison with the undivided plan caught it.
+
 ## What is left
 
-Decompression. On generated files zstd is 62% of the timestamp scan's profile against 16% for delta decoding, and it
-saves 15% of that column's bytes. DuckDB pays the same, so a bare scan costs 0.6 to 0.9 of DuckDB's and cannot reach
-half. In whole benchmark queries zstd is 12 to 32% of a worker's CPU, and the decoders about 5 to 15%.
+Decompression: zstd is 69% of the timestamp scan, 45% of a price scan, and 20 to 37% of a worker's CPU in the benchmark's
+scans. DuckDB pays the same, so a bare scan costs 0.5 to 0.7 of DuckDB's. Attempts on it:
+
+| Attempt | Result |
+|---|---|
+| libzstd with only single-symbol or only double-symbol Huffman tables, without its assembly loop, or built for x86-64-v3 | 0.65 to 0.73 ns per byte of timestamps; no variant beat the default |
+| A Huffman loop over 8 streams (two pages at once) instead of a block's 4, on synthetic tables | 0.41 against 0.68 ns per byte at best, and 0.60 against 0.9 in the median. That would save 4 to 10% of a scan query, but needs a zstd parser of our own. Not built |
+| A fifth Snappy prototype, which decodes a short literal and the following copy together | 0.54 against 0.70 ns per byte on timestamps, but 1.31 against 0.77 on text. Keeping the last 8 bytes in a register gave 0.69. Not built |
+| Batches of 1,024, 2,048 or 4,096 rows instead of 8,192, to stay in the cache | No gain in six queries; 1,024 costs up to 40% more |
 
 The decoders are compared with the crate's reader on random files and filters (`tests/scan/decoding.rs`;
 1,500 seeds passed at `b051b0c`).

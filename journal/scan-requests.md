@@ -14,9 +14,7 @@ files in exchange for the right answer.
 ## Request sizes
 
 One connection moves 1 MiB in 18 ms, so the first requests have 1 MiB and later ones up to 8 MiB. Gaps are read through,
-smallest first, up to 10% of the needed bytes. That alone would send about 18,000 requests to one prefix for a day of 2.9
-billion quotes (modelled), which is 3 s of throttling. So the planner passes the size at which the busiest prefix gets
-2,750 requests, and a throttled response doubles it. The effect on a throttled store has not been measured.
+smallest first, up to 10% of the needed bytes.
 
 One worker, `fault-free`, 99 million quotes, at `7cf88cf`. The link allows 300 MiB at once and then 75 MiB/s; launch takes
 about 0.5 s.
@@ -25,6 +23,71 @@ about 0.5 s.
 |---|---|---|
 | 487 MB | 2.2 s | 2.87 s |
 | 1.1 GB | about 10 s | 11.1 s |
+
+## The request budget
+
+**Problem.** 2,000 workers joined one day on real machines with 28,000 503s and idle cores: the median task took 2.4 s, of
+which 65 ms was CPU. The first design gave workers one number, the request size at which the busiest prefix would get 2,750
+requests. It was computed from bytes, so it missed what makes the requests of a narrow cell: a page index, and a dictionary and
+a run of pages for each column of each row group that the cell touches.
+
+**Design.** The plan now carries the number of tasks on the busiest prefix. A task's share of the rate, times 1.5 s of burst plus
+the time to consume its bytes, is its budget. Each further request costs the inverse of its share: 0.4 s at 2,000 tasks, in which a
+worker's link moves 30 MB. For each unit the task tries about 200 combinations of gap and request size, and takes the
+lowest sum of that delay, the longest request at 55 MiB/s, and all bytes at 75 MiB/s. The same price decides whether to read the
+page index. Above 500 tasks per prefix, a plain scan no longer cuts row groups.
+
+**Method.** One day of 38 million quotes is 1/76 of a real day, so the profile was `fault-free` with 72 reads a second, and both
+versions' request limits were scaled by 76 too. 26 workers then stand for 2,000, and 8 for 600. Scratch and catalog prefixes
+had the same low limit, so the scan stage's task time is the figure to trust. Three runs each, on a shared machine:
+
+| Layout, query, workers | Mean task, ms: before | After | Slowest task: before | After | MB: before | After |
+|---|---|---|---|---|---|---|
+| sorted, `effective_spread`, 26 | 605-735 | 355-484 | 1,523-1,793 | 479-762 | 248 | 511 |
+| sorted, `spread_by_symbol`, 26 | 327-338 | 153-178 | 772-878 | 237-321 | 133 | 96 |
+| sorted, `effective_spread`, 8 | 459-464 | 528-579 | 531-590 | 594-827 | 216 | 218 |
+| sorted, `message_rate`, 8 | 210-220 | 229-265 | 257-344 | 276-441 | 168 | 165 |
+| arrival, `effective_spread`, 8 | 4,222-4,697 | 1,545-1,686 | 5,048-6,079 | 2,144-2,524 | 700 | 930 |
+| arrival, `effective_spread`, 26 | 13,919-16,415 | 1,451-1,645 | 16,478-19,663 | 2,801-3,038 | 1,600 | 2,497 |
+
+The figures include the pacing of 503s ([request-hedging.md](request-hedging.md)). At 600 tasks on sorted files the new version is 10 to 20%
+slower; the cause was not found. In arrival order each cell reads a whole row group of every venue, 7 times the bytes of the needed columns. Only fewer cells or
+an exchange would avoid that.
+
+## Short scans
+
+A look-up in arrival order gives each task about 50 MB, more than the first window of 32 MiB, so it took a second round of
+requests of up to 8 MiB. A scan of up to 64 MiB now requests everything at once, in at least 24 requests. Medians of 7 runs, in two alternating rounds at a load of 60:
+
+| Query | Mean task, ms: before | After | CPU s: before | After |
+|---|---|---|---|---|
+| `symbol_book_snapshot` | 419, 335 | 370, 252 | 0.58, 0.54 | 0.61, 0.72 |
+| `symbol_venue_spreads` | 368, 278 | 397, 185 | 0.73, 0.68 | 0.83, 0.80 |
+| `symbol_trades_with_quotes` | 613, 542 | 540, 454 | 1.11, 1.51 | 1.45, 1.43 |
+
+It trades about 10% of CPU for about 15% of the task's time. The same change limited hyper's read buffers, which caused 8 to 12% of the page faults, to 128 KiB.
+
+These look-ups do not reach half of DuckDB's CPU time. In `symbol_book_snapshot`, 60% of the CPU is the I/O thread, mostly page faults on
+response bodies, 22% is zstd, and under 10% is decoding. Bytes that are in flight together cannot share memory, so a buffer pool would
+not help, and huge pages cost more on these virtual machines (below). Fetching the other columns only for the pages with a match was rejected on paper: a median
+symbol is in a tenth to a quarter of all pages, which would take thousands of requests.
+
+## The scan's targets
+
+`fault-free`, one day of 38 million quotes, `SELECT count(c), ...` of the listed columns, three runs at a load of 60 to 90.
+
+| Target | Case | Result |
+|---|---|---|
+| 90% of the link | One worker, all columns in arrival order, 479 MB. The link needs 2.09 s | Task 2.12 to 2.26 s: 92 to 99% |
+| 90% of decode speed | One worker, sorted `ts`, 130 MB. Decoding from memory takes 0.14 s | Task 0.40 to 0.51 s: **28 to 36%** |
+| | One worker, `bid` and `ask` in arrival order, 163 MB; 0.40 s | Task 0.59 to 0.68 s: **59 to 68%** |
+| 1.15 times the needed bytes | 1 to 9 columns on 1, 8 and 26 workers, both layouts | 1.00 to 1.06; more under the request budget |
+| `LIMIT` stops the scan | `SELECT * ... LIMIT 10` | 0.2 to 0.3 MB of 370 to 479, on one worker |
+| | The same with `ask - bid > 0.05` | 9 to 21 MB on 7 or 8 workers |
+
+Within the link's burst, a scan misses the decode speed for two reasons. The first byte takes 30 to 100 ms. And the worker's one vCPU
+also receives the bytes, at about 1 ns each with the page faults of the window, which is as much as decoding a timestamp column. The
+window sizes, prefaulting and huge pages below, and the smaller read buffers above, were the attempts on that.
 
 ## The prefetch window
 

@@ -31,10 +31,21 @@ async fn run_stage(
     task_count: u32,
     piece_count: u32,
 ) -> Result<Vec<Vec<i64>>> {
+    run_tasks(fixture, session, scan, task_count, 0..task_count, piece_count).await
+}
+
+async fn run_tasks(
+    fixture: &Fixture,
+    session: &SessionContext,
+    scan: TableScanExec,
+    task_count: u32,
+    task_indices: std::ops::Range<u32>,
+    piece_count: u32,
+) -> Result<Vec<Vec<i64>>> {
     let outputs = [OutputPlan { plan: Arc::new(scan), routing: Routing::SINGLE_SLICE, is_side_output: false }];
     let program = encode_program(&outputs, task_count, "UTC", &[&TableScanCodec])?;
     let mut results = Vec::new();
-    for (task_index, index) in itertools::iproduct!(0..task_count, 0..piece_count) {
+    for (task_index, index) in itertools::iproduct!(task_indices, 0..piece_count) {
         let environment = TaskEnvironment {
             task_index,
             piece: Piece { index, count: piece_count },
@@ -103,5 +114,18 @@ async fn positions_survive_added_filters_and_merged_columns() -> Result<()> {
     assert!(
         rows.column(2).as_primitive::<UInt64Type>().values().iter().map(|&position| position as i64).eq(expected_ids)
     );
+    Ok(())
+}
+
+#[tokio::test]
+async fn tasks_that_share_a_prefix_with_thousands_send_one_request_each() -> Result<()> {
+    let (fixture, session) = Fixture::load_files([encode_id_file(0..60_000, 20_000)]).await?;
+    let scan = plan_scan(&session, "SELECT id, payload FROM t WHERE id IN (5000, 25000, 45000)").await?;
+    let scan = scan.with_replicated_splits();
+    for (task_count, expected_request_count) in [(1, 1 + 3 * 2), (10_000, 1)] {
+        let first_task = run_tasks(&fixture, &session, scan.clone(), task_count, 0..1, 1);
+        let (ids, request_count, _) = fixture.measure_reads(first_task).await?;
+        assert_eq!((ids, request_count), (vec![vec![5000, 25_000, 45_000]], expected_request_count));
+    }
     Ok(())
 }
