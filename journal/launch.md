@@ -70,3 +70,18 @@ The client now sends the `Event` calls as before and then supervises the roots u
 One running finisher can end any query. `--detach` therefore takes a cold start longer, and under throttling as long as the
 wait for a slot. Launching with `RequestResponse` alone was rejected unmeasured: it gives up the launcher's retries after a
 crash, which are all that is left once the client and the finishers have gone.
+
+## 2,000 workers on 32 cores
+
+In `wide-join`, 99% of the workers ran after 2.1 s, against 1.43 s in one run of the baseline and 1.35 s in simulation. The guess was
+that early workers' computation delays the start of later ones. On an idle machine, three alternating runs each:
+
+| Build | 99% started, s | Worker CPU seconds |
+|---|---|---|
+| 7c5d615 | 3.47 (the machine's first run), 1.69, 2.03 | 223, 117, 124 |
+| 02fff79, compute thread at the main thread's priority | 1.95, 2.17, 2.17 | 316, 197, 214 |
+| 02fff79, compute thread 5 nice levels lower | 2.29, 2.20, 2.08 | 182, 200, 207 |
+
+The priority changes nothing here, so the guess is not confirmed; the store's nodes, which outrank all workers, may be what delays
+them. The launch needs about 40 CPU seconds within its 1.4 s (a worker with a tiny task takes 19 ms), which is nearly all that 32 cores
+have before any data moves. On 224 cores, 7c5d615 took 1.42 to 1.81 s.

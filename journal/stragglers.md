@@ -104,5 +104,10 @@ Simulated `aggregate`, p50 / p95 in seconds. "Uneven" is `standard` with 10% of 
 The simulation has a free core for every piece, so real machines gain less. One `standard` run of 120 took 17 s both before and after: a
 parent's only two children were both slow, and so were the median. Among three workers, the fastest now sets the peers' time.
 
+On the 60 real one-core machines, the scan above went from 17 to 19 s to 11.5 s, and another from 16.6 to 10.0 s, with other changes between
+the runs. Still 18 to 26 of 120 tasks were split, half of them before any prediction existed: a machine fills up just after a worker's
+first heartbeat, so its second is late before it could report contention. Contention of any sibling now lengthens the timeouts of
+all. That last change was not measured on real machines.
+
 **No gain.** Polling less often while many producers are missing, in proportion to their number, changed neither the requests of a
 2,000-worker shuffle (238,900 against 238,700) nor those of narrower ones by more than 2%, and was dropped.

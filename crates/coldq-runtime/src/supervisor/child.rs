@@ -14,8 +14,9 @@ use crate::platform::find_median;
 const START_TIMEOUT: Duration = Duration::from_millis(1100);
 /// The 99.9th percentile of a hedged PUT, less the time by which the previous heartbeat was seen late.
 const HEARTBEAT_MARGIN: Duration = Duration::from_millis(150);
-/// An overloaded machine delays both the worker and its requests.
-const CONTENDED_HEARTBEAT_MARGIN: Duration = Duration::from_millis(600);
+/// Added to every timeout once a peer waits for a core. An overloaded machine delays both a worker and its requests,
+/// and may do so before that worker can report it.
+const CONTENTION_MARGIN: Duration = Duration::from_millis(700);
 
 /// What a split backup takes besides its pieces: a claim, the slowest of their cold starts, and the merge.
 const BACKUP_OVERHEAD: Duration = Duration::from_millis(700);
@@ -152,7 +153,10 @@ fn find_lagging_children(children: &[Child], observation: &Observation) -> Vec<u
 pub fn find_stragglers(children: &[Child], observation: &Observation) -> Vec<usize> {
     let start_delay = find_median(children.iter().filter_map(|child| child.start_delay)).unwrap_or_default();
     let lateness = find_median(children.iter().filter(|child| child.is_running()).map(|child| child.max_lateness));
-    let margin = observation.extra_margin + lateness.unwrap_or_default() * 4;
+    let is_contended =
+        observation.own_pace.is_contended || children.iter().any(|child| child.pace.is_contended && child.is_running());
+    let margin =
+        observation.extra_margin + (lateness.unwrap_or_default() * 4).max(CONTENTION_MARGIN * is_contended.into());
     // The supervisor counts as a peer, and the upper median is used, so that an only child can be slow too.
     let cpu_percents =
         children.iter().filter_map(|child| child.pace.cpu_percent).chain(observation.own_pace.cpu_percent);
@@ -166,8 +170,7 @@ pub fn find_stragglers(children: &[Child], observation: &Observation) -> Vec<usi
             observation.listed_at.duration_since(since).div_duration_f64(timeout)
         }
         Phase::Running { due_at, .. } => {
-            let own_margin = if child.pace.is_contended { CONTENDED_HEARTBEAT_MARGIN } else { HEARTBEAT_MARGIN };
-            observation.listed_at.duration_since(due_at).div_duration_f64(own_margin + margin)
+            observation.listed_at.duration_since(due_at).div_duration_f64(HEARTBEAT_MARGIN + margin)
         }
         Phase::Refused | Phase::Done => 0.0,
     };
@@ -181,4 +184,33 @@ pub fn find_stragglers(children: &[Child], observation: &Observation) -> Vec<usi
     let lagging_positions = find_lagging_children(children, observation).into_iter();
     let positions = (0..children.len()).filter(|&position| is_straggler(&children[position]));
     positions.chain(lagging_positions.filter(|&position| !is_straggler(&children[position]))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn late_heartbeat_is_tolerated_longer_if_a_sibling_waits_for_a_core() {
+        let now = Instant::now();
+        let create_child = |due_at, is_contended| Child {
+            phase: Phase::Running { etag: String::new(), due_at },
+            pace: Pace { is_contended, ..Pace::default() },
+            ..Child::new(0, now)
+        };
+        for (lateness_ms, is_contended, expected_positions) in
+            [(500, false, vec![0]), (500, true, vec![]), (900, true, vec![0])]
+        {
+            let listed_at = now + Duration::from_millis(lateness_ms);
+            let observation = Observation {
+                listed_at,
+                extra_margin: Duration::ZERO,
+                own_pace: Pace::default(),
+                piece_count: None,
+                running_time: Duration::ZERO,
+            };
+            let children = [create_child(now, false), create_child(listed_at, is_contended)];
+            assert_eq!(find_stragglers(&children, &observation), expected_positions, "lateness_ms={lateness_ms}");
+        }
+    }
 }
