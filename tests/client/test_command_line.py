@@ -5,6 +5,7 @@ import io
 import json
 import re
 import signal
+from dataclasses import replace
 from decimal import Decimal
 
 import duckdb
@@ -241,17 +242,29 @@ def test_explain_launches_nothing_and_explain_analyze_reports_each_stage(tables,
     assert {attempt["task_index"] for attempt in data["attempts"] if attempt["stage_index"] == 0} == {0, 1, 2, 3}
 
 
-def test_reported_cost_is_within_a_tenth_of_the_metered_cost(tick_directories, tmp_path):
+@pytest.mark.parametrize(
+    ("sql", "worker_count"),
+    [
+        ("SELECT sum(levenshtein(repeat(ts::VARCHAR, 2), repeat(venue_ts::VARCHAR, 2))) FROM quotes", 4),
+        # Much of this query's cost arises after the last reports, and depends on how soon workers get a core.
+        pytest.param("SELECT venue, count(DISTINCT venue_ts) FROM quotes GROUP BY venue", 16, marks=pytest.mark.slow),
+    ],
+    ids=["long", "short"],
+)
+def test_reported_cost_is_within_a_tenth_of_the_metered_cost(tick_directories, tmp_path, sql, worker_count):
     with start_cloud(tmp_path, profile="fault-free") as cloud:
         cloud = load_dataset(cloud, tick_directories["sorted"]).cloud
+        # The load of the machine would decide the number of backups. The simulation's test covers their cost.
+        policy = json.dumps({"replaces_stragglers": False, "steals_overdue_tasks": False})
+        cloud = replace(cloud, variables={**cloud.variables, "COLDQ_POLICY": policy})
 
         def read_settled_cost():
             wait_until(lambda: cloud.get_status()["running_worker_count"] == 0, "the workers have exited")
             return cloud.get_status()["cost_dollars"]
 
         initial_cost = read_settled_cost()
-        sql = "SELECT venue, count(DISTINCT venue_ts) FROM quotes GROUP BY venue"
-        reported_cost = sum(cloud.run_query(sql, worker_count=16).statistics["cost_dollars"] for _ in range(5))
+        results = [cloud.run_query(sql, worker_count=worker_count) for _ in range(5)]
+        reported_cost = sum(result.statistics["cost_dollars"] for result in results)
         assert reported_cost == pytest.approx(read_settled_cost() - initial_cost, rel=0.1)
 
 

@@ -35,8 +35,6 @@ const QUERY_USAGE: Usage = create_usage(0.05, 0, 2);
 const EXIT_USAGE: Usage = create_usage(0.09, 1, 1);
 /// A root also writes a last heartbeat.
 const ROOT_EXIT_USAGE: Usage = create_usage(0.05, 0, 1);
-/// The invocation of a worker that starts second: its claim, its checks for the outcome, and its first reads.
-const TWIN_USAGE: Usage = Usage { invocation_count: 1, cpu_seconds: 0.01, ..create_usage(0.13, 11, 1) };
 /// Hedged PUTs, and heartbeats that fall due between the last report and the exit.
 const LATE_WRITES_PER_INVOCATION: f64 = 0.25;
 /// The slower invocation of the only worker often learns of the outcome before it has done all the work.
@@ -74,6 +72,8 @@ pub struct UsageSample {
     /// Since the start of the query, as are all times here.
     pub time_ms: u32,
     pub usage: Usage,
+    /// If the worker was invoked twice: the usage until the claim was decided, which the loser has too.
+    pub twin_usage: Option<Usage>,
     pub next_activity: NextActivity,
 }
 
@@ -115,7 +115,11 @@ impl UsageLedger {
             let twin_usage = Usage { write_request_count: 1, ..own_sample.usage };
             parts.push((twin_usage, LONE_TWIN_FRACTION));
         } else if query.plan.is_launch_raced && !self.is_launch_throttled {
-            parts.push((TWIN_USAGE, query.plan.worker_count.into()));
+            let twin_usages = self.samples.values().chain([&own_sample]).filter_map(|sample| sample.twin_usage);
+            let twin_usages: Vec<Usage> = twin_usages.collect();
+            let factor = f64::from(query.plan.worker_count) / twin_usages.len() as f64;
+            // The loser's only write is its claim.
+            parts.extend(twin_usages.into_iter().map(|usage| (Usage { write_request_count: 1, ..usage }, factor)));
         }
         for (key, sample) in &self.samples {
             parts.push((sample.usage, 1.0));
@@ -235,7 +239,7 @@ impl Projection<'_> {
             let usage = Usage { invocation_count: 1, ..Usage::default() };
             parts.extend([(usage, 1.0), (total_usage, seconds / total_usage.worker_seconds.max(1e-3))]);
             let key = InvocationKey { worker_index, generation: 0, piece_index: None, start_ms };
-            self.project_remainder(&key, &UsageSample { time_ms, usage, next_activity }, parts);
+            self.project_remainder(&key, &UsageSample { time_ms, usage, twin_usage: None, next_activity }, parts);
         }
     }
 }

@@ -19,6 +19,8 @@ use crate::usage_estimate::estimate_usage;
 const FINISHER_OUTCOME_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A query with one worker usually ends before this, and then leaves no scratch to delete.
 const LONE_WORKER_HEARTBEAT_DELAY: Duration = Duration::from_secs(1);
+/// The loser of a claim exits about this long after its PUT has returned, when it has checked for the outcome.
+const LOST_CLAIM_DELAY: Duration = Duration::from_millis(35);
 /// A shorter sample of the CPU share says more about request latency than about the machine.
 const MIN_CPU_SAMPLE_DURATION: Duration = Duration::from_millis(200);
 const COST_CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -82,6 +84,8 @@ impl Worker {
         } else if self.has_twin() {
             let next_write_at = Instant::now() + first_interval.take().unwrap_or_default();
             self.claim_worker().await?;
+            sleep(LOST_CLAIM_DELAY).await;
+            self.twin_usage.get_or_init(|| self.measure_usage());
             sleep_until(next_write_at).await;
         }
         loop {

@@ -29,7 +29,9 @@ impl Worker {
     fn sample_usage(&self, next_activity: NextActivity) -> (InvocationKey, UsageSample) {
         let piece_index = if let Role::Piece { piece_index, .. } = self.role { Some(piece_index) } else { None };
         let (worker_index, generation, start_ms) = (self.index, self.generation, self.start_timeline_ms);
-        let sample = UsageSample { time_ms: self.query.get_timeline_ms(), usage: self.measure_usage(), next_activity };
+        let usage = self.measure_usage();
+        let twin_usage = self.has_twin().then(|| self.twin_usage.get().copied().unwrap_or(usage));
+        let sample = UsageSample { time_ms: self.query.get_timeline_ms(), usage, twin_usage, next_activity };
         (InvocationKey { worker_index, generation, piece_index, start_ms }, sample)
     }
 

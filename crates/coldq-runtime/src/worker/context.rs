@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::future::pending;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use coldq_protocol::{Outcome, QueryFailure, TaskExecutor, Usage};
@@ -73,6 +73,8 @@ pub struct Worker {
     is_superseded: AtomicBool,
     task_durations_ms: Mutex<BTreeMap<u32, Vec<u32>>>,
     started_at: Instant,
+    /// What this invocation had used by the time at which it would have exited as the losing twin.
+    pub twin_usage: OnceLock<Usage>,
     initial_usage: Usage,
     end: Mutex<Option<WorkerEnd>>,
     end_notify: Notify,
@@ -114,6 +116,7 @@ impl Worker {
             is_superseded: AtomicBool::new(false),
             task_durations_ms: Mutex::default(),
             started_at: Instant::now(),
+            twin_usage: OnceLock::new(),
             initial_usage: (query.platform.meter)(),
             end: Mutex::default(),
             end_notify: Notify::new(),
