@@ -3,28 +3,19 @@
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, Plan, replace_children};
-use coldq_operators::cells::{CellColumns, ShiftRange, build_cell_tree};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::error::Result;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::Literal;
-use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateInputMode, AggregateMode, AggregateOutputMode};
 
-use crate::cell_join::MIN_TIMES_PER_CELL;
-use crate::cells::{CellScan, PieceRows, choose_cell_key};
 use crate::columns::get_column_index;
 use crate::cost::{AGGREGATE_SECONDS_PER_ROW, MERGE_SECONDS_PER_ROW, estimate_row_bytes, estimate_transfer_seconds};
 use crate::distribute::{Demand, Distributor};
 use crate::quantile::QuantileAggregate;
 use crate::relation::{Fragment, Relation};
-use crate::row_pipeline::ScanSource;
-use crate::scan::estimate_scan_seconds;
 use crate::sort::add_required_sorts;
 use crate::top_rows::answer_aggregate_from_statistics;
-
-/// With more rows in a group, partial states are so few that exchanging them costs little.
-const MAX_ROWS_PER_CELL_GROUP: f64 = 8.0;
 
 /// The estimates from which the stages of an aggregate get their widths.
 pub(crate) struct AggregateSize {
@@ -47,8 +38,7 @@ impl Distributor {
         let group_seconds = MERGE_SECONDS_PER_ROW + estimate_transfer_seconds(estimate_row_bytes(&node.schema()));
         let child_demand = Demand::unordered(seconds_per_row + group_seconds * group_count / input_row_count);
         let source_columns = list_key_sources(aggregate);
-        let has_many_groups = group_count * MAX_ROWS_PER_CELL_GROUP >= input_row_count && !group_by.has_grouping_set();
-        let cells = has_many_groups.then(|| self.scan_groups_in_cells(aggregate, child_demand)).transpose()?.flatten();
+        let cells = self.scan_groups_in_cells(aggregate, group_count, child_demand)?;
         let is_in_cells = cells.is_some();
         let relation =
             cells.map_or_else(|| self.distribute(aggregate.input(), child_demand), |cells| Ok(cells.into()))?;
@@ -67,38 +57,6 @@ impl Distributor {
         }
         let partial_states = self.compute_partial_states(aggregate, relation, &size)?;
         Ok(self.merge_partial_states(aggregate, partial_states, &size, demand)?.into())
-    }
-
-    /// Returns the input of `aggregate` in cells, if one of its keys is a time and the files let each task read its cell
-    /// in place. Every group is then in one task, and nothing is exchanged.
-    fn scan_groups_in_cells(&mut self, aggregate: &AggregateExec, demand: Demand) -> Result<Option<Fragment>> {
-        let (input, keys) = (aggregate.input(), aggregate.group_expr().input_exprs());
-        let Some(source) = ScanSource::detect(input)? else { return Ok(None) };
-        let row_count = self.estimator.estimate_row_count(input)?;
-        let task_count =
-            self.choose_scan_task_count(estimate_scan_seconds(&source.scan), row_count * demand.seconds_per_row);
-        let byte_count = row_count * estimate_row_bytes(&aggregate.schema());
-        if task_count == 1 || self.width_policy.choose_consumer_count(byte_count, 0.0) > 2 * task_count {
-            return Ok(None);
-        }
-        for (time_index, time) in keys.iter().enumerate() {
-            let time_count = self.estimator.estimate_distinct_count(&keys[time_index..=time_index], input)?;
-            if time_count < MIN_TIMES_PER_CELL * f64::from(task_count) {
-                continue;
-            }
-            let other_keys = [&keys[..time_index], &keys[time_index + 1..]].concat();
-            let key = choose_cell_key(&source, &other_keys).map(|index| Arc::clone(&other_keys[index]));
-            let Some(scan) = CellScan::detect(input, &CellColumns { key, time: Arc::clone(time) })? else { continue };
-            let (tree, shifts) = (build_cell_tree(&[&scan.extents], task_count)?, [ShiftRange::NONE]);
-            if 2 * tree.get_cell_count() > task_count
-                && scan.is_clustered(&tree)?
-                && scan.is_cheaper_in_place(&tree, &shifts, 1)?
-                && scan.select_rows_outside_cells()?.is_none()
-            {
-                return self.scan_cells(&scan, &tree, &shifts, PieceRows::Whole).map(Some);
-            }
-        }
-        Ok(None)
     }
 
     pub fn compute_partial_states(

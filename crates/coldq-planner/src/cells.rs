@@ -18,7 +18,7 @@ use crate::distribute::{Demand, Distributor};
 use crate::relation::{Fragment, Relation};
 use crate::row_pipeline::{ScanSource, project_columns, substitute_columns};
 use crate::scan::{estimate_scan_seconds, find_clustering};
-use crate::time_bounds::{list_split_bounds, shift_bounds, split_shift};
+use crate::time_bounds::{get_integer_literal, list_split_bounds, shift_bounds, split_shift};
 
 /// What opening a split costs beyond its selected rows if its page index narrows them: the pages at both ends.
 const PAGE_OVERHEAD_ROW_COUNT: f64 = 50_000.0;
@@ -67,14 +67,19 @@ pub(crate) struct CellScan {
 }
 
 impl CellScan {
-    /// Returns `None` unless `plan` reads one table, the key is a column of it, and the time is a shifted column.
+    /// Returns `None` unless `plan` reads one table, the key is a column of it, and the time is a shifted column
+    /// or a constant.
     pub fn detect(plan: &Plan, columns: &CellColumns) -> Result<Option<Self>> {
         let Some(source) = ScanSource::detect(plan)? else { return Ok(None) };
         let scan = &source.scan;
         let key = columns.key.as_ref().map(|key| substitute_columns(key, &source.columns)).transpose()?;
         let (time, shift) = split_shift(&substitute_columns(&columns.time, &source.columns)?, &scan.schema());
-        let Some(time_index) = get_column_index(&time) else { return Ok(None) };
-        let Some(time_bounds) = list_split_bounds(scan, time_index)? else { return Ok(None) };
+        let time_index = get_column_index(&time);
+        let time_bounds = match (time_index, get_integer_literal(&columns.time, &DataType::Int64)) {
+            (Some(time_index), _) => list_split_bounds(scan, time_index)?,
+            (None, constant) => constant.map(|time| vec![(time, time); scan.get_splits().len()]),
+        };
+        let Some(time_bounds) = time_bounds else { return Ok(None) };
         let key_index = key.as_ref().and_then(get_column_index);
         if key.is_some() && key_index.is_none() {
             return Ok(None);
@@ -90,7 +95,7 @@ impl CellScan {
         };
         let has_page_pruning = key_index
             .into_iter()
-            .chain([time_index])
+            .chain(time_index)
             .any(|index| is_sort_column(index) && may_have_page_bounds(scan, index));
         let scan_columns = CellColumns { key, time };
         Ok(Some(Self { source, schema: plan.schema(), scan_columns, shift, extents, has_page_pruning }))

@@ -6,6 +6,7 @@
 mod aggregate;
 mod asof;
 mod cardinality;
+mod cell_aggregate;
 mod cell_join;
 mod cells;
 mod columns;

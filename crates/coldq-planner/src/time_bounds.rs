@@ -29,7 +29,7 @@ pub(crate) type TimeBounds = (i64, i64);
 
 const UNBOUNDED: TimeBounds = (i64::MIN, i64::MAX);
 
-fn get_integer_literal(expression: &Expression, expected_type: &DataType) -> Option<i64> {
+pub(crate) fn get_integer_literal(expression: &Expression, expected_type: &DataType) -> Option<i64> {
     let value = expression.downcast_ref::<Literal>()?.value();
     let value = Some(value).filter(|value| value.data_type() == *expected_type)?;
     i64::try_from(value.cast_to(&DataType::Int64).ok()?).ok()

@@ -8,7 +8,7 @@ use datafusion::common::{ScalarValue, internal_datafusion_err};
 use datafusion::error::Result;
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::conjunction;
-use datafusion::physical_expr::expressions::{BinaryExpr, IsNotNullExpr, IsNullExpr, lit};
+use datafusion::physical_expr::expressions::{BinaryExpr, IsNotNullExpr, IsNullExpr, Literal, lit};
 
 use super::tree::{CellTree, Cut, KeyPosition, ShiftRange, create_key_converter};
 
@@ -23,7 +23,11 @@ impl CellColumns {
     /// Returns the predicate that selects the rows that are in no cell.
     pub fn build_null_predicate(&self) -> Expression {
         let test_null = |column: &Expression| Arc::new(IsNullExpr::new(Arc::clone(column))) as Expression;
-        self.key.iter().fold(test_null(&self.time), |other, key| combine(other, Operator::Or, test_null(key)))
+        // Statistics cannot prove a test of a constant false.
+        let is_value =
+            |column: &&Expression| column.downcast_ref().is_some_and(|value: &Literal| !value.value().is_null());
+        let tests = [&self.time].into_iter().chain(&self.key).filter(|column| !is_value(column)).map(test_null);
+        tests.reduce(|left, right| combine(left, Operator::Or, right)).unwrap_or_else(|| lit(false))
     }
 }
 

@@ -1,7 +1,10 @@
 //! Aggregates that use the order of the files, and aggregates with shortcuts of their own.
 
+use std::sync::Arc;
+
 use anyhow::Result;
 use coldq_planner::PlanOptions;
+use datafusion::arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -32,6 +35,24 @@ async fn groups_with_a_clustered_time_key_need_no_exchange() -> Result<()> {
         database.check_query("SELECT DISTINCT second + 5, symbol < 'S010', day FROM quotes WHERE venue > 0").await?;
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn quantiles_by_the_sort_key_need_no_exchange_unless_a_key_exceeds_a_task() -> Result<()> {
+    // The first symbol has a tenth of the rows.
+    let symbols =
+        StringArray::from_iter_values((0..12_000).map(|index: i64| format!("S{:03}", (index - 1100).max(0) / 70)));
+    let prices = Int64Array::from_iter_values((0..12_000).map(|index| index * 7919 % 1000));
+    let quotes = RecordBatch::try_from_iter([("symbol", Arc::new(symbols) as ArrayRef), ("price", Arc::new(prices))])?;
+    let mut database = TestDatabase::new();
+    database.add_table("quotes", &[quotes], 100).await?;
+    let sql = "SELECT symbol, price % 3, median(price), count(*) FROM quotes GROUP BY ALL";
+    for (worker_count, is_in_cells) in [(2, true), (7, true), (30, false)] {
+        let options = PlanOptions { worker_count: Some(worker_count), ..SEVEN_WORKERS };
+        let stages = database.plan_stages(sql, options).await?.describe_stages()?;
+        assert_eq!(stages.contains("cell_count"), is_in_cells, "{stages}");
+    }
+    database.check_query(sql).await
 }
 
 #[tokio::test]
