@@ -48,6 +48,6 @@ Worker CPU seconds on two otherwise idle 8-core virtual machines, which vary by 
 
 ## What is left
 
-A final aggregate with 5 million groups spends about 40% of its time on cache misses in its table. Partitioning it in memory
-first, so that each table fits the cache, has not been tried. Decimals of up to 18 digits are decoded and computed as
-128-bit values; 64-bit decimals would halve that memory traffic.
+A final aggregate with 5 million groups spent about 40% of its time on cache misses in its table.
+[A later design](aggregate-tables.md) partitions it in memory, and stores long strings once. Decimals of up to 18 digits are
+decoded and computed as 128-bit values; 64-bit decimals would halve that memory traffic.
