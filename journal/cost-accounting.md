@@ -40,9 +40,13 @@ Share of simulated runs within 10%, under `standard`, with the 10th and 90th per
 | Aggregate, 2,000, 2.0 (two runs) | 0.98 | 0.97 | 0.99 |
 | Scan, 1, 0.05 | 18% (0.80, 1.31) | 40% (0.89, 1.45) | 27% (0.85, 1.40) |
 
-On the stand-ins, a twin had sent 15 to 20 reads before it learned that it must exit, against 5 in the simulation, and
-the constant is 11. Then 58 of the 62 queries of several workers were within 10%, against 16. With 16 to 96 workers on two
+On the stand-ins, a twin had sent 15 to 20 reads before it learned that it must exit, against 5 in the simulation, so
+the constant became 11. Then 58 of the 62 queries of several workers were within 10%, against 16. With 16 to 96 workers on two
 cores, ten runs gave 0.91 to 1.03; the low ones had 6 and 10 backups that lost and so never reported.
+
+That constant was wrong too. In a scan of many small files a twin sent 60 reads, and the reported cost was 0.77 to 0.86 of
+the metered one. Now each winner samples its own usage 35 ms after its claim, which is what its twin has used when it
+exits. The same query then gave 0.97 to 1.02, and 1.01 to 1.12 on two cores. The benchmark had 57 of 62 within 10%.
 
 A look-up stays noisy. It costs $0.00004, and whether its second invocation gets as far as a PUT of $0.000005 is decided
 after the outcome. The sum over 24 such queries is 1.01 of the metered one, and single ones are 0.83 to 1.34.
