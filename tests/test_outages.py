@@ -1,6 +1,7 @@
 """Queries with the store or the launcher down, every worker crashing, a corrupt exchange object or late duplicates."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
 import pytest
@@ -91,14 +92,20 @@ def test_corrupt_exchange_object_is_named(tmp_path):
     distance = "levenshtein(repeat(n::VARCHAR, 80), repeat((7 * n)::VARCHAR, 80))"
     sql = f"SELECT n % 5003 AS k, sum({distance}) FROM numbers GROUP BY k"
     profile = write_profile(tmp_path, account_concurrency=1)
-    with start_cloud(tmp_path / "cloud", profile=profile, node_count=1) as cloud, control_nodes(cloud) as controller:
+    with (
+        ThreadPoolExecutor(1) as executor,
+        start_cloud(tmp_path / "cloud", profile=profile, node_count=1) as cloud,
+        control_nodes(cloud) as controller,
+    ):
         dataset = load_dataset(cloud, directories)
-        query_id = dataset.cloud.run_command(
-            "query", sql, "--workers", 8, "--timeout", "10m", "--detach"
-        ).stdout.strip()
+        earlier_keys = cloud.list_scratch_keys()
+        # `--detach` would return only once a finisher runs, which can be after another worker has run every producer.
+        query = executor.submit(
+            dataset.cloud.run_command, "query", sql, "--workers", 8, "--timeout", "10m", check=False
+        )
 
         def list_commit_keys():
-            return [key for key in cloud.list_scratch_keys() if f"{query_id}.commit.0." in key]
+            return [key for key in cloud.list_scratch_keys() if ".commit.0." in key and key not in earlier_keys]
 
         wait_until(list_commit_keys, "a producer has committed", 300)
         # A worker reuses its own committed output from memory, so the producer must not outlive the corruption.
@@ -113,7 +120,7 @@ def test_corrupt_exchange_object_is_named(tmp_path):
         controller.start_node(launcher)
         wait_until(lambda: controller.get_repair_count() is not None, "the launcher is ready")
 
-        process = dataset.cloud.run_command("result", query_id, check=False)
+        process = query.result()
 
         assert (process.returncode, process.stdout) == (1, "")
         assert key in process.stderr and "corrupt" in process.stderr

@@ -223,10 +223,10 @@ async fn measure_failover() -> Result<()> {
 
 /// Pauses one of many store nodes. Each gateway then makes its first requests, so it has no experience of that node.
 async fn measure_silent_node() -> Result<()> {
-    const NODE_COUNT: usize = 48;
+    const GATEWAY_COUNT: usize = 48;
     const ROUND_COUNT: usize = 3;
     const SIZE: usize = 100_000;
-    let cluster = Cluster::start(ClusterOptions { store_count: NODE_COUNT, ..Default::default() }).await?;
+    let cluster = Cluster::start(ClusterOptions { store_count: GATEWAY_COUNT, ..Default::default() }).await?;
     cluster.signal_node(Node::Store(0), Signal::SIGSTOP)?;
     let (cluster, pause_time) = (&cluster, Instant::now());
     let run_round = |round_index: usize| async move {
@@ -237,9 +237,9 @@ async fn measure_silent_node() -> Result<()> {
             let locations = Vec::from_iter((0..16).map(|index| locate_key(format!("{store_index}/{index}"))));
             try_join_all(locations.iter().map(|location| write_object(&client, location, SIZE))).await
         };
-        try_join_all((1 + round_index..NODE_COUNT - 1).step_by(ROUND_COUNT).map(write_objects)).await?;
+        try_join_all((1 + round_index..GATEWAY_COUNT - 1).step_by(ROUND_COUNT).map(write_objects)).await?;
         let (age, seconds) = ((start_time - pause_time).as_secs_f64(), start_time.elapsed().as_secs_f64());
-        println!("{age:.0} s after a pause of 1 of {NODE_COUNT} nodes: longest PUT on a new gateway {seconds:.2} s");
+        println!("{age:.0} s after a pause of 1 of {GATEWAY_COUNT} nodes: longest PUT on a new gateway {seconds:.2} s");
         anyhow::Ok(())
     };
     try_join_all((0..ROUND_COUNT).map(run_round)).await.map(drop)
