@@ -8,6 +8,7 @@
 //! | That would take many passes | divide both on disk by the hash of their keys, and join each pair of parts |
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use coldq_fragment::{BatchStream, ExchangeInput, Expression, Operator, Plan};
 use coldq_scan::TableScanExec;
@@ -43,7 +44,7 @@ const INDEX_BYTES_PER_ENTRY: usize = 64;
 const CHUNK_MEMORY_DIVISOR: usize = 4;
 const MAXIMUM_CHUNK_BYTES: usize = 512 << 20;
 /// Writing the right input to disk and reading it back costs about this many passes over it.
-const MAX_PASS_COUNT: usize = 3;
+const MAX_PASS_COUNT: f64 = 3.0;
 
 pub(super) struct JoinInputs {
     pub left_batches: BatchStream,
@@ -61,7 +62,7 @@ pub(super) struct JoinInputs {
 }
 
 pub(super) fn join_inputs<T: EncodedTime>(inputs: JoinInputs) -> ChunkStream {
-    let reader = ChunkReader { inputs, right_rows: None, is_left_finished: false, pass_count: 0 };
+    let reader = ChunkReader { inputs, right_rows: None, is_left_finished: false, pass_count: 0.0 };
     stream::try_unfold(Some(reader), |reader| async move {
         match reader {
             Some(reader) => reader.join_next_rows::<T>().await.map(Some),
@@ -94,14 +95,15 @@ struct ChunkReader {
     /// Set if the right input is read several times, and executing it again might give other rows.
     right_rows: Option<BatchBuffer>,
     is_left_finished: bool,
-    pass_count: usize,
+    /// A pass whose scan skips rows counts in part.
+    pass_count: f64,
 }
 
 impl ChunkReader {
     /// Returns the next chunks, and the reader unless they are the last.
     async fn join_next_rows<T: EncodedTime>(mut self) -> Result<(ChunkStream, Option<Self>)> {
         let has_keys = !self.inputs.specification.left_keys.is_empty();
-        if self.pass_count == MAX_PASS_COUNT && has_keys && self.inputs.spill_depth < MAX_SPILL_DEPTH {
+        if self.pass_count >= MAX_PASS_COUNT && has_keys && self.inputs.spill_depth < MAX_SPILL_DEPTH {
             return Ok((self.join_partitions::<T>().await?, None));
         }
         let reservation = MemoryConsumer::new("AsofJoinExec").register(self.inputs.context.memory_pool());
@@ -170,7 +172,6 @@ impl ChunkReader {
         if !self.is_left_finished {
             self.keep_right_rows(None).await?;
         }
-        self.pass_count += 1;
         let (right, inputs) = (self.create_right_plan()?, &mut self.inputs);
         let (specification, context) = (Arc::clone(&inputs.specification), Arc::clone(&inputs.context));
         let mut joiner = ChunkJoiner::<T>::try_new(
@@ -181,10 +182,16 @@ impl ChunkReader {
             reservation,
             context,
         )?;
+        let scan = right.downcast_ref::<TableScanExec>();
+        let count_scanned_rows = |scan: &TableScanExec| scan.get_counters().rows_scanned.load(Ordering::Relaxed);
+        let earlier_count = scan.map_or(0, count_scanned_rows);
         match std::mem::take(&mut inputs.needs_latest_rows) {
             true => joiner.add_cell_rows(&right).await?,
             false => joiner.add_rows_of_left_keys(&right).await?,
         }
+        let get_scanned_share =
+            |scan| (count_scanned_rows(scan) - earlier_count) as f64 / (1 + scan.get_row_count()) as f64;
+        self.pass_count += scan.map_or(1.0, get_scanned_share);
         if let Some(history) = &inputs.history {
             joiner.add_history_rows(history).await?;
         }
@@ -194,6 +201,11 @@ impl ChunkReader {
     /// Returns `None` if the right input exceeds memory.
     async fn index_right_rows<T: EncodedTime>(&mut self) -> Result<Option<RightIndex<T>>> {
         let (right, context) = (Arc::clone(&self.inputs.right), Arc::clone(&self.inputs.context));
+        let row_count = right.downcast_ref::<TableScanExec>().and_then(TableScanExec::get_exact_output_row_count);
+        if row_count.is_some_and(|count| count > get_memory_share(&context, 2 * RightIndex::<T>::BYTES_PER_ROW) as u64)
+        {
+            return Ok(None);
+        }
         match buffer_input(&right, RightIndex::<T>::BYTES_PER_ROW, &context).await? {
             BufferedInput::Complete(batches, budget) => {
                 let (specification, rows) =
