@@ -21,6 +21,8 @@ const PENDING_ROW_LIMIT: usize = 32 * 1024;
 /// Rows of interleaved keys are grouped by key once there are this many. Offering them one by one would miss the cache
 /// for most rows; in groups, the slots of a key are visited in sequence.
 const INTERLEAVED_ROW_LIMIT: usize = 256 * 1024;
+/// The slots of up to this many keys stay in the cache, so their rows are grouped as soon as other rows are compacted.
+const CACHED_KEY_COUNT: usize = 1024;
 /// A batch whose runs of one key are shorter than this on average has interleaved keys.
 const MINIMUM_RUN_LENGTH: usize = 16;
 /// A key with more slots than this does not fit in the cache, so its rows are offered in time order.
@@ -95,6 +97,8 @@ pub(super) struct Matcher<T> {
     interleaved_batches: Vec<(u32, RightRows<T>)>,
     /// Reused for grouping them by key.
     grouped_rows: Vec<(T, i64, RowReference)>,
+    /// The number of keys in the last group of interleaved rows.
+    recent_key_count: usize,
 }
 
 impl<T: EncodedTime> Matcher<T> {
@@ -128,6 +132,7 @@ impl<T: EncodedTime> Matcher<T> {
             pending_slots: Vec::new(),
             interleaved_batches: Vec::new(),
             grouped_rows: Vec::new(),
+            recent_key_count: 0,
         }
     }
 
@@ -171,7 +176,8 @@ impl<T: EncodedTime> Matcher<T> {
                 start += run.len();
             }
         }
-        let row_limit = if self.interleaved_batches.is_empty() { PENDING_ROW_LIMIT } else { INTERLEAVED_ROW_LIMIT };
+        let is_cached = self.interleaved_batches.is_empty() || self.recent_key_count <= CACHED_KEY_COUNT;
+        let row_limit = if is_cached { PENDING_ROW_LIMIT } else { INTERLEAVED_ROW_LIMIT };
         let (row_count, byte_count) = self.store.measure_batches_from(self.first_pending_batch as usize);
         if row_count >= row_limit || byte_count >= self.pending_byte_limit {
             self.offer_interleaved_rows();
@@ -190,9 +196,11 @@ impl<T: EncodedTime> Matcher<T> {
         };
         // With more keys than rows, grouping would cost more than it saves.
         if self.keys.len() > batches.iter().map(|(_, rows)| rows.key_ids.len()).sum() {
+            self.recent_key_count = self.keys.len();
             return iterate_rows().flatten().for_each(|(&key_id, row)| self.offer_run(key_id, [row].into_iter()));
         }
         let mut offsets = compute_key_offsets(batches.iter().flat_map(|(_, rows)| &rows.key_ids), self.keys.len());
+        self.recent_key_count = offsets.windows(2).filter(|pair| pair[0] < pair[1]).count();
         let mut grouped_rows = std::mem::take(&mut self.grouped_rows);
         grouped_rows.resize(offsets.pop().unwrap_or(0) as usize, (T::get_maximum(), 0, RowReference::NONE));
         iterate_rows().flatten().for_each(|(&key_id, (time, position, row))| {
