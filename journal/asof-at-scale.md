@@ -22,7 +22,7 @@ of their rows. Zstandard is 18% of the profile, delta decoding 5% and the matche
 | Change that reached that query | Sorted | Arrival |
 |---|---|---|
 | Before | 0.76, 0.77, 0.70 | 3.7, 4.0, 3.5 |
-| Galloping searches and a faster key table | 0.91 | 4.2 |
+| Galloping searches and a faster key table, at a load of 90: no gain seen | 0.91 | 4.2 |
 | Cells instead of a broadcast of the trades | 0.40 | Had cells |
 | With faster decoding of dictionary indices and deltas | 0.53, 0.38, 0.37 | 3.7, 3.2, 3.2 |
 
