@@ -122,6 +122,8 @@ gateway without experience took 0.91 s at the moment of a pause, and 0.10 and 0.
 With 12 nodes and a stream of one-second queries on 24 workers, each of these was paused and, separately, killed: a worker
 machine, a scheduler's machine, the client's endpoint and an index node. The slowest query after a fault took 1.1 to
 1.9 s, and from the third query on none took more than 1.2 s, the worst time without a fault.
+In a second run the figures were 1.0 to 2.5 s, against at most 1.0 s without a fault. The paused index node was the worst
+both times: its election takes about a second, which I did not shorten, for fear of false elections on busy machines.
 
 ## Memory
 
