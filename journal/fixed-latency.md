@@ -22,7 +22,7 @@ the one above. The shuffle has one level.
 | Before | 915 / 1,227 | 1,160 / 1,594 | 745 / 947 |
 | Twins, and local completion, which applies only to the last column | 816 / 1,172 | 1,064 / 1,505 | 541 / 642 |
 | GETs instead of a LIST for up to 12 producers; the client's polls overlap | 798 / 1,135 | 1,014 / 1,411 | 521 / 611 |
-| The committer responds without deleting its own writes | | | 517 / 603 |
+| The committer responds without deleting its own writes (reverted: a slow PUT could outlast the other deletions) | | | 517 / 603 |
 
 On real processes, the first three rows together: medians of 11 runs of the whole command, two alternating rounds, two days
 of 38 million quotes, on a shared 32-core machine at a load of 35.

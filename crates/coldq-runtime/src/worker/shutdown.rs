@@ -78,17 +78,16 @@ impl Worker {
     /// `own_outcome` is set if this worker committed the outcome.
     async fn exit_ended_query(&self, own_outcome: Option<Outcome>) -> Reply {
         let (query, plan) = (&self.query, &self.query.plan);
-        // The committer's response reaches the client sooner if it leaves all deletions to another finisher.
-        if own_outcome.is_some() && self.roots.as_ref().is_some_and(|roots| roots.is_finisher_running()) {
-            return Reply { outcome: own_outcome.filter(is_small), is_superseded: false };
-        }
         let delete_own_writes = async {
             timeout(ABANDONED_WRITE_TIMEOUT, query.scratch.finish_abandoned_writes()).await.ok();
             Ok(query.scratch.delete_unconfirmed_writes().await?)
         };
+        // The committer's response reaches the client sooner if it leaves the deletion to another finisher.
+        let is_finisher_left = self.roots.as_ref().is_some_and(|roots| roots.is_finisher_running());
         let has_scratch =
             plan.worker_count > 1 || self.generation > 0 || plan.blob_layout.is_stored() || query.scratch.has_written();
-        let deletes_scratch = has_scratch && (own_outcome.is_some() || self.roots.is_some());
+        let deletes_scratch =
+            has_scratch && if own_outcome.is_some() { !is_finisher_left } else { self.roots.is_some() };
         let delete_all = async { if deletes_scratch { self.delete_query_garbage().await } else { Ok(()) } };
         futures::join!(run_step("delete late writes", delete_own_writes), run_step("delete scratch", delete_all));
         Reply { outcome: own_outcome.filter(is_small), is_superseded: false }
