@@ -99,9 +99,12 @@ impl Process {
         let response_time = Instant::now() + latency;
         let effect_delay = self.world.draw_duration(0.0, latency.as_secs_f64());
         let effect = apply_request(self.world.clone(), location.clone());
+        let world = self.world.clone();
+        world.lock_state().counters.pending_request_count += 1;
         let server = tokio::spawn(async move {
             sleep(effect_delay).await;
             let result = if takes_effect { Some(effect.await) } else { None };
+            world.lock_state().counters.pending_request_count -= 1;
             tokio::time::sleep_until(response_time).await;
             error.map(Err).or(result).expect("a request without effect has an error")
         });

@@ -45,6 +45,8 @@ pub struct Counters {
     pub running_worker_count: u32,
     /// Running workers, and invocations that the launcher has yet to start.
     pub pending_invocation_count: u32,
+    /// Store requests that have yet to take effect. Their senders may have exited.
+    pub pending_request_count: u32,
     pub attempt_count: u64,
 }
 
@@ -147,9 +149,10 @@ impl World {
         QueryRequest { started_at, ..QueryRequest::new("simulated", timeout) }
     }
 
-    /// Returns once no worker runs and no retry or duplicate is due.
+    /// Returns once no worker runs, no retry or duplicate is due, and every request has taken effect.
     pub async fn wait_until_idle(&self) {
-        while self.lock_state().counters.pending_invocation_count > 0 {
+        let is_busy = |counters: &Counters| counters.pending_invocation_count + counters.pending_request_count > 0;
+        while is_busy(&self.lock_state().counters) {
             sleep(Duration::from_millis(500)).await;
         }
     }
