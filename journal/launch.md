@@ -85,3 +85,6 @@ that early workers' computation delays the start of later ones. On an idle machi
 The priority changes nothing here, so the guess is not confirmed; the store's nodes, which outrank all workers, may be what delays
 them. The launch needs about 40 CPU seconds within its 1.4 s (a worker with a tiny task takes 19 ms), which is nearly all that 32 cores
 have before any data moves. On 224 cores, 7c5d615 took 1.42 to 1.81 s.
+
+The same runs took 6.2 and 6.7 s at 7c5d615 (10.4 s the first time) and 9.7 to 11.0 s at 02fff79 (14.5 s the first time), with half the GETs, no throttled
+request and hardly more backups. The likely cause is the scan's request budget, which fetches whole row groups at this width; it was not isolated.
