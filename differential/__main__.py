@@ -1,4 +1,4 @@
-"""The command line: `python -m differential random|tpcds`. It exits non-zero if an answer differs."""
+"""The command line: `python -m differential random|tpcds|analyst`. It exits non-zero if an answer differs."""
 
 import argparse
 import sys
@@ -6,6 +6,7 @@ import tempfile
 from contextlib import ExitStack
 from pathlib import Path
 
+from differential.analyst import check_analyst_queries
 from differential.random_run import run_cases
 from differential.tpcds import check_tpcds
 from harness.cloud import Cloud, start_cloud
@@ -26,6 +27,7 @@ def parse_arguments() -> argparse.Namespace:
     tpcds = commands.add_parser("tpcds", parents=[common], help="the 99 TPC-DS queries at scale factor 1")
     tpcds.add_argument("--workers", type=int, nargs="+", default=[1, 16])
     tpcds.add_argument("--queries", type=int, nargs="+", default=range(1, 100))
+    commands.add_parser("analyst", parents=[common], help="298 model-written analyst queries over generated ticks")
     return parser.parse_args()
 
 
@@ -37,6 +39,8 @@ def main() -> int:
             cloud = Cloud.from_env_file(arguments.env_file)
         else:
             cloud = stack.enter_context(start_cloud(temporary_directory / "cloud"))
+        if arguments.command == "analyst":
+            return int(not check_analyst_queries(cloud, temporary_directory))
         if arguments.command == "tpcds":
             return int(not check_tpcds(cloud, arguments.queries, arguments.workers, arguments.jobs))
         numbers = arguments.cases or range(arguments.first_case, arguments.first_case + arguments.case_count)

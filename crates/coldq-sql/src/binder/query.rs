@@ -15,10 +15,12 @@ use itertools::Itertools;
 use super::function_call::split_function_name;
 use super::recursion::reads_work_table;
 use super::scope::Scope;
-use super::{Binder, BoundQuery, Relation, ScopeColumn, is_same_name, plan};
+use super::{Binder, BoundQuery, Relation, ScopeColumn, check_count, is_same_name, plan};
 use crate::functions::Typed;
 use crate::functions::aggregate::SortKey;
 use crate::types::VARCHAR;
+
+const MAX_COMPUTED_ROW_COUNT: usize = 200;
 
 fn count_references(query: &ast::Query, table_name: &str) -> usize {
     let mut reference_count = 0;
@@ -27,6 +29,14 @@ fn count_references(query: &ast::Query, table_name: &str) -> usize {
         ControlFlow::<()>::Continue(())
     });
     reference_count
+}
+
+fn has_subquery(values: &ast::Values) -> bool {
+    let visit = |expr: &ast::Expr| match expr {
+        ast::Expr::Subquery(_) | ast::Expr::Exists { .. } | ast::Expr::InSubquery { .. } => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    ast::visit_expressions(values, visit).is_break()
 }
 
 /// Whether two evaluations of `plan` may differ, or one is likely to cost far more than storing its result.
@@ -136,10 +146,17 @@ impl Binder<'_> {
     }
 
     fn bind_values(&mut self, values: &ast::Values) -> Result<Relation> {
+        // Binding a subquery twice would take exponential time in nested ones.
+        if has_subquery(values) {
+            return self.unite_rows(values);
+        }
         let mut scope = Scope::new(self, Vec::new());
         let rows = values.rows.iter().map(|row| scope.bind_all(&row.content)).collect::<Result<Vec<_>>>()?;
         if !rows.iter().map(Vec::len).all_equal() {
             return plan_err!("the rows of VALUES have different lengths");
+        }
+        if !rows.iter().flatten().all(Typed::is_constant) {
+            return self.unite_rows(values);
         }
         let find_type = |index: usize| self.resolver.find_common_type(rows.iter().map(|row| &row[index]));
         let types = (0..rows[0].len()).map(find_type).collect::<Result<Vec<_>>>()?;
@@ -151,6 +168,19 @@ impl Binder<'_> {
         };
         let rows = rows.iter().map(cast_row).collect::<Result<Vec<_>>>()?;
         self.create_constant_relation((0..types.len()).map(|index| format!("col{index}")).zip(types).collect(), &rows)
+    }
+
+    /// Binds `VALUES` whose entries read an outer query or a subquery, as a union of single rows.
+    fn unite_rows(&mut self, values: &ast::Values) -> Result<Relation> {
+        check_count("rows of VALUES that are not constant", values.rows.len(), MAX_COMPUTED_ROW_COUNT)?;
+        let mut rows = Vec::new();
+        for row in &values.rows {
+            let mut scope = Scope::new(self, Vec::new());
+            let entries = scope.bind_all(&row.content)?.into_iter().enumerate();
+            scope.items = entries.map(|(index, value)| ScopeColumn::new(format!("col{index}"), value)).collect();
+            rows.push(scope.finish_select(plan::create_single_row(), None, Default::default())?);
+        }
+        self.unite(rows, false)
     }
 
     /// `SHOW TABLES`.

@@ -88,9 +88,12 @@ impl Typed {
         self.expr.as_literal().is_some_and(ScalarValue::is_null)
     }
 
+    pub fn is_constant(&self) -> bool {
+        !self.expr.any_column_refs() && !self.expr.contains_outer() && !self.expr.is_volatile()
+    }
+
     pub fn is_constant_null(&self) -> bool {
-        let is_constant = !self.expr.any_column_refs() && !self.expr.contains_outer() && !self.expr.is_volatile();
-        is_constant && self.require_constant("an operand").is_ok_and(|value| value.is_null())
+        self.is_constant() && self.require_constant("an operand").is_ok_and(|value| value.is_null())
     }
 
     pub fn is_text_literal(&self) -> bool {
