@@ -23,6 +23,11 @@ KEY_ORIGINS = ("symbol",) * 6 + (
     "",
 )
 JOIN_TYPES = ("JOIN",) * 4 + ("LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN", "SEMI JOIN", "ANTI JOIN")
+# Functions that keep the order of a key, so that the join can still run in cells.
+BUCKET_TEMPLATES = {
+    "ts": ("(epoch_ns({}) // 1000)", "date_trunc('millisecond', {})", "time_bucket(INTERVAL 7 MICROSECOND, {})"),
+    "id": ("({} // 2)", "CAST({} AS BIGINT)"),
+}
 FLIPPED_COMPARISONS = {">=": "<=", ">": "<", "<=": ">=", "<": ">"}
 
 
@@ -101,7 +106,10 @@ def draw_join_condition(generator: ExpressionGenerator, left: Relation, right: R
     for origin in dict.fromkeys([*origins, "symbol", "ts", "id", "account", "note", "size"]):
         if origin in origins or match_count > MAX_JOIN_ROW_COUNT:
             pair = draw_pair(generator, left, right, origin)
-            conditions.append(_draw_equality(generator, pair))
+            is_bucketed = pair[0].origin == pair[1].origin == origin and generator.draw_flag(0.25)
+            template = random.choice(BUCKET_TEMPLATES.get(origin, ("{}",))) if is_bucketed else "{}"
+            first, second = (replace(key, sql=template.format(key.sql)) for key in pair)
+            conditions.append(_draw_equality(generator, (first, second)))
             is_same_column = pair[0].origin == pair[1].origin == origin
             match_count *= selectivities.get(origin, 0.5) if is_same_column else 0.5
     if not conditions or generator.draw_flag(0.15):

@@ -120,7 +120,9 @@ impl Distributor {
                 key: key_index.map(|index| Arc::clone(&join.keys[side][index])),
                 time: Arc::clone(&condition.times[side]),
             };
-            let Some(scan) = CellScan::detect(children[large_side], &get_columns(large_side))? else { continue };
+            let Some(scan) = CellScan::detect_computed_time(children[large_side], &get_columns(large_side))? else {
+                continue;
+            };
 
             let ShiftRange { first, last } = condition.distance;
             let copy_shifts = if owner == 1 { condition.distance } else { ShiftRange { first: -last, last: -first } };
@@ -136,7 +138,7 @@ impl Distributor {
                 let stage_count = if join.band.is_some() && side == large_side { SAMPLING_STAGE_COUNT } else { 1 };
                 Ok(scan.is_clustered(&tree)? && scan.is_cheaper_in_place(&tree, &routers[side].shifts, stage_count)?)
             };
-            let small_scan = CellScan::detect(children[small_side], &routers[small_side].columns)?;
+            let small_scan = CellScan::detect_computed_time(children[small_side], &routers[small_side].columns)?;
             let is_small_side_placed =
                 may_route || small_scan.map_or(Ok(false), |scan| is_readable(&scan, small_side))?;
             if is_band_narrow && is_small_side_placed && is_readable(&scan, large_side)? {
@@ -165,7 +167,9 @@ impl Distributor {
             // A piece of the probe side needs the whole build side.
             let piece_rows = if side == build_side { PieceRows::Whole } else { PieceRows::Divided };
             let stage_count = if side == build_side { 1 } else { SAMPLING_STAGE_COUNT };
-            let (rows, scan) = self.place_in_cells(children[side], &routers[side], piece_rows, stage_count)?;
+            let scan = CellScan::detect_computed_time(children[side], &routers[side].columns)?;
+            let (rows, scan) =
+                self.place_scan_in_cells(children[side], scan, &routers[side], piece_rows, stage_count)?;
             work_seconds += rows.work_seconds;
             plans.push(rows.plan);
             is_splittable &= side == build_side || scan.is_some();

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use coldq_fragment::{Expression, Operator, Plan};
 use coldq_operators::cells::{CellColumns, CellTree, Extents, RouteToCells, ShiftRange};
 use coldq_scan::{TableScanExec, TaskAssignment};
-use datafusion::arrow::array::Array;
-use datafusion::arrow::datatypes::{DataType, SchemaRef};
+use datafusion::arrow::array::{Array, AsArray};
+use datafusion::arrow::compute::cast;
+use datafusion::arrow::datatypes::{DataType, Int64Type, SchemaRef};
 use datafusion::error::Result;
 use datafusion::physical_plan::ExecutionPlan;
 
@@ -18,7 +19,7 @@ use crate::distribute::{Demand, Distributor};
 use crate::relation::{Fragment, Relation};
 use crate::row_pipeline::{ScanSource, project_columns, substitute_columns};
 use crate::scan::{estimate_scan_seconds, find_clustering};
-use crate::time_bounds::{get_integer_literal, list_split_bounds, shift_bounds, split_shift};
+use crate::time_bounds::{get_integer_literal, list_computed_bounds, shift_bounds, split_shift};
 
 /// What opening a split costs beyond its selected rows if its page index narrows them: the pages at both ends.
 const PAGE_OVERHEAD_ROW_COUNT: f64 = 50_000.0;
@@ -53,12 +54,29 @@ fn may_have_page_bounds(scan: &TableScanExec, column_index: usize) -> bool {
     are_files || scan.get_splits().iter().all(|split| scan.has_page_bounds(split, column_index))
 }
 
+/// Whether two timestamps span nearly the same period in every split, as the times of sending and of receiving do. If the
+/// files are sorted by one, the pages of the other are then probably narrow too.
+fn have_similar_bounds(scan: &TableScanExec, column_index: usize, other_index: usize) -> bool {
+    let list_bounds = |index: usize| {
+        let bounds =
+            scan.get_bounds(index).filter(|bounds| matches!(bounds.minimums.data_type(), DataType::Timestamp(..)))?;
+        let [minimums, maximums] = [&bounds.minimums, &bounds.maximums].map(|ends| cast(ends, &DataType::Int64).ok());
+        let (minimums, maximums) = (minimums?, maximums?);
+        let pairs = std::iter::zip(minimums.as_primitive::<Int64Type>(), maximums.as_primitive::<Int64Type>());
+        pairs.map(|(minimum, maximum)| minimum.zip(maximum)).collect::<Option<Vec<_>>>()
+    };
+    list_bounds(column_index).zip(list_bounds(other_index)).is_some_and(|(bounds, other_bounds)| {
+        std::iter::zip(bounds, other_bounds)
+            .all(|(own, other)| own.0.abs_diff(other.0).max(own.1.abs_diff(other.1)) <= other.1.abs_diff(other.0) / 20)
+    })
+}
+
 /// A scan whose statistics describe the key and the time of its rows.
 #[derive(Debug, Clone)]
 pub(crate) struct CellScan {
     pub source: ScanSource,
     schema: SchemaRef,
-    /// Columns of the scan. A row's time is that column plus `shift`.
+    /// Expressions on the scan. A row's time is that value plus `shift`.
     pub scan_columns: CellColumns,
     pub shift: i64,
     /// One entry for each split, with `shift` applied.
@@ -70,16 +88,24 @@ impl CellScan {
     /// Returns `None` unless `plan` reads one table, the key is a column of it, and the time is a shifted column
     /// or a constant.
     pub fn detect(plan: &Plan, columns: &CellColumns) -> Result<Option<Self>> {
+        let scan = Self::detect_computed_time(plan, columns)?;
+        let is_constant = get_integer_literal(&columns.time, &DataType::Int64).is_some();
+        Ok(scan.filter(|scan| is_constant || get_column_index(&scan.scan_columns.time).is_some()))
+    }
+
+    /// Like [`Self::detect`], but the time may also be a function that keeps the order of a column, such as a bucket.
+    pub fn detect_computed_time(plan: &Plan, columns: &CellColumns) -> Result<Option<Self>> {
         let Some(source) = ScanSource::detect(plan)? else { return Ok(None) };
         let scan = &source.scan;
         let key = columns.key.as_ref().map(|key| substitute_columns(key, &source.columns)).transpose()?;
         let (time, shift) = split_shift(&substitute_columns(&columns.time, &source.columns)?, &scan.schema());
-        let time_index = get_column_index(&time);
-        let time_bounds = match (time_index, get_integer_literal(&columns.time, &DataType::Int64)) {
-            (Some(time_index), _) => list_split_bounds(scan, time_index)?,
-            (None, constant) => constant.map(|time| vec![(time, time); scan.get_splits().len()]),
+        let (time_index, time_bounds) = match get_integer_literal(&columns.time, &DataType::Int64) {
+            Some(constant) => (None, vec![(constant, constant); scan.get_splits().len()]),
+            None => match list_computed_bounds(scan, &time)? {
+                Some((time_index, time_bounds)) => (Some(time_index), time_bounds),
+                None => return Ok(None),
+            },
         };
-        let Some(time_bounds) = time_bounds else { return Ok(None) };
         let key_index = key.as_ref().and_then(get_column_index);
         if key.is_some() && key_index.is_none() {
             return Ok(None);
@@ -93,10 +119,12 @@ impl CellScan {
             time_bounds: time_bounds.into_iter().map(|bounds| shift_bounds(bounds, shift)).collect(),
             row_counts: scan.get_splits().iter().map(|split| split.row_count as f64).collect(),
         };
-        let has_page_pruning = key_index
-            .into_iter()
-            .chain(time_index)
-            .any(|index| is_sort_column(index) && may_have_page_bounds(scan, index));
+        let has_page_pruning = key_index.into_iter().chain(time_index).any(|index| {
+            let is_ordered = is_sort_column(index)
+                || (0..scan.schema().fields().len())
+                    .any(|other_index| is_sort_column(other_index) && have_similar_bounds(scan, index, other_index));
+            is_ordered && may_have_page_bounds(scan, index)
+        });
         let scan_columns = CellColumns { key, time };
         Ok(Some(Self { source, schema: plan.schema(), scan_columns, shift, extents, has_page_pruning }))
     }
@@ -247,7 +275,19 @@ impl Distributor {
         piece_rows: PieceRows,
         stage_count: u32,
     ) -> Result<(Fragment, Option<CellScan>)> {
-        match CellScan::detect(plan, &router.columns)? {
+        self.place_scan_in_cells(plan, CellScan::detect(plan, &router.columns)?, router, piece_rows, stage_count)
+    }
+
+    /// Like [`Self::place_in_cells`], for a `plan` that reads `scan`.
+    pub fn place_scan_in_cells(
+        &mut self,
+        plan: &Plan,
+        scan: Option<CellScan>,
+        router: &RouteToCells,
+        piece_rows: PieceRows,
+        stage_count: u32,
+    ) -> Result<(Fragment, Option<CellScan>)> {
+        match scan {
             Some(scan) if scan.is_cheaper_in_place(&router.tree, &router.shifts, stage_count)? => {
                 Ok((self.scan_cells(&scan, &router.tree, &router.shifts, piece_rows)?, Some(scan)))
             }

@@ -9,7 +9,7 @@ use datafusion::physical_expr::utils::reassign_expr_columns;
 use datafusion::physical_plan::ExecutionPlan;
 use itertools::Itertools;
 
-use crate::cells::{PieceRows, SAMPLING_STAGE_COUNT};
+use crate::cells::{CellScan, PieceRows, SAMPLING_STAGE_COUNT};
 use crate::columns::get_column_index;
 use crate::cost::{EXPRESSION_SECONDS_PER_ROW, estimate_row_bytes, estimate_transfer_seconds};
 use crate::distribute::{Demand, Distributor};
@@ -94,6 +94,9 @@ impl Distributor {
         let CellColumns { key, time } = &left_router.columns;
         let columns = CellColumns { key: key.as_ref().map(lower_key).transpose()?, time: lower_key(time)? };
         let router = RouteToCells { columns, ..left_router.clone() };
-        join.create_inputs(self.place_in_cells(&join.rows, &router, PieceRows::Whole, SAMPLING_STAGE_COUNT)?.0)
+        let scan = CellScan::detect_computed_time(&join.rows, &router.columns)?;
+        join.create_inputs(
+            self.place_scan_in_cells(&join.rows, scan, &router, PieceRows::Whole, SAMPLING_STAGE_COUNT)?.0,
+        )
     }
 }

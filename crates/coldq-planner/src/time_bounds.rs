@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use coldq_fragment::{Expression, Plan};
+use coldq_fragment::{Expression, Plan, evaluate_to_array};
 use coldq_operators::asof::{AsofJoinExec, OutputColumn};
 use coldq_operators::cells::is_cell_time_type;
-use coldq_scan::TableScanExec;
-use datafusion::arrow::array::{ArrayRef, AsArray};
+use coldq_scan::{TableScanExec, is_nondecreasing};
+use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::{DataType, Int64Type, Schema};
 use datafusion::common::JoinSide;
@@ -20,6 +20,7 @@ use datafusion::physical_plan::joins::utils::build_join_schema;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec};
 use datafusion::physical_plan::limit::{GlobalLimitExec, LocalLimitExec};
 use datafusion::physical_plan::sorts::sort::SortExec;
+use itertools::Itertools;
 
 use crate::columns::{create_column, get_column_index};
 use crate::row_pipeline::RowPipeline;
@@ -108,6 +109,39 @@ pub(crate) fn list_split_bounds(scan: &TableScanExec, column_index: usize) -> Re
         (first, maximum.map_or(last, |maximum| maximum.min(last)).max(first))
     };
     Ok(Some(minimums.iter().zip(&maximums).map(intersect_bounds).collect()))
+}
+
+/// If `time` is an output column of `scan`, or a function that never decreases as one grows, returns that column and
+/// the bounds of `time` in each split.
+pub(crate) fn list_computed_bounds(
+    scan: &TableScanExec,
+    time: &Expression,
+) -> Result<Option<(usize, Vec<TimeBounds>)>> {
+    if let Some(column_index) = get_column_index(time) {
+        return Ok(list_split_bounds(scan, column_index)?.map(|bounds| (column_index, bounds)));
+    }
+    let (schema, mut children) = (scan.schema(), time.children().into_iter().cloned().collect::<Vec<_>>());
+    let Some((argument, constants)) = children.split_first_mut() else { return Ok(None) };
+    let argument_type = argument.data_type(&schema)?;
+    let is_monotonic = time.is::<ScalarFunctionExpr>()
+        && is_cell_time_type(&time.data_type(&schema)?)
+        && constants.iter().all(|constant| constant.is::<Literal>())
+        && is_nondecreasing(time, 0, &argument_type);
+    let argument = std::mem::replace(argument, Arc::new(Column::new("bound", 0)));
+    let Some((column_index, bounds)) = list_computed_bounds(scan, &argument)?.filter(|_| is_monotonic) else {
+        return Ok(None);
+    };
+    let function = Arc::clone(time).with_new_children(children)?;
+    let map_bounds = || -> Result<Vec<TimeBounds>> {
+        let ends = bounds.iter().flat_map(|&(first, last)| [first, last]);
+        let known_ends: Int64Array = ends.map(|end| (end != i64::MIN && end != i64::MAX).then_some(end)).collect();
+        let batch = RecordBatch::try_from_iter([("bound", cast(&known_ends, &argument_type)?)])?;
+        let results = cast(&evaluate_to_array(&function, &batch)?, &DataType::Int64)?;
+        let pairs = results.as_primitive::<Int64Type>().iter().tuples();
+        Ok(pairs.map(|(first, last)| (first.unwrap_or(i64::MIN), last.unwrap_or(i64::MAX))).collect())
+    };
+    // The function may fail for a bound, although the filter rejects every row with that value.
+    Ok(map_bounds().ok().map(|bounds| (column_index, bounds)))
 }
 
 /// Returns bounds that hold for every non-null value of `expression` in the rows of `plan`.

@@ -21,6 +21,7 @@ pub use coldq_catalog::ColumnStatistics as ColumnBounds;
 pub use definition::POSITION_COLUMN_NAME;
 pub use exec::{TableScanExec, TaskAssignment};
 pub use provider::{Dataset, ParquetTable, load_dataset};
+pub use pruning::is_nondecreasing;
 pub use read::RowGroupSummary;
 pub use runtime_filter::RuntimeFilter;
 pub use split::{ScanFile, Split, divide_splits};

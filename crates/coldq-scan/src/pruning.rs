@@ -362,7 +362,7 @@ pub(crate) fn select_true_rows(results: &ArrayRef) -> BooleanBuffer {
 }
 
 /// Returns true if `expression`, whose other children are literals, never decreases as its argument increases.
-fn is_nondecreasing(expression: &Expression, argument_index: usize, argument_type: &DataType) -> bool {
+pub fn is_nondecreasing(expression: &Expression, argument_index: usize, argument_type: &DataType) -> bool {
     use DataType::{Date32, Duration, Timestamp};
     let is_exact_number = |data_type: &DataType| data_type.is_numeric() && !data_type.is_floating();
     if let Some(cast) = expression.downcast_ref::<CastExpr>() {

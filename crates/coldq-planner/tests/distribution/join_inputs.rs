@@ -142,3 +142,21 @@ async fn a_materialized_table_reads_only_the_rows_that_its_readers_keep() -> Res
     assert!(scanned_row_count < 100_000, "scanned_row_count={scanned_row_count}");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_join_on_buckets_of_a_clustered_column_runs_in_place() -> Result<()> {
+    let mut database = TestDatabase::new();
+    database.add_random_table("large", 9000, 50).await?;
+    database.add_random_table("medium", 7000, 50).await?;
+    for (other_table, join_type) in [("large", "INNER"), ("medium", "INNER"), ("medium", "FULL")] {
+        let sql = format!(
+            "WITH a AS (SELECT id // 3 AS bucket, * FROM large), b AS (SELECT id // 3 AS bucket, * FROM {other_table})
+             SELECT a.id, b.id FROM a {join_type} JOIN b ON a.bucket = b.bucket AND a.value < b.value"
+        );
+        database.check_query(&sql).await?;
+        let exchanged_row_count =
+            database.count_rows(&format!("SELECT count(*) FROM ({sql})"), WIDE_PLAN).await?.exchanged;
+        assert!(exchanged_row_count < 100, "{sql}\nexchanged_row_count={exchanged_row_count}");
+    }
+    Ok(())
+}

@@ -92,7 +92,12 @@ impl Resolver {
             _ if is_decimal => return self.calculate_decimals(left, operator, right, &common),
             _ => {}
         }
-        self.cast(left, &common)?.apply(operator.get_kernel_name(), [self.cast(right, &common)?], common).map(Some)
+        let right = self.cast(right, &common)?;
+        let is_positive =
+            matches!(right.expr.as_literal(), Some(ScalarValue::Int32(Some(1..)) | ScalarValue::Int64(Some(1..))));
+        let is_monotonic = operator == Arithmetic::IntegerDivide && is_positive;
+        let kernel = if is_monotonic { "monotonic_divide" } else { operator.get_kernel_name() };
+        self.cast(left, &common)?.apply(kernel, [right], common).map(Some)
     }
 
     fn calculate_decimals(

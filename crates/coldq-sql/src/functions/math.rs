@@ -27,15 +27,12 @@ impl Resolver {
                 self.coerce_to_double(left)?.apply(kernel, [self.coerce_to_double(right)?], DOUBLE)?
             }
             ("signbit", [value]) => {
-                self.compare(&self.coerce_to_double(value)?.relabel(BIGINT)?, Operator::Lt, &Typed::from_value(0_i64))?
+                self.compare(&self.coerce_to_double(value)?.read_bits()?, Operator::Lt, &Typed::from_value(0_i64))?
             }
             ("bit_count", [value]) if value.data_type.is_integer() => {
                 let bit_count = 8 * value.data_type.primitive_width().unwrap_or_default() as i64;
-                let word = if value.data_type == DataType::UInt64 {
-                    value.relabel(BIGINT)?
-                } else {
-                    self.cast(value, &BIGINT)?
-                };
+                let word =
+                    if value.data_type == DataType::UInt64 { value.read_bits()? } else { self.cast(value, &BIGINT)? };
                 self.cast(&word.apply("bit_count", [Typed::from_value(bit_count)], BIGINT)?, &DataType::Int8)?
             }
             ("hash", [_, ..]) => {

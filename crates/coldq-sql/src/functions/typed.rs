@@ -74,7 +74,12 @@ impl Typed {
         Self::call_kernel(name, [self.clone()].into_iter().chain(rest), return_type)
     }
 
-    /// Reads the same bits as another type.
+    /// Reads the bits of a 64-bit value as a `BIGINT`, which need not keep the order.
+    pub fn read_bits(&self) -> Result<Self> {
+        self.apply("identity", [], DataType::Int64)
+    }
+
+    /// Reads the same bits as another type, with the same order.
     pub fn relabel(&self, data_type: DataType) -> Result<Self> {
         if self.data_type == data_type { Ok(self.clone()) } else { self.apply("relabel", [], data_type) }
     }

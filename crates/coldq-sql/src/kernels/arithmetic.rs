@@ -71,6 +71,8 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
     }),
     ("divide", |arguments| apply_float(arguments, |left, right| left / right)),
     ("integer_divide", |arguments| divide_by_constant(arguments, Divisor::divide_truncating, divide_integers)),
+    // The divisor is a positive constant.
+    ("monotonic_divide", |arguments| divide_by_constant(arguments, Divisor::divide_truncating, divide_integers)),
     ("bitwise_and", define_bitwise_operator!("&", |left, right| Some(left & right))),
     ("bitwise_or", define_bitwise_operator!("|", |left, right| Some(left | right))),
     ("bitwise_xor", define_bitwise_operator!("xor", |left, right| Some(left ^ right))),

@@ -49,8 +49,17 @@ type Evaluate = fn(&Arguments) -> Result<ArrayRef>;
 
 /// Kernels that never decrease as their first argument grows while the others are constant. Scans prune through
 /// them, and sort orders survive them.
-const MONOTONIC_KERNELS: &[&str] =
-    &["monotonic_cast", "relabel", "floor_divide", "date_trunc", "time_bucket", "month_bucket", "floor", "ceil"];
+const MONOTONIC_KERNELS: &[&str] = &[
+    "monotonic_cast",
+    "monotonic_divide",
+    "relabel",
+    "floor_divide",
+    "date_trunc",
+    "time_bucket",
+    "month_bucket",
+    "floor",
+    "ceil",
+];
 /// Kernels that need their second argument as a constant, but may be called with a column.
 const ROUNDING_KERNELS: &[&str] = &["round", "round_even", "trunc"];
 /// Besides those of strings, the kernels that take much longer than finding the distinct rows of their arguments.
