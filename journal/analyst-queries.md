@@ -54,9 +54,8 @@ The probes aim at rarities: 192 of them were refused or differed at first, and 8
   Nothing outside the kernel changed. `TRY` uses the same mechanism, and about 30 list and map functions are one line
   of SQL each on top of it.
 
-A captured list is copied for each element, so `[p[i] - p[i - 1] FOR i IN ..]` takes quadratic time in the list's
-length. Evaluation in chunks bounds the memory. Passing the list by reference would need every list kernel to accept
-a dictionary array, and was not done.
+A captured list that the body only indexes is passed as a list view. Any other captured list is copied for each element,
+which takes quadratic time in its length; evaluation in chunks bounds the memory.
 
 **`EXCLUDE`.** Subtracting the current row from a variance cancels badly when the other rows are equal. Instead the
 frame is split into plain frames (earlier keys, earlier peers, later peers, later keys), and their co-moments are
@@ -76,8 +75,25 @@ for more than 12 s: wide select lists, sorts, windows and subquery lists, `SELEC
 copied each subquery's plan. All nine are now refused. The slowest remaining text, 20,000 chained `WITH` tables, is
 refused after 3.3 s on a loaded machine.
 
+## Three more batches
+
+A model wrote them one after the other, and the gaps of each were closed before the next. `python -m differential analyst`
+runs them. Unlike the first 100, their author had read `docs/sql.md` and the engine's code, so the rates may be optimistic.
+
+| Batch | Style | Valid in DuckDB | Equal at first try |
+|---|---|---|---|
+| `dialect_features` | Rare syntax on purpose | 99 | 57 |
+| `research` | Market microstructure studies | 96 | 84 |
+| `daily_work` | Everyday questions | 97 | 94 |
+
+The other three of the last batch were refused: `EXCLUDE` with `median`, JSON, and `VALUES` that read the row, which now
+runs. The batches and further probes found wrong values in `round` of doubles near a tie, `epoch` of instants, `fmod`,
+casts from `FLOAT` to `DECIMAL`, `upper('ß')` and `string_split('', '')`.
+
+`WITH RECURSIVE` needs a loop, and a stage graph is fixed before launch. One task therefore iterates, over inputs from
+ordinary stages.
+
 ## Left refused
 
-- `WITH RECURSIVE` needs a loop over stages, and a stage graph is fixed before launch. `list_reduce` computes moving
-  averages, and `generate_series` calendars.
+- JSON, `COLLATE`, `ENUM`, `TIMETZ`, infinite dates and `POSITIONAL JOIN`.
 - `lag` with an offset from a column. A self-join on row numbers would number ties differently on its two sides.

@@ -11,8 +11,8 @@ chooses build sides and broadcasts, but cannot repair an order that joins two la
    after the order is fixed. Not built: it would plan each scan twice.
 2. **Foreign keys only**: every join keeps the larger side's rows. Rejected on paper. In TPC-H Q5 at scale factor 1 it
    estimates `customer` joined with `supplier` on the nation key at 150,000 rows; the real count is about 60 million.
-3. **Greedy, with key classes** (chosen). Keys that are equated form a class, whose domain is the smallest among its
-   members: 25 for the nation key. The pair with the smallest estimated result is joined first. A semi join with a small
+3. **Greedy, with key classes** (chosen). Keys that are equated form a class, whose domain is that of its smallest
+   table: 25 for the nation key. The pair with the smallest estimated result is joined first. A semi join with a small
    right side moves down to the one table that it filters.
 
 ## Result

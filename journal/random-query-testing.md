@@ -54,12 +54,13 @@ non-UTC zones, correlated subqueries, quantiles at 8 and 13 workers, and 60,000-
 | `bit_or` over a sliding frame failed after launch | DataFusion's accumulator cannot retract | A reducer on the two-stack queue |
 | A lateral join of 5,000 rows ran out of memory | Decorrelation joined each outer value of an inequality to every row, and applied the equalities later | The domain has all keys if it has one |
 | That sort failed instead of spilling | DataFusion's sort fills the pool, and its merge then needs more | Our own sorted runs, merged from disk |
+| `a.x = b.x` matched NULL with NULL, above a join on `IS NOT DISTINCT FROM` (one of about 4,100 later cases) | DataFusion added the equality to the keys of a join in which NULLs are equal | It stays in that join's filter |
 | TPC-DS 61, 79 and 85 had other column names | Spelling of `substring` and `DECIMAL(15, 4)` | DuckDB's spelling |
 
 The expectation was that cells, look-back and decoders would have the bugs. Apart from the NaN sign, no case found one
 there: the wrong answers were where a DataFusion or standard SQL default differs from DuckDB. An earlier mismatch of a
 nested correlated `count_if`, and one of a date comparison outside UTC, had no recorded query and did not recur in
-2,500 cases weighted towards both.
+2,500 cases weighted towards both, nor in 11 queries and about 50 expressions written for them.
 
 ## Differences that are DuckDB's
 
@@ -88,7 +89,9 @@ The four differences are fixed in `c663e83`, where three replay as `equal` and 5
 
 Cases 11539 and 18245 hold an unsigned subtraction that overflows. DuckDB does not evaluate it: in the first it is
 divided by a constant NULL, and in the second it is a band's bound, presumably with no pair of rows to test. SQL allows
-either outcome, and the error is explicit, but the command counts both as `failed` and so exits non-zero.
+either outcome, and the error is explicit, but the command counted both as `failed` and so exited non-zero. Arithmetic with a
+constant NULL is now not evaluated. An overflow of a narrow integer has the status `evaluation_order` if the case is
+`equal` with wide types. The generator has changed since, so these case numbers may draw other queries.
 
 DuckDB did not finish case 5763 in eight minutes, and ignored interrupts. That left 37 cases of its dataset unrun, and
 the run without a summary: the counts are from its log. The generator now limits that shape of nested subquery.
