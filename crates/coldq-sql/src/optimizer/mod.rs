@@ -5,6 +5,7 @@
 
 mod filter_pushdown;
 mod group_keys;
+mod join_keys;
 mod join_order;
 mod key_reduction;
 mod local_time_bounds;
@@ -22,7 +23,6 @@ use datafusion::optimizer::common_subexpr_eliminate::CommonSubexprEliminate;
 use datafusion::optimizer::eliminate_filter::EliminateFilter;
 use datafusion::optimizer::eliminate_limit::EliminateLimit;
 use datafusion::optimizer::eliminate_outer_join::EliminateOuterJoin;
-use datafusion::optimizer::extract_equijoin_predicate::ExtractEquijoinPredicate;
 use datafusion::optimizer::optimize_projections::OptimizeProjections;
 use datafusion::optimizer::propagate_empty_relation::PropagateEmptyRelation;
 
@@ -39,6 +39,7 @@ use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use crate::asof::{AsofJoinPlanner, InferAsofKeyFilters, lower_asof_joins};
 use filter_pushdown::PushDownSafeFilters;
 use group_keys::KeepGroupKeys;
+use join_keys::ExtractJoinKeys;
 use join_order::order_joins;
 use key_reduction::reduce_aggregation_inputs;
 use local_time_bounds::AddLocalTimeBounds;
@@ -48,7 +49,7 @@ use requirements::SatisfyRequirements;
 pub(crate) async fn create_physical_plan(plan: LogicalPlan, session: &SessionState) -> Result<Arc<dyn ExecutionPlan>> {
     let filter_rules: Vec<Arc<dyn OptimizerRule + Send + Sync>> = vec![
         Arc::new(SimplifyExpressions::new()),
-        Arc::new(ExtractEquijoinPredicate::new()),
+        Arc::new(ExtractJoinKeys),
         Arc::new(EliminateFilter::new()),
         Arc::new(EliminateLimit::new()),
         Arc::new(PropagateEmptyRelation::new()),
@@ -59,7 +60,7 @@ pub(crate) async fn create_physical_plan(plan: LogicalPlan, session: &SessionSta
     ];
     let column_rules: Vec<Arc<dyn OptimizerRule + Send + Sync>> = vec![
         Arc::new(AddLocalTimeBounds),
-        Arc::new(ExtractEquijoinPredicate::new()),
+        Arc::new(ExtractJoinKeys),
         Arc::new(KeepGroupKeys),
         Arc::new(OptimizeProjections::new()),
         Arc::new(CommonSubexprEliminate::new()),
