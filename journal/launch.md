@@ -71,6 +71,11 @@ One running finisher can end any query. `--detach` therefore takes a cold start 
 wait for a slot. Launching with `RequestResponse` alone was rejected unmeasured: it gives up the launcher's retries after a
 crash, which are all that is left once the client and the finishers have gone.
 
+With `account_concurrency=1` that wait could last the whole query (24 s in one test): another root won the only slot, ran
+every producer itself, and no finisher could start. The other roots are now launched only after a finisher's heartbeat,
+which delays them by one cold start. Printing the ID after any worker's heartbeat would bring the starvation back. The
+simulation does not reproduce the fault, because its launcher starts events in order, so the test runs on the stand-ins.
+
 ## 2,000 workers on 32 cores
 
 In `wide-join`, 99% of the workers ran after 2.1 s, against 1.43 s in one run of the baseline and 1.35 s in simulation. The guess was

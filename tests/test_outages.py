@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pyarrow as pa
 import pytest
 
-from checks.promises.client import find_query_id, record_command_with_output
+from checks.promises.client import QUERY_ID_PATTERN, find_query_id, record_command_with_output
 from checks.promises.node_faults import control_nodes
 from harness.cloud import start_cloud
 from harness.dataset import load_dataset, write_tables
@@ -99,7 +99,6 @@ def test_corrupt_exchange_object_is_named(tmp_path):
     ):
         dataset = load_dataset(cloud, directories)
         earlier_keys = cloud.list_scratch_keys()
-        # `--detach` would return only once a finisher runs, which can be after another worker has run every producer.
         query = executor.submit(
             dataset.cloud.run_command, "query", sql, "--workers", 8, "--timeout", "10m", check=False
         )
@@ -124,6 +123,8 @@ def test_corrupt_exchange_object_is_named(tmp_path):
 
         assert (process.returncode, process.stdout) == (1, "")
         assert key in process.stderr and "corrupt" in process.stderr
+        stored = dataset.cloud.run_command("result", QUERY_ID_PATTERN.findall(process.stderr)[0], check=False)
+        assert (stored.returncode, stored.stdout, stored.stderr) == (1, "", process.stderr)
 
 
 def test_duplicate_after_the_query_changes_nothing_and_launches_nothing(tmp_path, table_directories):
@@ -145,3 +146,17 @@ def test_duplicate_after_the_query_changes_nothing_and_launches_nothing(tmp_path
         dataset.cloud.run_command("gc")
         assert cloud.list_scratch_keys() == []
         assert dataset.cloud.run_query(f"FROM result_{result.statistics['query_id']}").table.equals(result.table)
+
+
+def test_detach_returns_while_the_query_runs_with_one_concurrent_worker(tmp_path, table_directories):
+    # Every worker's last task needs all producers, which take far longer than the timeout.
+    distance = "levenshtein(repeat(n::VARCHAR, 900), repeat((7 * n)::VARCHAR, 900))"
+    sql = f"SELECT n % 50021 AS k, sum({distance}) FROM numbers GROUP BY k"
+    profile = write_profile(tmp_path, account_concurrency=1)
+    with start_cloud(tmp_path / "cloud", profile=profile, node_count=1) as cloud:
+        cloud = load_dataset(cloud, table_directories).cloud
+        # The order in which the launcher starts the workers differs between queries.
+        for _ in range(4):
+            query_id = cloud.run_command("query", sql, "--workers", 32, "--timeout", "120s", "--detach").stdout.strip()
+            cloud.run_command("cancel", query_id)
+            assert cloud.run_command("result", query_id, check=False).returncode == 130

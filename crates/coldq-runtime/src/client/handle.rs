@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::launch_with_events;
 use super::progress::CommitCounts;
 use crate::RuntimeError;
 use crate::heartbeat::{Heartbeat, WorkerState};
@@ -32,6 +33,8 @@ const POLL_BYTES: u64 = 256 << 10;
 const DEADLINE_MARGIN: Duration = Duration::from_millis(100);
 /// The time allowed for committing a failure if the deadline does not bound it.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The time allowed for launching the roots of a detached query once a finisher runs.
+const LAUNCH_TIMEOUT: Duration = Duration::from_secs(3);
 /// Finishers delete scratch too, if any is running.
 const DELETION_TIMEOUT: Duration = Duration::from_millis(300);
 
@@ -112,16 +115,23 @@ impl QueryHandle {
         }
     }
 
-    /// Supervises the roots until a finisher runs, which can then end the query alone. The launcher retries a throttled
+    /// Supervises the finishers until one runs, which can then end the query alone. The launcher retries a throttled
     /// `Event` after ever longer delays, so without this a detached query starves behind clients that retry sooner.
+    /// The other roots are launched only then, so that none holds the concurrency slot for which a finisher waits.
     ///
     /// Fails if the query times out first. The returned handle has no calls in flight.
-    pub(super) async fn wait_for_start(self) -> Result<Self, RuntimeError> {
+    pub(super) async fn complete_detached_launch(self) -> Result<Self, RuntimeError> {
+        self.supervisor.retain_finishers();
         let outcome = tokio::select! {
             biased;
             outcome = self.wait_for_outcome() => Some(outcome?),
             () = self.poll_finishers() => None,
         };
+        if outcome.is_none() {
+            let other_roots = self.query.plan.count_finishers()..self.query.tree.list_children(None).end;
+            // The finishers launch any root that this does not.
+            timeout(self.limit_to_deadline(LAUNCH_TIMEOUT), launch_with_events(&self.query, other_roots)).await.ok();
+        }
         match outcome {
             Some(Outcome { result: Err(failure), .. }) if failure.kind == FailureKind::Timeout => Err(failure.into()),
             outcome => Ok(Self::attach(self.record, self.query, outcome)),

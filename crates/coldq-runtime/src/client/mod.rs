@@ -5,6 +5,7 @@ mod maintenance;
 mod progress;
 mod result;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -110,7 +111,8 @@ impl QueryClient {
         } else {
             QueryHandle::launch(record, query.clone())
         };
-        let launch_detached = async { if request.is_detached { launch_with_events(&query).await } else { Ok(()) } };
+        let launch_detached =
+            launch_with_events(&query, 0..if request.is_detached { query.plan.count_finishers() } else { 0 });
         let launch =
             async { futures::try_join!(launch_detached, store_query(&query, handle.get_record(), blob_parts)) };
         if let Err(error) = limit_duration(self.platform.get_time_until(query.plan.get_timeout_unix_ms()), launch).await
@@ -126,7 +128,7 @@ impl QueryClient {
             limit_duration(RETRY_TIMEOUT / 4, handle.commit_failure(convert_to_failure(&error))).await.ok();
             return Err(error.into());
         }
-        if request.is_detached { handle.wait_for_start().await } else { Ok(handle) }
+        if request.is_detached { handle.complete_detached_launch().await } else { Ok(handle) }
     }
 
     /// Returns a handle on a query that any client has submitted.
@@ -173,9 +175,9 @@ async fn store_query(query: &Query, record: &QueryRecord, blob_parts: Vec<Vec<By
 }
 
 /// The launcher keeps an `Event` until it can run it, whatever happens to the client.
-async fn launch_with_events(query: &Query) -> Result<(), CloudError> {
+async fn launch_with_events(query: &Query, worker_indices: Range<u32>) -> Result<(), CloudError> {
     let role = Role::Worker { split_task: None };
-    let calls = query.tree.list_children(None).map(|worker_index| {
+    let calls = worker_indices.map(|worker_index| {
         query.platform.retry_request(move || query.invoke_worker(worker_index, 0, role, InvocationType::Event))
     });
     try_join_all(calls).await.map(drop)

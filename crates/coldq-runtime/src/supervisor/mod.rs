@@ -97,6 +97,11 @@ impl Supervisor {
         Self { query, parent_index, mode, created_at, state }
     }
 
+    /// Stops supervising the children that are not finishers. Call it before [`Self::supervise_children`].
+    pub fn retain_finishers(&self) {
+        self.state.lock().children.truncate(self.query.plan.count_finishers() as usize);
+    }
+
     pub fn is_done(&self) -> bool {
         self.state.lock().children.iter().all(Child::is_done)
     }
