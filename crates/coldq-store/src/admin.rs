@@ -80,7 +80,8 @@ impl StoreAdmin {
         let fetch_counts = |peer_index: usize| async move {
             let peer = &self.store_peers[peer_index];
             let reply =
-                tokio::time::timeout(STATUS_TIMEOUT, peer.call::<NodeCounts>(&BlockRequest::GetCounts, 0)).await;
+                tokio::time::timeout(STATUS_TIMEOUT, peer.call_idempotent::<NodeCounts>(&BlockRequest::GetCounts))
+                    .await;
             reply.ok().and_then(Result::ok)
         };
         let fetch_buckets = |group| async move {

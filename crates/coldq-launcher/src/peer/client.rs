@@ -90,10 +90,19 @@ impl Peer {
     }
 
     async fn send_request(&self, request: &PeerRequest) -> anyhow::Result<http::Response<Incoming>> {
-        let body = postcard::to_stdvec(request)?;
+        let body = Bytes::from(postcard::to_stdvec(request)?);
         let timeout = ACKNOWLEDGEMENT_TIMEOUT + Duration::from_micros(body.len() as u64);
-        let request = Request::post("http://peer/").body(Full::new(body.into()))?;
-        let send = async { anyhow::Ok(self.get_connection().await?.send_request(request).await?) };
+        let create_request = || Request::post("http://peer/").body(Full::new(body.clone()));
+        let send = async {
+            match self.get_connection().await?.send_request(create_request()?).await {
+                // A machine that restarts without closing its connections resets each at its next use.
+                Err(_) if request.is_read_only() => {
+                    self.connection.lock().await.take();
+                    anyhow::Ok(self.get_connection().await?.send_request(create_request()?).await?)
+                }
+                result => Ok(result?),
+            }
+        };
         let response = wait_with_timeout(timeout, send).await.context("timed out")??;
         self.is_suspected.store(false, Ordering::Relaxed);
         Ok(response)
@@ -155,4 +164,35 @@ async fn wait_with_timeout<T>(timeout: Duration, future: impl Future<Output = T>
         }
     }
     None
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::peer::{encode_reply, serve_peer};
+
+    #[tokio::test]
+    async fn read_only_call_succeeds_after_the_peer_resets_an_idle_connection() -> anyhow::Result<()> {
+        let (listener, secret) = (TcpListener::bind("127.0.0.1:0").await?, ClusterSecret::from_text("secret"));
+        let peer = Peer::new(listener.local_addr()?.to_string(), secret.clone());
+        let serve_connection =
+            async || serve_peer(listener.accept().await?.0, &secret, |_| Ok(encode_reply(async {}))).await;
+        let mut old_server = Box::pin(serve_connection());
+        tokio::select! {
+            result = peer.call_peer::<()>(&PeerRequest::Ping) => result?,
+            result = &mut old_server => panic!("the old server ended with {result:?}"),
+        }
+
+        // The old connection closes only after the call has been queued on it.
+        tokio::select! {
+            biased;
+            result = peer.call_peer::<()>(&PeerRequest::Ping) => result?,
+            result = async { drop(old_server); serve_connection().await } => panic!("the server ended with {result:?}"),
+        }
+
+        assert!(!peer.is_suspected());
+        Ok(())
+    }
 }

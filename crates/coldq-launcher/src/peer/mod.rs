@@ -39,3 +39,9 @@ pub(crate) enum PeerRequest {
     /// Replies `NodeStatus`.
     GetStatus { records_since_unix_ms: Option<u64> },
 }
+
+impl PeerRequest {
+    fn is_read_only(&self) -> bool {
+        !matches!(self, Self::Place(_) | Self::Execute(_) | Self::HoldEvent(_))
+    }
+}

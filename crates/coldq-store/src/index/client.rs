@@ -106,7 +106,7 @@ impl IndexClient {
             let request =
                 IndexRequest { group, charge: None, operation: Operation::Raft(RaftRequest::GetStatus.into()) };
             if !self.probe_peers[usize::from(node)]
-                .call(&request, 0)
+                .call_idempotent(&request)
                 .await
                 .is_ok_and(|status: ReplicaStatus| status.is_voting)
             {

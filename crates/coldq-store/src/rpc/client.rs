@@ -71,6 +71,15 @@ impl Peer {
         Ok(self.call_with_payload(request, Bytes::new(), memory_bytes).await?.0)
     }
 
+    /// Repeats the call once if its connection fails. A machine that restarts without closing its connections resets
+    /// each at its next use.
+    pub async fn call_idempotent<T: DeserializeOwned>(&self, request: &impl Serialize) -> Result<T, CallError> {
+        if let result @ (Ok(_) | Err(CallError::NotSent(_) | CallError::Failed(_))) = self.call(request, 0).await {
+            return result;
+        }
+        self.call(request, 0).await
+    }
+
     pub async fn call_with_payload<T: DeserializeOwned>(
         &self,
         request: &impl Serialize,
@@ -211,4 +220,44 @@ async fn send_calls(
         write_frames(&mut writer, &frames).await?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::rpc::{Reply, Server, Service};
+    use crate::topology::Role;
+
+    struct PingService;
+
+    impl Service for PingService {
+        type Request = ();
+
+        async fn handle_request(self: Arc<Self>, (): (), _: Bytes, reply: Reply) {
+            reply.send(Ok(()));
+        }
+    }
+
+    #[tokio::test]
+    async fn idempotent_call_succeeds_after_the_peer_resets_an_idle_connection() -> anyhow::Result<()> {
+        let (listener, secret) = (TcpListener::bind("127.0.0.1:0").await?, ClusterSecret::from_text("secret"));
+        let identity = Identity { role: Role::Store, node_index: 0, group_count: 1 };
+        let peer = Peer::new(listener.local_addr()?.to_string(), identity, secret.clone());
+        let server = Server::new(Arc::new(PingService), identity, secret);
+        let serve_connection = async || server.clone().serve_connection(listener.accept().await.unwrap().0).await;
+        let mut old_server = Box::pin(serve_connection());
+        tokio::select! {
+            result = peer.call_idempotent::<()>(&()) => result?,
+            () = &mut old_server => panic!("the old server has ended"),
+        }
+
+        // The old connection closes only after the call has been queued on it.
+        tokio::select! {
+            biased;
+            result = peer.call_idempotent::<()>(&()) => Ok(result?),
+            () = async { drop(old_server); serve_connection().await } => panic!("the server has ended"),
+        }
+    }
 }
