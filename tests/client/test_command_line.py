@@ -7,7 +7,6 @@ import re
 import signal
 from dataclasses import replace
 from decimal import Decimal
-from statistics import median
 
 import duckdb
 import pyarrow as pa
@@ -244,35 +243,39 @@ def test_explain_launches_nothing_and_explain_analyze_reports_each_stage(tables,
     assert {attempt["task_index"] for attempt in data["attempts"] if attempt["stage_index"] == 0} == {0, 1, 2, 3}
 
 
+SHORT_COST_SQL = "SELECT venue, count(DISTINCT venue_ts) FROM quotes GROUP BY venue"
+
+
 @pytest.mark.parametrize(
-    ("sql", "worker_count"),
+    ("sql", "worker_count", "has_twins"),
     [
-        ("SELECT sum(levenshtein(repeat(ts::VARCHAR, 2), repeat(venue_ts::VARCHAR, 2))) FROM quotes", 4),
-        # Much of this query's cost arises after the last reports, and depends on how soon workers get a core.
-        pytest.param("SELECT venue, count(DISTINCT venue_ts) FROM quotes GROUP BY venue", 16, marks=pytest.mark.slow),
+        ("SELECT sum(levenshtein(repeat(ts::VARCHAR, 2), repeat(venue_ts::VARCHAR, 2))) FROM quotes", 4, True),
+        (SHORT_COST_SQL, 16, False),
+        # Losing twins are a third of this query's cost, and their usage depends on how soon they get a core.
+        pytest.param(SHORT_COST_SQL, 16, True, marks=pytest.mark.slow),
     ],
-    ids=["long", "short"],
+    ids=["long", "short", "short-with-twins"],
 )
-def test_reported_cost_is_within_a_tenth_of_the_metered_cost(tick_directories, tmp_path, sql, worker_count):
+def test_reported_cost_is_within_a_tenth_of_the_metered_cost(tick_directories, tmp_path, sql, worker_count, has_twins):
     with start_cloud(tmp_path, profile="fault-free") as cloud:
         cloud = load_dataset(cloud, tick_directories["sorted"]).cloud
         # The load of the machine would decide the number of backups. The simulation's test covers their cost.
-        policy = json.dumps({"replaces_stragglers": False, "steals_overdue_tasks": False})
-        cloud = replace(cloud, variables={**cloud.variables, "COLDQ_POLICY": policy})
+        policy = {"replaces_stragglers": False, "steals_overdue_tasks": False, "races_final_task": has_twins}
+        cloud = replace(cloud, variables={**cloud.variables, "COLDQ_POLICY": json.dumps(policy)})
+        reported_costs, metered_costs = [], []
 
-        ratios = []
-
-        def measure_ratio():
+        def measure_costs():
             initial = read_metered_usage(cloud)
             reported = cloud.run_query(sql, worker_count=worker_count).statistics
             metered = {name: value - initial[name] for name, value in read_metered_usage(cloud).items()}
-            # A worker that starts very late is replaced under any policy, and the loser never reports.
-            if metered["invocation_count"] <= 2 * worker_count:
-                ratios.append(reported["cost_dollars"] / metered["cost_dollars"])
-            return len(ratios) == 5
+            # A finisher that starts very late is replaced under any policy, and the loser never reports.
+            if metered["invocation_count"] <= worker_count * (2 if has_twins else 1):
+                reported_costs.append(reported["cost_dollars"])
+                metered_costs.append(metered["cost_dollars"])
+            return len(metered_costs) == 5
 
-        wait_until(measure_ratio, "five queries have run without a replacement", 600)
-        assert median(ratios) == pytest.approx(1, abs=0.1), ratios
+        wait_until(measure_costs, "five queries have run without a replacement", 600)
+        assert sum(reported_costs) == pytest.approx(sum(metered_costs), rel=0.1), (reported_costs, metered_costs)
 
 
 def test_demo_runs_its_queries_and_removes_its_directory(tmp_path):
