@@ -7,20 +7,27 @@ import pyarrow as pa
 from pyarrow import parquet
 
 from checks.promises import tables
-from checks.promises.record import Scenario
+from checks.promises.record import NodeFault, Scenario
 from checks.promises.recording import RunOptions, record_run
 from checks.promises.verification import TimeLimits, Verifier
 
 OPTIONS = RunOptions(
-    "chaos", seed=1, query_count=24, analyst_count=3, max_worker_count=6, timeout_seconds=240, stop_probe_count=1
+    "chaos",
+    seed=1,
+    query_count=24,
+    analyst_count=3,
+    max_worker_count=6,
+    timeout_seconds=240,
+    stop_probe_count=1,
+    archive_quote_count=80_000,
 )
 # These detect a hang on a loaded machine. The full run applies the documented limits.
-LIMITS = TimeLimits(deadline_tolerance_seconds=60, download_seconds=60, worker_stop_seconds=30)
+LIMITS = TimeLimits(deadline_tolerance_seconds=60, download_seconds=60, worker_stop_seconds=30, failover_seconds=30)
 
 
 def find_answered_query(record):
     """Returns an attached query whose answer depends on every file."""
-    queries = [query for query in record.queries if query.scenario == Scenario.ATTACHED]
+    queries = [query for query in record.queries if query.scenario == Scenario.ATTACHED and query.catalog_name is None]
     return next(query for query in queries if "WHERE" not in query.sql and "LIMIT" not in query.sql)
 
 
@@ -89,6 +96,12 @@ def omit_cause(record, _):
     find_overflow_command(record).stderr = "error: the query failed"
 
 
+def report_unknown_outcome_after_the_failover(record, _):
+    command = find_overflow_command(record)
+    command.stderr = "error: the outcome of the query is unknown"
+    record.node_faults = [NodeFault("kill", "index-0", stop_times=[command.end_time - LIMITS.failover_seconds - 2])]
+
+
 def keep_worker_running(record, _):
     record.stop_probes[0].invocations[0].update(is_paused=False, exit_unix_ms=None)
 
@@ -114,6 +127,7 @@ ALTERATIONS = {
     leave_partial_file: "output-file",
     miss_deadline: "deadline",
     omit_cause: "error",
+    report_unknown_outcome_after_the_failover: "error",
     keep_worker_running: "worker-stop",
     leave_scratch_object: "scratch",
     fail_query: "success-rate",

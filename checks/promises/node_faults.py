@@ -63,18 +63,21 @@ class NodeController:
         finally:
             signal.pidfd_send_signal(node["pidfd"], signal.SIGCONT)
 
-    def inject_fault(self, node: dict[str, Any], action: str, duration_seconds: float) -> None:
+    def inject_fault(self, node: dict[str, Any], action: str, duration_seconds: float) -> list[float]:
+        """Returns the times at which the node was paused or killed."""
+        stop_times = [time.time()]
         data_directory = Path(node["data_directory"])
         snapshot_directory = data_directory.with_suffix(".snapshot")
         if action == "pause":
             with self.pause_node(node):
                 time.sleep(duration_seconds)
-            return
+            return stop_times
         if action == "restore-old-disk":
             with self.pause_node(node):
                 # The workers of a paused launcher node keep changing their temporary directories.
                 shutil.copytree(data_directory, snapshot_directory, ignore=shutil.ignore_patterns("tmp"))
             time.sleep(duration_seconds)
+            stop_times.append(time.time())
         self.kill_nodes([node])
         time.sleep(duration_seconds)
         if action != "kill":
@@ -82,6 +85,7 @@ class NodeController:
         if action == "restore-old-disk":
             snapshot_directory.rename(data_directory)
         self.start_node(node)
+        return stop_times
 
     def get_repair_count(self) -> int | None:
         """Returns the number of repaired blocks, or None unless every node is reachable and ready."""
@@ -108,10 +112,9 @@ class NodeController:
         random.shuffle(pairs)
         for role, action in itertools.cycle(pairs):
             node = random.choice([node for node in self.nodes if node["role"] == role])
-            fault = NodeFault(action, Path(node["data_directory"]).name, time.time(), 0, is_recovered=True)
+            fault = NodeFault(action, Path(node["data_directory"]).name)
             faults.append(fault)
-            self.inject_fault(node, action, random.uniform(0.5, 8))
-            fault.end_time = time.time()
+            fault.stop_times = self.inject_fault(node, action, random.uniform(0.5, 8))
             try:
                 wait_until(self.is_recovered, "all nodes are ready", RECOVERY_TIMEOUT_SECONDS, 0.5)
             except TimeoutError:

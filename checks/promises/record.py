@@ -6,7 +6,7 @@ from enum import StrEnum
 from pathlib import Path
 from typing import Any
 
-RECORD_FORMAT_VERSION = 1
+RECORD_FORMAT_VERSION = 2
 
 
 class Scenario(StrEnum):
@@ -50,7 +50,7 @@ class Query:
     timeout_seconds: float
     requested_version: int | None = None
     catalog_name: str | None = None
-    """None for the catalog that the writers change. Any other has one version, with the initial files."""
+    """None for the catalog that the writers change. Any other has one version: the archive, or the initial files."""
     expected_error: str | None = None
     """Text that the error must contain."""
     query_id: str | None = None
@@ -59,6 +59,8 @@ class Query:
     retrieval: Command | None = None
     """`coldq result` during the load."""
     retrieval_after_restart: Command | None = None
+    has_split_backup: bool = False
+    """Whether a committed attempt had several pieces. It is recorded only for attached queries on the archive."""
 
     def get_reporting_command(self) -> Command:
         """Returns the command that told the user the outcome."""
@@ -84,9 +86,9 @@ class Write:
 class NodeFault:
     action: str
     node_name: str
-    start_time: float
-    end_time: float
-    is_recovered: bool
+    is_recovered: bool = True
+    stop_times: list[float] = field(default_factory=list)
+    """When the node was paused or killed."""
 
 
 @dataclass

@@ -1,6 +1,7 @@
 """One run under one profile: the load with its faults, a crash of the whole cluster, and reading everything again."""
 
 import json
+import math
 import re
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -8,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
-from checks.promises import tables
+from checks.promises import archive, tables
 from checks.promises.node_faults import NodeController, control_nodes
 from checks.promises.record import Query, Record, Scenario
 from checks.promises.stop_probe import STOP_METHODS, run_stop_probe
@@ -33,13 +34,20 @@ class RunOptions:
     max_worker_count: int = 100
     timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
     stop_probe_count: int = 4
+    archive_query_share: float = 0.08
+    """Queries on the archive, in addition to `query_count`."""
+    archive_quote_count: int = 20_000_000
 
 
 def record_run(options: RunOptions, directory: Path) -> Record:
     random = Random(f"{options.seed} {options.profile}")
     record = Record(options.profile, options.seed)
     record.queries = draw_queries(random, options.query_count, options.max_worker_count, options.timeout_seconds)
+    archive_query_count = math.ceil(options.archive_query_share * options.query_count)
+    archive_random = Random(f"{options.seed} {options.profile} archive")
+    archive.insert_queries(archive_random, record.queries, archive_query_count, options.timeout_seconds)
     tables.write_table_files(directory, options.seed)
+    archive.write_table_files(directory, options.seed, options.archive_quote_count)
     cloud_directory = directory / "cloud"
 
     with (
@@ -95,7 +103,7 @@ def record_leftovers(cloud: Cloud, record: Record) -> None:
     cloud.run_command("gc")
     # `gc` covers one COLDQ_URL, and all catalogs share the scratch buckets.
     with ThreadPoolExecutor(RETRIEVAL_THREAD_COUNT) as executor:
-        catalog_names = [query.catalog_name for query in record.queries if query.catalog_name is not None]
+        catalog_names = {query.catalog_name for query in record.queries if query.catalog_name is not None}
         list(executor.map(lambda name: cloud.with_catalog(name).run_command("gc"), catalog_names))
     record.scratch_keys = cloud.list_scratch_keys()
     status = cloud.get_status()

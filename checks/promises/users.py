@@ -1,5 +1,6 @@
 """The concurrent users of a run: analysts, writers, and an operator who runs `coldq gc`."""
 
+import json
 import signal
 import subprocess
 import threading
@@ -10,7 +11,7 @@ from random import Random
 
 from botocore.exceptions import BotoCoreError, ClientError
 
-from checks.promises import tables
+from checks.promises import archive, tables
 from checks.promises.client import LaunchCallback, find_query_id, record_command, record_command_with_output
 from checks.promises.record import Command, Query, Record, Scenario, Write
 from harness.cloud import Cloud
@@ -51,6 +52,11 @@ class Users:
             for path in tables.list_table_paths(self.directory, table_name):
                 self.upload_file(f"{table_name}/{path.name}", path.read_bytes())
         self.cloud.add_tables({name: self.get_table_url(name) for name in tables.INITIAL_ROW_COUNTS})
+        for table_name, table_directory in archive.get_table_directories(self.directory).items():
+            for path in table_directory.iterdir():
+                self.upload_file(f"{table_name}/{path.name}", path.read_bytes())
+        archive_urls = {name: self.get_table_url(name) for name in archive.TABLE_NAMES}
+        self.cloud.with_catalog(archive.CATALOG_NAME).add_tables(archive_urls)
 
     def run_writer(self, table_name: str, writer_index: int, interval_seconds: float, stop: threading.Event) -> None:
         """Uploads a file and commits a version. All writers start together, so that their commits race."""
@@ -94,10 +100,17 @@ class Users:
             query.submission = record_command(cloud, *arguments, "--detach")
             query.query_id = query.submission.stdout.strip() or None
         else:
+            statistics_path = self.directory / "statistics" / f"{query.index}.json"
+            if query.catalog_name == archive.CATALOG_NAME and query.scenario == Scenario.ATTACHED:
+                statistics_path.parent.mkdir(exist_ok=True)
+                # The statistics list the attempts only together with a timeline.
+                arguments += ["--stats", statistics_path, "--timeline", statistics_path.with_suffix(".html")]
             query.submission = record_command_with_output(
                 cloud, self.directory, f"{query.index}-query", *arguments, on_launch=run_action
             )
             query.query_id = find_query_id(query.submission)
+            attempts = json.loads(statistics_path.read_text())["attempts"] if statistics_path.exists() else []
+            query.has_split_backup = any(attempt["kind"] == "piece" for attempt in attempts)
         if query.scenario in (Scenario.DETACHED, Scenario.KILLED_CLIENT):
             time.sleep(random.uniform(0, 1))
             query.retrieval = self.retrieve_result(query, "result")

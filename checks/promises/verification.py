@@ -9,7 +9,7 @@ from pathlib import Path
 import pyarrow as pa
 from pyarrow import parquet
 
-from checks.promises import tables
+from checks.promises import archive, tables
 from checks.promises.record import Command, Query, Record, Scenario
 from harness.comparison import assert_tables_equal
 from harness.reference import Reference, find_ordered_columns
@@ -17,7 +17,8 @@ from harness.reference import Reference, find_ordered_columns
 MIN_SUCCESS_RATES = {"standard": 0.999, "chaos": 0.99}
 CANCELLED_EXIT_CODE = 130
 KILLED_EXIT_CODE = -9
-FAILOVER_SECONDS = 2
+# A client tries to commit a timeout during the last second before its deadline.
+TIMEOUT_COMMIT_SECONDS = 1
 TIMEOUT_PATTERN = re.compile(r"timed out|timeout|deadline")
 UNKNOWN_OUTCOME_PATTERN = re.compile(r"outcome.* is unknown")
 
@@ -29,6 +30,8 @@ class TimeLimits:
     download_seconds: float = 10
     """Fetching a stored outcome and its rows, which the query's timeout does not cover."""
     worker_stop_seconds: float = 2
+    failover_seconds: float = 2
+    """From the loss of one index or store node until the store serves every key again."""
 
 
 @dataclass(frozen=True)
@@ -64,13 +67,14 @@ def describe_query(query: Query) -> str:
 class Verifier:
     def __init__(self, record: Record, directory: Path, limits: TimeLimits) -> None:
         self.record, self.directory, self.limits = record, directory, limits
-        self.connection = Reference({}, {"threads": 1}).connection
+        self.connection = Reference(archive.get_table_directories(directory), {"threads": 2}).connection
         self.file_counts = {
             version: {name: tables.decode_file_counts(name, row_count) for name, row_count in row_counts.items()}
             for version, row_counts in record.version_row_counts.items()
         }
         self.commits = [(write, int(write.commit.stdout)) for write in record.writes if write.commit.exit_code == 0]
         self.load_rows = cache(self._load_rows)
+        self.run_reference_query = cache(self._run_reference_query)
 
     def find_violations(self) -> list[Violation]:
         violations = [Violation("version", text) for text in self.check_versions()]
@@ -142,7 +146,7 @@ class Verifier:
     def _load_rows(self, path: Path) -> pa.Table:
         return parquet.ParquetFile(path).read()
 
-    def run_reference_query(self, sql: str, version: int) -> pa.Table:
+    def _run_reference_query(self, sql: str, version: int) -> pa.Table:
         for name, counts in self.file_counts[version].items():
             paths = tables.list_table_paths(self.directory, name, counts or ())
             self.connection.register(name, pa.concat_tables(map(self.load_rows, paths)).combine_chunks())
@@ -231,8 +235,8 @@ class Verifier:
             if not is_explicit or "panicked" in command.stderr:
                 yield f"exit_code={command.exit_code} without an explicit error: {command.stderr!r}"
             elif UNKNOWN_OUTCOME_PATTERN.search(command.stderr):
-                if not self.is_store_impaired(command.end_time):
-                    yield f"no index or store node was down, but the error is {command.stderr!r}"
+                if not self.is_store_failing_over(command.end_time):
+                    yield f"the store was not in a failover, but the error is {command.stderr!r}"
             elif query.expected_error is not None and query.expected_error not in command.stderr:
                 # A timeout counts against the success rate instead.
                 if not TIMEOUT_PATTERN.search(command.stderr):
@@ -240,9 +244,11 @@ class Verifier:
             elif query.scenario == Scenario.SHORT_TIMEOUT and not TIMEOUT_PATTERN.search(command.stderr):
                 yield f"the error {command.stderr!r} does not name the timeout"
 
-    def is_store_impaired(self, time: float) -> bool:
+    def is_store_failing_over(self, end_time: float) -> bool:
+        """Whether a client that ended at `end_time` met a failover. After it, a node that is down excuses nothing."""
         faults = [fault for fault in self.record.node_faults if not fault.node_name.startswith("launcher")]
-        return any(fault.start_time <= time <= fault.end_time + FAILOVER_SECONDS for fault in faults)
+        max_seconds = self.limits.failover_seconds + TIMEOUT_COMMIT_SECONDS
+        return any(0 <= end_time - stop_time <= max_seconds for fault in faults for stop_time in fault.stop_times)
 
     def check_worker_stops(self) -> Iterator[str]:
         """A worker that is not paused exits in time after the cancellation, or after its own start if that is later."""
