@@ -141,7 +141,10 @@ fn round_numbers(
         let rounded: Float64Array = match digit_count {
             0 => map_doubles(&doubles, |value| round_product(value, 1.0)),
             1.. => map_doubles(&doubles, |value| keep_finite(round_product(value, factor) / factor, value)),
-            _ => map_doubles(&doubles, |value| keep_finite(round_product(value / factor, 1.0) * factor, 0.0)),
+            _ => map_doubles(&doubles, |value| match value.is_finite() {
+                true => keep_finite(round_product(value / factor, 1.0) * factor, 0.0),
+                false => value,
+            }),
         };
         return cast_array(&(Arc::new(rounded) as ArrayRef), arguments.return_type);
     };
