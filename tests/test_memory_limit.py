@@ -17,6 +17,7 @@ EVENTS_SQL = f"""
 """
 QUERIES = {
     "sort": "SELECT * FROM events ORDER BY payload",
+    "large_limit": "SELECT * FROM events ORDER BY payload DESC LIMIT 10 OFFSET 3000000",
     "join": """
         SELECT count(*) AS n, sum(a.id + b.id) AS ids, max(a.payload || b.payload) AS payload
         FROM events a JOIN events b ON a.id = (b.id * 7) % 4000000

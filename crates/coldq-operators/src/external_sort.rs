@@ -27,11 +27,12 @@ const RUNS_PER_POOL: usize = 8;
 /// The merge holds a few batches of each run.
 const RUN_BATCH_ROW_COUNT: usize = 2048;
 
-/// Returns the rows of `input`, of which there is at least one, in the order of `keys`.
+/// Returns the rows of `input`, of which there is at least one, in the order of `keys`: all, or the first `fetch`.
 pub(crate) async fn sort_externally(
     mut input: BatchStream,
     schema: SchemaRef,
     keys: &LexOrdering,
+    fetch: Option<usize>,
     context: &TaskContext,
 ) -> Result<BatchStream> {
     let manager = create_spill_manager(schema.clone(), context);
@@ -56,6 +57,7 @@ pub(crate) async fn sort_externally(
         .with_spill_manager(manager)
         .with_schema(schema)
         .with_expressions(keys)
+        .with_fetch(fetch)
         .with_metrics(BaselineMetrics::new(&ExecutionPlanMetricsSet::new(), 0))
         .with_batch_size(context.session_config().batch_size())
         .with_reservation(MemoryConsumer::new("merging sorted runs").register(context.memory_pool()));

@@ -43,7 +43,7 @@ pub(crate) fn run_sort(node: Plan, context: Arc<TaskContext>) -> BatchStream {
         let (batches, mut budget) = match buffer_input(&input, 8 * (sort.expr().len() + 1), &context).await? {
             BufferedInput::Complete(batches, budget) => (batches, budget),
             BufferedInput::TooLarge(batches) => {
-                return sort_externally(batches, node.schema(), sort.expr(), &context).await;
+                return sort_externally(batches, node.schema(), sort.expr(), None, &context).await;
             }
         };
         let mut batches = VecDeque::from(batches);

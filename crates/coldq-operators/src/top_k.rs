@@ -1,6 +1,7 @@
 //! `ORDER BY .. LIMIT`: keeps the rows that precede the last of the best rows so far, and sorts those now and then.
 //!
-//! Nearly every row is rejected by comparing one integer, the prefix of its first key.
+//! Nearly every row is rejected by comparing one integer, the prefix of its first key. If the best rows exceed memory,
+//! the input is sorted on disk.
 
 use std::sync::Arc;
 
@@ -10,16 +11,17 @@ use datafusion::arrow::compute::take_record_batch;
 use datafusion::common::float_semantics::normalize_floats;
 use datafusion::error::Result;
 use datafusion::execution::TaskContext;
-use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::physical_expr::PhysicalSortExpr;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::ExecutionPlanProperties;
 use datafusion::physical_plan::sorts::sort::SortExec;
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use crate::batches::{compact_batch, concatenate_batches, split_into_batches};
+use crate::external_sort::sort_externally;
 use crate::get_slice_memory_size;
 use crate::packed_sort::sort_row_indices;
+use crate::spill::MemoryBudget;
 
 pub(crate) fn is_supported(node: &Plan) -> bool {
     // A row's keys are evaluated several times, and DataFusion stops early on ordered input.
@@ -40,9 +42,10 @@ pub(crate) fn run_top_k(node: Plan, context: Arc<TaskContext>) -> BatchStream {
             row_indices.truncate(fetch);
             compact_batch(take_record_batch(&rows, &UInt32Array::from(row_indices))?)
         };
-        let reservation = MemoryConsumer::new("TopK").register(context.memory_pool());
+        let mut budget = MemoryBudget::new("TopK", &context);
         let mut input = sort.input().execute(0, Arc::clone(&context))?;
-        let (mut candidates, mut candidate_count, mut bound) = (Vec::new(), 0, None::<Vec<ArrayRef>>);
+        let (mut candidates, mut candidate_count, mut candidate_bytes) = (Vec::new(), 0, 0);
+        let mut bound: Option<Vec<ArrayRef>> = None;
         while let Some(mut batch) = input.try_next().await? {
             if let Some(bound) = &bound {
                 batch = select_preceding_rows(&batch, keys, bound, fetch)?;
@@ -51,19 +54,22 @@ pub(crate) fn run_top_k(node: Plan, context: Arc<TaskContext>) -> BatchStream {
                 continue;
             }
             candidate_count += batch.num_rows();
-            let is_memory_full = reservation.try_grow(get_slice_memory_size(&batch)?).is_err();
+            candidate_bytes += get_slice_memory_size(&batch)?;
             candidates.push(compact_batch(batch)?);
-            if candidate_count >= fetch.saturating_add(fetch / 2) || is_memory_full {
-                let best_rows = select_best_rows(std::mem::take(&mut candidates))?;
-                reservation.try_resize(get_slice_memory_size(&best_rows)?)?;
-                candidate_count = best_rows.num_rows();
-                if candidate_count == fetch {
-                    bound = Some(evaluate_keys(keys, &best_rows.slice(fetch - 1, 1))?);
-                }
-                candidates.push(best_rows);
+            if candidate_count >= fetch.saturating_add(fetch / 2) {
+                let best_rows = select_best_rows(candidates)?;
+                bound = Some(evaluate_keys(keys, &best_rows.slice(fetch - 1, 1))?);
+                (candidate_count, candidate_bytes) = (fetch, get_slice_memory_size(&best_rows)?);
+                candidates = vec![best_rows];
+            }
+            // Selecting the best rows copies them, and takes a word for each key and for the row's index.
+            if !budget.try_resize(2 * candidate_bytes + 8 * (keys.len() + 1) * candidate_count) {
+                drop(budget);
+                let batches = stream::iter(candidates).map(Ok).chain(input).boxed();
+                return sort_externally(batches, node.schema(), keys, Some(fetch), &context).await;
             }
         }
-        Result::<_>::Ok(split_into_batches(select_best_rows(candidates)?, context.session_config().batch_size()))
+        Ok(split_into_batches(select_best_rows(candidates)?, context.session_config().batch_size()))
     };
     batches.try_flatten_stream().boxed()
 }

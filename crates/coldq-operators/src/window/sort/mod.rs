@@ -143,7 +143,7 @@ impl PartitionSort {
         let restore_batch =
             move |batch: StoredBatch| self.restore_rows(batch.columns, &key_values, &UInt32Array::from(batch.key_ids));
         let batches = stream::iter(input.batches).map(restore_batch).chain(remaining_batches).boxed();
-        Ok(find_partition_starts(sort_externally(batches, sort.schema(), sort.expr(), &context).await?, keys))
+        Ok(find_partition_starts(sort_externally(batches, sort.schema(), sort.expr(), None, &context).await?, keys))
     }
 
     fn store_batch(&self, batch: RecordBatch, table: Option<&mut KeyTable>, input: &mut SortInput) -> Result<()> {
