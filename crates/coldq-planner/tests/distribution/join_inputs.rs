@@ -61,8 +61,7 @@ async fn the_keys_of_a_small_side_skip_pages_of_a_sorted_table() -> Result<()> {
     database.add_random_table("sorted", 400_000, 1 << 40).await?;
     let sql = "SELECT sum(a.key), count(*) FROM sorted a JOIN dimension b ON a.id = b.key";
     database.check_query(sql).await?;
-    // With more tasks than remaining row groups, several cells of the aggregate would read the same page.
-    let scanned_row_count = database.count_rows(sql, PlanOptions { worker_count: Some(2), ..WIDE_PLAN }).await?.scanned;
+    let scanned_row_count = database.count_rows(sql, WIDE_PLAN).await?.scanned;
     assert!(scanned_row_count < 100_000, "scanned_row_count={scanned_row_count}");
     for sql in [
         "SELECT a.id, b.id FROM dimension b LEFT JOIN facts a ON a.id = b.key AND a.value > b.id",
@@ -137,9 +136,15 @@ async fn a_materialized_table_reads_only_the_rows_that_its_readers_keep() -> Res
     let sql = "WITH t AS (SELECT id, sum(value) AS total, max(name) AS name FROM sorted GROUP BY id)
                SELECT a.total, b.total FROM t a, t b WHERE a.id = 7 AND b.id BETWEEN 300000 AND 300009";
     database.check_query(sql).await?;
-    // With more tasks than remaining row groups, several cells of the aggregate would read the same page.
-    let scanned_row_count = database.count_rows(sql, PlanOptions { worker_count: Some(2), ..WIDE_PLAN }).await?.scanned;
-    assert!(scanned_row_count < 100_000, "scanned_row_count={scanned_row_count}");
+    // Two pages of 20,000 rows remain. Each cell of the aggregate reads one, so further cells read them again.
+    for worker_count in [2, 8] {
+        let options = PlanOptions { worker_count: Some(worker_count), ..WIDE_PLAN };
+        let scanned_row_count = database.count_rows(sql, options).await?.scanned;
+        assert!(
+            scanned_row_count <= 20_000 * u64::from(worker_count),
+            "worker_count={worker_count}, scanned_row_count={scanned_row_count}"
+        );
+    }
     Ok(())
 }
 
