@@ -63,6 +63,12 @@ def main() -> None:
     parser.add_argument("--profiles", nargs="+", choices=QUERY_COUNTS, default=list(QUERY_COUNTS))
     parser.add_argument("--queries", type=int, help=f"queries per profile, at least 10 (default: {QUERY_COUNTS})")
     parser.add_argument(
+        "--archive-share",
+        type=float,
+        default=RunOptions.archive_query_share,
+        help="further queries on the large tables, as a multiple of --queries (default: %(default)s)",
+    )
+    parser.add_argument(
         "--directory",
         type=Path,
         default=CACHE_DIRECTORY / "promises",
@@ -78,7 +84,11 @@ def main() -> None:
             executor.submit(
                 check_profile,
                 RunOptions(
-                    profile, arguments.seed, arguments.queries or QUERY_COUNTS[profile], ANALYST_COUNTS[profile]
+                    profile,
+                    arguments.seed,
+                    arguments.queries or QUERY_COUNTS[profile],
+                    ANALYST_COUNTS[profile],
+                    archive_query_share=arguments.archive_share,
                 ),
                 arguments.directory.resolve() / f"{profile}-{arguments.seed}",
                 arguments.verify_only,
