@@ -62,8 +62,8 @@ pub(crate) fn run_top_k(node: Plan, context: Arc<TaskContext>) -> BatchStream {
                 (candidate_count, candidate_bytes) = (fetch, get_slice_memory_size(&best_rows)?);
                 candidates = vec![best_rows];
             }
-            // Selecting the best rows copies them, and takes a word for each key and for the row's index.
-            if !budget.try_resize(2 * candidate_bytes + 8 * (keys.len() + 1) * candidate_count) {
+            // Selecting the best rows copies them twice, and takes a word for each key and for the row's index.
+            if !budget.try_resize(3 * candidate_bytes + 8 * (keys.len() + 1) * candidate_count) {
                 drop(budget);
                 let batches = stream::iter(candidates).map(Ok).chain(input).boxed();
                 return sort_externally(batches, node.schema(), keys, Some(fetch), &context).await;
