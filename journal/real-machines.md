@@ -52,3 +52,46 @@ and the store reported no error of its own in 1.66 million requests. Nothing had
 - The throttling is probably the day's one directory: 2,000 workers fetch from one prefix, which allows 5,500 reads a second.
   The scan's mean task took 1.5 s, of which 0.08 s was CPU. Fewer, larger requests are the first thing to try.
 - `--keep-paths-active` was not compared with a run without it.
+
+## 2,000 workers on 224 cores
+
+56 worker machines and 5 index machines of four cores, commit 7c5d615, sorted files, 8 days of 1.07 billion quotes. Each
+query ran twice with `--timeline`; the answers were not checked. This was the first look at the whole critical path.
+
+| Query | Seconds | What the timeline and the counters showed | Fix |
+|---|---|---|---|
+| `effective_spread` | 5.8, 6.0 | 28,000 503s and idle cores. The median task took 2.4 s, with 65 ms of CPU | [A request budget](scan-requests.md) |
+| `spread_by_symbol` | 6.4, 6.7 | 21 GB downloaded for 16.5 GB of committed reads | [Fewer hedges when many requests are late](request-hedging.md) |
+| `distinct_messages` | 23.0, 23.2 | 500 backups and 130 steals of healthy workers that waited for a core; 400,000 requests | [Contention is not slowness](stragglers.md) |
+
+99% of the workers ran after 1.42 to 1.81 s, with a median of 1.55 s over the eight runs. Of a worker machine's busy time,
+about half was in the kernel, much of it clearing new pages.
+
+## 64 machines
+
+60 worker machines of one core, 3 index machines of two, and a client. With 120 workers and 4.76 million quotes a day
+per core, each machine has the load that it would have among 1,000.
+
+**Scans took three times their roofline, on machines that were half idle.** My first guess was a few slow machines. It was
+wrong: all 60 had about the same load. The median task of `quote_quality` ended at 8.3 s and the query at 17 s. Machines that
+got a third worker ended at 13 s, and the rule for slow workers, which compared CPU shares, could not see a slow worker among
+workers that all waited for the network. Single runs on sorted files:
+
+| Commit | Change | `quote_quality` | `largest_late_quotes` |
+|---|---|---|---|
+| 9a93fd0 | | 15.2, 17.7 s | |
+| 9a93fd0 | No replacement and no stealing of overdue tasks | 17.5 s | |
+| c8c6f99 | Contention is not slowness; Reno; faster aggregates | 19.2 s | 16.6 s |
+| c645390 | Backups by a task's predicted end | 11.5 s | 10.0 s |
+
+The same run showed that sorted `top_symbol_next_quote` broadcast 30 MB to every task. It took 10.4 s, and 1.7 s after the fix.
+
+**The archive.** Each machine generated and stored 14.1 GB in a single copy in about 224 s (commit 9a93fd0). `table add` of the
+11,402 objects took 6.6 s. Scanning one small column of all 300 days took 11.1 and 9.4 s, in 110,000 requests. Those two
+answers were not checked, because the store was erased before `collect` ran.
+
+**The reference.** An ordinary shard took 52 s on one core, but the most active symbol's took 175 s on four, and that shard grows with
+the cluster. The hot shards can now be computed in advance, with `prepare-reference`. For 294 machines that took 142 CPU-minutes.
+
+**Faults under eight analysts** are in [Scale](../docs/scale.md). No fault changed the duration of a round by more than 13%. The
+rounds overload the cluster on purpose: a scan that takes 5 to 9 s alone takes up to 49 s, with or without a fault.

@@ -26,3 +26,22 @@ get the loose check of the other peers, and the other 21 the exact one.
 Two Trino workers of two cores each, on four days of 4 million quotes, passed all 52 checks. The same queries took 1.5
 to over 5 s in the warm-up and mostly 1 to 4 s after it, so a cold Trino would have flattered coldq. The times of that run say
 nothing about the target: the machine was shared, and the data was a fifth of the size for four cores.
+
+## On eight machines
+
+The figures are in [Scale](../docs/scale.md). coldq wins the joins and ties the scans, although its scans take 0.3 of Trino's CPU time.
+
+Both engines' scans wait for the network. A machine's tunnel is served by single threads, which ran at 45 to 83% of a core each
+while more than half of the machine was idle. coldq moved 110 to 170 MB/s per machine, and Trino up to 230 MB/s. The same coldq query,
+sorted `largest_late_quotes`, took 16.7 s in the comparison and 20.3 and 23.9 s four minutes later, so the differences of up
+to 10.6 s on single runs are partly noise. Two causes are coldq's own:
+
+- It read 7 to 25% more than it scanned, in hedges and backups.
+- It split 17 of 64 tasks, although a backup needs the same saturated links. With `replaces_stragglers` off, that query took 19.6 s
+  and cost $0.039 instead of $0.050 and $0.057. The forecast does not know whether the peers' links are idle.
+
+Attempts on the same bottleneck, all in the measured commit: [Reno and one wake-up per frame](store-data-path.md), which saved 20% of the
+store's CPU per byte; `sendfile` and larger socket buffers, which saved nothing; and [hedges that wait when many requests are late](request-hedging.md).
+
+Trino's saved results were deleted by mistake before `compare-trino` ran, so its answers on these machines are unchecked. coldq's were
+read again from the store, and all were right. Trino's `exchange_compression` was not tried.
