@@ -25,6 +25,9 @@ documentation and `--help`, without reading any Rust source.
 | A corrupt exchange object is an error, never a wrong answer | promise 4 | `tests/test_outages.py`. Of 12 flipped bits and 2 truncations tried once, 11 were errors that named the object, and 3 gave the right answer |
 | A late duplicate changes nothing and launches nothing | promise 1 | `tests/test_outages.py` |
 | A worker exits at most 3 s after its deadline, or 10 to 30 s without the store; new workers avoid a dead store node | `guarantees.md`, `cloud.md` | `tests/test_outages.py` for the dead node. The run only requires that no worker is left 3 minutes after the last query |
+| Pieces of a split backup add up to their task, also with runtime join filters, top-k thresholds and ASOF cells; the ASOF look-back survives faults | `protocol.md`, `asof.md` | Queries on a second catalog of 20 million rows. The summary counts those that committed a split backup |
+| Twins and local completion change no answer and leave no scratch | `protocol.md` | Nearly every query of the run has at most 32 workers and small exchanges |
+| `--detach` returns once a finisher runs | `cli.md` | `tests/test_outages.py`, with one concurrent worker |
 | Data beyond a worker's memory spills or is split | `asof.md`, README | `tests/test_memory_limit.py` |
 
 Not checked here: a 409 without a stored object (the simulation has it), network partitions,
@@ -33,7 +36,7 @@ the accuracy of costs, and more than one machine.
 ## Decisions
 
 - **Record first, verify afterwards.** DuckDB in the recording process would delay the timestamps, and a saved record can be
-  altered to show that the verification rejects it. `tests/test_promises.py` makes 15 alterations.
+  altered to show that the verification rejects it. `tests/test_promises.py` makes 16 alterations.
 - **A version's files are decoded from its row count.** With concurrent writers, no client knows which files a version has.
   Asking the engine would make it its own reference. One writer per table would avoid the race. So each table has two
   writers, whose files have 101 and 103 rows, and the count from `table versions` has one decomposition.
@@ -102,10 +105,45 @@ poll for the outcome, up to 1 s later. The delay stays. Polling more often would
 
 ## Review of the changed tests
 
-A second reading found the corrupt-object test and the `gc` rule as strict as before. It left two gaps in the checker. "Outcome
-unknown" is accepted before the deadline too, which the client does report when it cannot commit a failure for 5 s; the
-guarantees now say "by the deadline". And the `restore-old-disk` fault counts up to 8 s in which all nodes are healthy as
-impaired. The dead-store-node test no longer waits before it queries: the launcher was fixed instead.
+| Test | Change | Assessment |
+|---|---|---|
+| Corrupt exchange object | Longer producers; an attached client | It no longer read the stored outcome with `coldq result`. That is back |
+| Reported cost | A median for a sum, no backups, and the short query out of the default run | Weaker. It compares sums again, and the short query runs by default without twins (0.96 to 1.05 in 40 runs). With twins it is 0.99 to 1.13 on two busy cores, where too many reads are projected, so that case stays marked `slow`. Only the simulation covers the cost of backups |
+| The simulation waits for requests in flight before `gc` | | As strict: `gc` must still remove everything, and a late write now counts as a leak |
+| Pruning of a materialized table | 2 workers for 8 | The edit had also narrowed the test of page skipping, which is restored. Both widths now have a bound |
 
-The check was then repeated with `--seed 2` on the code of `c461f0b`, confined to 12 cores: 3,100 queries (1,800 `standard`, 1,150
-`chaos`, 150 `throttled`), no violation, and 100% success under each profile.
+"Outcome unknown" was accepted for as long as an index or store node was down. The store serves every key again after a
+failover, so it is now accepted only within 3 s of a pause or kill. No run below violated that.
+
+## The check after twins, local completion and batched proposals
+
+Reading the runtime's and the store's changes against the commit protocol found no lost or doubled row. It found a gap in the
+check: a task is split only if it is estimated at 0.5 s, so no backup on 32,000 rows had ever been split. Hence the second catalog.
+
+Two faults were fixed. `--detach` blocked with one concurrent worker (see `launch.md`). And the first `cloud status` after a
+restart called a node unreachable. Killing a process does not reproduce that, since the kernel closes its connections; unit tests
+reset a connection at its next use, and read-only calls are now repeated once.
+
+All runs shared a 32-core machine. No run had a wrong answer, a missed deadline, a disagreement on an outcome or scratch after `gc`.
+
+| Commit | Seed | Cores | Profile | Queries | With a split backup | Node faults | Timeouts |
+|---|---|---|---|---|---|---|---|
+| 40fd5d8 and those two fixes | 12 | Any, for all three | `standard` | 1,944 | 1 | 19 | 0 |
+| | | | `chaos` | 1,242 | 11 | 11 | 0 |
+| | | | `throttled` | 162 | 1 | 26 | 0 |
+| 5cde9d1, `--queries 50 --archive-share 12` | 13 | 12 | `chaos` | 650 | 81 | 10 | 0 |
+| 737b6fe | 14 | 12, for all three | `standard` | 1,944 | 18 | 34 | 4 |
+| | | | `chaos` | 1,242 | 18 | 26 | 9 |
+| | | | `throttled` | 162 | 2 | 36 | 2 |
+| 737b6fe | 14 | 12 | `standard` | 1,944 | 3 | 17 | 0 |
+
+**The run of all three profiles at 737b6fe failed:** `standard` had 99.76% success, where 99.9% is required. The load average
+was 190. Of the 15 timeouts, 14 were the two heaviest queries on the second catalog. Their attempts that did finish in that period
+had 2 to 6% of a core (for example 0.9 s of CPU in 48 s), and each killed launcher node made them start again. A worker's compute
+thread runs 15 nice levels below the clients and the store, so it starves first. The same seed and binary
+passed under `standard` alone on those cores, with a slowest query of 10.7 s; an earlier try of that was stopped after 270 s,
+without a record. Whether the compute thread's 5 extra nice levels made the starvation worse was not measured.
+
+Also at 737b6fe, `coldq cloud check-store` ran three times for 90 s under `standard`, whose latency makes the index wait between
+batches of proposals. With 142 faults of index nodes, all 88,000 events were linearizable. The simulation kept every promise in 30,000
+schedules from seed 700,000. Results and a store directory written at 7c5d615 were readable at 40fd5d8.
