@@ -141,7 +141,23 @@ still fails `top_symbol_order_imbalance` in arrival order. Its median times are 
 
 ## The baseline again
 
-Three more rounds of the baseline, on another machine of the same kind, alternated with commit c663e83; they are the ones
-that `docs/performance.md` quotes. The same two queries failed, the second in the merge phase of DataFusion's sort. The
+Three more rounds of the baseline, on another machine of the same kind, alternated with commit c663e83.
+The same two queries failed, the second in the merge phase of DataFusion's sort. The
 classes' medians differed from those above by up to 11%, and the p95 of scans in arrival order was 5.32 s instead of 6.11 s.
 Figures of two commits are therefore comparable only if their rounds alternated on one machine.
+
+## Commit c663e83 and commit 673c5e0
+
+Each alternated with the baseline on its own machine, the first with seed 1 and the second with seed 3, so the baseline's
+medians show how comparable they are.
+
+| Layout | Class | c663e83: p50 | p95 | CPU | Baseline p50 | 673c5e0: p50 | p95 | CPU | Baseline p50 |
+|---|---|---|---|---|---|---|---|---|---|
+| sorted | lookup | 0.53 | 0.73 | 0.033 | 0.53 | 0.48 | 0.66 | 0.034 | 0.52 |
+| sorted | scan | 2.34 | 4.48 | 13.1 | 2.44 | 1.86 | 3.53 | 11.0 | 2.51 |
+| sorted | join | 1.96 | 5.74 | 8.07 | 2.38 | 1.23 | 2.89 | 4.48 | 2.26 |
+| arrival | lookup | 0.88 | 1.28 | 0.55 | 0.97 | 0.71 | 1.11 | 0.59 | 0.78 |
+| arrival | scan | 3.17 | 5.54 | 17.9 | 3.21 | 2.81 | 4.31 | 14.2 | 2.93 |
+| arrival | join | 2.49 | 9.22 | 11.7 | 2.97 | 1.61 | 3.10 | 6.21 | 2.97 |
+
+One query's CPU ratio to DuckDB got much worse: `block_trades` went from 1.30 and 1.25 to 2.45 and 1.85. It was not profiled.

@@ -54,6 +54,20 @@ The figures include the pacing of 503s ([request-hedging.md](request-hedging.md)
 slower; the cause was not found. In arrival order each cell reads a whole row group of every venue, 7 times the bytes of the needed columns. Only fewer cells or
 an exchange would avoid that.
 
+## The budget with more cells than row groups
+
+`python -m benchmarks wide-join` runs 2,000 workers over 520 million sorted quotes, a twentieth of the class's size at that width, on 32 cores. The two
+commits ran on different idle machines, with seeds 1 and 3. The second row omits a first run of 16.3 s.
+
+| Commit | Seconds | Dollars | Worker CPU seconds | GET, PUT and LIST requests | Throttled |
+|---|---|---|---|---|---|
+| c663e83, before the budget; 3 runs | 6.7 to 6.8 | 0.33 to 0.35 | 117 to 125 | 116,000 to 123,000 | 20,700 to 27,500 |
+| 673c5e0; 4 runs | 9.4 to 10.2 | 0.51 to 0.55 | 179 to 192 | 76,000 to 79,000 | 0 |
+
+The later commit downloads 52 to 55 GB from 4.8 GB of files, or 26 MB for each worker. The budget prices bytes at a worker's own
+link, which moves that in 0.35 s, but here all workers and the store share 32 cores. [Alternating runs](launch.md#2000-workers-on-32-cores)
+show the same loss. The budget was not switched off to isolate it, and no remedy has been tried.
+
 ## Short scans
 
 A look-up in arrival order gives each task about 50 MB, more than the first window of 32 MiB, so it took a second round of
