@@ -12,7 +12,7 @@ pub use deployment::{Deployment, FUNCTION_COUNT, SCRATCH_BUCKET_COUNT};
 pub use query_id::QueryId;
 pub use records::{
     FORMAT_VERSION, FailureKind, FormatError, Outcome, QueryFailure, QueryRecord, ResultManifest, ResultPart,
-    decode_record, encode_record,
+    decode_invocation, decode_record, encode_invocation, encode_record,
 };
 pub use stage_graph::{ProgramKind, Stage, StageGraph, StageInput, StageOutput};
 pub use statistics::{AttemptKind, AttemptRecord, QueryStatistics, StageStatistics, Usage};

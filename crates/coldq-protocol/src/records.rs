@@ -8,6 +8,8 @@ use crate::{QueryId, QueryStatistics};
 
 /// The version of the records, of the invocation payload, and of the scratch objects that a payload refers to.
 pub const FORMAT_VERSION: u32 = 1;
+/// Covers the encodings of plans and scratch objects, which the client and the workers must share.
+const INVOCATION_FORMAT_VERSION: u32 = 2;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct QueryRecord {
@@ -81,8 +83,8 @@ impl QueryFailure {
 
 #[derive(Debug, thiserror::Error)]
 pub enum FormatError {
-    #[error("format_version={0} is not supported, expected {FORMAT_VERSION}")]
-    UnknownVersion(u32),
+    #[error("format_version={actual} is not supported, expected {expected}")]
+    UnknownVersion { actual: u32, expected: u32 },
     #[error("invalid JSON record: {0}")]
     Json(#[from] serde_json::Error),
 }
@@ -94,14 +96,29 @@ struct Versioned<T> {
 }
 
 pub fn encode_record<T: Serialize>(content: &T) -> Bytes {
-    let versioned = Versioned { format_version: FORMAT_VERSION, content };
-    serde_json::to_vec(&versioned).expect("records have only string keys").into()
+    encode_versioned(FORMAT_VERSION, content)
 }
 
 pub fn decode_record<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, FormatError> {
+    decode_versioned(FORMAT_VERSION, bytes)
+}
+
+pub fn encode_invocation<T: Serialize>(content: &T) -> Bytes {
+    encode_versioned(INVOCATION_FORMAT_VERSION, content)
+}
+
+pub fn decode_invocation<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, FormatError> {
+    decode_versioned(INVOCATION_FORMAT_VERSION, bytes)
+}
+
+fn encode_versioned<T: Serialize>(format_version: u32, content: &T) -> Bytes {
+    serde_json::to_vec(&Versioned { format_version, content }).expect("records have only string keys").into()
+}
+
+fn decode_versioned<T: DeserializeOwned>(expected: u32, bytes: &[u8]) -> Result<T, FormatError> {
     let versioned: Versioned<&serde_json::value::RawValue> = serde_json::from_slice(bytes)?;
-    if versioned.format_version != FORMAT_VERSION {
-        return Err(FormatError::UnknownVersion(versioned.format_version));
+    if versioned.format_version != expected {
+        return Err(FormatError::UnknownVersion { actual: versioned.format_version, expected });
     }
     Ok(serde_json::from_str(versioned.content.get())?)
 }
@@ -114,5 +131,12 @@ mod tests {
     fn unknown_format_version_is_refused() {
         let error = decode_record::<Outcome>(br#"{"format_version":2,"content":{}}"#).unwrap_err();
         assert_eq!(error.to_string(), "format_version=2 is not supported, expected 1");
+    }
+
+    #[test]
+    fn invocation_of_an_earlier_client_is_refused() {
+        assert_eq!(decode_invocation::<u32>(&encode_invocation(&7)).unwrap(), 7);
+        let error = decode_invocation::<u32>(br#"{"format_version":1,"content":7}"#).unwrap_err();
+        assert_eq!(error.to_string(), "format_version=1 is not supported, expected 2");
     }
 }

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use coldq_cloud_api::{CloudError, InvocationType, InvokeOutput, ObjectLocation};
-use coldq_protocol::{Deployment, encode_record};
+use coldq_protocol::{Deployment, encode_invocation};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
@@ -117,7 +117,7 @@ impl Query {
         let blobs = self.plan.select_blobs(&self.tree, &self.payload.blobs, worker_index);
         let shared = SharedPayload { plan: self.payload.plan.clone(), blobs };
         let issued_unix_ms = self.platform.get_unix_ms();
-        let payload = encode_record(&Invocation { worker_index, generation, role, issued_unix_ms, shared });
+        let payload = encode_invocation(&Invocation { worker_index, generation, role, issued_unix_ms, shared });
         let piece_index = if let Role::Piece { piece_index, .. } = role { piece_index } else { 0 };
         let function_index = self.plan.query_id.get_random_bits().wrapping_add(worker_index + generation + piece_index);
         let function_name = Deployment::format_function_name(function_index);

@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coldq_protocol::{TaskExecutor, decode_record, encode_record};
+use coldq_protocol::{TaskExecutor, decode_invocation, encode_record};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{sleep, timeout};
@@ -55,7 +55,7 @@ pub async fn run_invocation(
     platform: Platform,
     executor: Arc<dyn TaskExecutor>,
 ) -> Result<Bytes, RuntimeError> {
-    let invocation: Invocation = decode_record(payload)?;
+    let invocation: Invocation = decode_invocation(payload)?;
     let (scope, background_futures) = Scope::new();
     let worker = Arc::new(Worker::new(invocation, platform, executor, scope)?);
     let query = &worker.query;
