@@ -26,6 +26,9 @@ const FREE_GAP_BYTES: u64 = 4 << 10;
 
 /// 90% of S3's documented rate, which leaves room for hedges.
 const PREFIX_READS_PER_SECOND: f64 = 0.9 * 5500.0;
+/// Unneeded bytes also cost CPU time and shared links, while a throttled request only waits. Tasks therefore plan for
+/// this multiple of the rate. `journal/scan-requests.md` compares 1, 2 and 4.
+const OVERSUBSCRIPTION_FACTOR: f64 = 4.0;
 /// The prefix's burst of one second, and the time over which the tasks of a wide stage start.
 const BURST_SECONDS: f64 = 1.5;
 const MIN_REQUESTS_PER_SECOND: f64 = 1.0;
@@ -87,7 +90,7 @@ pub(super) struct RequestBudget {
 
 impl RequestBudget {
     pub fn new(prefix_task_count: u32) -> Self {
-        let rate = PREFIX_READS_PER_SECOND / f64::from(prefix_task_count);
+        let rate = OVERSUBSCRIPTION_FACTOR * PREFIX_READS_PER_SECOND / f64::from(prefix_task_count);
         Self { requests_per_second: Mutex::new(rate.min(MAX_REQUESTS_PER_SECOND)) }
     }
 
@@ -170,14 +173,14 @@ mod tests {
 
     #[test]
     fn requests_grow_and_then_span_gaps_as_more_tasks_share_the_prefix() {
-        let plans = [1, 1300, 2000, 10_000].map(|task_count| plan_chunks(&RequestBudget::new(task_count), LIMITS));
+        let plans = [1, 5200, 8000, 40_000].map(|task_count| plan_chunks(&RequestBudget::new(task_count), LIMITS));
         assert_eq!(plans, [(7, 7), (3, 8), (2, 8), (1, 18)]);
     }
 
     #[test]
     fn unneeded_bytes_stay_within_their_limit() {
         let limits = UnitLimits { max_unneeded_bytes: 2 * MIB, ..LIMITS };
-        assert_eq!(plan_chunks(&RequestBudget::new(10_000), limits), (2, 8));
+        assert_eq!(plan_chunks(&RequestBudget::new(40_000), limits), (2, 8));
     }
 
     #[test]
@@ -189,8 +192,8 @@ mod tests {
 
     #[test]
     fn the_page_index_is_skipped_if_its_requests_cost_more_than_the_pruned_bytes() {
-        assert!(RequestBudget::new(100).is_page_index_worthwhile(8, 10 * MIB, 1.0));
-        assert!(!RequestBudget::new(2000).is_page_index_worthwhile(8, 10 * MIB, 1.0));
-        assert!(RequestBudget::new(2000).is_page_index_worthwhile(8, 500 * MIB, 1.0));
+        assert!(RequestBudget::new(400).is_page_index_worthwhile(8, 10 * MIB, 1.0));
+        assert!(!RequestBudget::new(8000).is_page_index_worthwhile(8, 10 * MIB, 1.0));
+        assert!(RequestBudget::new(8000).is_page_index_worthwhile(8, 500 * MIB, 1.0));
     }
 }
