@@ -34,7 +34,8 @@ second run no scan took more than 8.3 s. The phases of the runs differ, so that 
 ## 300 machines
 
 290 worker machines of one core, 9 index machines of four, and a client; `--keep-paths-active`; commit 9c35ece. Two days of
-1.38 billion quotes, sorted layout, two copies. The figures are in `docs/performance.md`. All 30 timed queries were right,
+1.38 billion quotes, sorted layout, two copies. Look-ups took 0.6 s; on 2,000 workers, two aggregates took 3.8 s, the ASOF join 6.1 s and a
+shuffle 15.4 s, as medians of three. All 30 timed queries were right,
 and the store reported no error of its own in 1.66 million requests. Nothing had to be changed for this size.
 
 | Observation | Figure |
@@ -95,3 +96,15 @@ the cluster. The hot shards can now be computed in advance, with `prepare-refere
 
 **Faults under eight analysts** are in [Scale](../docs/scale.md). No fault changed the duration of a round by more than 13%. The
 rounds overload the cluster on purpose: a scan that takes 5 to 9 s alone takes up to 49 s, with or without a fault.
+
+## 300 machines, both layouts
+
+The figures are in [Scale](../docs/scale.md). Needless backups in the shuffle fell from 500 to 38. These bottlenecks remain:
+
+| Bottleneck | Evidence | Next attempt |
+|---|---|---|
+| Time slices in arrival order | Each of 2,000 cells reads a whole row group of every venue: 300 GB for 15 GB of columns, and 38 s. With page indexes instead, there was no result in 42 s | No more direct cells than a venue has row groups, or an exchange |
+| The tail of short tasks | The median task of `spread_by_symbol` ended at 4.3 s, the 99th percentile at 9.4 s and the last at 12.0 s. No task was split, and the last ones had no backup | Whole backups of lagging tasks on contended machines |
+| Exchanges that are wider than their data | `block_trades` and `bid_value_distribution` give 2,000 tasks to stages with little input, and make 290,000 to 510,000 GETs. Their results arrive 3 to 5 s after the last stage | Size those stages by their rows, also under `--workers` |
+| Polling in long shuffles | `distinct_messages` made 35,000 LISTs and 29,000 PUTs. Its second level wrote 14.2 GB for 11.4 GB of input, in smaller frames | |
+| Look-ups in arrival order | 3.5 to 4.7 s on 68 to 98 workers, against a roofline of 1.1 to 1.2 s | |

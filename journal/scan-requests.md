@@ -66,7 +66,29 @@ commits ran on different idle machines, with seeds 1 and 3. The second row omits
 
 The later commit downloads 52 to 55 GB from 4.8 GB of files, or 26 MB for each worker. The budget prices bytes at a worker's own
 link, which moves that in 0.35 s, but here all workers and the store share 32 cores. [Alternating runs](launch.md#2000-workers-on-32-cores)
-show the same loss. The budget was not switched off to isolate it, and no remedy has been tried.
+show the same loss.
+
+300 one-core machines showed it too. A client that divided the plan's task count, and so multiplied the budget, isolated the cause. With one day of 1.4 billion
+quotes and 2,000 workers, `effective_spread` on sorted files, in three alternating rounds:
+
+| Budget | Seconds | GB scanned | Throttled requests | Dollars |
+|---|---|---|---|---|
+| The prefix's rate | 8.0, 8.2, 8.0 | 41.4 | 0 | 0.28 |
+| Twice that | 6.4, 6.5, 6.3 | 32.6 | up to 51 | 0.23 |
+| **Four times (kept)** | 5.6, 5.1, 5.5 | 12.3 | 15,000 | 0.18 |
+
+I had expected about a second. Paced retries make a 503 cheap, while an unneeded byte costs the store, the link and the worker. Single runs, before and after:
+
+| Query | Before | Four times |
+|---|---|---|
+| sorted `spread_by_symbol` | 8.0 s (median of 20) | 7.2 s, the same bytes |
+| sorted `time_weighted_spread` | 6.0 and 7.6 s under `single-partition`, 24 GB | 6.0 s, 11 GB |
+| sorted `distinct_timestamps` | 5.7 s, 27 GB | 4.8 s, 6 GB |
+| arrival `effective_spread`, 600 workers | 19.4 s, 100 GB | 10.6 s, 20 GB |
+| arrival `effective_spread`, 2,000 workers | 37.7 s, 300 GB | **failed**, with a timeout of 42 s; the error was not recorded |
+
+The last row is a loss. No request size can serve 2,000 cells from 175 row groups a venue: that needs another plan. Factors above four were not tried.
+The factor was chosen on machines that are short of CPU and bandwidth; workers with links of their own would favour a lower one.
 
 ## Short scans
 
