@@ -87,6 +87,8 @@ I had expected about a second. Paced retries make a 503 cheap, while an unneeded
 | arrival `effective_spread`, 600 workers | 19.4 s, 100 GB | 10.6 s, 20 GB |
 | arrival `effective_spread`, 2,000 workers | 37.7 s, 300 GB | **failed**, with a timeout of 42 s; the error was not recorded |
 
+`wide-join` now takes 5.5 to 6.4 s in four runs and 13.3 s in a fifth, and downloads 4.8 GB.
+
 The last row is a loss. No request size can serve 2,000 cells from 175 row groups a venue: that needs another plan. Factors above four were not tried.
 The factor was chosen on machines that are short of CPU and bandwidth; workers with links of their own would favour a lower one.
 
