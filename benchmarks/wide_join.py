@@ -52,6 +52,7 @@ def run_command(options: Namespace) -> bool:
         print(workload.generate_objects(cloud, options.layout), flush=True)
         workload.add_tables(cloud, options.layout)
         for _ in range(options.runs):
+            wait_until(lambda: cloud.get_status()["running_worker_count"] == 0, "the cloud is idle")
             catalog = workload.select_catalog(cloud, options.layout)
             result, figures = measure_wide_query(catalog, query.sql, options.workers, options.timeout)
             assert_tables_equal(result.table, expected, [0])
