@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{QueryId, QueryStatistics};
 
-/// The version of the records, of the invocation payload, and of the scratch objects that a payload refers to.
+/// The version of the stored records and of a worker's response.
 pub const FORMAT_VERSION: u32 = 1;
 /// Covers the encodings of plans and scratch objects, which the client and the workers must share.
 const INVOCATION_FORMAT_VERSION: u32 = 2;

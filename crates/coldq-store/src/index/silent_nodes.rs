@@ -13,7 +13,7 @@ use crate::topology::NodeIndex;
 
 const REPORT_LIFETIME: Duration = Duration::from_secs(2);
 /// Bounds the size of the replies.
-const MAX_NODE_COUNT: usize = 64;
+const MAX_ENTRY_COUNT: usize = 64;
 
 #[derive(Default)]
 pub struct SilentNodes(Mutex<Vec<(NodeIndex, Instant)>>);
@@ -23,7 +23,7 @@ impl SilentNodes {
         let (mut expiry_times, now) = (self.0.lock(), Instant::now());
         expiry_times.retain(|(node, expiry_time)| *expiry_time > now && !nodes.contains(node));
         expiry_times.extend(nodes.iter().map(|&node| (node, now + REPORT_LIFETIME)));
-        expiry_times.truncate(MAX_NODE_COUNT);
+        expiry_times.truncate(MAX_ENTRY_COUNT);
     }
 
     pub fn list_nodes(&self) -> Vec<NodeIndex> {
