@@ -89,7 +89,10 @@ I had expected about a second. Paced retries make a 503 cheap, while an unneeded
 
 `wide-join` now takes 5.5 to 6.4 s in four runs and 13.3 s in a fifth, and downloads 4.8 GB.
 
-The last row is a loss. No request size can serve 2,000 cells from 175 row groups a venue: that needs another plan. Factors above four were not tried.
+Fewer workers beat every budget. With the original one, in the same three rounds, the sorted join took 3.9 to 4.4 s and 10.0 GB on 600 workers, and 3.7 to
+4.4 s and 6.7 GB on the 81 that the planner chose. In arrival order, its 110 workers took 7.5 to 9.2 s and 15.4 GB.
+
+The last row of the table is a loss. No request size can serve 2,000 cells from 175 row groups a venue: that needs another plan. Factors above four were not tried.
 The factor was chosen on machines that are short of CPU and bandwidth; workers with links of their own would favour a lower one.
 
 ## Short scans
