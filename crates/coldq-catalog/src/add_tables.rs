@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
 use bytes::Bytes;
-use coldq_cloud_api::{ObjectLocation, ObjectStore, ObjectSummary, PutMode};
+use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary, PutMode};
 use coldq_protocol::StageGraph;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};

@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
-use coldq_cloud_api::{CloudError, CloudErrorKind, ObjectLocation};
+use coldq_aws::{CloudError, CloudErrorKind, ObjectLocation};
 use coldq_protocol::TaskError;
 
 pub type Result<T, E = CatalogError> = std::result::Result<T, E>;

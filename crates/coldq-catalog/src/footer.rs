@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use coldq_cloud_api::{ObjectLocation, ObjectStore};
+use coldq_aws::{ObjectLocation, ObjectStore};
 use parquet::basic::{ColumnOrder, CompressionCodec, SortOrder, Type as PhysicalType};
 use parquet::errors::ParquetError;
 use parquet::file::FOOTER_SIZE;

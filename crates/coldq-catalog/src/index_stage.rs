@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{BinaryArray, RecordBatch};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use bytes::Bytes;
-use coldq_cloud_api::{ObjectLocation, ObjectStore};
+use coldq_aws::{ObjectLocation, ObjectStore};
 use coldq_protocol::{ProgramKind, Stage, StageGraph, StageOutput, TaskError, TaskIo, TaskMetrics, TaskRequest};
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};

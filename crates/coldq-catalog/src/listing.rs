@@ -1,6 +1,6 @@
 //! Finds the objects under a table's URL that may be its data files.
 
-use coldq_cloud_api::{ObjectLocation, ObjectStore, ObjectSummary};
+use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary};
 use glob::{MatchOptions, Pattern};
 
 use crate::{CatalogError, Result};

@@ -12,7 +12,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use coldq_cloud_api::{GetOptions, ObjectLocation, ObjectStore};
+use coldq_aws::{GetOptions, ObjectLocation, ObjectStore};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
-use coldq_cloud_api::{GetOptions, ObjectLocation, ObjectStore};
+use coldq_aws::{GetOptions, ObjectLocation, ObjectStore};
 use futures::future::try_join_all;
 
 use crate::{CatalogError, Result};

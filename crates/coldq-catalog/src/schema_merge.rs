@@ -1,7 +1,7 @@
 //! Derives a table's columns from the schemas and the partition directories of its files.
 
 use arrow::datatypes::DataType;
-use coldq_cloud_api::ObjectLocation;
+use coldq_aws::ObjectLocation;
 use itertools::Itertools;
 
 use crate::column_types::merge_types;

@@ -4,7 +4,7 @@ use arrow::datatypes::{DataType, Field, Schema};
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
-use coldq_cloud_api::ObjectLocation;
+use coldq_aws::ObjectLocation;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::encoding::decode_arrays;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::panic::resume_unwind;
 
 use bytes::Bytes;
-use coldq_cloud_api::{GetOptions, ObjectLocation, ObjectStore, ObjectSummary};
+use coldq_aws::{GetOptions, ObjectLocation, ObjectStore, ObjectSummary};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coldq_cloud_api::{CloudErrorKind, GetOptions, ObjectLocation, ObjectStore, PutMode};
+use coldq_aws::{CloudErrorKind, GetOptions, ObjectLocation, ObjectStore, PutMode};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{decode_record, encode_record};

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
+use coldq_aws::{Cloud, CloudConfig, ConfigError, ObjectLocation};
 use coldq_catalog::{AddedTables, Catalog, TableSource, add_tables};
-use coldq_cloud_api::{Cloud, CloudConfig, ConfigError, ObjectLocation};
 use coldq_protocol::{Deployment, Outcome, QueryId, SCRATCH_BUCKET_COUNT, StageGraph};
 use coldq_runtime::{GarbageReport, Platform, Policy, QueryClient, QueryRequest};
 use futures::TryStreamExt;

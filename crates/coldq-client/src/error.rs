@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use coldq_aws::{CloudError, ConfigError};
 use coldq_catalog::CatalogError;
-use coldq_cloud_api::{CloudError, ConfigError};
 use coldq_protocol::{FailureKind, QueryFailure, QueryId};
 use coldq_runtime::RuntimeError;
 use datafusion::error::DataFusionError;

@@ -5,9 +5,9 @@ use std::time::{Duration, SystemTime};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
+use coldq_aws::{ObjectLocation, PutMode, convert_to_unix_ms};
 use coldq_catalog::index_url;
-use coldq_cloud_api::{ObjectLocation, PutMode, convert_to_unix_ms};
-use coldq_exchange::{ExchangeError, ResultFile, ResultFileWriter, convert_batch, get_table_schema};
+use coldq_encoding::{ExchangeError, ResultFile, ResultFileWriter, convert_batch, get_table_schema};
 use coldq_protocol::QueryId;
 use coldq_runtime::RuntimeError;
 use coldq_scan::ParquetTable;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
-use coldq_cloud_api::ObjectLocation;
+use coldq_aws::ObjectLocation;
 use coldq_protocol::{QueryId, QueryRecord, QueryStatistics, ResultManifest};
 use coldq_runtime::{QueryHandle, QueryProgress, ResultStream};
 use futures::stream::BoxStream;

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use coldq_cloud_api::{CloudConfig, ObjectLocation, ObjectStore, S3Client};
+use coldq_aws::{CloudConfig, ObjectLocation, ObjectStore, S3Client};
 use coldq_launcher::probe_node;
 use coldq_profile::{AccessKey, ClusterSecret, REGION, bind_listener, format_local_endpoint};
 use coldq_protocol::Deployment;

@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use anyhow::Context;
-use coldq_cloud_api::{CloudConfig, LambdaClient};
+use coldq_aws::{CloudConfig, LambdaClient};
 use coldq_launcher::{ClusterStatus, LauncherStatus, STATUS_PATH};
 use coldq_profile::Prices;
 use coldq_store::{RequestCounts, StoreStatus};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use coldq_cloud_api::ObjectStore;
+use coldq_aws::ObjectStore;
 use coldq_protocol::{Piece, StageInput, TaskIo};
 use datafusion::arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::{internal_datafusion_err, internal_err};

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use clap::Args;
-use coldq_cloud_api::Cloud;
+use coldq_aws::Cloud;
 
 use crate::{Destination, GenerateOptions, generate_ticks};
 

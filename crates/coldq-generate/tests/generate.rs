@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coldq_cloud_api::{GetOptions, InMemoryStore, ObjectLocation, ObjectStore};
+use coldq_aws::{GetOptions, InMemoryStore, ObjectLocation, ObjectStore};
 use coldq_generate::{Destination, GenerateOptions, Layout, generate_ticks};
 
 const BUCKET: &str = "ticks";

@@ -7,7 +7,7 @@
 //! | `COLDQ_URL/results/ID/ATTEMPT-N.parquet` | Result files |
 //! | `BUCKET-scratch-NN/KEY/scratch/ID.NAME` | Everything that is deleted after the outcome exists |
 
-use coldq_cloud_api::ObjectLocation;
+use coldq_aws::ObjectLocation;
 use serde::{Deserialize, Serialize};
 
 use crate::QueryId;

@@ -1,6 +1,6 @@
 //! What a query used, and where its time went.
 
-use coldq_cloud_api::RequestCounts;
+use coldq_aws::RequestCounts;
 use serde::{Deserialize, Serialize};
 
 /// AWS list prices, for a 1,769 MB x86 function and S3 Standard.

@@ -2,7 +2,7 @@
 
 use arrow::datatypes::SchemaRef;
 use coldq_client::{QueryResult, ResultStream};
-use coldq_exchange::{convert_batch, get_portable_schema};
+use coldq_encoding::{convert_batch, get_portable_schema};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use pyo3::prelude::*;

@@ -1,7 +1,7 @@
 //! Errors of the client side, and their classification on the worker side.
 
-use coldq_cloud_api::{CloudError, CloudErrorKind, ObjectLocation};
-use coldq_exchange::ExchangeError;
+use coldq_aws::{CloudError, CloudErrorKind, ObjectLocation};
+use coldq_encoding::ExchangeError;
 use coldq_protocol::{FailureKind, FormatError, QueryFailure, QueryId, TaskError};
 
 #[derive(Debug, thiserror::Error)]

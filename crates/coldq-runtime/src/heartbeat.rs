@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use coldq_cloud_api::{CloudError, ObjectLocation};
+use coldq_aws::{CloudError, ObjectLocation};
 use coldq_protocol::Usage;
 use serde::{Deserialize, Serialize};
 

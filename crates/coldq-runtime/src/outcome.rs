@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use coldq_cloud_api::{GetOutput, ObjectLocation};
+use coldq_aws::{GetOutput, ObjectLocation};
 use coldq_protocol::{Deployment, FailureKind, Outcome, QueryFailure, QueryId, Usage, decode_record, encode_record};
 use tokio::time::timeout;
 

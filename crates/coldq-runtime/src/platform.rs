@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use coldq_cloud_api::{
+use coldq_aws::{
     CloudError, CloudErrorKind, FunctionInvoker, GetOptions, GetOutput, ObjectLocation, ObjectStore, ObjectSummary,
     PutMode, convert_to_unix_ms,
 };

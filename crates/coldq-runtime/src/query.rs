@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
-use coldq_cloud_api::{CloudError, InvocationType, InvokeOutput, ObjectLocation};
+use coldq_aws::{CloudError, InvocationType, InvokeOutput, ObjectLocation};
 use coldq_protocol::{Deployment, encode_invocation};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;

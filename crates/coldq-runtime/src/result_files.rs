@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use coldq_cloud_api::{CloudError, ObjectSummary};
+use coldq_aws::{CloudError, ObjectSummary};
 use coldq_protocol::{Deployment, Outcome, QueryId};
 
 use crate::Platform;

@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coldq_cloud_api::{CloudError, CloudErrorKind, GetOutput, ObjectLocation, PutMode};
+use coldq_aws::{CloudError, CloudErrorKind, GetOutput, ObjectLocation, PutMode};
 use futures::future::{BoxFuture, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};

@@ -1,6 +1,6 @@
 //! Estimates a running query's usage from the heartbeats of a sample of its workers.
 
-use coldq_cloud_api::CloudError;
+use coldq_aws::CloudError;
 use coldq_protocol::Usage;
 use futures::future::try_join_all;
 

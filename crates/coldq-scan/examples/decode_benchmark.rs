@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use coldq_cloud_api::{InMemoryStore, ObjectLocation, ObjectStore, PutMode};
+use coldq_aws::{InMemoryStore, ObjectLocation, ObjectStore, PutMode};
 use coldq_scan::{ParquetTable, TableScanExec};
 use datafusion::prelude::{SessionConfig, SessionContext};
 use futures::TryStreamExt;

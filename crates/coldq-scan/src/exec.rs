@@ -4,8 +4,8 @@ use std::fmt;
 use std::sync::Arc;
 
 use arrow::buffer::BooleanBuffer;
+use coldq_aws::ObjectStore;
 use coldq_catalog::{ChunkLocation, Containers};
-use coldq_cloud_api::ObjectStore;
 use coldq_fragment::{Expression, Plan, ScanCounters, create_plan_properties};
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Statistics, internal_datafusion_err, internal_err};

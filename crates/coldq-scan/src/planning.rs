@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use arrow::array::{BinaryArray, UInt64Array};
 use bytes::Bytes;
+use coldq_aws::ObjectStore;
 use coldq_catalog::{ColumnStatistics, Containers, Granularity, ManifestContents, TableRecord};
-use coldq_cloud_api::ObjectStore;
 use datafusion::error::Result;
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;

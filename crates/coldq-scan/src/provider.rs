@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
+use coldq_aws::{ObjectLocation, ObjectStore};
 use coldq_catalog::{Catalog, CatalogError, TableColumn, TableRecord, index_objects};
-use coldq_cloud_api::{ObjectLocation, ObjectStore};
 use coldq_fragment::Plan;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::stats::Precision;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use coldq_cloud_api::{CloudError, CloudErrorKind, FunctionInvoker, InvocationType, InvokeOutput};
+use coldq_aws::{CloudError, CloudErrorKind, FunctionInvoker, InvocationType, InvokeOutput};
 use coldq_profile::TokenBucket;
 use coldq_runtime::run_invocation;
 use serde::Deserialize;

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldq_cloud_api::{RequestMeter, wrap_store};
+use coldq_aws::{RequestMeter, wrap_store};
 use coldq_profile::{MIB, TokenBucket};
 use coldq_protocol::Usage;
 use coldq_runtime::Platform;

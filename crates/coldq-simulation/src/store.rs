@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use coldq_cloud_api::{
-    CloudError, CloudErrorKind, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, PutMode,
-};
+use coldq_aws::{CloudError, CloudErrorKind, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, PutMode};
 use coldq_profile::{RateLimitScope, TokenBucket};
 use rand::RngExt;
 use tokio::time::{Instant, sleep};

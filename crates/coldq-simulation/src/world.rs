@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use coldq_cloud_api::{InMemoryStore, ObjectLocation};
+use coldq_aws::{InMemoryStore, ObjectLocation};
 use coldq_profile::{Profile, TokenBucket};
 use coldq_protocol::{Deployment, QueryId, Usage};
 use coldq_runtime::{QueryClient, QueryRequest};

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use coldq_cloud_api::{CloudConfig, ObjectLocation, S3Client};
+use coldq_aws::{CloudConfig, ObjectLocation, S3Client};
 use tokio_util::sync::CancellationToken;
 
 use crate::{RecorderOptions, check_history, record_history};

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use coldq_cloud_api::{CloudErrorKind, GetOptions, ObjectStore, PutMode, S3Client};
+use coldq_aws::{CloudErrorKind, GetOptions, ObjectStore, PutMode, S3Client};
 use coldq_profile::{AccessKey, KeyClass};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use async_trait::async_trait;
-use coldq_cloud_api::ObjectStore;
+use coldq_aws::ObjectStore;
 use coldq_fragment::{OutputPlan, Program, ScanCounters, TaskEnvironment, classify_error, wrap_task_error};
 use coldq_operators::{NODE_CODECS, SPECIALIZER};
 use coldq_protocol::{ProgramKind, TaskError, TaskExecutor, TaskIo, TaskMetrics, TaskRequest};

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use coldq_cloud_api::Cloud;
+use coldq_aws::Cloud;
 use coldq_protocol::Usage;
 use coldq_runtime::{Platform, run_invocation};
 pub use executor::PlanExecutor;

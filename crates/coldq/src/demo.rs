@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
+use coldq_aws::Cloud;
 use coldq_catalog::TableSource;
 use coldq_client::{Connection, QueryOptions, format_bytes, format_count};
 use coldq_cloud::{CloudOptions, RunningCloud, UpArgs, start_local_cloud};
-use coldq_cloud_api::Cloud;
 use coldq_generate::{Destination, GenerateOptions, generate_ticks};
 
 use crate::output::OutputFormat;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use coldq_cloud_api::InvocationType;
+use coldq_aws::InvocationType;
 
 use super::figure::Figure;
 use super::load::run_at_rate;

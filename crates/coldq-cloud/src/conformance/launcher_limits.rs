@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::bail;
-use coldq_cloud_api::{CloudErrorKind, FunctionInvoker, InvocationType};
+use coldq_aws::{CloudErrorKind, FunctionInvoker, InvocationType};
 use coldq_launcher::format_function_name;
 
 use super::figure::Figure;

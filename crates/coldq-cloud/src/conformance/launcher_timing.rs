@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use coldq_cloud_api::{FunctionInvoker, InvocationType, LambdaClient};
+use coldq_aws::{FunctionInvoker, InvocationType, LambdaClient};
 use coldq_launcher::{FUNCTION_COUNT, format_function_name};
 use coldq_profile::KeyClass;
 use tokio::time::Instant;

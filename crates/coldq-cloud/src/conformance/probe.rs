@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::ensure;
 use bytes::Bytes;
-use coldq_cloud_api::{
+use coldq_aws::{
     Cloud, CloudConfig, CloudError, FunctionInvoker, FunctionRuntime, InvocationType, InvokeOutput, LambdaClient,
     ObjectLocation, PutMode,
 };

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
-use coldq_cloud_api::{GetOptions, ObjectLocation, ObjectStore, PutMode, S3Client, TransferProgress};
+use coldq_aws::{GetOptions, ObjectLocation, ObjectStore, PutMode, S3Client, TransferProgress};
 use coldq_profile::{KeyClass, MIB};
 use tokio::task::JoinSet;
 use tokio::time::Instant;

@@ -1,7 +1,7 @@
 //! The store's latency quantiles and injected errors.
 
 use bytes::Bytes;
-use coldq_cloud_api::{CloudError, CloudErrorKind, GetOptions, ObjectStore, PutMode};
+use coldq_aws::{CloudError, CloudErrorKind, GetOptions, ObjectStore, PutMode};
 use coldq_profile::LatencyQuantiles;
 
 use super::figure::Figure;

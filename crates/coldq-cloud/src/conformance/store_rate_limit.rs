@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use coldq_cloud_api::{CloudErrorKind, GetOptions, ObjectStore, PutMode};
+use coldq_aws::{CloudErrorKind, GetOptions, ObjectStore, PutMode};
 use coldq_profile::RateLimitScope;
 
 use super::figure::Figure;

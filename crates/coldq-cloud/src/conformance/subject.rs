@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldq_cloud_api::{
+use coldq_aws::{
     Cloud, CloudConfig, CloudError, FunctionInvoker, InvocationType, InvokeOutput, LambdaClient, ObjectLocation,
     ObjectStore, S3Client,
 };

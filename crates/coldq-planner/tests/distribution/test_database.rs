@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use coldq_cloud_api::{InMemoryStore, ObjectLocation, ObjectStore, PutMode};
+use coldq_aws::{InMemoryStore, ObjectLocation, ObjectStore, PutMode};
 use coldq_planner::{DistributedPlan, PlanOptions, plan_stages};
 use coldq_scan::ParquetTable;
 use coldq_sql::{PlannedQuery, PlannedStatement, SqlOptions, Tables, create_task_context, plan_sql};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldq_cloud_api::{CloudError, GetOutput, ObjectLocation};
+use coldq_aws::{CloudError, GetOutput, ObjectLocation};
 use coldq_protocol::{FailureKind, Outcome, QueryFailure, QueryRecord};
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, stream};

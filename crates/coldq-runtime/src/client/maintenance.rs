@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use coldq_cloud_api::{ObjectLocation, ObjectSummary};
+use coldq_aws::{ObjectLocation, ObjectSummary};
 use coldq_protocol::{Outcome, QueryId, QueryRecord};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use coldq_cloud_api::{CloudError, InvocationType, convert_to_unix_ms};
+use coldq_aws::{CloudError, InvocationType, convert_to_unix_ms};
 use coldq_protocol::{
     Deployment, FailureKind, Outcome, QueryFailure, QueryId, QueryRecord, StageGraph, Usage, decode_record,
     encode_record,

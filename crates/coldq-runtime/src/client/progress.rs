@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use coldq_cloud_api::CloudError;
+use coldq_aws::CloudError;
 use coldq_protocol::Usage;
 use futures::future::try_join_all;
 

@@ -12,7 +12,7 @@
 
 use std::fmt;
 
-use coldq_cloud_api::ObjectLocation;
+use coldq_aws::ObjectLocation;
 
 use super::{Plan, TaskId};
 use crate::commit_object::SegmentId;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use coldq_cloud_api::{CloudError, CloudErrorKind, InvocationType, InvokeOutput};
+use coldq_aws::{CloudError, CloudErrorKind, InvocationType, InvokeOutput};
 use coldq_protocol::{Outcome, QueryFailure, decode_record};
 use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;

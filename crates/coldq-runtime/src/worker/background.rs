@@ -5,7 +5,7 @@ use std::future::pending;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coldq_cloud_api::CloudError;
+use coldq_aws::CloudError;
 use coldq_protocol::{FailureKind, QueryFailure};
 use tokio::time::{Instant, sleep, sleep_until};
 

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
-use coldq_cloud_api::CloudError;
-use coldq_exchange::{EncodedSlice, ResultFile, ResultFileWriter, SliceBuffer};
+use coldq_aws::CloudError;
+use coldq_encoding::{EncodedSlice, ResultFile, ResultFileWriter, SliceBuffer};
 use coldq_protocol::{Piece, ResultPart, TaskError};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, try_join_all};

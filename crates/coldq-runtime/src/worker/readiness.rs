@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coldq_cloud_api::CloudError;
+use coldq_aws::CloudError;
 use coldq_protocol::TaskError;
 use futures::StreamExt;
 use futures::channel::mpsc::UnboundedSender;

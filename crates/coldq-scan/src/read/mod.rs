@@ -20,8 +20,8 @@ use std::sync::atomic::Ordering;
 
 use arrow::array::RecordBatch;
 use arrow::compute::BatchCoalescer;
+use coldq_aws::{ObjectLocation, ObjectStore};
 use coldq_catalog::{CatalogError, FileLayout};
-use coldq_cloud_api::{ObjectLocation, ObjectStore};
 use coldq_fragment::ScanCounters;
 use datafusion::common::runtime::SpawnedTask;
 use datafusion::error::{DataFusionError, Result};

@@ -47,7 +47,7 @@ async fn concurrent_writers_lose_no_table_and_no_file() -> Result<()> {
 #[tokio::test]
 async fn a_stale_copy_of_the_latest_version_is_ignored() -> Result<()> {
     let (fixture, _) = Fixture::load_files([encode_id_file(0..1, 10)]).await?;
-    let location = coldq_cloud_api::ObjectLocation::new(BUCKET, "coldq/catalog/latest");
+    let location = coldq_aws::ObjectLocation::new(BUCKET, "coldq/catalog/latest");
     let stale_copy = fixture.store.get_object(&location, Default::default()).await?.body;
     fixture.add_table("t").await?;
     fixture.put_file(&location.key, stale_copy).await;

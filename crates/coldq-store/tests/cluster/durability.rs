@@ -6,7 +6,7 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 
 use anyhow::Result;
-use coldq_cloud_api::{CloudErrorKind, GetOptions, ObjectLocation, ObjectStore, PutMode};
+use coldq_aws::{CloudErrorKind, GetOptions, ObjectLocation, ObjectStore, PutMode};
 use futures::{StreamExt, TryStreamExt};
 use nix::sys::resource::{Resource, setrlimit};
 use nix::sys::signal::{SigHandler, Signal, signal};

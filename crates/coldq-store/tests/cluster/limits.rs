@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use anyhow::Result;
-use coldq_cloud_api::{CloudErrorKind, GetOptions, ObjectStore, PutMode};
+use coldq_aws::{CloudErrorKind, GetOptions, ObjectStore, PutMode};
 use coldq_profile::{ClusterSecret, get_builtin_profile_text};
 use coldq_store::StoreAdmin;
 use futures::future::{join_all, try_join_all};

@@ -15,7 +15,7 @@ use arrow::datatypes::SchemaRef;
 use arrow::ipc::writer::FileWriter;
 use clap::{Args, ValueEnum};
 use coldq_client::QueryResult;
-use coldq_exchange::{ResultFileJoiner, ResultParquetWriter, convert_batch, get_portable_schema};
+use coldq_encoding::{ResultFileJoiner, ResultParquetWriter, convert_batch, get_portable_schema};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use tempfile::NamedTempFile;

@@ -8,7 +8,7 @@ use arrow::datatypes::{DataType, FieldRef, Float32Type, Float64Type, Schema};
 use arrow::error::ArrowError;
 use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, LineDelimited, NullableEncoder, WriterBuilder};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
-use coldq_exchange::{convert_batch, get_portable_schema};
+use coldq_encoding::{convert_batch, get_portable_schema};
 use futures::{Stream, TryStreamExt};
 
 use super::values::{ValueWriter, create_value_writer};

@@ -14,7 +14,7 @@ use aws_credential_types::Credentials;
 use aws_sigv4::http_request::{PayloadChecksumKind, SignableBody, SignableRequest, SigningSettings, sign};
 use aws_sigv4::sign::v4::SigningParams;
 use bytes::Bytes;
-use coldq_cloud_api::{CloudConfig, CloudError, GetOptions, ObjectLocation, ObjectStore, PutMode, S3Client};
+use coldq_aws::{CloudConfig, CloudError, GetOptions, ObjectLocation, ObjectStore, PutMode, S3Client};
 use coldq_profile::{AccessKey, ClusterSecret, KeyClass, REGION};
 use coldq_store::StoreAdmin;
 use nix::sys::signal::{Signal, kill};

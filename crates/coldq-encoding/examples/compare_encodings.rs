@@ -1,6 +1,6 @@
 //! Compares the slice encoding with Arrow IPC and Parquet on the rows of a Parquet file.
 //!
-//! Usage: `cargo run --release -p coldq-exchange --example compare_encodings -- FILE KEY_COLUMN`
+//! Usage: `cargo run --release -p coldq-encoding --example compare_encodings -- FILE KEY_COLUMN`
 
 use std::fs::File;
 use std::hash::BuildHasher;
@@ -16,7 +16,7 @@ use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
 use arrow::row::{RowConverter, SortField};
 use bytes::Bytes;
-use coldq_exchange::{SliceBuffer, decode_slice};
+use coldq_encoding::{SliceBuffer, decode_slice};
 use foldhash::quality::FixedState;
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderBuilder};

@@ -7,7 +7,7 @@ use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::{cast, concat_batches, filter_record_batch};
 use arrow::datatypes::*;
 use bytes::Bytes;
-use coldq_exchange::{ResultFileJoiner, ResultFileReader, ResultFileWriter, SliceBuffer, SliceDecoder, decode_slice};
+use coldq_encoding::{ResultFileJoiner, ResultFileReader, ResultFileWriter, SliceBuffer, SliceDecoder, decode_slice};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 

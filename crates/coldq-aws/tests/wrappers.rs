@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use coldq_cloud_api::CloudErrorKind::{NotFound, Throttled, Transient, Unreachable};
-use coldq_cloud_api::*;
+use coldq_aws::CloudErrorKind::{NotFound, Throttled, Transient, Unreachable};
+use coldq_aws::*;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
