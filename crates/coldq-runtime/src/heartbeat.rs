@@ -123,7 +123,7 @@ impl Query {
     }
 
     pub fn locate_heartbeat(&self, worker_index: u32, generation: u32) -> ObjectLocation {
-        let mut location = self.plan.locate_heartbeats(self.tree.find_parent(worker_index));
+        let mut location = self.plan.locate_heartbeats(self.plan.find_parent(worker_index));
         location.key = format!("{}{worker_index}.{generation}", location.key);
         location
     }
@@ -151,7 +151,7 @@ impl Query {
     }
 
     pub async fn list_worker_heartbeats(&self, worker_index: u32) -> Result<Vec<Heartbeat>, CloudError> {
-        self.list_heartbeats(self.tree.find_parent(worker_index), Some(worker_index)).await
+        self.list_heartbeats(self.plan.find_parent(worker_index), Some(worker_index)).await
     }
 
     pub async fn read_heartbeat(

@@ -10,7 +10,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::Platform;
 use crate::heartbeat::Pace;
-use crate::plan::{Invocation, LaunchTree, Plan, Role, SharedPayload};
+use crate::plan::{Invocation, Plan, Role, SharedPayload};
 use crate::scratch::ScratchWriter;
 
 /// One check in this many reads the outcome key, in case no process was left to delete the running signal.
@@ -22,7 +22,6 @@ const OUTCOME_POLL_INTERVAL_PER_WORKER: Duration = Duration::from_micros(500);
 pub struct Query {
     pub platform: Platform,
     pub plan: Plan,
-    pub tree: LaunchTree,
     pub payload: SharedPayload,
     pub scratch: ScratchWriter,
     /// Cancelled once this process knows that the outcome exists.
@@ -45,7 +44,6 @@ impl Query {
         let running_signal = signal_index.and_then(|index| (index as usize).checked_rem(signals.len()));
         Self {
             scratch: ScratchWriter::new(platform.clone()),
-            tree: LaunchTree::new(plan.worker_count),
             running_signal: running_signal.map(|index| signals[index].clone()),
             platform,
             plan,
@@ -114,7 +112,7 @@ impl Query {
         role: Role,
         invocation_type: InvocationType,
     ) -> Result<InvokeOutput, CloudError> {
-        let blobs = self.plan.select_blobs(&self.tree, &self.payload.blobs, worker_index);
+        let blobs = self.plan.select_blobs(&self.payload.blobs, worker_index);
         let shared = SharedPayload { plan: self.payload.plan.clone(), blobs };
         let issued_unix_ms = self.platform.get_unix_ms();
         let payload = encode_invocation(&Invocation { worker_index, generation, role, issued_unix_ms, shared });

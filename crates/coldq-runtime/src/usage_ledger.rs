@@ -192,13 +192,13 @@ impl Projection<'_> {
 
     /// Adds what an invocation uses after `sample`.
     fn project_remainder(&self, key: &InvocationKey, sample: &UsageSample, parts: &mut Vec<(Usage, f64)>) {
-        let (plan, tree) = (&self.query.plan, &self.query.tree);
+        let plan = &self.query.plan;
         let is_finisher = key.worker_index < plan.count_finishers() && key.piece_index.is_none();
         let end_ms = match sample.next_activity {
             _ if is_finisher => self.outcome_ms,
             NextActivity::Task => self.find_end_ms(key.worker_index),
             NextActivity::Supervision => {
-                tree.list_children(Some(key.worker_index)).map(|index| self.find_end_ms(index)).max().unwrap_or(0)
+                plan.list_children(Some(key.worker_index)).map(|index| self.find_end_ms(index)).max().unwrap_or(0)
             }
             NextActivity::Exit => 0,
         };
@@ -216,7 +216,7 @@ impl Projection<'_> {
         if is_finisher {
             parts.extend([(CLEANUP_USAGE, 1.0), (BUCKET_CLEANUP_USAGE, plan.bucket_count.into())]);
         } else {
-            let is_root = tree.find_parent(key.worker_index).is_none() || key.generation > 0;
+            let is_root = plan.find_parent(key.worker_index).is_none() || key.generation > 0;
             parts.extend([(EXIT_USAGE, 1.0), (ROOT_EXIT_USAGE, f64::from(is_root && key.piece_index.is_none()))]);
         }
     }

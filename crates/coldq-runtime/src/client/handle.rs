@@ -57,7 +57,7 @@ pub struct QueryHandle {
 
 impl QueryHandle {
     fn new(record: QueryRecord, query: Arc<Query>, mode: LaunchMode, outcome: Option<Outcome>) -> Self {
-        let supervisor = Arc::new(Supervisor::new(query.clone(), None, None, mode));
+        let supervisor = Arc::new(Supervisor::new(query.clone(), None, query.plan.list_children(None), mode));
         let owned_supervisor = supervisor.clone();
         let is_bound_by_deadline =
             matches!(mode, LaunchMode::LaunchAll) || query.platform.get_unix_ms() < query.plan.get_timeout_unix_ms();
@@ -128,7 +128,7 @@ impl QueryHandle {
             () = self.poll_finishers() => None,
         };
         if outcome.is_none() {
-            let other_roots = self.query.plan.count_finishers()..self.query.tree.list_children(None).end;
+            let other_roots = self.query.plan.count_finishers()..self.query.plan.list_children(None).end;
             // The finishers launch any root that this does not.
             timeout(self.limit_to_deadline(LAUNCH_TIMEOUT), launch_with_events(&self.query, other_roots)).await.ok();
         }

@@ -82,6 +82,7 @@ pub fn compile_plan(
         records_timeline: request.records_timeline,
         planning_usage: request.planning_usage,
         worker_count,
+        tree: LaunchTree::new(worker_count),
         bucket_count,
         stages,
         result_stage_index,
@@ -197,15 +198,14 @@ fn assign_buckets(stages: &mut [StagePlan]) -> u32 {
 
 /// Keeps in `blobs` those that payloads can carry, and returns the parts to store if any worker may lack a blob.
 fn select_inline_blobs(plan: &mut Plan, blobs: &mut Blobs) -> Vec<Vec<Bytes>> {
-    let tree = LaunchTree::new(plan.worker_count);
-    let roots = tree.list_children(None);
+    let roots = plan.list_children(None);
     let total_bytes: usize = blobs.0.values().map(Bytes::len).sum();
     if total_bytes <= MAX_PAYLOAD_BYTES.min(MAX_CLIENT_PAYLOAD_BYTES / roots.len()) {
         return Vec::new();
     }
     plan.blob_layout = BlobLayout::new(blobs);
     let parts = plan.blob_layout.split_into_parts(blobs);
-    let count_bytes = |root_index| plan.select_blobs(&tree, blobs, root_index).0.values().map(Bytes::len).sum();
+    let count_bytes = |root_index| plan.select_blobs(blobs, root_index).0.values().map(Bytes::len).sum();
     let payload_sizes: Vec<usize> = roots.map(count_bytes).collect();
     if payload_sizes.iter().sum::<usize>() > MAX_CLIENT_PAYLOAD_BYTES
         || payload_sizes.iter().any(|&size| size > MAX_PAYLOAD_BYTES)

@@ -15,7 +15,7 @@ const ROOT_START_DELAY: Duration = Duration::from_millis(360);
 /// Leaves a root most of its 1,024 file descriptors.
 const MAX_CHILD_COUNT: u32 = 100;
 
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Default)]
 pub struct LaunchTree {
     /// Root `r` has the children `child_starts[r]..child_starts[r + 1]`. The first child follows the last root.
     child_starts: Vec<u32>,

@@ -50,6 +50,8 @@ pub struct Plan {
     /// What the client used before the launch.
     pub planning_usage: Usage,
     pub worker_count: u32,
+    #[serde(skip)]
+    tree: LaunchTree,
     /// How many buckets of the scratch pool the query uses.
     pub bucket_count: u32,
     /// The last stage has one task, whose commit is the outcome. If the result stage has several tasks, a stage that
@@ -110,6 +112,34 @@ impl InputSource {
 impl Plan {
     pub fn get_stage(&self, stage_index: u32) -> &StagePlan {
         &self.stages[stage_index as usize]
+    }
+
+    pub fn list_stages(&self) -> impl Iterator<Item = (u32, &StagePlan)> {
+        (0..).zip(&self.stages)
+    }
+
+    /// Returns the workers that `parent_index` invokes at its start, where `None` is the client.
+    pub fn list_children(&self, parent_index: Option<u32>) -> Range<u32> {
+        self.tree.list_children(parent_index)
+    }
+
+    pub fn find_parent(&self, worker_index: u32) -> Option<u32> {
+        self.tree.find_parent(worker_index)
+    }
+
+    /// Returns the time by which a worker should have been invoked.
+    pub fn get_invocation_unix_ms(&self, _worker_index: u32) -> u64 {
+        self.launched_unix_ms + self.tree.estimate_call_time().as_millis() as u64
+    }
+
+    /// Returns the index of a worker that reads `source` among all readers of the same producers, and their count.
+    pub fn rank_reader(&self, source: &InputSource, worker_index: u32) -> (u32, u32) {
+        if source.consumer == self.get_final_task() && self.is_final_task_raced {
+            return (worker_index % self.count_finishers(), self.count_finishers());
+        }
+        let readers = self.list_readers(source.consumer.stage_index, source.input_index, source.producers.start);
+        let reader_index = readers.iter().position(|reader| reader.consumer == source.consumer).unwrap_or(0);
+        (reader_index as u32, readers.len().max(1) as u32)
     }
 
     pub fn get_final_task(&self) -> TaskId {

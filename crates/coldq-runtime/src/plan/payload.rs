@@ -21,7 +21,9 @@ pub struct SharedPayload {
 impl SharedPayload {
     pub fn decode_plan(&self) -> Result<Plan, RuntimeError> {
         let bytes = decompress_blob(&self.plan).map_err(|error| RuntimeError::InvalidPayload(error.to_string()))?;
-        postcard::from_bytes(&bytes).map_err(|error| RuntimeError::InvalidPayload(error.to_string()))
+        let plan: Plan =
+            postcard::from_bytes(&bytes).map_err(|error| RuntimeError::InvalidPayload(error.to_string()))?;
+        Ok(Plan { tree: LaunchTree::new(plan.worker_count), ..plan })
     }
 }
 
@@ -69,11 +71,11 @@ impl Plan {
     }
 
     /// Returns those of `blobs` that the payload of `worker_index` carries.
-    pub fn select_blobs(&self, tree: &LaunchTree, blobs: &Blobs, worker_index: u32) -> Blobs {
+    pub fn select_blobs(&self, blobs: &Blobs, worker_index: u32) -> Blobs {
         if !self.blob_layout.is_stored() {
             return blobs.clone();
         }
-        let workers = tree.list_children(Some(worker_index)).chain([worker_index]);
+        let workers = self.list_children(Some(worker_index)).chain([worker_index]);
         let tasks = workers.flat_map(|worker_index| self.list_tasks(worker_index));
         let indices: BTreeSet<u32> = tasks.flat_map(|task| self.list_blob_indices(task)).collect();
         Blobs(indices.into_iter().filter_map(|index| Some((index, blobs.0.get(&index)?.clone()))).collect())

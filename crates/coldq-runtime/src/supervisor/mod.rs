@@ -86,11 +86,15 @@ struct State {
 }
 
 impl Supervisor {
-    /// Supervises the children of `parent_index`, where `None` is the client, except for `own_index`.
-    pub fn new(query: Arc<Query>, parent_index: Option<u32>, own_index: Option<u32>, mode: LaunchMode) -> Self {
+    /// Supervises the children of `parent_index`, where `None` is the client, that have the ascending `indices`.
+    pub fn new(
+        query: Arc<Query>,
+        parent_index: Option<u32>,
+        indices: impl Iterator<Item = u32>,
+        mode: LaunchMode,
+    ) -> Self {
         let created_at = Instant::now();
         let call_interval = if parent_index.is_none() { CLIENT_CALL_INTERVAL } else { WORKER_CALL_INTERVAL };
-        let indices = query.tree.list_children(parent_index).filter(|&index| Some(index) != own_index);
         let children =
             (0..).zip(indices).map(|(position, index)| Child::new(index, created_at + call_interval * position));
         let state = Mutex::new(State { children: children.collect(), ..State::default() });
@@ -222,7 +226,7 @@ impl Supervisor {
             if self.query.plan.worker_count == 1 { Duration::from_secs(1) } else { Duration::ZERO };
         let extra_margin = overload_margin + standby_delay + single_worker_margin;
         let plan = &self.query.plan;
-        let piece_counts = (0..plan.stages.len() as u32).map(|stage_index| plan.count_pieces(stage_index));
+        let piece_counts = plan.list_stages().map(|(stage_index, _)| plan.count_pieces(stage_index));
         let is_launch_throttled = self.query.is_launch_throttled.load(Ordering::Relaxed);
         let observation = Observation {
             listed_at,

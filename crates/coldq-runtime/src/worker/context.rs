@@ -93,6 +93,7 @@ impl Worker {
         let mode = if generation > 0 || is_payload_stale { LaunchMode::LaunchMissing } else { LaunchMode::LaunchAll };
         let is_finisher = index < query.plan.count_finishers() && matches!(role, Role::Worker { .. });
         let standby_mode = LaunchMode::Standby { delay: STANDBY_DELAY * (index + 1) };
+        let other_roots = query.plan.list_children(None).filter(|&root_index| root_index != index);
         Ok(Self {
             executor,
             scope,
@@ -101,8 +102,8 @@ impl Worker {
             role,
             is_payload_stale,
             start_timeline_ms: query.get_timeline_ms(),
-            children: Supervisor::new(query.clone(), Some(index), None, mode),
-            roots: is_finisher.then(|| Supervisor::new(query.clone(), None, Some(index), standby_mode)),
+            children: Supervisor::new(query.clone(), Some(index), query.plan.list_children(Some(index)), mode),
+            roots: is_finisher.then(|| Supervisor::new(query.clone(), None, other_roots, standby_mode)),
             commits: KnownCommits::default(),
             committing_task: Mutex::default(),
             commit_notify: Notify::new(),

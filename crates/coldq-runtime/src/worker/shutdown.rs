@@ -64,7 +64,7 @@ impl Worker {
         // A leaf's parent gets its response. A parent that did not invoke it at worst launches a replacement that
         // exits.
         let is_response_awaited = self.generation == 0
-            && self.query.tree.find_parent(self.index).is_some()
+            && self.query.plan.find_parent(self.index).is_some()
             && !self.query.plan.policy.launches_with_events;
         if matches!(self.role, Role::Worker { .. }) && !self.is_superseded() && !is_response_awaited {
             self.write_heartbeat(WorkerState::Finished).await?;

@@ -37,16 +37,6 @@ const MAX_EAGER_WORKER_COUNT: u32 = 128;
 const MIN_CLAIM_DURATION: Duration = Duration::from_millis(1000);
 
 impl Worker {
-    fn find_reader_rank(&self, source: &InputSource) -> ReaderRank {
-        let plan = &self.query.plan;
-        if source.consumer == plan.get_final_task() && plan.is_final_task_raced {
-            return ReaderRank { position: self.index % plan.count_finishers(), reader_count: plan.count_finishers() };
-        }
-        let readers = plan.list_readers(source.consumer.stage_index, source.input_index, source.producers.start);
-        let position = readers.iter().position(|reader| reader.consumer == source.consumer).unwrap_or(0);
-        ReaderRank { position: position as u32, reader_count: readers.len().max(1) as u32 }
-    }
-
     pub async fn steal_overdue_producers(
         self: &Arc<Self>,
         source: &InputSource,
@@ -55,7 +45,8 @@ impl Worker {
     ) -> Result<Infallible, TaskError> {
         // The first poll has returned by then, and has often found every producer.
         sleep(CHECK_INTERVAL * 2).await;
-        let mut schedule = StealSchedule::new(self.find_reader_rank(source));
+        let (position, reader_count) = self.query.plan.rank_reader(source, self.index);
+        let mut schedule = StealSchedule::new(ReaderRank { position, reader_count });
         let is_stealable = |task_index| {
             let task = source.get_producer(task_index);
             !self.is_running_own_task(task) && self.commits.get_commit_time(task).is_none()
@@ -114,11 +105,11 @@ impl Worker {
 
     async fn is_owner_lost(&self, task: TaskId) -> Result<bool, TaskError> {
         let query = &self.query;
-        let heartbeats =
-            query.list_worker_heartbeats(query.plan.get_owner(task)).await.map_err(classify_cloud_error)?;
+        let owner_index = query.plan.get_owner(task);
+        let heartbeats = query.list_worker_heartbeats(owner_index).await.map_err(classify_cloud_error)?;
         let is_lost = if heartbeats.is_empty() {
             query.is_launch_throttled.load(Ordering::Relaxed)
-                || query.get_age() > query.tree.estimate_call_time() + LAUNCH_TIMEOUT
+                || query.platform.get_time_since(query.plan.get_invocation_unix_ms(owner_index)) > LAUNCH_TIMEOUT
         } else {
             let is_healthy = |heartbeat: &Heartbeat| match heartbeat.state {
                 WorkerState::Claimed => {
