@@ -5,7 +5,7 @@ use std::time::Duration;
 use arrow::array::AsArray;
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
-use coldq_planner::{DistributedPlan, PlanOptions, plan_stages};
+use coldq_planner::{DistributedPlan, PlanOptions, plan_query};
 use coldq_protocol::{Stage, Usage};
 use coldq_runtime::QueryRequest;
 use coldq_scan::load_dataset;
@@ -125,7 +125,7 @@ impl Connection {
             sql_options.original_schemas.insert(table.name, table.original_schema);
         }
         let mut pending_pivot = None;
-        let (kind, query) = match plan_sql(sql, &dataset.tables, &sql_options).await? {
+        let (kind, query) = match plan_sql(sql, &dataset.tables, &sql_options)? {
             PlannedStatement::Query(query) => (StatementKind::Query, query),
             PlannedStatement::PivotValues(query) => {
                 pending_pivot =
@@ -135,7 +135,7 @@ impl Connection {
             PlannedStatement::Explain { query, is_analyze: false } => (StatementKind::Explain, query),
             PlannedStatement::Explain { query, is_analyze: true } => (StatementKind::ExplainAnalyze, query),
         };
-        let plan = plan_stages(&query, &options.plan)?;
+        let plan = plan_query(&query, &options.plan).await?;
         request.dataset_version = Some(dataset.version);
         request.cost_limit_dollars = Some(options.max_cost_dollars);
         request.is_detached = options.is_detached;

@@ -8,23 +8,17 @@ mod batch_buffer;
 mod batches;
 pub mod capture;
 pub mod cells;
-mod co_moment;
 mod expressions;
-mod external_sort;
 mod hash_aggregate;
 mod hash_join;
 mod key_interner;
 mod key_table;
-mod packed_sort;
-mod presorted;
 pub mod recursive_union;
+mod sort;
 mod specialize;
 mod spill;
 mod time_encoding;
 mod time_index;
-mod top_k;
-mod value_sort;
-mod vectorized;
 pub mod window;
 
 use coldq_fragment::{NodeCodec, OperatorCodec};
@@ -32,10 +26,8 @@ use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::error::Result;
 
-pub use crate::co_moment::CoMomentState;
-pub use crate::expressions::DistinctRows;
 pub use crate::specialize::{SPECIALIZER, specialize_node};
-pub use crate::vectorized::map_values;
+pub use crate::time_encoding::fits_in_i64;
 
 /// The codecs of the scan and of this crate's nodes.
 pub const NODE_CODECS: &[&dyn NodeCodec] = &[
@@ -54,12 +46,6 @@ pub const NODE_CODECS: &[&dyn NodeCodec] = &[
     OperatorCodec::<window::ReadBoundaryRows>::INSTANCE,
     OperatorCodec::<window::SplitBoundaryRows>::INSTANCE,
 ];
-
-/// Clears the sign of a NaN, so that Arrow orders it above every number. Every float that is computed must pass this.
-#[inline]
-pub fn canonicalize_nan(value: f64) -> f64 {
-    if value.is_nan() { f64::NAN } else { value }
-}
 
 /// Returns the bytes of the rows of `batch`. Buffers that many batches share, such as a Parquet dictionary page or an
 /// exchange slice, are not counted once for each batch.

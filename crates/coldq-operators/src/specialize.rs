@@ -12,7 +12,8 @@ use datafusion::execution::TaskContext;
 use datafusion::physical_plan::PlanProperties;
 
 use crate::expressions::specialize_expression;
-use crate::{hash_aggregate, hash_join, packed_sort, top_k, window};
+use crate::sort::{packed, top_k};
+use crate::{hash_aggregate, hash_join, window};
 
 #[derive(Debug, Clone)]
 pub(crate) struct Specialized {
@@ -27,8 +28,8 @@ pub fn specialize_node(node: Plan) -> Result<Plan> {
         hash_aggregate::run_aggregate
     } else if hash_join::is_supported(&node) {
         hash_join::run_join
-    } else if packed_sort::is_supported(&node) {
-        packed_sort::run_sort
+    } else if packed::is_supported(&node) {
+        packed::run_sort
     } else if top_k::is_supported(&node) {
         top_k::run_top_k
     } else if window::is_supported(&node) {

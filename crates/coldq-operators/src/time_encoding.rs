@@ -26,7 +26,7 @@ pub(crate) trait EncodedTime: Ord + Clone + Send + Sync + 'static {
 }
 
 /// True if `i64` encodes `data_type`. Any other type needs [`WideTime`].
-pub(crate) fn fits_in_i64(data_type: &DataType) -> bool {
+pub fn fits_in_i64(data_type: &DataType) -> bool {
     use DataType::*;
     match data_type {
         Decimal128(precision, _) => *precision <= DECIMAL64_MAX_PRECISION,

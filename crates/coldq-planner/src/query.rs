@@ -2,24 +2,26 @@
 
 use std::sync::Arc;
 
-use coldq_fragment::Routing;
+use coldq_fragment::{Plan, Routing};
 use coldq_protocol::StageGraph;
 use coldq_sql::PlannedQuery;
 use datafusion::arrow::datatypes::{Field, Schema};
 use datafusion::common::plan_err;
 use datafusion::error::Result;
 
-use crate::asof::rewrite_asof_joins;
 use crate::cost::{MAX_WORKER_COUNT, WidthPolicy, estimate_row_bytes, estimate_transfer_seconds};
+use crate::distribute::exchange::KEEP_ROWS;
+use crate::distribute::exchange_levels::MAX_EXCHANGE_LEVEL_COUNT;
+use crate::distribute::scan::summarize_scans;
+use crate::distribute::union::relabel_fragment;
+use crate::distribute::window::rewrite_rank_filters;
 use crate::distribute::{Demand, Distributor, OrderDemand};
 use crate::estimate::{QueryEstimate, estimate_query};
-use crate::exchange::KEEP_ROWS;
-use crate::exchange_levels::MAX_EXCHANGE_LEVEL_COUNT;
 use crate::explain::describe_stages;
-use crate::scan::summarize_scans;
+use crate::logical::optimize_logical_plan;
+use crate::physical::asof::rewrite_asof_joins;
+use crate::physical::{create_physical_plan, create_session_state};
 use crate::stages::FinishedStages;
-use crate::union::relabel_fragment;
-use crate::window::rewrite_rank_filters;
 
 #[derive(Debug, Clone, Copy, Default)]
 pub struct PlanOptions {
@@ -46,7 +48,13 @@ impl DistributedPlan {
     }
 }
 
-pub fn plan_stages(query: &PlannedQuery, options: &PlanOptions) -> Result<DistributedPlan> {
+/// Returns a plan of DataFusion's operators that computes `query` in one process.
+pub async fn plan_single_partition(query: &PlannedQuery) -> Result<Plan> {
+    let session = create_session_state(&query.time_zone);
+    create_physical_plan(&optimize_logical_plan(query.plan.clone(), &session)?, &session).await
+}
+
+pub async fn plan_query(query: &PlannedQuery, options: &PlanOptions) -> Result<DistributedPlan> {
     for (name, value, maximum) in [
         ("workers", options.worker_count, MAX_WORKER_COUNT),
         ("exchange levels", options.exchange_levels, MAX_EXCHANGE_LEVEL_COUNT),
@@ -55,7 +63,7 @@ pub fn plan_stages(query: &PlannedQuery, options: &PlanOptions) -> Result<Distri
             return plan_err!("the number of {name} must be between 1 and {maximum}, not {value}");
         }
     }
-    let plan = rewrite_rank_filters(rewrite_asof_joins(Arc::clone(&query.plan))?)?;
+    let plan = rewrite_rank_filters(rewrite_asof_joins(plan_single_partition(query).await?)?)?;
     let scans = summarize_scans(&plan)?;
     // Without rows to scan there is nothing to scale the widths by.
     let width_policy = options.worker_count.filter(|_| scans.largest_scan_seconds > 0.0).map_or(
@@ -68,7 +76,7 @@ pub fn plan_stages(query: &PlannedQuery, options: &PlanOptions) -> Result<Distri
     );
     let mut distributor = Distributor::new(width_policy, options.exchange_levels);
 
-    let schema = query.plan.schema();
+    let schema = plan.schema();
     let seconds_per_row = estimate_transfer_seconds(estimate_row_bytes(&schema));
     let mut relation = distributor.distribute(&plan, Demand { order: OrderDemand::AcrossTasks, seconds_per_row })?;
     // The result stage has one output.

@@ -8,7 +8,7 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::error::Result;
 
 use crate::cost::{EXCHANGE_COMPRESSION_RATIO, estimate_transfer_seconds};
-use crate::relation::Fragment;
+use crate::distribute::relation::Fragment;
 
 /// A stage before encoding.
 ///

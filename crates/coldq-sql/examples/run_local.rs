@@ -10,7 +10,9 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
 use async_trait::async_trait;
-use coldq_sql::{PlannedStatement, SqlOptions, Tables, create_task_context, plan_sql};
+use coldq_functions::create_task_context;
+use coldq_planner::plan_single_partition;
+use coldq_sql::{PlannedStatement, SqlOptions, Tables, plan_sql};
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
@@ -76,21 +78,22 @@ fn load_table(path: &str) -> Result<LocalTable> {
 
 async fn run_statement(sql: &str, tables: &Tables, output_path: &str) -> Result<String> {
     let start = Instant::now();
-    let query = match plan_sql(sql, tables, &SqlOptions::default()).await? {
+    let query = match plan_sql(sql, tables, &SqlOptions::default())? {
         PlannedStatement::Query(query) => query,
         PlannedStatement::PivotValues(_) => bail!("PIVOT needs a list of values here"),
         PlannedStatement::Explain { query, .. } => {
-            return Ok(format!("plan {}", displayable(&*query.plan).indent(false)));
+            return Ok(format!("plan {}", displayable(&*plan_single_partition(&query).await?).indent(false)));
         }
     };
+    let plan = plan_single_partition(&query).await?;
     let planning_time = start.elapsed();
-    let fields = query.plan.schema().fields().clone();
+    let fields = plan.schema().fields().clone();
     let fields =
         fields.iter().zip(&query.column_names).map(|(field, name)| Field::new(name, field.data_type().clone(), true));
     let mut writer = StreamWriter::try_new(File::create(output_path)?, &Schema::new(fields.collect::<Vec<_>>()))?;
     let context = create_task_context(SessionConfig::new(), Arc::default(), &query.time_zone);
     let start = Instant::now();
-    let batches = collect(query.plan, context).await?;
+    let batches = collect(plan, context).await?;
     let execution_time = start.elapsed();
     batches.iter().try_for_each(|batch| writer.write(batch))?;
     writer.finish()?;

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use coldq_functions::kernels::calendar::Zone;
 use datafusion::common::{Result, not_impl_err, plan_err};
 use datafusion::sql::sqlparser::ast::{self, MacroDefinition, Set, Statement};
 
-use crate::kernels::calendar::Zone;
 use crate::parser::VARIABLE_MARKER;
 
 /// DuckDB's settings that change no result. They have no meaning here, and are accepted so that scripts run unchanged.

@@ -3,20 +3,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use coldq_functions::kernels::calendar::Zone;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::TableProvider;
 use datafusion::common::{Result, ScalarValue, not_impl_err, plan_datafusion_err, plan_err};
-use datafusion::physical_plan::ExecutionPlan;
-use datafusion::prelude::SessionConfig;
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast::{DescribeAlias, Statement};
 
 use crate::binder::{Binder, BoundQuery};
 use crate::definitions::Definitions;
-use crate::functions::Resolver;
-use crate::kernels::calendar::Zone;
-use crate::optimizer::create_physical_plan;
+use crate::overloads::Resolver;
 use crate::parser::{count_positional_parameters, parse_statements};
-use crate::session::create_session_state;
 
 /// The tables that a statement may read, by name. Names match without regard to case.
 pub type Tables = BTreeMap<String, Arc<dyn TableProvider>>;
@@ -33,8 +30,6 @@ pub struct SqlOptions {
     pub pivot_values: Vec<Vec<String>>,
     /// The original schemas of tables whose files hold each interval as a struct of months, days and nanoseconds.
     pub original_schemas: BTreeMap<String, SchemaRef>,
-    /// The base configuration, which `TableProvider::scan` sees with its extensions.
-    pub config: SessionConfig,
 }
 
 impl Default for SqlOptions {
@@ -45,7 +40,6 @@ impl Default for SqlOptions {
             named_parameters: BTreeMap::new(),
             pivot_values: Vec::new(),
             original_schemas: BTreeMap::new(),
-            config: SessionConfig::new(),
         }
     }
 }
@@ -65,16 +59,16 @@ pub enum PlannedStatement {
 
 #[derive(Debug)]
 pub struct PlannedQuery {
-    /// A single-partition plan. Its field names are internal; `column_names` has those of the result.
-    pub plan: Arc<dyn ExecutionPlan>,
+    /// Not yet optimized. Its field names are internal; `column_names` has those of the result.
+    pub plan: LogicalPlan,
     /// The result's column names as DuckDB gives them. They may repeat.
     pub column_names: Vec<String>,
-    /// The time zone to pass to [`crate::create_task_context`].
+    /// The time zone to pass to [`coldq_functions::create_task_context`].
     pub time_zone: String,
 }
 
-/// Parses, binds and optimizes `sql`: one query, `EXPLAIN`, `DESCRIBE` or `SHOW TABLES`, after any definitions.
-pub async fn plan_sql(sql: &str, tables: &Tables, options: &SqlOptions) -> Result<PlannedStatement> {
+/// Parses and binds `sql`: one query, `EXPLAIN`, `DESCRIBE` or `SHOW TABLES`, after any definitions.
+pub fn plan_sql(sql: &str, tables: &Tables, options: &SqlOptions) -> Result<PlannedStatement> {
     let mut statements = parse_statements(sql)?;
     let statement = statements.pop().ok_or_else(|| plan_datafusion_err!("the SQL text has no statement"))?;
     check_parameter_count(sql, options.positional_parameters.len())?;
@@ -92,7 +86,6 @@ pub async fn plan_sql(sql: &str, tables: &Tables, options: &SqlOptions) -> Resul
     };
     let BoundQuery { plan, column_names, is_for_pivot_values } =
         bind_statement(&statement, Binder::new(&resolver, tables, options, &definitions))?;
-    let plan = create_physical_plan(plan, &create_session_state(options.config.clone(), time_zone)).await?;
     let query = PlannedQuery { plan, column_names, time_zone: time_zone.to_owned() };
     Ok(match explain_analyze {
         Some(is_analyze) => PlannedStatement::Explain { query, is_analyze },

@@ -9,7 +9,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use coldq_sql::{PlannedQuery, PlannedStatement, SqlOptions, Tables, create_task_context, plan_sql};
+use coldq_functions::create_task_context;
+use coldq_planner::plan_single_partition;
+use coldq_sql::{PlannedQuery, PlannedStatement, SqlOptions, Tables, plan_sql};
 use datafusion::arrow::array::{AsArray, RecordBatch};
 use datafusion::arrow::compute::concat_batches;
 use datafusion::arrow::datatypes::{Field, Schema};
@@ -22,7 +24,7 @@ use datafusion_proto::bytes::{physical_plan_from_bytes, physical_plan_to_bytes};
 use itertools::Itertools;
 
 async fn plan_query(sql: &str, tables: &Tables, options: &SqlOptions) -> Result<PlannedQuery> {
-    match plan_sql(sql, tables, options).await? {
+    match plan_sql(sql, tables, options)? {
         PlannedStatement::Query(query) => Ok(query),
         PlannedStatement::PivotValues(query) => {
             let (values, mut options) = (execute_query(query).await?, options.clone());
@@ -40,7 +42,9 @@ async fn run_query(sql: &str, tables: &Tables, options: &SqlOptions) -> Result<R
 /// Runs a query as a worker would: from its serialized plan. ASOF joins and materialized or recursive
 /// common table expressions
 /// are serialized by the distributed planner instead.
-async fn execute_query(PlannedQuery { mut plan, column_names, time_zone }: PlannedQuery) -> Result<RecordBatch> {
+async fn execute_query(query: PlannedQuery) -> Result<RecordBatch> {
+    let mut plan = plan_single_partition(&query).await?;
+    let PlannedQuery { column_names, time_zone, .. } = query;
     let context = create_task_context(SessionConfig::new(), Arc::default(), &time_zone);
     let description = displayable(&*plan).indent(false).to_string();
     if !["AsofJoin", "MaterializedCte", "RecursiveQuery"].iter().any(|name| description.contains(name)) {
@@ -168,7 +172,7 @@ async fn statements_other_than_queries_are_answered_or_refused() -> Result<()> {
     ] {
         assert_eq!(format_rows(&run_query(sql, &tables, &options).await?)?, expected_rows, "{sql}");
     }
-    let explanation = plan_sql("EXPLAIN ANALYZE FROM trades", &tables, &options).await?;
+    let explanation = plan_sql("EXPLAIN ANALYZE FROM trades", &tables, &options)?;
     assert!(matches!(explanation, PlannedStatement::Explain { is_analyze: true, .. }));
     for (sql, expected_message) in [
         ("", "no statement"),
@@ -183,7 +187,7 @@ async fn statements_other_than_queries_are_answered_or_refused() -> Result<()> {
         ("CREATE MACRO f(x) AS f(x) + 1; SELECT f(1)", "limit of 100 nested macros"),
         ("SELECT 1 +", "syntax error"),
     ] {
-        let error = plan_sql(sql, &tables, &options).await.expect_err(sql).to_string();
+        let error = plan_sql(sql, &tables, &options).expect_err(sql).to_string();
         assert!(error.contains(expected_message), "{sql}: {error}");
     }
     Ok(())
@@ -236,7 +240,7 @@ async fn statements_past_the_limits_are_refused() -> Result<()> {
         format!("SELECT {}1{}", "1 IN ((SELECT ".repeat(30), "))".repeat(30)),
         format!("WITH t0 AS (SELECT 1 AS x){doubling_tables} FROM t39"),
     ] {
-        let error = plan_sql(&sql, &Tables::new(), &SqlOptions::default()).await.expect_err(&sql[..40]).to_string();
+        let error = plan_sql(&sql, &Tables::new(), &SqlOptions::default()).expect_err(&sql[..40]).to_string();
         assert!(error.contains("limit"), "{}: {error}", &sql[..40]);
     }
     Ok(())
@@ -248,7 +252,7 @@ async fn columns_are_compared_with_constants_without_a_cast() -> Result<()> {
 
     let query = plan_query(sql, &create_tables().await?, &SqlOptions::default()).await?;
 
-    let description = displayable(&*query.plan).indent(false).to_string();
+    let description = displayable(&*plan_single_partition(&query).await?).indent(false).to_string();
     assert!(description.contains("FilterExec") && !description.to_lowercase().contains("cast"), "{description}");
     Ok(())
 }
@@ -259,7 +263,7 @@ async fn equalities_of_a_correlated_subquery_limit_its_inequality_join() -> Resu
 
     let query = plan_query(sql, &create_tables().await?, &SqlOptions::default()).await?;
 
-    let description = displayable(&*query.plan).indent(false).to_string();
+    let description = displayable(&*plan_single_partition(&query).await?).indent(false).to_string();
     assert!(description.contains("HashJoin") && !description.contains("NestedLoopJoin"), "{description}");
     Ok(())
 }

@@ -38,7 +38,7 @@ impl PlanExecutor {
     async fn run_fragment(&self, request: TaskRequest, io: Arc<dyn TaskIo>) -> Result<TaskMetrics> {
         let program = Program::parse(&request.program)?;
         let config = SessionConfig::new().with_spill_compression(SpillCompression::Lz4Frame);
-        let context = coldq_sql::create_task_context(config, Arc::clone(&self.runtime), &program.time_zone);
+        let context = coldq_functions::create_task_context(config, Arc::clone(&self.runtime), &program.time_zone);
         let environment = TaskEnvironment {
             task_index: request.task_index,
             piece: request.piece,

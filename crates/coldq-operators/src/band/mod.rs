@@ -5,12 +5,8 @@
 //! two searches find a probe row's candidates. If the build intervals have equal widths, every candidate overlaps, and
 //! the time is linear in the input and the output.
 
-mod detection;
-mod difference;
 mod index;
 mod operator;
 mod run;
-#[cfg(test)]
-mod tests;
 
-pub use operator::{BandJoin, BandSide};
+pub use operator::{BandJoin, BandSide, ColumnSource, Columns, RowOutput};

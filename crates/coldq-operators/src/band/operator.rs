@@ -15,7 +15,7 @@ use super::run::run_join;
 
 /// What a join emits for each row of one side, apart from pairs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum RowOutput {
+pub enum RowOutput {
     None,
     Unmatched,
     Matched,
@@ -24,7 +24,7 @@ pub(super) enum RowOutput {
 }
 
 /// A side (0 or 1) and the index of one of its columns, or `None` for the mark column.
-pub(super) type ColumnSource = Option<(usize, usize)>;
+pub type ColumnSource = Option<(usize, usize)>;
 
 #[derive(Debug, Clone)]
 pub struct BandSide {
@@ -33,11 +33,11 @@ pub struct BandSide {
     pub upper_bound: Expression,
     /// Added to the encoded upper bound: -1 makes it exclusive.
     pub upper_offset: i64,
-    pub(super) row_output: RowOutput,
+    pub row_output: RowOutput,
 }
 
 #[derive(Debug, Clone)]
-pub(super) struct Columns {
+pub struct Columns {
     pub schema: SchemaRef,
     pub sources: Vec<ColumnSource>,
 }
@@ -48,10 +48,10 @@ pub struct BandJoin {
     pub sides: [BandSide; 2],
     /// The child that is held in memory.
     pub build_side: usize,
-    pub(super) has_pair_output: bool,
+    pub has_pair_output: bool,
     /// The rest of the join condition, and the columns that it is evaluated on.
-    pub(super) filter: Option<(Expression, Columns)>,
-    pub(super) output: Columns,
+    pub filter: Option<(Expression, Columns)>,
+    pub output: Columns,
 }
 
 impl BandJoin {

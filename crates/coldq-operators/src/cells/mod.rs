@@ -3,16 +3,12 @@
 //! For any one key, the cells that it meets hold consecutive intervals of time. So the rows of a key that precede a
 //! cell's rows are all in other cells, and all precede the cell's interval. Joins and windows rely on that.
 
-mod builder;
-mod interpolation;
 mod predicate;
 mod router;
-#[cfg(test)]
-mod tests;
 mod tree;
 
-pub use builder::{Extents, build_cell_tree};
 pub use predicate::{CellColumns, create_time_literal};
 pub use router::RouteToCells;
-pub(crate) use tree::convert_keys;
-pub use tree::{CellTree, ShiftRange, is_cell_time_type};
+pub use tree::{
+    CellTree, Cut, Extents, KeyPosition, Nodes, Region, ShiftRange, SortedKeys, convert_keys, is_cell_time_type,
+};

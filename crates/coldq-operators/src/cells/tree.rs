@@ -8,8 +8,6 @@ use datafusion::arrow::row::{RowConverter, Rows, SortField};
 use datafusion::error::Result;
 use serde::{Deserialize, Serialize};
 
-use super::Extents;
-
 /// True if values of `data_type` can be the time of a cell: signed integers in the SQL order.
 pub fn is_cell_time_type(data_type: &DataType) -> bool {
     use DataType::*;
@@ -32,18 +30,18 @@ impl ShiftRange {
 }
 
 /// A key's position among sorted keys: `2 * i + 1` if it equals key `i`, and `2 * i` if it lies just before it.
-pub(super) type KeyPosition = u32;
+pub type KeyPosition = u32;
 
 /// A rectangle of the plane, with inclusive bounds.
 #[derive(Debug, Clone, Copy)]
-pub(super) struct Region {
+pub struct Region {
     pub keys: (KeyPosition, KeyPosition),
     pub times: (i64, i64),
 }
 
 /// Divides a region into the points below it and the others.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum Cut {
+pub enum Cut {
     Time(i64),
     /// Compares (key, time) lexicographically. The position is odd.
     Key(KeyPosition, i64),
@@ -60,7 +58,7 @@ impl Cut {
 
 /// The cuts in preorder, each with the number of cells below it. A subtree of `n` cells has `n - 1` nodes.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(super) struct Nodes(pub Vec<(Cut, u32)>);
+pub struct Nodes(pub Vec<(Cut, u32)>);
 
 impl Nodes {
     pub fn get_cell_count(&self) -> u32 {
@@ -97,7 +95,7 @@ impl Nodes {
 
 /// Distinct keys in ascending order, in Arrow's row format.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(super) struct SortedKeys(pub Vec<Vec<u8>>);
+pub struct SortedKeys(pub Vec<Vec<u8>>);
 
 impl SortedKeys {
     pub fn get_position(&self, key: &[u8]) -> KeyPosition {
@@ -116,14 +114,44 @@ pub(super) fn create_key_converter(data_type: &DataType) -> Result<RowConverter>
     Ok(RowConverter::new(vec![SortField::new(data_type.clone())])?)
 }
 
-pub(crate) fn convert_keys(keys: &ArrayRef) -> Result<Rows> {
+pub fn convert_keys(keys: &ArrayRef) -> Result<Rows> {
     Ok(create_key_converter(keys.data_type())?.convert_columns(std::slice::from_ref(keys))?)
+}
+
+/// The bounds of groups of rows, such as Parquet row groups. Every field has one entry for each group.
+#[derive(Debug, Clone)]
+pub struct Extents {
+    /// The minimums and maximums of the key, which are null where unknown.
+    pub key_bounds: Option<(ArrayRef, ArrayRef)>,
+    /// `i64::MIN` and `i64::MAX` where unknown.
+    pub time_bounds: Vec<(i64, i64)>,
+    pub row_counts: Vec<f64>,
+    /// True if a reader can skip the pages of a group that are outside a range of keys.
+    pub is_sorted_by_key: bool,
+}
+
+impl Extents {
+    pub fn compute_regions(&self, keys: &SortedKeys) -> Result<Vec<Region>> {
+        let compute_positions =
+            |bounds: Option<&ArrayRef>, unknown_position: KeyPosition| -> Result<Vec<KeyPosition>> {
+                let Some(bounds) = bounds else { return Ok(vec![unknown_position; self.time_bounds.len()]) };
+                let rows = convert_keys(bounds)?;
+                let get_position = |index| {
+                    if bounds.is_null(index) { unknown_position } else { keys.get_position(rows.row(index).data()) }
+                };
+                Ok((0..bounds.len()).map(get_position).collect())
+            };
+        let minimums = compute_positions(self.key_bounds.as_ref().map(|bounds| &bounds.0), 0)?;
+        let maximums = compute_positions(self.key_bounds.as_ref().map(|bounds| &bounds.1), keys.get_last_position())?;
+        let key_bounds = minimums.into_iter().zip(maximums);
+        Ok(key_bounds.zip(&self.time_bounds).map(|(keys, &times)| Region { keys, times }).collect())
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct CellTree {
-    pub(super) nodes: Nodes,
-    pub(super) keys: SortedKeys,
+    pub nodes: Nodes,
+    pub keys: SortedKeys,
 }
 
 impl CellTree {

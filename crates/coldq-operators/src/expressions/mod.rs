@@ -4,7 +4,6 @@
 //! that is an error, and evaluates all further batches.
 
 mod case;
-mod distinct_rows;
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
@@ -12,6 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use coldq_fragment::{Expression, evaluate_to_array};
+use coldq_functions::DistinctRows;
 use datafusion::arrow::array::{ArrayRef, RecordBatch};
 use datafusion::arrow::datatypes::{DataType, FieldRef, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode};
@@ -19,7 +19,6 @@ use datafusion::error::Result;
 use datafusion::logical_expr::ColumnarValue;
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::{Column, LikeExpr, Literal};
-pub use distinct_rows::DistinctRows;
 
 type Evaluate = fn(&Expression, &RecordBatch) -> Result<ArrayRef>;
 

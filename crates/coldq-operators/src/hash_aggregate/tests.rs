@@ -17,7 +17,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::*;
 use crate::batches::split_into_batches;
-use crate::packed_sort::sort_row_indices;
+use crate::sort::packed::sort_row_indices;
 use crate::specialize_node;
 
 /// Returns a `number` and a `text` that both follow from `create_key`, and a `value`. NULLs start late.

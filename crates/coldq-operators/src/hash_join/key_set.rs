@@ -1,10 +1,9 @@
 //! Compact sets of the values of one key column: an exact bitmap for integers in a narrow range, and a Bloom filter.
 
+use coldq_functions::map_values;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, MAX_INLINE_VIEW_LEN};
 use datafusion::arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use datafusion::arrow::datatypes::{ArrowNativeType, DECIMAL64_MAX_PRECISION, DataType, Decimal128Type};
-
-use crate::map_values;
 
 /// A bitmap with its ranks takes 1.5 bits for each value of the range: at most 24 bytes for each row, or 768 KiB.
 const MAX_RANGE_PER_ROW: u64 = 128;

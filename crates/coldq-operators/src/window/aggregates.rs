@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, evaluate_expressions, evaluate_to_array};
+use coldq_functions::{CoMomentState, canonicalize_nan};
 use datafusion::arrow::array::{
     Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, Int64Array, UInt32Array,
 };
@@ -21,7 +22,6 @@ use super::frames::{FrameCache, Frames};
 use super::kernels::{NO_ROW, RowSelection, build_indices, compute_prefix_sums};
 use super::partitions::Partitions;
 use crate::time_encoding::{EncodedTime, fits_in_i64};
-use crate::{CoMomentState, canonicalize_nan};
 
 /// The sum of 2^32 values below this cannot overflow 38 digits.
 const MAX_SUMMED_VALUE: u128 = 10_u128.pow(28);

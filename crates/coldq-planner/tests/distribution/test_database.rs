@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use coldq_aws::{InMemoryStore, ObjectLocation, ObjectStore, PutMode};
-use coldq_planner::{DistributedPlan, PlanOptions, plan_stages};
+use coldq_functions::create_task_context;
+use coldq_planner::{DistributedPlan, PlanOptions, plan_query, plan_single_partition};
 use coldq_scan::ParquetTable;
-use coldq_sql::{PlannedQuery, PlannedStatement, SqlOptions, Tables, create_task_context, plan_sql};
+use coldq_sql::{PlannedQuery, PlannedStatement, SqlOptions, Tables, plan_sql};
 use coldq_worker::PlanExecutor;
 use datafusion::arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use datafusion::arrow::util::display::{ArrayFormatter, FormatOptions};
@@ -64,15 +65,15 @@ impl TestDatabase {
         self.add_table(name, &files, (row_count / 20).max(1)).await
     }
 
-    async fn plan_query(&self, sql: &str) -> Result<PlannedQuery> {
-        match plan_sql(sql, &self.tables, &SqlOptions::default()).await? {
+    fn bind_query(&self, sql: &str) -> Result<PlannedQuery> {
+        match plan_sql(sql, &self.tables, &SqlOptions::default())? {
             PlannedStatement::Query(query) => Ok(query),
             statement => bail!("expected a query, not {statement:?}"),
         }
     }
 
     pub async fn plan_stages(&self, sql: &str, options: PlanOptions) -> Result<DistributedPlan> {
-        Ok(plan_stages(&self.plan_query(sql).await?, &options)?)
+        Ok(plan_query(&self.bind_query(sql)?, &options).await?)
     }
 
     /// Runs the stages of `sql` and returns its rows as text.
@@ -99,8 +100,9 @@ impl TestDatabase {
             rows
         };
         let context = create_task_context(SessionConfig::new(), Arc::default(), "UTC");
-        let query = self.plan_query(sql).await.with_context(|| sql.to_owned())?;
-        let expected_rows = sort_unless_ordered(format_rows(&collect(query.plan, context).await?)?);
+        let query = self.bind_query(sql).with_context(|| sql.to_owned())?;
+        let expected_rows =
+            sort_unless_ordered(format_rows(&collect(plan_single_partition(&query).await?, context).await?)?);
         let configurations = [
             (None, None, 1),
             (Some(1), None, 2),

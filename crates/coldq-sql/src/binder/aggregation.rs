@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use coldq_functions::aggregates::get_aggregate;
+use coldq_functions::types::{BIGINT, HUGEINT, INTERVAL};
 use datafusion::common::{Column, JoinType, Result, ScalarValue, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::utils::conjunction;
@@ -13,10 +15,8 @@ use super::expression::remove_parentheses;
 use super::function_call::BoundCall;
 use super::plan;
 use super::scope::Scope;
-use crate::aggregates::get_aggregate;
-use crate::functions::aggregate::PrimitiveCall;
-use crate::functions::{Arithmetic, Typed};
-use crate::types::{BIGINT, HUGEINT, INTERVAL};
+use crate::overloads::aggregate::PrimitiveCall;
+use crate::overloads::{Arithmetic, Typed};
 
 const MAX_GROUPING_SET_COUNT: usize = 4096;
 

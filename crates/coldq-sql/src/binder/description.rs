@@ -1,5 +1,6 @@
 //! `DESCRIBE` and `SUMMARIZE`, which give one row for each column of a table or query.
 
+use coldq_functions::types::{BIGINT, INTERVAL, VARCHAR, format_type};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{JoinType, Result};
 use datafusion::logical_expr::Operator;
@@ -7,10 +8,9 @@ use datafusion::logical_expr::Operator;
 use super::aggregation::Grouping;
 use super::scope::Scope;
 use super::{Binder, Relation, ScopeColumn, plan};
-use crate::functions::Typed;
-use crate::functions::aggregate::SortKey;
+use crate::overloads::Typed;
+use crate::overloads::aggregate::SortKey;
 use crate::parser::parse_expression;
-use crate::types::{BIGINT, INTERVAL, VARCHAR, format_type};
 
 type TypeTest = fn(&DataType) -> bool;
 

@@ -1,5 +1,6 @@
 //! Binds expressions.
 
+use coldq_functions::types::BOOLEAN;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, not_impl_err, plan_err};
@@ -8,8 +9,7 @@ use datafusion::sql::sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 
 use super::check_count;
 use super::scope::Scope;
-use crate::functions::{Arithmetic, Typed};
-use crate::types::BOOLEAN;
+use crate::overloads::{Arithmetic, Typed};
 
 /// Reusing an alias, or a function such as `nullif`, copies its operand, so nesting can double the size at each level.
 const MAX_EXPRESSION_SIZE: usize = 100_000;

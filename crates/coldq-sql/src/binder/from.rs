@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use coldq_functions::types::{has_interval, normalize_type};
 use datafusion::catalog::TableProvider;
 use datafusion::common::{JoinType, Result, TableReference, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion::datasource::provider_as_source;
@@ -9,13 +10,12 @@ use datafusion::logical_expr::{Expr, LogicalPlanBuilder, Operator, cast};
 use datafusion::sql::sqlparser::ast::{self, FunctionArg, FunctionArgExpr, JoinConstraint, JoinOperator, TableFactor};
 use itertools::Itertools;
 
+use super::asof::plan_asof_join;
 use super::function_call::split_function_name;
 use super::scope::{Scope, find_column};
 use super::{Binder, Relation, ScopeColumn, is_same_name, plan};
-use crate::asof::plan_asof_join;
 use crate::file_tables::FileTable;
-use crate::functions::Typed;
-use crate::types::{has_interval, normalize_type};
+use crate::overloads::Typed;
 
 const MAX_JOINED_TABLE_COUNT: usize = 64;
 

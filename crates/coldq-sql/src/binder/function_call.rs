@@ -1,5 +1,6 @@
 //! Binds calls of scalar, aggregate and window functions.
 
+use coldq_functions::types::{BIGINT, get_element_type};
 use datafusion::arrow::compute::SortOptions;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, not_impl_err, plan_err};
@@ -9,10 +10,9 @@ use itertools::Itertools;
 
 use super::expression::remove_parentheses;
 use super::scope::Scope;
-use crate::functions::Typed;
-use crate::functions::aggregate::{AggregateCall, SortKey, is_aggregate};
+use crate::overloads::Typed;
+use crate::overloads::aggregate::{AggregateCall, SortKey, is_aggregate};
 use crate::parser::UNPACK_MARKER;
-use crate::types::{BIGINT, get_element_type};
 
 /// A call with its arguments and clauses bound.
 #[derive(Default)]

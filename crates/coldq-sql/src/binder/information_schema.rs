@@ -1,10 +1,10 @@
 //! The leading columns of `information_schema.tables` and `information_schema.columns`.
 
+use coldq_functions::types::{VARCHAR, format_type};
 use datafusion::common::{Result, plan_err};
 
 use super::{Binder, Relation};
-use crate::functions::Typed;
-use crate::types::{VARCHAR, format_type};
+use crate::overloads::Typed;
 
 const TABLE_COLUMNS: &[&str] = &["table_catalog", "table_schema", "table_name", "table_type"];
 const COLUMN_COLUMNS: &[&str] = &[

@@ -1,5 +1,6 @@
 //! Calls that take an expression and not a value: functions with a lambda, list comprehensions and `TRY`.
 
+use coldq_functions::types::{BIGINT, BOOLEAN, create_list_type, get_element_type};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, Result, ScalarValue, plan_err};
@@ -9,16 +10,15 @@ use datafusion_proto::bytes::Serializeable;
 
 use super::scope::Scope;
 use super::{Binder, ScopeColumn, check_count};
-use crate::functions::Typed;
+use crate::overloads::Typed;
 use crate::parser::COMPREHENSION_MARKER;
-use crate::types::{BIGINT, BOOLEAN, create_list_type, get_element_type};
 
 /// A nested comprehension copies its condition, so the size can double at each level.
 const MAX_BODY_BYTES: usize = 1 << 20;
 /// Stops a macro that calls itself.
 const MAX_EXPANSION_DEPTH: usize = 100;
 
-/// Calls a kernel of `crate::kernels::lambda`. Every column in `body` other than `parameters` is captured.
+/// Calls a kernel of `coldq_functions::kernels::lambda`. Every column in `body` other than `parameters` is captured.
 fn call_with_body(
     kernel: &str,
     body: &Typed,

@@ -1,14 +1,16 @@
 //! Literals and bound parameters.
 
+use coldq_functions::kernels::date_part::DatePart;
+use coldq_functions::types::{
+    BIGINT, DOUBLE, HUGEINT, INTERVAL, MAX_DECIMAL_PRECISION, create_decimal_type, normalize_type,
+};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue, not_impl_err, plan_datafusion_err};
 use datafusion::sql::sqlparser::ast;
 
 use super::is_same_name;
 use super::scope::Scope;
-use crate::functions::Typed;
-use crate::kernels::date_part::DatePart;
-use crate::types::{BIGINT, DOUBLE, HUGEINT, INTERVAL, MAX_DECIMAL_PRECISION, create_decimal_type, normalize_type};
+use crate::overloads::Typed;
 
 impl Scope<'_, '_> {
     pub fn bind_literal(&self, value: &ast::Value) -> Result<Typed> {
@@ -49,7 +51,7 @@ impl Scope<'_, '_> {
         };
         let value = value.ok_or_else(|| plan_datafusion_err!("parameter {placeholder} has no value"))?;
         let value = match value.cast_to(&normalize_type(&value.data_type()))? {
-            ScalarValue::Float64(Some(double)) => crate::kernels::canonicalize_nan(double).into(),
+            ScalarValue::Float64(Some(double)) => coldq_functions::canonicalize_nan(double).into(),
             ScalarValue::Int64(Some(integer)) => return self.bind_number(&integer.to_string()),
             other => other,
         };

@@ -9,7 +9,7 @@ use datafusion::sql::sqlparser::ast;
 use super::function_call::BoundCall;
 use super::scope::Scope;
 use super::{Binder, Relation, is_same_name};
-use crate::functions::Typed;
+use crate::overloads::Typed;
 use crate::parser::parse_expression;
 
 /// The names, the parameters and the body of each function. A name with `list_` may also be written with `array_`.

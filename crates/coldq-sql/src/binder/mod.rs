@@ -7,6 +7,7 @@
 //! - There are no subquery expressions: each has become a join.
 
 mod aggregation;
+mod asof;
 mod column_name;
 mod decorrelation;
 mod description;
@@ -40,8 +41,8 @@ use datafusion::logical_expr::{Expr, LogicalPlan, MaterializedCte, MaterializedC
 use datafusion::sql::sqlparser::ast;
 
 use crate::definitions::Definitions;
-use crate::functions::aggregate::SortKey;
-use crate::functions::{Resolver, Typed};
+use crate::overloads::aggregate::SortKey;
+use crate::overloads::{Resolver, Typed};
 use crate::{SqlOptions, Tables};
 
 /// The most plan nodes that references to common table expressions may add. A chain of them that each read the

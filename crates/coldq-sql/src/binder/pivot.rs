@@ -1,5 +1,6 @@
 //! `PIVOT` and `UNPIVOT`.
 
+use coldq_functions::types::VARCHAR;
 use datafusion::arrow::compute::SortOptions;
 use datafusion::common::{Result, not_impl_err, plan_err};
 use datafusion::logical_expr::{Expr, LogicalPlan, Operator};
@@ -12,10 +13,9 @@ use super::function_call::split_function_name;
 use super::scope::Scope;
 use super::select::LateClauses;
 use super::{Binder, Relation, ScopeColumn, plan};
-use crate::functions::Typed;
-use crate::functions::aggregate::SortKey;
+use crate::overloads::Typed;
+use crate::overloads::aggregate::SortKey;
 use crate::parser::PIVOT_MARKER;
-use crate::types::VARCHAR;
 
 const MAX_PIVOT_COLUMN_COUNT: usize = 1000;
 

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use coldq_functions::types::VARCHAR;
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::{DFSchema, Result, not_impl_err, plan_err};
 use datafusion::logical_expr::{
@@ -16,9 +17,8 @@ use super::function_call::split_function_name;
 use super::recursion::reads_work_table;
 use super::scope::Scope;
 use super::{Binder, BoundQuery, Relation, ScopeColumn, check_count, is_same_name, plan};
-use crate::functions::Typed;
-use crate::functions::aggregate::SortKey;
-use crate::types::VARCHAR;
+use crate::overloads::Typed;
+use crate::overloads::aggregate::SortKey;
 
 const MAX_COMPUTED_ROW_COUNT: usize = 200;
 

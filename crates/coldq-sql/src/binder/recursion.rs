@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use coldq_functions::types::has_interval;
 use datafusion::arrow::datatypes::{Field, Schema};
 use datafusion::common::{Result, TableReference, not_impl_err, plan_err};
 use datafusion::datasource::cte_worktable::CteWorkTable;
@@ -10,8 +11,7 @@ use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, RecursiveQuery};
 use datafusion::sql::sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 
 use super::{Binder, Relation, ScopeColumn, plan};
-use crate::functions::Typed;
-use crate::types::has_interval;
+use crate::overloads::Typed;
 
 /// Whether `plan` reads the previous iteration of a recursive table that is not defined inside it.
 pub(super) fn reads_work_table(plan: &LogicalPlan) -> bool {

@@ -4,7 +4,7 @@ use datafusion::common::{Result, plan_err};
 use datafusion::logical_expr::{Expr, Operator};
 
 use super::scope::Scope;
-use crate::functions::Typed;
+use crate::overloads::Typed;
 
 type FieldComparison<'a> = &'a dyn Fn(&Typed, Operator, &Typed) -> Result<Expr>;
 

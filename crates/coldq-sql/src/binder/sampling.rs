@@ -1,5 +1,6 @@
 //! `USING SAMPLE`, and limits whose row count depends on the data.
 
+use coldq_functions::types::{DOUBLE, VARCHAR};
 use datafusion::common::{Result, not_impl_err, plan_err};
 use datafusion::logical_expr::{LogicalPlan, Operator};
 use datafusion::sql::sqlparser::ast;
@@ -7,10 +8,9 @@ use datafusion::sql::sqlparser::ast;
 use super::function_call::find_marked_arguments;
 use super::scope::Scope;
 use super::{Binder, Relation, plan};
-use crate::functions::Typed;
-use crate::functions::aggregate::SortKey;
+use crate::overloads::Typed;
+use crate::overloads::aggregate::SortKey;
 use crate::parser::{PERCENT_MARKER, SAMPLE_MARKER, parse_expression};
-use crate::types::{DOUBLE, VARCHAR};
 
 impl Binder<'_> {
     /// Applies the call that the parser has made from `USING SAMPLE`.

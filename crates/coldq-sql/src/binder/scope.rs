@@ -11,8 +11,8 @@ use itertools::Itertools;
 use super::plan::{has_column, replace_subexpressions};
 use super::subquery::Subquery;
 use super::{Binder, ScopeColumn, is_same_name};
-use crate::functions::aggregate::{PrimitiveCall, SortKey};
-use crate::functions::{Resolver, Typed};
+use crate::overloads::aggregate::{PrimitiveCall, SortKey};
+use crate::overloads::{Resolver, Typed};
 
 /// Binds the expressions of one `SELECT`, or of one join condition.
 ///

@@ -12,8 +12,8 @@ use super::function_call::{BoundCall, find_call, get_sort_options};
 use super::pivot::find_pivot_keys;
 use super::scope::Scope;
 use super::{Binder, MAX_KEY_COUNT, Relation, ScopeColumn, check_count, plan};
-use crate::functions::Typed;
-use crate::functions::aggregate::SortKey;
+use crate::overloads::Typed;
+use crate::overloads::aggregate::SortKey;
 use crate::parser::{DESCRIBE_MARKER, SUMMARIZE_MARKER};
 
 /// The clauses that are evaluated after the aggregation.
@@ -67,7 +67,7 @@ impl Binder<'_> {
             let bind = |condition| scope.bind_late_expr(condition, keys);
             let condition = condition.as_ref().map(bind).transpose()?;
             condition
-                .map(|value| scope.resolver.cast(&value, &crate::types::BOOLEAN).map(|value| value.expr))
+                .map(|value| scope.resolver.cast(&value, &coldq_functions::types::BOOLEAN).map(|value| value.expr))
                 .transpose()
         };
         let (having, qualify) = (bind_condition(&select.having)?, bind_condition(&select.qualify)?);

@@ -14,7 +14,7 @@ use super::expression::remove_parentheses;
 use super::function_call::{find_call, split_function_name};
 use super::scope::Scope;
 use super::{ScopeColumn, check_count, is_same_name};
-use crate::functions::Typed;
+use crate::overloads::Typed;
 
 const MAX_ITEM_COUNT: usize = 5000;
 
@@ -122,8 +122,8 @@ impl Scope<'_, '_> {
     /// Binds a condition. With `COLUMNS(..)` in it, it must hold for every column.
     pub fn bind_expanded_condition(&mut self, condition: &ast::Expr) -> Result<Expr> {
         let conditions = self.bind_item(condition, Some(""))?.into_iter();
-        let conditions =
-            conditions.map(|item| self.resolver.cast(&item.value, &crate::types::BOOLEAN).map(|value| value.expr));
+        let conditions = conditions
+            .map(|item| self.resolver.cast(&item.value, &coldq_functions::types::BOOLEAN).map(|value| value.expr));
         Ok(conditions.collect::<Result<Vec<_>>>()?.into_iter().reduce(Expr::and).expect("COLUMNS matches a column"))
     }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use coldq_functions::types::{TIMESTAMP_NS, VARCHAR, find_result_type, format_type, is_zoned};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{JoinType, Result, not_impl_err, plan_err};
 use datafusion::logical_expr::{Expr, LogicalPlan, Union, Window};
@@ -9,8 +10,7 @@ use datafusion::sql::sqlparser::ast::{SetExpr, SetOperator, SetQuantifier};
 
 use super::window::create_row_number;
 use super::{Binder, Relation, ScopeColumn, is_same_name, plan};
-use crate::functions::Typed;
-use crate::types::{TIMESTAMP_NS, VARCHAR, find_result_type, format_type, is_zoned};
+use crate::overloads::Typed;
 
 impl Binder<'_> {
     pub(super) fn bind_set_operation(&mut self, operation: &SetExpr) -> Result<Relation> {

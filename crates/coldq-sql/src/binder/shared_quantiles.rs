@@ -1,13 +1,13 @@
 //! Computes several quantiles of the same values with one aggregate, which collects and exchanges them once.
 
+use coldq_functions::types::{DOUBLE, create_list_type};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Column, Result, ScalarValue};
 use datafusion::logical_expr::{Expr, lit};
 
 use super::scope::Scope;
-use crate::functions::Typed;
-use crate::functions::aggregate::PrimitiveCall;
-use crate::types::{DOUBLE, create_list_type};
+use crate::overloads::Typed;
+use crate::overloads::aggregate::PrimitiveCall;
 
 /// Indices of the arguments of `collect`.
 const KERNEL_NAME: usize = 3;

@@ -4,6 +4,7 @@
 //! aggregate that is joined to the outer rows. No join needs to know about NULLs beyond its keys, so all of them can
 //! be partitioned.
 
+use coldq_functions::types::BOOLEAN;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Column, JoinType, Result, not_impl_err, plan_err};
 use datafusion::logical_expr::utils::split_conjunction_owned;
@@ -15,8 +16,7 @@ use super::decorrelation::{inline_projections, resolve_outer_references};
 use super::function_call::BoundCall;
 use super::scope::{Scope, convert_to_outer_reference, reads_any};
 use super::{Relation, ScopeColumn, check_count, plan};
-use crate::functions::Typed;
-use crate::types::BOOLEAN;
+use crate::overloads::Typed;
 
 const MAX_SUBQUERY_COUNT: usize = 200;
 

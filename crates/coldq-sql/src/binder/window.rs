@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use coldq_functions::aggregates::get_aggregate;
+use coldq_functions::types::{BIGINT, DOUBLE};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion::functions_window::all_default_window_functions;
@@ -17,11 +19,9 @@ use super::function_call::BoundCall;
 use super::scope::Scope;
 use super::window_exclusion::compute_with_exclusion;
 use super::{check_count, is_same_name, plan};
-use crate::aggregates::get_aggregate;
-use crate::functions::Typed;
-use crate::functions::aggregate::{PrimitiveCall, is_aggregate};
+use crate::overloads::Typed;
+use crate::overloads::aggregate::{PrimitiveCall, is_aggregate};
 use crate::parser::{Exclusion, parse_expression};
-use crate::types::{BIGINT, DOUBLE};
 
 const MAX_WINDOW_ORDER_COUNT: usize = 64;
 

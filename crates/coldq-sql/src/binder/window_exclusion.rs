@@ -1,17 +1,17 @@
 //! Frames with `EXCLUDE`. Such a frame is a union of plain frames, and their aggregates are merged.
 
+use coldq_functions::aggregates::get_aggregate;
+use coldq_functions::types::{BIGINT, DOUBLE};
 use datafusion::common::{Result, ScalarValue, not_impl_err};
 use datafusion::logical_expr::WindowFrameBound::{self, CurrentRow, Following, Preceding};
 use datafusion::logical_expr::{Expr, WindowFrame, WindowFrameUnits, lit};
 use itertools::Itertools;
 
 use super::window::WindowDefinition;
-use crate::aggregates::get_aggregate;
-use crate::functions::Arithmetic::{Add, Divide, Multiply, Subtract};
-use crate::functions::aggregate::PrimitiveCall;
-use crate::functions::{Resolver, Typed};
+use crate::overloads::Arithmetic::{Add, Divide, Multiply, Subtract};
+use crate::overloads::aggregate::PrimitiveCall;
+use crate::overloads::{Resolver, Typed};
 use crate::parser::Exclusion;
-use crate::types::{BIGINT, DOUBLE};
 
 /// Computes a call over a plain frame.
 type Compute<'c> = &'c mut dyn FnMut(&PrimitiveCall, &WindowDefinition) -> Typed;

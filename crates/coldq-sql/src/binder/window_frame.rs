@@ -1,15 +1,15 @@
 //! Window frames.
 
+use coldq_functions::types::{BIGINT, DATE, INTERVAL, TIMESTAMP, UTC, format_type, get_ticks_per_second, is_zoned};
 use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::{Result, ScalarValue, not_impl_err, plan_err};
 use datafusion::logical_expr::{WindowFrame, WindowFrameBound};
 use datafusion::sql::sqlparser::ast;
 
 use super::scope::Scope;
-use crate::functions::Typed;
-use crate::functions::aggregate::SortKey;
+use crate::overloads::Typed;
+use crate::overloads::aggregate::SortKey;
 use crate::parser::parse_expression;
-use crate::types::{BIGINT, DATE, INTERVAL, TIMESTAMP, UTC, format_type, get_ticks_per_second, is_zoned};
 
 impl Scope<'_, '_> {
     /// Binds a frame. A `RANGE` frame with an offset may change the type of the one key in `order_by`.

@@ -11,7 +11,7 @@ use itertools::Itertools;
 use super::layout::Chunk;
 use super::stored_batch::{StoredBatch, concatenate_column};
 use super::{PartitionSort, create_sort_keys, create_unnamed_batch, has_long_runs, iterate_runs};
-use crate::packed_sort::sort_row_indices;
+use crate::sort::packed::sort_row_indices;
 use crate::spill::MemoryBudget;
 use crate::time_encoding::fits_in_i64;
 use crate::window::partitions::KeyedBatch;

@@ -33,10 +33,10 @@ use self::layout::{ChunkLayout, SAMPLE_INTERVAL};
 use self::stored_batch::{StoredBatch, narrow_column, widen_column};
 use super::partitions::{KeyedBatchStream, find_partition_starts};
 use crate::batches::{compact_batch, concatenate_batches, release_unused_buffers};
-use crate::external_sort::sort_externally;
 use crate::get_slice_memory_size;
 use crate::key_table::{KeyTable, find_first_rows};
-use crate::packed_sort::sort_row_indices;
+use crate::sort::external::sort_externally;
+use crate::sort::packed::sort_row_indices;
 use crate::spill::MemoryBudget;
 
 /// A key's row count, rank and chunk, and the digits by which it is ranked.

@@ -1,0 +1,117 @@
+//! Calendar and time zone arithmetic on integers since the Unix epoch.
+
+use std::cell::Cell;
+
+use chrono::{DateTime, Datelike, Months, NaiveDate, NaiveDateTime, Offset, TimeZone};
+use chrono_tz::{TZ_VARIANTS, Tz};
+use datafusion::arrow::datatypes::IntervalMonthDayNano;
+use datafusion::common::{DataFusionError, Result, exec_datafusion_err};
+
+pub const SECONDS_PER_DAY: i64 = 86_400;
+pub const MICROSECONDS_PER_SECOND: i64 = 1_000_000;
+pub const MICROSECONDS_PER_DAY: i64 = SECONDS_PER_DAY * MICROSECONDS_PER_SECOND;
+pub const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
+pub const NANOSECONDS_PER_DAY: i64 = SECONDS_PER_DAY * NANOSECONDS_PER_SECOND;
+/// The length of a month wherever an interval is measured or compared.
+pub const DAYS_PER_MONTH: i64 = 30;
+const SECONDS_PER_HOUR: i64 = 3600;
+
+pub fn create_range_error() -> DataFusionError {
+    exec_datafusion_err!("date, timestamp or interval is out of range")
+}
+
+pub fn convert_days_to_date(days: i64) -> Option<NaiveDate> {
+    NaiveDate::from_epoch_days(days.try_into().ok()?)
+}
+
+pub fn convert_ticks_to_datetime(ticks: i64, ticks_per_second: i64) -> Result<NaiveDateTime> {
+    let nanoseconds = ticks.rem_euclid(ticks_per_second) * (NANOSECONDS_PER_SECOND / ticks_per_second);
+    let datetime = DateTime::from_timestamp(ticks.div_euclid(ticks_per_second), nanoseconds as u32);
+    Ok(datetime.ok_or_else(create_range_error)?.naive_utc())
+}
+
+/// Returns the number of months from January of year 0.
+pub fn get_month_number(date: NaiveDate) -> i64 {
+    i64::from(date.year()) * 12 + i64::from(date.month0())
+}
+
+pub fn get_month_start(month_number: i64) -> Option<NaiveDate> {
+    NaiveDate::from_ymd_opt(month_number.div_euclid(12).try_into().ok()?, month_number.rem_euclid(12) as u32 + 1, 1)
+}
+
+/// Adds months to a day number. A day past the end of the resulting month becomes its last day.
+pub fn add_months(days: i64, month_count: i32) -> Option<i64> {
+    let (date, months) = (convert_days_to_date(days)?, Months::new(month_count.unsigned_abs()));
+    let result = if month_count < 0 { date.checked_sub_months(months) } else { date.checked_add_months(months) };
+    Some(result?.to_epoch_days().into())
+}
+
+/// Returns the length of a positive interval without months.
+pub fn get_width_microseconds(width: IntervalMonthDayNano) -> Option<i64> {
+    let microseconds = i64::from(width.days).checked_mul(MICROSECONDS_PER_DAY)?.checked_add(width.nanoseconds / 1000);
+    microseconds.filter(|&microseconds| width.months == 0 && microseconds > 0 && width.nanoseconds % 1000 == 0)
+}
+
+/// A named time zone that remembers the offset of the last hour that it looked up.
+#[derive(Debug, Clone)]
+pub struct Zone {
+    rules: Tz,
+    cached_hour_and_offset: Cell<Option<(i64, i64)>>,
+}
+
+impl Zone {
+    pub fn parse(name: &str) -> Result<Self> {
+        let find_ignoring_case = || TZ_VARIANTS.iter().copied().find(|zone| zone.name().eq_ignore_ascii_case(name));
+        let rules = name.parse().ok().or_else(find_ignoring_case);
+        let rules = rules.ok_or_else(|| exec_datafusion_err!("unknown time zone '{name}'"))?;
+        Ok(Self { rules, cached_hour_and_offset: Cell::new(None) })
+    }
+
+    pub fn get_name(&self) -> &'static str {
+        self.rules.name()
+    }
+
+    pub fn is_utc(&self) -> bool {
+        self.rules == Tz::UTC
+    }
+
+    /// Returns the seconds by which local time is ahead of UTC at an instant.
+    pub fn get_offset(&self, utc_seconds: i64) -> i64 {
+        let hour = utc_seconds.div_euclid(SECONDS_PER_HOUR);
+        match self.cached_hour_and_offset.get() {
+            Some((cached_hour, offset)) if cached_hour == hour => offset,
+            _ => {
+                let offset = self.look_up_offset(hour * SECONDS_PER_HOUR);
+                if offset != self.look_up_offset((hour + 1) * SECONDS_PER_HOUR - 1) {
+                    return self.look_up_offset(utc_seconds);
+                }
+                self.cached_hour_and_offset.set(Some((hour, offset)));
+                offset
+            }
+        }
+    }
+
+    /// Returns the offset of a local time. A repeated time is its later occurrence; a skipped time keeps the offset
+    /// from before the transition.
+    pub fn get_local_offset(&self, local_seconds: i64) -> i64 {
+        let later_offset = self.get_offset(local_seconds + SECONDS_PER_DAY);
+        if self.look_up_offset(local_seconds - later_offset) == later_offset {
+            return later_offset;
+        }
+        self.look_up_offset(local_seconds - SECONDS_PER_DAY)
+    }
+
+    pub fn convert_to_local(&self, ticks: i64, ticks_per_second: i64) -> Option<i64> {
+        ticks.checked_add(self.get_offset(ticks.div_euclid(ticks_per_second)) * ticks_per_second)
+    }
+
+    pub fn convert_to_utc(&self, ticks: i64, ticks_per_second: i64) -> Option<i64> {
+        ticks.checked_sub(self.get_local_offset(ticks.div_euclid(ticks_per_second)) * ticks_per_second)
+    }
+
+    fn look_up_offset(&self, utc_seconds: i64) -> i64 {
+        DateTime::from_timestamp(utc_seconds, 0).map_or(0, |instant| {
+            self.rules.offset_from_utc_datetime(&instant.naive_utc()).fix().local_minus_utc().into()
+        })
+    }
+}

@@ -1,0 +1,22 @@
+//! The scalar kernels and aggregates that workers evaluate, and the types that they work on.
+
+pub mod aggregates;
+mod co_moment;
+mod distinct_rows;
+pub mod kernels;
+mod session;
+pub mod types;
+mod vectorized;
+
+pub use aggregates::get_aggregate;
+pub use co_moment::CoMomentState;
+pub use distinct_rows::DistinctRows;
+pub use kernels::get_kernel;
+pub use session::{configure_session, create_task_context};
+pub use vectorized::map_values;
+
+/// Clears the sign of a NaN, so that Arrow orders it above every number. Every float that is computed must pass this.
+#[inline]
+pub fn canonicalize_nan(value: f64) -> f64 {
+    if value.is_nan() { f64::NAN } else { value }
+}

@@ -1,0 +1,416 @@
+//! Distributes ASOF joins. The strategies, in order of preference:
+//!
+//! | Strategy | When | What crosses an exchange |
+//! |---|---|---|
+//! | One task | both inputs are small | nothing |
+//! | Broadcast right | the right input is small | the right rows |
+//! | Reduce right | the left input is small | the left rows and their matches |
+//! | Scanned cells | the right input is a table with useful statistics | rows at cell boundaries, perhaps the left rows |
+//! | Sampled cells | a frequent key would overload its hash partition | both inputs |
+//! | Hash partitions | otherwise | both inputs |
+
+mod history;
+mod horizons;
+
+use std::sync::Arc;
+
+use crate::columns::get_column_index;
+use crate::cost::{
+    MAX_TASK_INPUT_BYTES, STAGE_LATENCY_SECONDS, WidthPolicy, estimate_row_bytes, estimate_transfer_seconds,
+};
+use crate::distribute::cells::{
+    CellPlacement, CellScan, HOT_KEY_SHARE, PieceRows, SAMPLING_STAGE_COUNT, build_cell_tree,
+};
+use crate::distribute::exchange::KEEP_ROWS;
+use crate::distribute::relation::{Fragment, Relation};
+use crate::distribute::scan::estimate_scan_seconds;
+use crate::distribute::{Demand, Distributor};
+use crate::physical::asof::get_right_scan;
+use crate::row_pipeline::ScanSource;
+use crate::time_bounds::split_shift;
+use coldq_fragment::{Expression, Plan};
+use coldq_operators::asof::{AsofJoinExec, AsofSideOutputExec, AsofSpecification, JoinMode, OutputColumn, SideOutput};
+use coldq_operators::cells::{CellColumns, CellTree, RouteToCells, ShiftRange};
+use datafusion::common::tree_node::TreeNode;
+use datafusion::error::Result;
+use datafusion::logical_expr::Operator;
+use datafusion::physical_expr::PhysicalSortExpr;
+use datafusion::physical_expr::expressions::{BinaryExpr, Literal};
+use datafusion::physical_plan::empty::EmptyExec;
+use itertools::Itertools;
+
+const SECONDS_PER_PROBE: f64 = 60e-9;
+const SECONDS_PER_RIGHT_ROW: f64 = 6e-9;
+/// More than a candidate takes, so that the stage between the cells and the result has short tasks.
+const SECONDS_PER_CANDIDATE: f64 = 800e-9;
+/// Reducing the right input takes one stage more than cells, so the left input must be this many times smaller.
+const MIN_REDUCTION_RATIO: f64 = 200.0;
+const MAX_BROADCAST_LEFT_BYTES: f64 = 10e6;
+const NO_SHIFT: &[ShiftRange] = &[ShiftRange::NONE];
+
+/// A join with the estimates that every strategy uses.
+struct Join<'a> {
+    node: &'a AsofJoinExec,
+    specification: &'a Arc<AsofSpecification>,
+    left_row_count: f64,
+    right_row_count: f64,
+    key_count: f64,
+    /// The time for a left row in the join and in the later operators of its task.
+    seconds_per_left_row: f64,
+}
+
+impl Join<'_> {
+    fn create_plan(&self, left: &Plan, right: &Plan, mode: JoinMode) -> AsofJoinExec {
+        AsofJoinExec::new(Arc::clone(left), Arc::clone(right), Arc::clone(self.specification), mode)
+    }
+
+    fn create_empty_right(&self) -> Plan {
+        Arc::new(EmptyExec::new(self.node.get_right().schema()))
+    }
+
+    fn estimate_compute_seconds(&self) -> f64 {
+        self.left_row_count * self.seconds_per_left_row + self.right_row_count * SECONDS_PER_RIGHT_ROW
+    }
+
+    /// Replaces the plan of `left` by `plan`, which joins it to some right rows.
+    fn extend_left(&self, left: Fragment, plan: AsofJoinExec) -> Fragment {
+        let get_source = |column: &OutputColumn| {
+            if let OutputColumn::Left { column_index } = *column { Some(column_index) } else { None }
+        };
+        let source_columns: Vec<_> = self.specification.output_columns.iter().map(get_source).collect();
+        left.extend(Arc::new(plan), 1.0, self.get_probe_seconds(), &source_columns)
+    }
+
+    /// Describes the cells of the output, if it has the columns by which `router` places the left rows.
+    fn describe_placement(&self, router: &RouteToCells) -> Option<(usize, CellPlacement)> {
+        let find_output = |expression: &Expression| {
+            let column = OutputColumn::Left { column_index: get_column_index(expression)? };
+            self.specification.output_columns.iter().position(|other| *other == column)
+        };
+        let key_column = match &router.columns.key {
+            Some(key) => Some(find_output(key)?),
+            None => None,
+        };
+        let (tree, time_column) = (Arc::clone(&router.tree), find_output(&router.columns.time)?);
+        let placement = CellPlacement { tree, key_column, time_column, shift: router.shifts[0].first };
+        Some((std::ptr::from_ref(self.node).addr(), placement))
+    }
+
+    fn get_probe_seconds(&self) -> f64 {
+        self.specification.probes.len() as f64 * SECONDS_PER_PROBE
+    }
+
+    fn get_right_columns(&self) -> CellColumns {
+        let key = self.specification.scan_key_index.map(|index| Arc::clone(&self.specification.right_keys[index]));
+        CellColumns { key, time: Arc::clone(&self.specification.right_time) }
+    }
+
+    /// Returns the left key, the time of which all probes are shifts, and those shifts.
+    fn get_left_columns(&self) -> (CellColumns, Vec<ShiftRange>) {
+        let schema = self.node.get_left().schema();
+        let (mut times, shifts): (Vec<Expression>, Vec<i64>) =
+            self.specification.probes.iter().map(|probe| split_shift(&probe.left_time, &schema)).unzip();
+        let key = self.specification.scan_key_index.map(|index| Arc::clone(&self.specification.left_keys[index]));
+        (CellColumns { key, time: times.swap_remove(0) }, shifts.into_iter().map(ShiftRange::from_shift).collect())
+    }
+}
+
+/// Left rows that are not joined yet, and right rows that include all their matches outside the history.
+struct Unresolved {
+    left: Relation,
+    right: Relation,
+}
+
+fn estimate_byte_count(plan: &Plan, row_count: f64) -> f64 {
+    row_count * estimate_row_bytes(&plan.schema())
+}
+
+/// Returns the rows that a broadcast of `plan` must be able to carry. The estimate `row_count` for a filter such as
+/// `symbol = 'X'` is that of an average value, and the most frequent one can have a thousand times more.
+fn allow_for_frequent_value(plan: &Plan, row_count: f64) -> Result<f64> {
+    let Some(ScanSource { scan, .. }) = ScanSource::detect(plan)? else { return Ok(row_count) };
+    let is_string = |node: &Expression| {
+        Ok(node.downcast_ref::<Literal>().is_some_and(|literal| literal.value().data_type().is_string()))
+    };
+    let selects_strings = scan.get_filter().map(|filter| filter.exists(is_string)).transpose()? == Some(true);
+    Ok(if selects_strings { row_count.max(HOT_KEY_SHARE * scan.get_row_count() as f64) } else { row_count })
+}
+
+fn create_exchange_demand(plan: &Plan) -> Demand {
+    Demand::unordered(estimate_transfer_seconds(estimate_byte_count(plan, 1.0)))
+}
+
+impl Distributor {
+    pub fn distribute_asof_join(&mut self, node: &AsofJoinExec, demand: Demand) -> Result<Relation> {
+        let (left, right) = (node.get_left(), node.get_right());
+        let (left_row_count, right_row_count) =
+            (self.estimator.estimate_row_count(left)?, self.estimator.estimate_row_count(right)?);
+        let is_left_larger = left_row_count >= right_row_count;
+        let specification =
+            &Arc::new(AsofSpecification { is_left_larger, ..AsofSpecification::clone(node.get_specification()) });
+        let join = Join {
+            node,
+            specification,
+            left_row_count,
+            right_row_count,
+            key_count: self.estimator.estimate_distinct_count(&specification.right_keys, right)?,
+            seconds_per_left_row: specification.probes.len() as f64 * SECONDS_PER_PROBE + demand.seconds_per_row,
+        };
+        let left_byte_count = estimate_byte_count(left, join.left_row_count);
+        let right_byte_count = estimate_byte_count(right, join.right_row_count);
+        let task_count = self.choose_asof_task_count(&join, left_byte_count + right_byte_count)?;
+
+        let (max_left_row_count, max_right_row_count) =
+            (allow_for_frequent_value(left, left_row_count)?, allow_for_frequent_value(right, right_row_count)?);
+        let max_right_byte_count = estimate_byte_count(right, max_right_row_count);
+        let broadcast_seconds = estimate_transfer_seconds(max_right_byte_count) * f64::from(task_count);
+        let is_right_small = max_right_byte_count <= MAX_TASK_INPUT_BYTES / 3.0
+            && broadcast_seconds <= join.left_row_count * join.seconds_per_left_row;
+        if task_count > 1 && is_right_small && node.get_history().is_none() {
+            return self.broadcast_right_input(&join);
+        }
+        if task_count > 1
+            && estimate_byte_count(left, max_left_row_count) <= MAX_BROADCAST_LEFT_BYTES
+            && max_left_row_count * MIN_REDUCTION_RATIO <= join.right_row_count
+        {
+            return self.reduce_right_input(&join);
+        }
+        if task_count > 1
+            && let Some(scan) = CellScan::detect(right, &join.get_right_columns())?
+        {
+            let left_scan = CellScan::detect(left, &join.get_left_columns().0)?
+                .filter(|left| 4.0 * left.get_row_count() >= scan.get_row_count());
+            let extents: Vec<_> = left_scan.iter().chain([&scan]).map(|scan| &scan.extents).collect();
+            let tree = Arc::new(build_cell_tree(&extents, task_count)?);
+            // Sampled cells support one probe only.
+            if specification.probes.len() > 1 || scan.is_cheaper_in_place(&tree, NO_SHIFT, SAMPLING_STAGE_COUNT)? {
+                return self.join_in_scanned_cells(&join, &scan, tree);
+            }
+        }
+
+        let left_rows = match ScanSource::detect(left)?.filter(|_| task_count == 1) {
+            Some(_) => self.scan_in_one_task(left)?,
+            None => self.distribute(left, create_exchange_demand(left))?,
+        };
+        let right_rows = match get_right_scan(node).filter(|_| task_count == 1) {
+            Some(_) => self.scan_in_one_task(right)?,
+            None => self.distribute(right, create_exchange_demand(right))?,
+        };
+        let rows = Unresolved { left: left_rows, right: right_rows };
+        let seconds = estimate_transfer_seconds(left_byte_count + right_byte_count) + join.estimate_compute_seconds();
+        if specification.probes.len() == 1
+            && self.are_cells_cheaper(seconds, join.right_row_count, join.key_count, task_count, SAMPLING_STAGE_COUNT)
+        {
+            self.join_in_sampled_cells(&join, rows, task_count)
+        } else {
+            self.resolve_rows(&join, rows, task_count)
+        }
+    }
+
+    fn choose_asof_task_count(&mut self, join: &Join<'_>, input_byte_count: f64) -> Result<u32> {
+        let Some(right_scan) = get_right_scan(join.node) else {
+            return Ok(self.width_policy.choose_consumer_count(input_byte_count, join.estimate_compute_seconds()));
+        };
+        let right_seconds = estimate_scan_seconds(right_scan);
+        let left_seconds = match ScanSource::detect(join.node.get_left())? {
+            Some(source) => estimate_scan_seconds(&source.scan),
+            None => estimate_transfer_seconds(estimate_byte_count(join.node.get_left(), join.left_row_count)),
+        };
+        let compute_seconds = join.estimate_compute_seconds();
+        Ok(match self.width_policy {
+            WidthPolicy::Automatic if left_seconds + right_seconds + compute_seconds < 2.0 * STAGE_LATENCY_SECONDS => 1,
+            _ => self.choose_scan_task_count(
+                right_seconds.max(left_seconds),
+                right_seconds.min(left_seconds) + compute_seconds,
+            ),
+        })
+    }
+
+    fn scan_in_one_task(&mut self, plan: &Plan) -> Result<Relation> {
+        let mut fragment = self.distribute(plan, Demand::unordered(0.0))?.fragments.remove(0);
+        fragment.task_count = 1;
+        Ok(fragment.into())
+    }
+
+    fn broadcast_right_input(&mut self, join: &Join<'_>) -> Result<Relation> {
+        let left = self.distribute(join.node.get_left(), Demand::unordered(join.seconds_per_left_row))?;
+        let right = self.distribute(join.node.get_right(), create_exchange_demand(join.node.get_right()))?;
+        let right = self.broadcast(right, left.get_task_count())?;
+        left.map_fragments(|left| {
+            let plan = join.create_plan(&left.plan, &right, JoinMode::Complete);
+            Ok(join.extend_left(left, plan))
+        })
+    }
+
+    /// Every task of the right input looks up all left rows, and passes on only their matches.
+    fn reduce_right_input(&mut self, join: &Join<'_>) -> Result<Relation> {
+        let left = self.distribute(join.node.get_left(), create_exchange_demand(join.node.get_left()))?;
+        let right = self.distribute(join.node.get_right(), Demand::unordered(SECONDS_PER_RIGHT_ROW))?;
+        let left_plan = self.broadcast(left, right.get_task_count())?;
+        let match_count = join.left_row_count * join.specification.probes.len() as f64;
+        let row_fraction = (4.0 * match_count / join.right_row_count.max(1.0)).min(1.0);
+        let right = right.map_fragments(|mut right| {
+            let plan = join.create_plan(&left_plan, &right.plan, JoinMode::Reduce);
+            right.work_seconds += match_count * SECONDS_PER_PROBE * f64::from(right.task_count);
+            Ok(right.extend_in_place(Arc::new(plan), row_fraction, SECONDS_PER_RIGHT_ROW))
+        })?;
+        let rows = Unresolved { left: Fragment::new(left_plan, 1, join.left_row_count).into(), right };
+        let task_count = self.choose_resolver_count(join, &rows);
+        self.resolve_rows(join, rows, task_count)
+    }
+
+    fn join_in_scanned_cells(&mut self, join: &Join<'_>, scan: &CellScan, tree: Arc<CellTree>) -> Result<Relation> {
+        let (columns, shifts) = join.get_left_columns();
+        let left_router = RouteToCells { tree: Arc::clone(&tree), columns, shifts };
+        let right_router =
+            RouteToCells { tree: Arc::clone(&tree), columns: join.get_right_columns(), shifts: NO_SHIFT.to_vec() };
+        // The pieces of a split attempt divide the input that is streamed.
+        let (left_rows, right_rows) = match join.specification.is_left_larger {
+            true => (PieceRows::Divided, PieceRows::Whole),
+            false => (PieceRows::Whole, PieceRows::Divided),
+        };
+        let (left, left_scan) = self.place_in_cells(join.node.get_left(), &left_router, left_rows, 1)?;
+        let (right, right_scan) =
+            self.place_in_cells(join.node.get_right(), &right_router, right_rows, SAMPLING_STAGE_COUNT)?;
+        let is_splittable = if join.specification.is_left_larger { left_scan.is_some() } else { right_scan.is_some() };
+
+        let boundary_row_count =
+            (join.key_count * tree.count_cells_per_key()).min(join.right_row_count) + f64::from(tree.get_cell_count());
+        let (first_shift, last_shift) =
+            left_router.shifts.iter().map(|shift| shift.first).minmax().into_option().unwrap_or_default();
+        let deferred_share = scan.count_cells_in_span(&tree, last_shift.abs_diff(first_shift)).min(1.0);
+        let left = Fragment { is_splittable, ..left };
+        if self.should_separate_probes(join, deferred_share)? {
+            return self.join_separate_probes(join, [left, right], &left_router, boundary_row_count);
+        }
+        let mode = JoinMode::Cell { probe_filters: build_probe_filters(&left_router, &left.plan)? };
+        let mut relation = self.join_cells(join, [left, right], mode, boundary_row_count, deferred_share)?;
+
+        let outside_rows = left_scan.map(|scan| self.scan_rows_outside_cells(&scan)).transpose()?;
+        self.last_placement =
+            outside_rows.as_ref().filter(|rows| rows.is_none()).and_then(|_| join.describe_placement(&left_router));
+        if let Some(rows) = outside_rows.flatten() {
+            let plan = join.create_plan(&rows.plan, &join.create_empty_right(), JoinMode::Complete);
+            relation.fragments.push(join.extend_left(rows, plan));
+        }
+        Ok(relation)
+    }
+
+    fn join_in_sampled_cells(&mut self, join: &Join<'_>, rows: Unresolved, task_count: u32) -> Result<Relation> {
+        let specification = join.specification;
+        let create_ordering = |keys: &[Expression], time: &Expression| {
+            keys.iter().chain([time]).cloned().map(PhysicalSortExpr::new_default).collect()
+        };
+        let inputs = vec![
+            (rows.left, create_ordering(&specification.left_keys, &specification.probes[0].left_time)),
+            (rows.right, create_ordering(&specification.right_keys, &specification.right_time)),
+        ];
+        let cells = self
+            .partition_by_range(inputs, task_count, false)?
+            .try_into()
+            .expect("there is one fragment for each input");
+        let mode = JoinMode::Cell { probe_filters: Arc::default() };
+        self.join_cells(join, cells, mode, join.key_count + f64::from(task_count), 0.0)
+    }
+
+    /// Joins each cell, and then the rows that the cells defer.
+    fn join_cells(
+        &mut self,
+        join: &Join<'_>,
+        [left, right]: [Fragment; 2],
+        mode: JoinMode,
+        boundary_row_count: f64,
+        deferred_share: f64,
+    ) -> Result<Relation> {
+        let plan = join.create_plan(&left.plan, &right.plan, mode);
+        let mut cells = join.extend_left(left, plan);
+        cells.work_seconds += right.work_seconds + right.row_count * SECONDS_PER_RIGHT_ROW;
+        let shifted_row_count = join.left_row_count * deferred_share;
+        let deferred_count = (shifted_row_count + boundary_row_count / 4.0).min(join.left_row_count);
+        let candidate_count = shifted_row_count * join.specification.probes.len() as f64 + boundary_row_count;
+        let rows = self.create_side_outputs(&mut cells, deferred_count, candidate_count)?;
+        let task_count = self.choose_resolver_count(join, &rows);
+        let mut relation = self.resolve_rows(join, rows, task_count)?;
+        relation.fragments.insert(0, cells);
+        Ok(relation)
+    }
+
+    fn create_side_outputs(
+        &mut self,
+        cells: &mut Fragment,
+        deferred_count: f64,
+        candidate_count: f64,
+    ) -> Result<Unresolved> {
+        Ok(Unresolved {
+            left: self.create_side_output(cells, SideOutput::DeferredRows, deferred_count)?.into(),
+            right: self.create_side_output(cells, SideOutput::CandidateRows, candidate_count)?.into(),
+        })
+    }
+
+    fn create_side_output(&mut self, cells: &mut Fragment, output: SideOutput, row_count: f64) -> Result<Fragment> {
+        let plan = Arc::new(AsofSideOutputExec::try_new(Arc::clone(&cells.plan), output)?);
+        Ok(self.stages.create_side_output(cells, plan, row_count))
+    }
+
+    fn choose_resolver_count(&self, join: &Join<'_>, rows: &Unresolved) -> u32 {
+        let byte_count = rows.left.get_byte_count() + rows.right.get_byte_count();
+        let seconds =
+            rows.left.get_row_count() * join.seconds_per_left_row + rows.right.get_row_count() * SECONDS_PER_CANDIDATE;
+        let task_count = self.width_policy.choose_consumer_count(byte_count, seconds);
+        task_count.min(join.key_count as u32).max(1)
+    }
+
+    /// Joins `rows` in `task_count` partitions by key, or more if the join has a history.
+    fn resolve_rows(&mut self, join: &Join<'_>, rows: Unresolved, task_count: u32) -> Result<Relation> {
+        if let Some(history) = join.node.get_history() {
+            return self.resolve_with_history(join, rows, task_count, history);
+        }
+        let inputs = self.partition_by_keys(join, rows, task_count)?;
+        Ok(self.join_partitions(join, inputs, JoinMode::Complete, None)?.into())
+    }
+
+    fn partition_by_keys(&mut self, join: &Join<'_>, rows: Unresolved, task_count: u32) -> Result<[Fragment; 2]> {
+        let task_count = if join.specification.left_keys.is_empty() { 1 } else { task_count };
+        Ok([
+            self.partition_by_hash(rows.left, &join.specification.left_keys, task_count, KEEP_ROWS)?,
+            self.partition_by_hash(rows.right, &join.specification.right_keys, task_count, KEEP_ROWS)?,
+        ])
+    }
+
+    /// Joins task `i` of `left` to task `i` of `right`.
+    fn join_partitions(
+        &mut self,
+        join: &Join<'_>,
+        [mut left, mut right]: [Fragment; 2],
+        mode: JoinMode,
+        history: Option<Plan>,
+    ) -> Result<Fragment> {
+        // The side output of a single cell cannot be read by the same stage that produces it.
+        for input in [&mut left, &mut right].into_iter().filter(|input| input.stage_index.is_some()) {
+            *input = self.merge_fragments(input.clone().into())?;
+        }
+        let plan = join.create_plan(&left.plan, &right.plan, mode).with_history(history);
+        let mut fragment = join.extend_left(left, plan);
+        fragment.work_seconds += right.work_seconds + right.row_count * SECONDS_PER_RIGHT_ROW;
+        Ok(Fragment { is_splittable: false, ..fragment })
+    }
+}
+
+/// Returns the `probe_filters` of [`JoinMode::Cell`].
+fn build_probe_filters(router: &RouteToCells, left: &Plan) -> Result<Arc<[Vec<Expression>]>> {
+    if router.shifts.len() == 1 {
+        return Ok(Arc::default());
+    }
+    let mut task_filters = vec![Vec::new(); router.tree.get_cell_count() as usize];
+    for shift in &router.shifts {
+        for (filters, filter) in
+            task_filters.iter_mut().zip(router.tree.build_predicates(&router.columns, &[*shift], &left.schema())?)
+        {
+            filters.push(match filters.is_empty() {
+                true => Arc::new(BinaryExpr::new(filter, Operator::Or, router.columns.build_null_predicate())),
+                false => filter,
+            });
+        }
+    }
+    Ok(task_filters.into())
+}

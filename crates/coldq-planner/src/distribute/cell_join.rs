@@ -1,0 +1,191 @@
+//! Runs a join in cells if every match has times within a fixed distance: a band join, or an equi-join on a time.
+//!
+//! One side owns the cells: each of its rows is in exactly one. A row of the other side is copied to every cell that can
+//! have a match for it. So each pair is found once, and the owner's rows meet all their matches in one task.
+
+use std::sync::Arc;
+
+use coldq_fragment::{Expression, Plan};
+use coldq_operators::band::BandJoin;
+use coldq_operators::cells::{CellColumns, RouteToCells, ShiftRange};
+use datafusion::common::NullEquality;
+use datafusion::error::Result;
+use datafusion::physical_plan::empty::EmptyExec;
+use datafusion::physical_plan::joins::HashJoinExec;
+
+use crate::cost::{JOIN_BUILD_SECONDS_PER_ROW, MAX_TASK_INPUT_BYTES, estimate_row_bytes};
+use crate::distribute::Distributor;
+use crate::distribute::cells::{CellScan, PieceRows, SAMPLING_STAGE_COUNT, build_cell_tree, choose_cell_key};
+use crate::distribute::join::Join;
+use crate::distribute::relation::{Fragment, Relation};
+use crate::distribute::scan::estimate_scan_seconds;
+use crate::distribute::self_join::SelfJoin;
+use crate::row_pipeline::ScanSource;
+use crate::time_bounds::split_shift;
+
+/// A smaller input is cheap to broadcast, unless the other input is hardly larger.
+const MIN_CELL_JOIN_BYTES: f64 = 2e6;
+/// Cells cannot divide the rows of one time, so an equality needs many distinct times for each cell.
+pub(crate) const MIN_TIMES_PER_CELL: f64 = 100.0;
+/// A band that reaches more cells than this copies more rows than hash partitioning moves.
+const MAX_CELLS_PER_BAND: f64 = 4.0;
+
+/// `times[1] - times[0]` is in `distance` for every matching pair.
+struct TimeCondition {
+    times: [Expression; 2],
+    distance: ShiftRange,
+}
+
+/// Returns the condition of a band whose bounds are fixed shifts of one expression on each side.
+fn find_band_condition(band: &BandJoin, children: &[&Plan]) -> Option<TimeCondition> {
+    let [left, right] = [0, 1].map(|side| {
+        let [(lower, lower_shift), (upper, upper_shift)] =
+            [&band.sides[side].lower_bound, &band.sides[side].upper_bound]
+                .map(|bound| split_shift(bound, &children[side].schema()));
+        (*lower == *upper).then_some((lower, lower_shift, upper_shift + band.sides[side].upper_offset))
+    });
+    let (left, right) = (left?, right?);
+    let distance = ShiftRange { first: left.1 - right.2, last: left.2 - right.1 };
+    (distance.first <= distance.last).then_some(TimeCondition { times: [left.0, right.0], distance })
+}
+
+/// Returns the side whose intervals the band join should hold in memory. Intervals of varying width slow its searches.
+pub(crate) fn choose_band_build_side(band: &BandJoin, children: &[Plan], preferred_side: usize) -> usize {
+    let has_fixed_width = |side: usize| {
+        let get_base = |bound| split_shift(bound, &children[side].schema()).0;
+        *get_base(&band.sides[side].lower_bound) == *get_base(&band.sides[side].upper_bound)
+    };
+    if has_fixed_width(preferred_side) || !has_fixed_width(1 - preferred_side) {
+        preferred_side
+    } else {
+        1 - preferred_side
+    }
+}
+
+impl Distributor {
+    /// Returns `None` unless the larger input is a table that can be read in cells, and the smaller is too large to
+    /// broadcast. `match_seconds` is the time to find and consume all matches.
+    pub fn join_in_cells(
+        &mut self,
+        join: &Join<'_>,
+        small_side: usize,
+        match_seconds: f64,
+    ) -> Result<Option<Relation>> {
+        let (children, large_side) = (join.node.children(), 1 - small_side);
+        let Some(source) = ScanSource::detect(children[large_side])? else { return Ok(None) };
+        let row_counts =
+            [self.estimator.estimate_row_count(children[0])?, self.estimator.estimate_row_count(children[1])?];
+        let [small_bytes, large_bytes] =
+            [small_side, large_side].map(|side| row_counts[side] * estimate_row_bytes(&children[side].schema()));
+        // A selective filter can make the input with the costlier scan the smaller one.
+        let small_scan_seconds =
+            ScanSource::detect(children[small_side])?.map(|small| estimate_scan_seconds(&small.scan));
+        let task_count = self.choose_scan_task_count(
+            estimate_scan_seconds(&source.scan).max(small_scan_seconds.unwrap_or(0.0)),
+            match_seconds + row_counts[small_side] * JOIN_BUILD_SECONDS_PER_ROW,
+        );
+        let is_broadcast_within = |byte_limit: f64| join.can_broadcast(small_side) && small_bytes <= byte_limit;
+        let is_broadcast_cheap = is_broadcast_within(MIN_CELL_JOIN_BYTES.min(large_bytes / 20.0));
+        // Routing the small side sends it once where broadcasting sends it to every task, but it costs an exchange.
+        let may_route = !is_broadcast_within((large_bytes / f64::from(task_count)).min(MAX_TASK_INPUT_BYTES / 3.0));
+        let has_null_matches = join
+            .node
+            .downcast_ref::<HashJoinExec>()
+            .is_some_and(|join| join.null_equality() == NullEquality::NullEqualsNull);
+        if task_count == 1 || is_broadcast_cheap || has_null_matches {
+            return Ok(None);
+        }
+
+        let mut conditions = Vec::from_iter(join.band.as_ref().and_then(|band| find_band_condition(band, &children)));
+        for (left, right) in join.keys[0].iter().zip(&join.keys[1]) {
+            let times = [Arc::clone(left), Arc::clone(right)];
+            if self.estimator.estimate_distinct_count(&times[large_side..=large_side], children[large_side])?
+                >= MIN_TIMES_PER_CELL * f64::from(task_count)
+            {
+                conditions.push(TimeCondition { times, distance: ShiftRange::NONE });
+            }
+        }
+        for condition in conditions {
+            let owner = [large_side, small_side].into_iter().find(|&side| join.can_broadcast(1 - side));
+            let Some(owner) = owner.or((condition.distance == ShiftRange::NONE).then_some(large_side)) else {
+                continue;
+            };
+            let other_keys: Vec<usize> = (0..join.keys[0].len())
+                .filter(|&index| *join.keys[large_side][index] != *condition.times[large_side])
+                .collect();
+            let key_candidates: Vec<Expression> =
+                other_keys.iter().map(|&index| Arc::clone(&join.keys[large_side][index])).collect();
+            let key_index = choose_cell_key(&source, &key_candidates).map(|index| other_keys[index]);
+            let get_columns = |side: usize| CellColumns {
+                key: key_index.map(|index| Arc::clone(&join.keys[side][index])),
+                time: Arc::clone(&condition.times[side]),
+            };
+            let Some(scan) = CellScan::detect_computed_time(children[large_side], &get_columns(large_side))? else {
+                continue;
+            };
+
+            let ShiftRange { first, last } = condition.distance;
+            let copy_shifts = if owner == 1 { condition.distance } else { ShiftRange { first: -last, last: -first } };
+            let tree = Arc::new(build_cell_tree(&[&scan.extents], task_count)?);
+            let routers = [0, 1].map(|side| RouteToCells {
+                tree: Arc::clone(&tree),
+                columns: get_columns(side),
+                shifts: vec![if side == owner { ShiftRange::NONE } else { copy_shifts }],
+            });
+            let is_band_narrow =
+                join.keys[0].is_empty() || scan.count_cells_in_span(&tree, last.abs_diff(first)) <= MAX_CELLS_PER_BAND;
+            let is_readable = |scan: &CellScan, side: usize| -> Result<bool> {
+                let stage_count = if join.band.is_some() && side == large_side { SAMPLING_STAGE_COUNT } else { 1 };
+                Ok(scan.is_clustered(&tree)? && scan.is_cheaper_in_place(&tree, &routers[side].shifts, stage_count)?)
+            };
+            let small_scan = CellScan::detect_computed_time(children[small_side], &routers[small_side].columns)?;
+            let is_small_side_placed =
+                may_route || small_scan.map_or(Ok(false), |scan| is_readable(&scan, small_side))?;
+            if is_band_narrow && is_small_side_placed && is_readable(&scan, large_side)? {
+                return self.run_join_in_cells(join, &routers, small_side, match_seconds).map(Some);
+            }
+        }
+        Ok(None)
+    }
+
+    fn run_join_in_cells(
+        &mut self,
+        join: &Join<'_>,
+        routers: &[RouteToCells; 2],
+        build_side: usize,
+        match_seconds: f64,
+    ) -> Result<Relation> {
+        let is_inner_equi_join = join.band.is_none() && join.can_broadcast(0) && join.can_broadcast(1);
+        if is_inner_equi_join && let Some(self_join) = SelfJoin::detect(join)? {
+            let inputs = self.place_self_join_in_cells(&self_join, &routers[0])?;
+            return self.join_partitioned_inputs(join, inputs, 0, build_side);
+        }
+        let children = join.node.children();
+        let (mut plans, mut fragments, mut work_seconds) = (Vec::new(), Vec::new(), match_seconds);
+        let mut is_splittable = join.can_broadcast(build_side);
+        for side in 0..2 {
+            // A piece of the probe side needs the whole build side.
+            let piece_rows = if side == build_side { PieceRows::Whole } else { PieceRows::Divided };
+            let stage_count = if side == build_side { 1 } else { SAMPLING_STAGE_COUNT };
+            let scan = CellScan::detect_computed_time(children[side], &routers[side].columns)?;
+            let (rows, scan) =
+                self.place_scan_in_cells(children[side], scan, &routers[side], piece_rows, stage_count)?;
+            work_seconds += rows.work_seconds;
+            plans.push(rows.plan);
+            is_splittable &= side == build_side || scan.is_some();
+            let preserved_scan = scan.filter(|_| !join.can_broadcast(side));
+            if let Some(rows) = preserved_scan.map(|scan| self.scan_rows_outside_cells(&scan)).transpose()?.flatten() {
+                let mut inputs: Vec<Plan> = vec![Arc::new(EmptyExec::new(children[1 - side].schema()))];
+                inputs.insert(side, Arc::clone(&rows.plan));
+                fragments.push(rows.extend(join.create_plan(inputs, 1 - side)?, 1.0, 0.0, &[]));
+            }
+        }
+        let cells = Fragment::new(
+            join.create_plan(plans, build_side)?,
+            routers[0].tree.get_cell_count(),
+            self.estimator.estimate_row_count(join.node)?,
+        );
+        fragments.insert(0, Fragment { work_seconds, is_splittable, ..cells });
+        Ok(Relation { fragments })
+    }
+}

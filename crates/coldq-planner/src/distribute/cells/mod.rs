@@ -1,0 +1,303 @@
+//! Brings the rows of a plan into the tasks of their cells: by scanning each cell in place, or through an exchange.
+
+mod builder;
+mod interpolation;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use coldq_fragment::{Expression, Operator, Plan};
+use coldq_operators::cells::{CellColumns, CellTree, Extents, RouteToCells, ShiftRange};
+use coldq_scan::{TableScanExec, TaskAssignment};
+use datafusion::arrow::array::{Array, AsArray};
+use datafusion::arrow::compute::cast;
+use datafusion::arrow::datatypes::{DataType, Int64Type, SchemaRef};
+use datafusion::error::Result;
+use datafusion::physical_plan::ExecutionPlan;
+
+use itertools::Itertools;
+
+pub(crate) use self::builder::build_cell_tree;
+use crate::columns::get_column_index;
+use crate::cost::{EXPRESSION_SECONDS_PER_ROW, STAGE_LATENCY_SECONDS, estimate_row_bytes, estimate_transfer_seconds};
+use crate::distribute::relation::{Fragment, Relation};
+use crate::distribute::scan::{estimate_scan_seconds, find_clustering};
+use crate::distribute::{Demand, Distributor};
+use crate::row_pipeline::{ScanSource, project_columns, substitute_columns};
+use crate::time_bounds::{get_integer_literal, list_computed_bounds, shift_bounds, split_shift};
+
+/// What opening a split costs beyond its selected rows if its page index narrows them: the pages at both ends.
+const PAGE_OVERHEAD_ROW_COUNT: f64 = 50_000.0;
+/// Rows that several tasks read load the network of all tasks, which the estimate of one scan leaves out.
+const WASTED_TIME_WEIGHT: f64 = 3.0;
+/// The stages that sampled cells take beyond scanned cells.
+pub(crate) const SAMPLING_STAGE_COUNT: u32 = 3;
+/// What each further stage of cells adds to the work: samples, boundary rows and uneven sizes.
+const WORK_SHARE_PER_STAGE: f64 = 0.2;
+/// The share of the rows that the most frequent key is assumed to have, if keys repeat often.
+pub(crate) const HOT_KEY_SHARE: f64 = 0.1;
+const ROUTING_SECONDS_PER_ROW: f64 = 10.0 * EXPRESSION_SECONDS_PER_ROW;
+
+/// Returns the index of the one of `keys` by which cells of `source` should be cut: a column, if possible the one by
+/// which the files are sorted. Floats are left out, because their equality differs from their order.
+pub(crate) fn choose_cell_key(source: &ScanSource, keys: &[Expression]) -> Option<usize> {
+    let (schema, sort_hint) = (source.scan.schema(), source.scan.get_sort_hint());
+    let rank_key = |(key_index, key): (usize, &Expression)| {
+        let field = schema.field(get_column_index(&substitute_columns(key, &source.columns).ok()?)?);
+        let data_type = field.data_type();
+        let is_ordered = !data_type.is_floating()
+            && !data_type.is_nested()
+            && !matches!(data_type, DataType::Interval(_) | DataType::Null);
+        is_ordered.then(|| (sort_hint.iter().position(|name| name == field.name()).unwrap_or(usize::MAX), key_index))
+    };
+    keys.iter().enumerate().filter_map(rank_key).min().map(|(_, key_index)| key_index)
+}
+
+/// If the splits are whole files, workers prune their row groups, which serves the same purpose.
+fn may_have_page_bounds(scan: &TableScanExec, column_index: usize) -> bool {
+    let are_files = scan.get_bounds(column_index).is_some_and(|bounds| bounds.chunks.null_count() > 0);
+    are_files || scan.get_splits().iter().all(|split| scan.has_page_bounds(split, column_index))
+}
+
+/// Whether two timestamps span nearly the same period in every split, as the times of sending and of receiving do. If the
+/// files are sorted by one, the pages of the other are then probably narrow too.
+fn have_similar_bounds(scan: &TableScanExec, column_index: usize, other_index: usize) -> bool {
+    let list_bounds = |index: usize| {
+        let bounds =
+            scan.get_bounds(index).filter(|bounds| matches!(bounds.minimums.data_type(), DataType::Timestamp(..)))?;
+        let [minimums, maximums] = [&bounds.minimums, &bounds.maximums].map(|ends| cast(ends, &DataType::Int64).ok());
+        let (minimums, maximums) = (minimums?, maximums?);
+        let pairs = std::iter::zip(minimums.as_primitive::<Int64Type>(), maximums.as_primitive::<Int64Type>());
+        pairs.map(|(minimum, maximum)| minimum.zip(maximum)).collect::<Option<Vec<_>>>()
+    };
+    list_bounds(column_index).zip(list_bounds(other_index)).is_some_and(|(bounds, other_bounds)| {
+        std::iter::zip(bounds, other_bounds)
+            .all(|(own, other)| own.0.abs_diff(other.0).max(own.1.abs_diff(other.1)) <= other.1.abs_diff(other.0) / 20)
+    })
+}
+
+/// A scan whose statistics describe the key and the time of its rows.
+#[derive(Debug, Clone)]
+pub(crate) struct CellScan {
+    pub source: ScanSource,
+    schema: SchemaRef,
+    /// Expressions on the scan. A row's time is that value plus `shift`.
+    pub scan_columns: CellColumns,
+    pub shift: i64,
+    /// One entry for each split, with `shift` applied.
+    pub extents: Extents,
+    has_page_pruning: bool,
+}
+
+impl CellScan {
+    /// Returns `None` unless `plan` reads one table, the key is a column of it, and the time is a shifted column
+    /// or a constant.
+    pub fn detect(plan: &Plan, columns: &CellColumns) -> Result<Option<Self>> {
+        let scan = Self::detect_computed_time(plan, columns)?;
+        let is_constant = get_integer_literal(&columns.time, &DataType::Int64).is_some();
+        Ok(scan.filter(|scan| is_constant || get_column_index(&scan.scan_columns.time).is_some()))
+    }
+
+    /// Like [`Self::detect`], but the time may also be a function that keeps the order of a column, such as a bucket.
+    pub fn detect_computed_time(plan: &Plan, columns: &CellColumns) -> Result<Option<Self>> {
+        let Some(source) = ScanSource::detect(plan)? else { return Ok(None) };
+        let scan = &source.scan;
+        let key = columns.key.as_ref().map(|key| substitute_columns(key, &source.columns)).transpose()?;
+        let (time, shift) = split_shift(&substitute_columns(&columns.time, &source.columns)?, &scan.schema());
+        let (time_index, time_bounds) = match get_integer_literal(&columns.time, &DataType::Int64) {
+            Some(constant) => (None, vec![(constant, constant); scan.get_splits().len()]),
+            None => match list_computed_bounds(scan, &time)? {
+                Some((time_index, time_bounds)) => (Some(time_index), time_bounds),
+                None => return Ok(None),
+            },
+        };
+        let key_index = key.as_ref().and_then(get_column_index);
+        if key.is_some() && key_index.is_none() {
+            return Ok(None);
+        }
+        let key_bounds = key_index.and_then(|index| scan.get_bounds(index));
+        let is_sort_column =
+            |index: usize| scan.get_sort_hint().first() == Some(&scan.schema().field(index).name().as_str());
+        let extents = Extents {
+            is_sorted_by_key: key_index.is_some_and(is_sort_column),
+            key_bounds: key_bounds.map(|bounds| (Arc::clone(&bounds.minimums), Arc::clone(&bounds.maximums))),
+            time_bounds: time_bounds.into_iter().map(|bounds| shift_bounds(bounds, shift)).collect(),
+            row_counts: scan.get_splits().iter().map(|split| split.row_count as f64).collect(),
+        };
+        let has_page_pruning = key_index.into_iter().chain(time_index).any(|index| {
+            let is_ordered = is_sort_column(index)
+                || (0..scan.schema().fields().len())
+                    .any(|other_index| is_sort_column(other_index) && have_similar_bounds(scan, index, other_index));
+            is_ordered && may_have_page_bounds(scan, index)
+        });
+        let scan_columns = CellColumns { key, time };
+        Ok(Some(Self { source, schema: plan.schema(), scan_columns, shift, extents, has_page_pruning }))
+    }
+
+    pub fn get_row_count(&self) -> f64 {
+        self.source.scan.get_row_count() as f64
+    }
+
+    /// Returns true if the cells read their rows sooner in place than through an exchange of `stage_count` stages.
+    pub fn is_cheaper_in_place(&self, tree: &CellTree, shifts: &[ShiftRange], stage_count: u32) -> Result<bool> {
+        let count_wasted_rows = |&index: &usize| match self.has_page_pruning {
+            true => self.extents.row_counts[index].min(PAGE_OVERHEAD_ROW_COUNT),
+            false => self.extents.row_counts[index],
+        };
+        let cells = tree.assign_extents(&self.extents, shifts)?;
+        let opened_row_count =
+            cells.iter().map(|indices| indices.iter().map(count_wasted_rows).sum()).fold(0.0, f64::max);
+        let cell_row_count = self.get_row_count() / f64::from(tree.get_cell_count());
+        let wasted_row_count = opened_row_count - if self.has_page_pruning { 0.0 } else { cell_row_count };
+        let wasted_seconds =
+            estimate_scan_seconds(&self.source.scan) * wasted_row_count / self.get_row_count().max(1.0);
+        let transfer_seconds = estimate_transfer_seconds(cell_row_count * estimate_row_bytes(&self.schema));
+        Ok(WASTED_TIME_WEIGHT * wasted_seconds <= transfer_seconds + f64::from(stage_count) * STAGE_LATENCY_SECONDS)
+    }
+
+    /// Returns false if most cells would open most splits, because the files are in no useful order.
+    pub fn is_clustered(&self, tree: &CellTree) -> Result<bool> {
+        let opened_count: usize = tree.assign_extents(&self.extents, &[ShiftRange::NONE])?.iter().map(Vec::len).sum();
+        Ok(3 * opened_count <= 2 * self.extents.row_counts.len() * tree.get_cell_count() as usize
+            || self.has_page_pruning)
+    }
+
+    /// Returns the mean number of cell boundaries in a period of `duration` that has rows of one key.
+    pub fn count_cells_in_span(&self, tree: &CellTree, duration: u64) -> f64 {
+        let periods = self.extents.time_bounds.iter().copied().sorted_unstable();
+        let periods =
+            periods.coalesce(
+                |left, right| if right.0 <= left.1 { Ok((left.0, left.1.max(right.1))) } else { Err((left, right)) },
+            );
+        let durations: Vec<f64> = periods.map(|(first, last)| last.abs_diff(first) as f64 + 1.0).collect();
+        let inner_boundary_count = (tree.count_cells_per_key() - durations.len() as f64).max(0.0);
+        duration as f64 * inner_boundary_count / durations.iter().sum::<f64>().max(1.0)
+    }
+
+    /// Returns the rows with a null key or time, unless statistics prove that there are none.
+    pub fn select_rows_outside_cells(&self) -> Result<Option<TableScanExec>> {
+        let scan = self.source.scan.with_filter(&self.scan_columns.build_null_predicate())?;
+        Ok((!scan.get_splits().is_empty()).then_some(scan))
+    }
+
+    fn project_scan(&self, scan: TableScanExec) -> Result<Plan> {
+        project_columns(Arc::new(scan), &self.source.columns, &self.schema)
+    }
+}
+
+/// Says that the first fragment of a node's relation has task `i` in cell `i`, and that no row has a null key or time.
+#[derive(Debug, Clone)]
+pub(crate) struct CellPlacement {
+    pub tree: Arc<CellTree>,
+    /// Output columns of the node. A row's time is that column plus `shift`.
+    pub key_column: Option<usize>,
+    pub time_column: usize,
+    pub shift: i64,
+}
+
+/// Whether the pieces of a split attempt divide a cell's scanned rows.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum PieceRows {
+    Divided,
+    Whole,
+}
+
+impl Distributor {
+    /// Returns a fragment whose task `i` scans the rows that have a shifted time in cell `i`, and perhaps more if
+    /// `shifts` has a range. It leaves out the rows with a null key or time.
+    pub fn scan_cells(
+        &mut self,
+        input: &CellScan,
+        tree: &CellTree,
+        shifts: &[ShiftRange],
+        piece_rows: PieceRows,
+    ) -> Result<Fragment> {
+        let scan = &input.source.scan;
+        let add_shift =
+            |range: &ShiftRange| ShiftRange { first: range.first + input.shift, last: range.last + input.shift };
+        let scan_shifts: Vec<ShiftRange> = shifts.iter().map(add_shift).collect();
+        let filters = tree.build_predicates(&input.scan_columns, &scan_shifts, &scan.schema())?;
+        let create_assignment = |(split_indices, filter): (Vec<usize>, Expression)| TaskAssignment {
+            splits: split_indices.into_iter().map(|index| scan.get_splits()[index].clone()).collect(),
+            filter: Some(filter),
+        };
+        let assignments = tree.assign_extents(&input.extents, shifts)?.into_iter().zip(filters).map(create_assignment);
+        let mut cell_scan = scan.with_task_assignments(assignments.collect());
+        if piece_rows == PieceRows::Whole {
+            cell_scan = cell_scan.with_undivided_pieces();
+        }
+        let row_count = self.estimator.estimate_row_count(&(Arc::new(scan.clone()) as Plan))?;
+        let fragment = Fragment::new(input.project_scan(cell_scan)?, tree.get_cell_count(), row_count);
+        let source_columns: Vec<_> = input.source.columns.iter().map(get_column_index).collect();
+        let clustering = find_clustering(scan).and_then(|clustering| clustering.map_column(&source_columns));
+        Ok(Fragment { work_seconds: estimate_scan_seconds(scan), clustering, ..fragment })
+    }
+
+    /// Returns the rows that [`Self::scan_cells`] leaves out, unless statistics prove that there are none.
+    pub fn scan_rows_outside_cells(&mut self, input: &CellScan) -> Result<Option<Fragment>> {
+        let Some(scan) = input.select_rows_outside_cells()? else { return Ok(None) };
+        Ok(self.distribute(&input.project_scan(scan)?, Demand::unordered(0.0))?.fragments.pop())
+    }
+
+    /// Sends each row of `plan` to the cells of its shifted times. A row with a null key or time goes to one cell.
+    fn route_to_cells(&mut self, plan: &Plan, router: &RouteToCells) -> Result<Fragment> {
+        let seconds_per_row = ROUTING_SECONDS_PER_ROW + estimate_transfer_seconds(estimate_row_bytes(&plan.schema()));
+        let relation = self.distribute(plan, Demand::unordered(seconds_per_row))?;
+        self.route_relation(relation, router)
+    }
+
+    pub fn route_relation(&mut self, relation: Relation, router: &RouteToCells) -> Result<Fragment> {
+        let labelled_relation = relation.map_fragments(|fragment| {
+            let plan = router.clone().into_plan(vec![Arc::clone(&fragment.plan)])?;
+            Ok(fragment.extend_in_place(plan, 1.0, ROUTING_SECONDS_PER_ROW))
+        })?;
+        self.partition_by_last_column(labelled_relation, router.tree.get_cell_count())
+    }
+
+    /// Returns true if cells that take `stage_count` more stages finish `seconds` of work sooner than hash partitions.
+    pub fn are_cells_cheaper(
+        &self,
+        seconds: f64,
+        row_count: f64,
+        key_count: f64,
+        task_count: u32,
+        stage_count: u32,
+    ) -> bool {
+        let key_share =
+            if 100.0 * key_count <= row_count { HOT_KEY_SHARE.max(1.0 / key_count) } else { 1.0 / key_count };
+        let largest_share = key_share + (1.0 - key_share) / f64::from(task_count);
+        let stage_seconds = f64::from(stage_count) * self.width_policy.get_stage_latency_seconds();
+        let cell_seconds = (1.0 + WORK_SHARE_PER_STAGE * f64::from(stage_count)) * seconds / f64::from(task_count);
+        task_count > 1 && seconds * largest_share > cell_seconds + stage_seconds
+    }
+
+    /// Puts the rows of `plan` into their cells: in place, unless an exchange of `stage_count` stages is cheaper.
+    /// Returns the scan too if it is read in place, and so lacks the rows with a null key or time.
+    pub fn place_in_cells(
+        &mut self,
+        plan: &Plan,
+        router: &RouteToCells,
+        piece_rows: PieceRows,
+        stage_count: u32,
+    ) -> Result<(Fragment, Option<CellScan>)> {
+        self.place_scan_in_cells(plan, CellScan::detect(plan, &router.columns)?, router, piece_rows, stage_count)
+    }
+
+    /// Like [`Self::place_in_cells`], for a `plan` that reads `scan`.
+    pub fn place_scan_in_cells(
+        &mut self,
+        plan: &Plan,
+        scan: Option<CellScan>,
+        router: &RouteToCells,
+        piece_rows: PieceRows,
+        stage_count: u32,
+    ) -> Result<(Fragment, Option<CellScan>)> {
+        match scan {
+            Some(scan) if scan.is_cheaper_in_place(&router.tree, &router.shifts, stage_count)? => {
+                Ok((self.scan_cells(&scan, &router.tree, &router.shifts, piece_rows)?, Some(scan)))
+            }
+            _ => Ok((self.route_to_cells(plan, router)?, None)),
+        }
+    }
+}

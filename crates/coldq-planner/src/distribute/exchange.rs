@@ -1,0 +1,230 @@
+//! Moves the rows of a relation between tasks: by hash, by range, to one task, or to every task.
+
+use std::sync::Arc;
+
+use coldq_fragment::{
+    AssignRanges, ExchangeInput, ExchangeSource, Expression, Operator, Partitioner, Plan, ReadSamples, Routing,
+    SampleKeys, SelectBoundaries,
+};
+use coldq_protocol::StageInput;
+use datafusion::error::Result;
+use datafusion::physical_expr::PhysicalSortExpr;
+use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::union::UnionExec;
+
+use crate::columns::{create_column, get_column_indices};
+use crate::cost::{EXPRESSION_SECONDS_PER_ROW, estimate_transfer_seconds};
+use crate::distribute::Distributor;
+use crate::distribute::exchange_levels::choose_levels;
+use crate::distribute::join_inputs::scan_keys;
+use crate::distribute::relation::{Fragment, Relation};
+use crate::distribute::scan::summarize_scans;
+use crate::row_pipeline::{ScanSource, list_columns};
+
+/// Shrinks the rows of an intermediate level without changing their schema or the final result.
+pub(crate) type Combiner<'a> = &'a dyn Fn(Fragment) -> Result<Fragment>;
+
+/// The combiner that changes nothing.
+pub(crate) const KEEP_ROWS: Combiner<'static> = &Ok;
+
+/// Above this many slice reads, a broadcast is first gathered into one object.
+const MAX_DIRECT_BROADCAST_READS: u32 = 4096;
+/// The size of a range then deviates from the mean by about 10%.
+const SAMPLES_PER_RANGE: u32 = 100;
+
+impl Distributor {
+    /// Sends each row of `relation` to the one of `task_count` tasks that `partitioner` selects.
+    pub fn exchange(
+        &mut self,
+        relation: Relation,
+        partitioner: &Partitioner,
+        task_count: u32,
+        combiner: Combiner<'_>,
+    ) -> Result<Fragment> {
+        let mut sources = Vec::new();
+        let (mut row_count, mut byte_count) = (0.0, 0.0);
+        let schema = relation.get_schema();
+        for mut fragment in relation.fragments {
+            let is_one_to_one = fragment.task_count == 1 && task_count == 1;
+            let level_count = if is_one_to_one { Some(1) } else { self.exchange_level_count };
+            let levels = choose_levels(fragment.task_count, task_count, fragment.byte_count, level_count);
+            self.max_level_count = self.max_level_count.max(levels.len() as u32);
+            for (level_index, level) in levels.iter().enumerate() {
+                let routing = Routing {
+                    partitioner: partitioner.clone(),
+                    partition_count: task_count,
+                    partitions_per_slice: level.partitions_per_slice,
+                    slice_count: level.slice_count,
+                };
+                let output = self.stages.add_output(fragment, routing);
+                let source = ExchangeSource::from(output.create_input(level.group_size, level.source_count));
+                fragment = output.fragment;
+                if level_index + 1 == levels.len() {
+                    sources.push(source);
+                } else {
+                    let input = ExchangeInput::new(vec![source], fragment.plan.schema());
+                    fragment =
+                        combiner(create_reader(input, level.reader_count, fragment.row_count, fragment.byte_count)?)?;
+                }
+            }
+            row_count += fragment.row_count;
+            byte_count += fragment.byte_count;
+        }
+        create_reader(ExchangeInput::new(sources, schema), task_count, row_count, byte_count)
+    }
+
+    /// Puts rows with equal `keys`, which must not be volatile, into the same one of `task_count` tasks.
+    pub fn partition_by_hash(
+        &mut self,
+        relation: Relation,
+        keys: &[Expression],
+        task_count: u32,
+        combiner: Combiner<'_>,
+    ) -> Result<Fragment> {
+        if task_count == 1 {
+            return self.gather(relation, combiner);
+        }
+        let fragment = self.exchange(relation, &Partitioner::Hash(keys.to_vec()), task_count, combiner)?;
+        let key_columns = get_column_indices(keys);
+        let hash_columns = if key_columns.len() == keys.len() { key_columns } else { Vec::new() };
+        Ok(Fragment { hash_columns: hash_columns.into_iter().map(|index| vec![index]).collect(), ..fragment })
+    }
+
+    /// Puts all rows into one task.
+    pub fn gather(&mut self, mut relation: Relation, combiner: Combiner<'_>) -> Result<Fragment> {
+        if relation.is_single_task() {
+            return Ok(Fragment { is_splittable: false, ..relation.fragments.remove(0) });
+        }
+        // A task that waits for an exchange anyway, such as the late matches of an ASOF join, receives the other rows.
+        let can_receive =
+            |fragment: &Fragment| fragment.task_count == 1 && fragment.stage_index.is_none() && !fragment.is_splittable;
+        let receiver = relation.fragments.iter().position(can_receive).map(|index| relation.fragments.remove(index));
+        let received = self.exchange(relation, &Partitioner::Hash(Vec::new()), 1, combiner)?;
+        let Some(receiver) = receiver else { return Ok(received) };
+        let union = UnionExec::try_new(vec![receiver.plan, Arc::clone(&received.plan)])?;
+        Ok(Fragment {
+            plan: Arc::new(CoalescePartitionsExec::new(union)),
+            row_count: receiver.row_count + received.row_count,
+            byte_count: receiver.byte_count + received.byte_count,
+            work_seconds: receiver.work_seconds + received.work_seconds,
+            ..received
+        })
+    }
+
+    /// Returns a plan that emits all rows of `relation`, the same ones in each of `reader_count` tasks.
+    pub fn broadcast(&mut self, mut relation: Relation, reader_count: u32) -> Result<Plan> {
+        if relation.get_task_count() * reader_count.max(32) > MAX_DIRECT_BROADCAST_READS {
+            relation = self.gather(relation, KEEP_ROWS)?.into();
+        }
+        let schema = relation.get_schema();
+        let create_source = |fragment: Fragment| {
+            let producer_count = fragment.task_count;
+            self.stages.add_output(fragment, Routing::SINGLE_SLICE).create_input(producer_count, 1).into()
+        };
+        ExchangeInput::new(relation.fragments.into_iter().map(create_source).collect(), schema).into_plan(Vec::new())
+    }
+
+    /// Turns `relation` into one fragment that has no stage yet. Task `i` gets the rows of each fragment's task `i`.
+    pub fn merge_fragments(&mut self, relation: Relation) -> Result<Fragment> {
+        let task_count = relation.fragments.iter().map(|fragment| fragment.task_count).max().unwrap_or(1);
+        let (schema, row_count, byte_count) =
+            (relation.get_schema(), relation.get_row_count(), relation.get_byte_count());
+        let create_source = |fragment: Fragment| {
+            let reader_count = fragment.task_count;
+            let input: StageInput = self.stages.add_output(fragment, Routing::SINGLE_SLICE).create_input(1, 1);
+            ExchangeSource { input, reader_count }
+        };
+        let input = ExchangeInput::new(relation.fragments.into_iter().map(create_source).collect(), schema);
+        create_reader(input, task_count, row_count, byte_count)
+    }
+
+    /// Partitions several relations by the same ranges of their sort keys, whose types and options must agree. Task `i`
+    /// gets keys that precede those of task `i + 1`. Equal keys share a task unless `should_spread_ties`.
+    pub fn partition_by_range(
+        &mut self,
+        inputs: Vec<(Relation, Vec<PhysicalSortExpr>)>,
+        task_count: u32,
+        should_spread_ties: bool,
+    ) -> Result<Vec<Fragment>> {
+        let producer_count: u32 = inputs.iter().map(|(relation, _)| relation.get_task_count()).sum();
+        let sample_count = (SAMPLES_PER_RANGE * task_count).div_ceil(producer_count).max(SAMPLES_PER_RANGE);
+        let selector = SelectBoundaries::new(&inputs[0].1, task_count);
+
+        let mut samples = Vec::new();
+        let mut sampled_inputs = Vec::new();
+        for (relation, keys) in inputs {
+            let sampled_relation = relation.map_fragments(|fragment| {
+                let sample_row_count = f64::from(sample_count * fragment.task_count);
+                if let Some(sample_scan) = sample_from_scan(&fragment, &keys, sample_count)? {
+                    samples.push(sample_scan);
+                    return Ok(fragment);
+                }
+                let sampler =
+                    SampleKeys::new(keys.clone(), sample_count as usize).into_plan(vec![Arc::clone(&fragment.plan)])?;
+                let mut fragment = fragment.extend_in_place(Arc::clone(&sampler), 1.0, 0.0);
+                samples.push(self.stages.create_side_output(
+                    &mut fragment,
+                    ReadSamples { is_side_output: true }.into_plan(vec![sampler])?,
+                    sample_row_count,
+                ));
+                self.stages.add_output(fragment, Routing::SINGLE_SLICE).read_aligned()
+            })?;
+            sampled_inputs.push((sampled_relation, keys));
+        }
+
+        let samples = Relation { fragments: samples };
+        let boundaries = if producer_count * producer_count.max(32) <= MAX_DIRECT_BROADCAST_READS {
+            selector.into_plan(vec![self.broadcast(samples, producer_count)?])?
+        } else {
+            let samples = self.gather(samples, KEEP_ROWS)?;
+            let plan = selector.into_plan(vec![Arc::clone(&samples.plan)])?;
+            let row_fraction = f64::from(task_count) / samples.row_count;
+            let boundaries = samples.extend_in_place(plan, row_fraction, crate::cost::SORT_SECONDS_PER_ROW);
+            self.broadcast(boundaries.into(), producer_count)?
+        };
+
+        let partition_input = |(relation, keys): (Relation, Vec<PhysicalSortExpr>)| {
+            let assigner = AssignRanges { keys, should_spread_ties };
+            let labelled_relation = relation.map_fragments(|fragment| {
+                let plan = assigner.clone().into_plan(vec![Arc::clone(&fragment.plan), Arc::clone(&boundaries)])?;
+                Ok(fragment.extend_in_place(plan, 1.0, 10.0 * EXPRESSION_SECONDS_PER_ROW))
+            })?;
+            self.partition_by_last_column(labelled_relation, task_count)
+        };
+        sampled_inputs.into_iter().map(partition_input).collect()
+    }
+
+    /// Sends each row to the task that its last column, a `UInt32`, names, and drops that column.
+    pub fn partition_by_last_column(&mut self, relation: Relation, task_count: u32) -> Result<Fragment> {
+        let schema = relation.get_schema();
+        let column_count = schema.fields().len() - 1;
+        let fragment = self.exchange(relation, &Partitioner::Column(column_count), task_count, KEEP_ROWS)?;
+        let columns =
+            (0..column_count).map(|index| (create_column(&schema, index), schema.field(index).name().clone()));
+        let plan = Arc::new(ProjectionExec::try_new(columns, Arc::clone(&fragment.plan))?);
+        Ok(fragment.extend(plan, 1.0, 0.0, &[]))
+    }
+}
+
+/// Returns a fragment that samples `keys` from a second scan of only their columns, if that is cheaper than committing
+/// the rows of `fragment` and reading them again. Any samples give a right result.
+fn sample_from_scan(fragment: &Fragment, keys: &[PhysicalSortExpr], sample_count: u32) -> Result<Option<Fragment>> {
+    let Some(source) = ScanSource::detect(&fragment.plan)? else { return Ok(None) };
+    let key_scan = scan_keys(&source, &keys.iter().map(|key| Arc::clone(&key.expr)).collect::<Vec<_>>())?;
+    let work_seconds = summarize_scans(&key_scan)?.largest_scan_seconds;
+    if fragment.stage_index.is_some() || work_seconds > 2.0 * estimate_transfer_seconds(fragment.byte_count) {
+        return Ok(None);
+    }
+    let keys = std::iter::zip(list_columns(&key_scan.schema()), keys);
+    let keys = keys.map(|(column, key)| PhysicalSortExpr::new(column, key.options)).collect();
+    let sampler = SampleKeys::new(keys, sample_count as usize).into_plan(vec![key_scan])?;
+    let plan = ReadSamples { is_side_output: false }.into_plan(vec![sampler])?;
+    let samples = Fragment::new(plan, fragment.task_count, f64::from(sample_count * fragment.task_count));
+    Ok(Some(Fragment { work_seconds, is_splittable: fragment.is_splittable, ..samples }))
+}
+
+fn create_reader(input: ExchangeInput, task_count: u32, row_count: f64, byte_count: f64) -> Result<Fragment> {
+    let fragment = Fragment::new(input.into_plan(Vec::new())?, task_count, row_count);
+    Ok(Fragment { byte_count, work_seconds: estimate_transfer_seconds(byte_count), ..fragment })
+}

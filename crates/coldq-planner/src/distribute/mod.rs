@@ -1,0 +1,233 @@
+//! Turns a single-partition physical plan into fragments and stages.
+//!
+//! Invariant: the tasks of the relation that [`Distributor::distribute`] returns together emit exactly the rows of the
+//! node. Only the node types named there are split. Any other node runs in one task, on all rows of its children.
+
+pub(crate) mod aggregate;
+mod asof;
+mod cell_aggregate;
+mod cell_join;
+pub(crate) mod cells;
+pub(crate) mod exchange;
+pub(crate) mod exchange_levels;
+mod join;
+mod join_inputs;
+mod quantile;
+mod recursion;
+pub(crate) mod relation;
+pub(crate) mod scan;
+mod self_join;
+mod sort;
+mod top_rows;
+pub(crate) mod union;
+pub(crate) mod window;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use coldq_fragment::{Operator, Plan, replace_children};
+use coldq_operators::asof::AsofJoinExec;
+use coldq_operators::window::KeepTopRows;
+use coldq_scan::TableScanExec;
+use datafusion::error::Result;
+use datafusion::physical_plan::ExecutionPlanProperties;
+use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::buffer::BufferExec;
+use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
+use datafusion::physical_plan::coop::CooperativeExec;
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
+use datafusion::physical_plan::limit::{GlobalLimitExec, LocalLimitExec};
+use datafusion::physical_plan::materialized_cte::{MaterializedCteExec, MaterializedCteScanExec};
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::union::UnionExec;
+use datafusion::physical_plan::unnest::UnnestExec;
+use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
+
+use crate::columns::get_column_index;
+use crate::cost::{EXPRESSION_SECONDS_PER_ROW, WidthPolicy};
+use crate::distribute::cells::CellPlacement;
+use crate::distribute::exchange::KEEP_ROWS;
+use crate::distribute::relation::{Fragment, Relation};
+use crate::distribute::sort::add_required_sorts;
+use crate::stages::{CommittedOutput, StageBuilder};
+use crate::statistics::CardinalityEstimator;
+
+/// How the rows of a node must be ordered, if the node has an order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum OrderDemand {
+    Any,
+    /// The concatenation of the tasks of one fragment has the node's order.
+    AcrossTasks,
+    /// One task has all rows, in the node's order.
+    SingleTask,
+}
+
+/// What a node's parent needs from it.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Demand {
+    pub order: OrderDemand,
+    /// The time that later operators in the same tasks spend on each row. It widens the stage.
+    pub seconds_per_row: f64,
+}
+
+impl Demand {
+    pub fn unordered(seconds_per_row: f64) -> Self {
+        Self { order: OrderDemand::Any, seconds_per_row }
+    }
+
+    pub const SINGLE_TASK_ORDER: Self = Self { order: OrderDemand::SingleTask, seconds_per_row: 0.0 };
+}
+
+#[derive(Debug)]
+pub(crate) struct Distributor {
+    pub width_policy: WidthPolicy,
+    /// The user's choice of levels for every exchange.
+    pub exchange_level_count: Option<u32>,
+    /// The most levels of any exchange so far.
+    pub max_level_count: u32,
+    pub stages: StageBuilder,
+    pub estimator: CardinalityEstimator,
+    /// The rows of each materialized common table expression, by ID.
+    pub materialized_outputs: HashMap<u64, Vec<CommittedOutput>>,
+    /// The address of the last node that was distributed in cells, and those cells.
+    pub last_placement: Option<(usize, CellPlacement)>,
+}
+
+impl Distributor {
+    pub fn new(width_policy: WidthPolicy, exchange_level_count: Option<u32>) -> Self {
+        Self {
+            width_policy,
+            exchange_level_count,
+            max_level_count: 0,
+            stages: StageBuilder::default(),
+            estimator: CardinalityEstimator::default(),
+            materialized_outputs: HashMap::new(),
+            last_placement: None,
+        }
+    }
+
+    pub fn distribute(&mut self, node: &Plan, demand: Demand) -> Result<Relation> {
+        if let Some(sort) = node.downcast_ref::<SortExec>() {
+            return self.distribute_sort(sort, demand);
+        }
+        let skip = node.downcast_ref::<GlobalLimitExec>().map_or(0, GlobalLimitExec::skip);
+        if skip == 0 && node.fetch().is_none() {
+            let relation = self.distribute_without_limit(node, demand)?;
+            // The work of a splittable fragment is mostly its scan, which the policy knows already.
+            for fragment in relation.fragments.iter().filter(|fragment| !fragment.is_splittable) {
+                self.width_policy.record_fragment(fragment.work_seconds);
+            }
+            return Ok(relation);
+        }
+        // Each task applies the node's own limit to its rows, which is not enough.
+        let relation = self.distribute_without_limit(node, Demand::SINGLE_TASK_ORDER)?;
+        self.apply_limit(relation, skip, node.fetch())
+    }
+
+    fn distribute_without_limit(&mut self, node: &Plan, demand: Demand) -> Result<Relation> {
+        if node.is::<TableScanExec>() {
+            self.distribute_scan(node, demand)
+        } else if node.is::<ProjectionExec>() || node.is::<FilterExec>() || node.is::<UnnestExec>() {
+            self.distribute_row_operator(node, demand)
+        } else if node.is::<CoalescePartitionsExec>()
+            || node.is::<CooperativeExec>()
+            || node.is::<BufferExec>()
+            || node.is::<GlobalLimitExec>()
+            || node.is::<LocalLimitExec>()
+        {
+            self.distribute(node.children()[0], demand)
+        } else if node.is::<AggregateExec>() {
+            self.distribute_aggregate(node, demand)
+        } else if node.is::<HashJoinExec>() || node.is::<NestedLoopJoinExec>() || node.is::<CrossJoinExec>() {
+            self.distribute_join(node, demand)
+        } else if let Some(window) = node.downcast_ref::<BoundedWindowAggExec>() {
+            self.distribute_window(node, window.window_expr(), demand)
+        } else if let Some(window) = node.downcast_ref::<WindowAggExec>() {
+            self.distribute_window(node, window.window_expr(), demand)
+        } else if let Some(operator) = KeepTopRows::find_in(node) {
+            self.distribute_top_rows(node, operator)
+        } else if let Some(join) = node.downcast_ref::<AsofJoinExec>() {
+            self.distribute_asof_join(join, demand)
+        } else if let Some(query) = node.downcast_ref::<RecursiveQueryExec>() {
+            self.distribute_recursion(query)
+        } else if node.is::<UnionExec>() {
+            self.distribute_union(node, demand)
+        } else if node.is::<MaterializedCteExec>() {
+            self.distribute_materialized_cte(node, demand)
+        } else if let Some(scan) = node.downcast_ref::<MaterializedCteScanExec>() {
+            self.read_materialized_cte(scan)
+        } else {
+            self.run_in_one_task(node)
+        }
+    }
+
+    /// Distributes a node that computes its output from each input row separately, in order.
+    fn distribute_row_operator(&mut self, node: &Plan, demand: Demand) -> Result<Relation> {
+        let child = node.children()[0];
+        let (source_columns, expression_count) = if let Some(projection) = node.downcast_ref::<ProjectionExec>() {
+            let columns: Vec<_> = projection.expr().iter().map(|column| get_column_index(&column.expr)).collect();
+            let computed_column_count = columns.iter().filter(|column| column.is_none()).count();
+            (columns, computed_column_count)
+        } else if let Some(filter) = node.downcast_ref::<FilterExec>() {
+            (list_projected_columns(filter.projection().as_deref(), node), 1)
+        } else {
+            (Vec::new(), node.schema().fields().len())
+        };
+        let seconds_per_row = expression_count as f64 * EXPRESSION_SECONDS_PER_ROW;
+        let row_fraction = self.estimator.estimate_row_fraction(node, child)?;
+        let child_demand =
+            Demand { seconds_per_row: seconds_per_row + row_fraction * demand.seconds_per_row, ..demand };
+        self.distribute(child, child_demand)?.map_fragments(|fragment| {
+            let plan = replace_children(node, vec![Arc::clone(&fragment.plan)])?;
+            Ok(fragment.extend(plan, row_fraction, seconds_per_row, &source_columns))
+        })
+    }
+
+    /// Runs `node` in one task, on all rows of its children.
+    pub fn run_in_one_task(&mut self, node: &Plan) -> Result<Relation> {
+        let mut inputs = Vec::new();
+        for child in node.children() {
+            let relation = self.distribute(child, Demand::SINGLE_TASK_ORDER)?;
+            inputs.push(self.gather(relation, KEEP_ROWS)?);
+        }
+        Ok(self.combine_fragments(node, inputs, EXPRESSION_SECONDS_PER_ROW)?.into())
+    }
+
+    /// Runs `node` over `inputs`, one for each child, which have equal task counts: task `i` gets task `i` of each.
+    pub fn combine_fragments(&mut self, node: &Plan, inputs: Vec<Fragment>, seconds_per_row: f64) -> Result<Fragment> {
+        let task_count = inputs.first().map_or(1, |input| input.task_count);
+        let mut stage_index = None;
+        let mut work_seconds = 0.0;
+        let mut children = Vec::new();
+        for mut input in inputs {
+            // One task cannot belong to two stages.
+            if input.stage_index.is_some() && stage_index.is_some() {
+                input = self.merge_fragments(input.into())?;
+            }
+            stage_index = stage_index.or(input.stage_index);
+            work_seconds += input.work_seconds + input.row_count * seconds_per_row;
+            children.push(input.plan);
+        }
+        let mut plan = if children.is_empty() {
+            Arc::clone(node)
+        } else {
+            replace_children(node, add_required_sorts(node, children)?)?
+        };
+        if plan.output_partitioning().partition_count() > 1 {
+            plan = Arc::new(CoalescePartitionsExec::new(plan));
+        }
+        let row_count = self.estimator.estimate_row_count(node)?;
+        Ok(Fragment { work_seconds, stage_index, ..Fragment::new(plan, task_count, row_count) })
+    }
+}
+
+/// Returns the input column of each output column of `node`, which has an embedded `projection`.
+pub(crate) fn list_projected_columns(projection: Option<&[usize]>, node: &Plan) -> Vec<Option<usize>> {
+    match projection {
+        Some(projection) => projection.iter().copied().map(Some).collect(),
+        None => (0..node.schema().fields().len()).map(Some).collect(),
+    }
+}

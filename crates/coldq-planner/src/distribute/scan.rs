@@ -1,0 +1,99 @@
+//! Gives each task of a scan its own row groups.
+
+use std::sync::Arc;
+
+use coldq_fragment::Plan;
+use coldq_operators::asof::AsofJoinExec;
+use coldq_scan::TableScanExec;
+use datafusion::arrow::array::make_comparator;
+use datafusion::arrow::compute::SortOptions;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::error::Result;
+use datafusion::physical_plan::ExecutionPlan;
+
+use crate::cost::{DECODE_SECONDS_PER_VALUE, LINK_BYTES_PER_SECOND, WidthPolicy};
+use crate::distribute::relation::{Clustering, Fragment, Relation};
+use crate::distribute::{Demand, Distributor};
+
+/// A worker starts with a burst allowance, so a short scan runs faster than the sustained link.
+const SCAN_BYTES_PER_SECOND: f64 = 3.0 * LINK_BYTES_PER_SECOND;
+/// The share of each small file or row group in the latency of overlapping requests.
+const SECONDS_PER_SPLIT: f64 = 0.002;
+
+/// A task usually finds this many rows in its first row group, so more tasks would only add launches.
+const MAX_SMALL_LIMIT: usize = 10_000;
+/// The time of a task under a small limit if its filter matches nothing.
+const MAX_LIMIT_TASK_SECONDS: f64 = 10.0;
+const MIN_LIMIT_TASK_COUNT: u32 = 16;
+
+pub(crate) fn estimate_scan_seconds(scan: &TableScanExec) -> f64 {
+    let column_count = scan.schema().fields().len() as f64 + 1.0;
+    scan.get_byte_count() as f64 / SCAN_BYTES_PER_SECOND
+        + scan.get_row_count() as f64 * column_count * DECODE_SECONDS_PER_VALUE
+}
+
+/// Describes the column by which the files appear to be sorted, if `scan` emits it.
+pub(crate) fn find_clustering(scan: &TableScanExec) -> Option<Clustering> {
+    let column_index = scan.schema().index_of(scan.get_sort_hint().first()?).ok()?;
+    let minimums = &scan.get_bounds(column_index)?.minimums;
+    let compare_splits = make_comparator(minimums, minimums, SortOptions::default()).ok()?;
+    let descent_count = (1..minimums.len()).filter(|&index| compare_splits(index, index - 1).is_lt()).count();
+    Some(Clustering { column_index, run_count: descent_count + 1 })
+}
+
+#[derive(Debug)]
+pub(crate) struct ScanSummary {
+    pub byte_count: u64,
+    pub largest_scan_seconds: f64,
+}
+
+pub(crate) fn summarize_scans(plan: &Plan) -> Result<ScanSummary> {
+    let mut summary = ScanSummary { byte_count: 0, largest_scan_seconds: 0.0 };
+    // The history of an ASOF join is read only as far as a key needs it.
+    let mut histories: Vec<&Plan> = Vec::new();
+    plan.apply(|node| {
+        histories.extend(node.downcast_ref::<AsofJoinExec>().and_then(AsofJoinExec::get_history));
+        if histories.iter().any(|history| Arc::ptr_eq(history, node)) {
+            return Ok(TreeNodeRecursion::Jump);
+        }
+        if let Some(scan) = node.downcast_ref::<TableScanExec>() {
+            summary.byte_count += scan.get_byte_count();
+            summary.largest_scan_seconds = summary.largest_scan_seconds.max(estimate_scan_seconds(scan));
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(summary)
+}
+
+impl Distributor {
+    /// Returns the task count for scans that take `scan_seconds`, followed by `later_seconds` in the same tasks.
+    pub fn choose_scan_task_count(&self, scan_seconds: f64, later_seconds: f64) -> u32 {
+        match self.width_policy {
+            WidthPolicy::Automatic => self.width_policy.choose_task_count(scan_seconds + later_seconds),
+            WidthPolicy::Fixed { .. } => self.width_policy.choose_task_count(scan_seconds),
+        }
+    }
+
+    pub fn distribute_scan(&mut self, node: &Plan, demand: Demand) -> Result<Relation> {
+        let scan = node.downcast_ref::<TableScanExec>().expect("the caller checked the type");
+        let row_count = self.estimator.estimate_row_count(node)?;
+        let scan_seconds = estimate_scan_seconds(scan);
+        let request_seconds = scan.get_splits().len() as f64 * SECONDS_PER_SPLIT;
+        let mut task_count =
+            self.choose_scan_task_count(scan_seconds, request_seconds + row_count * demand.seconds_per_row);
+        let work_seconds = scan_seconds + request_seconds;
+        if matches!(self.width_policy, WidthPolicy::Automatic)
+            && scan.get_limit().is_some_and(|limit| limit <= MAX_SMALL_LIMIT)
+        {
+            let worst_case_task_count = (work_seconds / MAX_LIMIT_TASK_SECONDS).ceil() as u32;
+            task_count = task_count.min(worst_case_task_count.max(MIN_LIMIT_TASK_COUNT));
+        }
+        Ok(Fragment {
+            work_seconds,
+            clustering: find_clustering(scan),
+            is_splittable: true,
+            ..Fragment::new(Arc::clone(node), task_count, row_count)
+        }
+        .into())
+    }
+}

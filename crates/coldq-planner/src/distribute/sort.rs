@@ -1,0 +1,100 @@
+//! Distributes sorts, top-k and limits.
+
+use std::sync::Arc;
+
+use coldq_fragment::Plan;
+use datafusion::error::Result;
+use datafusion::physical_expr::LexOrdering;
+use datafusion::physical_expr_common::physical_expr::is_volatile;
+use datafusion::physical_plan::ExecutionPlanProperties;
+use datafusion::physical_plan::limit::GlobalLimitExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
+
+use crate::cost::{AGGREGATE_SECONDS_PER_ROW, SORT_SECONDS_PER_ROW, estimate_row_bytes, estimate_transfer_seconds};
+use crate::distribute::exchange::KEEP_ROWS;
+use crate::distribute::relation::{Fragment, Relation};
+use crate::distribute::top_rows::limit_scan_to_top_rows;
+use crate::distribute::{Demand, Distributor, OrderDemand};
+
+impl Distributor {
+    pub fn distribute_sort(&mut self, sort: &SortExec, demand: Demand) -> Result<Relation> {
+        let ordering = sort.expr();
+        if let Some(fetch) = sort.fetch() {
+            let keep_first_rows = |fragment: Fragment| {
+                let plan =
+                    Arc::new(SortExec::new(ordering.clone(), Arc::clone(&fragment.plan)).with_fetch(Some(fetch)));
+                Ok(limit_fragment(fragment, plan, fetch, AGGREGATE_SECONDS_PER_ROW))
+            };
+            let input = limit_scan_to_top_rows(sort.input(), ordering.first(), fetch)?;
+            let relation = self.distribute(&input, Demand::unordered(AGGREGATE_SECONDS_PER_ROW))?;
+            // Each level would draw new values of a volatile key, which favors the rows of small tasks.
+            if relation.is_single_task() || has_volatile_key(ordering) {
+                return Ok(keep_first_rows(self.gather(relation, KEEP_ROWS)?)?.into());
+            }
+            return Ok(
+                keep_first_rows(self.gather(relation.map_fragments(keep_first_rows)?, &keep_first_rows)?)?.into()
+            );
+        }
+        if demand.order == OrderDemand::Any {
+            // A parent that needs an order sorts its input after it has partitioned it.
+            return self.distribute(sort.input(), demand);
+        }
+
+        let transfer_seconds = estimate_transfer_seconds(estimate_row_bytes(&sort.input().schema()));
+        let relation = self.distribute(sort.input(), Demand::unordered(transfer_seconds))?;
+        let sort_seconds = relation.get_row_count() * (SORT_SECONDS_PER_ROW + demand.seconds_per_row);
+        let task_count = self.width_policy.choose_consumer_count(relation.get_byte_count(), sort_seconds);
+        // Range partitioning takes two more stages than a sort in one task.
+        let is_worth_partitioning =
+            task_count > 1 && sort_seconds > 2.0 * self.width_policy.get_stage_latency_seconds();
+        let fragment =
+            if demand.order == OrderDemand::AcrossTasks && is_worth_partitioning && !has_volatile_key(ordering) {
+                self.partition_by_range(vec![(relation, ordering.to_vec())], task_count, true)?.remove(0)
+            } else {
+                self.gather(relation, KEEP_ROWS)?
+            };
+        let plan = add_sort(Arc::clone(&fragment.plan), ordering.clone())?;
+        Ok(fragment.extend_in_place(plan, 1.0, SORT_SECONDS_PER_ROW).into())
+    }
+
+    /// Keeps `fetch` rows after the first `skip`. An ordered `relation` is in one task already.
+    pub fn apply_limit(&mut self, mut relation: Relation, skip: usize, fetch: Option<usize>) -> Result<Relation> {
+        let add_limit = |fragment: Fragment, skip: usize, fetch: Option<usize>| {
+            let plan = Arc::new(GlobalLimitExec::new(Arc::clone(&fragment.plan), skip, fetch));
+            limit_fragment(fragment, plan, fetch.unwrap_or(usize::MAX), 0.0)
+        };
+        let keep_enough_rows = |fragment| Ok(add_limit(fragment, 0, fetch.map(|fetch| fetch.saturating_add(skip))));
+        if !relation.is_single_task() {
+            relation = relation.map_fragments(keep_enough_rows)?;
+        }
+        Ok(add_limit(self.gather(relation, &keep_enough_rows)?, skip, fetch).into())
+    }
+}
+
+fn has_volatile_key(ordering: &LexOrdering) -> bool {
+    ordering.iter().any(|key| is_volatile(&key.expr))
+}
+
+/// Extends `fragment` by `plan`, which keeps at most `fetch` rows in each task.
+fn limit_fragment(fragment: Fragment, plan: Plan, fetch: usize, seconds_per_row: f64) -> Fragment {
+    let row_fraction = (fetch as f64 * f64::from(fragment.task_count) / fragment.row_count.max(1.0)).min(1.0);
+    fragment.extend_in_place(plan, row_fraction, seconds_per_row)
+}
+
+/// Sorts `input`, unless it is known to have `ordering`.
+pub(crate) fn add_sort(input: Plan, ordering: LexOrdering) -> Result<Plan> {
+    if input.equivalence_properties().ordering_satisfy(ordering.clone())? {
+        return Ok(input);
+    }
+    Ok(Arc::new(SortExec::new(ordering, input)))
+}
+
+/// Gives `children` the orderings that `node` requires of its own children.
+pub(crate) fn add_required_sorts(node: &Plan, children: Vec<Plan>) -> Result<Vec<Plan>> {
+    std::iter::zip(children, node.required_input_ordering())
+        .map(|(child, requirements)| match requirements {
+            Some(requirements) => add_sort(child, requirements.into_single().into()),
+            None => Ok(child),
+        })
+        .collect()
+}

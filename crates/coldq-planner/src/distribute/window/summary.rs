@@ -1,0 +1,416 @@
+//! Running and whole-partition functions across cells.
+//!
+//! A first pass summarizes each cell's part of each partition. A small stage merges, for each part, the parts before it,
+//! after it or all, and sends the result back to the cell, which combines it with its own values in a second pass.
+
+use std::sync::Arc;
+
+use coldq_fragment::{Expression, Operator as _, Plan};
+use coldq_operators::window::{AppendTaskIndex, WindowCall};
+use datafusion::arrow::compute::SortOptions;
+use datafusion::arrow::datatypes::{DataType, Schema};
+use datafusion::common::{JoinType, NullEquality, ScalarValue};
+use datafusion::error::Result;
+use datafusion::functions_aggregate::count::count_udaf;
+use datafusion::functions_window::lead_lag::lead_udwf;
+use datafusion::functions_window::nth_value::{first_value_udwf, last_value_udwf};
+use datafusion::functions_window::rank::dense_rank_udwf;
+use datafusion::logical_expr::WindowFrameBound::{self, Following, Preceding};
+use datafusion::logical_expr::{Operator, WindowFrame, WindowFrameUnits, WindowFunctionDefinition};
+use datafusion::physical_expr::PhysicalSortExpr;
+use datafusion::physical_expr::aggregate::AggregateExprBuilder;
+use datafusion::physical_expr::expressions::{BinaryExpr, CaseExpr, CastExpr, is_not_null, is_null, lit};
+use datafusion::physical_expr::utils::{collect_columns, reassign_expr_columns};
+use datafusion::physical_expr_common::physical_expr::is_volatile;
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode};
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::windows::create_window_expr;
+use datafusion::physical_plan::{ExecutionPlan, WindowExpr};
+use itertools::Itertools;
+
+use super::across_cells::{CellInput, CellWindows, Method, append_windows};
+use crate::columns::create_column;
+use crate::cost::{AGGREGATE_SECONDS_PER_ROW, SORT_SECONDS_PER_ROW};
+use crate::distribute::Distributor;
+use crate::distribute::exchange::KEEP_ROWS;
+use crate::row_pipeline::{list_columns, project_columns, substitute_all};
+
+/// How the results of two consecutive parts of a partition give the result of both.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Merge {
+    /// A sum that is never NULL.
+    Count,
+    Sum,
+    Min,
+    Max,
+    /// The result of the earlier part, or if `is_last` of the later one.
+    Edge {
+        is_last: bool,
+        ignores_nulls: bool,
+    },
+}
+
+/// The parts of its partition that a row's result depends on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Span {
+    /// The earlier parts, and rows of its own.
+    Earlier,
+    Later,
+    All,
+}
+
+/// A function of all rows of a part.
+struct PartFunction {
+    definition: WindowFunctionDefinition,
+    arguments: Vec<Expression>,
+    filter: Option<Expression>,
+}
+
+pub(super) struct Summary {
+    span: Span,
+    function: PartFunction,
+    merge: Merge,
+}
+
+/// Returns `None` unless `frame` has an unbounded side, and covers whole parts other than the current row's.
+fn find_span(frame: &WindowFrame) -> Option<Span> {
+    let is_adjacent =
+        |offset: &ScalarValue| frame.units == WindowFrameUnits::Rows && *offset == ScalarValue::from(1_u64);
+    match (&frame.start_bound, &frame.end_bound) {
+        (start, end) if start.is_unbounded() && end.is_unbounded() => Some(Span::All),
+        (start, WindowFrameBound::CurrentRow) if start.is_unbounded() => Some(Span::Earlier),
+        (start, Preceding(offset)) if start.is_unbounded() && is_adjacent(offset) => Some(Span::Earlier),
+        (WindowFrameBound::CurrentRow, end) if end.is_unbounded() => Some(Span::Later),
+        (Following(offset), end) if end.is_unbounded() && is_adjacent(offset) => Some(Span::Later),
+        _ => None,
+    }
+}
+
+fn get_edge_function(is_last: bool) -> WindowFunctionDefinition {
+    if is_last { last_value_udwf() } else { first_value_udwf() }.into()
+}
+
+impl Summary {
+    pub fn find(window: &dyn WindowExpr) -> Option<Self> {
+        let frame = window.get_window_frame();
+        let create_function = |definition, arguments| PartFunction { definition, arguments, filter: None };
+        let (span, function, merge) = match WindowCall::parse(window)? {
+            WindowCall::RowNumber | WindowCall::Rank => {
+                (Span::Earlier, create_function(count_udaf().into(), vec![lit(1_i64)]), Merge::Count)
+            }
+            // Cells do not divide peers.
+            WindowCall::DenseRank => {
+                (Span::Earlier, create_function(dense_rank_udwf().into(), Vec::new()), Merge::Count)
+            }
+            WindowCall::FrameEdge { value, is_last, ignores_nulls } => {
+                let has_current_row = [&frame.start_bound, &frame.end_bound].contains(&&WindowFrameBound::CurrentRow);
+                let span = match find_span(frame)? {
+                    span if ignores_nulls || span == Span::All => span,
+                    Span::Earlier if has_current_row && !is_last => Span::All,
+                    Span::Later if has_current_row && is_last => Span::All,
+                    _ => return None,
+                };
+                let function = create_function(get_edge_function(is_last), vec![Arc::clone(value)]);
+                (span, function, Merge::Edge { is_last, ignores_nulls })
+            }
+            WindowCall::Aggregate { aggregate, filter } if !filter.is_some_and(is_volatile) => {
+                let merge = match aggregate.fun().name() {
+                    "count" => Merge::Count,
+                    "sum" => Merge::Sum,
+                    "min" if !aggregate.field().data_type().is_nested() => Merge::Min,
+                    "max" if !aggregate.field().data_type().is_nested() => Merge::Max,
+                    _ => return None,
+                };
+                let function = create_function(Arc::new(aggregate.fun().clone()).into(), aggregate.expressions());
+                (find_span(frame)?, PartFunction { filter: filter.cloned(), ..function }, merge)
+            }
+            _ => return None,
+        };
+        let needs_order = matches!(function.definition, WindowFunctionDefinition::WindowUDF(_));
+        (!needs_order || !window.order_by().is_empty()).then_some(Self { span, function, merge })
+    }
+
+    /// True if all rows of a partition have one result, so that a cell computes nothing itself.
+    pub fn is_total(&self) -> bool {
+        self.span == Span::All
+    }
+
+    fn ignores_nulls(&self) -> bool {
+        matches!(self.merge, Merge::Edge { ignores_nulls: true, .. })
+    }
+
+    /// `merged` is NULL if no other part has a value. `local` is `None` for a total.
+    fn combine(&self, local: Option<Expression>, merged: Expression, data_type: &DataType) -> Result<Expression> {
+        let create_case = |branches, default| -> Result<Expression> {
+            Ok(Arc::new(CaseExpr::try_new(None, branches, Some(default))?))
+        };
+        let apply = |left: &Expression, operator, right: &Expression| -> Expression {
+            Arc::new(BinaryExpr::new(Arc::clone(left), operator, Arc::clone(right)))
+        };
+        let Some(local) = local else { return Ok(merged) };
+        let both = match self.merge {
+            Merge::Count => {
+                let zero = lit(ScalarValue::new_zero(data_type)?);
+                return Ok(apply(
+                    &local,
+                    Operator::Plus,
+                    &create_case(vec![(is_not_null(Arc::clone(&merged))?, merged)], zero)?,
+                ));
+            }
+            Merge::Edge { is_last, .. } => {
+                let (preferred, other) =
+                    if is_last == (self.span == Span::Earlier) { (local, merged) } else { (merged, local) };
+                return create_case(vec![(is_not_null(Arc::clone(&preferred))?, preferred)], other);
+            }
+            // The sum of both infinities is a NaN with a sign bit, which Arrow orders below every number.
+            Merge::Sum if data_type.is_floating() => {
+                let sum = apply(&local, Operator::Plus, &merged);
+                create_case(vec![(apply(&sum, Operator::Lt, &lit(f64::NEG_INFINITY)), lit(f64::NAN))], sum)?
+            }
+            Merge::Sum => apply(&local, Operator::Plus, &merged),
+            Merge::Min => {
+                create_case(vec![(apply(&local, Operator::Lt, &merged), Arc::clone(&local))], Arc::clone(&merged))?
+            }
+            Merge::Max => {
+                create_case(vec![(apply(&local, Operator::Gt, &merged), Arc::clone(&local))], Arc::clone(&merged))?
+            }
+        };
+        create_case(vec![(is_null(Arc::clone(&merged))?, Arc::clone(&local)), (is_null(local)?, merged)], both)
+    }
+}
+
+fn list_summaries<'a>(windows: &'a CellWindows<'_>) -> Vec<(&'a Arc<dyn WindowExpr>, &'a Summary)> {
+    let get_summary = |(window, method): &'a (&Arc<dyn WindowExpr>, Method)| match method {
+        Method::Summarized(summary) => Some((*window, summary)),
+        Method::Bounded(_) => None,
+    };
+    windows.functions.iter().filter_map(get_summary).collect()
+}
+
+/// Returns the partition keys, or one constant if there are none, so that grouping and joining need no special case.
+fn list_group_keys(windows: &CellWindows<'_>) -> Vec<Expression> {
+    if windows.keys.is_empty() { vec![lit(true)] } else { windows.keys.to_vec() }
+}
+
+fn name_columns(columns: impl IntoIterator<Item = Expression>, prefix: &str) -> Vec<(Expression, String)> {
+    columns.into_iter().enumerate().map(|(index, column)| (column, format!("{prefix}_{index}"))).collect()
+}
+
+/// Returns `expressions` of the input's rows. A scan reads only the columns that they use.
+fn project_input(input: &CellInput, expressions: &[Expression]) -> Result<Plan> {
+    let (mut plan, mut expressions) = (Arc::clone(&input.rows.plan), expressions.to_vec());
+    if let Some(source) = &input.source {
+        expressions = substitute_all(&expressions, &source.columns)?;
+        let indices = expressions.iter().flat_map(collect_columns).map(|column| column.index()).sorted().dedup();
+        plan = Arc::new(source.scan.select_output_columns(&indices.collect_vec()));
+        expressions = expressions
+            .into_iter()
+            .map(|expression| reassign_expr_columns(expression, &plan.schema()))
+            .try_collect()?;
+    }
+    Ok(Arc::new(ProjectionExec::try_new(name_columns(expressions, "input"), plan)?))
+}
+
+/// Returns the keys and the summaries of each part, and then its task.
+fn summarize_parts(windows: &CellWindows<'_>, input: &CellInput) -> Result<Plan> {
+    let (summaries, keys) =
+        (list_summaries(windows).into_iter().map(|(_, summary)| summary).collect_vec(), list_group_keys(windows));
+    let get_aggregate = |summary: &&Summary| match &summary.function.definition {
+        WindowFunctionDefinition::AggregateUDF(aggregate) => Some(Arc::clone(aggregate)),
+        WindowFunctionDefinition::WindowUDF(_) => None,
+    };
+    let aggregates: Option<Vec<_>> = summaries.iter().map(get_aggregate).collect();
+    let ordering = if aggregates.is_some() { &[] } else { windows.ordering };
+    let inputs = (keys.iter().chain(ordering.iter().map(|key| &key.expr)))
+        .chain(summaries.iter().flat_map(|summary| summary.function.arguments.iter().chain(&summary.function.filter)));
+    let inputs = inputs.cloned().unique().collect_vec();
+    let rows = project_input(input, &inputs)?;
+    let find_column = |expression: &Expression| {
+        create_column(&rows.schema(), inputs.iter().position(|input| input == expression).expect("it was projected"))
+    };
+    let keys = keys.iter().map(find_column).collect_vec();
+    let list_arguments = |summary: &Summary| summary.function.arguments.iter().map(find_column).collect_vec();
+    let filters = summaries.iter().map(|summary| summary.function.filter.as_ref().map(find_column)).collect_vec();
+
+    let parts: Plan = if let Some(aggregates) = aggregates {
+        let create_aggregate = |(index, (aggregate, summary)): (usize, (_, &&Summary))| {
+            let builder = AggregateExprBuilder::new(aggregate, list_arguments(summary)).schema(rows.schema());
+            builder.alias(format!("part_{index}")).build().map(Arc::new)
+        };
+        let aggregates = std::iter::zip(aggregates, &summaries).enumerate().map(create_aggregate).try_collect()?;
+        let group_by = PhysicalGroupBy::new_single(name_columns(keys, "key"));
+        Arc::new(AggregateExec::try_new(
+            AggregateMode::Single,
+            group_by,
+            aggregates,
+            filters,
+            Arc::clone(&rows),
+            rows.schema(),
+        )?)
+    } else {
+        // The running results in a part's last row are those of the whole part.
+        let ordering =
+            ordering.iter().map(|key| PhysicalSortExpr::new(find_column(&key.expr), key.options)).collect_vec();
+        let mut window =
+            WindowBuilder { input: Arc::clone(&rows), keys: &keys, ordering: &ordering, calls: Vec::new() };
+        for (summary, filter) in std::iter::zip(&summaries, filters) {
+            let function = PartFunction {
+                definition: summary.function.definition.clone(),
+                arguments: list_arguments(summary),
+                filter,
+            };
+            window.add_call(function, summary.ignores_nulls(), WindowFrame::new(Some(true)))?;
+        }
+        let next_row = PartFunction { definition: lead_udwf().into(), arguments: vec![lit(true)], filter: None };
+        window.add_call(next_row, false, WindowFrame::new(Some(true)))?;
+        let (plan, mut results) = window.build_plan()?;
+        let last_rows = FilterExec::try_new(is_null(results.pop().expect("`lead` was added last"))?, plan)?;
+        Arc::new(ProjectionExec::try_new(
+            name_columns(keys.iter().cloned().chain(results), "part"),
+            Arc::new(last_rows),
+        )?)
+    };
+    AppendTaskIndex::default().into_plan(vec![parts])
+}
+
+struct WindowBuilder<'a> {
+    input: Plan,
+    keys: &'a [Expression],
+    ordering: &'a [PhysicalSortExpr],
+    calls: Vec<Arc<dyn WindowExpr>>,
+}
+
+impl WindowBuilder<'_> {
+    fn add_call(&mut self, function: PartFunction, ignores_nulls: bool, frame: WindowFrame) -> Result<()> {
+        let (PartFunction { definition, arguments, filter }, name) = (function, format!("result_{}", self.calls.len()));
+        let (frame, schema) = (Arc::new(frame), self.input.schema());
+        let call = create_window_expr(
+            &definition,
+            name,
+            &arguments,
+            self.keys,
+            self.ordering,
+            frame,
+            schema,
+            ignores_nulls,
+            false,
+            filter,
+        );
+        self.calls.push(call?);
+        Ok(())
+    }
+
+    /// Returns the window node, and the columns of its calls.
+    fn build_plan(self) -> Result<(Plan, Vec<Expression>)> {
+        let sort_keys =
+            self.keys.iter().cloned().map(PhysicalSortExpr::new_default).chain(self.ordering.iter().cloned());
+        let input_column_count = self.input.schema().fields().len();
+        let plan = append_windows(self.input, sort_keys.collect(), self.calls)?;
+        let results = list_columns(&plan.schema()).split_off(input_column_count);
+        Ok((plan, results))
+    }
+}
+
+/// Replaces each part's summaries by those of the parts in their spans, without the part itself unless that is all.
+fn merge_parts(windows: &CellWindows<'_>, parts: Plan, is_reversed: bool) -> Result<Plan> {
+    let summaries = list_summaries(windows);
+    let mut keys = list_columns(&parts.schema());
+    let task_index = keys.pop().expect("the task index is the last column");
+    let values = keys.split_off(keys.len() - summaries.len());
+    let ordering = [PhysicalSortExpr::new(Arc::clone(&task_index), SortOptions::new(is_reversed, false))];
+    let mut window = WindowBuilder { input: parts, keys: &keys, ordering: &ordering, calls: Vec::new() };
+    for ((_, summary), value) in std::iter::zip(&summaries, values) {
+        let definition = match summary.merge {
+            Merge::Count => Arc::clone(coldq_functions::get_aggregate("sum")?).into(),
+            _ => summary.function.definition.clone(),
+        };
+        let is_count = summary.merge == Merge::Count;
+        let value = if is_count { Arc::new(CastExpr::new(value, DataType::Int64, None)) } else { value };
+        let (start, end) = match summary.span {
+            Span::Earlier => (Preceding(ScalarValue::UInt64(None)), Preceding(1_u64.into())),
+            Span::Later => (Following(1_u64.into()), Following(ScalarValue::UInt64(None))),
+            Span::All => (Preceding(ScalarValue::UInt64(None)), Following(ScalarValue::UInt64(None))),
+        };
+        let function = PartFunction { definition, arguments: vec![value], filter: None };
+        window.add_call(
+            function,
+            summary.ignores_nulls(),
+            WindowFrame::new_bounds(WindowFrameUnits::Rows, start, end),
+        )?;
+    }
+    let (plan, merged_values) = window.build_plan()?;
+
+    let mut columns = keys.clone();
+    for ((window, _), merged) in std::iter::zip(&summaries, merged_values) {
+        columns.push(Arc::new(CastExpr::new(merged, window.field()?.data_type().clone(), None)));
+    }
+    columns.push(task_index);
+    Ok(Arc::new(ProjectionExec::try_new(name_columns(columns, "summary"), plan)?))
+}
+
+impl Distributor {
+    /// Returns a plan that gives each cell the keys of its partitions and their merged values, unless no function needs any.
+    pub(super) fn summarize_cells(&mut self, windows: &CellWindows<'_>, input: &CellInput) -> Result<Option<Plan>> {
+        if list_summaries(windows).is_empty() {
+            return Ok(None);
+        }
+        let row_fraction = (input.part_count / input.rows.row_count.max(1.0)).min(1.0);
+        let parts =
+            input.rows.clone().extend(summarize_parts(windows, input)?, row_fraction, AGGREGATE_SECONDS_PER_ROW, &[]);
+        let task_count =
+            self.width_policy.choose_consumer_count(parts.byte_count, parts.row_count * SORT_SECONDS_PER_ROW);
+        let keys = list_columns(&parts.plan.schema()).into_iter().take(windows.keys.len()).collect_vec();
+        let parts =
+            self.partition_by_hash(parts.into(), &keys, task_count.min(windows.key_count as u32).max(1), KEEP_ROWS)?;
+        let plan = merge_parts(windows, Arc::clone(&parts.plan), input.is_reversed)?;
+        let merged = parts.extend(plan, 1.0, SORT_SECONDS_PER_ROW, &[]);
+        Ok(Some(self.partition_by_last_column(merged.into(), input.rows.task_count)?.plan))
+    }
+}
+
+/// Returns the window node's columns and then `extra_columns`. `rows` has the node's input and its local functions.
+pub(super) fn combine_with_summaries(
+    windows: &CellWindows<'_>,
+    rows: Plan,
+    summaries: Option<&Plan>,
+    extra_columns: &[Expression],
+) -> Result<Plan> {
+    let Some(summaries) = summaries else { return Ok(rows) };
+    let (keys, row_schema) = (list_group_keys(windows), rows.schema());
+    let (summary_count, row_count) = (summaries.schema().fields().len(), row_schema.fields().len());
+    let on = list_columns(&summaries.schema()).into_iter().zip(keys.iter().cloned()).collect();
+    // The rows' columns stay first, so that expressions on them stay valid. Every row has a part.
+    let projection = (summary_count..summary_count + row_count).chain(keys.len()..summary_count).collect();
+    let (mode, null_equality) = (PartitionMode::CollectLeft, NullEquality::NullEqualsNull);
+    let join = HashJoinExec::try_new(
+        Arc::clone(summaries),
+        rows,
+        on,
+        None,
+        &JoinType::Inner,
+        Some(projection),
+        mode,
+        null_equality,
+        false,
+    )?;
+
+    let output_schema = windows.node.schema();
+    let mut columns = list_columns(&join.schema());
+    let mut merged_columns = columns.split_off(row_count).into_iter();
+    let mut local_columns = columns.split_off(output_schema.fields().len() - windows.functions.len()).into_iter();
+    for (window, method) in &windows.functions {
+        let local = method.is_local().then(|| local_columns.next()).flatten();
+        columns.extend(match method {
+            Method::Bounded(_) => local,
+            Method::Summarized(summary) => {
+                let data_type = window.field()?.data_type().clone();
+                merged_columns.next().map(|merged| summary.combine(local, merged, &data_type)).transpose()?
+            }
+        });
+    }
+    columns.extend_from_slice(extra_columns);
+    let extra_fields = &row_schema.fields()[row_count - extra_columns.len()..];
+    project_columns(Arc::new(join), &columns, &Schema::new([output_schema.fields().as_ref(), extra_fields].concat()))
+}

@@ -1,0 +1,70 @@
+//! The rules that optimize a bound logical plan.
+//!
+//! Only some of DataFusion's rules run. The binder has already done the work of its analyzer and its subquery rules,
+//! and rules that move or remove sorts would hide orderings that the distributed planner has to keep.
+
+mod asof_key_filters;
+mod asof_lowering;
+mod filter_pushdown;
+mod group_keys;
+mod join_keys;
+mod join_order;
+mod key_reduction;
+mod local_time_bounds;
+mod materialized_tables;
+mod row_estimate;
+
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::optimizer::common_subexpr_eliminate::CommonSubexprEliminate;
+use datafusion::optimizer::eliminate_filter::EliminateFilter;
+use datafusion::optimizer::eliminate_limit::EliminateLimit;
+use datafusion::optimizer::eliminate_outer_join::EliminateOuterJoin;
+use datafusion::optimizer::optimize_projections::OptimizeProjections;
+use datafusion::optimizer::propagate_empty_relation::PropagateEmptyRelation;
+use datafusion::optimizer::push_down_limit::PushDownLimit;
+use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
+use datafusion::optimizer::{Optimizer, OptimizerRule};
+
+use asof_key_filters::InferAsofKeyFilters;
+pub(crate) use asof_lowering::AsofJoinPlanner;
+use asof_lowering::lower_asof_joins;
+use filter_pushdown::PushDownSafeFilters;
+use group_keys::KeepGroupKeys;
+use join_keys::ExtractJoinKeys;
+use join_order::order_joins;
+use key_reduction::reduce_aggregation_inputs;
+use local_time_bounds::AddLocalTimeBounds;
+use materialized_tables::{filter_bodies, prune_bodies};
+
+pub(crate) fn optimize_logical_plan(plan: LogicalPlan, session: &SessionState) -> Result<LogicalPlan> {
+    let filter_rules: Vec<Arc<dyn OptimizerRule + Send + Sync>> = vec![
+        Arc::new(SimplifyExpressions::new()),
+        Arc::new(ExtractJoinKeys),
+        Arc::new(EliminateFilter::new()),
+        Arc::new(EliminateLimit::new()),
+        Arc::new(PropagateEmptyRelation::new()),
+        Arc::new(EliminateOuterJoin::new()),
+        Arc::new(PushDownLimit::new()),
+        Arc::new(PushDownSafeFilters),
+        Arc::new(InferAsofKeyFilters),
+    ];
+    let column_rules: Vec<Arc<dyn OptimizerRule + Send + Sync>> = vec![
+        Arc::new(AddLocalTimeBounds),
+        Arc::new(ExtractJoinKeys),
+        Arc::new(KeepGroupKeys),
+        Arc::new(OptimizeProjections::new()),
+        Arc::new(CommonSubexprEliminate::new()),
+    ];
+    let (filter_optimizer, column_optimizer) =
+        (Optimizer::with_rules(filter_rules), Optimizer::with_rules(column_rules));
+    let push_down_filters = |plan| filter_optimizer.optimize(plan, session, |_, _| {});
+    let prune_columns = |plan| column_optimizer.optimize(plan, session, |_, _| {});
+    let plan = filter_bodies(push_down_filters(plan)?, push_down_filters)?;
+    let plan = order_joins(reduce_aggregation_inputs(plan)?)?;
+    let plan = prune_bodies(prune_columns(plan)?, prune_columns)?;
+    lower_asof_joins(plan)
+}

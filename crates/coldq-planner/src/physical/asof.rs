@@ -1,0 +1,210 @@
+//! Rewrites ASOF joins before they are distributed.
+//!
+//! 1. A right input that reads one table becomes a bare scan with each row's position, for the tie rule. Its
+//!    projection moves into the join, which evaluates it only for matched rows.
+//! 2. A chain of joins to the same rows at shifted times becomes one join with several probes.
+//! 3. The right scan loses the rows that are too late for every left row, and its history becomes a third child.
+
+use std::sync::Arc;
+
+use coldq_fragment::{Expression, Plan};
+use coldq_operators::asof::{AsofJoinExec, AsofSpecification, Direction, JoinMode, OutputColumn, Probe};
+use coldq_operators::cells::create_time_literal;
+use coldq_scan::{POSITION_COLUMN_NAME, TableScanExec};
+use datafusion::arrow::datatypes::{Field, Schema};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::error::Result;
+use datafusion::logical_expr::Operator;
+use datafusion::physical_expr::expressions::{BinaryExpr, col};
+use datafusion::physical_expr::utils::{collect_columns, reassign_expr_columns};
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::filter::FilterExec;
+
+use crate::columns::{create_column, get_column_index};
+use crate::distribute::cells::choose_cell_key;
+use crate::row_pipeline::{RowPipeline, ScanSource, list_columns, project_columns, substitute_all, substitute_columns};
+use crate::statistics::CardinalityEstimator;
+use crate::time_bounds::{TimeBounds, find_time_bounds, list_split_bounds, shift_bounds, split_shift, unite_bounds};
+
+/// A history that is smaller than this share of the other rows is read with them.
+const MIN_HISTORY_SHARE: f64 = 0.25;
+/// With more left keys than this, most pages of the right scan have one, and a filter only costs time.
+const MAX_FILTER_KEY_COUNT: f64 = 4096.0;
+
+pub(crate) fn rewrite_asof_joins(plan: Plan) -> Result<Plan> {
+    let rewrite_all = |plan: Plan, rewrite: fn(&AsofJoinExec) -> Result<Option<Plan>>| -> Result<Plan> {
+        let rewrite_node = |node: Plan| {
+            let rewritten = node.downcast_ref::<AsofJoinExec>().map(rewrite).transpose()?.flatten();
+            Ok(rewritten.map_or(Transformed::no(node), Transformed::yes))
+        };
+        Ok(plan.transform_up(rewrite_node)?.data)
+    };
+    [absorb_right_projection, fuse_with_left_join, restrict_right_times].into_iter().try_fold(plan, rewrite_all)
+}
+
+fn create_join(left: &Plan, right: TableScanExec, specification: AsofSpecification) -> AsofJoinExec {
+    AsofJoinExec::new(Arc::clone(left), Arc::new(right), Arc::new(specification), JoinMode::Complete)
+}
+
+pub(crate) fn get_right_scan(join: &AsofJoinExec) -> Option<&TableScanExec> {
+    join.get_right().downcast_ref::<TableScanExec>().filter(|scan| scan.get_limit().is_none())
+}
+
+fn map_right_expressions(
+    specification: &AsofSpecification,
+    map: impl Fn(&Expression) -> Result<Expression>,
+) -> Result<AsofSpecification> {
+    Ok(AsofSpecification {
+        right_keys: specification.right_keys.iter().map(&map).collect::<Result<_>>()?,
+        right_time: map(&specification.right_time)?,
+        right_position: specification.right_position.as_ref().map(&map).transpose()?,
+        right_outputs: specification.right_outputs.iter().map(&map).collect::<Result<_>>()?,
+        ..specification.clone()
+    })
+}
+
+fn absorb_right_projection(join: &AsofJoinExec) -> Result<Option<Plan>> {
+    let Some(source) = ScanSource::detect(join.get_right())? else { return Ok(None) };
+    let scan = source.scan.with_position_column()?;
+    let right_keys = &join.get_specification().right_keys;
+    let key_count = CardinalityEstimator::default().estimate_distinct_count(right_keys, join.get_right())?;
+    let specification = AsofSpecification {
+        right_position: Some(col(POSITION_COLUMN_NAME, &scan.schema())?),
+        scan_key_index: choose_cell_key(&source, right_keys),
+        key_filter_limit: (key_count / 2.0).min(MAX_FILTER_KEY_COUNT) as usize,
+        ..map_right_expressions(join.get_specification(), |expression| substitute_columns(expression, &source.columns))?
+    };
+    Ok(Some(Arc::new(create_join(join.get_left(), scan, specification))))
+}
+
+/// Rewrites an expression on the output of `join` as one on its left input, if it reads only left columns.
+fn lower_to_left_input(expression: &Expression, join: &AsofJoinExec) -> Result<Option<Expression>> {
+    let output_columns = &join.get_specification().output_columns;
+    let mut columns = list_columns(&join.schema());
+    for column in collect_columns(expression) {
+        let OutputColumn::Left { column_index } = output_columns[column.index()] else { return Ok(None) };
+        columns[column.index()] = create_column(&join.get_left().schema(), column_index);
+    }
+    substitute_columns(expression, &columns).map(Some)
+}
+
+fn fuse_with_left_join(upper: &AsofJoinExec) -> Result<Option<Plan>> {
+    let pipeline = RowPipeline::decompose(upper.get_left())?;
+    let Some(lower) = pipeline.source.downcast_ref::<AsofJoinExec>() else { return Ok(None) };
+    let (Some(lower_scan), Some(upper_scan)) = (get_right_scan(lower), get_right_scan(upper)) else { return Ok(None) };
+    let Some(scan) = lower_scan.merge_columns(upper_scan)? else { return Ok(None) };
+    let rebind = |join: &AsofJoinExec| {
+        map_right_expressions(join.get_specification(), |expression| {
+            reassign_expr_columns(Arc::clone(expression), &scan.schema())
+        })
+    };
+    let (mut fused, added) = (rebind(lower)?, rebind(upper)?);
+
+    let lower_expression =
+        |expression: &Expression| lower_to_left_input(&pipeline.lower_expression(expression)?, lower);
+    let added_keys: Option<Vec<Expression>> = added.left_keys.iter().map(lower_expression).collect::<Result<_>>()?;
+    let Some(left_time) = lower_expression(&added.probes[0].left_time)? else { return Ok(None) };
+    let left_schema = lower.get_left().schema();
+    let left_columns = list_columns(&left_schema);
+    let get_base_time = |time: &Expression| substitute_columns(&split_shift(time, &left_schema).0, &left_columns);
+    let is_compatible = added_keys == Some(substitute_all(&fused.left_keys, &left_columns)?)
+        && (&added.right_keys, &added.right_time, added.direction)
+            == (&fused.right_keys, &fused.right_time, fused.direction)
+        && *get_base_time(&left_time)? == *get_base_time(&fused.probes[0].left_time)?;
+    if !is_compatible {
+        return Ok(None);
+    }
+
+    let probe_index = fused.probes.len();
+    fused.probes.push(Probe { left_time, ..added.probes[0] });
+    let mut fields = fused.output_schema.fields().to_vec();
+    let mut columns = Vec::new();
+    for (column, field) in added.output_columns.iter().zip(added.output_schema.fields()) {
+        let column_index = match *column {
+            OutputColumn::Left { column_index } => {
+                columns.push(Arc::clone(&pipeline.columns[column_index]));
+                continue;
+            }
+            OutputColumn::Right { column_index, .. } => column_index,
+        };
+        let output = &added.right_outputs[column_index];
+        let column_index = fused.right_outputs.iter().position(|existing| existing == output).unwrap_or_else(|| {
+            fused.right_outputs.push(Arc::clone(output));
+            fused.right_outputs.len() - 1
+        });
+        fused.output_columns.push(OutputColumn::Right { probe_index, column_index });
+        fields.push(Arc::new(Field::new(
+            format!("probe_{probe_index}_column_{}", fields.len()),
+            field.data_type().clone(),
+            true,
+        )));
+        columns.push(create_column(&Schema::new(fields.clone()), fields.len() - 1));
+    }
+    fused.output_schema = Arc::new(Schema::new(fields));
+    let mut plan: Plan = Arc::new(create_join(lower.get_left(), scan, fused));
+    for filter in &pipeline.filters {
+        plan = Arc::new(FilterExec::try_new(Arc::clone(filter), plan)?);
+    }
+    project_columns(plan, &columns, &added.output_schema).map(Some)
+}
+
+fn restrict_right_times(join: &AsofJoinExec) -> Result<Option<Plan>> {
+    let Some(scan) = get_right_scan(join) else { return Ok(None) };
+    let specification = join.get_specification();
+    let (time, right_shift) = split_shift(&specification.right_time, &scan.schema());
+    let Some(time_index) = get_column_index(&time) else { return Ok(None) };
+    let probe_bounds = specification.probes.iter().map(|probe| find_time_bounds(&probe.left_time, join.get_left()));
+    let left_bounds = unite_bounds(probe_bounds.collect::<Result<Vec<_>>>()?).expect("a join has a probe");
+    let (first_time, last_time) = shift_bounds(left_bounds, -right_shift);
+
+    let is_backward = specification.direction == Direction::Backward;
+    let reachable = match is_backward {
+        true => filter_times(scan, &time, Operator::LtEq, last_time)?,
+        false => filter_times(scan, &time, Operator::GtEq, first_time)?,
+    };
+    // A filter that removes no split would only cost a look at the page indexes.
+    let scan = reachable
+        .filter(|reachable| reachable.get_splits().len() < scan.get_splits().len())
+        .unwrap_or_else(|| scan.clone());
+
+    let split_bounds = list_split_bounds(&scan, time_index)?.unwrap_or_default();
+    let is_history = |bounds: &TimeBounds| if is_backward { bounds.1 < first_time } else { bounds.0 > last_time };
+    let history_splits = || split_bounds.iter().zip(scan.get_splits()).filter(|(bounds, _)| is_history(bounds));
+    let history_row_count: u64 = history_splits().map(|(_, split)| split.row_count).sum();
+    let is_worth_separating =
+        history_row_count as f64 >= MIN_HISTORY_SHARE * (scan.get_row_count() - history_row_count) as f64;
+    let history_bounds = unite_bounds(history_splits().map(|(&bounds, _)| bounds)).filter(|_| is_worth_separating);
+    let parts =
+        history_bounds.map(|bounds| divide_scan(&scan, &time, specification.direction, bounds)).transpose()?.flatten();
+    let (recent, history) = parts.map_or((scan, None), |(recent, history)| (recent, Some(Arc::new(history) as Plan)));
+    Ok(Some(Arc::new(
+        create_join(join.get_left(), recent, AsofSpecification::clone(specification)).with_history(history),
+    )))
+}
+
+/// Returns `scan` with the filter `time operator bound`, or `None` if `bound` is unknown or outside the time's type.
+fn filter_times(
+    scan: &TableScanExec,
+    time: &Expression,
+    operator: Operator,
+    bound: i64,
+) -> Result<Option<TableScanExec>> {
+    let literal =
+        create_time_literal(bound, &time.data_type(&scan.schema())?).filter(|_| bound != i64::MIN && bound != i64::MAX);
+    let create_filter = |literal| Arc::new(BinaryExpr::new(Arc::clone(time), operator, literal)) as Expression;
+    literal.map(|literal| scan.with_filter(&create_filter(literal))).transpose()
+}
+
+/// Divides `scan` into the rows whose column `time` is nearer than all of `bounds`, and the others.
+pub(crate) fn divide_scan(
+    scan: &TableScanExec,
+    time: &Expression,
+    direction: Direction,
+    bounds: TimeBounds,
+) -> Result<Option<(TableScanExec, TableScanExec)>> {
+    let (nearer, farther, bound) = match direction {
+        Direction::Backward => (Operator::Gt, Operator::LtEq, bounds.1),
+        Direction::Forward => (Operator::Lt, Operator::GtEq, bounds.0),
+    };
+    Ok(filter_times(scan, time, nearer, bound)?.zip(filter_times(scan, time, farther, bound)?))
+}

@@ -1,0 +1,224 @@
+//! Estimates row counts and distinct counts, from which stages get their widths.
+//!
+//! An estimate that is too low overloads a few tasks, and one that is too high only launches idle ones. So joins and
+//! aggregates, where DataFusion's estimates can be far too low, use pessimistic rules here.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use coldq_fragment::{Expression, Operator, Plan};
+use coldq_operators::window::KeepTopRows;
+use datafusion::arrow::array::{ArrayRef, Int64Array, RecordBatch, new_null_array};
+use datafusion::arrow::compute::cast;
+use datafusion::arrow::datatypes::{DataType, Field, Schema};
+use datafusion::common::stats::Precision;
+use datafusion::common::{ColumnStatistics, JoinType, ScalarValue, Statistics};
+use datafusion::datasource::source::DataSourceExec;
+use datafusion::error::Result;
+use datafusion::physical_expr::expressions::CaseExpr;
+use datafusion::physical_expr::utils::collect_columns;
+use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::statistics::StatisticsArgs;
+
+use crate::columns::get_column_index;
+use crate::distribute::aggregate::find_raw_aggregate;
+use crate::physical::band::detect_band_join;
+
+/// Assumed for a leaf without statistics, such as a generated series.
+const UNKNOWN_ROW_COUNT: f64 = 1000.0;
+/// Assumed for each row of the larger input of a band join.
+const BAND_MATCHES_PER_ROW: f64 = 4.0;
+/// The number of values at which an expression is evaluated to count its distinct results.
+const PROBE_COUNT: usize = 256;
+
+#[derive(Debug, Default)]
+pub(crate) struct CardinalityEstimator {
+    /// Keyed by the address of the node, which the entry keeps alive.
+    statistics_by_node: HashMap<usize, (Plan, Arc<Statistics>)>,
+}
+
+fn get_row_count(statistics: &Statistics) -> Option<f64> {
+    statistics.num_rows.get_value().map(|&row_count| row_count as f64)
+}
+
+impl CardinalityEstimator {
+    pub fn estimate_row_count(&mut self, node: &Plan) -> Result<f64> {
+        Ok(get_row_count(&*self.estimate_statistics(node)?).unwrap_or(UNKNOWN_ROW_COUNT))
+    }
+
+    /// Returns the rows of `node` for each row of `child`.
+    pub fn estimate_row_fraction(&mut self, node: &Plan, child: &Plan) -> Result<f64> {
+        Ok(self.estimate_row_count(node)? / self.estimate_row_count(child)?.max(1.0))
+    }
+
+    /// Returns the number of distinct values of `keys`, which are evaluated on the rows of `input`.
+    pub fn estimate_distinct_count(&mut self, keys: &[Expression], input: &Plan) -> Result<f64> {
+        let statistics = self.estimate_statistics(input)?;
+        let row_count = self.estimate_row_count(input)?;
+        let count_values = |key| count_distinct_values(key, &input.schema(), &statistics).unwrap_or(row_count);
+        Ok(keys.iter().map(count_values).product::<f64>().min(row_count).max(1.0))
+    }
+
+    /// Returns the number of tasks beyond which hash partitioning by `keys` leaves most of them empty.
+    pub fn estimate_useful_task_count(&mut self, keys: &[Expression], input: &Plan) -> Result<u32> {
+        let distinct_count = self.estimate_distinct_count(keys, input)?;
+        // With few keys, more tasks than keys avoid collisions.
+        Ok(if distinct_count <= 1.0 { 1 } else { (4.0 * distinct_count) as u32 })
+    }
+
+    pub fn estimate_statistics(&mut self, node: &Plan) -> Result<Arc<Statistics>> {
+        let address = Arc::as_ptr(node).addr();
+        if let Some((_, statistics)) = self.statistics_by_node.get(&address) {
+            return Ok(Arc::clone(statistics));
+        }
+        let inputs: Vec<_> =
+            node.children().into_iter().map(|child| self.estimate_statistics(child)).collect::<Result<_>>()?;
+        // DataFusion's interval analysis fails on some valid predicates.
+        let mut statistics = node
+            .statistics_from_inputs(&inputs, &StatisticsArgs::new())
+            .map_or_else(|_| Statistics::new_unknown(&node.schema()), Arc::unwrap_or_clone);
+        let input_row_counts: Vec<f64> =
+            inputs.iter().map(|input| get_row_count(input).unwrap_or(UNKNOWN_ROW_COUNT)).collect();
+        let mut row_count = get_row_count(&statistics).or(input_row_counts.iter().copied().reduce(f64::max));
+
+        if let Some(projection) = node.downcast_ref::<ProjectionExec>() {
+            for (column, expression) in std::iter::zip(&mut statistics.column_statistics, projection.expr()) {
+                let distinct_count = count_distinct_values(&expression.expr, &projection.input().schema(), &inputs[0]);
+                column.distinct_count =
+                    distinct_count.map_or(Precision::Absent, |count| Precision::Inexact(count as usize));
+            }
+        } else if node.is::<DataSourceExec>() {
+            for column in &mut statistics.column_statistics {
+                column.distinct_count = statistics.num_rows.to_inexact();
+            }
+        } else if let Some(aggregate) = find_raw_aggregate(node) {
+            let group_by = aggregate.group_expr();
+            let keys = group_by.input_exprs();
+            let mut group_count = 0.0;
+            for null_flags in group_by.groups() {
+                let set_keys: Vec<_> =
+                    std::iter::zip(&keys, null_flags).filter(|key| !key.1).map(|key| Arc::clone(key.0)).collect();
+                group_count += self.estimate_distinct_count(&set_keys, aggregate.input())?;
+            }
+            for (column, key) in std::iter::zip(&mut statistics.column_statistics, keys) {
+                column.distinct_count =
+                    Precision::Inexact(self.estimate_distinct_count(&[key], aggregate.input())? as usize);
+            }
+            row_count = Some(group_count.max(1.0));
+        } else if let Some(operator) = KeepTopRows::find_in(node) {
+            let key_count = self.estimate_distinct_count(&operator.keys, node.children()[0])?;
+            statistics.column_statistics.clone_from(&inputs[0].column_statistics);
+            row_count = Some(key_count * operator.rank_limit as f64);
+        } else if detect_band_join(node)?.is_some() {
+            row_count = Some(input_row_counts[0].max(input_row_counts[1]) * BAND_MATCHES_PER_ROW);
+        } else if let Some(join) = node.downcast_ref::<HashJoinExec>() {
+            let (left_keys, right_keys): (Vec<_>, Vec<_>) = join.on().iter().cloned().unzip();
+            let key_count = self
+                .estimate_distinct_count(&left_keys, join.left())?
+                .max(self.estimate_distinct_count(&right_keys, join.right())?);
+            let [left_row_count, right_row_count] = [input_row_counts[0], input_row_counts[1]];
+            // Where distinct counts are unknown, assume that each row of the larger input has one match.
+            let has_known_keys = key_count < left_row_count.max(right_row_count);
+            let pair_count = if has_known_keys { left_row_count * right_row_count / key_count } else { key_count };
+            row_count = Some(count_join_rows(*join.join_type(), left_row_count, right_row_count, pair_count));
+        } else if let Some(join) = node.downcast_ref::<NestedLoopJoinExec>() {
+            let pair_count =
+                (input_row_counts[0] * input_row_counts[1] / 10.0).max(input_row_counts[0].max(input_row_counts[1]));
+            row_count = Some(count_join_rows(*join.join_type(), input_row_counts[0], input_row_counts[1], pair_count));
+        }
+
+        let row_count = row_count.unwrap_or(UNKNOWN_ROW_COUNT).min(node.fetch().map_or(1e15, |fetch| fetch as f64));
+        statistics.num_rows = Precision::Inexact(row_count.ceil() as usize);
+        let statistics = Arc::new(statistics);
+        self.statistics_by_node.insert(address, (Arc::clone(node), Arc::clone(&statistics)));
+        Ok(statistics)
+    }
+}
+
+fn count_join_rows(join_type: JoinType, left_row_count: f64, right_row_count: f64, pair_count: f64) -> f64 {
+    match join_type {
+        JoinType::Inner => pair_count,
+        JoinType::Left => pair_count.max(left_row_count),
+        JoinType::Right => pair_count.max(right_row_count),
+        JoinType::Full => pair_count.max(left_row_count + right_row_count),
+        JoinType::LeftSemi => pair_count.min(left_row_count),
+        JoinType::RightSemi => pair_count.min(right_row_count),
+        JoinType::LeftAnti | JoinType::LeftMark => left_row_count,
+        JoinType::RightAnti | JoinType::RightMark => right_row_count,
+    }
+}
+
+/// Returns an upper estimate of the distinct values of `expression`, if the statistics give one.
+fn count_distinct_values(expression: &Expression, schema: &Schema, statistics: &Statistics) -> Option<f64> {
+    if let Some(column_index) = get_column_index(expression) {
+        return count_column_values(statistics.column_statistics.get(column_index)?);
+    }
+    if expression.data_type(schema).ok()? == DataType::Boolean {
+        return Some(3.0);
+    }
+    if let Some(case) = expression.downcast_ref::<CaseExpr>() {
+        let results = case.when_then_expr().iter().map(|(_, result)| result).chain(case.else_expr());
+        if let Some(count) =
+            results.map(|result| count_distinct_values(result, schema, statistics)).sum::<Option<f64>>()
+        {
+            return Some(count + 1.0);
+        }
+    }
+    let column_indices: Vec<usize> = collect_columns(expression).iter().map(|column| column.index()).collect();
+    let count_input_values = |&index: &usize| count_column_values(statistics.column_statistics.get(index)?);
+    let input_value_count: Option<f64> = column_indices.iter().map(count_input_values).product();
+    let probed_value_count = match column_indices[..] {
+        [index] => probe_distinct_values(expression, schema, index, statistics.column_statistics.get(index)?),
+        _ => None,
+    };
+    [input_value_count, probed_value_count].into_iter().flatten().reduce(f64::min)
+}
+
+fn count_column_values(column: &ColumnStatistics) -> Option<f64> {
+    let range_size = get_integer_range(column).map(|(minimum, maximum)| maximum as f64 - minimum as f64 + 1.0);
+    [column.distinct_count.get_value().map(|&count| count as f64), range_size].into_iter().flatten().reduce(f64::min)
+}
+
+/// Returns the bounds of an integer, date or timestamp column.
+fn get_integer_range(column: &ColumnStatistics) -> Option<(i64, i64)> {
+    let convert_bound = |bound: &Precision<ScalarValue>| {
+        let bound =
+            bound.get_value().filter(|bound| bound.data_type().is_integer() || bound.data_type().is_temporal())?;
+        i64::try_from(bound.cast_to(&DataType::Int64).ok()?).ok()
+    };
+    Some((convert_bound(&column.min_value)?, convert_bound(&column.max_value)?))
+        .filter(|(minimum, maximum)| minimum <= maximum)
+}
+
+/// Counts the results of `expression`, such as a time bucket, at evenly spaced values of its only column. While nearly
+/// all results differ, it narrows the range and scales the count.
+fn probe_distinct_values(
+    expression: &Expression,
+    schema: &Schema,
+    column_index: usize,
+    column: &ColumnStatistics,
+) -> Option<f64> {
+    let (minimum, maximum) = get_integer_range(column)?;
+    let nullable_fields: Vec<Field> =
+        schema.fields().iter().map(|field| field.as_ref().clone().with_nullable(true)).collect();
+    let schema = Arc::new(Schema::new(nullable_fields));
+    let mut columns: Vec<ArrayRef> =
+        schema.fields().iter().map(|field| new_null_array(field.data_type(), PROBE_COUNT)).collect();
+    let mut scale = 1.0;
+    loop {
+        let step = (maximum as f64 - minimum as f64) / scale / (PROBE_COUNT - 1) as f64;
+        let values = Int64Array::from_iter_values(
+            (0..PROBE_COUNT).map(|index| minimum.saturating_add((index as f64 * step) as i64)),
+        );
+        columns[column_index] = cast(&values, schema.field(column_index).data_type()).ok()?;
+        let batch = RecordBatch::try_new(Arc::clone(&schema), columns.clone()).ok()?;
+        let results = expression.evaluate(&batch).ok()?.into_array(PROBE_COUNT).ok()?;
+        let results: HashSet<_> =
+            (0..PROBE_COUNT).map(|index| ScalarValue::try_from_array(&results, index).ok()).collect();
+        if results.len() < PROBE_COUNT / 2 {
+            return Some(results.len() as f64 * scale);
+        }
+        scale *= 16.0;
+    }
+}

@@ -1,0 +1,5 @@
+//! Estimates of row counts.
+
+mod cardinality;
+
+pub(crate) use cardinality::CardinalityEstimator;

@@ -1,0 +1,182 @@
+//! Divides the `ON` condition of an ASOF join into keys, the inequality and filters.
+
+use std::sync::Arc;
+
+use datafusion::common::{Column, DFSchema, JoinConstraint, JoinType, Result, ScalarValue, not_impl_err, plan_err};
+use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
+use datafusion::logical_expr::{
+    AsOfJoin, AsOfMatch, BinaryExpr, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, lit, when,
+};
+
+/// Which inputs an expression reads.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Side {
+    Neither,
+    Left,
+    Right,
+    Both,
+}
+
+fn find_side(expression: &Expr, left_schema: &DFSchema) -> Side {
+    let columns = expression.column_refs();
+    match columns.iter().filter(|column| left_schema.is_column_from_schema(column)).count() {
+        _ if columns.is_empty() => Side::Neither,
+        0 => Side::Right,
+        left_count if left_count == columns.len() => Side::Left,
+        _ => Side::Both,
+    }
+}
+
+#[derive(Default)]
+struct Conditions {
+    keys: Vec<(Expr, Expr)>,
+    inequalities: Vec<AsOfMatch>,
+    left_filters: Vec<Expr>,
+    right_filters: Vec<Expr>,
+    two_sided_filters: Vec<Expr>,
+}
+
+impl Conditions {
+    fn add_conjunct(&mut self, conjunct: Expr, left_schema: &DFSchema) -> Result<()> {
+        match find_side(&conjunct, left_schema) {
+            Side::Neither | Side::Left => self.left_filters.push(conjunct),
+            Side::Right => self.right_filters.push(conjunct),
+            Side::Both => match orient_comparison(&conjunct, left_schema) {
+                Some((left, Operator::Eq, right)) => self.keys.push((left, right)),
+                Some((left, Operator::IsNotDistinctFrom, right)) => {
+                    let substitute = lit(ScalarValue::new_default(&left.get_type(left_schema)?)?);
+                    let replace_null =
+                        |key: &Expr| when(key.clone().is_null(), substitute.clone()).otherwise(key.clone());
+                    self.keys.push((replace_null(&left)?, replace_null(&right)?));
+                    self.keys.push((left.is_null(), right.is_null()));
+                }
+                Some((left, operator @ (Operator::Lt | Operator::LtEq | Operator::Gt | Operator::GtEq), right)) => {
+                    self.inequalities.push(AsOfMatch::new(left, operator, right));
+                }
+                _ => self.two_sided_filters.push(conjunct),
+            },
+        }
+        Ok(())
+    }
+}
+
+/// Returns `conjunct` as `left operator right`, if each operand reads one input.
+fn orient_comparison(conjunct: &Expr, left_schema: &DFSchema) -> Option<(Expr, Operator, Expr)> {
+    let Expr::BinaryExpr(BinaryExpr { left, op, right }) = conjunct else { return None };
+    match (find_side(left, left_schema), find_side(right, left_schema)) {
+        (Side::Left, Side::Right) => Some((*left.clone(), *op, *right.clone())),
+        (Side::Right, Side::Left) => Some((*right.clone(), op.swap()?, *left.clone())),
+        _ => None,
+    }
+}
+
+/// True if `conjunct` is an upper bound on the distance between the two times. The nearest row satisfies such a bound
+/// if any row does, so testing the match gives the same result as testing before the match.
+fn is_tolerance(conjunct: &Expr, inequality: &AsOfMatch, left_schema: &DFSchema) -> bool {
+    let (distance, bound) = match conjunct {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Lt | Operator::LtEq, right }) => (left, right),
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Gt | Operator::GtEq, right }) => (right, left),
+        _ => return false,
+    };
+    let (later, earlier) = match inequality.op {
+        Operator::Gt | Operator::GtEq => (&inequality.left, &inequality.right),
+        _ => (&inequality.right, &inequality.left),
+    };
+    is_difference(distance, later, earlier)
+        && matches!(find_side(bound, left_schema), Side::Neither | Side::Left)
+        && !bound.is_volatile()
+}
+
+/// True if `expression` is `later - earlier` as the binder writes it, apart from conversions that keep its order.
+fn is_difference(expression: &Expr, later: &Expr, earlier: &Expr) -> bool {
+    let is_converted = |operand: &Expr, time: &Expr| match operand {
+        Expr::ScalarFunction(call) if ["monotonic_cast", "relabel"].contains(&call.name()) && call.args[0] == *time => {
+            true
+        }
+        _ => operand == time,
+    };
+    match expression {
+        Expr::ScalarFunction(call) => match call.name() {
+            "subtract" | "subtract_timestamps" => {
+                is_converted(&call.args[0], later) && is_converted(&call.args[1], earlier)
+            }
+            "monotonic_cast" | "interval_nanoseconds" => is_difference(&call.args[0], later, earlier),
+            _ => false,
+        },
+        _ => false,
+    }
+}
+
+/// Plans `left ASOF [LEFT] JOIN right ON condition`. The output has the left columns, then the right columns.
+///
+/// The operands of each comparison in `condition` must have equal types.
+pub(super) fn plan_asof_join(
+    left: LogicalPlan,
+    right: LogicalPlan,
+    condition: Expr,
+    join_type: JoinType,
+) -> Result<LogicalPlan> {
+    if !matches!(join_type, JoinType::Inner | JoinType::Left) {
+        return not_impl_err!("ASOF {join_type} JOIN; only ASOF JOIN and ASOF LEFT JOIN are supported");
+    }
+    let left_schema = Arc::clone(left.schema());
+    let mut conditions = Conditions::default();
+    for conjunct in split_conjunction_owned(condition) {
+        conditions.add_conjunct(conjunct, &left_schema)?;
+    }
+    let Conditions { keys, inequalities, left_filters, right_filters, two_sided_filters } = conditions;
+    let mut inequality = match <[AsOfMatch; 1]>::try_from(inequalities) {
+        Ok([inequality]) => inequality,
+        Err(inequalities) => {
+            let count = inequalities.len();
+            return plan_err!(
+                "an ASOF JOIN needs exactly one inequality between its inputs, but its condition has {count}"
+            );
+        }
+    };
+    if let Some(filter) = two_sided_filters.iter().find(|filter| !is_tolerance(filter, &inequality, &left_schema)) {
+        return not_impl_err!(
+            "the ASOF JOIN condition `{filter}` reads both inputs, but is not an equality, the inequality or an upper \
+             bound on the difference of the two times; to test the matched row, move it to WHERE"
+        );
+    }
+
+    let mut left = LogicalPlanBuilder::from(left);
+    match conjunction(left_filters) {
+        Some(filter) if join_type == JoinType::Inner => left = left.filter(filter)?,
+        Some(filter) => inequality.left = when(filter, inequality.left).end()?,
+        None => {}
+    }
+    let mut right = LogicalPlanBuilder::from(right);
+    if let Some(filter) = conjunction(right_filters) {
+        right = right.filter(filter)?;
+    }
+    let output_columns = left_schema.columns().into_iter().chain(right.schema().columns());
+    let output_columns: Vec<Expr> = output_columns.map(Expr::Column).collect();
+    // The right time is null in exactly the unmatched rows only if it is a column: `coalesce(ts, 0)` is not.
+    let right_time = match &inequality.right {
+        Expr::Column(_) => inequality.right.clone(),
+        expression => {
+            let name = format!("__asof_time_{}", output_columns.len());
+            let columns = right.schema().columns().into_iter().map(Expr::Column);
+            right = right.project(columns.chain([expression.clone().alias(&name)]))?;
+            Expr::Column(Column::from_name(name))
+        }
+    };
+    inequality.right = right_time.clone();
+    let join =
+        AsOfJoin::try_new(Arc::new(left.build()?), Arc::new(right.build()?), keys, inequality, JoinConstraint::On)?;
+    let join = LogicalPlanBuilder::from(LogicalPlan::AsOfJoin(join));
+    let is_matched = two_sided_filters.iter().cloned().fold(right_time.is_not_null(), Expr::and);
+    if join_type == JoinType::Inner {
+        return join.filter(is_matched)?.project(output_columns)?.build();
+    }
+    let clear_if_unmatched = |(index, column): (usize, Expr)| {
+        if index < left_schema.fields().len() || two_sided_filters.is_empty() {
+            return Ok(column);
+        }
+        let (qualifier, name) = column.qualified_name();
+        Ok(when(is_matched.clone(), column).end()?.alias_qualified(qualifier, name))
+    };
+    join.project(output_columns.into_iter().enumerate().map(clear_if_unmatched).collect::<Result<Vec<_>>>()?)?.build()
+}

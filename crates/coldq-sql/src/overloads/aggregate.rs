@@ -1,0 +1,558 @@
+//! DuckDB's aggregate functions, composed from those of `coldq_functions::aggregates`.
+
+use std::sync::Arc;
+
+use coldq_functions::aggregates::{ArgExtreme, get_aggregate, get_sum_type};
+use coldq_functions::kernels::list::encode_sort_options;
+use coldq_functions::types::{
+    BIGINT, BOOLEAN, DOUBLE, HUGEINT, INTERVAL, TIMESTAMP, TIMESTAMP_NS, VARCHAR, create_list_type, create_map_type,
+    is_integer,
+};
+use datafusion::arrow::compute::SortOptions;
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{Result, ScalarValue, not_impl_err, plan_err};
+use datafusion::logical_expr::{AggregateUDF, Expr};
+
+use itertools::Itertools;
+
+use super::Arithmetic::{Add, Divide, IntegerDivide, Multiply, Subtract};
+use super::{Resolver, Typed, create_mismatch_error};
+
+const AGGREGATE_NAMES: &[&str] = &[
+    "any_value",
+    "approx_count_distinct",
+    "approx_quantile",
+    "arbitrary",
+    "arg_max",
+    "arg_max_null",
+    "arg_min",
+    "arg_min_null",
+    "argmax",
+    "argmin",
+    "array_agg",
+    "avg",
+    "bit_and",
+    "bit_or",
+    "bit_xor",
+    "bool_and",
+    "bool_or",
+    "corr",
+    "count",
+    "count_if",
+    "count_star",
+    "countif",
+    "covar_pop",
+    "covar_samp",
+    "entropy",
+    "favg",
+    "first",
+    "fsum",
+    "geomean",
+    "geometric_mean",
+    "group_concat",
+    "histogram",
+    "kahan_sum",
+    "kurtosis",
+    "kurtosis_pop",
+    "last",
+    "list",
+    "listagg",
+    "mad",
+    "max",
+    "max_by",
+    "mean",
+    "median",
+    "min",
+    "min_by",
+    "mode",
+    "percentile_cont",
+    "percentile_disc",
+    "product",
+    "quantile",
+    "quantile_cont",
+    "quantile_disc",
+    "regr_avgx",
+    "regr_avgy",
+    "regr_count",
+    "regr_intercept",
+    "regr_r2",
+    "regr_slope",
+    "regr_sxx",
+    "regr_sxy",
+    "regr_syy",
+    "reservoir_quantile",
+    "sem",
+    "skewness",
+    "stddev",
+    "stddev_pop",
+    "stddev_samp",
+    "string_agg",
+    "sum",
+    "sumkahan",
+    "var_pop",
+    "var_samp",
+    "variance",
+    "wavg",
+    "weighted_avg",
+];
+
+/// Each bin is an aggregate of its own.
+const MAX_BIN_COUNT: i64 = 200;
+
+pub(crate) fn is_aggregate(name: &str) -> bool {
+    AGGREGATE_NAMES.contains(&name)
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub(crate) struct SortKey {
+    pub value: Typed,
+    pub options: SortOptions,
+}
+
+/// A call as the user wrote it.
+pub(crate) struct AggregateCall<'a> {
+    pub name: &'a str,
+    pub arguments: &'a [Typed],
+    pub is_distinct: bool,
+    pub filter: Option<Expr>,
+    pub order_by: Vec<SortKey>,
+    /// The order of the input rows, if the query defines one. It stands in for a missing `order_by`.
+    pub input_order: &'a [SortKey],
+}
+
+/// A call of one of `coldq_functions::aggregates`.
+#[derive(Debug, Clone, PartialEq)]
+pub(crate) struct PrimitiveCall {
+    pub function: Arc<AggregateUDF>,
+    pub arguments: Vec<Expr>,
+    pub is_distinct: bool,
+    pub filter: Option<Expr>,
+    pub return_type: DataType,
+}
+
+/// A kernel of `coldq_functions::kernels::list_statistics`, with the element type that it needs.
+pub(super) struct ListStatistic {
+    pub kernel: &'static str,
+    pub element_type: DataType,
+    pub parameters: Vec<Typed>,
+    pub return_type: DataType,
+}
+
+impl Resolver {
+    /// Returns the expression that gives the value of `call`. `register` adds a primitive call to the enclosing
+    /// aggregation or window, and returns the column of its result.
+    pub fn call_aggregate(
+        &self,
+        call: AggregateCall,
+        register: &mut dyn FnMut(PrimitiveCall) -> Result<Typed>,
+    ) -> Result<Typed> {
+        let cast_untyped = |value: &Typed| match value.data_type {
+            DataType::Null => self.cast(value, &DataType::Int32),
+            _ => Ok(value.clone()),
+        };
+        let arguments = call.arguments.iter().map(cast_untyped).collect::<Result<Vec<_>>>()?;
+        let name = call.name;
+        Composer { resolver: self, call, register }.compose(name, &arguments)
+    }
+
+    pub(super) fn describe_list_statistic(
+        &self,
+        name: &str,
+        element_type: &DataType,
+        parameters: &[Typed],
+    ) -> Result<Option<ListStatistic>> {
+        let interpolated_type = match element_type {
+            integer if is_integer(integer) => Some(DOUBLE),
+            DataType::Date32 => Some(TIMESTAMP),
+            DataType::Timestamp(..) | DataType::Time64(_) => Some(element_type.clone()),
+            other => other.is_numeric().then(|| other.clone()),
+        };
+        let describe = |kernel, element_type: &DataType, parameters: Vec<Typed>, return_type: DataType| {
+            Ok(Some(ListStatistic { kernel, element_type: element_type.clone(), parameters, return_type }))
+        };
+        let describe_quantile = |kernel, element_type: &DataType, fractions: &Typed| {
+            let is_list = matches!(fractions.data_type, DataType::List(_));
+            let wrap_type =
+                |data_type: &DataType| if is_list { create_list_type(data_type.clone()) } else { data_type.clone() };
+            let fractions =
+                self.cast(fractions, &wrap_type(&DOUBLE))?.require_constant("the fraction of a quantile")?;
+            check_fractions(&fractions)?;
+            describe(kernel, element_type, vec![Typed::from_value(fractions)], wrap_type(element_type))
+        };
+        let half = Typed::from_value(0.5);
+        match (name, parameters, &interpolated_type) {
+            ("median", [], Some(interpolated)) => describe_quantile("list_quantile_cont", interpolated, &half),
+            ("median", [], None) => describe_quantile("list_quantile_disc", element_type, &half),
+            ("quantile_cont" | "percentile_cont", [fractions], Some(interpolated)) => {
+                describe_quantile("list_quantile_cont", interpolated, fractions)
+            }
+            ("quantile" | "quantile_disc" | "percentile_disc" | "approx_quantile", [fractions], _)
+            | ("reservoir_quantile", [fractions] | [fractions, _], _) => {
+                describe_quantile("list_quantile_disc", element_type, fractions)
+            }
+            ("mad", [], Some(number)) if number.is_numeric() => describe_quantile("list_mad", number, &half),
+            ("mode", [], _) => describe("list_mode", element_type, vec![], element_type.clone()),
+            ("histogram", [], _) => describe(
+                "list_histogram",
+                element_type,
+                vec![],
+                create_map_type(element_type.clone(), DataType::UInt64),
+            ),
+            ("entropy", [], _) => describe("list_entropy", element_type, vec![], DOUBLE),
+            ("count", [], _) => describe("list_count", element_type, vec![], BIGINT),
+            ("sum", [], _) if element_type.is_numeric() => {
+                describe("list_sum", &get_sum_type(element_type), vec![], get_sum_type(element_type))
+            }
+            ("list" | "array_agg", [], _) => {
+                describe("identity", element_type, vec![], create_list_type(element_type.clone()))
+            }
+            ("#head", [count], _) => {
+                let bounds = vec![Typed::from_value(1_i64), count.clone()];
+                describe("list_slice", element_type, bounds, create_list_type(element_type.clone()))
+            }
+            ("string_agg" | "group_concat" | "listagg", [] | [_], _) => {
+                let separator = parameters.first().map(|separator| separator.require_text("the separator"));
+                let separator = Typed::from_text(separator.transpose()?.unwrap_or_else(|| ",".to_owned()));
+                describe("list_join", &VARCHAR, vec![separator], VARCHAR)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Encodes sort keys as one byte string that is never NULL.
+    fn encode_sort_keys(&self, keys: &[SortKey]) -> Result<Typed> {
+        let mut arguments = Vec::new();
+        for key in keys {
+            arguments.extend([self.get_sort_key(&key.value)?, Typed::from_value(encode_sort_options(key.options))]);
+        }
+        Typed::call_kernel("sort_key", arguments, DataType::Binary)
+    }
+}
+
+/// Whether the `integer_key` kernel can map values of the type to integers in the same order.
+fn has_integer_key(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::Timestamp(..) | DataType::Time64(_) | DataType::Date32 => true,
+        DataType::Decimal128(precision, _) => *precision <= coldq_functions::types::MAX_NARROW_PRECISION,
+        _ => data_type.is_numeric() && *data_type != DataType::UInt64,
+    }
+}
+
+fn check_fractions(fractions: &ScalarValue) -> Result<()> {
+    match fractions {
+        ScalarValue::Float64(Some(fraction)) if (0.0..=1.0).contains(fraction) => Ok(()),
+        ScalarValue::List(list) if !fractions.is_null() => (0..list.value_length(0) as usize)
+            .try_for_each(|index| check_fractions(&ScalarValue::try_from_array(&list.value(0), index)?)),
+        _ => plan_err!("the fraction of a quantile must be between 0 and 1, but is {fractions}"),
+    }
+}
+
+/// Composes one call from primitive aggregates.
+pub(super) struct Composer<'a> {
+    pub resolver: &'a Resolver,
+    call: AggregateCall<'a>,
+    register: &'a mut dyn FnMut(PrimitiveCall) -> Result<Typed>,
+}
+
+impl Composer<'_> {
+    fn compose(&mut self, name: &str, arguments: &[Typed]) -> Result<Typed> {
+        let resolver = self.resolver;
+        match (name, arguments) {
+            ("count" | "count_star", []) => self.count(&Typed::from_value(1_i64)),
+            ("count", [value]) => self.count(value),
+            ("approx_count_distinct", [value]) => {
+                self.call.is_distinct = true;
+                self.count(value)
+            }
+            ("count_if" | "countif", [condition]) => self.sum(&resolver.cast(condition, &BOOLEAN)?),
+            ("sum", [value]) => self.sum(value),
+            ("fsum" | "kahan_sum" | "sumkahan", [value]) => self.sum(&resolver.coerce_to_double(value)?),
+            ("avg" | "mean", [value]) => self.average(value),
+            ("favg", [value]) => self.average(&resolver.coerce_to_double(value)?),
+            ("geomean" | "geometric_mean", [_]) => {
+                resolver.call_function("exp", &[self.average(&resolver.call_function("ln", arguments)?)?])
+            }
+            ("weighted_avg" | "wavg", [value, weight]) => {
+                let weighted_sum = self.sum(&resolver.calculate(value, Multiply, weight)?)?;
+                let weights = resolver.keep_if(value.expr.clone().is_not_null(), weight.clone())?;
+                resolver.calculate(&weighted_sum, Divide, &self.sum(&weights)?)
+            }
+            ("product", [value]) => self.reduce("product", &[resolver.coerce_to_double(value)?], DOUBLE),
+            ("min" | "max", [value]) if value.data_type == INTERVAL || value.data_type.is_nested() => {
+                self.compose(if name == "min" { "arg_min" } else { "arg_max" }, &[value.clone(), value.clone()])
+            }
+            ("min" | "max", [value]) if value.data_type == BOOLEAN => {
+                resolver.cast(&self.compose(name, &[resolver.cast(value, &DataType::Int8)?])?, &BOOLEAN)
+            }
+            ("min" | "max", [value]) => self.add_primitive(name, arguments, false, value.data_type.clone()),
+            ("bool_and" | "bool_or", [condition]) => {
+                self.compose(if name == "bool_and" { "min" } else { "max" }, &[resolver.cast(condition, &BOOLEAN)?])
+            }
+            ("bit_and" | "bit_or" | "bit_xor", [value])
+                if value.data_type.is_integer() || value.data_type == HUGEINT =>
+            {
+                resolver.cast(&self.reduce(name, &[resolver.cast(value, &HUGEINT)?], HUGEINT)?, &value.data_type)
+            }
+            ("min" | "max", [value, count]) => self.select_top(name == "max", value, value, count),
+            ("arg_min" | "argmin" | "min_by" | "arg_max" | "argmax" | "max_by", [value, key, count]) => {
+                self.select_top(name.contains("max"), value, key, count)
+            }
+            (
+                "arg_min" | "argmin" | "min_by" | "arg_max" | "argmax" | "max_by" | "arg_min_null" | "arg_max_null",
+                [value, key],
+            ) => {
+                let variant = ArgExtreme { is_max: name.contains("max"), skips_null_values: !name.ends_with("null") };
+                self.select_extreme(variant, value, key)
+            }
+            ("first" | "arbitrary" | "last" | "any_value", [value]) => {
+                let (variant, order) = (
+                    ArgExtreme { is_max: name == "last", skips_null_values: name == "any_value" },
+                    self.get_order().to_vec(),
+                );
+                self.select_by_keys(variant, value, &order)
+            }
+            ("var_pop" | "var_samp" | "variance" | "stddev" | "stddev_pop" | "stddev_samp" | "sem", [value]) => {
+                self.compute_deviation(name, &resolver.coerce_to_double(value)?)
+            }
+            ("skewness" | "kurtosis" | "kurtosis_pop", [value]) => {
+                self.compute_shape(name, &resolver.coerce_to_double(value)?)
+            }
+            (_, [y, x]) if name == "corr" || name.starts_with("covar_") || name.starts_with("regr_") => {
+                self.compute_regression(name, &resolver.coerce_to_double(y)?, &resolver.coerce_to_double(x)?)
+            }
+            ("histogram", [value, bounds]) => self.count_in_bins(value, bounds),
+            (_, [value, parameters @ ..]) => self.collect(name, value, parameters),
+            _ => Err(create_mismatch_error(name, arguments)),
+        }
+    }
+
+    fn add_primitive(
+        &mut self,
+        name: &str,
+        arguments: &[Typed],
+        is_distinct: bool,
+        return_type: DataType,
+    ) -> Result<Typed> {
+        let (function, filter) = (Arc::clone(get_aggregate(name)?), self.call.filter.clone());
+        let arguments = arguments.iter().map(|argument| argument.expr.clone()).collect();
+        (self.register)(PrimitiveCall { function, arguments, is_distinct, filter, return_type })
+    }
+
+    /// Adds an aggregate that has no `DISTINCT` form.
+    pub fn reduce(&mut self, name: &str, arguments: &[Typed], return_type: DataType) -> Result<Typed> {
+        if self.call.is_distinct {
+            return not_impl_err!("DISTINCT in {}", self.call.name);
+        }
+        self.add_primitive(name, arguments, false, return_type)
+    }
+
+    pub fn restrict_rows(&mut self, condition: Expr) {
+        self.call.filter = Some(self.call.filter.take().into_iter().fold(condition, Expr::and));
+    }
+
+    pub fn count(&mut self, value: &Typed) -> Result<Typed> {
+        let value = if self.call.is_distinct { self.resolver.get_sort_key(value)? } else { value.clone() };
+        self.add_primitive("count", &[value], self.call.is_distinct, BIGINT)
+    }
+
+    pub fn sum(&mut self, value: &Typed) -> Result<Typed> {
+        let input_type = match &value.data_type {
+            DataType::Interval(_) => {
+                let nanoseconds = self.sum(&self.resolver.get_comparison_key(value)?)?;
+                return nanoseconds.apply("nanoseconds_interval", [], INTERVAL);
+            }
+            DataType::Boolean | DataType::Int8 | DataType::Int16 | DataType::UInt8 | DataType::UInt16 => {
+                DataType::Int32
+            }
+            DataType::UInt32 => BIGINT,
+            DataType::UInt64 => HUGEINT,
+            DataType::Float32 => DOUBLE,
+            number if number.is_numeric() => number.clone(),
+            _ => return Err(create_mismatch_error(self.call.name, std::slice::from_ref(value))),
+        };
+        let value = self.resolver.cast(value, &input_type)?;
+        if self.call.is_distinct {
+            return self.collect("sum", &value, &[]);
+        }
+        self.reduce("sum", &[value], get_sum_type(&input_type))
+    }
+
+    fn average(&mut self, value: &Typed) -> Result<Typed> {
+        let resolver = self.resolver;
+        match &value.data_type {
+            DataType::Date32 => self.average(&resolver.cast(value, &TIMESTAMP_NS)?),
+            DataType::Timestamp(..) | DataType::Time64(_) => {
+                let ticks = value.relabel(BIGINT)?;
+                let (sum, count) = (self.sum(&ticks)?, self.count(&ticks)?);
+                // A remainder of more than half rounds up.
+                let bias = resolver.calculate(
+                    &resolver.calculate(&count, Subtract, &Typed::from_value(1))?,
+                    IntegerDivide,
+                    &Typed::from_value(2),
+                )?;
+                let mean = resolver.calculate(&resolver.calculate(&sum, Add, &bias)?, IntegerDivide, &count)?;
+                resolver.cast(&mean, &BIGINT)?.relabel(value.data_type.clone())
+            }
+            DataType::Interval(_) => {
+                let nanoseconds = resolver.get_comparison_key(value)?;
+                let mean = resolver.calculate(&self.sum(&nanoseconds)?, IntegerDivide, &self.count(&nanoseconds)?)?;
+                mean.apply("round", [Typed::from_value(-3_i64)], HUGEINT)?.apply("nanoseconds_interval", [], INTERVAL)
+            }
+            _ => {
+                let (sum, count) = (self.sum(value)?, self.count(value)?);
+                if sum.data_type == DOUBLE {
+                    resolver.calculate(&sum, Divide, &count)
+                } else {
+                    sum.apply("average", [count], DOUBLE)
+                }
+            }
+        }
+    }
+
+    /// Maps each upper bound to the number of values above the previous bound and up to it. Any larger values have the
+    /// largest value of the type as their bound.
+    fn count_in_bins(&mut self, value: &Typed, bounds: &Typed) -> Result<Typed> {
+        let resolver = self.resolver;
+        let last_bound = match &value.data_type {
+            DataType::Float32 => Some(f32::INFINITY.into()),
+            number if number.is_floating() || number.is_decimal() => Some(f64::INFINITY.into()),
+            integer => ScalarValue::max(integer).filter(|_| integer.is_integer()),
+        };
+        let last_bound =
+            Typed::from_value(last_bound.ok_or_else(|| create_mismatch_error("histogram", self.call.arguments))?);
+        let value = resolver.cast(value, &last_bound.data_type)?;
+        let bounds = resolver.cast(bounds, &create_list_type(value.data_type.clone()))?;
+        let bounds = resolver.call_function("list_sort", &[resolver.call_function("list_distinct", &[bounds])?])?;
+        let bin_count = resolver.call_function("len", std::slice::from_ref(&bounds))?;
+        let bin_count = resolver.require_integer(&bin_count, "the list of bounds of a histogram")?;
+        if bin_count > MAX_BIN_COUNT {
+            return plan_err!("a histogram has {bin_count} bounds; the limit is {MAX_BIN_COUNT}");
+        }
+        let (filter, total) = (self.call.filter.clone(), self.count(&value)?);
+        let (mut counts, mut previous_count) = (Vec::new(), Typed::from_value(0_i64));
+        for position in 1..=bin_count {
+            self.restrict_rows(
+                value.expr.clone().lt_eq(resolver.extract_element(&bounds, &Typed::from_value(position))?.expr),
+            );
+            let count = self.count(&value)?;
+            self.call.filter.clone_from(&filter);
+            counts.push(resolver.calculate(
+                &count,
+                Subtract,
+                &std::mem::replace(&mut previous_count, count.clone()),
+            )?);
+        }
+        let create_map = |bounds: Typed, counts: &[Typed]| {
+            let counts = resolver.cast(&resolver.create_list(counts)?, &create_list_type(DataType::UInt64))?;
+            resolver.call_function("map", &[bounds, counts])
+        };
+        let bounded = create_map(bounds.clone(), &counts)?;
+        counts.push(resolver.calculate(&total, Subtract, &previous_count)?);
+        let unbounded = create_map(resolver.call_function("list_append", &[bounds, last_bound])?, &counts)?;
+        let (has_larger_values, has_values) =
+            (total.expr.clone().gt(previous_count.expr), total.expr.gt(Typed::from_value(0_i64).expr));
+        resolver.create_case(vec![(has_larger_values, unbounded), (has_values, bounded)], None)
+    }
+
+    fn select_extreme(&mut self, variant: ArgExtreme, value: &Typed, key: &Typed) -> Result<Typed> {
+        if has_integer_key(&key.data_type) {
+            let arguments = [value.clone(), key.apply("integer_key", [], BIGINT)?];
+            return self.add_primitive(variant.get_name(), &arguments, false, value.data_type.clone());
+        }
+        self.restrict_rows(key.expr.clone().is_not_null());
+        self.select_by_keys(variant, value, &[SortKey { value: key.clone(), options: SortOptions::default() }])
+    }
+
+    fn get_order(&self) -> &[SortKey] {
+        if self.call.order_by.is_empty() { self.call.input_order } else { &self.call.order_by }
+    }
+
+    /// Selects the value of the first row in the order of `keys`, or with `is_max` of the last.
+    fn select_by_keys(&mut self, variant: ArgExtreme, value: &Typed, keys: &[SortKey]) -> Result<Typed> {
+        let (integer_key, tie_breakers) = match keys {
+            [first, rest @ ..] if has_integer_key(&first.value.data_type) => {
+                let key = first.value.apply(
+                    "integer_key",
+                    [Typed::from_value(encode_sort_options(first.options))],
+                    BIGINT,
+                )?;
+                // Only a BIGINT can have the extreme key that stands for NULL.
+                (key, if first.value.data_type == BIGINT { keys } else { rest })
+            }
+            _ => (Typed::from_value(0_i64), keys),
+        };
+        let mut arguments = vec![value.clone(), integer_key];
+        for key in tie_breakers {
+            arguments.push(self.resolver.get_sort_key(&key.value)?);
+        }
+        if !tie_breakers.is_empty() {
+            arguments.push(Typed::from_text(tie_breakers.iter().map(|key| encode_sort_options(key.options)).join("")));
+        }
+        self.add_primitive(variant.get_name(), &arguments, false, value.data_type.clone())
+    }
+
+    /// Returns the values of the `count` rows with the smallest or largest keys.
+    fn select_top(&mut self, is_descending: bool, value: &Typed, key: &Typed, count: &Typed) -> Result<Typed> {
+        let constant_count = self.resolver.coerce_to_integer(count)?.require_constant("the count");
+        if let Ok(count @ ScalarValue::Int64(Some(1..))) = constant_count
+            && has_integer_key(&key.data_type)
+            && !self.call.is_distinct
+        {
+            let mut integer_key = key.apply("integer_key", [], BIGINT)?;
+            if is_descending {
+                integer_key = self.resolver.calculate_bits("bitwise_xor", &integer_key, &Typed::from_value(-1_i64))?;
+            }
+            let arguments = [value.clone(), integer_key, Typed::from_value(count)];
+            return self.reduce("top_values", &arguments, create_list_type(value.data_type.clone()));
+        }
+        self.restrict_rows(value.expr.clone().is_not_null().and(key.expr.clone().is_not_null()));
+        self.call.order_by = vec![SortKey { value: key.clone(), options: SortOptions::new(is_descending, false) }];
+        match self.resolver.require_integer(count, &format!("the count in {}", self.call.name))? {
+            count @ 1.. => self.collect("#head", value, &[Typed::from_value(count)]),
+            count => plan_err!("the count in {} must be positive, but is {count}", self.call.name),
+        }
+    }
+
+    fn collect(&mut self, name: &str, value: &Typed, parameters: &[Typed]) -> Result<Typed> {
+        let resolver = self.resolver;
+        let is_quantile = name.contains("quantile") || name.starts_with("percentile") || name == "median";
+        if is_quantile && value.data_type == INTERVAL {
+            let nanoseconds = resolver.cast(&resolver.get_comparison_key(value)?, &BIGINT)?;
+            return self.collect_interval_quantiles(name, &nanoseconds, parameters);
+        }
+        let mut parameters = parameters.to_vec();
+        if is_quantile && self.call.order_by.first().is_some_and(|key| key.options.descending) {
+            if !name.ends_with("cont") {
+                return not_impl_err!("{name} in descending order");
+            }
+            parameters = vec![resolver.calculate(&Typed::from_value(1), Subtract, &parameters[0])?];
+        }
+        let Some(statistic) = resolver.describe_list_statistic(name, &value.data_type, &parameters)? else {
+            return Err(create_mismatch_error(name, self.call.arguments));
+        };
+        let mut element = resolver.cast(value, &statistic.element_type)?;
+        if is_quantile && element.data_type.is_decimal() && has_integer_key(&element.data_type) {
+            element = element.apply("integer_key", [], BIGINT)?;
+        }
+        let is_keyed = matches!(statistic.kernel, "identity" | "list_join" | "list_mode" | "list_slice")
+            && !self.get_order().is_empty();
+        if is_keyed {
+            let key = resolver.encode_sort_keys(self.get_order())?;
+            element = resolver.create_struct(vec![("value".to_owned(), element), ("key".to_owned(), key)])?;
+        }
+        let flags = [is_keyed, self.call.is_distinct].map(Typed::from_value);
+        let mut arguments =
+            [&[element], &flags[..], &[Typed::from_text(statistic.kernel)], &statistic.parameters].concat();
+        arguments.push(Typed::create_null(&statistic.return_type)?);
+        self.add_primitive("collect", &arguments, false, statistic.return_type)
+    }
+
+    /// Takes quantiles of intervals, given as nanoseconds, by treating them as timestamps.
+    fn collect_interval_quantiles(&mut self, name: &str, nanoseconds: &Typed, parameters: &[Typed]) -> Result<Typed> {
+        let quantile = self.collect(name, &nanoseconds.relabel(TIMESTAMP_NS)?, parameters)?;
+        if quantile.data_type.is_nested() {
+            return not_impl_err!("a list of quantiles of intervals");
+        }
+        self.resolver.cast(&quantile.relabel(BIGINT)?, &HUGEINT)?.apply("nanoseconds_interval", [], INTERVAL)
+    }
+}

@@ -1,0 +1,145 @@
+//! Comparisons and conditionals. They use DataFusion's own expressions, which its optimizer and the scans understand.
+
+use coldq_functions::types::{BOOLEAN, HUGEINT, VARCHAR, format_type, get_decimal_shape, is_zoned};
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::expr::Case;
+use datafusion::logical_expr::{Expr, Operator, SortExpr, binary_expr, lit};
+
+use super::aggregate::SortKey;
+use super::{Arithmetic, Resolver, Typed};
+
+impl Resolver {
+    pub fn compare(&self, left: &Typed, operator: Operator, right: &Typed) -> Result<Typed> {
+        let [left, right] = <[Expr; 2]>::try_from(self.align_operands(&[left.clone(), right.clone()])?)
+            .expect("aligning keeps the number of operands");
+        Ok(Typed::from_predicate(binary_expr(left, operator, right)))
+    }
+
+    pub fn test_membership(&self, value: &Typed, candidates: &[Typed], is_negated: bool) -> Result<Typed> {
+        let mut operands = self.align_operands(&[std::slice::from_ref(value), candidates].concat())?;
+        Ok(Typed::from_predicate(operands.remove(0).in_list(operands, is_negated)))
+    }
+
+    /// Gives the operands of a comparison one type. Where that changes no result, constants take the type of the one
+    /// other operand, so that a column is compared without a cast.
+    fn align_operands(&self, operands: &[Typed]) -> Result<Vec<Expr>> {
+        let common = self.find_comparison_type(operands).or_else(|error| {
+            self.find_comparison_type(operands.iter().filter(|operand| operand.data_type != VARCHAR)).map_err(|_| error)
+        })?;
+        let common = if common == DataType::Null { BOOLEAN } else { common };
+        let mut variables = operands.iter().filter(|operand| operand.expr.as_literal().is_none());
+        if let (Some(variable), None) = (variables.next(), variables.next())
+            && self.is_lossless_cast(&variable.data_type, &common)
+        {
+            let narrow_constant = |operand: &Typed| {
+                if operand.expr.as_literal().is_none() {
+                    return Some(operand.expr.clone());
+                }
+                let widened = self.cast(operand, &common).ok()?;
+                let narrowed = self.cast(&widened, &variable.data_type).ok()?;
+                (self.cast(&narrowed, &common).ok()? == widened).then_some(narrowed.expr)
+            };
+            if let Some(narrowed) = operands.iter().map(narrow_constant).collect() {
+                return Ok(narrowed);
+            }
+        }
+        operands.iter().map(|operand| Ok(self.get_comparison_key(&self.cast(operand, &common)?)?.expr)).collect()
+    }
+
+    /// Whether the cast maps different values to different values, in the same order.
+    fn is_lossless_cast(&self, source: &DataType, target: &DataType) -> bool {
+        match (source, target) {
+            _ if source == target => false,
+            (DataType::Float32, DataType::Float64) | (DataType::Date32, DataType::Timestamp(..)) => true,
+            (DataType::Timestamp(..), DataType::Timestamp(..)) => {
+                is_zoned(source) == is_zoned(target) || self.time_zone == coldq_functions::types::UTC
+            }
+            _ => get_decimal_shape(source).is_some() && get_decimal_shape(target).is_some(),
+        }
+    }
+
+    /// Returns a value that Arrow compares as DuckDB compares `value`: 24 hours equal one day, and `[1, NULL]` is above
+    /// `[1, 2]`.
+    pub fn get_comparison_key(&self, value: &Typed) -> Result<Typed> {
+        match &value.data_type {
+            DataType::Interval(_) => value.apply("interval_nanoseconds", [], HUGEINT),
+            nested if nested.is_nested() => value.apply("nested_key", [], DataType::Binary),
+            _ => Ok(value.clone()),
+        }
+    }
+
+    /// Like [`Self::get_comparison_key`], for sorts, in which Arrow also tells -0.0 from 0.0.
+    pub fn get_sort_key(&self, value: &Typed) -> Result<Typed> {
+        if value.data_type.is_floating() {
+            return self.calculate(
+                value,
+                Arithmetic::Add,
+                &Typed::from_value(ScalarValue::new_zero(&value.data_type)?),
+            );
+        }
+        self.get_comparison_key(value)
+    }
+
+    pub fn create_sort_expr(&self, key: &SortKey) -> Result<SortExpr> {
+        Ok(SortExpr::new(self.get_sort_key(&key.value)?.expr, !key.options.descending, key.options.nulls_first))
+    }
+
+    /// `value = ANY (list)`, which is NULL where only a NULL element could match.
+    pub fn test_list_membership(&self, value: &Typed, list: &Typed) -> Result<Typed> {
+        let call_on_list = |name| self.call_function(name, std::slice::from_ref(list)).map(|result| result.expr);
+        let (length, count) = (call_on_list("list_length")?, call_on_list("list_count")?);
+        let is_found = self.call_function("list_contains", &[list.clone(), value.clone()])?.expr;
+        let is_absent = length.clone().eq(lit(0_i64)).or(length.eq(count).and(value.expr.clone().is_not_null()));
+        self.create_case(vec![(is_found, Typed::from_value(true)), (is_absent, Typed::from_value(false))], None)
+    }
+
+    pub fn create_case(&self, branches: Vec<(Expr, Typed)>, otherwise: Option<Typed>) -> Result<Typed> {
+        let data_type = self.find_common_type(branches.iter().map(|(_, result)| result).chain(&otherwise))?;
+        let cast_result = |result: &Typed| self.cast(result, &data_type).map(|result| Box::new(result.expr));
+        let branches = branches.into_iter().map(|(condition, result)| Ok((Box::new(condition), cast_result(&result)?)));
+        let branches = branches.collect::<Result<Vec<_>>>()?;
+        // Without an ELSE, DataFusion simplifies an unreachable result to a NULL that has no type.
+        let otherwise = cast_result(&otherwise.map_or_else(|| Typed::create_null(&data_type), Ok)?)?;
+        if branches.is_empty()
+            || (data_type == DataType::Null && !branches.iter().any(|(_, result)| result.is_volatile()))
+        {
+            return Ok(Typed::new(*otherwise, data_type));
+        }
+        Ok(Typed::new(Expr::Case(Case::new(None, branches, Some(otherwise))), data_type))
+    }
+
+    /// Returns `value` where `condition` holds, and NULL elsewhere.
+    pub fn keep_if(&self, condition: Expr, value: Typed) -> Result<Typed> {
+        self.create_case(vec![(condition, value)], None)
+    }
+
+    pub fn coalesce(&self, values: &[Typed]) -> Result<Typed> {
+        let branches = values[..values.len() - 1].iter().map(|value| (value.expr.clone().is_not_null(), value.clone()));
+        self.create_case(branches.collect(), values.last().cloned())
+    }
+
+    pub(super) fn call_conditional_function(&self, name: &str, arguments: &[Typed]) -> Result<Option<Typed>> {
+        Ok(Some(match (name, arguments) {
+            ("coalesce", [_, ..]) | ("ifnull", [_, _]) => self.coalesce(arguments)?,
+            ("nullif", [value, other]) => {
+                let is_equal = self.compare(value, Operator::Eq, other)?.expr;
+                self.create_case(vec![(is_equal, Typed::create_null(&DataType::Null)?)], Some(value.clone()))?
+            }
+            ("if", [condition, value, otherwise]) => {
+                self.create_case(vec![(self.cast(condition, &BOOLEAN)?.expr, value.clone())], Some(otherwise.clone()))?
+            }
+            ("greatest" | "least", [_, ..]) => {
+                let values = self.unify(arguments)?;
+                let data_type = values[0].data_type.clone();
+                if data_type == DataType::Null {
+                    return Typed::create_null(&data_type).map(Some);
+                }
+                Typed::call_kernel(name, values, data_type)?
+            }
+            ("typeof", [value]) => Typed::from_text(format_type(&value.data_type)),
+            ("error", [message]) => self.coerce_to_text(message)?.apply("error", [], DataType::Null)?,
+            _ => return Ok(None),
+        }))
+    }
+}

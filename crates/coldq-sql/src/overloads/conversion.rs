@@ -1,0 +1,211 @@
+//! Explicit and implicit casts.
+
+use coldq_functions::types::{
+    BIGINT, BOOLEAN, DOUBLE, TIME_NS, TIMESTAMP, TIMESTAMP_NS, UTC, VARCHAR, find_common_type, find_result_type,
+    format_type, is_integer, is_tuple, is_zoned, parse_type,
+};
+use datafusion::arrow::datatypes::{DataType, FieldRef, TimeUnit};
+use datafusion::common::{Result, ScalarValue, plan_datafusion_err, plan_err};
+
+use super::{Resolver, Typed};
+
+impl Resolver {
+    pub fn cast(&self, value: &Typed, target: &DataType) -> Result<Typed> {
+        self.convert(value, target, false)
+    }
+
+    /// A timestamp type that is coarser than microseconds gives a rounded `TIMESTAMP`.
+    pub fn cast_to_named_type(&self, value: &Typed, type_name: &str, is_try: bool) -> Result<Typed> {
+        let digit_count = match type_name.to_lowercase().as_str() {
+            "timestamp_s" | "timestamp(0)" => -6_i64,
+            "timestamp_ms" | "timestamp(3)" => -3,
+            _ => return self.convert(value, &parse_type(type_name)?, is_try),
+        };
+        let ticks =
+            drop_nanoseconds(&self.convert(value, &get_wide_timestamp_type(value), is_try)?)?.relabel(BIGINT)?;
+        ticks.apply("round", [Typed::from_value(digit_count)], BIGINT)?.relabel(TIMESTAMP)
+    }
+
+    fn convert(&self, value: &Typed, target: &DataType, is_try: bool) -> Result<Typed> {
+        use DataType::{Date32, Time64, Timestamp};
+        let source = &value.data_type;
+        let convert_plainly = |value: &Typed, target: &DataType| self.convert_without_shift(value, target, is_try);
+        match (source, target) {
+            (DataType::Null, _) if value.expr.is_volatile() => value.apply("cast", [], target.clone()),
+            (DataType::Null, _) => Typed::create_null(target),
+            // Named fields are matched by name.
+            (DataType::Struct(source_fields), DataType::Struct(fields))
+                if !is_tuple(source_fields)
+                    && !is_tuple(fields)
+                    && !source_fields.iter().map(|field| field.name()).eq(fields.iter().map(|field| field.name())) =>
+            {
+                let convert_field = |field: &FieldRef| {
+                    let source = self.extract_element(value, &Typed::from_text(field.name()))?;
+                    Ok((field.name().clone(), self.convert(&source, field.data_type(), is_try)?))
+                };
+                let converted = self.create_struct(fields.iter().map(convert_field).collect::<Result<_>>()?)?;
+                self.keep_if(value.expr.clone().is_not_null(), converted)
+            }
+            (Timestamp(_, Some(_)), Time64(TimeUnit::Nanosecond)) => {
+                convert_plainly(&self.convert(value, &TIMESTAMP_NS, is_try)?, &TIME_NS)
+            }
+            (Timestamp(_, Some(_)), Date32 | Time64(_)) => {
+                convert_plainly(&self.get_local_microseconds(value)?, target)
+            }
+            (Timestamp(_, Some(_)), Timestamp(_, None)) => {
+                convert_plainly(&shift_to_local(value, &Typed::from_text(self.time_zone))?, target)
+            }
+            // DuckDB reads a DATE or TIMESTAMP as UTC when it widens it to nanoseconds, whatever the session's zone.
+            (Date32 | Timestamp(TimeUnit::Microsecond, None), Timestamp(TimeUnit::Nanosecond, Some(_))) => {
+                convert_plainly(value, target)
+            }
+            (Date32 | Timestamp(_, None), Timestamp(unit, Some(_))) => {
+                shift_to_utc(&convert_plainly(value, &Timestamp(*unit, None))?, &Typed::from_text(self.time_zone))
+            }
+            _ => convert_plainly(value, target),
+        }
+    }
+
+    fn convert_without_shift(&self, value: &Typed, target: &DataType, is_try: bool) -> Result<Typed> {
+        let source = &value.data_type;
+        if source == target {
+            return Ok(Typed::new(value.expr.clone(), target.clone()));
+        }
+        let is_point_in_time = |data_type: &DataType| matches!(data_type, DataType::Date32 | DataType::Timestamp(..));
+        let is_monotonic =
+            (source.is_numeric() && target.is_numeric()) || (is_point_in_time(source) && is_point_in_time(target));
+        if is_monotonic && !is_try {
+            return value.apply("monotonic_cast", [], target.clone());
+        }
+        let name = if is_try { "try_cast" } else { "cast" };
+        // Casting a NULL reveals an unsupported pair of types before the query starts.
+        Typed::create_null(source)?.apply(name, [], target.clone())?;
+        value.apply(name, [Typed::from_text(self.time_zone)], target.clone())
+    }
+
+    /// Gives a result column the type that DuckDB exports: an instant is labeled with the session's zone.
+    pub fn prepare_result(&self, value: &Typed) -> Result<Typed> {
+        match value.data_type {
+            DataType::Null => self.cast(value, &DataType::Int32),
+            DataType::Timestamp(unit, Some(_)) => value.relabel(DataType::Timestamp(unit, Some(self.time_zone.into()))),
+            _ => Ok(value.clone()),
+        }
+    }
+
+    /// Casts a function's argument, if DuckDB would do so without being asked.
+    pub fn coerce(&self, value: &Typed, target: &DataType) -> Result<Typed> {
+        let is_implicit = value.is_text_literal()
+            || (is_integer(&value.data_type) && is_integer(target))
+            || (value.data_type != BOOLEAN && find_common_type(&value.data_type, target).as_ref() == Some(target))
+            || value.data_type == *target;
+        if !is_implicit {
+            let (expected, actual) = (format_type(target), format_type(&value.data_type));
+            return plan_err!("expected a value of type {expected}, found {actual}; add an explicit cast");
+        }
+        self.cast(value, target)
+    }
+
+    pub fn coerce_to_double(&self, value: &Typed) -> Result<Typed> {
+        self.coerce(value, &DOUBLE)
+    }
+
+    pub fn coerce_to_integer(&self, value: &Typed) -> Result<Typed> {
+        self.coerce(value, &BIGINT)
+    }
+
+    pub fn coerce_to_text(&self, value: &Typed) -> Result<Typed> {
+        self.coerce(value, &VARCHAR)
+    }
+
+    pub fn require_integer(&self, value: &Typed, purpose: &str) -> Result<i64> {
+        match self.cast(value, &BIGINT)?.require_constant(purpose)? {
+            ScalarValue::Int64(Some(integer)) => Ok(integer),
+            _ => plan_err!("{purpose} must not be NULL"),
+        }
+    }
+
+    /// Returns the type to which all values convert implicitly. Literals adapt to the other values.
+    pub fn find_common_type<'a>(&self, values: impl IntoIterator<Item = &'a Typed>) -> Result<DataType> {
+        self.combine_types(values, find_result_type)
+    }
+
+    /// Like [`Self::find_common_type`], but never drops fractional digits.
+    pub fn find_comparison_type<'a>(&self, values: impl IntoIterator<Item = &'a Typed>) -> Result<DataType> {
+        self.combine_types(values, find_common_type)
+    }
+
+    fn combine_types<'a>(
+        &self,
+        values: impl IntoIterator<Item = &'a Typed>,
+        combine: fn(&DataType, &DataType) -> Option<DataType>,
+    ) -> Result<DataType> {
+        let (literals, others): (Vec<&Typed>, Vec<&Typed>) = values.into_iter().partition(|value| value.is_adaptable);
+        let (texts, integers): (Vec<&Typed>, Vec<&Typed>) = literals.iter().partition(|value| value.is_text_literal());
+        let mut common = DataType::Null;
+        for value in others.into_iter().chain(integers) {
+            if !(value.is_adaptable && common.is_integer() && self.cast(value, &common).is_ok()) {
+                common = combine(&common, &value.data_type).ok_or_else(|| {
+                    let (left, right) = (format_type(&common), format_type(&value.data_type));
+                    plan_datafusion_err!("cannot mix values of types {left} and {right}; add an explicit cast")
+                })?;
+            }
+        }
+        Ok(if common == DataType::Null && !texts.is_empty() { VARCHAR } else { common })
+    }
+
+    /// Casts all values to their common type.
+    pub fn unify(&self, values: &[Typed]) -> Result<Vec<Typed>> {
+        let common = self.find_common_type(values)?;
+        values.iter().map(|value| self.cast(value, &common)).collect()
+    }
+
+    /// Returns a date or timestamp as a `TIMESTAMP` on the session's clock. DuckDB drops the nanoseconds of an instant,
+    /// but rounds those of a `TIMESTAMP_NS`.
+    pub(super) fn get_local_microseconds(&self, value: &Typed) -> Result<Typed> {
+        if !is_zoned(&value.data_type) {
+            return self.cast(value, &TIMESTAMP);
+        }
+        shift_to_local(&drop_nanoseconds(value)?, &Typed::from_text(self.time_zone))
+    }
+}
+
+/// Returns the timestamp type without a zone that holds `value` without rounding it.
+fn get_wide_timestamp_type(value: &Typed) -> DataType {
+    if matches!(value.data_type, DataType::Timestamp(TimeUnit::Nanosecond, _)) { TIMESTAMP_NS } else { TIMESTAMP }
+}
+
+pub(super) fn drop_nanoseconds(value: &Typed) -> Result<Typed> {
+    match &value.data_type {
+        DataType::Timestamp(TimeUnit::Nanosecond, zone) => value.apply(
+            "floor_divide",
+            [Typed::from_value(1000_i64)],
+            DataType::Timestamp(TimeUnit::Microsecond, zone.clone()),
+        ),
+        _ => Ok(value.clone()),
+    }
+}
+
+/// Converts an instant to the local time of `zone`.
+pub(super) fn shift_to_local(instant: &Typed, zone: &Typed) -> Result<Typed> {
+    shift_zone("to_local", instant, zone, None)
+}
+
+/// Converts a local time of `zone` to an instant.
+pub(super) fn shift_to_utc(local: &Typed, zone: &Typed) -> Result<Typed> {
+    shift_zone("to_utc", local, zone, Some(UTC))
+}
+
+fn shift_zone(kernel: &str, value: &Typed, zone: &Typed, result_zone: Option<&str>) -> Result<Typed> {
+    let DataType::Timestamp(unit, _) = value.data_type else {
+        return plan_err!("expected a timestamp, found {}", format_type(&value.data_type));
+    };
+    let result_type = DataType::Timestamp(unit, result_zone.map(Into::into));
+    match zone.expr.as_literal().and_then(|name| name.try_as_str()) {
+        Some(Some(name)) if name.eq_ignore_ascii_case(UTC) => value.relabel(result_type),
+        Some(Some(name)) => {
+            coldq_functions::kernels::calendar::Zone::parse(name)?;
+            value.apply(kernel, [zone.clone()], result_type)
+        }
+        _ => value.apply(kernel, [zone.clone()], result_type),
+    }
+}

@@ -1,0 +1,239 @@
+//! List, struct and series functions.
+
+use coldq_functions::kernels::list::encode_sort_options;
+use coldq_functions::types::{
+    BIGINT, DATE, DOUBLE, INTERVAL, TIMESTAMP, VARCHAR, create_list_type, create_map_type, create_struct_type,
+    format_type, get_element_type, get_tuple_field_name,
+};
+use datafusion::arrow::compute::SortOptions;
+use datafusion::arrow::datatypes::{DataType, FieldRef};
+use datafusion::common::{Result, ScalarValue, plan_err};
+
+use itertools::Itertools;
+
+use super::{Arithmetic, Resolver, Typed};
+
+impl Resolver {
+    pub(super) fn call_list_function(&self, name: &str, arguments: &[Typed]) -> Result<Option<Typed>> {
+        let name = name.strip_prefix("array_").map_or_else(|| name.to_owned(), |suffix| format!("list_{suffix}"));
+        let is_list = |value: &Typed| matches!(value.data_type, DataType::List(_));
+        Ok(Some(match (name.as_str(), arguments) {
+            ("list_value" | "list_pack", _) => self.create_list(arguments)?,
+            ("range" | "generate_series", [_, ..]) if arguments.len() <= 3 => self.create_series(&name, arguments)?,
+            ("list_extract" | "list_element" | "struct_extract", [value, index]) => {
+                self.extract_element(value, index)?
+            }
+            ("row", [_, ..]) => {
+                self.create_struct((0..).map(get_tuple_field_name).zip(arguments.iter().cloned()).collect())?
+            }
+            ("struct_concat", [_, ..]) => {
+                let fields =
+                    arguments.iter().map(|value| self.list_fields(value)).collect::<Result<Vec<_>>>()?.concat();
+                if let Some(name) = fields.iter().map(|(name, _)| name.to_lowercase()).duplicates().next() {
+                    return plan_err!("the structs of struct_concat share the field `{name}`");
+                }
+                self.create_struct(fields)?
+            }
+            ("map", [keys, values]) => {
+                let map_type =
+                    create_map_type(get_element_type(&keys.data_type)?, get_element_type(&values.data_type)?);
+                keys.apply("map", [values.clone()], map_type)?
+            }
+            ("map_keys" | "map_values", [map])
+                if let DataType::Map(entries, _) = &map.data_type
+                    && let DataType::Struct(fields) = entries.data_type() =>
+            {
+                map.apply(&name, [], create_list_type(fields[usize::from(name == "map_values")].data_type().clone()))?
+            }
+            ("list_slice", [value, first, last]) => self.slice(value, first, last)?,
+            ("list_append", [list, element]) => {
+                self.concatenate_lists(list, &self.create_list(std::slice::from_ref(element))?)?
+            }
+            ("list_prepend", [element, list]) => {
+                self.concatenate_lists(&self.create_list(std::slice::from_ref(element))?, list)?
+            }
+            ("list_concat" | "list_cat", [first, rest @ ..]) if !rest.is_empty() => {
+                rest.iter().try_fold(first.clone(), |list, next| self.concatenate_lists(&list, next))?
+            }
+            (_, [list, rest @ ..]) if is_list(list) => return self.call_function_of_list(&name, list, rest),
+            _ => return Ok(None),
+        }))
+    }
+
+    fn call_function_of_list(&self, name: &str, list: &Typed, rest: &[Typed]) -> Result<Option<Typed>> {
+        let apply = |list: &Typed, kernel| list.apply(kernel, [], list.data_type.clone());
+        Ok(Some(match (name, rest) {
+            ("len" | "length" | "list_length", []) => list.apply("list_length", [], BIGINT)?,
+            ("list_reverse", []) => apply(list, "list_reverse")?,
+            ("list_distinct", []) => apply(&apply(list, "list_drop_nulls")?, "list_distinct")?,
+            ("list_unique", []) => {
+                let count = apply(list, "list_distinct")?.apply("list_count", [], BIGINT)?;
+                self.cast(&count, &DataType::UInt64)?
+            }
+            ("list_position" | "list_indexof", [element]) => {
+                self.cast(&self.find_element(list, element)?, &DataType::Int32)?
+            }
+            ("list_contains" | "list_has" | "contains", [element]) => {
+                let are_present = list.expr.clone().is_not_null().and(element.expr.clone().is_not_null());
+                self.keep_if(are_present, Typed::from_predicate(self.find_element(list, element)?.expr.is_not_null()))?
+            }
+            ("list_sort" | "list_reverse_sort", [] | [_] | [_, _]) => {
+                let mut options = SortOptions { descending: name != "list_sort", nulls_first: false };
+                for option in rest {
+                    match option.require_text("a sort order")?.to_uppercase().as_str() {
+                        direction @ ("ASC" | "DESC") => options.descending = direction == "DESC",
+                        nulls @ ("NULLS FIRST" | "NULLS LAST") => options.nulls_first = nulls == "NULLS FIRST",
+                        other => return plan_err!("'{other}' is not a sort order"),
+                    }
+                }
+                sort_list(list, options)?
+            }
+            ("list_to_string", [separator]) => {
+                let joined = self.aggregate_list("string_agg", list, std::slice::from_ref(separator))?;
+                let is_empty = list.apply("list_length", [], BIGINT)?.expr.eq(Typed::from_value(0_i64).expr);
+                self.create_case(vec![(is_empty, Typed::from_text(""))], Some(joined))?
+            }
+            ("list_aggregate" | "list_aggr", [function, parameters @ ..]) => self.aggregate_list(
+                &function.require_text("the name of the aggregate")?.to_lowercase(),
+                list,
+                parameters,
+            )?,
+            (_, []) if name.starts_with("list_") => self.aggregate_list(&name["list_".len()..], list, &[])?,
+            _ => return Ok(None),
+        }))
+    }
+
+    fn aggregate_list(&self, function: &str, list: &Typed, parameters: &[Typed]) -> Result<Typed> {
+        let element_type = get_element_type(&list.data_type)?;
+        let extract = |list: &Typed, position: i64| self.extract_element(list, &Typed::from_value(position));
+        match (function, parameters) {
+            ("first", []) => extract(list, 1),
+            ("last", []) => extract(list, -1),
+            ("any_value", []) => extract(&list.apply("list_drop_nulls", [], list.data_type.clone())?, 1),
+            ("min" | "max", []) => {
+                extract(&sort_list(list, SortOptions { descending: function == "max", nulls_first: false })?, 1)
+            }
+            ("avg" | "mean", []) => {
+                let sum = self.cast(&self.aggregate_list("sum", list, &[])?, &DOUBLE)?;
+                self.calculate(&sum, Arithmetic::Divide, &self.aggregate_list("count", list, &[])?)
+            }
+            _ => match self.describe_list_statistic(function, &element_type, parameters)? {
+                Some(statistic) => {
+                    let list = self.cast(list, &create_list_type(statistic.element_type))?;
+                    list.apply(statistic.kernel, statistic.parameters, statistic.return_type)
+                }
+                None => plan_err!("function list_{function} does not exist or is not supported"),
+            },
+        }
+    }
+
+    pub fn create_list(&self, elements: &[Typed]) -> Result<Typed> {
+        let elements = self.unify(elements)?;
+        let element_type = elements.first().map_or(DataType::Null, |element| element.data_type.clone());
+        Typed::call_kernel("list_value", elements, create_list_type(element_type))
+    }
+
+    pub fn create_struct(&self, fields: Vec<(String, Typed)>) -> Result<Typed> {
+        let data_type = create_struct_type(fields.iter().map(|(name, value)| (name.clone(), value.data_type.clone())));
+        Typed::call_kernel("struct_pack", fields.into_iter().map(|(_, value)| value), data_type)
+    }
+
+    /// Returns the name and the value of each field of a struct.
+    pub fn list_fields(&self, value: &Typed) -> Result<Vec<(String, Typed)>> {
+        let DataType::Struct(fields) = &value.data_type else {
+            return plan_err!("expected a struct, found {}", format_type(&value.data_type));
+        };
+        let extract_field = |(index, field): (i64, &FieldRef)| {
+            Ok((
+                field.name().clone(),
+                value.apply("struct_extract", [Typed::from_value(index)], field.data_type().clone())?,
+            ))
+        };
+        (0..).zip(fields).map(extract_field).collect()
+    }
+
+    /// `value[index]` for a list, string, struct or map.
+    pub fn extract_element(&self, value: &Typed, index: &Typed) -> Result<Typed> {
+        match &value.data_type {
+            DataType::List(field) => {
+                value.apply("list_extract", [self.coerce_to_integer(index)?], field.data_type().clone())
+            }
+            DataType::Utf8View => {
+                self.call_function("substring", &[value.clone(), index.clone(), Typed::from_value(1)])
+            }
+            DataType::Struct(_) => {
+                let (mut fields, key) =
+                    (self.list_fields(value)?.into_iter(), index.require_constant("a struct field")?);
+                let field = match index.data_type.is_integer() {
+                    true => fields.nth((self.require_integer(index, "a struct field")? as usize).wrapping_sub(1)),
+                    false => fields.find(|(name, _)| name.eq_ignore_ascii_case(&key.to_string())),
+                };
+                field.map_or_else(
+                    || plan_err!("{} has no field `{key}`", format_type(&value.data_type)),
+                    |(_, field)| Ok(field),
+                )
+            }
+            DataType::Map(..) => {
+                let list_entries = |name| self.call_function(name, std::slice::from_ref(value));
+                self.extract_element(
+                    &list_entries("map_values")?,
+                    &self.find_element(&list_entries("map_keys")?, index)?,
+                )
+            }
+            other => plan_err!("a value of type {} has no elements or fields", format_type(other)),
+        }
+    }
+
+    /// `value[first:last]` for a list or string.
+    pub fn slice(&self, value: &Typed, first: &Typed, last: &Typed) -> Result<Typed> {
+        let bounds = [self.coerce_to_integer(first)?, self.coerce_to_integer(last)?];
+        match &value.data_type {
+            DataType::List(_) => value.apply("list_slice", bounds, value.data_type.clone()),
+            _ => self.coerce_to_text(value)?.apply("string_slice", bounds, VARCHAR),
+        }
+    }
+
+    fn concatenate_lists(&self, left: &Typed, right: &Typed) -> Result<Typed> {
+        let lists = self.unify(&[left.clone(), right.clone()])?;
+        let list_type = create_list_type(get_element_type(&lists[0].data_type)?);
+        Typed::call_kernel("list_concat", lists, list_type)
+    }
+
+    fn find_element(&self, list: &Typed, element: &Typed) -> Result<Typed> {
+        let common = self.find_common_type([&Typed::create_null(&get_element_type(&list.data_type)?)?, element])?;
+        self.cast(list, &create_list_type(common.clone()))?.apply(
+            "list_position",
+            [self.cast(element, &common)?],
+            BIGINT,
+        )
+    }
+
+    /// `range` excludes its stop, and `generate_series` includes it.
+    fn create_series(&self, name: &str, arguments: &[Typed]) -> Result<Typed> {
+        let [start, stop, step] = match arguments {
+            [stop] => [Typed::from_value(0), stop.clone(), Typed::from_value(1)],
+            [start, stop] => [start.clone(), stop.clone(), Typed::from_value(1)],
+            _ => std::array::from_fn(|index| arguments[index].clone()),
+        };
+        let (element_type, step_type) = match self.find_common_type([&start, &stop])? {
+            timestamp @ DataType::Timestamp(..) => (timestamp, INTERVAL),
+            common if common == DATE || step.data_type == INTERVAL => (TIMESTAMP, INTERVAL),
+            _ => (BIGINT, BIGINT),
+        };
+        let arguments = [
+            self.coerce(&start, &element_type)?,
+            self.coerce(&stop, &element_type)?,
+            self.coerce(&step, &step_type)?,
+            Typed::from_value(ScalarValue::Int64(Some((name != "range").into()))),
+            self.get_calendar_zone(&element_type),
+        ];
+        Typed::call_kernel("series", arguments, create_list_type(element_type))
+    }
+}
+
+fn sort_list(list: &Typed, options: SortOptions) -> Result<Typed> {
+    if get_element_type(&list.data_type)? == INTERVAL {
+        return plan_err!("sorting a list of intervals is not supported");
+    }
+    list.apply("list_sort", [Typed::from_value(encode_sort_options(options))], list.data_type.clone())
+}

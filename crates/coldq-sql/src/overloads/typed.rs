@@ -1,0 +1,139 @@
+//! An expression together with its type.
+
+use coldq_functions::kernels::{evaluate_kernel, get_kernel, is_foldable};
+use coldq_functions::types::{BOOLEAN, is_zoned};
+use datafusion::arrow::array::AsArray;
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{Column, Result, ScalarValue, plan_err};
+use datafusion::logical_expr::simplify::SimplifyContext;
+use datafusion::logical_expr::{ColumnarValue, Expr, Operator, binary_expr, lit};
+use datafusion::optimizer::simplify_expressions::ExprSimplifier;
+
+#[derive(Debug, Clone, PartialEq)]
+pub(crate) struct Typed {
+    pub expr: Expr,
+    pub data_type: DataType,
+    /// A string or integer literal, which takes the type of what it is combined with where it can.
+    pub is_adaptable: bool,
+}
+
+impl Typed {
+    pub fn new(expr: Expr, data_type: DataType) -> Self {
+        Self { expr, data_type, is_adaptable: false }
+    }
+
+    pub fn from_column(column: Column, data_type: DataType) -> Self {
+        Self::new(Expr::Column(column), data_type)
+    }
+
+    pub fn from_predicate(expr: Expr) -> Self {
+        Self::new(expr, BOOLEAN)
+    }
+
+    pub fn from_value(value: impl Into<ScalarValue>) -> Self {
+        let value = value.into();
+        let data_type = value.data_type();
+        Self::new(lit(value), data_type)
+    }
+
+    pub fn from_text(text: impl Into<String>) -> Self {
+        Self::from_value(ScalarValue::Utf8View(Some(text.into())))
+    }
+
+    pub fn create_null(data_type: &DataType) -> Result<Self> {
+        Ok(Self::from_value(ScalarValue::try_new_null(data_type)?))
+    }
+
+    pub fn into_adaptable(self) -> Self {
+        Self { is_adaptable: true, ..self }
+    }
+
+    /// Calls a kernel, or evaluates it now if every argument is a literal.
+    pub fn call_kernel(name: &str, arguments: impl IntoIterator<Item = Self>, return_type: DataType) -> Result<Self> {
+        let mut arguments: Vec<Expr> = arguments.into_iter().map(|argument| argument.expr).collect();
+        if is_foldable(name) && arguments.iter().all(|argument| argument.as_literal().is_some()) {
+            let values: Vec<_> =
+                arguments.iter().filter_map(Expr::as_literal).cloned().map(ColumnarValue::Scalar).collect();
+            if let ColumnarValue::Scalar(value) = evaluate_kernel(name, &values, &return_type)? {
+                return Ok(Self::from_value(value));
+            }
+        }
+        // DataFusion's literals are equal whatever their time zone, so a zoned type is marked by a value instead.
+        let marker = if is_zoned(&return_type) {
+            ScalarValue::new_zero(&return_type)?
+        } else {
+            ScalarValue::try_new_null(&return_type)?
+        };
+        arguments.push(lit(marker));
+        Ok(Self::new(get_kernel(name)?.call(arguments), return_type))
+    }
+
+    /// Calls a kernel with `self` as its first argument.
+    pub fn apply(&self, name: &str, rest: impl IntoIterator<Item = Self>, return_type: DataType) -> Result<Self> {
+        Self::call_kernel(name, [self.clone()].into_iter().chain(rest), return_type)
+    }
+
+    /// Reads the bits of a 64-bit value as a `BIGINT`, which need not keep the order.
+    pub fn read_bits(&self) -> Result<Self> {
+        self.apply("identity", [], DataType::Int64)
+    }
+
+    /// Reads the same bits as another type, with the same order.
+    pub fn relabel(&self, data_type: DataType) -> Result<Self> {
+        if self.data_type == data_type { Ok(self.clone()) } else { self.apply("relabel", [], data_type) }
+    }
+
+    /// Compares with a value of the same type.
+    pub fn compare_with(&self, operator: Operator, other: Self) -> Expr {
+        binary_expr(self.expr.clone(), operator, other.expr)
+    }
+
+    pub fn is_null_literal(&self) -> bool {
+        self.expr.as_literal().is_some_and(ScalarValue::is_null)
+    }
+
+    pub fn is_constant(&self) -> bool {
+        !self.expr.any_column_refs() && !self.expr.contains_outer() && !self.expr.is_volatile()
+    }
+
+    pub fn is_constant_null(&self) -> bool {
+        self.is_constant() && self.require_constant("an operand").is_ok_and(|value| value.is_null())
+    }
+
+    pub fn is_text_literal(&self) -> bool {
+        self.is_adaptable && self.data_type.is_string()
+    }
+
+    /// Returns the value of a constant expression. `purpose` names it in the error.
+    pub fn require_constant(&self, purpose: &str) -> Result<ScalarValue> {
+        if let Some(value) = self.expr.as_literal() {
+            return Ok(value.clone());
+        }
+        if self.expr.column_refs().is_empty()
+            && let Expr::Literal(value, _) =
+                ExprSimplifier::new(SimplifyContext::default()).simplify(self.expr.clone())?
+        {
+            return Ok(value);
+        }
+        plan_err!("{purpose} must be a constant")
+    }
+
+    /// Returns the strings of a constant list, which must not be empty.
+    pub fn require_texts(&self, purpose: &str) -> Result<Vec<String>> {
+        let texts = match self.require_constant(purpose)? {
+            ScalarValue::List(list) => list
+                .value(0)
+                .as_string_view_opt()
+                .and_then(|texts| texts.iter().map(|text| text.map(str::to_owned)).collect::<Option<Vec<_>>>()),
+            _ => None,
+        };
+        texts.filter(|texts| !texts.is_empty()).map_or_else(|| plan_err!("{purpose} must be a list of strings"), Ok)
+    }
+
+    pub fn require_text(&self, purpose: &str) -> Result<String> {
+        match self.require_constant(purpose)? {
+            ScalarValue::Utf8View(Some(text)) => Ok(text),
+            _ => plan_err!("{purpose} must be a string"),
+        }
+    }
+}
