@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::{
     CloudConfig, ConfigError, FunctionInvoker, HedgingStore, LambdaClient, MeteredStore, ObjectStore, RequestMeter,
-    RetryPolicy, RetryingStore, S3Client,
+    RetryPolicy, RetryingStore, S3Client, StoreClock,
 };
 
 /// Creating it opens no connection. Use it from one Tokio runtime.
@@ -14,13 +14,16 @@ pub struct Cloud {
     pub store: Arc<dyn ObjectStore>,
     pub invoker: Arc<dyn FunctionInvoker>,
     pub meter: Arc<RequestMeter>,
+    pub store_clock: Arc<StoreClock>,
 }
 
 impl Cloud {
     pub fn new(config: &CloudConfig) -> Self {
         let meter = Arc::new(RequestMeter::default());
-        let store = wrap_store(Arc::new(S3Client::new(config)), meter.clone(), rand::random());
-        Self { store, invoker: Arc::new(LambdaClient::new(config)), meter }
+        let client = S3Client::new(config);
+        let store_clock = client.get_store_clock();
+        let store = wrap_store(Arc::new(client), meter.clone(), rand::random());
+        Self { store, invoker: Arc::new(LambdaClient::new(config)), meter, store_clock }
     }
 
     pub fn from_environment() -> Result<Self, ConfigError> {
@@ -31,5 +34,6 @@ impl Cloud {
 /// Adds retries, hedging and metering to a single-attempt store. `seed` determines the backoff jitter.
 pub fn wrap_store(store: Arc<dyn ObjectStore>, meter: Arc<RequestMeter>, seed: u64) -> Arc<dyn ObjectStore> {
     let metered_store = Arc::new(MeteredStore::new(store, meter.clone()));
-    Arc::new(RetryingStore::new(Arc::new(HedgingStore::new(metered_store, meter)), RetryPolicy::default(), seed))
+    let hedging_store = Arc::new(HedgingStore::new(metered_store, meter.clone()));
+    Arc::new(RetryingStore::new(hedging_store, meter, RetryPolicy::default(), seed))
 }

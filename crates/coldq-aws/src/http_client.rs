@@ -1,6 +1,7 @@
 //! Sends one SigV4-signed HTTP request and reads its whole response.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use aws_sigv4::http_request::{
@@ -20,7 +21,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use crate::{CloudConfig, CloudError, CloudErrorKind, TransferProgress};
+use crate::{CloudConfig, CloudError, CloudErrorKind, StoreClock, TransferProgress, convert_to_unix_ms};
 
 /// SigV4 leaves only these characters unescaped.
 pub const URI_COMPONENT: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
@@ -31,6 +32,8 @@ const MAX_CONNECTION_COUNT: usize = 400;
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1800);
 /// S3 closes idle connections after about 20 s. Closing first avoids writing a request into a closed connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+/// Keeps NAT gateways from dropping the connection of a long invocation.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
 const BODY_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Each connection's buffer is fresh memory, whose page faults cost more than additional reads.
 const MAX_READ_BUFFER_BYTES: usize = 128 << 10;
@@ -58,6 +61,7 @@ pub struct HttpClient {
     config: CloudConfig,
     transport: Transport,
     connection_permits: Semaphore,
+    pub server_clock: Arc<StoreClock>,
 }
 
 #[derive(Debug, Clone)]
@@ -97,6 +101,7 @@ impl HttpClient {
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
         connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        connector.set_keepalive(Some(KEEPALIVE_INTERVAL));
         connector.enforce_http(false);
         let mut builder = Client::builder(TokioExecutor::new());
         builder.http1_max_buf_size(MAX_READ_BUFFER_BYTES);
@@ -112,7 +117,13 @@ impl HttpClient {
         } else {
             Transport::Http(builder.build(connector))
         };
-        Self { service, config: config.clone(), transport, connection_permits: Semaphore::new(MAX_CONNECTION_COUNT) }
+        Self {
+            service,
+            config: config.clone(),
+            transport,
+            connection_permits: Semaphore::new(MAX_CONNECTION_COUNT),
+            server_clock: Arc::default(),
+        }
     }
 
     /// `response_timeout` covers sending the request and receiving the response headers.
@@ -126,6 +137,7 @@ impl HttpClient {
         let request = self
             .sign_request(request)
             .map_err(|error| CloudError::new(CloudErrorKind::Rejected, format!("invalid request: {error}")))?;
+        let sent_unix_ms = convert_to_unix_ms(SystemTime::now());
         let pending_response = match &self.transport {
             Transport::Http(client) => client.request(request),
             Transport::Https(client) => client.request(request),
@@ -142,6 +154,9 @@ impl HttpClient {
             Err(_) => return Err(create_error(format!("no response within {response_timeout:?}"))),
         };
         progress.record_bytes(0);
+        if let Some(date_unix_ms) = parse_date(&head.headers) {
+            self.server_clock.record_date(date_unix_ms, sent_unix_ms..=convert_to_unix_ms(SystemTime::now()));
+        }
         let mut bytes = Vec::with_capacity(body.size_hint().lower().min(MAX_PREALLOCATED_BYTES) as usize);
         while let Some(frame) = timeout(BODY_STALL_TIMEOUT, body.frame())
             .await
@@ -201,6 +216,11 @@ fn get_endpoint(service: Service, config: &CloudConfig) -> &str {
         Service::S3 => &config.s3_endpoint,
         Service::Lambda => &config.lambda_endpoint,
     }
+}
+
+fn parse_date(headers: &HeaderMap) -> Option<u64> {
+    let date = chrono::DateTime::parse_from_rfc2822(headers.get(http::header::DATE)?.to_str().ok()?).ok()?;
+    date.timestamp_millis().try_into().ok()
 }
 
 fn describe_root_cause(error: &(dyn std::error::Error + 'static)) -> String {

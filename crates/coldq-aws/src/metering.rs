@@ -5,8 +5,11 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
-use crate::{CloudError, CloudErrorKind, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, PutMode};
+use crate::{
+    CloudError, CloudErrorKind, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, PendingRequests, PutMode,
+};
 
 /// The counts by request type include retries and hedges. They exclude throttled and unsent requests, which are free.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -24,11 +27,18 @@ pub struct RequestCounts {
 #[derive(Debug, Default)]
 pub struct RequestMeter {
     counts: Mutex<RequestCounts>,
+    last_error: Mutex<Option<(Instant, CloudError)>>,
+    pub pending_requests: PendingRequests,
 }
 
 impl RequestMeter {
     pub fn get_counts(&self) -> RequestCounts {
         *self.counts.lock()
+    }
+
+    /// Returns the latest retryable error after `start_time`, even if a retry has hidden it from the caller.
+    pub fn find_last_error(&self, start_time: Instant) -> Option<CloudError> {
+        self.last_error.lock().as_ref().filter(|(time, _)| *time >= start_time).map(|(_, error)| error.clone())
     }
 
     pub(crate) fn record_hedge(&self) {
@@ -46,6 +56,9 @@ impl RequestMeter {
             let mut counts = self.counts.lock();
             *select_counter(&mut counts) -= u64::from(error.is_without_effect());
             counts.throttled_count += u64::from(error.kind == CloudErrorKind::Throttled);
+            if error.is_retryable() {
+                *self.last_error.lock() = Some((Instant::now(), error.clone()));
+            }
         })
     }
 }

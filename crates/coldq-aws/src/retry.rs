@@ -13,7 +13,9 @@ use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep};
 
 use crate::pacing::{Pacer, RateScope};
-use crate::{CloudError, CloudErrorKind, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, PutMode};
+use crate::{
+    CloudError, CloudErrorKind, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, PutMode, RequestMeter,
+};
 
 /// Each timeout runs from the first attempt, and no attempt starts after it. Dropping the future stops sooner.
 #[derive(Debug, Clone, Copy)]
@@ -91,18 +93,20 @@ impl Retrier {
 #[derive(Debug)]
 pub struct RetryingStore {
     inner: Arc<dyn ObjectStore>,
+    meter: Arc<RequestMeter>,
     retrier: Retrier,
 }
 
 impl RetryingStore {
-    pub fn new(inner: Arc<dyn ObjectStore>, policy: RetryPolicy, seed: u64) -> Self {
-        Self { inner, retrier: Retrier::new(policy, seed) }
+    pub fn new(inner: Arc<dyn ObjectStore>, meter: Arc<RequestMeter>, policy: RetryPolicy, seed: u64) -> Self {
+        Self { inner, meter, retrier: Retrier::new(policy, seed) }
     }
 }
 
 #[async_trait]
 impl ObjectStore for RetryingStore {
     async fn get_object(&self, location: &ObjectLocation, options: GetOptions) -> Result<GetOutput, CloudError> {
+        let _pending = self.meter.pending_requests.register_request("GET", location);
         let was_throttled = AtomicBool::new(false);
         let record_error = |error: &CloudError| {
             was_throttled.fetch_or(error.kind == CloudErrorKind::Throttled, Ordering::Relaxed);
@@ -118,6 +122,7 @@ impl ObjectStore for RetryingStore {
         chunks: Vec<Bytes>,
         mode: PutMode,
     ) -> Result<String, CloudError> {
+        let _pending = self.meter.pending_requests.register_request("PUT", location);
         let is_repeatable = match mode {
             PutMode::Overwrite => CloudError::is_retryable,
             PutMode::Create => CloudError::is_without_effect,
@@ -135,6 +140,7 @@ impl ObjectStore for RetryingStore {
         start_after: Option<&str>,
         max_key_count: usize,
     ) -> Result<ListPage, CloudError> {
+        let _pending = self.meter.pending_requests.register_request("LIST", prefix);
         self.retrier
             .run(RateScope::new(prefix, false), CloudError::is_retryable, || {
                 self.inner.list_page(prefix, start_after, max_key_count)

@@ -15,7 +15,7 @@ use crate::http_client::{HttpClient, HttpRequest, HttpResponse, Service, URI_COM
 use crate::s3_xml::{DeleteResult, ErrorDocument, ListBucketResult, escape_text, parse_document};
 use crate::{
     CloudConfig, CloudError, CloudErrorKind, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, PutMode,
-    TransferProgress,
+    StoreClock, TransferProgress,
 };
 
 const URI_PATH: &AsciiSet = &URI_COMPONENT.remove(b'/');
@@ -33,6 +33,10 @@ pub struct S3Client {
 impl S3Client {
     pub fn new(config: &CloudConfig) -> Self {
         Self { http_client: Arc::new(HttpClient::new(Service::S3, config)), region: config.region.clone() }
+    }
+
+    pub(crate) fn get_store_clock(&self) -> Arc<StoreClock> {
+        self.http_client.server_clock.clone()
     }
 
     /// Succeeds also if the caller owns the bucket already.

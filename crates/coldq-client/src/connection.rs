@@ -1,6 +1,5 @@
 //! A client's access to one installation.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
@@ -42,10 +41,8 @@ impl Connection {
         let policy = parse_variable(get_variable, "COLDQ_POLICY", |text| serde_json::from_str::<Policy>(text))?;
         let deployment =
             Deployment { scratch_bucket_count: bucket_count.unwrap_or(SCRATCH_BUCKET_COUNT), ..Deployment::new(root) };
-        let meter = cloud.meter.clone();
-        let platform =
-            Platform::new(cloud.store.clone(), cloud.invoker.clone(), Arc::new(move || meter.get_counts().into()));
-        let queries = QueryClient::new(platform, deployment.clone()).with_policy(policy.unwrap_or_default());
+        let queries =
+            QueryClient::new(Platform::new(&cloud), deployment.clone()).with_policy(policy.unwrap_or_default());
         let user = ["COLDQ_USER", "USER", "LOGNAME"].into_iter().find_map(get_variable).unwrap_or_default();
         Ok(Self { cloud, deployment, queries, user })
     }

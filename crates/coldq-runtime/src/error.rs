@@ -1,8 +1,12 @@
 //! Errors of the client side, and their classification on the worker side.
 
+use std::time::Duration;
+
 use coldq_aws::{CloudError, CloudErrorKind, ObjectLocation};
 use coldq_encoding::ExchangeError;
 use coldq_protocol::{FailureKind, FormatError, QueryFailure, QueryId, TaskError};
+
+use crate::client::MAX_TIMEOUT;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RuntimeError {
@@ -15,6 +19,9 @@ pub enum RuntimeError {
 
     #[error("the outcome of query {query_id} is unknown, because the store did not answer: {cause}")]
     OutcomeUnknown { query_id: QueryId, cause: CloudError },
+
+    #[error("timeout={0:?} exceeds the limit of {MAX_TIMEOUT:?}, after which scratch objects expire")]
+    TimeoutTooLong(Duration),
 
     #[error("query {0} does not exist")]
     UnknownQuery(QueryId),

@@ -25,6 +25,6 @@ pub use client::{
     GarbageReport, HistoryEntry, QueryClient, QueryHandle, QueryProgress, QueryRequest, ResultStream, StageProgress,
 };
 pub use error::RuntimeError;
-pub use platform::{Platform, UsageMeter};
+pub use platform::Platform;
 pub use policy::Policy;
 pub use worker::run_invocation;

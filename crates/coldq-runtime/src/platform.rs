@@ -7,8 +7,8 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use coldq_aws::{
-    CloudError, CloudErrorKind, FunctionInvoker, GetOptions, GetOutput, ObjectLocation, ObjectStore, ObjectSummary,
-    PutMode, convert_to_unix_ms,
+    Cloud, CloudError, CloudErrorKind, FunctionInvoker, GetOptions, GetOutput, ObjectLocation, ObjectStore,
+    ObjectSummary, PutMode, RequestMeter, StoreClock, convert_to_unix_ms,
 };
 use coldq_protocol::Usage;
 use parking_lot::Mutex;
@@ -21,33 +21,38 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_DELETE_KEY_COUNT: usize = 1000;
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 
-/// Returns the process's cumulative usage. `worker_seconds` and `invocation_count` are ignored.
-pub type UsageMeter = Arc<dyn Fn() -> Usage + Send + Sync>;
-
 #[derive(Clone)]
 pub struct Platform {
     pub(crate) store: Arc<dyn ObjectStore>,
     pub(crate) invoker: Arc<dyn FunctionInvoker>,
-    pub(crate) meter: UsageMeter,
+    pub(crate) request_meter: Arc<RequestMeter>,
+    store_clock: Arc<StoreClock>,
+    /// Added to the local time. See [`Self::synchronize_clock`].
+    clock_offset_ms: i64,
+    /// Returns the process's total CPU time.
+    cpu_meter: Arc<dyn Fn() -> Duration + Send + Sync>,
     /// Returns the total time for which the process's threads were ready to run, but had no core.
     pub(crate) run_queue_meter: Arc<dyn Fn() -> Duration + Send + Sync>,
     /// Returns Unix time in ms. Skew between machines affects timeouts and statistics, never a result.
-    pub(crate) clock: Arc<dyn Fn() -> u64 + Send + Sync>,
+    clock: Arc<dyn Fn() -> u64 + Send + Sync>,
     pub(crate) rng: Arc<Mutex<StdRng>>,
     /// How long the requests below are repeated after retryable errors.
     pub(crate) retry_timeout: Duration,
-    /// The requests below that the service has answered, if only to throttle them.
+    /// The requests below that the service has answered.
     response_count: Arc<AtomicU64>,
     /// Bounds an attempt's fetched input. Its buffered output and its uploads may each take half as much.
     pub(crate) max_buffered_bytes: usize,
 }
 
 impl Platform {
-    pub fn new(store: Arc<dyn ObjectStore>, invoker: Arc<dyn FunctionInvoker>, meter: UsageMeter) -> Self {
+    pub fn new(cloud: &Cloud) -> Self {
         Self {
-            store,
-            invoker,
-            meter,
+            store: cloud.store.clone(),
+            invoker: cloud.invoker.clone(),
+            request_meter: cloud.meter.clone(),
+            store_clock: cloud.store_clock.clone(),
+            clock_offset_ms: 0,
+            cpu_meter: Arc::new(|| Duration::ZERO),
             run_queue_meter: Arc::new(|| Duration::ZERO),
             clock: Arc::new(|| convert_to_unix_ms(SystemTime::now())),
             rng: Arc::new(Mutex::new(StdRng::from_rng(&mut rand::rng()))),
@@ -60,6 +65,10 @@ impl Platform {
     /// Replaces the clock, which returns Unix time in ms, and the source of attempt IDs and jitter.
     pub fn with_clock_and_seed(self, clock: Arc<dyn Fn() -> u64 + Send + Sync>, seed: u64) -> Self {
         Self { clock, rng: Arc::new(Mutex::new(StdRng::seed_from_u64(seed))), ..self }
+    }
+
+    pub fn with_cpu_meter(self, meter: impl Fn() -> Duration + Send + Sync + 'static) -> Self {
+        Self { cpu_meter: Arc::new(meter), ..self }
     }
 
     /// Lets supervisors tell an overloaded machine from a slow worker.
@@ -76,8 +85,23 @@ impl Platform {
         Self { retry_timeout, ..self.clone() }
     }
 
+    /// Returns a platform whose clock agrees with the store's responses so far. Later responses do not move it, so that
+    /// a timeout keeps its length.
+    pub(crate) fn synchronize_clock(&self) -> Self {
+        Self { clock_offset_ms: self.store_clock.get_offset_ms(), ..self.clone() }
+    }
+
+    pub(crate) fn convert_local_time(&self, local_unix_ms: u64) -> u64 {
+        local_unix_ms.saturating_add_signed(self.clock_offset_ms)
+    }
+
     pub(crate) fn get_unix_ms(&self) -> u64 {
-        (self.clock)()
+        self.convert_local_time((self.clock)())
+    }
+
+    /// Returns the process's cumulative requests and CPU time.
+    pub(crate) fn measure_usage(&self) -> Usage {
+        Usage { cpu_seconds: (self.cpu_meter)().as_secs_f64(), ..self.request_meter.get_counts().into() }
     }
 
     pub(crate) fn get_time_until(&self, unix_ms: u64) -> Duration {
@@ -128,11 +152,14 @@ impl Platform {
     /// Returns once no request has been answered for `outage_seconds`. It counts timer ticks, so that a pause of this
     /// process counts as one second.
     pub(crate) async fn wait_for_outage(&self, outage_seconds: u32) -> CloudError {
+        // The store client repeats a throttled request itself, so only the meter sees that answer.
+        let count_responses =
+            || self.response_count.load(Ordering::Relaxed) + self.request_meter.get_counts().throttled_count;
         let mut silent_seconds = 0;
         while silent_seconds < outage_seconds {
-            let response_count = self.response_count.load(Ordering::Relaxed);
+            let response_count = count_responses();
             sleep(Duration::from_secs(1)).await;
-            let is_silent = self.response_count.load(Ordering::Relaxed) == response_count;
+            let is_silent = count_responses() == response_count;
             silent_seconds = if is_silent { silent_seconds + 1 } else { 0 };
         }
         CloudError::new(CloudErrorKind::Unreachable, format!("the store has not answered for {outage_seconds} s"))

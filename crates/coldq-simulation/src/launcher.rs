@@ -155,7 +155,8 @@ impl Call {
         let process = Process::new_worker(world.clone(), slow_factor);
         let has_payload_seed = world.lock_state().faults.injected_bug == Some(InjectedBug::AttemptIdFromPayload);
         let platform = process.create_platform(if has_payload_seed { worker_index } else { world.draw_seed() });
-        let invocation = run_invocation(&self.payload, platform, Arc::new(ToyExecutor::new(process)));
+        let time_limit = Duration::from_secs_f64(profile.worker.timeout_seconds);
+        let invocation = run_invocation(&self.payload, time_limit, platform, Arc::new(ToyExecutor::new(process)));
         let mut is_paused = false;
         let run_with_pause = async {
             let mut invocation = pin!(invocation);
@@ -171,7 +172,7 @@ impl Call {
         };
         let response = tokio::select! {
             biased;
-            () = sleep(crash_delay.unwrap_or(Duration::from_secs_f64(profile.worker.timeout_seconds))) => {
+            () = sleep(crash_delay.unwrap_or(time_limit)) => {
                 world.lock_state().counters.crash_count += 1;
                 Err("the worker was killed".to_owned())
             }

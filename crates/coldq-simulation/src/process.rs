@@ -4,9 +4,8 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldq_aws::{RequestMeter, wrap_store};
+use coldq_aws::{Cloud, RequestMeter, StoreClock, wrap_store};
 use coldq_profile::{MIB, TokenBucket};
-use coldq_protocol::Usage;
 use coldq_runtime::Platform;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -21,6 +20,9 @@ const CPU_QUANTUM: Duration = Duration::from_millis(20);
 pub struct Process {
     pub world: Arc<World>,
     pub is_client: bool,
+    /// The process's time minus the true time.
+    clock_skew_ms: i64,
+    pub store_clock: Arc<StoreClock>,
     slow_factor: f64,
     resources: Arc<Resources>,
 }
@@ -40,8 +42,8 @@ impl fmt::Debug for Process {
 }
 
 impl Process {
-    pub fn new_client(world: Arc<World>) -> Self {
-        Self::new(world, true, 1.0)
+    pub fn new_client(world: Arc<World>, clock_skew_ms: i64) -> Self {
+        Self { clock_skew_ms, ..Self::new(world, true, 1.0) }
     }
 
     pub fn new_worker(world: Arc<World>, slow_factor: f64) -> Self {
@@ -62,7 +64,14 @@ impl Process {
         });
         let resources =
             Resources { links, invocations, cpu: tokio::sync::Mutex::default(), cpu_time: Mutex::default() };
-        Self { world, is_client, slow_factor, resources: Arc::new(resources) }
+        Self {
+            world,
+            is_client,
+            clock_skew_ms: 0,
+            store_clock: Arc::default(),
+            slow_factor,
+            resources: Arc::new(resources),
+        }
     }
 
     /// Uses the same retries, hedging and metering as a real process.
@@ -71,11 +80,14 @@ impl Process {
         let store = wrap_store(Arc::new(self.clone()), meter.clone(), seed);
         let bug = self.world.lock_state().faults.injected_bug;
         let store = bug.map_or(store.clone(), |bug| Arc::new(BugInjector::new(store, bug)));
-        let (resources, world) = (self.resources.clone(), self.world.clone());
-        let read_usage =
-            move || Usage { cpu_seconds: resources.cpu_time.lock().as_secs_f64(), ..meter.get_counts().into() };
-        let platform = Platform::new(store, Arc::new(self.clone()), Arc::new(read_usage));
-        platform.with_clock_and_seed(Arc::new(move || world.convert_to_unix_ms(Instant::now())), seed)
+        let cloud = Cloud { store, invoker: Arc::new(self.clone()), meter, store_clock: self.store_clock.clone() };
+        let (resources, process) = (self.resources.clone(), self.clone());
+        let platform = Platform::new(&cloud).with_cpu_meter(move || *resources.cpu_time.lock());
+        platform.with_clock_and_seed(Arc::new(move || process.get_unix_ms()), seed)
+    }
+
+    pub fn get_unix_ms(&self) -> u64 {
+        self.world.convert_to_unix_ms(Instant::now()).saturating_add_signed(self.clock_skew_ms)
     }
 
     pub async fn transfer_bytes(&self, byte_count: usize, is_upload: bool) {

@@ -65,7 +65,8 @@ impl World {
             };
             let (rate, now) = (if is_write { limit.writes_per_second } else { limit.reads_per_second }, Instant::now());
             let bucket = state.rate_limits.entry((format!("{}/{prefix}", location.bucket), is_write));
-            if !bucket.or_insert_with(|| TokenBucket::new(rate, rate * limit.burst_seconds, now)).try_take(1.0, now) {
+            let bucket = bucket.or_insert_with(|| TokenBucket::new(rate, rate * limit.burst_seconds, now));
+            if state.faults.is_store_throttling || !bucket.try_take(1.0, now) {
                 state.counters.usage.throttled_request_count += 1;
                 return RequestBehavior { latency, takes_effect: false, error: Some(CloudErrorKind::Throttled) };
             }
@@ -106,7 +107,10 @@ impl Process {
             tokio::time::sleep_until(response_time).await;
             error.map(Err).or(result).expect("a request without effect has an error")
         });
+        let sent_unix_ms = self.get_unix_ms();
         let result = server.await.expect("the simulated store does not panic");
+        let date_unix_ms = self.world.convert_to_unix_ms(response_time) / 1000 * 1000;
+        self.store_clock.record_date(date_unix_ms, sent_unix_ms..=self.get_unix_ms());
         tracing::trace!(?operation, key = location.key, error = ?result.as_ref().err().map(|error| error.kind));
         result
     }

@@ -26,6 +26,8 @@ pub struct Faults {
     /// One bit of a GET's body from a scratch bucket is flipped.
     pub corruption_probability: f64,
     pub is_store_unreachable: bool,
+    /// Every request gets 503.
+    pub is_store_throttling: bool,
     pub is_launcher_unreachable: bool,
     pub injected_bug: Option<InjectedBug>,
 }
@@ -140,7 +142,12 @@ impl World {
 
     /// Starts a client process. Dropping it and its handles kills it.
     pub fn start_client(self: &Arc<Self>) -> QueryClient {
-        let platform = Process::new_client(self.clone()).create_platform(self.draw_seed());
+        self.start_skewed_client(0)
+    }
+
+    /// Starts a client whose clock is ahead by `clock_skew_ms`.
+    pub fn start_skewed_client(self: &Arc<Self>, clock_skew_ms: i64) -> QueryClient {
+        let platform = Process::new_client(self.clone(), clock_skew_ms).create_platform(self.draw_seed());
         QueryClient::new(platform, self.deployment.clone())
     }
 

@@ -7,13 +7,14 @@ mod executor;
 mod threads;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use coldq_aws::Cloud;
-use coldq_protocol::Usage;
 use coldq_runtime::{Platform, run_invocation};
 pub use executor::PlanExecutor;
+use futures::TryFutureExt;
+use lambda_runtime::tower::util::AndThenLayer;
 use lambda_runtime::{LambdaEvent, service_fn};
 use nix::time::ClockId;
 use serde_json::value::RawValue;
@@ -38,24 +39,34 @@ pub fn run_worker() -> anyhow::Result<()> {
     let log_filter = EnvFilter::builder().with_default_directive(LevelFilter::WARN.into()).from_env_lossy();
     tracing_subscriber::fmt().with_env_filter(log_filter).with_writer(std::io::stderr).with_ansi(false).init();
 
+    reset_spill_directory()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let cloud = Cloud::from_environment()?;
-    let store = Arc::new(MainThreadStore::new(cloud.store, runtime.handle().clone()));
+    let store = Arc::new(MainThreadStore::new(cloud.store.clone(), runtime.handle().clone()));
     let executor = Arc::new(ComputeThread::start(PlanExecutor::new(store.clone(), memory_limit_bytes)?)?);
-    let read_usage = move || {
-        let cpu_time = ClockId::CLOCK_PROCESS_CPUTIME_ID.now().map_or(Duration::ZERO, Duration::from);
-        Usage { cpu_seconds: cpu_time.as_secs_f64(), ..cloud.meter.get_counts().into() }
-    };
-    let platform = Platform::new(store, cloud.invoker, Arc::new(read_usage))
+    let platform = Platform::new(&Cloud { store, ..cloud })
+        .with_cpu_meter(|| ClockId::CLOCK_PROCESS_CPUTIME_ID.now().map_or(Duration::ZERO, Duration::from))
         .with_memory_size(memory_bytes)
         .with_run_queue_meter(read_run_queue_time);
 
     let handle_event = |event: LambdaEvent<Box<RawValue>>| {
         let (platform, executor) = (platform.clone(), executor.clone());
         async move {
-            let response = run_invocation(event.payload.get().as_bytes(), platform, executor).await?;
+            let time_limit = event.context.deadline().duration_since(SystemTime::now()).unwrap_or_default();
+            let response = run_invocation(event.payload.get().as_bytes(), time_limit, platform, executor).await?;
             Ok::<Box<RawValue>, lambda_runtime::Error>(serde_json::from_slice(&response)?)
         }
     };
-    runtime.block_on(lambda_runtime::run(service_fn(handle_event))).map_err(anyhow::Error::from_boxed)
+    // This runs after the response is sent. An error ends the process, and the platform then starts a new one.
+    let check_idle = |()| executor.wait_until_idle().err_into::<lambda_runtime::Error>();
+    let function = lambda_runtime::Runtime::new(service_fn(handle_event)).layer(AndThenLayer::new(check_idle));
+    runtime.block_on(function.run()).map_err(anyhow::Error::from_boxed)
+}
+
+/// Lambda keeps the temporary directory when it restarts a killed process, whose spill files would use up the disk.
+fn reset_spill_directory() -> anyhow::Result<()> {
+    let directory = std::env::temp_dir().join("coldq-spill");
+    std::fs::remove_dir_all(&directory).ok();
+    std::fs::create_dir(&directory).with_context(|| format!("cannot create `{}`", directory.display()))?;
+    tempfile::env::override_temp_dir(&directory).ok().context("the temporary directory was already set")
 }

@@ -9,12 +9,15 @@ use bytes::Bytes;
 use coldq_aws::{CloudError, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, PutMode};
 use coldq_protocol::{TaskError, TaskExecutor, TaskIo, TaskMetrics, TaskRequest};
 use tokio::runtime::Handle;
+use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 /// Deeply nested plans and expressions are evaluated recursively. Only the pages in use take memory.
 const COMPUTE_STACK_BYTES: usize = 64 << 20;
 /// Gives the main thread three times the weight, so that launches, requests and heartbeats go first on a busy core.
 const COMPUTE_NICE_INCREMENT: i32 = 5;
+/// How long a cancelled attempt may take to reach a yield point. The wait is billed.
+const CANCELLATION_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// Runs the tasks of `executor` on a thread of their own.
 pub(crate) struct ComputeThread {
@@ -33,6 +36,19 @@ impl ComputeThread {
             runtime.block_on(std::future::pending::<()>());
         })?;
         Ok(Self { executor: Arc::new(executor), runtime: handle })
+    }
+
+    /// Fails if a cancelled attempt keeps computing. It would resume in the next invocation, and block that one's tasks.
+    pub async fn wait_until_idle(&self) -> anyhow::Result<()> {
+        let started_at = Instant::now();
+        while self.runtime.metrics().num_alive_tasks() > 0 {
+            anyhow::ensure!(
+                started_at.elapsed() < CANCELLATION_TIMEOUT,
+                "a cancelled attempt did not stop within {CANCELLATION_TIMEOUT:?}, so the process exits"
+            );
+            sleep(Duration::from_millis(1)).await;
+        }
+        Ok(())
     }
 }
 

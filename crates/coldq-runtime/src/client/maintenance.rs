@@ -79,14 +79,14 @@ impl QueryClient {
         )?;
         for query_id in &recorded_ids - &ended_ids {
             let handle = self.open_query(query_id).await?;
-            if self.platform.get_unix_ms() >= handle.get_record().deadline_unix_ms {
+            if handle.query.platform.get_unix_ms() >= handle.get_record().deadline_unix_ms {
                 handle.commit_failure(handle.query.describe_timeout(None)).await?;
                 ended_ids.insert(query_id);
                 report.timed_out_query_count += 1;
             }
         }
         let is_garbage = |query_id: QueryId| {
-            let age = self.platform.get_time_since(query_id.get_created_unix_ms());
+            let age = self.platform.synchronize_clock().get_time_since(query_id.get_created_unix_ms());
             ended_ids.contains(&query_id) || !recorded_ids.contains(&query_id) && age > UNRECORDED_QUERY_TIMEOUT
         };
         let deletions = (0..self.deployment.scratch_bucket_count).map(async |bucket_index| {

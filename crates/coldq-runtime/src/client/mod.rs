@@ -32,6 +32,8 @@ use crate::{Platform, Policy, RuntimeError};
 
 /// How long a client repeats a request. Waiting for an outcome is the exception: it lasts until the query's deadline.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(2);
+/// Scratch objects expire after a day.
+pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Debug, Clone)]
 pub struct QueryRequest {
@@ -92,20 +94,24 @@ impl QueryClient {
 
     /// Launches a query, and returns once its record is stored. The launch does not wait for the record.
     pub async fn submit_query(&self, request: QueryRequest, graph: &StageGraph) -> Result<QueryHandle, RuntimeError> {
-        let now_unix_ms = self.platform.get_unix_ms();
-        let started_unix_ms = convert_to_unix_ms(request.started_at).min(now_unix_ms);
+        if request.timeout > MAX_TIMEOUT {
+            return Err(RuntimeError::TimeoutTooLong(request.timeout));
+        }
+        let platform = self.platform.synchronize_clock();
+        let now_unix_ms = platform.get_unix_ms();
+        let started_unix_ms = platform.convert_local_time(convert_to_unix_ms(request.started_at)).min(now_unix_ms);
         let record = QueryRecord {
             query_id: QueryId::new(now_unix_ms, self.platform.draw_random_bits()),
             sql: request.sql.clone(),
             user: request.user.clone(),
             dataset_version: request.dataset_version,
             started_unix_ms,
-            deadline_unix_ms: started_unix_ms + request.timeout.as_millis().min(u32::MAX.into()) as u64,
+            deadline_unix_ms: started_unix_ms + request.timeout.as_millis() as u64,
             cost_limit_dollars: request.cost_limit_dollars,
         };
         let CompiledPlan { plan, payload, blob_parts } =
             compile_plan(graph, &record, &request, &self.deployment, &self.policy)?;
-        let query = Arc::new(Query::new(self.platform.clone(), plan, payload, None));
+        let query = Arc::new(Query::new(platform.clone(), plan, payload, None));
         let handle = if request.is_detached {
             QueryHandle::attach(record, query.clone(), None)
         } else {
@@ -115,9 +121,8 @@ impl QueryClient {
             launch_with_events(&query, 0..if request.is_detached { query.plan.count_finishers() } else { 0 });
         let launch =
             async { futures::try_join!(launch_detached, store_query(&query, handle.get_record(), blob_parts)) };
-        if let Err(error) = limit_duration(self.platform.get_time_until(query.plan.get_timeout_unix_ms()), launch).await
-        {
-            if self.platform.get_unix_ms() >= query.plan.get_timeout_unix_ms() {
+        if let Err(error) = limit_duration(platform.get_time_until(query.plan.get_timeout_unix_ms()), launch).await {
+            if platform.get_unix_ms() >= query.plan.get_timeout_unix_ms() {
                 let failure = query.describe_timeout(None);
                 return match handle.commit_failure(failure).await?.result {
                     Ok(_) => Ok(handle),
@@ -138,7 +143,7 @@ impl QueryClient {
             read_outcome(&self.platform, &self.deployment, query_id)
         )?;
         let plan = stored.launch.decode_plan()?;
-        let query = Query::new(self.platform.clone(), plan, stored.launch, None);
+        let query = Query::new(self.platform.synchronize_clock(), plan, stored.launch, None);
         Ok(QueryHandle::attach(stored.record, Arc::new(query), outcome))
     }
 

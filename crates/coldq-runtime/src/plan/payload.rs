@@ -60,6 +60,8 @@ pub struct Reply {
     pub outcome: Option<Outcome>,
     /// True if another invocation of the same worker runs its remaining tasks.
     pub is_superseded: bool,
+    /// True if the invocation ended before its work did.
+    pub needs_replacement: bool,
 }
 
 impl Plan {

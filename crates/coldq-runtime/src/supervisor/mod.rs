@@ -269,7 +269,9 @@ impl Supervisor {
         if child.generation != generation || child.is_done() {
             return None;
         }
-        if reply.is_some_and(|reply| !reply.is_superseded) {
+        if reply.as_ref().is_some_and(|reply| reply.needs_replacement) {
+            events.push(self.replace_child(position, child));
+        } else if reply.is_some_and(|reply| !reply.is_superseded) {
             child.phase = Phase::Done;
         } else if output.is_function_error {
             child.crash_count += 1;

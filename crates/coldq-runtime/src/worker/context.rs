@@ -37,6 +37,8 @@ pub enum WorkerEnd {
     /// The failure has yet to be committed.
     Failed(QueryFailure),
     TimedOut,
+    /// The function's time limit is near, and a replacement must continue.
+    Expired,
 }
 
 /// A producer, an output index and a slice index.
@@ -118,7 +120,7 @@ impl Worker {
             task_durations_ms: Mutex::default(),
             started_at: Instant::now(),
             twin_usage: OnceLock::new(),
-            initial_usage: (query.platform.meter)(),
+            initial_usage: query.platform.measure_usage(),
             end: Mutex::default(),
             end_notify: Notify::new(),
             query,
@@ -126,7 +128,7 @@ impl Worker {
     }
 
     pub fn measure_usage(&self) -> Usage {
-        let usage = (self.query.platform.meter)().add_scaled(&self.initial_usage, -1.0);
+        let usage = self.query.platform.measure_usage().add_scaled(&self.initial_usage, -1.0);
         Usage { worker_seconds: self.started_at.elapsed().as_secs_f64(), invocation_count: 1, ..usage }
     }
 

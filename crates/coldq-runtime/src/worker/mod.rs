@@ -49,9 +49,10 @@ const FINISHER_MAX_OUTAGE_SECONDS: u32 = 30;
 const EXIT_GRACE_PERIOD: Duration = Duration::from_secs(3);
 
 /// Runs one invocation and returns the function's JSON response. `executor` may be called again while an earlier call
-/// waits for an input.
+/// waits for an input. The platform kills the invocation after `time_limit`.
 pub async fn run_invocation(
     payload: &[u8],
+    time_limit: Duration,
     platform: Platform,
     executor: Arc<dyn TaskExecutor>,
 ) -> Result<Bytes, RuntimeError> {
@@ -70,6 +71,7 @@ pub async fn run_invocation(
         end = worker.wait_for_end() => end,
         () = query.ended.cancelled() => WorkerEnd::OutcomeSeen,
         () = sleep(query.platform.get_time_until(timeout_unix_ms)) => WorkerEnd::TimedOut,
+        end = worker.wait_for_time_limit(time_limit) => end,
         error = query.platform.wait_for_outage(max_outage_seconds) => return Err(error.into()),
         end = run_worker(&worker).instrument(span.clone()) => end,
         never = background_futures.instrument(span.clone()) => match never {},

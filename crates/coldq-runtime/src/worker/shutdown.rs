@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use coldq_protocol::Outcome;
 use futures::TryFutureExt;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::context::{Worker, WorkerEnd};
 use crate::RuntimeError;
+use crate::error::convert_to_failure;
 use crate::heartbeat::WorkerState;
 use crate::outcome::read_outcome;
 use crate::plan::{Reply, Role};
@@ -22,6 +23,11 @@ const ABANDONED_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 const SECOND_PASS_DELAY: Duration = Duration::from_millis(400);
 /// After a failure, workers write until their next poll for the outcome. The second deletion follows this much later.
 const LAST_WRITE_MARGIN: Duration = Duration::from_millis(200);
+/// A worker exits this fraction of the function's time limit early. Finisher `i` takes `i + 2` times that margin, so
+/// that the others are there to replace it.
+const TIME_LIMIT_MARGIN_FRACTION: f64 = 0.04;
+/// A replacement has no more time for an attempt that has computed for this fraction of the invocation.
+const MAX_ATTEMPT_FRACTION: f64 = 0.9;
 
 /// Returns `None` after logging why the step did not finish.
 async fn run_step<T>(name: &str, step: impl Future<Output = Result<T, RuntimeError>>) -> Option<T> {
@@ -30,12 +36,28 @@ async fn run_step<T>(name: &str, step: impl Future<Output = Result<T, RuntimeErr
 }
 
 impl Worker {
+    /// Returns shortly before the platform would kill the invocation.
+    pub async fn wait_for_time_limit(&self, time_limit: Duration) -> WorkerEnd {
+        let margin_count = if self.roots.is_some() { self.index + 2 } else { 1 };
+        let duration = time_limit.mul_f64(1.0 - TIME_LIMIT_MARGIN_FRACTION * f64::from(margin_count));
+        sleep(duration).await;
+        let busy_time = self.execution_time.get_total().saturating_sub(self.wait_time.get_total());
+        if self.committing_task.lock().is_some() || busy_time < duration.mul_f64(MAX_ATTEMPT_FRACTION) {
+            return WorkerEnd::Expired;
+        }
+        let (worker_index, seconds) = (self.index, time_limit.as_secs_f64());
+        WorkerEnd::Failed(convert_to_failure(format!(
+            "a task of worker {worker_index} does not fit the function's time limit of {seconds:.0} s"
+        )))
+    }
+
     pub async fn shut_down(&self, end: WorkerEnd) -> Reply {
         let failure = match end {
             WorkerEnd::WorkDone => {
                 run_step("record the worker's exit", self.exit_running_query()).await;
-                return Reply { outcome: None, is_superseded: self.is_superseded() };
+                return Reply { is_superseded: self.is_superseded(), ..Reply::default() };
             }
+            WorkerEnd::Expired => return Reply { needs_replacement: true, ..Reply::default() },
             WorkerEnd::OutcomeSeen => return self.exit_ended_query(None).await,
             WorkerEnd::OutcomeCommitted(outcome) => return self.exit_ended_query(Some(*outcome)).await,
             WorkerEnd::TimedOut => self.query.describe_timeout(self.children.get_last_launch_error()),
@@ -90,7 +112,7 @@ impl Worker {
             has_scratch && if own_outcome.is_some() { !is_finisher_left } else { self.roots.is_some() };
         let delete_all = async { if deletes_scratch { self.delete_query_garbage().await } else { Ok(()) } };
         futures::join!(run_step("delete late writes", delete_own_writes), run_step("delete scratch", delete_all));
-        Reply { outcome: own_outcome.filter(is_small), is_superseded: false }
+        Reply { outcome: own_outcome.filter(is_small), ..Reply::default() }
     }
 
     async fn delete_query_garbage(&self) -> Result<(), RuntimeError> {

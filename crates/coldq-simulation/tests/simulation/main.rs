@@ -1,6 +1,7 @@
 //! Tests of the runtime on the simulated cloud. Times in them are simulated, and so the same on every machine.
 
 mod failures;
+mod limits;
 mod recovery;
 mod resources;
 mod schedules;

@@ -1,0 +1,99 @@
+//! Clock skew, throttling and the platform's time limit.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use coldq_profile::Profile;
+use coldq_runtime::{Policy, QueryRequest, RuntimeError};
+use coldq_simulation::{Shape, check_result, measure_query, run_simulation};
+use tokio::time::sleep;
+
+use crate::{build_workload, create_builder, run_with_seeds};
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+#[test]
+fn client_with_a_fast_clock_does_not_end_a_running_query() {
+    let workload = build_workload(Shape::Aggregate, 4, 2.0);
+    run_with_seeds("standard", 10, async |world| {
+        let handle = world.start_client().submit_query(world.create_request(TIMEOUT), &workload.graph).await?;
+        let report = world.start_skewed_client(70_000).collect_garbage().await?;
+        ensure!(report.timed_out_query_count == 0 && report.deleted_object_count == 0, "report={report:?}");
+        let other_handle = world.start_skewed_client(70_000).open_query(handle.get_record().query_id).await?;
+        Ok(other_handle.wait_for_outcome().await?.result.map(drop)?)
+    });
+}
+
+#[test]
+fn timeout_keeps_its_length_on_a_client_with_a_wrong_clock() {
+    let timeout = Duration::from_secs(10);
+    for (skew_ms, task_seconds) in [(-120_000, 7.0), (120_000, 7.0), (-120_000, 100.0), (120_000, 100.0)] {
+        let workload = build_workload(Shape::Scan, 1, task_seconds);
+        run_with_seeds("fault-free", 5, async |world| {
+            let (client, mut request) = (world.start_skewed_client(skew_ms), world.create_request(timeout));
+            let skew = Duration::from_millis(skew_ms.unsigned_abs());
+            request.started_at = if skew_ms < 0 { request.started_at - skew } else { request.started_at + skew };
+            // A real client reads the catalog first.
+            client.list_history(1).await?;
+            let outcome = client.submit_query(request, &workload.graph).await?.wait_for_outcome().await?;
+            ensure!(outcome.result.is_ok() == (task_seconds < 10.0), "result={:?}", outcome.result);
+            ensure!(world.started_at.elapsed() < timeout);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn throttled_worker_does_not_report_an_outage() {
+    let workload = build_workload(Shape::Aggregate, 40, 20.0);
+    run_with_seeds("fault-free", 3, async |world| {
+        let _handle = world.start_client().submit_query(world.create_request(TIMEOUT), &workload.graph).await?;
+        sleep(Duration::from_secs(2)).await;
+        world.change_faults(|faults| faults.is_store_throttling = true);
+        sleep(Duration::from_secs(15)).await;
+        ensure!(world.list_workers().is_empty(), "workers exited: {:?}", world.list_workers());
+        Ok(())
+    });
+}
+
+#[test]
+fn detached_query_outlasts_the_time_limit_of_its_workers() {
+    let mut profile = Profile::load("fault-free").unwrap();
+    profile.launcher.worker.timeout_seconds = 600.0;
+    let mut builder = create_builder(80.0);
+    builder.add_scan(4, 8);
+    (0..16).for_each(|_| builder.add_direct_exchange(4));
+    let (workload, timeout) = (builder.build_workload(), Duration::from_secs(3000));
+    run_simulation(profile, 0, async |world| {
+        let request = QueryRequest { is_detached: true, ..world.create_request(timeout) };
+        let query_id = world.start_client().submit_query(request, &workload.graph).await?.get_record().query_id;
+        world.wait_until_idle().await;
+        ensure!(world.get_outcome_time(query_id).is_some() && world.get_counters().crash_count == 0);
+        let outcome = world.start_client().open_query(query_id).await?.wait_for_outcome().await?;
+        outcome.result.as_ref().map_err(Clone::clone)?;
+        check_result(&world, &workload, query_id, &outcome).await
+    })
+    .unwrap();
+}
+
+#[test]
+fn task_that_exceeds_the_time_limit_fails_the_query() {
+    let mut profile = Profile::load("fault-free").unwrap();
+    profile.launcher.worker.timeout_seconds = 20.0;
+    let workload = build_workload(Shape::Aggregate, 4, 100.0);
+    let error = run_simulation(profile, 0, async |world| {
+        measure_query(&world, &workload, Policy::default(), false).await.unwrap_err()
+    });
+    assert!(error.to_string().ends_with("does not fit the function's time limit of 20 s"), "error={error}");
+}
+
+#[test]
+fn timeout_beyond_the_lifetime_of_scratch_is_refused() {
+    let workload = build_workload(Shape::Scan, 1, 0.1);
+    run_with_seeds("fault-free", 1, async |world| {
+        let request = world.create_request(Duration::from_secs(3 * 24 * 3600));
+        let error = world.start_client().submit_query(request, &workload.graph).await.err();
+        ensure!(matches!(error, Some(RuntimeError::TimeoutTooLong(_))), "error={error:?}");
+        Ok(())
+    });
+}
