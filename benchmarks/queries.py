@@ -7,7 +7,7 @@ from fnmatch import fnmatch
 from pathlib import Path
 from string import Template
 
-QUERY_CLASSES = ("lookup", "scan", "join")
+QUERY_CLASSES = ("lookup", "scan", "join", "shuffle")
 BENCHMARKS_DIRECTORY = Path(__file__).parent
 
 

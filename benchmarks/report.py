@@ -12,9 +12,9 @@ from benchmarks.measurement import Run
 
 Row = dict[str, Any]
 
-TARGET_P95_SECONDS = {"lookup": 1.5, "scan": 5.0, "join": 10.0}
+TARGET_P95_SECONDS = {"lookup": 1.5, "scan": 5.0, "join": 10.0, "shuffle": 10.0}
 # At 2,000 cores. A look-up's work does not grow with the cores.
-TARGET_DOLLARS = {"lookup": 0.001, "scan": 0.5, "join": 1.0}
+TARGET_DOLLARS = {"lookup": 0.001, "scan": 0.5, "join": 1.0, "shuffle": 1.0}
 
 
 def compute_percentile(values: Sequence[float], percent: int) -> float:

@@ -106,7 +106,7 @@ def compute_roofline_seconds(
     link_seconds += compute_link_seconds(exchanged_byte_count / machine.worker_count, profile)
 
     is_single_task = layout == "sorted" and query.query_class == "lookup"
-    exchange_count = 0 if is_single_task else 1 + (query.query_class == "join")
+    exchange_count = 0 if is_single_task else 1 + (query.query_class in ("join", "shuffle"))
     return compute_latency_seconds(exchange_count, profile) + max(link_seconds, cpu_seconds / machine.core_count)
 
 
