@@ -212,3 +212,9 @@ def test_example_study_prints_three_tiers_and_writes_a_plot(ticks_by_layout, pac
     assert process.returncode == 0, stderr
     assert all(tier in stdout for tier in ("top 2%", "next 18%", "other 80%"))
     assert (tmp_path / "plot.png").read_bytes().startswith(b"\x89PNG")
+
+
+def test_dates_compare_with_text_and_integer_sums_are_integers(connection):
+    assert (connection.sql("SELECT DATE '2026-01-05' AS d").df().d == "2026-01-05").all()
+    [(total, missing)] = connection.sql("SELECT sum(id), sum(id) FILTER (id < 0) FROM samples").fetchall()
+    assert (type(total), total, missing) == (int, 10, None)

@@ -30,6 +30,10 @@ pub enum ClientError {
     #[error("{0}")]
     Planning(String),
 
+    /// A defect of coldq or of a library, and not of the statement.
+    #[error("internal error: {0}")]
+    Internal(String),
+
     #[error("planning did not finish within the timeout of {0:?}")]
     PlanningTimeout(Duration),
 
@@ -74,6 +78,7 @@ impl ClientError {
 impl From<DataFusionError> for ClientError {
     fn from(error: DataFusionError) -> Self {
         Self::Planning(match error.find_root() {
+            DataFusionError::Internal(message) => return Self::Internal(message.clone()),
             DataFusionError::SQL(cause, _) => cause.to_string(),
             DataFusionError::NotImplemented(message) => format!("not supported: {message}"),
             DataFusionError::Plan(_) | DataFusionError::Execution(_) | DataFusionError::External(_) => {

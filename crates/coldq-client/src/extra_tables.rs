@@ -1,5 +1,6 @@
 //! Tables outside the catalog: saved results, files named by URL, and rows in the client's memory.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -10,12 +11,12 @@ use coldq_catalog::index_url;
 use coldq_encoding::{ExchangeError, ResultFile, ResultFileWriter, convert_batch, get_table_schema};
 use coldq_protocol::QueryId;
 use coldq_runtime::RuntimeError;
-use coldq_scan::ParquetTable;
-use coldq_sql::list_file_urls;
+use coldq_scan::{ParquetTable, load_dataset};
+use coldq_sql::{Tables, list_file_urls, list_table_names};
 use futures::future::try_join_all;
 use itertools::Itertools;
 
-use crate::{ClientError, Connection, QueryWatcher, Result};
+use crate::{ClientError, Connection, QueryOptions, QueryWatcher, Result};
 
 pub(crate) const RESULT_TABLE_PREFIX: &str = "result_";
 /// Larger data belongs in the catalog. At the client's link speed this is a few seconds of compressed rows.
@@ -30,12 +31,19 @@ pub struct LocalTable {
     pub batches: Vec<RecordBatch>,
 }
 
+/// Everything that one statement reads. It is opened once, also if the statement is planned several times.
+pub(crate) struct Snapshot {
+    pub dataset_version: u64,
+    pub tables: Tables,
+    pub original_schemas: BTreeMap<String, SchemaRef>,
+}
+
 /// A table that was saved as result files.
-pub(crate) struct ExtraTable {
-    pub name: String,
-    pub files: Arc<ParquetTable>,
+struct ExtraTable {
+    name: String,
+    files: Arc<ParquetTable>,
     /// The schema before its conversion to the types of the files.
-    pub original_schema: SchemaRef,
+    original_schema: SchemaRef,
 }
 
 impl LocalTable {
@@ -85,17 +93,39 @@ impl Uploads {
 }
 
 impl Connection {
-    /// Uploads the tables whose names occur in `sql`, and adds their objects to `uploads` first.
-    pub(crate) async fn open_local_tables(
+    pub(crate) async fn open_snapshot(
         &self,
         sql: &str,
+        options: &QueryOptions,
+        uploads: &mut Uploads,
+    ) -> Result<Snapshot> {
+        let table_names = list_table_names(sql)?;
+        let (dataset, file_tables, result_tables, local_tables) = tokio::try_join!(
+            async { Ok(load_dataset(self.cloud.store.clone(), &self.deployment.root, options.dataset_version).await?) },
+            self.open_file_tables(sql),
+            self.open_result_tables(&table_names),
+            self.open_local_tables(&table_names, &options.local_tables, uploads),
+        )?;
+        let (mut tables, mut original_schemas) = (dataset.tables, BTreeMap::new());
+        tables.extend(file_tables.into_iter().map(|(url, table)| (url, table as _)));
+        for table in result_tables.into_iter().chain(local_tables) {
+            tables.retain(|name, _| !name.eq_ignore_ascii_case(&table.name));
+            tables.insert(table.name.clone(), table.files);
+            original_schemas.insert(table.name, table.original_schema);
+        }
+        Ok(Snapshot { dataset_version: dataset.version, tables, original_schemas })
+    }
+
+    /// Uploads the tables that `table_names` has, and adds their objects to `uploads` first.
+    async fn open_local_tables(
+        &self,
+        table_names: &BTreeSet<String>,
         local_tables: &[LocalTable],
         uploads: &mut Uploads,
     ) -> Result<Vec<ExtraTable>> {
-        let lowercase_sql = sql.to_lowercase();
         let mut tables = Vec::new();
         for table in local_tables {
-            if !lowercase_sql.contains(&table.name.to_lowercase().replace('"', "\"\"")) {
+            if !table_names.contains(&table.name.to_lowercase()) {
                 continue;
             }
             let schema = get_table_schema(&table.schema);
@@ -114,12 +144,10 @@ impl Connection {
         Ok(tables)
     }
 
-    /// Opens the results that `sql` names as `result_QUERY_ID`, and waits for those that are still being computed.
-    pub(crate) async fn open_result_tables(&self, sql: &str) -> Result<Vec<ExtraTable>> {
-        let lowercase_sql = sql.to_lowercase();
-        let words = lowercase_sql.split(|character: char| !character.is_alphanumeric() && character != '_');
+    /// Opens the results that `table_names` has as `result_QUERY_ID`, and waits for those that are still being computed.
+    async fn open_result_tables(&self, table_names: &BTreeSet<String>) -> Result<Vec<ExtraTable>> {
         let query_ids: Vec<QueryId> =
-            words.filter_map(|word| word.strip_prefix(RESULT_TABLE_PREFIX)?.parse().ok()).unique().collect();
+            table_names.iter().filter_map(|name| name.strip_prefix(RESULT_TABLE_PREFIX)?.parse().ok()).collect();
         let mut tables = Vec::new();
         for query_id in query_ids {
             let result = match self.open_query(query_id).await {
@@ -131,12 +159,14 @@ impl Connection {
                 self.open_files(result.get_table_name(), result.materialize_files().await?, result.get_schema()?)
                     .await?,
             );
+            // The table has pinned each file's ETag, so a later change fails the scan.
+            result.verify_files().await?;
         }
         Ok(tables)
     }
 
     /// Opens the files that `sql` names by URL. The query reads the versions of them that exist now.
-    pub(crate) async fn open_file_tables(&self, sql: &str) -> Result<Vec<(String, Arc<ParquetTable>)>> {
+    async fn open_file_tables(&self, sql: &str) -> Result<Vec<(String, Arc<ParquetTable>)>> {
         let open_url = async |url: String| {
             let record = index_url(self.cloud.store.as_ref(), &url.parse().map_err(ClientError::Planning)?).await?;
             let table = ParquetTable::new(self.cloud.store.clone(), &url, Arc::new(record));

@@ -8,6 +8,7 @@ mod error;
 mod explain;
 mod extra_tables;
 mod history;
+mod planning_thread;
 mod query;
 mod statement;
 mod timeline;

@@ -1,5 +1,6 @@
 //! A launched query, and its saved result.
 
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -134,6 +135,23 @@ impl QueryResult {
     /// Returns the locations of the result's Parquet files in row order, after storing those that the manifest holds.
     pub async fn materialize_files(&self) -> Result<Vec<ObjectLocation>> {
         Ok(self.connection.queries.materialize_result_files(self.record.query_id, &self.manifest).await?)
+    }
+
+    /// Checks the checksum of each file that has another size than the manifest's, or was written after the outcome.
+    pub(crate) async fn verify_files(&self) -> Result<()> {
+        let (connection, query_id) = (&self.connection, self.record.query_id);
+        let mut manifest = self.manifest.clone();
+        manifest.parts.retain(|part| part.inline_body.is_empty());
+        if manifest.parts.is_empty() {
+            return Ok(());
+        }
+        let finished_unix_ms = self.record.started_unix_ms + self.elapsed.as_millis() as u64;
+        let locate_file = |file_name: &str| connection.deployment.locate_result_file(query_id, file_name);
+        let objects = connection.cloud.store.list_objects(&locate_file("")).await?;
+        let earlier_objects = objects.into_iter().filter(|object| object.modified_unix_ms <= finished_unix_ms);
+        let sizes: HashMap<String, u64> = earlier_objects.map(|object| (object.key, object.size)).collect();
+        manifest.parts.retain(|part| sizes.get(&locate_file(&part.file_name).key) != Some(&part.byte_count));
+        Ok(connection.queries.fetch_result_files(query_id, &manifest).map_ok(drop).try_collect().await?)
     }
 
     /// Returns the document of `--stats`.

@@ -1,6 +1,7 @@
 //! Plans one statement against a pinned dataset version, and launches it if its estimate is within the cost limit.
 
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use arrow::array::AsArray;
 use arrow::compute::cast;
@@ -8,19 +9,20 @@ use arrow::datatypes::DataType;
 use coldq_planner::{DistributedPlan, PlanOptions, plan_query};
 use coldq_protocol::{Stage, Usage};
 use coldq_runtime::QueryRequest;
-use coldq_scan::load_dataset;
 use coldq_sql::{PlannedStatement, SqlOptions, plan_sql};
 use datafusion::error::DataFusionError;
 use futures::TryStreamExt;
 use serde_json::{Value, json};
 
 use crate::explain::{describe_estimate, describe_run};
-use crate::extra_tables::Uploads;
+use crate::extra_tables::{Snapshot, Uploads};
+use crate::planning_thread::run_on_planning_thread;
 use crate::{ClientError, Connection, LocalTable, QueryResult, QueryWatcher, Result, RunningQuery};
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);
 /// Five times the cost of an ASOF join over 10 billion rows.
 pub const DEFAULT_MAX_COST_DOLLARS: f64 = 5.0;
+const PLANNING_TIMEOUT_FRACTION: f64 = 0.95;
 
 #[derive(Debug, Clone)]
 pub struct QueryOptions {
@@ -70,17 +72,41 @@ pub enum StatementOutput {
     },
 }
 
+/// What planning reads. A statement with a `PIVOT` is planned from it once more for each key.
+#[derive(Clone)]
+struct PlanningInput {
+    sql: String,
+    options: QueryOptions,
+    snapshot: Arc<Snapshot>,
+    start_time: Instant,
+}
+
 /// End it with `run_statement`, `launch_query` or `discard_statement`, which delete its uploaded tables in time.
 pub struct PreparedStatement {
     kind: StatementKind,
-    /// Set if `plan` only finds the columns of a `PIVOT`: the statement to plan again once they are known.
-    pending_pivot: Option<(String, QueryOptions)>,
+    /// Set if `plan` only finds the columns of a `PIVOT`.
+    pending_pivot: Option<PlanningInput>,
     /// The time zone after any leading `SET TimeZone`.
     pub time_zone: String,
     connection: Connection,
     plan: DistributedPlan,
     request: QueryRequest,
     uploads: Uploads,
+}
+
+/// Drops `planning` at an interruption, or once too little of `timeout` is left for a launch.
+async fn limit_planning<T>(
+    planning: impl Future<Output = Result<T>>,
+    start_time: Instant,
+    timeout: Duration,
+    watcher: &QueryWatcher,
+) -> Result<T> {
+    let remaining_time = timeout.mul_f64(PLANNING_TIMEOUT_FRACTION).saturating_sub(start_time.elapsed());
+    tokio::select! {
+        planned = planning => planned,
+        () = tokio::time::sleep(remaining_time) => Err(ClientError::PlanningTimeout(timeout)),
+        () = watcher.interrupt.notified() => Err(ClientError::PlanningInterrupted),
+    }
 }
 
 impl Connection {
@@ -91,12 +117,18 @@ impl Connection {
         options: &QueryOptions,
         watcher: &QueryWatcher,
     ) -> Result<PreparedStatement> {
-        let mut uploads = Uploads::default();
-        let planned = tokio::select! {
-            planned = self.plan_statement(sql, options, &mut uploads) => planned,
-            () = tokio::time::sleep(options.timeout.mul_f64(0.95)) => Err(ClientError::PlanningTimeout(options.timeout)),
-            () = watcher.interrupt.notified() => Err(ClientError::PlanningInterrupted),
+        let (sql, start_time, mut uploads) = (sql.trim_start_matches('\u{feff}'), Instant::now(), Uploads::default());
+        let (request, initial_usage) = (self.create_request(sql, options.timeout), self.get_usage());
+        let planning = async {
+            let snapshot = Arc::new(self.open_snapshot(sql, options, &mut uploads).await?);
+            let input = PlanningInput { sql: sql.to_owned(), options: options.clone(), snapshot, start_time };
+            self.clone().plan_statement(input, request, initial_usage).await
         };
+        let planned = limit_planning(planning, start_time, options.timeout, watcher).await;
+        self.attach_uploads(planned, uploads).await
+    }
+
+    async fn attach_uploads(&self, planned: Result<PreparedStatement>, uploads: Uploads) -> Result<PreparedStatement> {
         if planned.is_err() {
             uploads.delete_objects(self).await;
         }
@@ -104,45 +136,39 @@ impl Connection {
     }
 
     async fn plan_statement(
-        &self,
-        sql: &str,
-        options: &QueryOptions,
-        uploads: &mut Uploads,
+        self,
+        mut input: PlanningInput,
+        mut request: QueryRequest,
+        initial_usage: Usage,
     ) -> Result<PreparedStatement> {
-        let sql = sql.trim_start_matches('\u{feff}');
-        let (mut request, initial_usage) = (self.create_request(sql, options.timeout), self.get_usage());
-        let (mut dataset, file_tables, result_tables, local_tables) = tokio::try_join!(
-            async { Ok(load_dataset(self.cloud.store.clone(), &self.deployment.root, options.dataset_version).await?) },
-            self.open_file_tables(sql),
-            self.open_result_tables(sql),
-            self.open_local_tables(sql, &options.local_tables, uploads),
-        )?;
-        dataset.tables.extend(file_tables.into_iter().map(|(url, table)| (url, table as _)));
-        let mut sql_options = options.sql.clone();
-        for table in result_tables.into_iter().chain(local_tables) {
-            dataset.tables.retain(|name, _| !name.eq_ignore_ascii_case(&table.name));
-            dataset.tables.insert(table.name.clone(), table.files);
-            sql_options.original_schemas.insert(table.name, table.original_schema);
-        }
-        let mut pending_pivot = None;
-        let (kind, query) = match plan_sql(sql, &dataset.tables, &sql_options)? {
-            PlannedStatement::Query(query) => (StatementKind::Query, query),
-            PlannedStatement::PivotValues(query) => {
-                pending_pivot =
-                    Some((sql.to_owned(), QueryOptions { dataset_version: Some(dataset.version), ..options.clone() }));
-                (StatementKind::Query, query)
-            }
-            PlannedStatement::Explain { query, is_analyze: false } => (StatementKind::Explain, query),
-            PlannedStatement::Explain { query, is_analyze: true } => (StatementKind::ExplainAnalyze, query),
-        };
-        let plan = plan_query(&query, &options.plan).await?;
-        request.dataset_version = Some(dataset.version);
-        request.cost_limit_dollars = Some(options.max_cost_dollars);
-        request.is_detached = options.is_detached;
-        request.records_timeline = options.records_timeline || kind == StatementKind::ExplainAnalyze;
-        request.planning_usage = self.get_usage().add_scaled(&initial_usage, -1.0);
-        let (connection, time_zone) = (self.clone(), query.time_zone);
-        Ok(PreparedStatement { kind, pending_pivot, time_zone, connection, plan, request, uploads: Uploads::default() })
+        input.options.sql.original_schemas = input.snapshot.original_schemas.clone();
+        run_on_planning_thread(async move || {
+            let PlanningInput { sql, options, snapshot, .. } = &input;
+            let planned = plan_sql(sql, &snapshot.tables, &options.sql)?;
+            let is_for_pivot = matches!(planned, PlannedStatement::PivotValues(_));
+            let (kind, query) = match planned {
+                PlannedStatement::Query(query) | PlannedStatement::PivotValues(query) => (StatementKind::Query, query),
+                PlannedStatement::Explain { query, is_analyze: false } => (StatementKind::Explain, query),
+                PlannedStatement::Explain { query, is_analyze: true } => (StatementKind::ExplainAnalyze, query),
+            };
+            let plan = plan_query(&query, &options.plan).await?;
+            request.dataset_version = Some(snapshot.dataset_version);
+            request.cost_limit_dollars = Some(options.max_cost_dollars);
+            request.is_detached = options.is_detached && !is_for_pivot;
+            request.records_timeline = options.records_timeline || kind == StatementKind::ExplainAnalyze;
+            request.planning_usage = self.get_usage().add_scaled(&initial_usage, -1.0);
+            let (pending_pivot, time_zone) = (is_for_pivot.then_some(input), query.time_zone);
+            Ok(PreparedStatement {
+                kind,
+                pending_pivot,
+                time_zone,
+                connection: self,
+                plan,
+                request,
+                uploads: Uploads::default(),
+            })
+        })
+        .await
     }
 
     fn get_usage(&self) -> Usage {
@@ -195,18 +221,24 @@ impl PreparedStatement {
 
     /// Runs the queries for the values of `PIVOT` keys, and returns the statement planned with them.
     async fn resolve_pivots(mut self, watcher: &QueryWatcher) -> Result<Self> {
-        while let Some((sql, mut options)) = self.pending_pivot.take() {
-            let connection = self.connection.clone();
-            self.request.is_detached = false;
-            let result = self.launch_plan().await?.wait_for_result(watcher).await?;
-            let (mut values, mut batches) = (Vec::new(), result.read_batches()?.1);
-            while let Some(batch) = batches.try_next().await? {
-                let texts = cast(batch.column(0), &DataType::Utf8).map_err(DataFusionError::from)?;
-                values.extend(texts.as_string::<i32>().iter().flatten().map(str::to_owned));
-            }
-            options.sql.pivot_values.push(values);
-            options.timeout = options.timeout.saturating_sub(result.elapsed);
-            self = connection.prepare_statement(&sql, &options, watcher).await?;
+        while let Some(mut input) = self.pending_pivot.take() {
+            let (connection, uploads) = (self.connection.clone(), std::mem::take(&mut self.uploads));
+            let plan_with_values = async {
+                let result = self.launch_plan().await?.wait_for_result(watcher).await?;
+                let (mut values, mut batches) = (Vec::new(), result.read_batches()?.1);
+                while let Some(batch) = batches.try_next().await? {
+                    let texts = cast(batch.column(0), &DataType::Utf8).map_err(DataFusionError::from)?;
+                    values.extend(texts.as_string::<i32>().iter().flatten().map(str::to_owned));
+                }
+                input.options.sql.pivot_values.push(values);
+                input.options.max_cost_dollars =
+                    (input.options.max_cost_dollars - result.statistics.cost_dollars).max(0.0);
+                let (start_time, timeout) = (input.start_time, input.options.timeout);
+                let request = connection.create_request(&input.sql, timeout.saturating_sub(start_time.elapsed()));
+                let planning = connection.clone().plan_statement(input, request, connection.get_usage());
+                limit_planning(planning, start_time, timeout, watcher).await
+            };
+            self = connection.attach_uploads(plan_with_values.await, uploads).await?;
         }
         Ok(self)
     }

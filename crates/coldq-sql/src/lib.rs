@@ -9,6 +9,8 @@ mod file_tables;
 mod overloads;
 mod parser;
 mod statement;
+mod table_names;
 
 pub use file_tables::list_file_urls;
 pub use statement::{PlannedQuery, PlannedStatement, SqlOptions, Tables, plan_sql};
+pub use table_names::list_table_names;

@@ -1,14 +1,14 @@
-//! The progress line on stderr, and Ctrl-C.
+//! The progress line on stderr, and signals.
 
-use std::io::IsTerminal;
-use std::sync::Arc;
+use std::io::{IsTerminal, Write};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::Result;
 use coldq_client::{ClientError, QueryWatcher, describe_progress};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 /// The status of a process that SIGINT ended.
@@ -33,31 +33,83 @@ pub fn is_broken_pipe(error: &anyhow::Error) -> bool {
 /// Runs a client command. Two threads keep downloads going while the calling thread decodes and writes rows.
 pub fn run_client_command(command: impl Future<Output = Result<()>>) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-    let result = runtime.block_on(command);
+    let result = runtime.block_on(async {
+        listen_for_termination()?;
+        command.await
+    });
     runtime.shutdown_background();
     result
 }
 
-/// Turns SIGINT into notifications while it exists.
+/// The number of the SIGTERM or SIGHUP that has arrived. Each [`InterruptListener`] holds a receiver.
+static TERMINATION: LazyLock<watch::Sender<Option<i32>>> = LazyLock::new(|| watch::Sender::new(None));
+/// The longest time that a terminated process waits for its cancellation to be stored.
+const TERMINATION_TIMEOUT: Duration = Duration::from_secs(5);
+
+fn exit_after_signal(signal_number: i32) -> ! {
+    // After SIGHUP the terminal may be closed.
+    writeln!(std::io::stderr(), "error: terminated by signal {signal_number}").ok();
+    std::process::exit(128 + signal_number)
+}
+
+/// SIGTERM and SIGHUP end the process once no [`InterruptListener`] exists.
+fn listen_for_termination() -> Result<()> {
+    for kind in [SignalKind::terminate(), SignalKind::hangup()] {
+        if is_signal_ignored(kind.as_raw_value()) {
+            continue;
+        }
+        let mut signals = signal(kind)?;
+        tokio::spawn(async move {
+            signals.recv().await;
+            TERMINATION.send_replace(Some(kind.as_raw_value()));
+            tokio::time::timeout(TERMINATION_TIMEOUT, TERMINATION.closed()).await.ok();
+            exit_after_signal(kind.as_raw_value())
+        });
+    }
+    Ok(())
+}
+
+/// `nohup` starts a process with SIGHUP ignored.
+fn is_signal_ignored(signal_number: i32) -> bool {
+    // SAFETY: zero bytes are a valid `sigaction`, and a null action only reads the current one.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(signal_number, std::ptr::null(), &mut action) == 0 && action.sa_sigaction == libc::SIG_IGN
+    }
+}
+
+/// Turns SIGINT, SIGTERM and SIGHUP into notifications while it exists. After the last two, dropping it ends the process.
 pub struct InterruptListener {
     interrupt: Arc<Notify>,
+    termination: watch::Receiver<Option<i32>>,
     _task: AbortOnDropHandle<()>,
+}
+
+impl Drop for InterruptListener {
+    fn drop(&mut self) {
+        if let Some(signal_number) = *self.termination.borrow() {
+            exit_after_signal(signal_number);
+        }
+    }
 }
 
 impl InterruptListener {
     pub fn start() -> Result<Self> {
         let (mut signals, interrupt) = (signal(SignalKind::interrupt())?, Arc::new(Notify::new()));
-        let sender = interrupt.clone();
+        let (sender, mut termination) = (interrupt.clone(), TERMINATION.subscribe());
         let task = tokio::spawn(async move {
             // The first signal cancels, and the second stops a download. A third means that neither responds.
             for _ in 0..2 {
-                signals.recv().await;
+                tokio::select! {
+                    _ = signals.recv() => {}
+                    _ = termination.changed() => {}
+                }
                 sender.notify_one();
             }
             signals.recv().await;
             std::process::exit(INTERRUPTED_EXIT_CODE.into());
         });
-        Ok(Self { interrupt, _task: AbortOnDropHandle::new(task) })
+        Ok(Self { interrupt, termination: TERMINATION.subscribe(), _task: AbortOnDropHandle::new(task) })
     }
 
     pub fn get_interrupt(&self) -> Arc<Notify> {
@@ -66,7 +118,10 @@ impl InterruptListener {
 
     /// Drops `operation` at the next interruption. `hint` continues the error message.
     pub async fn run_interruptible<T>(&self, operation: impl Future<Output = Result<T>>, hint: String) -> Result<T> {
+        let mut termination = self.termination.clone();
         tokio::select! {
+            biased;
+            _ = termination.wait_for(Option::is_some) => Err(Interrupted(hint).into()),
             result = operation => result,
             () = self.interrupt.notified() => Err(Interrupted(hint).into()),
         }

@@ -13,6 +13,7 @@ if TYPE_CHECKING:
     import pandas
 
 INT64_RANGE = range(-(2**63), 2**63)
+HUGEINT_TYPE = pa.decimal128(38, 0)
 SCALAR_COLLECTIONS = (str, bytes, bytearray, memoryview, Mapping, pa.Scalar, pa.MonthDayNano)
 NANOSECONDS_PER_DAY = 86_400 * 10**9
 
@@ -37,7 +38,7 @@ def convert_values(values: Iterable[Any]) -> pa.Array:
         if isinstance(value, timedelta) and getattr(value, "nanoseconds", 0) > 0:
             return pa.array(values, pa.duration("ns"))
         if isinstance(value, int) and int(value) not in INT64_RANGE:
-            return pa.array(values, pa.decimal128(38, 0))
+            return pa.array(values, HUGEINT_TYPE)
     return pa.array(values)
 
 
@@ -118,13 +119,25 @@ def convert_interval_array(name: str, intervals: pa.Array) -> pa.Array:
 def convert_decimals(table: pa.Table, decimals_as_floats: bool) -> pa.Table:
     """A sum of integers has 38 digits, which pandas cannot compute with. It becomes `int64` if all its values fit."""
     for index, field in enumerate(table.schema):
-        if field.type == pa.decimal128(38, 0):
+        if field.type == HUGEINT_TYPE:
             with suppress(pa.ArrowInvalid):
                 table = table.set_column(index, field.name, table.column(index).cast(pa.int64()))
         if decimals_as_floats and pa.types.is_decimal(table.column(index).type):
             # A direct cast multiplies by a rounded power of ten, and often misses the nearest float.
             table = table.set_column(index, field.name, table.column(index).cast(pa.string()).cast(pa.float64()))
     return table
+
+
+def convert_to_rows(table: pa.Table | pa.RecordBatch) -> list[tuple[Any, ...]]:
+    """A `HUGEINT`, such as a sum of integers, becomes `int`."""
+
+    def convert_column(column: pa.ChunkedArray | pa.Array) -> list[Any]:
+        values: list[Any] = column.to_pylist()
+        if column.type == HUGEINT_TYPE:
+            return [None if value is None else int(value) for value in values]
+        return values
+
+    return list(zip(*map(convert_column, table.columns), strict=True))
 
 
 def convert_to_pandas(table: pa.Table, decimals_as_floats: bool) -> "pandas.DataFrame":
@@ -134,9 +147,9 @@ def convert_to_pandas(table: pa.Table, decimals_as_floats: bool) -> "pandas.Data
     def needs_arrow_type(column: pa.ChunkedArray) -> bool:
         if pa.types.is_integer(column.type) or pa.types.is_boolean(column.type):
             return bool(column.null_count)
-        checks = pa.types.is_decimal, pa.types.is_date, pa.types.is_time, pa.types.is_nested
+        checks = pa.types.is_decimal, pa.types.is_time, pa.types.is_nested
         return any(check(column.type) for check in checks)
 
     table = convert_decimals(table, decimals_as_floats)
     arrow_types = {column.type: pandas.ArrowDtype(column.type) for column in table.columns if needs_arrow_type(column)}
-    return convert_intervals(table).to_pandas(types_mapper=arrow_types.get)
+    return convert_intervals(table).to_pandas(types_mapper=arrow_types.get, date_as_object=False)

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 import pyarrow as pa
 
 from coldq import _native
-from coldq.conversion import convert_intervals, convert_to_pandas
+from coldq.conversion import convert_intervals, convert_to_pandas, convert_to_rows
 
 if TYPE_CHECKING:
     import pandas
@@ -77,7 +77,7 @@ class Result:
         return pa.Table.from_batches(batches, schema)
 
     def to_pandas(self, *, decimals_as_floats: bool = False) -> "pandas.DataFrame":
-        """Decimals, dates, times, lists and integers with NULLs become Arrow-backed columns, which are exact.
+        """Decimals, times, lists and integers with NULLs become Arrow-backed columns, which are exact.
 
         `decimals_as_floats` rounds decimals to `float64`, which all of pandas and NumPy can compute with.
         """
@@ -90,7 +90,7 @@ class Result:
 
     def to_rows(self) -> list[tuple[Any, ...]]:
         """Returns Python values. A timestamp with nanoseconds needs pandas."""
-        return list(zip(*(column.to_pylist() for column in self.to_arrow().columns), strict=True))
+        return convert_to_rows(self.to_arrow())
 
     # DuckDB's names.
     df = to_pandas

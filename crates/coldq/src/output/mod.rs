@@ -2,10 +2,10 @@
 
 mod table;
 mod text;
+mod text_types;
 mod values;
 
 use std::io::{BufWriter, IsTerminal, Write};
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -13,12 +13,12 @@ use anyhow::{Context, Result, ensure};
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
 use arrow::ipc::writer::FileWriter;
+use atomic_write_file::AtomicWriteFile;
 use clap::{Args, ValueEnum};
 use coldq_client::QueryResult;
 use coldq_encoding::{ResultFileJoiner, ResultParquetWriter, convert_batch, get_portable_schema};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use tempfile::NamedTempFile;
 
 use crate::terminal::StdoutClosed;
 
@@ -150,16 +150,14 @@ impl OutputArgs {
     }
 }
 
-/// Returns a temporary file beside `path`, and the path to rename it to. A symbolic link keeps pointing at its file.
-fn create_temporary_file(path: &Path) -> Result<(NamedTempFile, PathBuf)> {
+/// Returns a file that has no name until its commit, so that a killed process leaves nothing. A symbolic link keeps
+/// pointing at its file.
+fn create_temporary_file(path: &Path) -> Result<AtomicWriteFile> {
     let create_file = || {
         let target = path.canonicalize().or_else(|_| std::path::absolute(path))?;
-        let metadata = target.metadata().ok();
-        ensure!(metadata.as_ref().is_none_or(|metadata| metadata.is_file()), "it is not a regular file");
-        let directory =
-            target.parent().filter(|directory| directory.is_dir()).context("its directory does not exist")?;
-        let permissions = metadata.map_or(PermissionsExt::from_mode(0o666), |metadata| metadata.permissions());
-        Ok((tempfile::Builder::new().prefix(".coldq-").permissions(permissions).tempfile_in(directory)?, target))
+        ensure!(target.metadata().ok().is_none_or(|metadata| metadata.is_file()), "it is not a regular file");
+        ensure!(target.parent().is_some_and(Path::is_dir), "its directory does not exist");
+        Ok(AtomicWriteFile::open(target)?)
     };
     create_file().with_context(|| format!("cannot write `{}`", path.display()))
 }
@@ -182,11 +180,11 @@ async fn write_output(path: Option<&Path>, write_contents: impl AsyncFnOnce(Sink
             _ => error,
         });
     };
-    let (file, target) = create_temporary_file(path)?;
+    let file = create_temporary_file(path)?;
     let write_and_rename = async {
         let mut writer = BufWriter::with_capacity(1 << 20, file);
         write_contents(&mut writer).await?;
-        writer.into_inner().map_err(|error| error.into_error())?.persist(target)?;
+        writer.into_inner().map_err(|error| error.into_error())?.commit()?;
         anyhow::Ok(())
     };
     write_and_rename.await.with_context(|| format!("cannot write `{}`", path.display()))

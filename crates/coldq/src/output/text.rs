@@ -11,6 +11,7 @@ use arrow::util::display::{ArrayFormatter, FormatOptions};
 use coldq_encoding::{convert_batch, get_portable_schema};
 use futures::{Stream, TryStreamExt};
 
+use super::text_types::convert_for_text;
 use super::values::{ValueWriter, create_value_writer};
 use super::{BatchStream, Sink};
 
@@ -22,7 +23,7 @@ fn format_batches(
     format_batch: impl Fn(&RecordBatch) -> Result<Vec<u8>> + Copy + Send + 'static,
 ) -> impl Stream<Item = Result<Vec<u8>>> + Unpin {
     let start_formatting = move |batch| {
-        let task = tokio::task::spawn_blocking(move || format_batch(&batch));
+        let task = tokio::task::spawn_blocking(move || format_batch(&convert_for_text(&batch)?));
         async { task.await? }
     };
     Box::pin(batches.map_ok(start_formatting).try_buffered(MAX_FORMATTING_BATCH_COUNT))
