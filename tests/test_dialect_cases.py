@@ -10,13 +10,13 @@ QUERY_PREFIXES = ("SELECT ", "(SELECT ", "WITH ", "FROM ", "PIVOT ", "UNPIVOT ")
 
 
 def run_case(connection, sql):
-    setting, sql = sql.split("; ", 1) if sql.startswith("SET ") else ("SET TimeZone = 'UTC'", sql)
+    setting, sql = sql.rsplit("; ", 1) if sql.startswith(("SET ", "CREATE ")) else ("", sql)
     if sql.startswith(QUERY_PREFIXES):
         query = f"SELECT COLUMNS(*)::VARCHAR FROM ({sql})"
     else:
         query = f"SELECT typeof(x), x::VARCHAR FROM (SELECT {sql} AS x FROM sample)"
     try:
-        rows = connection.execute(f"{setting}; {query}").fetchall()
+        rows = connection.cursor().execute(f"SET TimeZone = 'UTC'; BEGIN; {setting}; {query}").fetchall()
     except duckdb.Error:
         return "error"
     return "; ".join(", ".join("NULL" if value is None else value for value in row) for row in rows).strip()

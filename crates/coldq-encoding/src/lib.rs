@@ -16,5 +16,5 @@ mod wire;
 pub use error::ExchangeError;
 pub use frame::{SliceDecoder, decode_slice};
 pub use result_file::{ResultFile, ResultFileJoiner, ResultFileReader, ResultFileWriter, ResultParquetWriter};
-pub use result_types::{convert_batch, get_portable_schema, get_table_schema};
+pub use result_types::{convert_batch, get_portable_schema, get_storage_schema, get_table_schema};
 pub use slice_buffer::{EncodedSlice, SliceBuffer};

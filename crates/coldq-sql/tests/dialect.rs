@@ -1,11 +1,5 @@
-//! Runs the cases in `dialect/*.cases`, and tests the statement-level API.
-//!
-//! A case is `SQL ==> expected`. The expected text is the rows separated by `; `, with their values cast to `VARCHAR`
-//! and separated by `, `; or `error: ` and a part of the message. A case that is only an expression is evaluated over
-//! the table `sample`, and gives its type and value. The Python suite checks the same files against DuckDB, apart
-//! from the cases marked `(extension)`.
+//! Tests the statement-level API. `coldq-planner` runs the cases in `dialect/*.cases`.
 
-use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
@@ -75,49 +69,6 @@ async fn create_tables() -> Result<Tables> {
         tables.insert(name.to_owned(), Arc::new(MemTable::try_new(rows.schema(), vec![batches.collect()])?));
     }
     Ok(tables)
-}
-
-fn create_case_query(sql: &str) -> String {
-    let (setting, sql) = sql.split_at(if sql.starts_with("SET ") { sql.find(';').map_or(0, |end| end + 2) } else { 0 });
-    if ["SELECT ", "(SELECT ", "WITH ", "FROM ", "PIVOT ", "UNPIVOT "].iter().any(|start| sql.starts_with(start)) {
-        format!("{setting}SELECT COLUMNS(*)::VARCHAR FROM ({sql})")
-    } else {
-        format!("SELECT typeof(x), x::VARCHAR FROM (SELECT {sql} AS x FROM sample)")
-    }
-}
-
-#[tokio::test]
-async fn cases_give_their_expected_values() -> Result<()> {
-    let (tables, mut failures, mut case_count) = (create_tables().await?, Vec::new(), 0);
-    for entry in Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/dialect").read_dir()? {
-        let path = entry?.path();
-        let text = if path.extension().is_some_and(|name| name == "cases") {
-            std::fs::read_to_string(&path)?
-        } else {
-            continue;
-        };
-        for line in text.lines().filter(|line| !line.is_empty() && !line.starts_with('#')) {
-            let (sql, expected) = line.split_once(" ==>").with_context(|| format!("`{line}` has no expected value"))?;
-            let expected = expected.trim().trim_start_matches("(extension) ");
-            let result = run_query(&create_case_query(sql), &tables, &SqlOptions::default()).await;
-            let actual = result.and_then(|batch| format_rows(&batch)).unwrap_or_else(|error| format!("error: {error}"));
-            let is_match = match expected.strip_prefix("error: ") {
-                Some(message) => actual.starts_with("error: ") && actual.contains(message),
-                None => actual.trim() == expected,
-            };
-            if !is_match {
-                failures.push(format!("{sql}\n  expected: {expected}\n  actual:   {actual}"));
-            }
-            case_count += 1;
-        }
-    }
-    assert!(
-        case_count > 0 && failures.is_empty(),
-        "{} of {case_count} cases failed:\n{}",
-        failures.len(),
-        failures.join("\n")
-    );
-    Ok(())
 }
 
 #[tokio::test]

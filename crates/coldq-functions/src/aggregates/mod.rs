@@ -9,6 +9,7 @@
 mod arg_extreme;
 mod collect;
 mod count;
+mod float_sums;
 mod min_max;
 mod reduce;
 mod reducers;
@@ -47,6 +48,9 @@ static AGGREGATES: LazyLock<Vec<Arc<AggregateUDF>>> = LazyLock::new(|| {
         Aggregate::create("sum", reducers::Sum),
         Aggregate::create("product", reducers::Product),
         Aggregate::create("co_moment", reducers::CoMoment),
+        Aggregate::create("third_moment", reducers::ThirdMoment),
+        Aggregate::create("fourth_moment", reducers::FourthMoment),
+        Aggregate::create("fsum", reducers::CompensatedSum),
         Aggregate::create("collect", collect::Collect),
         Aggregate::create("top_values", top_values::TopValues),
     ];

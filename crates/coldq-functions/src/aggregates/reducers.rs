@@ -1,4 +1,4 @@
-//! `sum`, `product`, `co_moment` and the bitwise aggregates.
+//! `sum`, `product`, the moments and the bitwise aggregates.
 
 use std::marker::PhantomData;
 use std::sync::Arc;
@@ -10,9 +10,9 @@ use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::{Accumulator, GroupsAccumulator};
 
 use super::Definition;
+use super::float_sums::{CoMomentReducer, CompensatedReducer, MomentReducer};
 use super::reduce::{GroupedReduction, Reducer, SingleReduction};
 use super::word_states::{DoubleSums, ExactSums, WordAccumulator};
-use crate::CoMomentState;
 use crate::canonicalize_nan;
 use crate::types::{DOUBLE, HUGEINT, MAX_DECIMAL_PRECISION, create_decimal_type, format_type};
 
@@ -54,6 +54,9 @@ define_reduction!(Sum, 1, get_sum_type, {
 });
 define_reduction!(Product, 1, |_| DOUBLE, { _ => (DoubleFold<true>, GroupedReduction<DoubleFold<true>>) });
 define_reduction!(CoMoment, 4, |_| DOUBLE, { _ => (CoMomentReducer, GroupedReduction<CoMomentReducer>) });
+define_reduction!(ThirdMoment, 4, |_| DOUBLE, { _ => (MomentReducer<3>, GroupedReduction<MomentReducer<3>>) });
+define_reduction!(FourthMoment, 5, |_| DOUBLE, { _ => (MomentReducer<4>, GroupedReduction<MomentReducer<4>>) });
+define_reduction!(CompensatedSum, 2, |_| DOUBLE, { _ => (CompensatedReducer, GroupedReduction<CompensatedReducer>) });
 define_reduction!(BitAnd, 1, |_| HUGEINT, { _ => (BitFold<'&'>, GroupedReduction<BitFold<'&'>>) });
 define_reduction!(BitOr, 1, |_| HUGEINT, { _ => (BitFold<'|'>, GroupedReduction<BitFold<'|'>>) });
 define_reduction!(BitXor, 1, |_| HUGEINT, { _ => (BitFold<'^'>, GroupedReduction<BitFold<'^'>>) });
@@ -68,7 +71,7 @@ pub fn get_sum_type(argument_type: &DataType) -> DataType {
     }
 }
 
-fn get_values<T: ArrowPrimitiveType>(array: &ArrayRef) -> &[T::Native] {
+pub(super) fn get_values<T: ArrowPrimitiveType>(array: &ArrayRef) -> &[T::Native] {
     array.as_primitive::<T>().values()
 }
 
@@ -209,65 +212,5 @@ impl<const IS_PRODUCT: bool> Reducer for DoubleFold<IS_PRODUCT> {
 
     fn finish_state(state: Self::State, _return_type: &DataType) -> Result<ScalarValue> {
         Ok(ScalarValue::Float64(state.get_result()))
-    }
-}
-
-/// The sum of `(x - mean(x)) * (y - mean(y))`.
-#[derive(Debug)]
-struct CoMomentReducer;
-
-impl Reducer for CoMomentReducer {
-    type State = CoMomentState;
-
-    fn read_inputs(arrays: &[ArrayRef]) -> impl Fn(usize) -> Self::State {
-        let [x, y] = std::array::from_fn(|index| get_values::<Float64Type>(&arrays[index]));
-        move |row| CoMomentState::from_row(x[row], y[row])
-    }
-
-    fn read_states(arrays: &[ArrayRef]) -> impl Fn(usize) -> Self::State {
-        let [count, mean_x, mean_y, moment] = std::array::from_fn(|index| get_values::<Float64Type>(&arrays[index]));
-        move |row| CoMomentState { count: count[row], mean_x: mean_x[row], mean_y: mean_y[row], moment: moment[row] }
-    }
-
-    #[inline]
-    fn merge(left: Self::State, right: Self::State) -> Self::State {
-        CoMomentState::merge_states(left, right)
-    }
-
-    /// Sums deviations from the first state's means, which needs no division for each row.
-    fn reduce_rows(mut rows: impl Iterator<Item = Self::State>) -> Self::State {
-        let Some(first) = rows.next() else { return CoMomentState::default() };
-        let (mut count, mut sum_x, mut sum_y, mut moment) = (first.count, 0.0, 0.0, first.moment);
-        for row in rows {
-            let (delta_x, delta_y) = (row.mean_x - first.mean_x, row.mean_y - first.mean_y);
-            count += row.count;
-            sum_x += row.count * delta_x;
-            sum_y += row.count * delta_y;
-            moment += row.moment + row.count * delta_x * delta_y;
-        }
-        let (shift_x, shift_y) = (sum_x / count, sum_y / count);
-        CoMomentState {
-            count,
-            mean_x: first.mean_x + shift_x,
-            mean_y: first.mean_y + shift_y,
-            moment: moment - sum_x * shift_y,
-        }
-    }
-
-    fn write_states(states: &[Self::State], _return_type: &DataType) -> Result<Vec<ArrayRef>> {
-        let write_column = |get_field: fn(&CoMomentState) -> f64| -> ArrayRef {
-            let values = states.iter().map(|state| (state.count > 0.0).then(|| canonicalize_nan(get_field(state))));
-            Arc::new(values.collect::<Float64Array>())
-        };
-        Ok(vec![
-            write_column(|state| state.count),
-            write_column(|state| state.mean_x),
-            write_column(|state| state.mean_y),
-            write_column(|state| state.moment),
-        ])
-    }
-
-    fn finish_state(state: Self::State, _return_type: &DataType) -> Result<ScalarValue> {
-        Ok(ScalarValue::Float64((state.count > 0.0).then(|| canonicalize_nan(state.moment))))
     }
 }

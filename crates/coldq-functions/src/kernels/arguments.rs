@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, Int64Array, IntervalMonthDayNanoArray,
-    ListArray, PrimitiveArray, Scalar, StringViewArray, make_array, new_null_array,
+    Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, Decimal128Array, Float64Array, Int64Array,
+    IntervalMonthDayNanoArray, ListArray, PrimitiveArray, Scalar, StringViewArray, make_array, new_null_array,
 };
 use datafusion::arrow::buffer::NullBuffer;
 use datafusion::arrow::compute::kernels::cmp::not_distinct;
 use datafusion::arrow::compute::{filter, interleave};
 use datafusion::arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+    ArrowPrimitiveType, DataType, Decimal128Type, Float64Type, Int64Type, IntervalMonthDayNano,
+    IntervalMonthDayNanoType,
 };
 use datafusion::common::{DataFusionError, Result, ScalarValue, internal_err};
 use datafusion::logical_expr::ColumnarValue;
@@ -21,7 +22,7 @@ use super::divisor::Divisor;
 use crate::{DistinctRows, map_values};
 
 pub struct Arguments<'a> {
-    values: &'a [ColumnarValue],
+    pub values: &'a [ColumnarValue],
     pub row_count: usize,
     pub return_type: &'a DataType,
 }
@@ -225,9 +226,19 @@ impl<'a> Row<'a> {
         self.arrays[argument].as_string_view().value(self.locate(argument))
     }
 
+    /// Reads a `BLOB` or a `VARCHAR`.
+    pub fn get_bytes(&self, argument: usize) -> &'a [u8] {
+        let blobs = self.arrays[argument].as_binary_view_opt();
+        blobs.map_or_else(|| self.get_string(argument).as_bytes(), |blobs| blobs.value(self.locate(argument)))
+    }
+
     /// Reads a `BIGINT`, or the ticks of a timestamp or time.
     pub fn get_integer(&self, argument: usize) -> i64 {
         self.arrays[argument].as_primitive::<Int64Type>().value(self.locate(argument))
+    }
+
+    pub fn get_decimal(&self, argument: usize) -> i128 {
+        self.arrays[argument].as_primitive::<Decimal128Type>().value(self.locate(argument))
     }
 
     pub fn get_double(&self, argument: usize) -> f64 {
@@ -258,6 +269,7 @@ implement_row_result!(
     i64 => Int64Array,
     f64 => Float64Array,
     String => StringViewArray,
+    Vec<u8> => BinaryViewArray,
     IntervalMonthDayNano => IntervalMonthDayNanoArray
 );
 

@@ -52,6 +52,55 @@ pub fn get_width_microseconds(width: IntervalMonthDayNano) -> Option<i64> {
     microseconds.filter(|&microseconds| width.months == 0 && microseconds > 0 && width.nanoseconds % 1000 == 0)
 }
 
+/// Resolves `UTC+2`, and the three-letter names that DuckDB has from ICU. Each of those names a region, with its
+/// daylight saving time.
+fn find_zone_by_alias(name: &str) -> Option<Tz> {
+    use chrono_tz::{Africa, America, Asia, Australia, Europe, Pacific};
+    Some(match name.to_ascii_uppercase().as_str() {
+        "ACT" => Australia::Darwin,
+        "AET" => Australia::Sydney,
+        "AGT" => America::Buenos_Aires,
+        "ART" => Africa::Cairo,
+        "AST" => America::Anchorage,
+        "BET" => America::Sao_Paulo,
+        "BST" => Asia::Dhaka,
+        "CAT" => Africa::Maputo,
+        "CNT" => America::St_Johns,
+        "CST" => America::Chicago,
+        "CTT" => Asia::Shanghai,
+        "EAT" => Africa::Nairobi,
+        "ECT" => Europe::Paris,
+        "IET" => America::Indianapolis,
+        "IST" => Asia::Kolkata,
+        "JST" => Asia::Tokyo,
+        "MIT" => Pacific::Apia,
+        "NET" => Asia::Yerevan,
+        "NST" => Pacific::Auckland,
+        "PLT" => Asia::Karachi,
+        "PNT" => America::Phoenix,
+        "PRT" => America::Puerto_Rico,
+        "PST" => America::Los_Angeles,
+        "SST" => Pacific::Guadalcanal,
+        "VST" => Asia::Ho_Chi_Minh,
+        other => {
+            let hours: i8 = other.strip_prefix("UTC").or_else(|| other.strip_prefix("GMT"))?.parse().ok()?;
+            // The sign in these names is that of POSIX: positive to the west.
+            format!("Etc/GMT{:+}", -i32::from(hours)).parse().ok()?
+        }
+    })
+}
+
+/// chrono-tz lists no transitions after 2099. Returns the same day of an earlier year that has the same calendar.
+fn move_into_listed_years(instant: NaiveDateTime) -> Option<NaiveDateTime> {
+    const LAST_LISTED_YEAR: i32 = 2099;
+    if instant.year() <= LAST_LISTED_YEAR {
+        return Some(instant);
+    }
+    // The weekdays of all dates repeat every 28 years within a century.
+    let mut candidates = (LAST_LISTED_YEAR - 28..LAST_LISTED_YEAR).filter_map(|year| instant.with_year(year));
+    candidates.find(|candidate| candidate.weekday() == instant.weekday())
+}
+
 /// A named time zone that remembers the offset of the last hour that it looked up.
 #[derive(Debug, Clone)]
 pub struct Zone {
@@ -62,7 +111,7 @@ pub struct Zone {
 impl Zone {
     pub fn parse(name: &str) -> Result<Self> {
         let find_ignoring_case = || TZ_VARIANTS.iter().copied().find(|zone| zone.name().eq_ignore_ascii_case(name));
-        let rules = name.parse().ok().or_else(find_ignoring_case);
+        let rules = name.parse().ok().or_else(find_ignoring_case).or_else(|| find_zone_by_alias(name));
         let rules = rules.ok_or_else(|| exec_datafusion_err!("unknown time zone '{name}'"))?;
         Ok(Self { rules, cached_hour_and_offset: Cell::new(None) })
     }
@@ -110,8 +159,8 @@ impl Zone {
     }
 
     fn look_up_offset(&self, utc_seconds: i64) -> i64 {
-        DateTime::from_timestamp(utc_seconds, 0).map_or(0, |instant| {
-            self.rules.offset_from_utc_datetime(&instant.naive_utc()).fix().local_minus_utc().into()
-        })
+        let instant =
+            DateTime::from_timestamp(utc_seconds, 0).and_then(|instant| move_into_listed_years(instant.naive_utc()));
+        instant.map_or(0, |instant| self.rules.offset_from_utc_datetime(&instant).fix().local_minus_utc().into())
     }
 }

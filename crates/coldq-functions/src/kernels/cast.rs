@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, ListArray, PrimitiveArray, StructArray,
-    new_null_array,
+    Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, Decimal128Array, Float64Array, ListArray, PrimitiveArray,
+    StructArray, new_null_array,
 };
 use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::{
@@ -17,6 +17,7 @@ use super::arguments::{map_doubles, map_if_all, map_narrow_decimals};
 use super::calendar::{MICROSECONDS_PER_DAY, SECONDS_PER_DAY, Zone};
 use super::divisor::Divisor;
 use super::formatting::format_array;
+use super::infinity::{InfinityRule, convert_times, parse_infinity};
 use super::{Arguments, Evaluate, canonicalize_nan, parsing, relabel_array};
 use crate::types::{
     DOUBLE, HUGEINT, MAX_NARROW_PRECISION, UTC, format_type, get_decimal_shape, get_ticks_per_second, is_zoned,
@@ -63,13 +64,12 @@ impl Conversion {
     /// Gives NULL for each value that the target cannot represent.
     fn convert_or_null(&self, array: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
         use DataType::{
-            BinaryView, Boolean, Date32, Decimal128, Float32, Float64, List, Null, Struct, Time64, Timestamp, Utf8View,
+            Boolean, Date32, Decimal128, Float32, Float64, List, Null, Struct, Time64, Timestamp, Utf8View,
         };
         let source = array.data_type();
         Ok(match (source, target) {
             _ if source == target => Arc::clone(array),
             (Null, _) => new_null_array(target, array.len()),
-            (Utf8View, BinaryView) => cast(array, target)?,
             (_, Utf8View) => Arc::new(format_array(array, &self.zone)?),
             (Utf8View, _) => self.parse_strings(array, target)?,
             (Boolean, DataType::Int32) => {
@@ -138,10 +138,15 @@ impl Conversion {
             (Date32, Timestamp(..)) => {
                 let ticks_per_day = get_ticks_per_second(target) * SECONDS_PER_DAY;
                 let convert = |days: i32| i64::from(days).checked_mul(ticks_per_day);
-                Arc::new(map_or_null::<_, Int64Type>(array.as_primitive::<Date32Type>(), convert))
+                convert_times(InfinityRule::Propagate, array, target, |dates| {
+                    Ok(Arc::new(map_or_null::<_, Int64Type>(dates.as_primitive::<Date32Type>(), convert)))
+                })?
             }
             (Timestamp(..), Date32 | Time64(_) | Timestamp(..)) | (Time64(_), Time64(_)) => {
-                convert_ticks(relabel_array(array, &DataType::Int64)?.as_primitive(), source, target)
+                let rule = if let Time64(_) = target { InfinityRule::Null } else { InfinityRule::Propagate };
+                convert_times(rule, array, target, |times| {
+                    Ok(convert_ticks(relabel_array(times, &DataType::Int64)?.as_primitive(), source, target))
+                })?
             }
             (List(_), List(field)) => {
                 let list = array.as_list::<i32>();
@@ -184,18 +189,29 @@ impl Conversion {
                 let texts = array.as_string_view().iter();
                 Arc::new(texts.map(|text| parsing::parse_boolean(text?)).collect::<BooleanArray>())
             }
-            DataType::Float64 => parse_each::<Float64Type>(array, |text| text.parse().ok().map(canonicalize_nan)),
+            DataType::Float64 => {
+                parse_each::<Float64Type>(array, |text| parsing::parse_float(text).map(canonicalize_nan))
+            }
             DataType::Float32 => parse_each::<Float32Type>(array, |text| {
-                text.parse().ok().map(|value: f32| if value.is_nan() { f32::NAN } else { value })
+                parsing::parse_float(text).map(|value: f32| if value.is_nan() { f32::NAN } else { value })
             }),
             DataType::Decimal128(precision, scale) => parse_each::<Decimal128Type>(array, |text| {
-                parsing::parse_decimal(text, *scale).filter(|value| value.abs() < 10_i128.pow((*precision).into()))
+                let integer = if *target == HUGEINT { parsing::parse_prefixed_integer(text) } else { None };
+                integer
+                    .or_else(|| parsing::parse_decimal(text, *scale))
+                    .filter(|value| value.abs() < 10_i128.pow((*precision).into()))
             }),
             _ if target.is_integer() => cast(&relabel_array(&self.parse_strings(array, &HUGEINT)?, &HUGEINT)?, target)?,
-            DataType::Date32 => parse_each::<Date32Type>(array, parsing::parse_date),
+            DataType::Date32 => parse_each::<Date32Type>(array, |text| {
+                parse_infinity(text).map(|sign| i32::from(sign) * i32::MAX).or_else(|| parsing::parse_date(text))
+            }),
+            DataType::BinaryView => Arc::new(
+                array.as_string_view().iter().map(|text| parsing::parse_blob(text?)).collect::<BinaryViewArray>(),
+            ),
             DataType::Time64(_) => parse_each::<Int64Type>(array, |text| to_ticks(parsing::parse_time(text)?.into())),
             DataType::Timestamp(..) => parse_each::<Int64Type>(array, |text| {
-                to_ticks(parsing::parse_timestamp(text, is_zoned(target).then_some(&self.zone))?)
+                let infinity = parse_infinity(text).map(|sign| i64::from(sign) * i64::MAX);
+                infinity.or_else(|| to_ticks(parsing::parse_timestamp(text, is_zoned(target).then_some(&self.zone))?))
             }),
             DataType::Interval(_) => parse_each::<IntervalMonthDayNanoType>(array, parsing::parse_interval),
             _ => return not_impl_err!("cannot cast VARCHAR to {}", format_type(target)),

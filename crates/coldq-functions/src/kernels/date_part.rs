@@ -193,6 +193,11 @@ fn extract_part(arguments: &Arguments) -> Result<ArrayRef> {
     }
     let ticks = arguments.get_primitive::<Int64Type>(0)?;
     Ok(Arc::new(match get_ticks_per_second(&data_type) {
+        // A time may be 24:00:00.
+        ticks_per_second if matches!(data_type, DataType::Time64(_)) => {
+            let nanoseconds_per_tick = NANOSECONDS_PER_SECOND / ticks_per_second;
+            ticks.unary(|ticks| part.extract_from_time(ticks.wrapping_mul(nanoseconds_per_tick)))
+        }
         NANOSECONDS_PER_SECOND => {
             ticks.unary::<_, Int64Type>(|ticks| part.extract_from_time(ticks.rem_euclid(MICROSECONDS_PER_DAY * 1000)))
         }

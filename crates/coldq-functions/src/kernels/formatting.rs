@@ -1,7 +1,9 @@
 //! The text of values, as `CAST(value AS VARCHAR)` gives it.
 
 use std::fmt::{LowerExp, Write};
+use std::sync::Arc;
 
+use chrono::Datelike;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, StringViewArray};
 use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::{
@@ -12,11 +14,18 @@ use datafusion::common::{Result, not_impl_err};
 use itertools::Itertools;
 
 use super::calendar::{NANOSECONDS_PER_SECOND, SECONDS_PER_DAY, Zone, convert_days_to_date, create_range_error};
+use super::infinity::{InfinityRule, convert_times};
 use super::relabel_array;
 use super::string_writer::StringWriter;
 use crate::types::{VARCHAR, format_type, get_ticks_per_second};
 
 pub(super) fn format_array(array: &ArrayRef, zone: &Zone) -> Result<StringViewArray> {
+    let texts =
+        convert_times(InfinityRule::Text, array, &VARCHAR, |array| Ok(Arc::new(format_finite_values(array, zone)?)));
+    Ok(texts?.as_string_view().clone())
+}
+
+fn format_finite_values(array: &ArrayRef, zone: &Zone) -> Result<StringViewArray> {
     let format_rows = |format_row: &dyn Fn(usize) -> Result<String>| {
         (0..array.len()).map(|row| array.is_valid(row).then(|| format_row(row)).transpose()).collect()
     };
@@ -24,7 +33,9 @@ pub(super) fn format_array(array: &ArrayRef, zone: &Zone) -> Result<StringViewAr
     let ticks_per_second = get_ticks_per_second(data_type);
     let nanoseconds_per_tick = NANOSECONDS_PER_SECOND / ticks_per_second;
     match data_type {
-        DataType::Float32 => format_rows(&|row| Ok(format_float(array.as_primitive::<Float32Type>().value(row)))),
+        DataType::Float32 => {
+            format_rows(&|row| Ok(format_single_float(array.as_primitive::<Float32Type>().value(row))))
+        }
         DataType::Float64 => format_rows(&|row| Ok(format_float(array.as_primitive::<Float64Type>().value(row)))),
         DataType::Decimal128(precision, scale) => format_rows(&|row| {
             let text = array.as_primitive::<Decimal128Type>().value_as_string(row);
@@ -114,8 +125,16 @@ pub(super) fn format_float(value: impl LowerExp + std::fmt::Display) -> String {
     if positional.contains('.') { positional } else { positional + ".0" }
 }
 
+/// Where a `FLOAT` is halfway between two shortest texts, gives its exact value, as DuckDB does.
+fn format_single_float(value: f32) -> String {
+    let (shortest, exact) = (format_float(value), format_float(f64::from(value)));
+    if exact.len() == shortest.len() + 1 && exact.ends_with('5') { exact } else { shortest }
+}
+
 fn format_date(days: i64) -> Result<String> {
-    Ok(convert_days_to_date(days).ok_or_else(create_range_error)?.to_string())
+    let date = convert_days_to_date(days).ok_or_else(create_range_error)?;
+    let (is_common_era, year) = date.year_ce();
+    Ok(format!("{year:04}-{:02}-{:02}{}", date.month(), date.day(), if is_common_era { "" } else { " (BC)" }))
 }
 
 fn format_time(nanoseconds: i64) -> String {

@@ -3,10 +3,13 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::ArrayRef;
-use datafusion::arrow::datatypes::{Decimal128Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType};
+use datafusion::arrow::datatypes::{
+    Decimal128Type, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+};
 use datafusion::common::Result;
 
 use super::calendar::{DAYS_PER_MONTH, MICROSECONDS_PER_DAY, NANOSECONDS_PER_DAY, SECONDS_PER_DAY, create_range_error};
+use super::cast::divide_rounding;
 use super::{Arguments, Evaluate};
 
 pub(super) const KERNELS: &[(&str, Evaluate)] = &[
@@ -24,6 +27,14 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
         let convert = |total| split_nanoseconds(total).ok_or_else(create_range_error);
         Ok(Arc::new(nanoseconds.try_unary::<_, IntervalMonthDayNanoType, _>(convert)?))
     }),
+    // Takes the index of the months, days or nanoseconds.
+    ("interval_field", |arguments| {
+        let index = arguments.get_constant_integer(1)? as usize;
+        let get_field =
+            |value: IntervalMonthDayNano| [value.months.into(), value.days.into(), value.nanoseconds][index];
+        Ok(Arc::new(arguments.get_primitive::<IntervalMonthDayNanoType>(0)?.unary::<_, Int64Type>(get_field)))
+    }),
+    ("interval_average", divide_field_sums),
     ("interval_seconds", |arguments| {
         let intervals = arguments.get_primitive::<IntervalMonthDayNanoType>(0)?;
         Ok(Arc::new(intervals.unary::<_, Float64Type>(get_total_seconds)))
@@ -41,6 +52,27 @@ fn map_checked(
 pub(super) fn get_total_nanoseconds(interval: IntervalMonthDayNano) -> i128 {
     let days = i64::from(interval.months) * DAYS_PER_MONTH + i64::from(interval.days);
     i128::from(days) * i128::from(NANOSECONDS_PER_DAY) + i128::from(interval.nanoseconds)
+}
+
+/// Returns the equal interval whose days and time are not negative, and shorter than the next larger unit.
+pub(super) fn normalize_interval(interval: IntervalMonthDayNano) -> IntervalMonthDayNano {
+    let days = i64::from(interval.days) + interval.nanoseconds.div_euclid(NANOSECONDS_PER_DAY);
+    IntervalMonthDayNano::new(
+        interval.months.saturating_add(days.div_euclid(DAYS_PER_MONTH) as i32),
+        days.rem_euclid(DAYS_PER_MONTH) as i32,
+        interval.nanoseconds.rem_euclid(NANOSECONDS_PER_DAY),
+    )
+}
+
+/// Takes the sums of the months, days and nanoseconds, and the count. A field's remainder moves into the next field.
+fn divide_field_sums(arguments: &Arguments) -> Result<ArrayRef> {
+    map_checked(arguments, |row| {
+        let (months, count) = (row.get_decimal(0), i128::from(row.get_integer(3)));
+        let days = row.get_decimal(1) + months.checked_rem(count)? * i128::from(DAYS_PER_MONTH);
+        let nanoseconds = row.get_decimal(2) + days % count * i128::from(NANOSECONDS_PER_DAY);
+        let nanoseconds = (divide_rounding(nanoseconds / count, 1000) * 1000).try_into().ok()?;
+        Some(IntervalMonthDayNano::new((months / count).try_into().ok()?, (days / count).try_into().ok()?, nanoseconds))
+    })
 }
 
 fn split_nanoseconds(total: i128) -> Option<IntervalMonthDayNano> {

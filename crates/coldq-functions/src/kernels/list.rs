@@ -5,21 +5,22 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{
-    Array, ArrayRef, AsArray, Int64Array, ListArray, StringViewArray, StructArray, UInt32Array, make_comparator,
-    new_empty_array,
+    Array, ArrayRef, AsArray, BooleanArray, DynComparator, Int64Array, ListArray, StringViewArray, StructArray,
+    UInt32Array, make_array, make_comparator, new_empty_array,
 };
 use datafusion::arrow::buffer::{NullBuffer, OffsetBuffer};
 use datafusion::arrow::compute::{SortOptions, interleave, is_null, nullif, take};
-use datafusion::arrow::datatypes::{DataType, Field, Int64Type, IntervalMonthDayNano};
+use datafusion::arrow::datatypes::{DataType, Field, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType};
 use datafusion::arrow::row::{RowConverter, Rows, SortField};
 use datafusion::common::float_semantics::normalize_floats;
 use datafusion::common::{HashSet, Result, exec_err, internal_err};
 use itertools::Itertools;
 
 use super::calendar::{Zone, create_range_error};
+use super::interval::normalize_interval;
 use super::timestamp::add_interval;
 use super::{Arguments, Evaluate, relabel_array};
-use crate::types::{get_element_type, get_ticks_per_second};
+use crate::types::{get_element_type, get_ticks_per_second, has_interval};
 
 /// The most values that `range` and `generate_series` produce for one batch of rows.
 const MAX_SERIES_LENGTH: usize = 100_000_000;
@@ -33,6 +34,15 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
         let lists = arguments.get_array(0)?;
         let lengths = read_lists(&lists).1.into_iter().map(|range| range.len() as i64).collect();
         Ok(Arc::new(Int64Array::new(lengths, lists.nulls().cloned())))
+    }),
+    // Takes the expected length, and whether a list of another length gives NULL instead of an error.
+    ("check_list_length", |arguments| {
+        let (lists, length) = (arguments.get_list(0)?, arguments.get_constant_integer(1)?);
+        let is_invalid: BooleanArray = lists.iter().map(|list| Some(list?.len() as i64 != length)).collect();
+        if is_invalid.true_count() > 0 && *arguments.get_constant(2)? == false.into() {
+            return exec_err!("a list that is cast to an array must have its length, {length}");
+        }
+        Ok(nullif(&lists, &is_invalid)?)
     }),
     ("list_extract", extract_elements),
     ("list_slice", slice_lists),
@@ -126,8 +136,28 @@ pub(super) fn select_elements(
 
 /// Encodes values as byte strings that compare as the values do.
 pub(super) fn encode_rows(values: &ArrayRef, options: SortOptions) -> Result<Rows> {
+    let values = normalize_values(values)?;
     let converter = RowConverter::new(vec![SortField::new_with_options(values.data_type().clone(), options)])?;
-    Ok(converter.convert_columns(&[normalize_floats(values)])?)
+    Ok(converter.convert_columns(&[values])?)
+}
+
+/// Compares elements of two arrays in the order of SQL, in which a nested NULL is above every value.
+pub(super) fn create_comparator(left: &ArrayRef, right: &ArrayRef) -> Result<DynComparator> {
+    Ok(make_comparator(&normalize_values(left)?, &normalize_values(right)?, SortOptions::new(false, false))?)
+}
+
+/// Gives equal values one representation: 0.0 and -0.0, or 1 day and 24 hours.
+fn normalize_values(values: &ArrayRef) -> Result<ArrayRef> {
+    if !has_interval(values.data_type()) {
+        return Ok(normalize_floats(values));
+    }
+    if let Some(intervals) = values.as_primitive_opt::<IntervalMonthDayNanoType>() {
+        return Ok(Arc::new(intervals.unary::<_, IntervalMonthDayNanoType>(normalize_interval)));
+    }
+    let data = values.to_data();
+    let children = data.child_data().iter().map(|child| Ok(normalize_values(&make_array(child.clone()))?.to_data()));
+    let children = children.collect::<Result<_>>()?;
+    Ok(make_array(data.into_builder().child_data(children).build()?))
 }
 
 /// Encodes lists or structs as byte strings in their order, in which a NULL element is above every value.
@@ -237,8 +267,8 @@ fn concatenate_lists(arguments: &Arguments) -> Result<ArrayRef> {
 }
 
 fn find_elements(arguments: &Arguments) -> Result<ArrayRef> {
-    let (lists, targets) = (arguments.get_list(0)?, normalize_floats(&arguments.get_array(1)?));
-    let compare = make_comparator(&normalize_floats(lists.values()), &targets, SortOptions::default())?;
+    let (lists, targets) = (arguments.get_list(0)?, arguments.get_array(1)?);
+    let compare = create_comparator(lists.values(), &targets)?;
     let find_position = |(row, mut range): (usize, Range<usize>)| {
         range.position(|index| compare(index, row).is_eq()).map(|offset| offset as i64 + 1)
     };

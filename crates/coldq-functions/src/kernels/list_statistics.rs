@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{
     Array, ArrayRef, AsArray, Float64Array, Int64Array, ListArray, MapArray, PrimitiveArray, StructArray, UInt32Array,
-    UInt64Array, make_comparator,
+    UInt64Array,
 };
 use datafusion::arrow::buffer::{NullBuffer, OffsetBuffer};
 use datafusion::arrow::compute::{SortOptions, take};
@@ -17,7 +17,7 @@ use datafusion::arrow::datatypes::{
 };
 use datafusion::common::{HashMap, Result, ScalarValue, exec_datafusion_err, internal_err};
 
-use super::list::{build_lists, encode_rows, iterate_ranges};
+use super::list::{build_lists, create_comparator, encode_rows, iterate_ranges};
 use super::{Arguments, Evaluate, canonicalize_nan, relabel_array};
 use crate::types::{MAX_NARROW_PRECISION, get_element_type};
 
@@ -198,15 +198,14 @@ fn select_primitives<T: ArrowPrimitiveType, N: ArrowNativeTypeOp + Into<T::Nativ
 
 /// Returns the index of the first of `count` sorted values at which their share reaches `fraction`.
 pub(super) fn get_discrete_rank(count: usize, fraction: f64) -> Option<usize> {
-    // Fractions are written as decimals: 0.07 * 100 must be 7, not 7.000000000000001.
-    const SCALE: u128 = 1_000_000_000_000_000;
-    let rank = (count as u128 * (fraction * SCALE as f64).round() as u128).div_ceil(SCALE) as usize;
+    // The double may be just above the fraction that it stands for: 0.07 * 100 must be 7, not 7.000000000000001.
+    let rank = (count as f64 * (fraction - 2.0 * f64::EPSILON)).ceil() as usize;
     (count > 0).then(|| rank.clamp(1, count) - 1)
 }
 
 fn select_quantiles(arguments: &Arguments) -> Result<ArrayRef> {
     let (lists, fractions) = (arguments.get_list(0)?, Fractions::from_argument(arguments, 1)?);
-    let compare = make_comparator(lists.values(), lists.values(), SortOptions::default())?;
+    let compare = create_comparator(lists.values(), lists.values())?;
     let mut selected = Vec::new();
     for (list_index, range) in iterate_ranges(&lists).enumerate() {
         let mut indices: Vec<usize> = get_valid_indices(&lists, range).collect();
@@ -255,7 +254,7 @@ fn count_elements(arguments: &Arguments) -> Result<ArrayRef> {
         return internal_err!("expected a map type, found {}", arguments.return_type);
     };
     let DataType::Struct(fields) = entry_field.data_type() else { unreachable!("the entries of a map are structs") };
-    let compare = make_comparator(lists.values(), lists.values(), SortOptions::default())?;
+    let compare = create_comparator(lists.values(), lists.values())?;
     let histograms = summarize_frequencies(&lists, |mut counts| {
         counts.sort_unstable_by(|left, right| compare(left.0, right.0));
         counts

@@ -7,6 +7,7 @@
 
 mod arguments;
 mod arithmetic;
+mod blob;
 pub mod calendar;
 mod cast;
 pub mod date_part;
@@ -14,6 +15,7 @@ mod divisor;
 mod extremum;
 mod formatting;
 mod hash;
+pub mod infinity;
 mod interval;
 mod lambda;
 pub mod list;
@@ -21,11 +23,13 @@ mod list_statistics;
 mod map;
 mod math;
 pub mod parsing;
+mod pattern;
 mod printf;
 mod quantile_runs;
 mod strftime;
 mod string;
 mod string_writer;
+mod strptime;
 mod timestamp;
 
 use std::collections::HashMap;
@@ -45,6 +49,8 @@ use crate::canonicalize_nan;
 pub use arguments::{Arguments, relabel_array};
 pub use math::UNARY_FUNCTIONS;
 
+use self::infinity::InfinityRule;
+
 type Evaluate = fn(&Arguments) -> Result<ArrayRef>;
 
 /// Kernels that never decrease as their first argument grows while the others are constant. Scans prune through
@@ -53,6 +59,7 @@ const MONOTONIC_KERNELS: &[&str] = &[
     "monotonic_cast",
     "monotonic_divide",
     "relabel",
+    "finite_ticks",
     "floor_divide",
     "date_trunc",
     "time_bucket",
@@ -83,27 +90,41 @@ const UNTYPED_KERNELS: &[&str] = &["cast", "hash", "list_value", "list_position"
 static KERNELS: LazyLock<HashMap<&'static str, Arc<ScalarUDF>>> = LazyLock::new(|| {
     let tables = [
         arithmetic::KERNELS,
+        blob::KERNELS,
         cast::KERNELS,
         date_part::KERNELS,
         extremum::KERNELS,
         hash::KERNELS,
+        infinity::KERNELS,
         interval::KERNELS,
         lambda::KERNELS,
         list::KERNELS,
         list_statistics::KERNELS,
         map::KERNELS,
         math::KERNELS,
+        pattern::KERNELS,
         printf::KERNELS,
         quantile_runs::KERNELS,
         strftime::KERNELS,
         string::KERNELS,
+        strptime::KERNELS,
         timestamp::KERNELS,
     ];
     let create_entry = |&(name, evaluate): &(&'static str, Evaluate)| {
         let volatility = if VOLATILE_KERNELS.contains(&name) { Volatility::Volatile } else { Volatility::Immutable };
-        let is_string_function = string::KERNELS.iter().any(|(candidate, _)| *candidate == name);
+        let is_string_function = string::KERNELS
+            .iter()
+            .chain(pattern::KERNELS)
+            .chain(blob::KERNELS)
+            .any(|(candidate, _)| *candidate == name);
         let is_costly = COSTLY_KERNELS.contains(&name) || (is_string_function && !string::VIEW_KERNELS.contains(&name));
-        let kernel = Kernel { name, evaluate, is_costly, signature: Signature::variadic_any(volatility) };
+        let kernel = Kernel {
+            name,
+            evaluate,
+            is_costly,
+            infinity_rule: InfinityRule::find(name),
+            signature: Signature::variadic_any(volatility),
+        };
         (name, Arc::new(ScalarUDF::new_from_impl(kernel)))
     };
     tables.into_iter().flatten().map(create_entry).collect()
@@ -138,6 +159,7 @@ struct Kernel {
     evaluate: Evaluate,
     /// If so, a batch's repeated rows are evaluated once.
     is_costly: bool,
+    infinity_rule: Option<InfinityRule>,
     signature: Signature,
 }
 
@@ -152,13 +174,17 @@ impl Kernel {
         let arguments = Arguments::new(values, row_count.unwrap_or(1), return_type);
         let is_text_cast =
             matches!(self.name, "cast" | "try_cast") && (return_type.is_string() || arguments.get_type(0).is_string());
-        let result = if self.is_costly || is_text_cast {
-            arguments.map_distinct(arguments.find_distinct_rows(), self.evaluate)
-        } else if ROUNDING_KERNELS.contains(&self.name) {
-            arguments.map_parameter(1, self.evaluate)
-        } else {
-            (self.evaluate)(&arguments)
+        let evaluate = |arguments: &Arguments| {
+            if self.is_costly || is_text_cast {
+                arguments.map_distinct(arguments.find_distinct_rows(), self.evaluate)
+            } else if ROUNDING_KERNELS.contains(&self.name) {
+                arguments.map_parameter(1, self.evaluate)
+            } else {
+                (self.evaluate)(arguments)
+            }
         };
+        let result =
+            self.infinity_rule.map_or_else(|| evaluate(&arguments), |rule| rule.evaluate(&arguments, evaluate));
         let result = relabel_array(&result?, return_type)?;
         Ok(match row_count {
             Some(_) => ColumnarValue::Array(result),

@@ -1,5 +1,8 @@
 //! Parses the text of values, as casts from `VARCHAR` do. Each parser returns `None` for invalid text.
 
+use std::borrow::Cow;
+use std::str::FromStr;
+
 use chrono::NaiveDate;
 use datafusion::arrow::datatypes::IntervalMonthDayNano;
 
@@ -15,8 +18,45 @@ pub(super) fn parse_boolean(text: &str) -> Option<bool> {
     }
 }
 
+/// Removes the underscores of `1_000`. Each must be between two digits.
+fn remove_underscores(text: &str, radix: u32) -> Option<Cow<'_, str>> {
+    let is_digit = |character: char| character.is_digit(radix);
+    let is_separator =
+        |(index, _): (usize, &str)| text[..index].ends_with(is_digit) && text[index + 1..].starts_with(is_digit);
+    match text.contains('_') {
+        true => text.match_indices('_').all(is_separator).then(|| text.replace('_', "").into()),
+        false => Some(text.into()),
+    }
+}
+
+pub(super) fn parse_float<T: FromStr>(text: &str) -> Option<T> {
+    remove_underscores(text, 10)?.parse().ok()
+}
+
+/// Parses `0x1F` or `0b11`.
+pub(super) fn parse_prefixed_integer(text: &str) -> Option<i128> {
+    let (radix, digits) = match text.split_at_checked(2)? {
+        ("0x" | "0X", digits) => (16, digits),
+        ("0b" | "0B", digits) => (2, digits),
+        _ => return None,
+    };
+    i128::from_str_radix(&remove_underscores(digits, radix)?, radix).ok().filter(|_| !digits.starts_with(['+', '-']))
+}
+
+/// Parses ASCII text in which `\xNN` stands for a byte.
+pub(super) fn parse_blob(text: &str) -> Option<Vec<u8>> {
+    let mut parts = text.is_ascii().then(|| text.split('\\'))?;
+    let mut bytes = parts.next()?.as_bytes().to_vec();
+    for part in parts {
+        let (digits, rest) = part.strip_prefix('x')?.split_at_checked(2)?;
+        bytes.extend(hex::decode(digits).ok()?.into_iter().chain(rest.bytes()));
+    }
+    Some(bytes)
+}
+
 /// Returns the number times `10^scale`, rounded half away from zero.
 pub fn parse_decimal(text: &str, scale: i8) -> Option<i128> {
+    let text = &*remove_underscores(text, 10)?;
     let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
     let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
     let shift = i32::from(scale).checked_add(exponent.parse().ok()?)?;
@@ -32,10 +72,10 @@ pub fn parse_decimal(text: &str, scale: i8) -> Option<i128> {
 }
 
 /// The text that remains to be parsed.
-struct Scanner<'a>(&'a str);
+pub(super) struct Scanner<'a>(pub &'a str);
 
 impl<'a> Scanner<'a> {
-    fn take_while(&mut self, predicate: impl Fn(char) -> bool) -> &'a str {
+    pub fn take_while(&mut self, predicate: impl Fn(char) -> bool) -> &'a str {
         let (taken, rest) = self.0.split_at(self.0.find(|character| !predicate(character)).unwrap_or(self.0.len()));
         self.0 = rest;
         taken
@@ -46,7 +86,7 @@ impl<'a> Scanner<'a> {
         digits.parse().ok().filter(|_| digits.len() <= max_digit_count)
     }
 
-    fn skip(&mut self, character: char) -> bool {
+    pub fn skip(&mut self, character: char) -> bool {
         self.0.strip_prefix(character).map(|rest| self.0 = rest).is_some()
     }
 
@@ -55,18 +95,21 @@ impl<'a> Scanner<'a> {
     }
 
     fn take_date(&mut self) -> Option<i32> {
-        let year = self.take_number(6)?;
-        let separator = ['-', '/', ' '].into_iter().find(|&separator| self.skip(separator))?;
+        let mut year = if self.skip('-') { -self.take_number(6)? } else { self.take_number(6)? };
+        let separator = ['-', '/', '\\', ' '].into_iter().find(|&separator| self.skip(separator))?;
         let month = self.take_number(2)?;
         let day = self.skip(separator).then(|| self.take_number(2))??;
+        if let Some(rest) = self.0.strip_prefix(" (BC)") {
+            (self.0, year) = (rest, 1 - year);
+        }
         Some(NaiveDate::from_ymd_opt(year as i32, month as u32, day as u32)?.to_epoch_days())
     }
 
     /// Takes `H:MM[:SS[.fraction]]` and returns nanoseconds.
     fn take_time(&mut self) -> Option<i64> {
         let hours = self.take_number(6)?;
-        let minutes = self.skip(':').then(|| self.take_number(2))??;
-        let seconds = if self.skip(':') { self.take_number(2)? } else { 0 };
+        let minutes = self.skip(':').then(|| if self.0.is_empty() { Some(0) } else { self.take_number(2) })??;
+        let seconds = if self.skip(':') && !self.0.is_empty() { self.take_number(2)? } else { 0 };
         let fraction = if self.skip('.') { self.take_while(|character| character.is_ascii_digit()) } else { "" };
         let nanoseconds: i64 = format!("{fraction:0<9.9}").parse().ok()?;
         (minutes < 60 && seconds < 60)
@@ -77,8 +120,8 @@ impl<'a> Scanner<'a> {
         self.take_time().filter(|&nanoseconds| nanoseconds <= NANOSECONDS_PER_DAY)
     }
 
-    /// Takes `Z`, `+HH`, `+HHMM` or `+HH:MM` and returns seconds.
-    fn take_offset(&mut self) -> Option<i64> {
+    /// Takes `Z`, `+HH`, `+HHMM` or `+HH:MM[:SS]` and returns seconds.
+    pub fn take_offset(&mut self) -> Option<i64> {
         if self.skip('Z') {
             return Some(0);
         }
@@ -88,6 +131,7 @@ impl<'a> Scanner<'a> {
         match digits.len() {
             2 => Some(sign * number * 3600),
             4 => Some(sign * (number / 100 * 3600 + number % 100 * 60)),
+            6 => Some(sign * (number / 10_000 * 3600 + number / 100 % 100 * 60 + number % 100)),
             _ => None,
         }
     }
@@ -95,14 +139,16 @@ impl<'a> Scanner<'a> {
 
 pub(super) fn parse_date(text: &str) -> Option<i32> {
     parse_timestamp(text, None)?;
-    Scanner(text).take_date()
+    Scanner(text).take_date().or(text.eq_ignore_ascii_case("epoch").then_some(0))
 }
 
 /// Returns the nanoseconds since midnight of a time or timestamp.
 pub(super) fn parse_time(text: &str) -> Option<i64> {
     let mut scanner = Scanner(text);
     match scanner.take_time_of_day() {
-        Some(nanoseconds) => (scanner.0.is_empty() || scanner.take_offset().is_some()).then_some(nanoseconds),
+        Some(nanoseconds) => {
+            (scanner.0.is_empty() || Scanner(scanner.0.trim_start()).take_offset().is_some()).then_some(nanoseconds)
+        }
         None => Some(parse_timestamp(text, None)?.rem_euclid(NANOSECONDS_PER_DAY.into()) as i64),
     }
 }
@@ -115,13 +161,18 @@ pub(super) fn parse_timestamp(text: &str, default_zone: Option<&Zone>) -> Option
     if scanner.skip(' ') || scanner.skip('T') {
         scanner.skip_spaces();
         nanoseconds += i128::from(scanner.take_time_of_day()?);
+    } else if !scanner.0.is_empty() {
+        return None;
     }
     let local_seconds = nanoseconds.div_euclid(NANOSECONDS_PER_SECOND.into()) as i64;
+    let has_zone_name = scanner.0.strip_prefix(' ').is_some_and(|name| !name.contains(' '));
     scanner.skip_spaces();
     let offset = if scanner.0.is_empty() {
         default_zone.map_or(0, |zone| zone.get_local_offset(local_seconds))
     } else if scanner.0 == "Z" || scanner.0.starts_with(['+', '-']) {
         scanner.take_offset().filter(|_| scanner.0.is_empty())?
+    } else if has_zone_name && default_zone.is_none() {
+        0
     } else {
         Zone::parse(scanner.0).ok()?.get_local_offset(local_seconds)
     };

@@ -1,26 +1,22 @@
-//! `strftime` and `strptime`, by translating DuckDB's format specifiers to chrono's.
+//! `strftime`, by translating DuckDB's format specifiers to chrono's.
 
-use chrono::format::{Item, Parsed, StrftimeItems};
-use chrono::{NaiveDate, NaiveTime};
+use chrono::format::{Item, StrftimeItems};
 use datafusion::arrow::array::{Array, ArrayRef};
 use datafusion::arrow::datatypes::Int64Type;
 use datafusion::common::{Result, exec_datafusion_err, exec_err};
 
-use super::calendar::{MICROSECONDS_PER_SECOND, SECONDS_PER_DAY, Zone, convert_ticks_to_datetime, create_range_error};
+use super::calendar::{SECONDS_PER_DAY, Zone, convert_ticks_to_datetime, create_range_error};
 use super::divisor::Divisor;
 use super::formatting::format_offset;
 use super::{Arguments, Evaluate};
 use crate::DistinctRows;
 use crate::types::{get_ticks_per_second, is_zoned};
 
-pub(super) const KERNELS: &[(&str, Evaluate)] = &[
-    ("strftime", |arguments| arguments.map_distinct(group_equal_texts(arguments)?, format_timestamps)),
-    ("strptime", |arguments| parse_timestamps(arguments, false)),
-    ("try_strptime", |arguments| parse_timestamps(arguments, true)),
-];
+pub(super) const KERNELS: &[(&str, Evaluate)] =
+    &[("strftime", |arguments| arguments.map_distinct(group_equal_texts(arguments)?, format_timestamps))];
 
 /// Returns chrono's items for `format`. `offset` and `zone_name` are the chrono formats that replace `%z` and `%Z`.
-fn translate_format(format: &str, offset: &str, zone_name: &str, is_parsing: bool) -> Result<Vec<Item<'static>>> {
+fn translate_format(format: &str, offset: &str, zone_name: &str) -> Result<Vec<Item<'static>>> {
     let mut translated = String::new();
     let mut characters = format.chars();
     while let Some(character) = characters.next() {
@@ -29,11 +25,6 @@ fn translate_format(format: &str, offset: &str, zone_name: &str, is_parsing: boo
             continue;
         }
         match characters.next() {
-            // Only chrono's specifier that includes the period reads a fraction of any length.
-            Some('f' | 'g' | 'n') if is_parsing && translated.ends_with('.') => {
-                translated.pop();
-                translated.push_str("%.f");
-            }
             Some('f') => translated.push_str("%6f"),
             Some('g') => translated.push_str("%3f"),
             Some('n') => translated.push_str("%9f"),
@@ -41,7 +32,7 @@ fn translate_format(format: &str, offset: &str, zone_name: &str, is_parsing: boo
             Some('x') => translated.push_str("%Y-%m-%d"),
             Some('X') => translated.push_str("%H:%M:%S"),
             Some('z') => translated.push_str(offset),
-            Some('Z') if !is_parsing => translated.push_str(zone_name),
+            Some('Z') => translated.push_str(zone_name),
             Some('-') => match characters.next() {
                 Some(specifier) if "dmyHIMSj".contains(specifier) => translated.extend(['%', '-', specifier]),
                 _ => return exec_err!("format '{format}' has an unsupported specifier"),
@@ -89,36 +80,9 @@ fn format_timestamps(arguments: &Arguments) -> Result<ArrayRef> {
     arguments.map_rows(|row| {
         let offset = zone.get_offset(row.get_integer(0).div_euclid(ticks_per_second));
         if items_offset != Some(offset) {
-            (items_offset, items) = (Some(offset), translate_format(format, &format_offset(offset), zone_name, false)?);
+            (items_offset, items) = (Some(offset), translate_format(format, &format_offset(offset), zone_name)?);
         }
         let ticks = zone.convert_to_local(row.get_integer(0), ticks_per_second).ok_or_else(create_range_error)?;
         Ok(Some(convert_ticks_to_datetime(ticks, ticks_per_second)?.format_with_items(items.iter()).to_string()))
-    })
-}
-
-fn parse_timestamps(arguments: &Arguments, is_try: bool) -> Result<ArrayRef> {
-    let format = arguments.get_constant_string(1)?;
-    let items = translate_format(format, "%#z", "", true)?;
-    let is_microseconds = get_ticks_per_second(arguments.return_type) == MICROSECONDS_PER_SECOND;
-    let parse = |text: &str| {
-        let mut fields = Parsed::new();
-        chrono::format::parse(&mut fields, text.trim(), items.iter()).ok()?;
-        let year = fields.year().or(fields.year_mod_100().map(|year| year + if year < 69 { 2000 } else { 1900 }));
-        let date = match (fields.ordinal(), fields.isoweek().or(fields.week_from_mon()).or(fields.week_from_sun())) {
-            (None, None) => {
-                NaiveDate::from_ymd_opt(year.unwrap_or(1900), fields.month().unwrap_or(1), fields.day().unwrap_or(1))?
-            }
-            _ => fields.to_naive_date().ok()?,
-        };
-        let hour = fields.hour_div_12().unwrap_or(0) * 12 + fields.hour_mod_12().unwrap_or(0);
-        let [minute, second, nanosecond] =
-            [fields.minute(), fields.second(), fields.nanosecond()].map(Option::unwrap_or_default);
-        let local = date.and_time(NaiveTime::from_hms_nano_opt(hour, minute, second, nanosecond)?);
-        let instant = local.and_utc() - chrono::TimeDelta::seconds(fields.offset().unwrap_or(0).into());
-        if is_microseconds { Some(instant.timestamp_micros()) } else { instant.timestamp_nanos_opt() }
-    };
-    arguments.map_rows(|row| match parse(row.get_string(0)) {
-        None if !is_try => exec_err!("could not parse '{}' with format '{format}'", row.get_string(0)),
-        ticks => Ok(ticks),
     })
 }

@@ -10,8 +10,7 @@ use datafusion::arrow::array::{
 use datafusion::arrow::buffer::Buffer;
 use datafusion::common::{Result, exec_datafusion_err, exec_err};
 use itertools::Itertools;
-use md5::Digest;
-use regex::Regex;
+use unicode_segmentation::UnicodeSegmentation;
 
 use super::arguments::{Row, RowResult};
 use super::string_writer::{MAX_BUFFER_BYTES, StringWriter};
@@ -26,10 +25,11 @@ pub(super) const VIEW_KERNELS: &[&str] = &["length", "concat"];
 pub(super) const KERNELS: &[(&str, Evaluate)] = &[
     ("lower", |arguments| map_strings(arguments, |text| change_case(text, char::to_lowercase, ('İ', 'i')))),
     ("upper", |arguments| map_strings(arguments, |text| change_case(text, char::to_uppercase, ('ß', 'ẞ')))),
-    ("reverse", |arguments| map_strings(arguments, |text| text.chars().rev().collect())),
-    ("md5", |arguments| map_strings(arguments, |text| hex::encode(md5::Md5::digest(text)))),
-    ("sha256", |arguments| map_strings(arguments, |text| hex::encode(sha2::Sha256::digest(text)))),
-    ("hex_text", |arguments| map_strings(arguments, |text| hex::encode_upper(text))),
+    ("reverse", |arguments| {
+        map_strings(arguments, |text| {
+            if text.is_ascii() { text.chars().rev().collect() } else { text.graphemes(true).rev().collect() }
+        })
+    }),
     ("hex", |arguments| arguments.map_rows(|row| Ok(Some(format!("{:X}", row.get_integer(0)))))),
     ("bin", |arguments| arguments.map_rows(|row| Ok(Some(format!("{:b}", row.get_integer(0)))))),
     ("bar", draw_bars),
@@ -43,7 +43,6 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
         };
         Ok(Arc::new(Int64Array::new(texts.views().iter().enumerate().map(measure).collect(), texts.nulls().cloned())))
     }),
-    ("strlen", |arguments| arguments.map_rows(|row| Ok(Some(row.get_string(0).len() as i64)))),
     ("unicode", |arguments| {
         arguments
             .map_rows(|row| Ok(Some(row.get_string(0).chars().next().map_or(row.get_integer(1), |first| first as i64))))
@@ -134,31 +133,11 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
     }),
     ("concat", concatenate_strings),
     ("concat_ws", join_strings),
-    ("string_split", |arguments| split_strings(arguments, arguments.get_array(1)?, split_string)),
-    ("regexp_matches", |arguments| {
-        let regex = compile_regex(arguments)?;
-        arguments.map_rows(|row| Ok(Some(regex.is_match(row.get_string(0)))))
-    }),
-    ("regexp_extract", |arguments| {
-        let (regex, group) = (compile_regex(arguments)?, arguments.get_constant_integer(2)? as usize);
-        map_slices(arguments, |row| {
-            regex
-                .captures(row.get_string(0))
-                .and_then(|captures| captures.get(group))
-                .map_or("", |found| found.as_str())
+    ("string_split", |arguments| {
+        split_strings(arguments, arguments.get_array(1)?, |text, separator| {
+            split_string(text, separator).into_iter().map(Some).collect()
         })
     }),
-    ("regexp_extract_all", |arguments| {
-        let (regex, group) = (compile_regex(arguments)?, arguments.get_constant_integer(2)? as usize);
-        split_strings(arguments, arguments.get_array(0)?, |text, _| {
-            regex.captures_iter(text).filter_map(|captures| Some(captures.get(group)?.as_str())).collect()
-        })
-    }),
-    ("regexp_split", |arguments| {
-        let regex = compile_regex(arguments)?;
-        split_strings(arguments, arguments.get_array(0)?, |text, _| regex.split(text).collect())
-    }),
-    ("regexp_replace", replace_matches),
 ];
 
 /// Takes a value, its minimum and maximum, and the width in characters. The last block shows eighths.
@@ -212,7 +191,7 @@ fn map_strings(arguments: &Arguments, function: impl Fn(&str) -> String) -> Resu
 }
 
 /// Builds the result from slices of the arguments, with no allocation for each row.
-fn map_slices(arguments: &Arguments, function: impl for<'a> Fn(&Row<'a>) -> &'a str) -> Result<ArrayRef> {
+pub(super) fn map_slices(arguments: &Arguments, function: impl for<'a> Fn(&Row<'a>) -> &'a str) -> Result<ArrayRef> {
     let mut builder = StringViewBuilder::with_capacity(arguments.row_count);
     arguments.visit_rows(|row| {
         builder.append_option(row.map(&function));
@@ -264,15 +243,15 @@ fn take_split_part<'a>(row: &Row<'a>) -> &'a str {
     super::list::resolve_index(parts.len() as i64, row.get_integer(2)).map_or("", |index| parts[index as usize])
 }
 
-fn split_strings(
+pub(super) fn split_strings(
     arguments: &Arguments,
     separators: ArrayRef,
-    split: impl for<'a> Fn(&'a str, &str) -> Vec<&'a str>,
+    split: impl for<'a> Fn(&'a str, &str) -> Vec<Option<&'a str>>,
 ) -> Result<ArrayRef> {
     let mut builder = ListBuilder::new(StringViewBuilder::new());
     for (text, separator) in arguments.get_array(0)?.as_string_view().iter().zip(separators.as_string_view()) {
-        let parts = text.map(|text| separator.map_or_else(|| vec![text], |separator| split(text, separator)));
-        builder.append_option(parts.map(|parts| parts.into_iter().map(Some)));
+        let parts = text.map(|text| separator.map_or_else(|| vec![Some(text)], |separator| split(text, separator)));
+        builder.append_option(parts);
     }
     Ok(Arc::new(builder.finish()))
 }
@@ -353,38 +332,4 @@ fn join_strings(arguments: &Arguments) -> Result<ArrayRef> {
         writer.finish_string();
     }
     Ok(Arc::new(writer.into_array(nulls.cloned())))
-}
-
-fn compile_regex(arguments: &Arguments) -> Result<Regex> {
-    thread_local! {
-        static LAST_REGEX: std::cell::RefCell<Option<Regex>> = const { std::cell::RefCell::new(None) };
-    }
-    let pattern = arguments.get_constant_string(1)?;
-    LAST_REGEX.with_borrow_mut(|last_regex| match last_regex {
-        Some(regex) if regex.as_str() == pattern => Ok(regex.clone()),
-        _ => {
-            let regex = Regex::new(pattern).map_err(|error| exec_datafusion_err!("invalid pattern: {error}"))?;
-            Ok(last_regex.insert(regex).clone())
-        }
-    })
-}
-
-/// Takes the text, the pattern, a replacement with `\1` for groups, and the number of matches (0 for all).
-fn replace_matches(arguments: &Arguments) -> Result<ArrayRef> {
-    let (regex, limit) = (compile_regex(arguments)?, arguments.get_constant_integer(3)? as usize);
-    arguments.map_rows(|row| {
-        let expand = |captures: &regex::Captures| {
-            let mut replacement = String::new();
-            let mut characters = row.get_string(2).chars();
-            while let Some(character) = characters.next() {
-                let escaped = if character == '\\' { characters.next() } else { None };
-                match escaped.and_then(|escaped| escaped.to_digit(10)) {
-                    Some(group) => replacement.extend(captures.get(group as usize).map(|found| found.as_str())),
-                    None => replacement.push(escaped.unwrap_or(character)),
-                }
-            }
-            replacement
-        };
-        Ok(Some(regex.replacen(row.get_string(0), limit, expand).into_owned()))
-    })
 }

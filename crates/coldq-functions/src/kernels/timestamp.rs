@@ -6,7 +6,9 @@ use std::sync::Arc;
 use chrono::{Datelike, NaiveDate};
 use datafusion::arrow::array::{Array, ArrayRef, Int64Array};
 use datafusion::arrow::compute::{max, min};
-use datafusion::arrow::datatypes::{DataType, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType};
+use datafusion::arrow::datatypes::{
+    DataType, Float64Type, Int32Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+};
 use datafusion::common::{Result, exec_datafusion_err, internal_datafusion_err};
 
 use super::calendar::{
@@ -21,6 +23,15 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
     ("floor_divide", divide_ticks),
     ("to_local", |arguments| shift_zone(arguments, Zone::convert_to_local)),
     ("to_utc", |arguments| shift_zone(arguments, Zone::convert_to_utc)),
+    ("add_days", |arguments| {
+        arguments.map_binary::<Int32Type, Int32Type, Int32Type>(i32::overflowing_add, |_, _| create_range_error())
+    }),
+    // Rounds to a multiple of a tick count.
+    ("round_ticks", |arguments| {
+        let unit = arguments.get_divisor(1).ok_or_else(|| internal_datafusion_err!("the unit must be above 1"))?;
+        let round = |ticks| unit.divide_rounding(ticks).wrapping_mul(unit.get_value());
+        Ok(Arc::new(arguments.get_primitive::<Int64Type>(0)?.unary::<_, Int64Type>(round)))
+    }),
     ("add_interval", add_intervals),
     ("subtract_timestamps", subtract_timestamps),
     ("age", compute_age),
@@ -198,7 +209,10 @@ fn bucket_by_width(arguments: &Arguments) -> Result<ArrayRef> {
         }
         bucket
     };
-    let buckets: Vec<i64> = ticks.values().iter().map(find_bucket).collect();
+    let mut buckets: Vec<i64> = ticks.values().iter().map(find_bucket).collect();
+    if let DataType::Time64(_) = arguments.return_type {
+        buckets.iter_mut().for_each(|bucket| *bucket = bucket.rem_euclid(MICROSECONDS_PER_DAY));
+    }
     Ok(Arc::new(Int64Array::new(buckets.into(), ticks.nulls().cloned())))
 }
 

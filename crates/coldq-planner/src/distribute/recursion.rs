@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
-use coldq_fragment::{Operator, Plan, replace_children};
+use coldq_fragment::{Expression, Operator, Plan, replace_children};
 use coldq_operators::recursive_union::{RecursionInput, RecursiveUnion};
 use datafusion::common::not_impl_err;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::error::Result;
+use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::work_table::WorkTableExec;
 
@@ -18,12 +21,22 @@ use crate::distribute::sort::add_required_sorts;
 use crate::distribute::union::relabel_fragment;
 use crate::distribute::{Demand, Distributor};
 
-/// Replaces the work table `name`, and each largest subtree without it, by a leaf. Appends those subtrees to `inputs`.
+fn calls_random(expression: &Expression) -> bool {
+    expression.downcast_ref::<ScalarFunctionExpr>().is_some_and(|call| call.name() == "random")
+        || expression.children().into_iter().any(calls_random)
+}
+
+/// Replaces the work table `name`, and each largest subtree that is the same in every iteration, by a leaf. Appends
+/// those subtrees to `inputs`.
 fn extract_inputs(plan: &Plan, name: &str, inputs: &mut Vec<Plan>) -> Result<Plan> {
     let is_work_table = |node: &Plan| node.downcast_ref::<WorkTableExec>().is_some_and(|table| table.name() == name);
+    let is_volatile = |node: &Plan| match (node.downcast_ref::<ProjectionExec>(), node.downcast_ref::<FilterExec>()) {
+        (Some(projection), _) => projection.expr().iter().any(|output| calls_random(&output.expr)),
+        (_, filter) => filter.is_some_and(|filter| calls_random(filter.predicate())),
+    };
     let index = if is_work_table(plan) {
         0
-    } else if !plan.exists(|node| Ok(is_work_table(node)))? {
+    } else if !plan.exists(|node| Ok(is_work_table(node) || is_volatile(node)))? {
         inputs.push(Arc::clone(plan));
         inputs.len() - 1
     } else if plan.is::<RecursiveQueryExec>() {

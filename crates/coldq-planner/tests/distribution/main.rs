@@ -3,6 +3,7 @@
 mod aggregates;
 mod asof;
 mod cells;
+mod dialect;
 mod graph_runner;
 mod join_inputs;
 mod operators;

@@ -22,7 +22,7 @@ use crate::graph_runner::{RowCounts, run_graph};
 
 pub struct TestDatabase {
     store: Arc<dyn ObjectStore>,
-    tables: Tables,
+    pub tables: Tables,
     pub memory_limit_bytes: usize,
 }
 
@@ -78,10 +78,13 @@ impl TestDatabase {
 
     /// Runs the stages of `sql` and returns its rows as text.
     pub async fn run_stages(&self, sql: &str, options: PlanOptions, piece_count: u32) -> Result<Vec<String>> {
-        let plan = self.plan_stages(sql, options).await?;
+        format_rows(&self.run_plan(&self.plan_stages(sql, options).await?, piece_count).await?)
+    }
+
+    pub async fn run_plan(&self, plan: &DistributedPlan, piece_count: u32) -> Result<Vec<RecordBatch>> {
         let executor = PlanExecutor::new(Arc::clone(&self.store), self.memory_limit_bytes)?;
         let batches = run_graph(plan.get_graph(), &executor, piece_count).await;
-        format_rows(&batches.with_context(|| plan.describe_stages().unwrap())?.0)
+        Ok(batches.with_context(|| plan.describe_stages().unwrap())?.0)
     }
 
     /// Runs the stages of `sql` and returns how many rows they scan and exchange.

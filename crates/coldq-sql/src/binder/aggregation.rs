@@ -1,9 +1,10 @@
 //! `GROUP BY`, grouping sets and the aggregate node.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use coldq_functions::aggregates::get_aggregate;
-use coldq_functions::types::{BIGINT, HUGEINT, INTERVAL};
+use coldq_functions::types::{BIGINT, DOUBLE, HUGEINT, has_interval};
 use datafusion::common::{Column, JoinType, Result, ScalarValue, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::utils::conjunction;
@@ -14,6 +15,7 @@ use itertools::Itertools;
 use super::expression::remove_parentheses;
 use super::function_call::BoundCall;
 use super::plan;
+use super::random::{find_same_expression, restore_random_calls};
 use super::scope::Scope;
 use crate::overloads::aggregate::PrimitiveCall;
 use crate::overloads::{Arithmetic, Typed};
@@ -38,7 +40,7 @@ pub(super) struct KeyColumns(Vec<(Expr, Expr)>);
 
 impl KeyColumns {
     fn find_column(&self, expr: &Expr) -> Option<Expr> {
-        self.0.iter().find(|(key, _)| key == expr).map(|(_, column)| column.clone())
+        find_same_expression(self.0.iter().map(|(key, _)| key), expr).map(|index| self.0[index].1.clone())
     }
 
     /// Rewrites an expression over the input of the aggregation to read its output.
@@ -60,7 +62,9 @@ impl Scope<'_, '_> {
         let elements = match group_by {
             ast::GroupByExpr::All(modifiers) if modifiers.is_empty() => {
                 let values = self.items.iter().map(|item| &item.value);
-                let keys = values.filter(|value| value.expr.any_column_refs() && !self.has_aggregate(&value.expr));
+                let keys = values.filter(|value| {
+                    restore_random_calls(&value.expr).any_column_refs() && !self.has_aggregate(&value.expr)
+                });
                 let keys: Vec<Typed> = keys.filter(|value| !self.has_window(&value.expr)).cloned().collect();
                 return Ok((!keys.is_empty()).then(|| Grouping::from_keys(keys)));
             }
@@ -148,23 +152,24 @@ impl Scope<'_, '_> {
         let mut keys: Vec<Expr> = key_columns.0.iter().map(|(_, column)| column.clone()).collect();
         // 24 hours and 1 day are one group, for which either value may stand.
         let (mut length_definitions, mut interval_definitions) = (Vec::new(), Vec::new());
-        for (key, _) in keys.iter_mut().zip(&grouping.keys).filter(|(_, key)| key.data_type == INTERVAL) {
+        for (key, value) in keys.iter_mut().zip(&grouping.keys).filter(|(_, key)| has_interval(&key.data_type)) {
             let (Some(column), [_]) = (key.try_as_col().cloned(), grouping.sets.as_slice()) else {
                 return not_impl_err!("an INTERVAL as a key of grouping sets");
             };
-            let interval = Typed::from_column(column.clone(), INTERVAL);
+            let interval = Typed::from_column(column.clone(), value.data_type.clone());
             let length = self.resolver.get_comparison_key(&interval)?;
             *key = self.binder.define_column(&length, "length", &mut length_definitions).expr;
             let shortest = self.register_aggregate(BoundCall::new("min", vec![interval]))?;
             interval_definitions.push(shortest.expr.alias_qualified(column.relation, column.name));
         }
+        let signed_keys = self.restore_zero_signs(&keys, &grouping.keys)?;
         let calls = self.aggregates.clone();
         for argument in calls.iter().flat_map(|(_, call)| call.arguments.iter().chain(&call.filter)) {
             input = self.prepare_input(input, argument, "an aggregate")?;
         }
         let input = plan::extend(input, length_definitions)?;
         let (calls, quantile_definitions) = self.share_quantiles(calls)?;
-        let output = if grouping.sets.len() > 1 {
+        let mut output = if grouping.sets.len() > 1 && !keys.is_empty() {
             let sets = grouping.sets.iter().map(|set| set.iter().map(|&index| keys[index].clone()).collect());
             let sets = Expr::GroupingSet(GroupingSet::GroupingSets(sets.collect()));
             plan::aggregate(input, vec![sets], calls.into_iter().map(create_call).collect())?
@@ -173,8 +178,35 @@ impl Scope<'_, '_> {
         } else {
             self.aggregate_groups(input, keys, calls)?
         };
+        if grouping.sets.len() > 1 && grouping.keys.is_empty() {
+            let sets = plan::create_numbers(&self.binder.create_column("set"), grouping.sets.len())?;
+            output = plan::join(output, sets, JoinType::Inner, [])?;
+        }
         let output = plan::extend(output, [interval_definitions, quantile_definitions].concat())?;
-        Ok((self.plan_groupings(output, &key_columns)?, key_columns))
+        let mut output = self.plan_groupings(output, &key_columns)?;
+        if !signed_keys.is_empty() {
+            let columns = plan::list_columns(&output).into_iter();
+            output = plan::project(output, columns.map(|column| signed_keys.get(&column).cloned().unwrap_or(column)))?;
+        }
+        Ok((output, key_columns))
+    }
+
+    /// An aggregation gives 0.0 as the key of the group of 0.0 and -0.0. Maps each float column among `columns` to a
+    /// definition that is -0.0 if all rows of the group have that value.
+    fn restore_zero_signs(&mut self, columns: &[Expr], keys: &[Typed]) -> Result<HashMap<Expr, Expr>> {
+        let (resolver, mut definitions) = (self.resolver, HashMap::new());
+        for (column, key) in columns.iter().zip(keys).filter(|(_, key)| key.data_type.is_floating()) {
+            let key = Typed::new(column.clone(), key.data_type.clone());
+            let filter = Some(resolver.cast(&key, &DOUBLE)?.read_bits()?.expr.eq(lit(0_i64)));
+            let positive_count = self.register_aggregate(BoundCall { filter, ..BoundCall::new("count", vec![]) })?;
+            let zero = resolver.cast(&Typed::from_value(0.0), &key.data_type)?;
+            let is_negative = column.clone().eq(zero.expr).and(positive_count.expr.eq(lit(0_i64)));
+            let branch = (is_negative, resolver.negate(&resolver.get_sort_key(&key)?)?);
+            let (relation, name) = column.qualified_name();
+            let signed_key = resolver.create_case(vec![branch], Some(key))?;
+            definitions.insert(column.clone(), signed_key.expr.alias_qualified(relation, name));
+        }
+        Ok(definitions)
     }
 
     /// Groups by the arguments of `count(DISTINCT ..)` first. Workers then share the distinct values of even a single

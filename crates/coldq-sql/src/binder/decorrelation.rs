@@ -10,8 +10,8 @@ use datafusion::common::{Column, JoinType, Result, not_impl_err};
 use datafusion::logical_expr::builder::unnest_with_options;
 use datafusion::logical_expr::utils::{split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
-    Aggregate, BinaryExpr, Expr, ExprSchemable, FetchType, GroupingSet, Join, Limit, LogicalPlan, Operator, SkipType,
-    Union, Window, lit, when,
+    Aggregate, BinaryExpr, Expr, ExprSchemable, FetchType, GroupingSet, Join, Limit, LogicalPlan, MaterializedCte,
+    MaterializedCtePlan, Operator, SkipType, Union, Window, lit, when,
 };
 use itertools::Itertools;
 
@@ -44,7 +44,8 @@ pub(super) fn inline_projections(mut plan: LogicalPlan, exprs: &mut [Expr]) -> R
 }
 
 /// A plan without references to the outer query.
-struct KeyedPlan {
+#[derive(Clone)]
+pub(super) struct KeyedPlan {
     plan: LogicalPlan,
     /// Each outer column, and the column of `plan` that holds its value.
     keys: Vec<(Column, Expr)>,
@@ -90,12 +91,12 @@ impl Binder<'_> {
     /// Joins two plans, of which `right` may refer to the columns of `left`.
     pub(super) fn join_laterally(
         &mut self,
-        left: LogicalPlan,
+        mut left: LogicalPlan,
         mut right: LogicalPlan,
         join_type: JoinType,
         mut conditions: Vec<Expr>,
     ) -> Result<LogicalPlan> {
-        let mut decorrelator = Decorrelator { binder: self, outer: &left };
+        let mut decorrelator = Decorrelator { binder: self, outer: &mut left };
         if !decorrelator.list_references(&right).is_empty() {
             if matches!(join_type, JoinType::Right | JoinType::Full) {
                 return not_impl_err!("a lateral reference from the right input of a {join_type} join");
@@ -120,7 +121,7 @@ impl Binder<'_> {
     /// Returns `aggregate` grouped by its references to `outer`, and the conditions of a left join with it.
     pub(super) fn decorrelate_scalar_aggregate(
         &mut self,
-        outer: &LogicalPlan,
+        outer: &mut LogicalPlan,
         aggregate: &Aggregate,
     ) -> Result<(LogicalPlan, Vec<Expr>, Defaults)> {
         let mut decorrelator = Decorrelator { binder: self, outer };
@@ -146,7 +147,7 @@ fn list_defaults(aggregate: &Aggregate) -> Result<Defaults> {
 
 struct Decorrelator<'a, 'b> {
     binder: &'b mut Binder<'a>,
-    outer: &'b LogicalPlan,
+    outer: &'b mut LogicalPlan,
 }
 
 impl Decorrelator<'_, '_> {
@@ -155,6 +156,7 @@ impl Decorrelator<'_, '_> {
     }
 
     fn create_domain(&mut self, columns: &[Column]) -> Result<KeyedPlan> {
+        *self.outer = self.binder.share_plan("outer", self.outer.clone())?;
         self.binder.charge_expansion(self.outer)?;
         let keys = columns.iter().map(|column| (column.clone(), self.binder.create_column(&column.name))).collect_vec();
         let values = plan::project(
@@ -216,6 +218,9 @@ impl Decorrelator<'_, '_> {
                     input.substitute_all(&window.window_expr)?.into_iter().map(partition_by_keys).try_collect()?;
                 input.map_plan(|input| Window::try_new(calls, Arc::new(input)).map(LogicalPlan::Window))
             }
+            LogicalPlan::MaterializedCte(MaterializedCtePlan::Cte(table)) => {
+                self.add_keys_to_shared_plan(table, columns)
+            }
             LogicalPlan::Limit(limit) => self.add_keys_to_limit(limit, columns),
             LogicalPlan::Join(join) => self.add_keys_to_join(join, columns),
             LogicalPlan::Union(union) => {
@@ -243,6 +248,28 @@ impl Decorrelator<'_, '_> {
                 .map_plan(|input| unnest_with_options(input, unnest.exec_columns.clone(), unnest.options.clone())),
             _ => not_impl_err!("a reference to the outer query from within `{}`", plan.display()),
         }
+    }
+
+    fn add_keys_to_shared_plan(&mut self, table: &MaterializedCte, columns: &[Column]) -> Result<KeyedPlan> {
+        let (body, references) = (table.body(), self.list_references(table.body()));
+        if !self.binder.decorrelated_tables.contains_key(&table.id()) {
+            let keyed =
+                self.add_keys(body, &references)?.map_plan(|rows| self.binder.share_plan(table.name(), rows))?;
+            self.binder.decorrelated_tables.insert(table.id(), keyed);
+        }
+        let (mut keyed, mut outputs) = (self.binder.decorrelated_tables[&table.id()].clone(), plan::list_columns(body));
+        for (outer, key) in &mut keyed.keys {
+            let copy = self.binder.create_column(&outer.name);
+            outputs.push(std::mem::replace(key, Expr::Column(copy.clone())).alias(copy.name));
+        }
+        keyed.plan = plan::project(keyed.plan, outputs)?;
+        let other_columns = columns.iter().filter(|column| !references.contains(column)).cloned().collect_vec();
+        if other_columns.is_empty() {
+            return Ok(keyed);
+        }
+        let mut domain = self.create_domain(&other_columns)?;
+        domain.keys.extend(keyed.keys);
+        domain.map_plan(|domain| plan::join(domain, keyed.plan, JoinType::Inner, []))
     }
 
     fn add_keys_to_filter(&mut self, input: &LogicalPlan, predicate: &Expr, columns: &[Column]) -> Result<KeyedPlan> {

@@ -1,19 +1,31 @@
 //! Binds expressions.
 
 use coldq_functions::types::BOOLEAN;
+use datafusion::arrow::array::Array;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{Result, not_impl_err, plan_err};
-use datafusion::logical_expr::{Expr, Operator};
+use datafusion::common::{DataFusionError, Result, ScalarValue, not_impl_err, plan_err};
+use datafusion::logical_expr::{Expr, Operator, lit};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 
 use super::check_count;
+use super::query::has_subquery;
 use super::scope::Scope;
 use crate::overloads::{Arithmetic, Typed};
 
 /// Reusing an alias, or a function such as `nullif`, copies its operand, so nesting can double the size at each level.
 const MAX_EXPRESSION_SIZE: usize = 100_000;
 const MAX_COMPARED_FIELD_COUNT: usize = 100;
+
+/// What happens when an operation on constants fails while it is bound.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum ConstantFolding {
+    /// The statement fails.
+    Eager,
+    /// The operation is bound again without folding, since `TRY` may catch its error or `CASE` may never evaluate it.
+    Tentative,
+    Disabled,
+}
 
 pub(super) fn remove_parentheses(expr: &ast::Expr) -> &ast::Expr {
     match expr {
@@ -72,7 +84,19 @@ impl Scope<'_, '_> {
 
     #[recursive::recursive]
     pub fn bind_expr(&mut self, expr: &ast::Expr) -> Result<Typed> {
-        let value = self.bind_node(expr)?;
+        let mut value = match self.bind_node(expr) {
+            Err(DataFusionError::Execution(_))
+                if self.constant_folding == ConstantFolding::Tentative && !has_subquery(expr) =>
+            {
+                self.bind_with_folding(ConstantFolding::Disabled, |scope| scope.bind_node(expr))?
+            }
+            result => result?,
+        };
+        if self.constant_folding == ConstantFolding::Disabled
+            && value.expr.as_literal().is_some_and(|constant| !constant.is_null())
+        {
+            value = Typed { is_adaptable: value.is_text_literal(), ..self.resolver.keep_if(lit(true), value)? };
+        }
         let mut node_count = 0;
         value.expr.apply(|_| {
             node_count += 1;
@@ -84,6 +108,36 @@ impl Scope<'_, '_> {
         Ok(value)
     }
 
+    /// Binds operands whose errors count only if they are raised for a row.
+    pub fn defer_errors<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.bind_with_folding(self.constant_folding.max(ConstantFolding::Tentative), bind)
+    }
+
+    fn bind_with_folding<T>(&mut self, folding: ConstantFolding, bind: impl FnOnce(&mut Self) -> T) -> T {
+        let outer_folding = std::mem::replace(&mut self.constant_folding, folding);
+        let result = bind(self);
+        self.constant_folding = outer_folding;
+        result
+    }
+
+    fn bind_case(
+        &mut self,
+        operand: Option<&ast::Expr>,
+        conditions: &[ast::CaseWhen],
+        otherwise: Option<&ast::Expr>,
+    ) -> Result<Typed> {
+        let (resolver, operand) = (self.resolver, self.bind_all(operand)?.pop());
+        let mut branches = Vec::new();
+        for ast::CaseWhen { condition, result } in conditions {
+            let condition = match &operand {
+                Some(operand) => resolver.compare(operand, Operator::Eq, &self.bind_expr(condition)?)?.expr,
+                None => self.bind_condition(condition)?,
+            };
+            branches.push((condition, self.defer_errors(|scope| scope.bind_expr(result))?));
+        }
+        resolver.create_case(branches, self.defer_errors(|scope| scope.bind_all(otherwise))?.pop())
+    }
+
     fn bind_node(&mut self, expr: &ast::Expr) -> Result<Typed> {
         use ast::Expr as E;
         let resolver = self.resolver;
@@ -93,9 +147,11 @@ impl Scope<'_, '_> {
             E::CompoundFieldAccess { root, access_chain } => self.bind_access(root, access_chain),
             E::Value(value) => self.bind_literal(value),
             E::Interval(interval) => self.bind_interval(interval),
-            E::TypedString(literal) => {
-                resolver.cast_to_named_type(&self.bind_literal(&literal.value)?, &literal.data_type.to_string(), false)
-            }
+            E::TypedString(literal) => resolver.cast_to_named_type(
+                &self.bind_expr(&E::Value(literal.value.clone()))?,
+                &literal.data_type.to_string(),
+                false,
+            ),
             E::Nested(inner) => self.bind_expr(inner),
             E::Function(function) => self.bind_function(function, None),
             E::UnaryOp { op, expr: operand } => self.bind_unary_operator(op, operand),
@@ -108,16 +164,7 @@ impl Scope<'_, '_> {
             E::Overlay { expr: text, overlay_what, overlay_from, overlay_for } => self
                 .bind_call("overlay", [&**text, overlay_what, overlay_from].into_iter().chain(overlay_for.as_deref())),
             E::Case { operand, conditions, else_result, .. } => {
-                let operand = operand.as_deref().map(|operand| self.bind_expr(operand)).transpose()?;
-                let mut branches = Vec::new();
-                for ast::CaseWhen { condition, result } in conditions {
-                    let condition = match &operand {
-                        Some(operand) => resolver.compare(operand, Operator::Eq, &self.bind_expr(condition)?)?.expr,
-                        None => self.bind_condition(condition)?,
-                    };
-                    branches.push((condition, self.bind_expr(result)?));
-                }
-                resolver.create_case(branches, self.bind_all(else_result.as_deref())?.pop())
+                self.bind_case(operand.as_deref(), conditions, else_result.as_deref())
             }
             E::Subquery(query) => self.bind_scalar_subquery(query),
             E::Array(array) => resolver.create_list(&self.bind_all(&array.elem)?),
@@ -178,7 +225,10 @@ impl Scope<'_, '_> {
             E::IsNotDistinctFrom(left, right) => self.bind_comparison(left, Operator::IsNotDistinctFrom, right)?,
             E::Between { expr: value, negated, low, high } => {
                 let value = self.bind_row(value)?;
-                let (low, high) = (self.bind_row(low)?, self.bind_row(high)?);
+                let (mut low, mut high) = (self.bind_row(low)?, self.bind_row(high)?);
+                for (value, low, high) in itertools::izip!(&value, &mut low, &mut high) {
+                    resolver.unify_bounds(value, [low, high])?;
+                }
                 let is_within = self.compare_tuples(&value, Operator::GtEq, &low)?.and(self.compare_tuples(
                     &value,
                     Operator::LtEq,
@@ -195,7 +245,10 @@ impl Scope<'_, '_> {
                 }
             },
             E::InUnnest { expr: value, array_expr: container, negated } => {
-                negate_if(*negated, self.bind_call("contains", [&**container, value])?)
+                let operands = self.bind_all([&**container, value])?;
+                let is_empty = matches!(operands[0].expr.as_literal(), Some(ScalarValue::List(list)) if list.is_valid(0) && list.value_length(0) == 0);
+                let is_member = resolver.call_function("contains", &operands)?;
+                negate_if(*negated, if is_empty { Typed::from_value(false) } else { is_member })
             }
             E::InSubquery { expr: value, subquery, negated } => {
                 negate_if(*negated, self.bind_any_subquery(value, Operator::Eq, subquery)?)

@@ -290,7 +290,7 @@ impl Binder<'_> {
         let mut scope = Scope::new(self, all_columns.clone());
         let mut filter = None;
         if let JoinConstraint::On(condition) = constraint {
-            let condition = scope.bind_condition(condition)?;
+            let condition = super::random::inline_random_columns(&scope.bind_condition(condition)?)?;
             if join_type == JoinType::Inner && !is_asof && !scope.subqueries.is_empty() {
                 filter = Some(condition);
             } else {

@@ -14,6 +14,20 @@ use crate::overloads::Typed;
 use crate::overloads::aggregate::{AggregateCall, SortKey, is_aggregate};
 use crate::parser::UNPACK_MARKER;
 
+/// The overloads that take `name := value`. A call may omit the last parameters.
+const PARAMETER_NAMES: &[(&str, &[&str])] = &[
+    ("date_trunc", &["part", "timestamp"]),
+    ("quantile_cont", &["x", "quantile"]),
+    ("quantile_disc", &["x", "quantile"]),
+    ("round", &["x", "precision"]),
+    ("strftime", &["data", "format"]),
+    ("strptime", &["text", "format"]),
+    ("time_bucket", &["bucket_width", "timestamp", "offset"]),
+    ("time_bucket", &["bucket_width", "timestamp", "origin"]),
+    ("time_bucket", &["bucket_width", "timestamp", "timezone"]),
+    ("try_strptime", &["text", "format"]),
+];
+
 /// A call with its arguments and clauses bound.
 #[derive(Default)]
 pub(super) struct BoundCall {
@@ -30,6 +44,27 @@ pub(super) struct BoundCall {
 impl BoundCall {
     pub fn new(name: &str, arguments: Vec<Typed>) -> Self {
         Self { name: name.to_owned(), arguments, ..Default::default() }
+    }
+
+    /// Returns the arguments in the order of the function's parameters.
+    fn order_arguments(&self) -> Result<Vec<Typed>> {
+        let (positional, named) = self.arguments.split_at(self.arguments.len() - self.argument_names.len());
+        let find_argument = |parameter: &&str| {
+            let index = self.argument_names.iter().position(|name| super::is_same_name(name, parameter))?;
+            Some(named[index].clone())
+        };
+        let mut overloads = PARAMETER_NAMES.iter().filter(|(name, _)| *name == self.name);
+        let rest = overloads.find_map(|(_, parameters)| {
+            parameters
+                .get(positional.len()..self.arguments.len())?
+                .iter()
+                .map(find_argument)
+                .collect::<Option<Vec<_>>>()
+        });
+        match rest {
+            Some(rest) => Ok([positional, &rest].concat()),
+            None => not_impl_err!("the named arguments {} of `{}`", self.argument_names.join(", "), self.name),
+        }
     }
 
     pub fn as_aggregate<'c>(&'c self, input_order: &'c [SortKey]) -> AggregateCall<'c> {
@@ -105,7 +140,10 @@ impl Scope<'_, '_> {
         let is_grouped_aggregate = is_aggregate(&name) && function.over.is_none();
         // Inside an aggregate, input columns always come before select items.
         let keys_before_items = if is_grouped_aggregate { self.keys_before_items.take() } else { None };
-        let call = self.bind_call_parts(name, receiver, function);
+        let call = match name.as_str() {
+            "coalesce" | "if" | "ifnull" => self.defer_errors(|scope| scope.bind_call_parts(name, receiver, function)),
+            _ => self.bind_call_parts(name, receiver, function),
+        };
         self.keys_before_items = self.keys_before_items.take().or(keys_before_items);
         let call = call?;
         if let Some(window) = &function.over {
@@ -150,7 +188,7 @@ impl Scope<'_, '_> {
                 }
                 self.register_unnest(&value)
             }
-            (name, _) if !call.argument_names.is_empty() => not_impl_err!("named arguments of `{name}`"),
+            (name, _) if !call.argument_names.is_empty() => self.call_scalar_function(name, &call.order_arguments()?),
             ("grouping" | "grouping_id", keys @ [_, ..]) => {
                 let column = self.binder.create_column("grouping");
                 self.groupings.push((column.clone(), keys.iter().map(|key| key.expr.clone()).collect()));
@@ -236,8 +274,11 @@ impl Scope<'_, '_> {
     }
 
     pub fn register_aggregate(&mut self, mut call: BoundCall) -> Result<Typed> {
-        if call.ignores_nulls || !call.argument_names.is_empty() {
-            return plan_err!("the aggregate `{}` takes no IGNORE NULLS and no named arguments", call.name);
+        if call.ignores_nulls {
+            return plan_err!("the aggregate `{}` takes no IGNORE NULLS", call.name);
+        }
+        if !call.argument_names.is_empty() {
+            call.arguments = call.order_arguments()?;
         }
         let reads_own_column = call.arguments.iter().any(|argument| argument.expr.any_column_refs());
         if !reads_own_column && call.arguments.iter().any(|argument| argument.expr.contains_outer()) {

@@ -38,7 +38,7 @@ fn call_with_body(
         Ok(Transformed::yes(Expr::Column(Column::from_name(index.to_string()))))
     };
     if body.expr.is_volatile() {
-        return plan_err!("a lambda or TRY cannot call random or error");
+        return plan_err!("a lambda or TRY cannot call error");
     }
     let bytes = body.expr.clone().transform_up(number_input)?.data.to_bytes()?;
     if bytes.len() > MAX_BODY_BYTES {
@@ -112,7 +112,7 @@ impl Scope<'_, '_> {
     }
 
     fn bind_try(&mut self, operand: &ast::Expr) -> Result<Typed> {
-        let value = self.bind_expr(operand)?;
+        let value = self.defer_errors(|scope| scope.bind_expr(operand))?;
         call_with_body("try", &value, &[], &[], value.data_type.clone())
     }
 
@@ -148,7 +148,13 @@ impl Scope<'_, '_> {
         if lambda.params.len() > values.len() {
             return plan_err!("`{lambda}` has {} parameters, expected at most {}", lambda.params.len(), values.len());
         }
-        self.bind_with_parameters(&lambda.body, lambda.params.iter().map(|parameter| &*parameter.name.value), values)
+        let names = lambda.params.iter().map(|parameter| &*parameter.name.value);
+        let random_call_count = self.binder.random_call_count;
+        let body = self.bind_with_parameters(&lambda.body, names, values)?;
+        if self.binder.random_call_count > random_call_count {
+            return plan_err!("a lambda cannot call random");
+        }
+        Ok(body)
     }
 
     /// Binds `body` with `names` standing for `values`. They hide columns of the same name.

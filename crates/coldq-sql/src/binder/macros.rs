@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::ast;
 
 use super::function_call::BoundCall;
 use super::scope::Scope;
-use super::{Binder, Relation, is_same_name};
+use super::{Binder, Relation, ScopeColumn, is_same_name, plan};
 use crate::overloads::Typed;
 use crate::parser::parse_expression;
 
@@ -19,7 +19,8 @@ const MACROS: &[(&[&str], &[&str], &str)] = &[
     (&["list_intersect"], &["a", "b"], "list_distinct([x FOR x IN a IF x IN b])"),
     (&["list_select"], &["a", "positions"], "if(a IS NULL, NULL, [a[i] FOR i IN positions])"),
     (&["list_where"], &["a", "mask"], "if(a IS NULL, NULL, [a[i] FOR x, i IN mask IF x])"),
-    (&["list_resize"], &["a", "n"], "list_select(a, generate_series(1, n))"),
+    (&["list_resize"], &["a", "n"], "list_select(a, generate_series(1, coalesce(n::UBIGINT, 0)::BIGINT))"),
+    (&["list_resize"], &["a", "n", "filler"], "[if(i > len(a), filler, x) FOR x, i IN list_resize(a, n)]"),
     (&["list_zip"], &["a", "b"], "[(a[i], b[i]) FOR i IN generate_series(1, greatest(len(a), len(b), 0))]"),
     (&["list_grade_up"], &["a"], "[pair[2] FOR pair IN list_sort([(x, i) FOR x, i IN a])]"),
     (&["list_pop_front"], &["a"], "a[2:]"),
@@ -110,7 +111,7 @@ const MACROS: &[(&[&str], &[&str], &str)] = &[
         "[e[2] FOR e IN list_sort([(-e.value::BIGINT, e.key) FOR e IN map_entries(histogram(x))])][:k]",
     ),
     (&["regexp_split_to_table"], &["s", "pattern"], "unnest(regexp_split_to_array(s, pattern))"),
-    (&["regexp_escape"], &["s"], r"regexp_replace(s, '([[:ascii:]--[:word:]])', '\\\1', 'g')"),
+    (&["regexp_escape"], &["s"], r"regexp_replace(s, '([^\w\x{80}-\x{10FFFF}])', '\\\1', 'g')"),
     (&["overlay"], &["s", "part", "start", "count"], "substr(s, 1, start - 1) || part || substr(s, start + count)"),
     (&["overlay"], &["s", "part", "start"], "substr(s, 1, start - 1) || part || substr(s, start + length(part))"),
     (&["julian"], &["t"], "epoch(t::TIMESTAMP) / 86400 + 2440588"),
@@ -169,20 +170,33 @@ impl Scope<'_, '_> {
         let Some(definition) = self.binder.definitions.variables.get(name) else {
             return Typed::create_null(&DataType::Null);
         };
-        // The definition precedes every temporary table and common table expression.
-        let common_tables = std::mem::take(&mut self.binder.common_tables);
-        let value = self.bind_with_parameters(definition, std::iter::empty(), &[])?;
-        self.binder.common_tables = common_tables;
-        if value.expr.is_volatile() {
-            return plan_err!("variable `{name}` must not call random or error");
+        if !self.binder.variables.contains_key(name) {
+            // The definition precedes every temporary table and common table expression.
+            let common_tables = std::mem::take(&mut self.binder.common_tables);
+            let outer_scopes = std::mem::take(&mut self.binder.outer_scopes);
+            let mut scope = Scope::new(self.binder, Vec::new());
+            let value = scope.bind_with_parameters(definition, std::iter::empty(), &[]);
+            (scope.binder.common_tables, scope.binder.outer_scopes) = (common_tables, outer_scopes);
+            let value = Typed { is_adaptable: false, ..value? };
+            if value.is_constant() {
+                return Ok(value);
+            }
+            scope.items.push(ScopeColumn::new(name, value));
+            let mut row = scope.finish_select(plan::create_single_row(), None, Default::default())?;
+            row.plan = self.binder.share_plan(name, row.plan)?;
+            self.binder.variables.insert(name.to_owned(), row);
         }
-        Ok(Typed { is_adaptable: false, ..value })
+        let row = self.binder.rename_columns(self.binder.variables[name].clone())?;
+        self.read_single_value(row)
     }
 
     /// Resolves a call of the scalar function `name`, which is in lowercase.
     pub fn call_scalar_function(&mut self, name: &str, arguments: &[Typed]) -> Result<Typed> {
         if let ("getvariable", [variable]) = (name, arguments) {
             return self.bind_variable(&variable.require_text("the name of a variable")?.to_lowercase());
+        }
+        if name == "random" && arguments.is_empty() {
+            return Ok(self.binder.create_random_column());
         }
         let (macro_name, values) = match (name.replace("array_", "list_"), arguments) {
             (name, [_, function]) if name == "list_aggregate" || name == "list_aggr" => (

@@ -21,6 +21,7 @@ mod macros;
 mod pivot;
 mod plan;
 mod query;
+mod random;
 mod recursion;
 mod row_comparison;
 mod sampling;
@@ -29,11 +30,13 @@ mod select;
 mod select_list;
 mod set_operation;
 mod shared_quantiles;
+mod sharing;
 mod subquery;
 mod window;
 mod window_exclusion;
 mod window_frame;
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use datafusion::common::{Column, Result, plan_err};
@@ -69,11 +72,13 @@ struct ScopeColumn {
     needs_qualifier: bool,
     /// The column of `range(3) r` is named `r`, and can also be read as `range`.
     second_name: Option<String>,
+    /// Set on a select item that `AS` names.
+    is_alias: bool,
 }
 
 impl ScopeColumn {
     fn new(name: impl Into<String>, value: Typed) -> Self {
-        Self { table_name: None, name: name.into(), value, needs_qualifier: false, second_name: None }
+        Self { table_name: None, name: name.into(), value, needs_qualifier: false, second_name: None, is_alias: false }
     }
 
     fn belongs_to(&self, table_name: &str) -> bool {
@@ -107,6 +112,11 @@ pub(crate) struct Binder<'a> {
     /// The common table expressions in scope, innermost last.
     common_tables: Vec<(String, Relation)>,
     materialized_tables: Vec<(MaterializedCteId, String, LogicalPlan)>,
+    /// The rewritten body of each shared plan that had outer references.
+    decorrelated_tables: HashMap<MaterializedCteId, decorrelation::KeyedPlan>,
+    /// The one row of each variable that has been read and is not a constant.
+    variables: HashMap<String, Relation>,
+    random_call_count: usize,
     /// The number of `PIVOT` keys so far that have no list of values in the text.
     open_pivot_count: usize,
     /// The query for the values of the first such key that `options` has none for. Binding stops there.
@@ -140,6 +150,9 @@ impl<'a> Binder<'a> {
             expansion_depth: 0,
             common_tables: Vec::new(),
             materialized_tables: Vec::new(),
+            decorrelated_tables: HashMap::new(),
+            variables: HashMap::new(),
+            random_call_count: 0,
             open_pivot_count: 0,
             pivot_value_query: None,
             outer_scopes: Vec::new(),

@@ -7,22 +7,20 @@ use std::sync::Arc;
 use coldq_functions::types::VARCHAR;
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::{DFSchema, Result, not_impl_err, plan_err};
-use datafusion::logical_expr::{
-    EmptyRelation, Expr, LogicalPlan, MaterializedCteId, MaterializedCtePlan, MaterializedCteScan, Sort, Values, lit,
-};
+use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, Sort, Values, lit};
 use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 
 use super::function_call::split_function_name;
-use super::recursion::reads_work_table;
 use super::scope::Scope;
+use super::sharing::calls_random;
 use super::{Binder, BoundQuery, Relation, ScopeColumn, check_count, is_same_name, plan};
 use crate::overloads::Typed;
 use crate::overloads::aggregate::SortKey;
 
 const MAX_COMPUTED_ROW_COUNT: usize = 200;
 
-fn count_references(query: &ast::Query, table_name: &str) -> usize {
+fn count_references(query: &impl ast::Visit, table_name: &str) -> usize {
     let mut reference_count = 0;
     let _ = ast::visit_relations(query, |name| {
         reference_count += usize::from(is_same_name(&split_function_name(name).0, table_name));
@@ -31,22 +29,16 @@ fn count_references(query: &ast::Query, table_name: &str) -> usize {
     reference_count
 }
 
-fn has_subquery(values: &ast::Values) -> bool {
-    let visit = |expr: &ast::Expr| match expr {
-        ast::Expr::Subquery(_) | ast::Expr::Exists { .. } | ast::Expr::InSubquery { .. } => ControlFlow::Break(()),
-        _ => ControlFlow::Continue(()),
-    };
-    ast::visit_expressions(values, visit).is_break()
-}
+pub(super) fn has_subquery(node: &impl ast::Visit) -> bool {
+    struct QueryFinder;
+    impl ast::Visitor for QueryFinder {
+        type Break = ();
 
-/// Whether two evaluations of `plan` may differ, or one is likely to cost far more than storing its result.
-fn is_worth_materializing(plan: &LogicalPlan) -> bool {
-    plan::list_nodes(plan).into_iter().any(|node| {
-        matches!(
-            node,
-            LogicalPlan::Aggregate(_) | LogicalPlan::Limit(_) | LogicalPlan::Window(_) | LogicalPlan::RecursiveQuery(_)
-        ) || node.expressions().iter().any(Expr::is_volatile)
-    })
+        fn pre_visit_query(&mut self, _query: &ast::Query) -> ControlFlow<()> {
+            ControlFlow::Break(())
+        }
+    }
+    node.visit(&mut QueryFinder).is_break()
 }
 
 impl Binder<'_> {
@@ -89,7 +81,9 @@ impl Binder<'_> {
                 0 => self.bind_query(definition)?.apply_alias(Some(alias))?,
                 _ => self.bind_recursive_table(alias, definition)?,
             };
-            self.define_table(name, relation, count_references(query, name) - own_reference_count)
+            // A recursive term would draw new random values in every iteration.
+            let read_count = if with.recursive && calls_random(&relation.plan) { 2 } else { 1 };
+            self.define_table(name, relation, read_count * (count_references(query, name) - own_reference_count))
         })
     }
 
@@ -97,28 +91,24 @@ impl Binder<'_> {
     pub(super) fn bind_temporary_tables(&mut self, query: &ast::Query) -> Result<()> {
         let tables = &self.definitions.tables;
         tables.iter().try_for_each(|table| {
-            // A table macro may be called any number of times.
+            // A macro may be called any number of times.
             let macros = self.definitions.table_macros.values().flat_map(|definition| [&definition.body; 2]);
             let readers = tables.iter().map(|table| &table.query).chain(macros).chain([query]);
             let name = &table.alias.name.value;
-            let reference_count = readers.map(|reader| count_references(reader, name)).sum();
+            let scalar_macros = self.definitions.macros.values();
+            let reference_count: usize = (readers.map(|reader| count_references(reader, name)))
+                .chain(scalar_macros.map(|definition| 2 * count_references(&definition.body, name)))
+                .sum();
             let relation = self.bind_query(&table.query)?.apply_alias(Some(&table.alias))?;
-            self.define_table(name, relation, reference_count)
+            let read_count = if calls_random(&relation.plan) { 2 } else { 1 };
+            self.define_table(name, relation, read_count * reference_count)
         })
     }
 
     fn define_table(&mut self, name: &str, mut relation: Relation, reference_count: usize) -> Result<()> {
-        if reference_count > 1
-            && is_worth_materializing(&relation.plan)
-            && !reads_work_table(&relation.plan)
-            && plan::list_outer_references(&relation.plan).is_empty()
-        {
+        if reference_count > 1 {
             relation = self.rename_columns(relation)?;
-            let id = MaterializedCteId::next();
-            let scan = MaterializedCteScan::new(id, name, Arc::clone(relation.plan.schema()));
-            let body =
-                std::mem::replace(&mut relation.plan, LogicalPlan::MaterializedCte(MaterializedCtePlan::Scan(scan)));
-            self.materialized_tables.push((id, name.to_owned(), body));
+            relation.plan = self.share_plan(name, relation.plan)?;
         }
         self.common_tables.push((name.to_owned(), relation));
         Ok(())

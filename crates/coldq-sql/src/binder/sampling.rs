@@ -34,7 +34,8 @@ impl Binder<'_> {
                 plan::filter(relation.plan, [random.compare_with(Operator::Lt, fraction)])?
             }
             ("reservoir", Some(fraction)) => {
-                self.limit_to_fraction(Relation { order, ..relation.clone() }, fraction, 0)?.plan
+                let (scope, shuffled) = (Scope::new(self, Vec::new()), Relation { order, ..relation.clone() });
+                scope.limit_by_position(shuffled, "round(size * count(*) OVER ())", fraction, 0)?.plan
             }
             ("" | "reservoir", None) => {
                 plan::limit(self.sort(relation.plan, &order)?, None, self.bind_row_count(Some(size))?)

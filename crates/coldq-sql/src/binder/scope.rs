@@ -8,6 +8,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 
+use super::expression::ConstantFolding;
 use super::plan::{has_column, replace_subexpressions};
 use super::subquery::Subquery;
 use super::{Binder, ScopeColumn, is_same_name};
@@ -32,6 +33,7 @@ pub(super) struct Scope<'a, 'b> {
     pub keys_before_items: Option<Vec<Expr>>,
     /// The column that `COLUMNS(...)` currently stands for.
     pub expanded_column: Option<Typed>,
+    pub constant_folding: ConstantFolding,
     /// A condition that restricts every aggregate, for `PIVOT`.
     pub aggregate_filter: Option<Expr>,
     pub aggregates: Vec<(Column, PrimitiveCall)>,
@@ -54,6 +56,7 @@ impl<'a, 'b> Scope<'a, 'b> {
             named_windows: &[],
             keys_before_items: None,
             expanded_column: None,
+            constant_folding: ConstantFolding::Eager,
             aggregate_filter: None,
             aggregates: Vec::new(),
             groupings: Vec::new(),
@@ -63,8 +66,15 @@ impl<'a, 'b> Scope<'a, 'b> {
         }
     }
 
+    /// Returns the last select item with the alias `name`, or else the only one that has that name from a column.
     pub fn find_item(&self, name: &str) -> Option<Typed> {
-        self.items.iter().rfind(|item| is_same_name(&item.name, name)).map(|item| item.value.clone())
+        let items = self.items.iter().filter(|item| is_same_name(&item.name, name));
+        let aliased = items.clone().rfind(|item| item.is_alias).map(|item| &item.value);
+        // An input column hides the struct field of its name.
+        let columns = self.columns.iter().filter(|column| is_same_name(&column.name, name));
+        let is_visible =
+            |value: &&Typed| columns.clone().next().is_none() || columns.clone().any(|column| column.value == **value);
+        aliased.or_else(|| items.map(|item| &item.value).filter(is_visible).all_equal_value().ok()).cloned()
     }
 
     /// Resolves `column`, `table.column` or `column.field`, each followed by any further struct fields.
@@ -136,7 +146,7 @@ impl<'a, 'b> Scope<'a, 'b> {
     fn test_operands(&self, expr: &Expr, test: fn(&Self, &Expr) -> bool) -> bool {
         let columns = expr.column_refs();
         let subqueries = self.subqueries.iter().filter(|(column, _)| columns.contains(column));
-        subqueries.flat_map(|(_, subquery)| &subquery.operands).any(|operand| test(self, &operand.expr))
+        subqueries.flat_map(|(_, subquery)| subquery.iterate_inputs()).any(|operand| test(self, &operand.expr))
     }
 
     /// Checks that `plan` has every column that `expr` reads.
@@ -191,5 +201,5 @@ pub(super) fn convert_to_outer_reference(value: &Typed) -> Result<Typed> {
             column.clone(),
         ))
     })?;
-    Ok(Typed::new(expr, value.data_type.clone()))
+    Ok(Typed { expr, ..value.clone() })
 }

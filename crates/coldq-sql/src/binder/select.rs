@@ -10,6 +10,7 @@ use super::aggregation::{Grouping, KeyColumns};
 use super::expression::remove_parentheses;
 use super::function_call::{BoundCall, find_call, get_sort_options};
 use super::pivot::find_pivot_keys;
+use super::random::find_same_expression;
 use super::scope::Scope;
 use super::{Binder, MAX_KEY_COUNT, Relation, ScopeColumn, check_count, plan};
 use crate::overloads::Typed;
@@ -202,7 +203,13 @@ impl Scope<'_, '_> {
         for (index, (hint, value)) in named_values.chain(keys.map(|key| ("key", key))).enumerate() {
             plan = self.prepare_input(plan, &value.expr, "the select list")?;
             // A key that repeats a volatile item, as in `SELECT random() AS r ORDER BY r`, means that item's value.
-            let item = bound_values.iter().find(|(expr, _)| index >= item_count && *expr == value.expr);
+            let earlier_values = if index < item_count { &[] } else { &bound_values[..] };
+            let item = find_same_expression(earlier_values.iter().map(|(expr, _)| expr), &value.expr);
+            let item = item.map(|index| &earlier_values[index]);
+            // Readers replace an untyped column by NULL, and would not raise its `error()`.
+            if value.data_type == DataType::Null && value.expr.is_volatile() {
+                *value = self.resolver.cast(value, &DataType::Int32)?;
+            }
             let column =
                 item.map_or_else(|| self.binder.define_column(value, hint, &mut outputs), |(_, column)| column.clone());
             if value.expr == column.expr {
@@ -221,7 +228,7 @@ impl Scope<'_, '_> {
     /// Rewrites everything that is evaluated after the aggregation to read its output.
     fn replace_keys(&mut self, key_columns: &KeyColumns, clauses: &mut LateClauses) -> Result<()> {
         let values = (self.items.iter_mut().map(|item| &mut item.value))
-            .chain(self.subqueries.iter_mut().flat_map(|(_, subquery)| &mut subquery.operands))
+            .chain(self.subqueries.iter_mut().flat_map(|(_, subquery)| subquery.iterate_inputs_mut()))
             .chain(clauses.order.iter_mut().map(|key| &mut key.value))
             .chain(clauses.distinct_keys.iter_mut().flatten());
         let deferred = self.windows.iter_mut().chain(&mut self.unnested_lists).map(|(_, expr)| expr);

@@ -7,6 +7,7 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion::logical_expr::Expr;
 use datafusion::sql::sqlparser::ast::{self, FunctionArg, FunctionArgExpr, Visit, Visitor};
+use itertools::Itertools;
 use regex::Regex;
 
 use super::column_name::get_column_name;
@@ -18,14 +19,21 @@ use crate::overloads::Typed;
 
 const MAX_ITEM_COUNT: usize = 5000;
 
-/// Finds the argument of the first `COLUMNS(..)` outside subqueries.
+/// Returns the distinct arguments of the `COLUMNS(..)` outside subqueries.
+fn list_selectors(expr: &ast::Expr) -> Vec<FunctionArg> {
+    let mut finder = ColumnsFinder::default();
+    let _ = expr.visit(&mut finder);
+    finder.selectors.into_iter().unique().collect()
+}
+
 #[derive(Default)]
 struct ColumnsFinder {
     query_depth: usize,
+    selectors: Vec<FunctionArg>,
 }
 
 impl Visitor for ColumnsFinder {
-    type Break = FunctionArg;
+    type Break = ();
 
     fn pre_visit_query(&mut self, _query: &ast::Query) -> ControlFlow<Self::Break> {
         self.query_depth += 1;
@@ -38,14 +46,13 @@ impl Visitor for ColumnsFinder {
     }
 
     fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<Self::Break> {
-        match expr {
-            ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. })
-                if self.query_depth == 0 && list.args.len() == 1 && split_function_name(name).0 == "columns" =>
-            {
-                ControlFlow::Break(list.args[0].clone())
-            }
-            _ => ControlFlow::Continue(()),
+        if let ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. }) = expr
+            && self.query_depth == 0
+            && split_function_name(name).0 == "columns"
+        {
+            self.selectors.extend(list.args.iter().cloned());
         }
+        ControlFlow::Continue(())
     }
 }
 
@@ -81,7 +88,7 @@ impl Scope<'_, '_> {
         let [FunctionArg::Unnamed(FunctionArgExpr::Expr(argument)), options @ ..] = list.args.as_slice() else {
             return Ok(None);
         };
-        if argument.visit(&mut ColumnsFinder::default()).is_break() {
+        if !list_selectors(argument).is_empty() {
             return Ok(None);
         }
         let is_recursive = match options {
@@ -119,8 +126,14 @@ impl Scope<'_, '_> {
         Ok(columns)
     }
 
-    /// Binds a condition. With `COLUMNS(..)` in it, it must hold for every column.
+    /// Binds a condition. A conjunct with `COLUMNS(..)` in it must hold for every column.
+    #[recursive::recursive]
     pub fn bind_expanded_condition(&mut self, condition: &ast::Expr) -> Result<Expr> {
+        if let ast::Expr::BinaryOp { left, op: ast::BinaryOperator::And, right } = remove_parentheses(condition)
+            && list_selectors(condition).len() > 1
+        {
+            return Ok(self.bind_expanded_condition(left)?.and(self.bind_expanded_condition(right)?));
+        }
         let conditions = self.bind_item(condition, Some(""))?.into_iter();
         let conditions = conditions
             .map(|item| self.resolver.cast(&item.value, &coldq_functions::types::BOOLEAN).map(|value| value.expr));
@@ -129,10 +142,14 @@ impl Scope<'_, '_> {
 
     /// Binds an expression once, or once for each column that its `COLUMNS(..)` matches.
     pub fn bind_item(&mut self, expr: &ast::Expr, alias: Option<&str>) -> Result<Vec<ScopeColumn>> {
-        let ControlFlow::Break(selector) = expr.visit(&mut ColumnsFinder::default()) else {
+        let create_item = |name, value| ScopeColumn { is_alias: alias.is_some(), ..ScopeColumn::new(name, value) };
+        let Ok(selector) = list_selectors(expr).into_iter().at_most_one() else {
+            return plan_err!("`{expr}` has several different COLUMNS(..)");
+        };
+        let Some(selector) = selector else {
             let value = self.bind_expr(expr)?;
             let name = alias.map_or_else(|| self.get_item_name(expr, &value), str::to_owned);
-            return Ok(vec![ScopeColumn::new(name, value)]);
+            return Ok(vec![create_item(name, value)]);
         };
         let mut items = Vec::new();
         for (column, groups) in self.select_columns(&selector)? {
@@ -141,7 +158,7 @@ impl Scope<'_, '_> {
                 |alias: String, (index, group): (usize, &String)| alias.replace(&format!("\\{index}"), group);
             let name =
                 alias.map_or(column.name, |alias| groups.iter().enumerate().fold(alias.to_owned(), substitute_group));
-            items.push(ScopeColumn::new(name, self.bind_expr(expr)?));
+            items.push(create_item(name, self.bind_expr(expr)?));
         }
         self.expanded_column = None;
         if items.is_empty() { plan_err!("COLUMNS({selector}) matches no column") } else { Ok(items) }
@@ -213,9 +230,9 @@ impl Scope<'_, '_> {
         table_name: Option<&str>,
         options: &ast::WildcardAdditionalOptions,
     ) -> Result<Vec<ScopeColumn>> {
-        let is_included =
-            |column: &&ScopeColumn| table_name.map_or(!column.needs_qualifier, |table| column.belongs_to(table));
-        let mut columns: Vec<ScopeColumn> = self.columns.iter().filter(is_included).cloned().collect();
+        let is_in_table = |column: &&ScopeColumn| table_name.is_none_or(|table| column.belongs_to(table));
+        let mut columns: Vec<ScopeColumn> = self.columns.iter().filter(is_in_table).cloned().collect();
+        columns.iter_mut().for_each(|column| column.needs_qualifier &= table_name.is_none());
         if let Some(name) = table_name.filter(|_| columns.is_empty())
             && let Some(value) = self.resolve_path(&[ast::Ident::new(name)])?
         {
@@ -227,9 +244,9 @@ impl Scope<'_, '_> {
         if options.opt_ilike.is_some() || options.opt_except.is_some() || options.opt_alias.is_some() {
             return not_impl_err!("`*{options}`");
         }
-        let find_index = |columns: &[ScopeColumn], name: &ast::Ident| {
-            let index = columns.iter().position(|column| is_same_name(&column.name, &name.value));
-            index.ok_or_else(|| plan_datafusion_err!("column `{name}` in `*{options}` does not exist"))
+        let find_indices = |columns: &[ScopeColumn], name: &ast::Ident| {
+            let indices = columns.iter().positions(|column| is_same_name(&column.name, &name.value)).collect_vec();
+            if indices.is_empty() { plan_err!("column `{name}` in `*{options}` does not exist") } else { Ok(indices) }
         };
         let excluded_names = match &options.opt_exclude {
             Some(ast::ExcludeSelectItem::Single(name)) => std::slice::from_ref(name),
@@ -237,24 +254,32 @@ impl Scope<'_, '_> {
             None => &[],
         };
         for (name, path) in excluded_names.iter().map(split_function_name) {
-            find_index(&columns, &ast::Ident::new(&name))?;
-            let is_in_table = |column: &ScopeColumn| path.last().is_none_or(|table| column.belongs_to(&table.value));
-            columns.retain(|column| !(is_same_name(&column.name, &name) && is_in_table(column)));
+            let indices = find_indices(&columns, &ast::Ident::new(&name))?;
+            match path.last() {
+                Some(table) => exclude_qualified_column(&mut columns, &indices, &table.value)?,
+                None => columns.retain(|column| !is_same_name(&column.name, &name)),
+            }
         }
+        columns.retain(|column| !column.needs_qualifier);
+        let mut columns = columns.into_iter().map(|column| ScopeColumn::new(column.name, column.value)).collect_vec();
+        // As in DuckDB, one replacement stands for all columns of its name.
         for replacement in options.opt_replace.iter().flat_map(|replace| &replace.items) {
-            let index = find_index(&columns, &replacement.column_name)?;
-            columns[index].value = self.bind_expr(&replacement.expr)?;
+            let indices = find_indices(&columns, &replacement.column_name)?;
+            (columns[indices[0]].value, columns[indices[0]].is_alias) = (self.bind_expr(&replacement.expr)?, true);
+            indices[1..].iter().rev().for_each(|&index| drop(columns.remove(index)));
         }
         let renames = match &options.opt_rename {
             Some(ast::RenameSelectItem::Single(rename)) => std::slice::from_ref(rename),
             Some(ast::RenameSelectItem::Multiple(renames)) => renames,
             None => &[],
         };
-        let indices = renames.iter().map(|rename| find_index(&columns, &rename.ident)).collect::<Result<Vec<_>>>()?;
-        for (index, rename) in indices.into_iter().zip(renames) {
-            columns[index].name.clone_from(&rename.alias.value);
+        let indices = renames.iter().map(|rename| find_indices(&columns, &rename.ident)).collect::<Result<Vec<_>>>()?;
+        for (indices, rename) in indices.into_iter().zip(renames) {
+            for index in indices {
+                (columns[index].name, columns[index].is_alias) = (rename.alias.value.clone(), true);
+            }
         }
-        Ok(columns.into_iter().map(|column| ScopeColumn::new(column.name, column.value)).collect())
+        Ok(columns)
     }
 
     /// Resolves an integer in `GROUP BY` or `ORDER BY` to the select item at that position.
@@ -269,4 +294,24 @@ impl Scope<'_, '_> {
             None => plan_err!("position {digits} is not in the select list, which has {} items", self.items.len()),
         }
     }
+}
+
+/// Removes the column of `table_name` among those at `indices`, which have one name. A column that `USING` merges
+/// precedes its inputs, and takes the position of the first one that remains.
+fn exclude_qualified_column(columns: &mut Vec<ScopeColumn>, indices: &[usize], table_name: &str) -> Result<()> {
+    let Some(&index) = indices.iter().find(|&&index| columns[index].belongs_to(table_name)) else {
+        return plan_err!("column `{table_name}.{}` in EXCLUDE does not exist", columns[indices[0]].name);
+    };
+    let is_input = |index: &usize| columns[*index].needs_qualifier && columns[*index].table_name.is_some();
+    let merged_index = (indices.iter().copied())
+        .rfind(|other| *other < index && (is_input(other) || !columns[*other].needs_qualifier))
+        .filter(|previous| is_input(&index) && !is_input(previous));
+    if let Some(merged_index) = merged_index {
+        match indices.iter().copied().filter(is_input).find(|&other| other > index) {
+            Some(next_index) => columns[merged_index..next_index].rotate_left(1),
+            None => drop(columns.remove(merged_index)),
+        }
+    }
+    columns.remove(index - usize::from(merged_index.is_some()));
+    Ok(())
 }

@@ -10,10 +10,12 @@ use datafusion::common::{Column, JoinType, Result, not_impl_err, plan_err};
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{Expr, LogicalPlan, Operator, lit};
 use datafusion::sql::sqlparser::ast;
+use itertools::Itertools;
 
 use super::aggregation::Grouping;
 use super::decorrelation::{inline_projections, resolve_outer_references};
 use super::function_call::BoundCall;
+use super::random::{define_random_columns, is_random_column};
 use super::scope::{Scope, convert_to_outer_reference, reads_any};
 use super::{Relation, ScopeColumn, check_count, plan};
 use crate::overloads::Typed;
@@ -33,10 +35,21 @@ pub(super) struct Subquery {
     kind: Kind,
     relation: Relation,
     /// The values of the outer query that are compared with the subquery's rows.
-    pub operands: Vec<Typed>,
+    operands: Vec<Typed>,
+    /// The arguments of enclosing macros that the subquery reads, and the outer columns that stand for them.
+    arguments: Vec<(Column, Typed)>,
 }
 
 impl Subquery {
+    /// Returns the expressions of the outer query that the subquery depends on.
+    pub fn iterate_inputs(&self) -> impl Iterator<Item = &Typed> {
+        self.operands.iter().chain(self.arguments.iter().map(|(_, value)| value))
+    }
+
+    pub fn iterate_inputs_mut(&mut self) -> impl Iterator<Item = &mut Typed> {
+        self.operands.iter_mut().chain(self.arguments.iter_mut().map(|(_, value)| value))
+    }
+
     fn list_values(&self) -> Vec<Typed> {
         self.relation.columns.iter().map(|column| column.value.clone()).collect()
     }
@@ -44,12 +57,19 @@ impl Subquery {
 
 impl Scope<'_, '_> {
     pub fn bind_scalar_subquery(&mut self, query: &ast::Query) -> Result<Typed> {
-        self.register_subquery(Kind::Scalar, query, Vec::new())
+        let subquery = self.bind_subquery(Kind::Scalar, query, Vec::new())?;
+        self.register_subquery(subquery)
+    }
+
+    /// Returns the value in the one row and column of `relation`.
+    pub fn read_single_value(&mut self, relation: Relation) -> Result<Typed> {
+        self.register_subquery(Subquery { kind: Kind::Scalar, relation, operands: Vec::new(), arguments: Vec::new() })
     }
 
     /// `ARRAY(query)`.
     pub fn bind_list_subquery(&mut self, query: &ast::Query) -> Result<Typed> {
-        let rows = self.binder.bind_correlated(&self.columns, |binder| binder.bind_query(query))?;
+        let subquery = self.bind_subquery(Kind::Scalar, query, Vec::new())?;
+        let rows = subquery.relation;
         let mut scope = Scope::new(self.binder, Vec::new());
         scope.input_order = rows.order;
         let list = scope.register_aggregate(BoundCall::new(
@@ -58,35 +78,50 @@ impl Scope<'_, '_> {
         ))?;
         let (plan, _) = scope.plan_aggregation(rows.plan, &Grouping::from_keys(Vec::new()))?;
         let relation = Relation { plan, columns: vec![ScopeColumn::new("list", list)], order: Vec::new() };
-        let list = self.register_relation(Kind::Scalar, relation, Vec::new())?;
+        let list = self.register_subquery(Subquery { relation, ..subquery })?;
         self.resolver.coalesce(&[list, self.resolver.create_list(&[])?])
     }
 
     pub fn bind_exists_subquery(&mut self, query: &ast::Query) -> Result<Typed> {
-        self.register_subquery(Kind::Exists, query, Vec::new())
+        let subquery = self.bind_subquery(Kind::Exists, query, Vec::new())?;
+        self.register_subquery(subquery)
     }
 
     pub fn bind_any_subquery(&mut self, operand: &ast::Expr, operator: Operator, query: &ast::Query) -> Result<Typed> {
         let operands = self.bind_row(operand)?;
-        let mut relation = self.binder.bind_correlated(&self.columns, |binder| binder.bind_query(query))?;
+        let mut subquery = self.bind_subquery(Kind::Any(operator), query, operands)?;
         let is_tuple = |item: &ast::SelectItem| matches!(item, ast::SelectItem::UnnamedExpr(ast::Expr::Tuple(_)));
         let selects_tuple = query.body.as_select().is_some_and(|select| select.projection.iter().all(is_tuple));
-        if !(selects_tuple && relation.columns.len() == 1 && operands.len() > 1 && operator == Operator::Eq) {
-            return self.register_relation(Kind::Any(operator), relation, operands);
+        if let ([tuple], [_, _, ..], Operator::Eq) = (&subquery.relation.columns[..], &subquery.operands[..], operator)
+            && selects_tuple
+        {
+            // Inside a tuple, NULL equals NULL.
+            let fields = self.resolver.list_fields(&tuple.value)?.into_iter();
+            subquery.relation.columns = fields.map(|(name, value)| ScopeColumn::new(name, value)).collect();
+            subquery.relation = self.binder.rename_columns(subquery.relation)?;
+            subquery.kind = Kind::Any(Operator::IsNotDistinctFrom);
         }
-        // Inside a tuple, NULL equals NULL.
-        let fields = self.resolver.list_fields(&relation.columns[0].value)?;
-        relation.columns = fields.into_iter().map(|(name, value)| ScopeColumn::new(name, value)).collect();
-        let relation = self.binder.rename_columns(relation)?;
-        self.register_relation(Kind::Any(Operator::IsNotDistinctFrom), relation, operands)
+        self.register_subquery(subquery)
     }
 
-    fn register_subquery(&mut self, kind: Kind, query: &ast::Query, operands: Vec<Typed>) -> Result<Typed> {
-        let relation = self.binder.bind_correlated(&self.columns, |binder| binder.bind_query(query))?;
-        self.register_relation(kind, relation, operands)
+    /// The parameters of enclosing macros hide this scope's columns.
+    fn bind_subquery(&mut self, kind: Kind, query: &ast::Query, operands: Vec<Typed>) -> Result<Subquery> {
+        let parameters = self.parameters.iter().rev().unique_by(|parameter| parameter.name.to_ascii_lowercase());
+        let (mut parameters, mut arguments) = (parameters.cloned().collect_vec(), Vec::new());
+        for parameter in parameters.iter_mut().filter(|parameter| parameter.value.expr.any_column_refs()) {
+            let column = self.binder.create_column(&parameter.name);
+            let value = Typed::from_column(column.clone(), parameter.value.data_type.clone());
+            arguments.push((column, std::mem::replace(&mut parameter.value, value)));
+        }
+        let relation = self.binder.bind_correlated(&self.columns, |binder| {
+            binder.bind_correlated(&parameters, |binder| binder.bind_query(query))
+        })?;
+        arguments.retain(|(column, _)| plan::list_outer_references(&relation.plan).contains(column));
+        Ok(Subquery { kind, relation, operands, arguments })
     }
 
-    fn register_relation(&mut self, kind: Kind, relation: Relation, operands: Vec<Typed>) -> Result<Typed> {
+    fn register_subquery(&mut self, subquery: Subquery) -> Result<Typed> {
+        let (kind, relation, operands) = (subquery.kind, &subquery.relation, &subquery.operands);
         check_count("subqueries in one SELECT", self.subqueries.len() + 1, MAX_SUBQUERY_COUNT)?;
         let (expected_count, actual_count) = (operands.len().max(1), relation.columns.len());
         if kind != Kind::Exists && actual_count != expected_count {
@@ -97,7 +132,7 @@ impl Scope<'_, '_> {
             return Typed::create_null(&data_type);
         }
         let column = self.binder.create_column("subquery");
-        self.subqueries.push((column.clone(), Subquery { kind, relation, operands }));
+        self.subqueries.push((column.clone(), subquery));
         Ok(Typed::from_column(column, data_type))
     }
 
@@ -108,6 +143,7 @@ impl Scope<'_, '_> {
                 input = self.join_subquery(input, &column, subquery, clause)?;
             }
         }
+        let input = define_random_columns(input, expr)?;
         self.check_columns(&input, expr, clause)?;
         Ok(input)
     }
@@ -121,7 +157,7 @@ impl Scope<'_, '_> {
     ) -> Result<(LogicalPlan, LogicalPlan)> {
         for (column, subquery) in self.list_subqueries(condition) {
             let mut inputs = plan::list_outer_references(&subquery.relation.plan);
-            inputs.extend(subquery.operands.iter().flat_map(|operand| operand.expr.column_refs()).cloned());
+            inputs.extend(subquery.iterate_inputs().flat_map(|operand| operand.expr.column_refs()).cloned());
             match [&left, &right].map(|side| inputs.iter().any(|input| plan::has_column(side, input))) {
                 [true, true] => return not_impl_err!("a subquery in ON that reads both inputs of an outer join"),
                 [_, false] => left = self.join_subquery(left, &column, subquery, "ON")?,
@@ -141,9 +177,12 @@ impl Scope<'_, '_> {
 
     pub fn plan_filter(&mut self, input: LogicalPlan, condition: Expr, clause: &str) -> Result<LogicalPlan> {
         // Correlated conjuncts go on top, where decorrelation finds them first.
-        let (late_conjuncts, early_conjuncts): (Vec<Expr>, Vec<Expr>) = split_conjunction_owned(condition)
-            .into_iter()
-            .partition(|conjunct| conjunct.contains_outer() || reads_any(conjunct, &self.subqueries));
+        let (late_conjuncts, early_conjuncts): (Vec<Expr>, Vec<Expr>) =
+            split_conjunction_owned(condition).into_iter().partition(|conjunct| {
+                conjunct.contains_outer()
+                    || reads_any(conjunct, &self.subqueries)
+                    || conjunct.column_refs().into_iter().any(is_random_column)
+            });
         early_conjuncts.iter().try_for_each(|conjunct| self.check_columns(&input, conjunct, clause))?;
         let mut plan = plan::filter(input, early_conjuncts)?;
         let mut remaining_conjuncts = Vec::new();
@@ -186,6 +225,12 @@ impl Scope<'_, '_> {
             }
         }
         let (mut definitions, values) = (Vec::new(), subquery.list_values());
+        for (column, value) in &subquery.arguments {
+            input = self.prepare_input(input, &value.expr, clause)?;
+            if !plan::has_column(&input, column) {
+                definitions.push(value.expr.clone().alias(&column.name));
+            }
+        }
         for (operand, value) in subquery.operands.iter_mut().zip(&values) {
             input = self.prepare_input(input, &operand.expr, clause)?;
             let common =
@@ -211,6 +256,7 @@ impl Scope<'_, '_> {
                 condition = condition.is_not_false();
             } else if is_negated {
                 let has_unknown = self.binder.create_column("has_unknown");
+                subquery.relation.plan = self.binder.share_plan("subquery", subquery.relation.plan)?;
                 input = self.join_unknown_test(input, &subquery, &has_unknown)?;
                 input = plan::filter(input, [!Expr::Column(has_unknown)])?;
             }
@@ -256,7 +302,10 @@ impl Scope<'_, '_> {
                 self.join_nonempty_test(input, plan::limit(rows, None, Some(1)), column)
             }
             Kind::Exists => self.join_nonempty_test(input, rows, column),
-            Kind::Any(operator) => self.join_any(input, &subquery, operator, column),
+            Kind::Any(operator) => {
+                subquery.relation.plan = self.binder.share_plan("subquery", rows)?;
+                self.join_any(input, &subquery, operator, column)
+            }
         }
     }
 
@@ -328,7 +377,7 @@ impl Scope<'_, '_> {
     /// Adds `value`, an expression over the one row of `summary`, to `input` as `column`.
     fn join_scalar_aggregate(
         &mut self,
-        input: LogicalPlan,
+        mut input: LogicalPlan,
         summary: LogicalPlan,
         value: Expr,
         column: &Column,
@@ -344,7 +393,7 @@ impl Scope<'_, '_> {
             let joined = plan::join(input, summary, JoinType::Inner, [])?;
             return plan::project(joined, outputs.into_iter().chain([value.alias(&column.name)]));
         }
-        let (groups, conditions, defaults) = self.binder.decorrelate_scalar_aggregate(&input, aggregate)?;
+        let (groups, conditions, defaults) = self.binder.decorrelate_scalar_aggregate(&mut input, aggregate)?;
         value = plan::replace_subexpressions(value, |node| {
             defaults.iter().find(|(result, _)| result == node).map(|(_, filled)| filled.clone())
         })?;

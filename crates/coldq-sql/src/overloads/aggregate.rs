@@ -6,7 +6,7 @@ use coldq_functions::aggregates::{ArgExtreme, get_aggregate, get_sum_type};
 use coldq_functions::kernels::list::encode_sort_options;
 use coldq_functions::types::{
     BIGINT, BOOLEAN, DOUBLE, HUGEINT, INTERVAL, TIMESTAMP, TIMESTAMP_NS, VARCHAR, create_list_type, create_map_type,
-    is_integer,
+    get_element_type, is_integer,
 };
 use datafusion::arrow::compute::SortOptions;
 use datafusion::arrow::datatypes::DataType;
@@ -183,6 +183,9 @@ impl Resolver {
         match (name, parameters, &interpolated_type) {
             ("median", [], Some(interpolated)) => describe_quantile("list_quantile_cont", interpolated, &half),
             ("median", [], None) => describe_quantile("list_quantile_disc", element_type, &half),
+            ("approx_quantile", [fractions], _) if element_type.is_floating() => {
+                describe_quantile("list_quantile_cont", element_type, fractions)
+            }
             ("quantile_cont" | "percentile_cont", [fractions], Some(interpolated)) => {
                 describe_quantile("list_quantile_cont", interpolated, fractions)
             }
@@ -266,9 +269,14 @@ impl Composer<'_> {
             }
             ("count_if" | "countif", [condition]) => self.sum(&resolver.cast(condition, &BOOLEAN)?),
             ("sum", [value]) => self.sum(value),
-            ("fsum" | "kahan_sum" | "sumkahan", [value]) => self.sum(&resolver.coerce_to_double(value)?),
+            ("fsum" | "kahan_sum" | "sumkahan", [value]) => {
+                self.sum_with_compensation(&resolver.coerce_to_double(value)?)
+            }
             ("avg" | "mean", [value]) => self.average(value),
-            ("favg", [value]) => self.average(&resolver.coerce_to_double(value)?),
+            ("favg", [value]) => {
+                let value = resolver.coerce_to_double(value)?;
+                resolver.calculate(&self.sum_with_compensation(&value)?, Divide, &self.count(&value)?)
+            }
             ("geomean" | "geometric_mean", [_]) => {
                 resolver.call_function("exp", &[self.average(&resolver.call_function("ln", arguments)?)?])
             }
@@ -320,6 +328,8 @@ impl Composer<'_> {
             (_, [y, x]) if name == "corr" || name.starts_with("covar_") || name.starts_with("regr_") => {
                 self.compute_regression(name, &resolver.coerce_to_double(y)?, &resolver.coerce_to_double(x)?)
             }
+            // A correlated subquery has no group for an outer row without matches.
+            ("entropy", [value]) => resolver.coalesce(&[self.collect(name, value, &[])?, Typed::from_value(0.0)]),
             ("histogram", [value, bounds]) => self.count_in_bins(value, bounds),
             (_, [value, parameters @ ..]) => self.collect(name, value, parameters),
             _ => Err(create_mismatch_error(name, arguments)),
@@ -377,12 +387,16 @@ impl Composer<'_> {
         self.reduce("sum", &[value], get_sum_type(&input_type))
     }
 
+    fn sum_with_compensation(&mut self, value: &Typed) -> Result<Typed> {
+        if self.call.is_distinct { self.sum(value) } else { self.reduce("fsum", std::slice::from_ref(value), DOUBLE) }
+    }
+
     fn average(&mut self, value: &Typed) -> Result<Typed> {
         let resolver = self.resolver;
         match &value.data_type {
             DataType::Date32 => self.average(&resolver.cast(value, &TIMESTAMP_NS)?),
             DataType::Timestamp(..) | DataType::Time64(_) => {
-                let ticks = value.relabel(BIGINT)?;
+                let ticks = value.read_ticks()?;
                 let (sum, count) = (self.sum(&ticks)?, self.count(&ticks)?);
                 // A remainder of more than half rounds up.
                 let bias = resolver.calculate(
@@ -394,9 +408,10 @@ impl Composer<'_> {
                 resolver.cast(&mean, &BIGINT)?.relabel(value.data_type.clone())
             }
             DataType::Interval(_) => {
-                let nanoseconds = resolver.get_comparison_key(value)?;
-                let mean = resolver.calculate(&self.sum(&nanoseconds)?, IntegerDivide, &self.count(&nanoseconds)?)?;
-                mean.apply("round", [Typed::from_value(-3_i64)], HUGEINT)?.apply("nanoseconds_interval", [], INTERVAL)
+                let sum_field =
+                    |index: i64| self.sum(&value.apply("interval_field", [Typed::from_value(index)], BIGINT)?);
+                let sums: Vec<Typed> = (0..3).map(sum_field).try_collect()?;
+                Typed::call_kernel("interval_average", sums.into_iter().chain([self.count(value)?]), INTERVAL)
             }
             _ => {
                 let (sum, count) = (self.sum(value)?, self.count(value)?);
@@ -413,7 +428,8 @@ impl Composer<'_> {
     /// largest value of the type as their bound.
     fn count_in_bins(&mut self, value: &Typed, bounds: &Typed) -> Result<Typed> {
         let resolver = self.resolver;
-        let last_bound = match &value.data_type {
+        let bound = Typed::create_null(&get_element_type(&bounds.data_type)?)?;
+        let last_bound = match &resolver.find_common_type([value, &bound])? {
             DataType::Float32 => Some(f32::INFINITY.into()),
             number if number.is_floating() || number.is_decimal() => Some(f64::INFINITY.into()),
             integer => ScalarValue::max(integer).filter(|_| integer.is_integer()),
@@ -516,12 +532,13 @@ impl Composer<'_> {
     fn collect(&mut self, name: &str, value: &Typed, parameters: &[Typed]) -> Result<Typed> {
         let resolver = self.resolver;
         let is_quantile = name.contains("quantile") || name.starts_with("percentile") || name == "median";
-        if is_quantile && value.data_type == INTERVAL {
+        if (name == "median" || name.ends_with("cont")) && value.data_type == INTERVAL {
             let nanoseconds = resolver.cast(&resolver.get_comparison_key(value)?, &BIGINT)?;
             return self.collect_interval_quantiles(name, &nanoseconds, parameters);
         }
         let mut parameters = parameters.to_vec();
-        if is_quantile && self.call.order_by.first().is_some_and(|key| key.options.descending) {
+        if is_quantile && !parameters.is_empty() && self.call.order_by.first().is_some_and(|key| key.options.descending)
+        {
             if !name.ends_with("cont") {
                 return not_impl_err!("{name} in descending order");
             }

@@ -156,14 +156,14 @@ impl Resolver {
             }
             (Date32, Add | Subtract, days) if days.is_integer() => {
                 let days = self.cast(right, &DataType::Int32)?;
-                self.calculate(&left.relabel(DataType::Int32)?, operator, &days)?.relabel(DATE)?
+                left.apply("add_days", [if operator == Add { days } else { self.negate(&days)? }], DATE)?
             }
             (Date32, Subtract, Date32) => {
-                let get_days = |date: &Typed| self.cast(&date.relabel(DataType::Int32)?, &BIGINT);
+                let get_days = |date: &Typed| self.cast(&date.read_ticks()?, &BIGINT);
                 self.calculate(&get_days(left)?, Subtract, &get_days(right)?)?
             }
             (Date32, Add, Time64(TimeUnit::Microsecond)) => {
-                let days = self.cast(&left.relabel(DataType::Int32)?, &BIGINT)?;
+                let days = self.cast(&left.read_ticks()?, &BIGINT)?;
                 let midnight = self.calculate(&days, Multiply, &Typed::from_value(MICROSECONDS_PER_DAY))?;
                 self.calculate(&midnight, Add, &right.relabel(BIGINT)?)?.relabel(TIMESTAMP)?
             }

@@ -21,6 +21,17 @@ impl Resolver {
         Ok(Typed::from_predicate(operands.remove(0).in_list(operands, is_negated)))
     }
 
+    /// Casts the bounds of `BETWEEN`, so that both are compared with `value` in the common type of all three.
+    pub fn unify_bounds(&self, value: &Typed, bounds: [&mut Typed; 2]) -> Result<()> {
+        let Ok(common) = self.find_comparison_type([value, bounds[0], bounds[1]]) else { return Ok(()) };
+        for bound in bounds {
+            if self.find_comparison_type([value, bound])? != common {
+                *bound = self.cast(bound, &common)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Gives the operands of a comparison one type. Where that changes no result, constants take the type of the one
     /// other operand, so that a column is compared without a cast.
     fn align_operands(&self, operands: &[Typed]) -> Result<Vec<Expr>> {
@@ -90,7 +101,11 @@ impl Resolver {
         let call_on_list = |name| self.call_function(name, std::slice::from_ref(list)).map(|result| result.expr);
         let (length, count) = (call_on_list("list_length")?, call_on_list("list_count")?);
         let is_found = self.call_function("list_contains", &[list.clone(), value.clone()])?.expr;
-        let is_absent = length.clone().eq(lit(0_i64)).or(length.eq(count).and(value.expr.clone().is_not_null()));
+        if length == count && list.list_constant_elements().is_some_and(|elements| !elements.is_empty()) {
+            return Ok(Typed::from_predicate(is_found));
+        }
+        let is_absent =
+            length.clone().gt(lit(0_i64)).is_not_true().or(length.eq(count).and(value.expr.clone().is_not_null()));
         self.create_case(vec![(is_found, Typed::from_value(true)), (is_absent, Typed::from_value(false))], None)
     }
 

@@ -16,14 +16,30 @@ impl Resolver {
 
     /// A timestamp type that is coarser than microseconds gives a rounded `TIMESTAMP`.
     pub fn cast_to_named_type(&self, value: &Typed, type_name: &str, is_try: bool) -> Result<Typed> {
-        let digit_count = match type_name.to_lowercase().as_str() {
-            "timestamp_s" | "timestamp(0)" => -6_i64,
-            "timestamp_ms" | "timestamp(3)" => -3,
-            _ => return self.convert(value, &parse_type(type_name)?, is_try),
+        let unit_microseconds = match type_name.to_lowercase().as_str() {
+            "timestamp_s" | "timestamp(0)" => 1_000_000_i64,
+            "timestamp_ms" | "timestamp(3)" => 1000,
+            _ => {
+                return self.check_array_length(
+                    self.convert(value, &parse_type(type_name)?, is_try)?,
+                    type_name,
+                    is_try,
+                );
+            }
         };
-        let ticks =
-            drop_nanoseconds(&self.convert(value, &get_wide_timestamp_type(value), is_try)?)?.relabel(BIGINT)?;
-        ticks.apply("round", [Typed::from_value(digit_count)], BIGINT)?.relabel(TIMESTAMP)
+        // DuckDB reads a TIMESTAMPTZ_NS as UTC here, whatever the session's zone.
+        let time = match value.data_type {
+            DataType::Timestamp(TimeUnit::Nanosecond, _) => drop_nanoseconds(&value.relabel(TIMESTAMP_NS)?)?,
+            _ => self.convert(value, &TIMESTAMP, is_try)?,
+        };
+        time.apply("round_ticks", [Typed::from_value(unit_microseconds)], TIMESTAMP)
+    }
+
+    /// An array such as `DOUBLE[3]` is a list whose length the cast checks.
+    fn check_array_length(&self, list: Typed, type_name: &str, is_try: bool) -> Result<Typed> {
+        let length = type_name.strip_suffix(']').and_then(|name| name.rsplit_once('[')?.1.parse::<i64>().ok());
+        let Some(length) = length else { return Ok(list) };
+        list.apply("check_list_length", [Typed::from_value(length), Typed::from_value(is_try)], list.data_type.clone())
     }
 
     fn convert(&self, value: &Typed, target: &DataType, is_try: bool) -> Result<Typed> {
@@ -167,11 +183,6 @@ impl Resolver {
         }
         shift_to_local(&drop_nanoseconds(value)?, &Typed::from_text(self.time_zone))
     }
-}
-
-/// Returns the timestamp type without a zone that holds `value` without rounding it.
-fn get_wide_timestamp_type(value: &Typed) -> DataType {
-    if matches!(value.data_type, DataType::Timestamp(TimeUnit::Nanosecond, _)) { TIMESTAMP_NS } else { TIMESTAMP }
 }
 
 pub(super) fn drop_nanoseconds(value: &Typed) -> Result<Typed> {

@@ -90,7 +90,8 @@ impl Resolver {
                     return value.apply("instant_seconds", [], DOUBLE);
                 }
                 let ticks_per_second = Typed::from_value(get_ticks_per_second(&value.data_type));
-                return self.calculate(&value.relabel(BIGINT)?, Arithmetic::Divide, &ticks_per_second);
+                let finite = value.apply("finite_or_null", [], value.data_type.clone())?;
+                return self.calculate(&finite.relabel(BIGINT)?, Arithmetic::Divide, &ticks_per_second);
             }
             DataType::Time64(_) if !part.is_time_of_day() => return Err(create_mismatch_error(part_name, &[value])),
             DataType::Timestamp(_, Some(_)) if part.is_time_of_day() && self.time_zone != UTC => {
@@ -149,7 +150,7 @@ impl Resolver {
             // DuckDB's calendar holds milliseconds. It rounds the start down, and the end towards 1970.
             let [start, end] = times.map(|time| drop_nanoseconds(&self.cast(&time, &common)?));
             let (start, end) = (start?, end?);
-            let ticks = end.relabel(BIGINT)?;
+            let ticks = end.apply("finite_or_null", [], end.data_type.clone())?.relabel(BIGINT)?;
             let excess = self.calculate(&ticks, Arithmetic::Modulo, &Typed::from_value(1000_i64))?;
             let end = self.calculate(&ticks, Arithmetic::Subtract, &excess)?.relabel(end.data_type)?;
             times = [bucket_by_width(&start, 1000, 0)?, end];
@@ -239,9 +240,6 @@ impl Resolver {
             _ => return Err(create_mismatch_error("time_bucket", std::slice::from_ref(time))),
         };
         let bucket = match get_width_microseconds(width) {
-            Some(width) if time.data_type == TIME => {
-                bucket_by_width(&source, width, origin_microseconds % MICROSECONDS_PER_DAY)?
-            }
             Some(width) => bucket_by_width(&source, width, origin_microseconds)?,
             None if width.months > 0 && width.days == 0 && width.nanoseconds == 0 => {
                 let source = drop_nanoseconds(&source)?;

@@ -52,8 +52,16 @@ impl Resolver {
             ("list_prepend", [element, list]) => {
                 self.concatenate_lists(&self.create_list(std::slice::from_ref(element))?, list)?
             }
-            ("list_concat" | "list_cat", [first, rest @ ..]) if !rest.is_empty() => {
-                rest.iter().try_fold(first.clone(), |list, next| self.concatenate_lists(&list, next))?
+            ("list_concat" | "list_cat" | "concat", [first, rest @ ..]) if arguments.iter().any(is_list) => {
+                match rest {
+                    [] => self.concatenate_lists(first, &self.create_list(&[])?)?,
+                    _ => {
+                        let lists = self.unify(arguments)?;
+                        lists[1..]
+                            .iter()
+                            .try_fold(lists[0].clone(), |list, next| self.concatenate_lists(&list, next))?
+                    }
+                }
             }
             (_, [list, rest @ ..]) if is_list(list) => return self.call_function_of_list(&name, list, rest),
             _ => return Ok(None),
@@ -72,6 +80,12 @@ impl Resolver {
             }
             ("list_position" | "list_indexof", [element]) => {
                 self.cast(&self.find_element(list, element)?, &DataType::Int32)?
+            }
+            // `IN (..)` uses a hash set, and scans prune by it.
+            ("list_contains" | "list_has" | "contains", [element])
+                if let Some(candidates) = list.list_constant_elements().filter(|elements| !elements.is_empty()) =>
+            {
+                self.test_membership(element, &candidates, false)?
             }
             ("list_contains" | "list_has" | "contains", [element]) => {
                 let are_present = list.expr.clone().is_not_null().and(element.expr.clone().is_not_null());
@@ -113,6 +127,7 @@ impl Resolver {
             ("min" | "max", []) => {
                 extract(&sort_list(list, SortOptions { descending: function == "max", nulls_first: false })?, 1)
             }
+            ("entropy", []) => self.keep_if(list.expr.clone().is_not_null(), list.apply("list_entropy", [], DOUBLE)?),
             ("avg" | "mean", []) => {
                 let sum = self.cast(&self.aggregate_list("sum", list, &[])?, &DOUBLE)?;
                 self.calculate(&sum, Arithmetic::Divide, &self.aggregate_list("count", list, &[])?)
@@ -232,8 +247,5 @@ impl Resolver {
 }
 
 fn sort_list(list: &Typed, options: SortOptions) -> Result<Typed> {
-    if get_element_type(&list.data_type)? == INTERVAL {
-        return plan_err!("sorting a list of intervals is not supported");
-    }
     list.apply("list_sort", [Typed::from_value(encode_sort_options(options))], list.data_type.clone())
 }

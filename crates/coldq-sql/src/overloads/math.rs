@@ -77,6 +77,10 @@ impl Resolver {
                 self.round_number(kernel, value, self.require_integer(digit_count, "the number of digits")?)?
             }
             ("isnan", [value]) => Typed::from_predicate(compare_double(value, Operator::Eq, f64::NAN)?),
+            ("isinf" | "isfinite", [time]) if matches!(time.data_type, DataType::Date32 | DataType::Timestamp(..)) => {
+                let is_infinite = time.apply("is_infinite", [], DataType::Boolean)?;
+                if name == "isinf" { is_infinite } else { Typed::from_predicate(!is_infinite.expr) }
+            }
             ("isinf" | "isfinite", [_]) => {
                 let operator = if name == "isinf" { Operator::Eq } else { Operator::Lt };
                 Typed::from_predicate(compare_double(&self.call_function("abs", arguments)?, operator, f64::INFINITY)?)

@@ -11,6 +11,7 @@ mod date_part;
 mod list;
 mod math;
 mod moments;
+mod pattern;
 mod string;
 mod time;
 mod typed;

@@ -1,4 +1,4 @@
-//! Variance, covariance, regression, skewness and kurtosis, as formulas over sums and co-moments.
+//! Variance, covariance, regression, skewness and kurtosis, as formulas over sums and central moments.
 
 use std::ops::{Add, Div, Mul, Sub};
 
@@ -110,18 +110,13 @@ impl Composer<'_> {
         }
     }
 
-    /// Skewness and kurtosis, from sums of powers as in DuckDB.
     pub(super) fn compute_shape(&mut self, name: &str, value: &Typed) -> Result<Typed> {
-        let (count, value) = (self.count_as_double(value)?, Term(value.clone()));
-        let square = &value * &value;
-        let powers = [value.clone(), square.clone(), &square * &value, &square * &square];
-        let sums = powers.iter().map(|power| self.sum(&power.0).map(Term)).collect::<Result<Vec<_>>>()?;
-        let [mean, mean2, mean3, mean4] = std::array::from_fn(|index| &sums[index] / &count);
-        let variance = self.compute_co_moment(&value.0, &value.0)? / &count;
-        let third_moment = &mean3 - &mean2 * &mean * 3.0 + &mean * &mean * &mean * 2.0;
-        let fourth_moment =
-            mean4 - mean3 * &mean * 4.0 + mean2 * &mean * &mean * 6.0 - &mean * &mean * &mean * &mean * 3.0;
-        let population_kurtosis = fourth_moment / (&variance * &variance);
+        let count = self.count_as_double(value)?;
+        let variance = self.compute_co_moment(value, value)? / &count;
+        let mut compute_moment =
+            |name| self.reduce(name, std::slice::from_ref(value), DOUBLE).map(|sum| Term(sum) / &count);
+        let third_moment = compute_moment("third_moment")?;
+        let population_kurtosis = compute_moment("fourth_moment")? / (&variance * &variance);
         let (min_count, shape) = match name {
             "skewness" => {
                 let correction = (&count * (&count - 1.0)).take_square_root()? / (&count - 2.0);

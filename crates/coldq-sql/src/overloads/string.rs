@@ -3,9 +3,12 @@
 use coldq_functions::types::{BIGINT, BOOLEAN, DOUBLE, VARCHAR, create_list_type, is_integer};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, plan_err};
-use datafusion::logical_expr::{Expr, Like};
+use itertools::Itertools;
 
+use super::pattern::{translate_escapes, translate_glob, translate_pattern};
 use super::{Resolver, Typed};
+
+const BLOB: DataType = DataType::BinaryView;
 
 /// Functions that are one kernel with fixed types: the names, the kernel, the parameter types and the return type.
 const PLAIN_FUNCTIONS: &[(&[&str], &str, &[DataType], DataType)] = &[
@@ -14,6 +17,17 @@ const PLAIN_FUNCTIONS: &[(&[&str], &str, &[DataType], DataType)] = &[
     (&["reverse"], "reverse", &[VARCHAR], VARCHAR),
     (&["md5"], "md5", &[VARCHAR], VARCHAR),
     (&["sha256"], "sha256", &[VARCHAR], VARCHAR),
+    (&["hex", "to_hex"], "to_hex", &[VARCHAR], VARCHAR),
+    (&["hex", "to_hex"], "to_hex", &[BLOB], VARCHAR),
+    (&["hex", "to_hex"], "hex", &[BIGINT], VARCHAR),
+    (&["md5"], "md5", &[BLOB], VARCHAR),
+    (&["sha256"], "sha256", &[BLOB], VARCHAR),
+    (&["from_hex", "unhex"], "from_hex", &[VARCHAR], BLOB),
+    (&["base64", "to_base64"], "to_base64", &[BLOB], VARCHAR),
+    (&["from_base64"], "from_base64", &[VARCHAR], BLOB),
+    (&["encode"], "encode", &[VARCHAR], BLOB),
+    (&["decode"], "decode", &[BLOB], VARCHAR),
+    (&["octet_length"], "strlen", &[BLOB], BIGINT),
     (&["bin", "to_binary"], "bin", &[BIGINT], VARCHAR),
     (&["bar"], "bar", &[DOUBLE, DOUBLE, DOUBLE, DOUBLE], VARCHAR),
     (&["length", "len", "char_length", "character_length"], "length", &[VARCHAR], BIGINT),
@@ -53,9 +67,12 @@ impl Resolver {
         let is_match = |(names, _, parameters, _): &&(&[&str], &str, &[DataType], DataType)| {
             names.contains(&name) && parameters.len() == arguments.len()
         };
-        if let Some((_, kernel, parameters, return_type)) = PLAIN_FUNCTIONS.iter().find(is_match) {
-            let arguments = arguments.iter().zip(*parameters).map(|(argument, target)| self.coerce(argument, target));
-            return Typed::call_kernel(kernel, arguments.collect::<Result<Vec<_>>>()?, return_type.clone()).map(Some);
+        let coerce_all = |parameters: &[DataType]| -> Result<Vec<Typed>> {
+            arguments.iter().zip(parameters).map(|(argument, target)| self.coerce(argument, target)).collect()
+        };
+        let overload = PLAIN_FUNCTIONS.iter().filter(is_match).find_or_first(|overload| coerce_all(overload.2).is_ok());
+        if let Some((_, kernel, parameters, return_type)) = overload {
+            return Typed::call_kernel(kernel, coerce_all(parameters)?, return_type.clone()).map(Some);
         }
         let cast_all =
             |values: &[Typed]| values.iter().map(|value| self.cast(value, &VARCHAR)).collect::<Result<Vec<_>>>();
@@ -69,10 +86,6 @@ impl Resolver {
             ("unicode" | "ord" | "ascii", [text]) => {
                 let empty_result = Typed::from_value(if name == "ascii" { 0_i64 } else { -1 });
                 self.cast(&self.coerce_to_text(text)?.apply("unicode", [empty_result], BIGINT)?, &DataType::Int32)?
-            }
-            ("hex" | "to_hex", [value]) if value.data_type == VARCHAR => value.apply("hex_text", [], VARCHAR)?,
-            ("hex" | "to_hex", [value]) if value.data_type.is_integer() => {
-                self.cast(value, &BIGINT)?.apply("hex", [], VARCHAR)?
             }
             ("bar", [_, _, _]) => self.call_function(name, &[arguments, &[Typed::from_value(80)]].concat())?,
             ("concat", [_, ..]) => Typed::from_text("").apply("concat_ws", cast_all(arguments)?, VARCHAR)?,
@@ -146,6 +159,9 @@ impl Resolver {
             let are_present = left.expr.clone().is_not_null().and(right.expr.clone().is_not_null());
             return self.keep_if(are_present, self.call_function("list_concat", &[left.clone(), right.clone()])?);
         }
+        if left.data_type == BLOB && right.data_type == BLOB {
+            return left.apply("concat_bytes", [right.clone()], BLOB);
+        }
         self.cast(left, &VARCHAR)?.apply("concat", [self.cast(right, &VARCHAR)?], VARCHAR)
     }
 
@@ -167,76 +183,9 @@ impl Resolver {
             }
             Some(_) => return plan_err!("ESCAPE takes one character"),
         };
-        let text = Box::new(self.coerce_to_text(text)?.expr);
-        Ok(Typed::from_predicate(Expr::Like(Like::new(false, text, Box::new(pattern.expr), None, ignores_case))))
+        // Arrow's ILIKE folds case by other rules than `lower`.
+        let [text, pattern] = [self.coerce_to_text(text)?, pattern]
+            .map(|value| if ignores_case { value.apply("lower", [], VARCHAR) } else { Ok(value) });
+        Ok(Typed::from_predicate(text?.expr.like(pattern?.expr)))
     }
-}
-
-fn translate_glob(pattern: &str) -> String {
-    let (mut translated, mut characters) = (String::new(), pattern.chars().peekable());
-    let escape_character = |character: char| format!("\\x{{{:x}}}", u32::from(character));
-    while let Some(character) = characters.next() {
-        match character {
-            '*' => translated.push_str(".*"),
-            '?' => translated.push('.'),
-            '[' => {
-                translated.push_str(if characters.next_if_eq(&'!').is_some() { "[^" } else { "[" });
-                // A bracket directly after the opening one is a member.
-                translated.extend(characters.next().map(escape_character));
-                while let Some(member) = characters.next_if(|&member| member != ']') {
-                    let is_range = member == '-' && characters.peek() != Some(&']');
-                    translated.push_str(&if is_range { member.into() } else { escape_character(member) });
-                }
-                translated.extend(characters.next());
-            }
-            '\\' => translated.extend(characters.next().map(escape_character)),
-            _ => translated.push_str(&escape_character(character)),
-        }
-    }
-    translated
-}
-
-fn translate_escapes(pattern: &str, escape: char) -> String {
-    let (mut translated, mut characters) = (String::new(), pattern.chars());
-    while let Some(character) = characters.next() {
-        let literal =
-            if character == escape { characters.next() } else { Some(character).filter(|&plain| plain == '\\') };
-        translated.extend(literal.filter(|literal| "%_\\".contains(*literal)).map(|_| '\\'));
-        translated.push(literal.unwrap_or(character));
-    }
-    translated
-}
-
-/// Translates from RE2, whose character classes are ASCII, and applies DuckDB's options.
-fn translate_pattern(pattern: &str, options: &str) -> Result<String> {
-    let mut translated = String::new();
-    for option in options.chars() {
-        translated.push_str(match option {
-            'i' => "(?i)",
-            'c' => "(?-i)",
-            's' => "(?s)",
-            'm' | 'n' | 'p' => "(?-s)",
-            'g' | 'l' => "",
-            _ => return plan_err!("regular expression option '{option}' is not supported"),
-        });
-    }
-    if options.contains('l') {
-        return Ok(translated + &regex::escape(pattern));
-    }
-    let mut characters = pattern.chars();
-    while let Some(character) = characters.next() {
-        match (character == '\\').then(|| characters.next()).flatten() {
-            Some('d') => translated.push_str("[0-9]"),
-            Some('D') => translated.push_str("[^0-9]"),
-            Some('w') => translated.push_str("[[:word:]]"),
-            Some('W') => translated.push_str("[[:^word:]]"),
-            Some('s') => translated.push_str(r"[\t\n\f\r ]"),
-            Some('S') => translated.push_str(r"[^\t\n\f\r ]"),
-            Some('b') => translated.push_str(r"(?-u:\b)"),
-            Some(literal @ ('<' | '>')) => translated.push(literal),
-            Some(escaped) => translated.extend(['\\', escaped]),
-            None => translated.push(character),
-        }
-    }
-    Ok(translated)
 }

@@ -62,8 +62,10 @@ impl Resolver {
                 self.cast(&self.get_local_microseconds(time)?.apply("last_day", [], TIMESTAMP)?, &DATE)?
             }
             ("days_in_month", [_]) => self.extract_part("day", &self.call_function("last_day", arguments)?)?,
-            ("dayname", [time]) => self.format_time(&self.get_local_microseconds(time)?, &Typed::from_text("%A"))?,
-            ("monthname", [time]) => self.format_time(&self.get_local_microseconds(time)?, &Typed::from_text("%B"))?,
+            ("dayname" | "monthname", [time]) => {
+                let time = self.get_local_microseconds(time)?.apply("finite_or_null", [], TIMESTAMP)?;
+                self.format_time(&time, &Typed::from_text(if name == "dayname" { "%A" } else { "%B" }))?
+            }
             ("age", [end, start]) => {
                 self.get_local_microseconds(end)?.apply("age", [self.get_local_microseconds(start)?], INTERVAL)?
             }
@@ -84,7 +86,8 @@ impl Resolver {
             ("strptime" | "try_strptime", [text, format]) => {
                 let format = format.require_text("the format of strptime")?;
                 let unit = if format.contains("%n") { TimeUnit::Nanosecond } else { TimeUnit::Microsecond };
-                let result_type = DataType::Timestamp(unit, format.contains("%z").then(|| UTC.into()));
+                let result_type =
+                    DataType::Timestamp(unit, (format.contains("%z") || format.contains("%Z")).then(|| UTC.into()));
                 self.coerce_to_text(text)?.apply(name, [Typed::from_text(format)], result_type)?
             }
             (_, [count]) if name.starts_with("to_") && name.ends_with(['s', 'a']) => {
@@ -133,7 +136,7 @@ impl Resolver {
         }
         let time = if time.data_type == DATE { self.cast(&time, &TIMESTAMP)? } else { time };
         let time = if units_per_second < NANOSECONDS_PER_SECOND { drop_nanoseconds(&time)? } else { time };
-        let (ticks, ticks_per_second) = (time.relabel(BIGINT)?, get_ticks_per_second(&time.data_type));
+        let (ticks, ticks_per_second) = (time.read_ticks()?, get_ticks_per_second(&time.data_type));
         if units_per_second >= ticks_per_second {
             return scale_by(&ticks, Arithmetic::Multiply, units_per_second / ticks_per_second);
         }

@@ -8,6 +8,7 @@ use datafusion::common::{Column, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{ColumnarValue, Expr, Operator, binary_expr, lit};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
+use itertools::Itertools;
 
 #[derive(Debug, Clone, PartialEq)]
 pub(crate) struct Typed {
@@ -81,6 +82,23 @@ impl Typed {
     /// Reads the same bits as another type, with the same order.
     pub fn relabel(&self, data_type: DataType) -> Result<Self> {
         if self.data_type == data_type { Ok(self.clone()) } else { self.apply("relabel", [], data_type) }
+    }
+
+    /// Returns the days of a date, or the ticks of a time or timestamp, for arithmetic. Fails for an infinite value.
+    pub fn read_ticks(&self) -> Result<Self> {
+        self.apply(
+            "finite_ticks",
+            [],
+            if self.data_type == DataType::Date32 { DataType::Int32 } else { DataType::Int64 },
+        )
+    }
+
+    /// Returns the elements of a literal list, apart from NULLs.
+    pub fn list_constant_elements(&self) -> Option<Vec<Self>> {
+        let ScalarValue::List(list) = self.expr.as_literal().filter(|list| !list.is_null())? else { return None };
+        let elements = list.value(0);
+        let elements = (0..elements.len()).map(|index| ScalarValue::try_from_array(&elements, index));
+        elements.filter_ok(|element| !element.is_null()).map_ok(Self::from_value).try_collect().ok()
     }
 
     /// Compares with a value of the same type.

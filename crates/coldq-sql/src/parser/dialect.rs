@@ -100,6 +100,8 @@ impl Dialect for AnalystDialect {
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
         let (op, precedence) = match parser.peek_token_ref().token {
             Token::Minus => (UnaryOperator::Minus, SIGN_PRECEDENCE),
+            Token::Plus => (UnaryOperator::Plus, SIGN_PRECEDENCE),
+            Token::Tilde => (UnaryOperator::BitwiseNot, OTHER_OPERATOR_PRECEDENCE),
             Token::AtSign => (UnaryOperator::PGAbs, OTHER_OPERATOR_PRECEDENCE),
             _ => return None,
         };

@@ -1,0 +1,64 @@
+//! `random()`, which is bound as a column.
+//!
+//! Many functions copy an operand: `coalesce`, `BETWEEN`, `stddev`. A copy of a column has the value of the original,
+//! and a copy of a call does not. The column is defined just below the first plan node that reads it.
+
+use coldq_functions::types::DOUBLE;
+use datafusion::common::{Column, Result, not_impl_err};
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use itertools::Itertools;
+
+use super::{Binder, plan};
+use crate::overloads::Typed;
+
+/// No other column's name starts with `#` and a letter.
+const NAME_PREFIX: &str = "#random";
+
+pub(super) fn is_random_column(column: &Column) -> bool {
+    column.relation.is_none() && column.name.starts_with(NAME_PREFIX)
+}
+
+fn create_random_call() -> Expr {
+    Typed::call_kernel("random", [], DOUBLE).expect("the kernel exists").expr
+}
+
+/// Replaces each random column by a call. Expressions with the same SQL text are then equal.
+pub(super) fn restore_random_calls(expr: &Expr) -> Expr {
+    let replace = |node: &Expr| node.try_as_col().is_some_and(is_random_column).then(create_random_call);
+    plan::replace_subexpressions(expr.clone(), replace).expect("`replace` does not fail")
+}
+
+/// Returns the index of `expr` in `candidates`, or else of one with the same text: as in DuckDB, the key of
+/// `SELECT random() .. ORDER BY random()` is the select item.
+pub(super) fn find_same_expression<'e>(
+    mut candidates: impl Iterator<Item = &'e Expr> + Clone,
+    expr: &Expr,
+) -> Option<usize> {
+    candidates.clone().position(|candidate| candidate == expr).or_else(|| {
+        let text = expr.column_refs().into_iter().any(is_random_column).then(|| restore_random_calls(expr))?;
+        candidates.position(|candidate| restore_random_calls(candidate) == text)
+    })
+}
+
+/// Adds the random columns that `expr` reads to `input`.
+pub(super) fn define_random_columns(input: LogicalPlan, expr: &Expr) -> Result<LogicalPlan> {
+    let is_missing = |column: &&Column| is_random_column(column) && !plan::has_column(&input, column);
+    let columns = expr.column_refs().into_iter().filter(is_missing).sorted();
+    let definitions = columns.map(|column| create_random_call().alias(&column.name)).collect();
+    plan::extend(input, definitions)
+}
+
+/// A join evaluates its condition for each pair of rows, so no input can hold the random values.
+pub(super) fn inline_random_columns(condition: &Expr) -> Result<Expr> {
+    if condition.column_refs_counts().into_iter().any(|(column, count)| is_random_column(column) && count > 1) {
+        return not_impl_err!("this use of random() in ON; move it to WHERE or to an input of the join");
+    }
+    Ok(restore_random_calls(condition))
+}
+
+impl Binder<'_> {
+    pub(super) fn create_random_column(&mut self) -> Typed {
+        self.random_call_count += 1;
+        Typed::from_column(Column::from_name(format!("{NAME_PREFIX}{}", self.random_call_count)), DOUBLE)
+    }
+}

@@ -1,0 +1,76 @@
+//! Evaluates a plan once although several copies of it are read.
+//!
+//! Invariant: the binder copies a plan only after [`Binder::share_plan`]. Two evaluations of a float sum, a sample or a
+//! `LIMIT` may differ, and a join of such copies would lose rows.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{Result, not_impl_err};
+use datafusion::logical_expr::{
+    Expr, LogicalPlan, MaterializedCte, MaterializedCteId, MaterializedCtePlan, MaterializedCteScan,
+};
+use itertools::Itertools;
+
+use super::recursion::reads_work_table;
+use super::{Binder, plan};
+
+/// Whether `test` holds for a node of `plan` that is not shared already.
+fn has_unshared_node(plan: &LogicalPlan, test: impl Fn(&LogicalPlan) -> bool) -> bool {
+    let visit = |node: &LogicalPlan| {
+        Ok(match node {
+            LogicalPlan::MaterializedCte(_) => TreeNodeRecursion::Jump,
+            _ if test(node) => TreeNodeRecursion::Stop,
+            _ => TreeNodeRecursion::Continue,
+        })
+    };
+    matches!(plan.apply(visit), Ok(TreeNodeRecursion::Stop))
+}
+
+pub(super) fn calls_random(plan: &LogicalPlan) -> bool {
+    let is_random = |expr: &Expr| Ok(matches!(expr, Expr::ScalarFunction(call) if call.name() == "random"));
+    has_unshared_node(plan, |node| node.expressions().iter().any(|expr| matches!(expr.exists(is_random), Ok(true))))
+}
+
+/// Whether two evaluations of `plan` may differ, or one is likely to cost far more than storing its result.
+fn is_worth_materializing(plan: &LogicalPlan) -> bool {
+    use LogicalPlan::{Aggregate, Limit, RecursiveQuery, Window};
+    has_unshared_node(plan, |node| matches!(node, Aggregate(_) | Limit(_) | Window(_) | RecursiveQuery(_)))
+        || calls_random(plan)
+}
+
+impl Binder<'_> {
+    /// Returns a plan with the columns of `plan`, all of whose copies have the same rows.
+    ///
+    /// A plan with outer references stays in place, as the body of a `MaterializedCte` node. Decorrelation rewrites that
+    /// body once for all copies, and shares the result.
+    pub(super) fn share_plan(&mut self, name: &str, plan: LogicalPlan) -> Result<LogicalPlan> {
+        if !is_worth_materializing(&plan) {
+            return Ok(plan);
+        }
+        // One task evaluates every copy in a recursive term, on the same batches.
+        if reads_work_table(&plan) {
+            return match calls_random(&plan) {
+                true => not_impl_err!("random() in rows that the recursive term of a table reads twice"),
+                false => Ok(plan),
+            };
+        }
+        let columns = plan.schema().columns().into_iter();
+        let columns = columns.map(|column| (self.create_column(&column.name), column)).collect_vec();
+        let outputs = columns.iter().map(|(stored, original)| Expr::Column(original.clone()).alias(&stored.name));
+        let (id, body) = (MaterializedCteId::next(), plan::project(plan, outputs)?);
+        let scan = MaterializedCteScan::new(id, name, Arc::clone(body.schema()));
+        let mut rows = LogicalPlan::MaterializedCte(MaterializedCtePlan::Scan(scan));
+        if plan::list_outer_references(&body).is_empty() {
+            self.materialized_tables.push((id, name.to_owned(), body));
+        } else {
+            let table = MaterializedCte::try_new(id, name.to_owned(), Arc::new(body), Arc::new(rows))?;
+            rows = LogicalPlan::MaterializedCte(MaterializedCtePlan::Cte(table));
+        }
+        let columns = columns.into_iter();
+        plan::project(
+            rows,
+            columns.map(|(stored, original)| Expr::Column(stored).alias_qualified(original.relation, original.name)),
+        )
+    }
+}
