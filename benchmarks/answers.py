@@ -2,39 +2,63 @@
 
 import hashlib
 import io
-from collections.abc import Callable, Iterable
+import math
+import os
+import tempfile
+import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import duckdb
 import pyarrow as pa
 from pyarrow import parquet
 
+from benchmarks.loading import generate_files
 from benchmarks.measurement import Run, RunLog
 from benchmarks.queries import Query
+from benchmarks.workload import Workload
 from harness.cloud import Cloud
 from harness.comparison import assert_tables_equal
-from harness.reference import Reference, find_ordered_columns
+from harness.reference import TIE_RULE_PATTERN, Reference, find_ordered_columns
+
+# DuckDB holds one day of a shard in memory.
+DAILY_QUOTES_PER_SHARD = 50_000_000
+# In an answer's schema metadata: the CPU time that DuckDB needs for the query.
+CPU_SECONDS_KEY = b"duckdb_cpu_seconds"
 
 
 def compute_query_digest(query: Query) -> str:
-    return f"{query.name}-{hashlib.sha256((query.sql + query.partial_sql).encode()).hexdigest()[:16]}"
+    text = query.sql + query.partial_sql + query.merge_sql + query.reference_layout
+    return f"{query.name}-{hashlib.sha256(text.encode()).hexdigest()[:16]}"
+
+
+def get_cpu_seconds(answer: pa.Table) -> float:
+    """Returns NaN if DuckDB was not timed."""
+    return float((answer.schema.metadata or {}).get(CPU_SECONDS_KEY, math.nan))
 
 
 class CachedAnswers:
-    """Answers kept in `directory`, which must be specific to the tables' rows."""
+    """Whole answers in `directory`, which must be specific to the tables' rows."""
 
-    def __init__(self, directory: Path, compute_answer: Callable[[Query], pa.Table]) -> None:
+    def __init__(self, directory: Path) -> None:
         self._directory = directory
-        self._compute_answer = compute_answer
 
-    def get_answer(self, query: Query) -> pa.Table:
-        path = self._directory / f"{compute_query_digest(query)}.parquet"
-        if not path.exists():
-            print(f"computing the reference answer of {query.name}", flush=True)
-            self._directory.mkdir(parents=True, exist_ok=True)
-            parquet.write_table(self._compute_answer(query), path.with_suffix(".tmp"))
-            path.with_suffix(".tmp").rename(path)
-        return parquet.ParquetFile(path).read()
+    def list_missing_queries(self, queries: Iterable[Query]) -> list[Query]:
+        return [query for query in dict.fromkeys(queries) if not self._get_path(query).exists()]
+
+    def read_answer(self, query: Query) -> pa.Table | None:
+        path = self._get_path(query)
+        return parquet.ParquetFile(path).read() if path.exists() else None
+
+    def write_answer(self, query: Query, answer: pa.Table) -> None:
+        path = self._get_path(query)
+        self._directory.mkdir(parents=True, exist_ok=True)
+        parquet.write_table(answer, path.with_suffix(".tmp"), compression="zstd")
+        path.with_suffix(".tmp").rename(path)
+
+    def _get_path(self, query: Query) -> Path:
+        return self._directory / f"{compute_query_digest(query)}.parquet"
 
 
 class ShardedAnswers:
@@ -55,7 +79,7 @@ class ShardedAnswers:
         parquet.write_table(partial, body, compression="zstd")
         self._client.put_object(Bucket=self._bucket, Key=self._get_key(query, shard_index), Body=body.getvalue())
 
-    def get_answer(self, query: Query) -> pa.Table | None:
+    def read_answer(self, query: Query) -> pa.Table | None:
         """Returns `None` while a shard's partial answer is missing."""
 
         def read_partial(shard_index: int) -> pa.Table:
@@ -64,7 +88,7 @@ class ShardedAnswers:
 
         try:
             with ThreadPoolExecutor(64) as executor:
-                return merge_partials(query, executor.map(read_partial, range(self.shard_count)))
+                return merge_partials(query, list(executor.map(read_partial, range(self.shard_count))))
         except self._client.exceptions.NoSuchKey:
             return None
 
@@ -72,10 +96,66 @@ class ShardedAnswers:
         return f"{self._key_prefix}/{compute_query_digest(query)}/{shard_index:05}.parquet"
 
 
-def merge_partials(query: Query, partials: Iterable[pa.Table]) -> pa.Table:
-    reference = Reference({})
+def compute_partials(
+    directory: Path, workload: Workload, symbol_shard: tuple[int, int], queries: Sequence[Query]
+) -> Iterator[tuple[Query, pa.Table]]:
+    """Generates a shard under `directory`, and deletes it afterwards. Skips a query that exhausts DuckDB's space."""
+    directory.mkdir(parents=True, exist_ok=True)
+    # The stand-ins' nodes may run on the same machine.
+    memory_limit_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // 2
+    for layout in dict.fromkeys(query.reference_layout for query in queries):
+        with tempfile.TemporaryDirectory(dir=directory) as name:
+            reference = Reference(
+                generate_files(workload, Path(name), layout, symbol_shard),
+                # More threads cost DuckDB more CPU time.
+                {
+                    "temp_directory": f"{name}/spill",
+                    "memory_limit": f"{memory_limit_bytes}B",
+                    "threads": min(4, len(os.sched_getaffinity(0))),
+                },
+            )
+            with reference.connection:
+                for query in (query for query in queries if query.reference_layout == layout):
+                    try:
+                        yield query, compute_partial(reference, query)
+                    except duckdb.OutOfMemoryException as error:
+                        print(f"no reference answer of {query.name} on shard {symbol_shard}: {error}", flush=True)
+
+
+def compute_partial(reference: Reference, query: Query) -> pa.Table:
+    start = time.process_time()
+    partial = reference.run_query(query.partial_sql)
+    timed_sql = query.partial_sql if query.is_partial_timed else query.sql
+    if timed_sql != query.partial_sql or TIE_RULE_PATTERN.search(timed_sql):
+        start = time.process_time()
+        try:
+            reference.run_unchanged_query(timed_sql)
+        except duckdb.OutOfMemoryException:
+            return partial
+    return partial.replace_schema_metadata({CPU_SECONDS_KEY: str(time.process_time() - start)})
+
+
+def merge_partials(query: Query, partials: Sequence[pa.Table]) -> pa.Table:
+    reference = Reference({}, {"threads": 4})
     reference.connection.register("partials", pa.concat_tables(partials))
-    return reference.run_query(query.merge_sql)
+    start = time.process_time()
+    answer = reference.run_query(query.merge_sql)
+    cpu_seconds = sum(map(get_cpu_seconds, partials)) + (time.process_time() - start if query.is_partial_timed else 0)
+    return answer.replace_schema_metadata({CPU_SECONDS_KEY: str(cpu_seconds)})
+
+
+def prepare_answers(directory: Path, workload: Workload, queries: Iterable[Query]) -> CachedAnswers:
+    """Computes the answers that `directory` lacks on this machine, one shard of the symbols at a time."""
+    answers = CachedAnswers(directory / "answers" / workload.name)
+    partials: dict[Query, list[pa.Table]] = {query: [] for query in answers.list_missing_queries(queries)}
+    shard_count = math.ceil(workload.quotes_per_day / DAILY_QUOTES_PER_SHARD)
+    for shard_index in range(shard_count if partials else 0):
+        print(f"computing {len(partials)} reference answers on shard {shard_index}/{shard_count}", flush=True)
+        for query, partial in compute_partials(directory, workload, (shard_index, shard_count), list(partials)):
+            partials[query].append(partial)
+            if len(partials[query]) == shard_count:
+                answers.write_answer(query, merge_partials(query, partials[query]))
+    return answers
 
 
 def check_runs(log: RunLog, get_answer: Callable[[Query], pa.Table | None]) -> list[Run]:
@@ -89,6 +169,8 @@ def check_runs(log: RunLog, get_answer: Callable[[Query], pa.Table | None]) -> l
         for run in runs:
             if run.query == query and run.error is None:
                 run.is_checked = True
+                if get_cpu_seconds(expected) > 0:
+                    run.figures["duckdb_cpu_s"] = get_cpu_seconds(expected)
                 try:
                     assert_tables_equal(parquet.ParquetFile(log.get_result_path(run)).read(), expected, ordered_columns)
                 except AssertionError as error:

@@ -10,6 +10,7 @@ from statistics import geometric_mean
 from typing import Any
 
 from benchmarks import suite
+from benchmarks.loading import generate_objects
 from benchmarks.measurement import Job
 from benchmarks.queries import Query
 from benchmarks.report import Row, format_table, write_json
@@ -30,7 +31,7 @@ def run_command(options: Namespace) -> bool:
     workload = suite.create_workload(options)
     with start_cloud(options.directory / "cloud", profile=options.profile, seed=options.seed) as cloud:
         for layout in options.layouts:
-            workload.generate_objects(cloud, layout)
+            generate_objects(workload, cloud, layout)
             workload.add_tables(cloud, layout)
         jobs = suite.plan_jobs(options, workload, cloud) + plan_tpch_jobs(options, cloud)
         runs = [measure_job(job, options) for job in jobs]

@@ -3,16 +3,18 @@
 import time
 from argparse import ArgumentParser, Namespace
 from contextlib import nullcontext
-from functools import cache
+from dataclasses import replace
+from itertools import product
 from pathlib import Path
 
 from benchmarks import suite
-from benchmarks.answers import CachedAnswers, check_runs
+from benchmarks.answers import check_runs, prepare_answers
+from benchmarks.builds import install_worker
+from benchmarks.loading import generate_files, generate_objects
 from benchmarks.measurement import RunLog, measure_jobs
 from benchmarks.roofline import Machine
 from benchmarks.workload import Workload
 from harness.cloud import Cloud, start_cloud
-from harness.reference import Reference
 
 
 def add_options(parser: ArgumentParser) -> None:
@@ -26,34 +28,37 @@ def add_options(parser: ArgumentParser) -> None:
 def run_command(options: Namespace) -> bool:
     workload = suite.create_workload(options)
     log = RunLog(options.directory / "runs" / time.strftime("%Y%m%d-%H%M%S"))
+    cloud_directory = options.directory / "cloud"
+    if options.env_file and len(options.binaries) > 1:
+        raise ValueError("--env-file allows one of --binaries: the worker of a running cloud cannot be replaced")
     with (
         nullcontext(Cloud.from_env_file(options.env_file))
         if options.env_file
         else start_cloud(
-            options.directory / "cloud", profile=options.profile, node_count=options.nodes, seed=options.seed
+            cloud_directory,
+            profile=options.profile,
+            node_count=options.nodes,
+            seed=options.seed,
+            arguments=["--", install_worker(cloud_directory, options.binaries[0])],
         )
     ) as cloud:
+        clients = [replace(cloud, binary_path=path) for path in options.binaries]
         for layout in options.layouts:
-            print(workload.generate_objects(cloud, layout), flush=True)
-            workload.add_tables(cloud, layout)
-        jobs = suite.plan_jobs(options, workload, cloud)
-        measure_jobs(jobs, log, options.analysts, options.timeout, reads_launcher_records=options.analysts == 1)
-    runs = check_runs(log, open_answers(options.directory, workload).get_answer)
+            print(f"loading the {layout} layout", flush=True)
+            generate_objects(workload, cloud, layout)
+            for client in clients:
+                workload.add_tables(client, layout)
+        draw = suite.draw_queries if options.analysts == 1 else suite.draw_analyst_queries
+        for round_index, client in product(range(options.runs), clients):
+            install_worker(cloud_directory, client.binary_path)
+            jobs = suite.plan_round(options, workload, client, draw, round_index)
+            measure_jobs(jobs, log, options.analysts, options.timeout)
+    answers = prepare_answers(options.directory, workload, (run.query for run in log.read_runs()))
+    runs = check_runs(log, answers.read_answer)
     machine = Machine(options.cores, suite.get_worker_count(options) or options.cores)
     rooflines = suite.compute_rooflines(options, workload, machine)
     return suite.publish_report(options, runs, rooflines, options.output or log.directory / "report.json")
 
 
 def generate_local_copy(directory: Path, workload: Workload, layout: str) -> dict[str, Path]:
-    return workload.generate_files(directory / "files" / workload.name / layout, layout)
-
-
-def open_answers(directory: Path, workload: Workload) -> CachedAnswers:
-    """Both layouts hold the same rows and break ASOF ties alike, so one reference serves both."""
-
-    @cache
-    def open_reference() -> Reference:
-        settings = {"temp_directory": str(directory / "duckdb-spill")}
-        return Reference(generate_local_copy(directory, workload, "sorted"), settings)
-
-    return CachedAnswers(directory / "answers" / workload.name, lambda query: open_reference().run_query(query.sql))
+    return generate_files(workload, directory / "files" / workload.name / layout, layout)

@@ -7,7 +7,7 @@ import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import asdict, dataclass, field
+from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 from subprocess import TimeoutExpired
 from typing import Any
@@ -15,9 +15,10 @@ from typing import Any
 import pyarrow as pa
 from pyarrow import parquet
 
+from benchmarks.metering import Figures, Meter, read_reported_figures
 from benchmarks.queries import Query
 from harness.cloud import Cloud
-from harness.process import CommandError, wait_until
+from harness.process import Argument, CommandError, get_binary_path
 
 
 @dataclass(frozen=True)
@@ -35,11 +36,13 @@ class Run:
     layout: str
     start_unix_seconds: float
     elapsed_seconds: float = 0
-    worker_cpu_seconds: float = 0
+    figures: Figures = field(default_factory=dict)
+    """By the name of the report's column."""
     statistics: dict[str, Any] = field(default_factory=dict)
     error: str | None = None
     """Set if the query failed or its answer was wrong."""
     is_checked: bool = False
+    binary: str = ""
 
 
 class RunLog:
@@ -71,47 +74,43 @@ def measure_jobs(
     analyst_count: int,
     timeout_seconds: int,
     start_timeout_seconds: float = math.inf,
-    reads_launcher_records: bool = False,
 ) -> None:
-    """Runs the jobs in order, `analyst_count` at a time. No job starts after `start_timeout_seconds`.
-
-    CPU time is the engine's own figure, unless `reads_launcher_records` is set. The launcher also sees duplicates and
-    crashed workers, but cannot tell concurrent queries apart, and its records are complete only 1 to 3 s later.
-    """
+    """Runs the jobs in order, `analyst_count` at a time. No job starts after `start_timeout_seconds`."""
     start_deadline = time.monotonic() + start_timeout_seconds
 
-    def measure_job(job: Job) -> None:
-        if time.monotonic() > start_deadline:
-            return
-        run, result = Run(job.query, job.layout, time.time()), None
-        try:
-            outcome = job.cloud.run_query(job.query.sql, worker_count=job.worker_count, timeout_seconds=timeout_seconds)
-        except (CommandError, TimeoutExpired) as error:
-            run.error = str(error)
-        else:
-            result, run.statistics, run.elapsed_seconds = outcome.table, outcome.statistics, outcome.elapsed_seconds
-            cpu_seconds = read_worker_cpu_seconds(job.cloud, run.start_unix_seconds) if reads_launcher_records else None
-            run.worker_cpu_seconds = cpu_seconds or run.statistics["usage"]["cpu_seconds"]
-        log.append_run(run, result)
-        print(f"{job.layout:8} {job.query.name:28} {run.error or f'{run.elapsed_seconds:.2f} s'}", flush=True)
+    def measure_pending_job(job: Job) -> None:
+        if time.monotonic() < start_deadline:
+            run = measure_job(job, log, timeout_seconds, is_alone=analyst_count == 1)
+            print(f"{job.layout:15} {job.query.name:28} {run.error or f'{run.elapsed_seconds:.2f} s'}", flush=True)
 
     with ThreadPoolExecutor(analyst_count) as executor:
-        list(executor.map(measure_job, jobs))
+        list(executor.map(measure_pending_job, jobs))
 
 
-def read_worker_cpu_seconds(cloud: Cloud, start_unix_seconds: float) -> float | None:
-    """Waits for the workers spawned since the start to exit, and sums their CPU time. `None` if a node is down."""
-    status: dict[str, Any] = {}
-
-    def have_workers_exited() -> bool:
-        status.update(cloud.get_status("--invocations", "--since-unix-ms", int(start_unix_seconds * 1000)))
-        return all(record["exit_unix_ms"] or record["is_paused"] for record in status["invocations"])
-
+def measure_job(job: Job, log: RunLog, timeout_seconds: int, is_alone: bool) -> Run:
+    """The stand-ins cannot tell concurrent queries apart, so only a query that `is_alone` is metered by them."""
+    run, result = Run(job.query, job.layout, time.time(), binary=str(job.cloud.binary_path)), None
+    width_arguments: list[Argument] = [] if job.worker_count is None else ["--workers", job.worker_count]
+    timeline_path = log.directory / "timelines" / f"{job.query.name}-{job.layout}-{run.start_unix_seconds:.3f}.html"
+    timeline_path.parent.mkdir(parents=True, exist_ok=True)
+    # The stand-ins' own build reads their status.
+    meter = Meter(replace(job.cloud, binary_path=get_binary_path())) if is_alone else None
     try:
-        with suppress(TimeoutError):
-            wait_until(have_workers_exited, "the query's workers have exited", timeout_seconds=3, interval_seconds=0.2)
-    except CommandError:
-        return None
-    if status["unreachable_launcher_nodes"]:
-        return None
-    return float(sum(record["cpu_seconds"] for record in status["invocations"]))
+        outcome = job.cloud.run_query(
+            job.query.sql, *width_arguments, "--timeline", timeline_path, timeout_seconds=timeout_seconds
+        )
+    except (CommandError, TimeoutExpired) as error:
+        run.error = str(error)
+    else:
+        result, run.elapsed_seconds = outcome.table, outcome.elapsed_seconds
+        run.figures = read_reported_figures(outcome.statistics)
+        # The timeline keeps the attempts.
+        run.statistics = {**outcome.statistics, "attempts": []}
+    if meter is not None:
+        run.figures |= meter.read_figures()
+        start = time.monotonic()
+        with suppress(CommandError, TimeoutExpired):
+            job.cloud.estimate_query(job.query.sql, *width_arguments, "--timeout", f"{timeout_seconds}s")
+            run.figures["planning_s"] = time.monotonic() - start
+    log.append_run(run, result)
+    return run

@@ -3,18 +3,24 @@
 import json
 import math
 from collections import defaultdict
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
+from dataclasses import replace
 from pathlib import Path
 from statistics import fmean, geometric_mean
+from string import ascii_uppercase
 from typing import Any
 
 from benchmarks.measurement import Run
 
 Row = dict[str, Any]
 
-TARGET_P95_SECONDS = {"lookup": 1.5, "scan": 5.0, "join": 10.0, "shuffle": 10.0}
+TARGET_P95_SECONDS = {"lookup": 1.5, "scan": 5.0, "join": 10.0, "shuffle": 10.0, "study": 10.0}
 # At 2,000 cores. A look-up's work does not grow with the cores.
-TARGET_DOLLARS = {"lookup": 0.001, "scan": 0.5, "join": 1.0, "shuffle": 1.0}
+TARGET_DOLLARS = {"lookup": 0.001, "scan": 0.5, "join": 1.0, "shuffle": 1.0, "study": 1.0}
+FIGURE_NAMES = ["dollars", "cpu_s", "duckdb_cpu_s", "billed_s", "planning_s", "tail", "requests", "throttled"]
+FIGURE_NAMES += ["workers", "scanned_mb", "exchanged_mb"]
+# Below this, the ratio of CPU times compares the engines' start-up.
+MIN_COMPARED_CPU_SECONDS = 2
 
 
 def compute_percentile(values: Sequence[float], percent: int) -> float:
@@ -22,14 +28,15 @@ def compute_percentile(values: Sequence[float], percent: int) -> float:
     return sorted(values)[math.ceil(len(values) * percent / 100) - 1]
 
 
+def compute_geometric_mean(values: Sequence[float]) -> float | None:
+    return geometric_mean(values) if values else None
+
+
 def summarize_runs(runs: Sequence[Run]) -> Row:
-    """An error or a wrong answer is a miss, whose time is infinite. The means cover the other runs."""
+    """An error or a wrong answer is a miss, whose time is infinite. Each mean covers the runs that have the figure."""
     times = [math.inf if run.error else run.elapsed_seconds for run in runs]
     successes = [run for run in runs if not run.error]
-
-    def compute_mean(get_value: Callable[[Run], float]) -> float | None:
-        return fmean(map(get_value, successes)) if successes else None
-
+    figures = {name: [run.figures[name] for run in runs if name in run.figures] for name in FIGURE_NAMES}
     return {
         "runs": len(runs),
         "misses": len(runs) - len(successes),
@@ -37,49 +44,90 @@ def summarize_runs(runs: Sequence[Run]) -> Row:
         "p50_s": compute_percentile(times, 50),
         "p95_s": compute_percentile(times, 95),
         "worst_s": max(times),
-        "dollars": compute_mean(lambda run: run.statistics["cost_dollars"]),
-        "cpu_s": compute_mean(lambda run: run.worker_cpu_seconds),
-        "workers": compute_mean(lambda run: run.statistics["worker_count"]),
-        "scanned_mb": compute_mean(lambda run: run.statistics["bytes_scanned"] / 1e6),
-        "exchanged_mb": compute_mean(lambda run: run.statistics["bytes_exchanged"] / 1e6),
+        **{name: fmean(values) if values else None for name, values in figures.items()},
+    }
+
+
+def group_runs(runs: Sequence[Run], *key_names: str) -> list[Row]:
+    """Returns one summary for each value of the keys."""
+    groups = defaultdict(list)
+    for run in runs:
+        keys = {"layout": run.layout, "class": run.query.query_class, "query": run.query.name, "binary": run.binary}
+        groups[tuple((name, keys[name]) for name in key_names)].append(run)
+    return [{**dict(key), **summarize_runs(group)} for key, group in sorted(groups.items())]
+
+
+def select_rows(rows: Sequence[Row], pattern: Row, *key_names: str) -> list[Row]:
+    return [row for row in rows if all(row[name] == pattern[name] for name in key_names)]
+
+
+def summarize_totals(layout_row: Row, query_rows: Sequence[Row], baseline_rows: Sequence[Row]) -> Row:
+    """Totals are for one run of each query. `speedup` covers the queries that both binaries answered."""
+
+    def sum_figure(name: str) -> float:
+        return float(sum(row[name] or 0 for row in query_rows))
+
+    cpu_ratios = [
+        row["cpu_s"] / row["duckdb_cpu_s"]
+        for row in query_rows
+        if (row["duckdb_cpu_s"] or 0) > MIN_COMPARED_CPU_SECONDS
+    ]
+    speedups = [
+        baseline["p50_s"] / row["p50_s"]
+        for row in query_rows
+        for baseline in select_rows(baseline_rows, row, "layout", "query")
+        if math.isfinite(baseline["p50_s"] + row["p50_s"])
+    ]
+    return {
+        **{name: value for name, value in layout_row.items() if name not in FIGURE_NAMES},
+        "total_dollars": sum_figure("dollars"),
+        "billed_over_cpu": sum_figure("billed_s") / (sum_figure("cpu_s") or 1),
+        "throttled_percent": 100 * sum_figure("throttled") / (sum_figure("requests") or 1),
+        "cpu_over_duckdb": compute_geometric_mean(cpu_ratios),
+        "worst_cpu_over_duckdb": max(cpu_ratios, default=None),
+        "speedup": compute_geometric_mean(speedups),
     }
 
 
 def build_report(runs: Sequence[Run], rooflines: Mapping[tuple[str, str], float], core_count: int) -> dict[str, Any]:
-    """`rooflines` holds seconds by layout and query name."""
-    runs_by_class: dict[tuple[str, str], dict[str, list[Run]]] = defaultdict(lambda: defaultdict(list))
-    for run in runs:
-        runs_by_class[run.layout, run.query.query_class][run.query.name].append(run)
-
-    query_rows, class_rows = [], []
-    for (layout, query_class), runs_by_query in sorted(runs_by_class.items()):
-        ratios = []
-        for name, query_runs in sorted(runs_by_query.items()):
-            row: Row = {"layout": layout, "class": query_class, "query": name, **summarize_runs(query_runs)}
-            query_rows.append({**row, "roofline_s": rooflines.get((layout, name))})
-            if (layout, name) in rooflines:
-                ratios.append(row["p50_s"] / rooflines[layout, name])
-        target_dollars = TARGET_DOLLARS.get(query_class)
-        if target_dollars is not None and query_class != "lookup":
+    """`rooflines` holds seconds by layout and query name. Binaries get letters; the first to run is the baseline."""
+    letters = dict(zip(dict.fromkeys(run.binary for run in runs), ascii_uppercase, strict=False))
+    runs = [replace(run, binary=letters[run.binary]) for run in runs]
+    query_rows = group_runs(runs, "layout", "class", "query", "binary")
+    for row in query_rows:
+        row["roofline_s"] = rooflines.get((row["layout"], row["query"]))
+    class_rows = group_runs(runs, "layout", "class", "binary")
+    for row in class_rows:
+        target_dollars = TARGET_DOLLARS.get(row["class"])
+        if target_dollars is not None and row["class"] != "lookup":
             target_dollars *= core_count / 2000
-        class_rows.append(
-            {
-                "layout": layout,
-                "class": query_class,
-                **summarize_runs([run for query_runs in runs_by_query.values() for run in query_runs]),
-                "target_p95_s": TARGET_P95_SECONDS.get(query_class),
-                "target_dollars": target_dollars,
-                "p50_over_roofline": geometric_mean(ratios) if ratios else None,
-            }
-        )
-    errors = [{"layout": run.layout, "query": run.query.name, "error": run.error} for run in runs if run.error]
-    return {"queries": query_rows, "classes": class_rows, "errors": errors}
+        members = select_rows(query_rows, row, "layout", "class", "binary")
+        ratios = [member["p50_s"] / member["roofline_s"] for member in members if member["roofline_s"]]
+        row["target_p95_s"], row["target_dollars"] = TARGET_P95_SECONDS.get(row["class"]), target_dollars
+        row["p50_over_roofline"] = compute_geometric_mean(ratios)
+    baseline_rows = [row for row in query_rows if row["binary"] == "A"]
+    return {
+        "binaries": {letter: path for path, letter in letters.items()},
+        "queries": query_rows,
+        "classes": class_rows,
+        "totals": [
+            summarize_totals(row, select_rows(query_rows, row, "layout", "binary"), baseline_rows)
+            for row in group_runs(runs, "layout", "binary")
+        ],
+        "errors": [
+            {"layout": run.layout, "query": run.query.name, "binary": run.binary, "error": run.error}
+            for run in runs
+            if run.error
+        ],
+    }
 
 
 def print_report(report: Mapping[str, Any]) -> None:
-    print(f"\n{format_table(report['queries'])}\n\n{format_table(report['classes'])}")
+    for name in ("queries", "classes", "totals"):
+        print(f"\n{format_table(report[name])}")
+    print("\n" + "\n".join(f"{letter} is {path}" for letter, path in report["binaries"].items()))
     for error in report["errors"]:
-        print(f"\n{error['query']} on the {error['layout']} layout: {error['error']}")
+        print(f"\n{error['query']} on the {error['layout']} layout with binary {error['binary']}: {error['error']}")
 
 
 def write_json(path: Path, report: Mapping[str, Any]) -> None:

@@ -10,16 +10,16 @@ Filtering, joining and aggregating count as free.
 import re
 import tempfile
 import time
-import tomllib
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
 from pyarrow import parquet, types
 
+from benchmarks.loading import generate_files
 from benchmarks.queries import Query
 from benchmarks.workload import SCAN_DAY_COUNT, Workload
-from harness.process import REPOSITORY_DIRECTORY
+from benchmarks.writers import get_row_order
 
 MIB = 1 << 20
 SAMPLE_QUOTE_COUNT = 5_000_000
@@ -41,20 +41,15 @@ class Machine:
     transfer_cpu_seconds_per_byte: float = 0
 
 
-def load_profile(name_or_path: str) -> dict[str, Any]:
-    built_in_path = REPOSITORY_DIRECTORY / "crates/coldq-profile/profiles" / f"{name_or_path}.toml"
-    return tomllib.loads((built_in_path if built_in_path.exists() else Path(name_or_path)).read_text())
-
-
 def measure_column_costs(workload: Workload, layout: str) -> dict[str, dict[str, ColumnCost]]:
     """Decodes each column of the first file of each table of a one-day sample."""
     # A shard of the symbols has the full dataset's density of ticks, which decides how well they compress when sorted.
-    shard_count = max(1, workload.quotes_per_day // SAMPLE_QUOTE_COUNT) if layout == "sorted" else 1
+    shard_count = max(1, workload.quotes_per_day // SAMPLE_QUOTE_COUNT) if get_row_order(layout) == "sorted" else 1
     with tempfile.TemporaryDirectory() as directory:
-        if layout == "arrival":
+        if get_row_order(layout) == "arrival":
             workload = replace(workload, quotes_per_day=min(workload.quotes_per_day, 4 * SAMPLE_QUOTE_COUNT))
-        shard = f"{shard_count // 8}/{shard_count}"
-        directories = replace(workload, day_count=1).generate_files(Path(directory), layout, "--symbol-shard", shard)
+        symbol_shard = (shard_count // 8, shard_count)
+        directories = generate_files(replace(workload, day_count=1), Path(directory), layout, symbol_shard)
         return {table: measure_file(min(directories[table].rglob("*.parquet"))) for table in ROWS_PER_QUOTE}
 
 
@@ -88,9 +83,9 @@ def compute_roofline_seconds(
     quote_count = workload.quotes_per_day * float(
         min(SCAN_DAY_COUNT, workload.day_count) if "first_day" in parameter_names else 1
     )
-    if layout == "sorted" and "symbol" in parameter_names:
+    if get_row_order(layout) == "sorted" and "symbol" in parameter_names:
         quote_count /= workload.symbol_count
-    if layout == "sorted" and "top_symbol" in parameter_names:
+    if get_row_order(layout) == "sorted" and "top_symbol" in parameter_names:
         quote_count *= (workload.top_symbol_percent or 100 / workload.symbol_count) / 100
 
     words = set(re.findall(r"(?<![\w$])\w+", re.sub(r"--.*|/\*.*?\*/", "", query.sql)))
@@ -105,8 +100,8 @@ def compute_roofline_seconds(
     link_seconds = compute_link_seconds((byte_count + exchanged_byte_count) / machine.worker_count, profile)
     link_seconds += compute_link_seconds(exchanged_byte_count / machine.worker_count, profile)
 
-    is_single_task = layout == "sorted" and query.query_class == "lookup"
-    exchange_count = 0 if is_single_task else 1 + (query.query_class in ("join", "shuffle"))
+    is_single_task = get_row_order(layout) == "sorted" and query.query_class == "lookup"
+    exchange_count = 0 if is_single_task else 1 + (query.query_class not in ("lookup", "scan"))
     return compute_latency_seconds(exchange_count, profile) + max(link_seconds, cpu_seconds / machine.core_count)
 
 

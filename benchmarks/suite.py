@@ -4,17 +4,30 @@ import os
 import platform
 import random
 from argparse import ArgumentParser, Namespace
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from benchmarks.measurement import Job, Run
-from benchmarks.queries import Query, load_queries
+from benchmarks.metering import load_profile
+from benchmarks.queries import HELD_OUT_CLASS, QUERY_CLASSES, Query, load_queries
 from benchmarks.report import build_report, print_report, write_json
-from benchmarks.roofline import Machine, compute_roofline_seconds, load_profile, measure_column_costs
-from benchmarks.workload import QUOTES_PER_DAY_PER_CORE, SCAN_DAY_COUNT, Workload
+from benchmarks.roofline import Machine, compute_roofline_seconds, measure_column_costs
+from benchmarks.workload import QUOTES_PER_DAY_PER_CORE, REAL_QUOTES_PER_DAY, SCAN_DAY_COUNT, Workload
+from benchmarks.writers import LAYOUTS
 from harness.cloud import Cloud
-from harness.dataset import LAYOUTS
-from harness.process import CACHE_DIRECTORY
+from harness.process import CACHE_DIRECTORY, get_binary_path
+
+DrawQueries = Callable[[Namespace, Workload, int, str], list[Query]]
+"""Returns the bound queries of a round, by its index and the layout."""
+
+PER_CORE_DEFAULTS = {"days": SCAN_DAY_COUNT, "top_symbol_percent": 5, "earlier_day_fraction": 1}
+REAL_SIZE_DEFAULTS = {"days": 5, "top_symbol_percent": 8, "earlier_day_fraction": 0.25, "workers": 0}
+# Without the queries that shuffle every quote of a day, which no eight people run at once.
+ANALYST_QUERY_NAMES = {
+    *("most_traded", "message_rate", "spread_by_symbol", "effective_spread", "markouts", "realized_volatility"),
+    *("top_symbol_next_quote", "trade_value_histogram", "venue_spread_at_trades", "quotes_around_largest_trades"),
+    *("closing_quotes", "quote_to_trade_ratio", "watchlist_spreads", "overnight_gaps", "volume_bars", "market_betas"),
+}
 
 
 def add_workload_options(parser: ArgumentParser) -> None:
@@ -26,13 +39,23 @@ def add_workload_options(parser: ArgumentParser) -> None:
         default=core_count,
         help="cores that run workers (default: this machine's, or one per host)",
     )
+    add(
+        "--real-size",
+        type=float,
+        nargs="?",
+        const=1,
+        metavar="FRACTION",
+        help=f"a last day of FRACTION (default: 1) of {REAL_QUOTES_PER_DAY:,} quotes, and the engine's default options",
+    )
     add("--quotes-per-day", type=int, help=f"default: {QUOTES_PER_DAY_PER_CORE:,} per core")
-    add("--days", type=int, default=SCAN_DAY_COUNT, help="trading days of data (default: %(default)s)")
+    add("--days", type=int, help=f"trading days of data (default: {SCAN_DAY_COUNT}; at real size, 5)")
+    add("--earlier-day-fraction", type=float, help="size of the days before the last (default: 1; at real size, 0.25)")
     add("--symbols", type=int, default=8000, help="default: %(default)s")
-    add("--top-symbol-percent", type=float, default=5, help="0 makes all symbols equally active (default: 5)")
+    add("--top-symbol-percent", type=float, help="0 makes all symbols equally active (default: 5; at real size, 8)")
     add("--seed", type=int, default=1, help="seed of the data, the parameters and the faults (default: 1)")
-    add("--layouts", nargs="+", choices=LAYOUTS, default=list(LAYOUTS))
+    add("--layouts", nargs="+", choices=LAYOUTS, default=["sorted", "arrival"], help="default: sorted arrival")
     add("--queries", nargs="+", default=["*"], metavar="PATTERN", help="classes or query names (default: all)")
+    add("--held-out", action="store_true", help="also select from the class held_out, which is not for tuning")
     add("--draws", type=int, default=1, help="distinct parameter sets per query (default: 1)")
     add("--directory", type=Path, default=CACHE_DIRECTORY / "benchmark", help="for data, answers and reports")
 
@@ -40,48 +63,76 @@ def add_workload_options(parser: ArgumentParser) -> None:
 def add_measurement_options(parser: ArgumentParser) -> None:
     add = parser.add_argument_group("measurement").add_argument
     add("--runs", type=int, default=3, help="runs of each query on each layout (default: 3)")
-    add("--analysts", type=int, default=1, help="queries in flight at once (default: 1)")
+    add("--analysts", type=int, default=1, help="above 1, run the analysts' mix with that many queries in flight")
     add("--workers", type=int, help="workers of a scan or join; 0 lets the planner choose (default: one per core)")
+    add(
+        "--binaries",
+        nargs="+",
+        type=lambda text: Path(text).resolve(),
+        default=[get_binary_path()],
+        metavar="PATH",
+        help="builds of coldq to time alternately, the baseline first (default: that of the stand-ins)",
+    )
     add("--timeout", type=int, default=60, metavar="SECONDS", help="per query (default: 60)")
     add("--profile", default="standard", help="the cloud's profile, by name or path (default: standard)")
 
 
 def create_workload(options: Namespace) -> Workload:
-    quotes_per_day = options.quotes_per_day or options.cores * QUOTES_PER_DAY_PER_CORE
-    return Workload(options.seed, quotes_per_day, options.days, options.symbols, options.top_symbol_percent or None)
+    """Also sets the options whose defaults depend on --real-size."""
+    if options.real_size is None:
+        defaults = {
+            **PER_CORE_DEFAULTS,
+            "quotes_per_day": options.cores * QUOTES_PER_DAY_PER_CORE,
+            "workers": options.cores,
+        }
+    else:
+        defaults = {**REAL_SIZE_DEFAULTS, "quotes_per_day": round(options.real_size * REAL_QUOTES_PER_DAY)}
+    vars(options).update({name: value for name, value in defaults.items() if vars(options).get(name) is None})
+    sizes = (options.quotes_per_day, options.days, options.symbols)
+    return Workload(options.seed, *sizes, options.top_symbol_percent or None, options.earlier_day_fraction)
 
 
-def draw_queries(options: Namespace, workload: Workload) -> list[list[Query]]:
-    """Returns the selected queries once for each parameter set."""
-    return [workload.bind_queries(load_queries(options.queries), draw_index) for draw_index in range(options.draws)]
+def select_queries(options: Namespace) -> list[Query]:
+    return load_queries(options.queries, (*QUERY_CLASSES, HELD_OUT_CLASS) if options.held_out else QUERY_CLASSES)
+
+
+def draw_queries(options: Namespace, workload: Workload, round_index: int, layout: str) -> list[Query]:
+    return workload.bind_queries(select_queries(options), round_index % options.draws, layout)
+
+
+def draw_analyst_queries(options: Namespace, workload: Workload, round_index: int, layout: str) -> list[Query]:
+    """Analysts run more look-ups than anything else: each with three median symbols, and with a popular one."""
+    queries = select_queries(options)
+    lookups = [query for query in queries if query.query_class == "lookup"]
+    others = [query for query in queries if query.name in ANALYST_QUERY_NAMES]
+    return [
+        *workload.bind_queries(others, round_index % options.draws, layout),
+        *(query for draw_index in range(3) for query in workload.bind_queries(lookups, draw_index, layout)),
+        *workload.bind_popular_lookups(lookups, layout),
+    ]
 
 
 def get_worker_count(options: Namespace) -> int | None:
-    return int(options.cores) if options.workers is None else options.workers or None
+    return int(options.workers) or None
 
 
 def plan_jobs(options: Namespace, workload: Workload, cloud: Cloud) -> list[Job]:
-    return plan_rounds(options, workload, cloud, draw_queries(options, workload), options.runs)
+    return [job for index in range(options.runs) for job in plan_round(options, workload, cloud, draw_queries, index)]
 
 
-def plan_rounds(
-    options: Namespace, workload: Workload, cloud: Cloud, draws: Sequence[Sequence[Query]], round_count: int
-) -> list[Job]:
-    """Each round runs one of `draws` on each layout in a random order, so an interrupted benchmark is unbiased."""
-    jobs = []
-    for round_index in range(round_count):
-        round_jobs = [
-            Job(
-                query,
-                layout,
-                workload.select_catalog(cloud, layout),
-                None if query.query_class == "lookup" else get_worker_count(options),
-            )
-            for query in draws[round_index % len(draws)]
-            for layout in options.layouts
-        ]
-        random.Random(options.seed + round_index).shuffle(round_jobs)
-        jobs += round_jobs
+def plan_round(options: Namespace, workload: Workload, cloud: Cloud, draw: DrawQueries, round_index: int) -> list[Job]:
+    """A round runs each query on each layout in a random order, so an interrupted benchmark is unbiased."""
+    jobs = [
+        Job(
+            query,
+            layout,
+            workload.select_catalog(cloud, layout),
+            None if query.query_class == "lookup" else get_worker_count(options),
+        )
+        for layout in options.layouts
+        for query in draw(options, workload, round_index, layout)
+    ]
+    random.Random(options.seed + round_index).shuffle(jobs)
     return jobs
 
 
@@ -91,7 +142,7 @@ def compute_rooflines(options: Namespace, workload: Workload, machine: Machine) 
     return {
         (layout, query.name): compute_roofline_seconds(query, layout, workload, column_costs[layout], profile, machine)
         for layout in options.layouts
-        for query in load_queries()
+        for query in select_queries(options)
     }
 
 

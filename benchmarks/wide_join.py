@@ -11,10 +11,9 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-import pyarrow as pa
-
-from benchmarks.answers import CachedAnswers, merge_partials
-from benchmarks.queries import Query, load_queries
+from benchmarks.answers import prepare_answers
+from benchmarks.loading import generate_objects
+from benchmarks.queries import load_queries
 from benchmarks.report import compute_percentile, write_json
 from benchmarks.workload import Workload
 from harness.cloud import Cloud, QueryResult, start_cloud
@@ -23,8 +22,6 @@ from harness.dataset import LAYOUTS
 from harness.process import CACHE_DIRECTORY, Argument, wait_until
 
 MAX_EXIT_DELAY_SECONDS = 2
-# DuckDB holds one shard's quotes in memory.
-QUOTES_PER_REFERENCE_SHARD = 50_000_000
 
 
 def add_options(parser: ArgumentParser) -> None:
@@ -42,14 +39,11 @@ def add_options(parser: ArgumentParser) -> None:
 def run_command(options: Namespace) -> bool:
     workload = Workload(options.seed, options.quotes, day_count=1)
     [query] = workload.bind_queries(load_queries(["effective_spread"]), 0)
-    answers = CachedAnswers(
-        options.directory / "answers" / workload.name, lambda query: compute_answer(options.directory, workload, query)
-    )
-    expected = answers.get_answer(query)
+    expected = prepare_answers(options.directory, workload, [query]).read_answer(query)
     reports = []
     directory = options.directory / "cloud"
     with start_cloud(directory, profile=options.profile, node_count=options.nodes, seed=options.seed) as cloud:
-        print(workload.generate_objects(cloud, options.layout), flush=True)
+        generate_objects(workload, cloud, options.layout)
         workload.add_tables(cloud, options.layout)
         for _ in range(options.runs):
             wait_until(lambda: cloud.get_status()["running_worker_count"] == 0, "the cloud is idle")
@@ -61,15 +55,6 @@ def run_command(options: Namespace) -> bool:
             reports.append({"figures": figures, "checks": checks, "statistics": result.statistics})
     write_json(options.directory / "report.json", {"workload": workload.name, "runs": reports})
     return all(all(report["checks"].values()) for report in reports)
-
-
-def compute_answer(directory: Path, workload: Workload, query: Query) -> pa.Table:
-    shard_count = math.ceil(workload.quotes_per_day / QUOTES_PER_REFERENCE_SHARD)
-    partials = []
-    for shard_index in range(shard_count):
-        with workload.open_shard(directory, shard_index, shard_count) as reference:
-            partials.append(reference.run_query(query.partial_sql))
-    return merge_partials(query, partials)
 
 
 def measure_wide_query(

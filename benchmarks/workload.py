@@ -1,10 +1,8 @@
 """The size of the benchmark's data, and the parameters drawn for its queries."""
 
-import os
 import random
 import tempfile
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from datetime import date, timedelta
 from functools import cached_property
@@ -13,17 +11,18 @@ from pathlib import Path
 
 from pyarrow import parquet
 
+from benchmarks.builds import get_build_id
 from benchmarks.queries import Query
+from benchmarks.writers import has_instrument_ids
 from harness.cloud import Cloud
 from harness.dataset import TICK_TABLE_NAMES, generate_ticks
-from harness.process import Argument, CommandError, run_coldq
-from harness.reference import Reference
+from harness.process import Argument
 
+REAL_QUOTES_PER_DAY = 2_900_000_000
 # The join class reads one day: 5 million rows per core, of which one in 21 is a trade.
 QUOTES_PER_DAY_PER_CORE = 4_760_000
 # The scan class reads this many days. At 6.5 bytes of the 10 to 13 in a row, that is 250 MB per core.
 SCAN_DAY_COUNT = 8
-LOAD_ATTEMPT_COUNT = 4
 POPULAR_SYMBOL_COUNT = 100
 START_DATE = date(2026, 1, 5)
 
@@ -36,65 +35,53 @@ class Workload:
     symbol_count: int = 8000
     top_symbol_percent: float | None = 5
     """`None` makes all symbols equally active."""
+    earlier_day_fraction: float = 1
+    """The size of each day but the last, relative to `quotes_per_day`."""
 
     @property
     def name(self) -> str:
         """Identifies the rows."""
         skew = "uniform" if self.top_symbol_percent is None else f"top{self.top_symbol_percent:g}"
-        return f"seed{self.seed}-{self.day_count}x{self.quotes_per_day}-{self.symbol_count}symbols-{skew}"
+        earlier = "" if self.earlier_day_fraction == 1 else f"-earlier{self.earlier_day_fraction:g}"
+        return f"seed{self.seed}-{self.day_count}x{self.quotes_per_day}{earlier}-{self.symbol_count}symbols-{skew}"
 
     def list_days(self) -> list[date]:
         days = (START_DATE + timedelta(offset) for offset in count())
         return list(islice((day for day in days if day.weekday() < 5), self.day_count))
 
-    def build_generate_arguments(self, layout: str) -> list[Argument]:
-        arguments: list[Argument] = ["--seed", self.seed, "--layout", layout, "--start-date", str(START_DATE)]
-        arguments += ["--days", self.day_count, "--quotes-per-day", self.quotes_per_day]
-        arguments += ["--symbols", self.symbol_count]
+    def count_quotes(self, first_day: date, last_day: date) -> float:
+        """Returns the expected number of quotes from `first_day` to `last_day`, inclusive."""
+        days = self.list_days()
+        sizes = (1 if day == days[-1] else self.earlier_day_fraction for day in days if first_day <= day <= last_day)
+        return self.quotes_per_day * sum(sizes)
+
+    def list_generate_arguments(self, row_order: str) -> list[list[Argument]]:
+        """Returns the arguments of one `coldq generate` for each size of day, the largest first."""
+        common: list[Argument] = ["--seed", self.seed, "--layout", row_order, "--start-date", str(START_DATE)]
+        common += ["--symbols", self.symbol_count]
         if self.top_symbol_percent is None:
-            return [*arguments, "--distribution", "uniform"]
-        return [*arguments, "--top-symbol-percent", self.top_symbol_percent]
+            common += ["--distribution", "uniform"]
+        else:
+            common += ["--top-symbol-percent", self.top_symbol_percent]
+        if self.earlier_day_fraction == 1 or self.day_count == 1:
+            return [[*common, "--days", self.day_count, "--quotes-per-day", self.quotes_per_day]]
+        earlier_quote_count = round(self.quotes_per_day * self.earlier_day_fraction)
+        return [
+            [*common, "--skip-days", self.day_count - 1, "--days", 1, "--quotes-per-day", self.quotes_per_day],
+            [*common, "--days", self.day_count - 1, "--quotes-per-day", earlier_quote_count],
+        ]
 
-    def generate_files(self, directory: Path, layout: str, *arguments: Argument) -> dict[str, Path]:
-        """Writes the tables to a local directory, unless they are there."""
-        return generate_ticks(directory, *self.build_generate_arguments(layout), *arguments)
-
-    @contextmanager
-    def open_shard(self, directory: Path, shard_index: int, shard_count: int) -> Iterator[Reference]:
-        """Generates the ticks of every `shard_count`-th symbol under `directory`, and deletes them afterwards."""
-        directory.mkdir(parents=True, exist_ok=True)
-        # The stand-ins' nodes may run on the same machine.
-        memory_limit_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // 2
-        with tempfile.TemporaryDirectory(dir=directory) as name:
-            directories = self.generate_files(Path(name), "sorted", "--symbol-shard", f"{shard_index}/{shard_count}")
-            reference = Reference(
-                directories, {"temp_directory": f"{name}/spill", "memory_limit": f"{memory_limit_bytes}B"}
-            )
-            with reference.connection:
-                yield reference
+    def generate_symbols(self, directory: Path) -> Path:
+        """Returns the path of the table's one file."""
+        arguments: list[Argument] = ["--seed", self.seed, "--symbols", self.symbol_count]
+        return generate_ticks(directory, *arguments, "--days", 1, "--quotes-per-day", 1)["symbols"] / "symbols.parquet"
 
     def get_url(self, bucket: str, layout: str) -> str:
         return f"s3://{bucket}/ticks/{self.name}/{layout}"
 
-    def generate_objects(self, cloud: Cloud, layout: str, *arguments: Argument, bucket: str = "") -> str:
-        """Writes the tables to the store, unless they are there, and returns the generator's summary."""
-        arguments = (self.get_url(bucket or cloud.bucket, layout), *self.build_generate_arguments(layout), *arguments)
-
-        def run_generator() -> str:
-            return run_coldq(
-                "generate", *arguments, variables=cloud.loader_variables, timeout_seconds=None
-            ).stderr.strip()
-
-        # A store that all machines saturate can time out an upload. The next run resumes where this one stopped.
-        for _ in range(LOAD_ATTEMPT_COUNT - 1):
-            try:
-                return run_generator()
-            except CommandError as error:
-                print(error, flush=True)
-        return run_generator()
-
     def select_catalog(self, cloud: Cloud, layout: str) -> Cloud:
-        return cloud.with_catalog(f"catalogs/{self.name}-{layout}")
+        """Builds may differ in their catalog format, so each has its own catalog."""
+        return cloud.with_catalog(f"catalogs/{get_build_id(cloud.binary_path)}/{self.name}-{layout}")
 
     def add_tables(self, cloud: Cloud, layout: str) -> None:
         urls = {name: f"{self.get_url(cloud.bucket, layout)}/{name}/" for name in TICK_TABLE_NAMES}
@@ -104,23 +91,33 @@ class Workload:
     def tickers(self) -> list[str]:
         """The symbols, most active first."""
         with tempfile.TemporaryDirectory() as directory:
-            arguments: list[Argument] = ["--seed", self.seed, "--symbols", self.symbol_count]
-            return read_tickers(generate_ticks(Path(directory), *arguments, "--days", 1, "--quotes-per-day", 1))
+            return read_tickers({"symbols": self.generate_symbols(Path(directory))})
 
-    def bind_queries(self, queries: Sequence[Query], draw_index: int) -> list[Query]:
+    def list_symbols(self, layout: str) -> Sequence[str | int]:
+        """Returns the values of the column `symbol` in `layout`, most active first."""
+        if not has_instrument_ids(layout):
+            return self.tickers
+        instrument_ids = {ticker: rank for rank, ticker in enumerate(sorted(self.tickers), 1)}
+        return [instrument_ids[ticker] for ticker in self.tickers]
+
+    def bind_queries(self, queries: Sequence[Query], draw_index: int, layout: str = "sorted") -> list[Query]:
         """Gives each query its own parameters, which depend only on the seed, its name and `draw_index`."""
-        days = self.list_days()
+        days, symbols = self.list_days(), self.list_symbols(layout)
+        full_days = {} if self.earlier_day_fraction == 1 else dict.fromkeys(("day", "early_day"), str(days[-1]))
         return [
-            query.bind(draw_parameters(random.Random(f"{self.seed}/{query.name}/{draw_index}"), days, self.tickers))
+            query.bind(
+                draw_parameters(random.Random(f"{self.seed}/{query.name}/{draw_index}"), days, symbols) | full_days,
+                layout,
+            )
             for query in queries
         ]
 
-    def bind_popular_lookups(self, queries: Sequence[Query]) -> list[Query]:
+    def bind_popular_lookups(self, queries: Sequence[Query], layout: str) -> list[Query]:
         """Binds the last day and one of the most active symbols, whose rank has a uniform logarithm."""
-        day, candidate_count = str(self.list_days()[-1]), min(POPULAR_SYMBOL_COUNT, self.symbol_count)
-        ranks = [int(candidate_count ** random.Random(f"{self.seed}/{query.name}").random()) for query in queries]
+        day, symbols = str(self.list_days()[-1]), self.list_symbols(layout)[:POPULAR_SYMBOL_COUNT]
+        ranks = [int(len(symbols) ** random.Random(f"{self.seed}/{query.name}").random()) for query in queries]
         return [
-            replace(query.bind({"day": day, "symbol": self.tickers[rank - 1]}), name=f"popular_{query.name}")
+            replace(query.bind({"day": day, "symbol": str(symbols[rank - 1])}, layout), name=f"popular_{query.name}")
             for query, rank in zip(queries, ranks, strict=True)
         ]
 
@@ -130,16 +127,21 @@ def read_tickers(table_directories: dict[str, Path]) -> list[str]:
     return list(symbols["symbol"].to_pylist())
 
 
-def draw_parameters(generator: random.Random, days: Sequence[date], tickers: Sequence[str]) -> dict[str, str]:
+def draw_parameters(generator: random.Random, days: Sequence[date], symbols: Sequence[str | int]) -> dict[str, str]:
+    """`symbols` starts with the most active."""
     scan_day_count = min(SCAN_DAY_COUNT, len(days))
     first_index = generator.randint(0, len(days) - scan_day_count)
+    last_index = first_index + scan_day_count - 1
     return {
         "day": str(generator.choice(days)),
         # For a join with all earlier days, which the reference has to sort.
         "early_day": str(generator.choice(days[2:4] or days[-1:])),
         "first_day": str(days[first_index]),
-        "last_day": str(days[first_index + scan_day_count - 1]),
+        "previous_day": str(days[max(0, last_index - 1)]),
+        "last_day": str(days[last_index]),
         # Within 5% of the median by activity.
-        "symbol": tickers[generator.randint(len(tickers) * 45 // 100, len(tickers) * 55 // 100)],
-        "top_symbol": tickers[0],
+        "symbol": str(symbols[generator.randint(len(symbols) * 45 // 100, len(symbols) * 55 // 100)]),
+        "top_symbol": str(symbols[0]),
+        "active_symbol": str(generator.choice(symbols[5:15] or symbols)),
+        "watchlist": ", ".join(map(repr, generator.sample(symbols, max(1, len(symbols) // 8)))),
     }

@@ -7,7 +7,7 @@ import time
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -38,6 +38,8 @@ class Cloud:
     """The contents of `loader.env`, whose credentials have no bandwidth limit."""
     directory: Path
     """Holds those files and, for a local cloud, `nodes.json`."""
+    binary_path: Path = field(default_factory=get_binary_path)
+    """The client's executable."""
 
     @classmethod
     def from_env_file(cls, path: Path) -> "Cloud":
@@ -53,7 +55,7 @@ class Cloud:
         return replace(self, variables={**self.variables, **url}, loader_variables={**self.loader_variables, **url})
 
     def run_command(self, *arguments: Argument, check: bool = True) -> subprocess.CompletedProcess[str]:
-        return run_coldq(*arguments, variables=self.variables, check=check)
+        return run_coldq(*arguments, variables=self.variables, check=check, binary_path=self.binary_path)
 
     def create_client(self, service: str = "s3") -> Any:
         """Returns a boto3 client for `s3` or `lambda`, with the loader's credentials."""
@@ -97,7 +99,13 @@ class Cloud:
             if worker_count is not None:
                 options += ["--workers", worker_count]
             start = time.monotonic()
-            run_coldq("query", *options, variables=self.variables, timeout_seconds=timeout_seconds + 600)
+            run_coldq(
+                "query",
+                *options,
+                variables=self.variables,
+                timeout_seconds=timeout_seconds + 600,
+                binary_path=self.binary_path,
+            )
             elapsed_seconds = time.monotonic() - start
             table = parquet.ParquetFile(output_path).read()
             return QueryResult(table, json.loads(statistics_path.read_text()), elapsed_seconds)

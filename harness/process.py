@@ -34,10 +34,11 @@ def run_coldq(
     variables: Mapping[str, str] | None = None,
     check: bool = True,
     timeout_seconds: float | None = 600,
+    binary_path: Path | None = None,
 ) -> subprocess.CompletedProcess[str]:
     """Runs `coldq` to completion. With `check`, a non-zero exit raises `CommandError` with its stderr."""
     process = subprocess.run(
-        [str(get_binary_path()), *map(str, arguments)],
+        [str(binary_path or get_binary_path()), *map(str, arguments)],
         env=build_environment(variables),
         stdin=subprocess.DEVNULL,
         capture_output=True,

@@ -19,6 +19,8 @@ import duckdb
 import pyarrow as pa
 
 TIE_RULE_PATTERN = re.compile(r"(\w+)\s*/\* keep (first|last) per (.+?)(?: where (.+?))? \*/", re.DOTALL)
+# In DuckDB 2.0.1 this rewrite can drop rows from a windowed aggregate under a filter on a Hive partition column.
+DISABLE_UNSOUND_OPTIMIZERS = "SET disabled_optimizers = 'window_self_join'"
 
 
 class Reference:
@@ -26,6 +28,7 @@ class Reference:
         """Defines a view over the Parquet files under each directory. `settings` configure DuckDB."""
         self.connection = duckdb.connect(config={"autoinstall_known_extensions": False, **(settings or {})})
         self.connection.execute("SET TimeZone = 'UTC'; SET enable_progress_bar = false")
+        self.connection.execute(DISABLE_UNSOUND_OPTIMIZERS)
         self._table_directories = table_directories
         for name, directory in table_directories.items():
             pattern = quote_literal(f"{directory}/**/*.parquet")
@@ -33,6 +36,14 @@ class Reference:
 
     def run_query(self, sql: str) -> pa.Table:
         return self.connection.sql(TIE_RULE_PATTERN.sub(self._expand_tie_rule, sql)).to_arrow_table()
+
+    def run_unchanged_query(self, sql: str) -> pa.Table:
+        """Runs `sql` as DuckDB's users would, for timing: without the tie rule, and with all optimizers."""
+        self.connection.execute("RESET disabled_optimizers")
+        try:
+            return self.connection.sql(sql).to_arrow_table()
+        finally:
+            self.connection.execute(DISABLE_UNSOUND_OPTIMIZERS)
 
     def _expand_tie_rule(self, match: re.Match[str]) -> str:
         table_name, kept_row, columns, condition = match.groups()

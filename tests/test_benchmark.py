@@ -8,47 +8,69 @@ import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from itertools import groupby
 
 import pyarrow as pa
 import pytest
+from pyarrow import parquet
 
 from benchmarks.answers import check_runs, merge_partials
-from benchmarks.cluster.command import PHASES, STANDALONE_PHASES
+from benchmarks.cluster.command import PHASES
+from benchmarks.loading import generate_files
 from benchmarks.measurement import Run, RunLog
-from benchmarks.queries import Query, load_queries
+from benchmarks.queries import HELD_OUT_CLASS, QUERY_CLASSES, Query, load_queries
 from benchmarks.report import summarize_runs
+from benchmarks.workload import Workload
+from benchmarks.writers import get_reference_layout
 from harness.comparison import assert_tables_equal
-from harness.dataset import generate_ticks
-from harness.process import REPOSITORY_DIRECTORY
+from harness.process import REPOSITORY_DIRECTORY, get_binary_path
 from harness.reference import Reference, find_ordered_columns
-from tests.conftest import TICK_ARGUMENTS
 
-STATISTICS = {"cost_dollars": 1, "worker_count": 1, "bytes_scanned": 0, "bytes_exchanged": 0}
-
-
-@pytest.fixture(scope="module")
-def shard_references(tmp_path_factory):
-    shards = [f"{index}/3" for index in range(3)]
-    return [
-        Reference(generate_ticks(tmp_path_factory.mktemp("shard"), *TICK_ARGUMENTS, "--symbol-shard", shard))
-        for shard in shards
-    ]
+WORKLOAD = Workload(seed=9, quotes_per_day=400_000, day_count=3, symbol_count=200, earlier_day_fraction=0.25)
+QUERIES = load_queries(classes=(*QUERY_CLASSES, HELD_OUT_CLASS))
 
 
-@pytest.mark.parametrize("name", [query.name for query in load_queries()])
-def test_answer_merged_from_shards_equals_whole_answer(tick_directories, shard_references, benchmark_queries, name):
-    query = benchmark_queries[name]
-    expected = Reference(tick_directories["arrival"]).run_query(query.sql)
-    merged = merge_partials(query, [reference.run_query(query.partial_sql) for reference in shard_references])
+@pytest.fixture(scope="module", params=["arrival-pyarrow", "arrival-duckdb"])
+def references(request, tmp_path_factory):
+    """A layout, the reference over all of its files, and those over three shards of its reference layout."""
+
+    def open_reference(layout, shard):
+        return Reference(generate_files(WORKLOAD, tmp_path_factory.mktemp(layout), layout, shard), {"threads": 2})
+
+    shards = [open_reference(get_reference_layout(request.param), (index, 3)) for index in range(3)]
+    return request.param, open_reference(request.param, (0, 1)), shards
+
+
+@pytest.mark.parametrize("query", QUERIES, ids=lambda query: query.name)
+def test_answer_merged_from_shards_equals_whole_answer(references, query):
+    layout, whole, shards = references
+    [query] = WORKLOAD.bind_queries([query], 0, layout)
+    expected = whole.run_query(query.sql)
+    merged = merge_partials(query, [reference.run_query(query.partial_sql) for reference in shards])
     assert expected.num_rows > 0
     assert_tables_equal(merged, expected, find_ordered_columns(query.sql, expected.column_names))
+
+
+@pytest.mark.parametrize(
+    ("layout", "row_group_size", "price_type", "symbol_type"),
+    [
+        ("sorted-pyarrow", 65_536, pa.decimal128(18, 4), pa.string()),
+        ("sorted-duckdb", 122_880, pa.float64(), pa.int32()),
+    ],
+)
+def test_rewritten_files_have_the_writers_format(tmp_path, layout, row_group_size, price_type, symbol_type):
+    file = parquet.ParquetFile(generate_files(WORKLOAD, tmp_path, layout)["quotes"] / "2026-01-07-00000.parquet")
+    types = [file.schema_arrow.field(name).type for name in ("ts", "symbol", "bid", "date")]
+    assert types == [pa.timestamp("ns", "UTC"), symbol_type, price_type, pa.date32()]
+    row_group = file.metadata.row_group(0)
+    assert (row_group.num_rows, row_group.column(0).has_offset_index) == (row_group_size, False)
 
 
 def test_wrong_answers_and_errors_are_misses(tmp_path):
     query = Query("one", "scan", "SELECT 1 AS x", "", "")
     log = RunLog(tmp_path)
     for index, value in enumerate([1, 1, 1, 2]):
-        run = Run(query, "sorted", 0, elapsed_seconds=index + 1, statistics={"query_id": index, **STATISTICS})
+        run = Run(query, "sorted", 0, elapsed_seconds=index + 1, statistics={"query_id": index})
         log.append_run(run, pa.table({"x": [value]}))
     log.append_run(Run(query, "sorted", 0, error="timed out"), None)
 
@@ -81,6 +103,32 @@ def test_benchmark_command_reports_each_class_and_layout(tmp_path):
         assert row["dollars"] > 0 and row["cpu_s"] > 0 and row["p50_over_roofline"] > 0
 
 
+def test_real_size_benchmark_alternates_the_clients_and_workers_of_two_binaries(tmp_path):
+    for name in ("old", "new"):
+        (tmp_path / name).write_text(f'#!/bin/sh\necho {name} $1 >> {tmp_path}/calls\nexec {get_binary_path()} "$@"\n')
+        (tmp_path / name).chmod(0o755)
+
+    run_benchmark_command(
+        *("run", "--directory", tmp_path, "--output", tmp_path / "report.json", "--nodes", 1, "--runs", 2),
+        *("--real-size", 0.0001, "--symbols", 50, "--profile", "fault-free", "--queries", "symbol_trades_with_quotes"),
+        *("--layouts", "arrival-pyarrow", "sorted-duckdb", "--binaries", tmp_path / "old", tmp_path / "new"),
+    )
+
+    calls = [line.split() for line in (tmp_path / "calls").read_text().splitlines()]
+    for expected_command in ("query", "worker"):
+        names = (name for name, command in calls if command == expected_command)
+        assert [name for name, _ in groupby(names)] == ["old", "new", "old", "new"]
+    rows = json.loads((tmp_path / "report.json").read_text())["queries"]
+    assert [(row["binary"], row["runs"], row["unchecked"]) for row in rows] == [("A", 2, 0), ("B", 2, 0)] * 2
+    assert all(row[name] > 0 for row in rows for name in ("billed_s", "duckdb_cpu_s", "planning_s", "requests"))
+
+
+def test_held_out_queries_need_their_class_to_be_named():
+    assert {query.query_class for query in load_queries()} == set(QUERY_CLASSES)
+    with pytest.raises(ValueError, match="no query or class matches"):
+        load_queries([HELD_OUT_CLASS])
+
+
 def test_cluster_benchmark_runs_every_phase_on_three_loopback_machines(tmp_path):
     hosts = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
     (tmp_path / "secret").write_text("the secret of the test cluster")
@@ -98,12 +146,11 @@ def test_cluster_benchmark_runs_every_phase_on_three_loopback_machines(tmp_path)
             list(executor.map(run_on_host, [None, *hosts]))
 
     try:
-        run_everywhere("prepare-reference")
-        run_everywhere(*(phase for phase in PHASES if phase not in STANDALONE_PHASES and "trino" not in phase))
+        run_everywhere(*(phase for phase in PHASES if phase != "stop" and "trino" not in phase))
     finally:
         run_everywhere("stop")
 
-    for name, run_count in [("benchmark", 3), ("analysts", 6), ("launch", 1), ("tpch", 3), ("archive", 1)]:
+    for name, run_count in [("benchmark", 3), ("analysts", 5), ("launch", 1), ("tpch", 3), ("archive", 1)]:
         rows = json.loads((tmp_path / f"runs/main-{name}/report.json").read_text())["classes"]
         assert [sum(row[key] for row in rows) for key in ("runs", "misses", "unchecked")] == [run_count, 0, 0]
 

@@ -10,6 +10,7 @@ from pyarrow import parquet
 from benchmarks.answers import ShardedAnswers
 from benchmarks.cluster.machine import ClusterMachine
 from benchmarks.cluster.ticks import create_run_log
+from benchmarks.loading import generate_objects
 from benchmarks.measurement import Job, measure_jobs
 from benchmarks.queries import Query
 from benchmarks.report import write_json
@@ -40,8 +41,8 @@ def load_archive(machine: ClusterMachine) -> None:
     if machine.worker_index is None:
         return
     machine.cloud.create_single_copy_bucket(BUCKET)
-    shard = f"{machine.worker_index}/{machine.worker_machine_count}"
-    print(create_workload(machine).generate_objects(machine.cloud, LAYOUT, "--shard", shard, bucket=BUCKET), flush=True)
+    file_shard = (machine.worker_index, machine.worker_machine_count)
+    generate_objects(create_workload(machine), machine.cloud, LAYOUT, file_shard, BUCKET)
 
 
 def count_archive_rows(machine: ClusterMachine) -> None:

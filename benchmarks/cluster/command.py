@@ -4,6 +4,7 @@ import time
 import traceback
 from argparse import ArgumentParser, Namespace
 from collections.abc import Callable
+from functools import cache
 from pathlib import Path
 
 import pyarrow as pa
@@ -23,13 +24,11 @@ def collect_reports(machine: ClusterMachine) -> None:
     if not machine.is_client:
         return
     answers_by_class = {"tpch": tpch.open_answers(machine), "archive": archive.open_answers(machine)}
-    tick_answers = reference.open_answers(machine)
-    answer_cache: dict[Query, pa.Table | None] = {}
 
+    @cache
     def get_answer(query: Query) -> pa.Table | None:
-        if query not in answer_cache:
-            answer_cache[query] = answers_by_class.get(query.query_class, tick_answers).get_answer(query)
-        return answer_cache[query]
+        answers = answers_by_class.get(query.query_class)
+        return answers.read_answer(query) if answers else reference.read_answer(machine, query)
 
     worker_count = suite.get_worker_count(options) or options.cores
     hardware = Machine(options.cores, worker_count, options.transfer_ns_per_byte / 1e9)
@@ -45,7 +44,6 @@ def collect_reports(machine: ClusterMachine) -> None:
 
 
 PHASES: dict[str, Callable[[ClusterMachine], None]] = {
-    "prepare-reference": reference.prepare_hot_shards,
     "start": ClusterMachine.start_nodes,
     "load": ticks.load_ticks,
     "index": ticks.index_ticks,
@@ -57,6 +55,7 @@ PHASES: dict[str, Callable[[ClusterMachine], None]] = {
     "trino": trino.measure_trino,
     "stop-trino": trino.stop_trino,
     "reference": reference.store_partials,
+    "merge-reference": reference.merge_answers,
     "load-tpch": tpch.load_tpch,
     "tpch": tpch.measure_tpch,
     "load-archive": archive.load_archive,
@@ -66,7 +65,6 @@ PHASES: dict[str, Callable[[ClusterMachine], None]] = {
     "compare-trino": trino.compare_trino,
     "stop": ClusterMachine.stop_nodes,
 }
-STANDALONE_PHASES = {"prepare-reference", "stop"}
 
 
 def add_options(parser: ArgumentParser) -> None:
@@ -83,10 +81,9 @@ def add_options(parser: ArgumentParser) -> None:
     add("--base-port", type=int, default=9400, help="the first of five ports (default: %(default)s)")
     add("--keep-paths-active", action="store_true", help="see `coldq cloud join --help`")
     add("--cloud-directory", type=Path, help="for the nodes' data (default: DIRECTORY/cloud)")
-    add("--answers-directory", type=Path, help="for partial reference answers (default: DIRECTORY/answers)")
+    add("--answers-directory", type=Path, help="the client's reference answers (default: DIRECTORY/answers)")
     add("--label", default="main", help="names the reports and barriers; use a new one for each command")
     add("--phase-timeout", type=int, default=600, metavar="SECONDS", help="default: %(default)s")
-    add("--class-runs", type=int, help="runs of each class on each layout, in place of --runs for each query")
     add("--launch-queries", nargs="+", default=["effective_spread"], metavar="PATTERN", help="for the phase `launch`")
     add("--launch-runs", type=int, default=1, help="runs of each of those (default: %(default)s)")
     add("--tpch-scale-factor", type=float, default=1000, help="default: %(default)s")
@@ -95,15 +92,15 @@ def add_options(parser: ArgumentParser) -> None:
     trino.add_options(parser)
     suite.add_workload_options(parser)
     suite.add_measurement_options(parser)
-    parser.set_defaults(cores=None)
+    parser.set_defaults(cores=None, analysts=8)
 
 
 def run_command(options: Namespace) -> bool:
     """A failed phase does not end the run: the other machines wait for this one, and later figures still count."""
     if options.host not in (None, *options.hosts, *options.index_hosts):
         raise ValueError(f"--host {options.host} is in neither --hosts nor --index-hosts")
-    if STANDALONE_PHASES & {*options.phases} and len(options.phases) > 1:
-        raise ValueError(f"{sorted(STANDALONE_PHASES)} must each run alone: the barriers between phases need the store")
+    if "stop" in options.phases and len(options.phases) > 1:
+        raise ValueError("the phase `stop` must run alone: the barriers between phases need the store")
     options.cores = options.cores or len(options.hosts)
     options.directory.mkdir(parents=True, exist_ok=True)
     machine = ClusterMachine(options)

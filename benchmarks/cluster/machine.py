@@ -6,9 +6,11 @@ import subprocess
 from argparse import Namespace
 from functools import cached_property
 from pathlib import Path
+from typing import Any
 
 from botocore.exceptions import BotoCoreError, ClientError
 
+from benchmarks.builds import install_worker
 from benchmarks.suite import create_workload
 from harness.cloud import Cloud
 from harness.process import CommandError, build_environment, get_binary_path, wait_until
@@ -34,6 +36,10 @@ class ClusterMachine:
     def cloud(self) -> Cloud:
         return Cloud.from_env_file(self._cloud_directory / "env")
 
+    @cached_property
+    def s3_client(self) -> Any:
+        return self.cloud.create_client()
+
     def start_nodes(self) -> None:
         """Starts `coldq cloud join` so that it outlives this process, and waits until the whole cluster is ready."""
         options = self.options
@@ -44,7 +50,7 @@ class ClusterMachine:
         arguments += ["--host", own_host] if own_host else []
         arguments += ["--gateway-hosts", options.client_host] if options.client_host else []
         arguments += ["--keep-paths-active"] if options.keep_paths_active else []
-        self._cloud_directory.mkdir(parents=True, exist_ok=True)
+        arguments += ["--", install_worker(self._cloud_directory, options.binaries[0])]
         env_path, log_path = self._cloud_directory / "env", self._cloud_directory / "join.log"
         if self._find_join_process() is not None:
             wait_until(env_path.exists, "the cluster is ready", options.phase_timeout)
@@ -74,6 +80,23 @@ class ClusterMachine:
             os.kill(pid, signal.SIGTERM)
             wait_until(lambda: self._find_join_process() is None, "coldq cloud join has exited")
 
+    def switch_workers(self, binary_path: Path, name: str) -> None:
+        """Waits for the client's queries, and returns once every machine starts the workers of `binary_path`."""
+        self.wait_at_barrier(f"{name}-idle")
+        install_worker(self._cloud_directory, binary_path)
+        self.wait_at_barrier(f"{name}-installed")
+
+    def claim_work(self, name: str) -> bool:
+        """Returns true on one of the machines that ask for `name`, also if a retry meets its own write."""
+        client, host = self.s3_client, str(self.options.host).encode()
+        location = {"Bucket": self.cloud.bucket, "Key": f"claims/{self.options.label}/{name}"}
+        try:
+            client.put_object(**location, Body=host, IfNoneMatch="*")
+        except ClientError as error:
+            if error.response["Error"]["Code"] != "PreconditionFailed":
+                raise
+        return bool(client.get_object(**location)["Body"].read() == host)
+
     def _find_join_process(self) -> int | None:
         """The saved process ID counts only while that process still names this machine's cloud directory."""
         try:
@@ -86,7 +109,7 @@ class ClusterMachine:
 
     def wait_at_barrier(self, name: str) -> None:
         """Returns once every machine has arrived. Only the client lists the arrivals; the others poll one key."""
-        client, bucket = self.cloud.create_client(), self.cloud.bucket
+        client, bucket = self.s3_client, self.cloud.bucket
         prefix = f"barriers/{self.options.label}/{name}"
 
         def list_names(suffix: str) -> set[str]:

@@ -1,77 +1,92 @@
 """The phases that compute DuckDB's answers to the tick queries, in shards of the symbols.
 
-Shard `i` holds the symbol of rank `i`, so the first shards are many times the mean size. Each worker machine takes one
-of the others. The hot shards need a large machine, which can compute them before the cluster exists.
+Shard `i` holds the symbol of rank `i`, so the shards shrink with their index. Machines claim them in that order. The
+first holds the most active symbol, which cannot be divided, so several machines each take a part of its queries.
 """
 
-from collections.abc import Iterator, Sequence
-from contextlib import ExitStack
-from functools import cache
+import json
+import math
+from itertools import product
 
 import pyarrow as pa
 
 from benchmarks import suite
-from benchmarks.answers import CachedAnswers, ShardedAnswers
+from benchmarks.answers import CachedAnswers, ShardedAnswers, compute_partials, compute_query_digest
 from benchmarks.cluster.machine import ClusterMachine
-from benchmarks.cluster.ticks import list_analyst_queries
 from benchmarks.queries import Query
-from harness.reference import Reference
 
-MAX_HOT_SHARD_COUNT = 64
-
-
-def count_hot_shards(machine: ClusterMachine) -> int:
-    return min(MAX_HOT_SHARD_COUNT, machine.worker_machine_count // 10 + 1)
+SHARDS_PER_MACHINE = 2
+# The symbol of rank r has about 0.5 / (r + 10)^1.25 of the rows.
+ACTIVITY_SCALE, ACTIVITY_RANK_OFFSET, ACTIVITY_EXPONENT = 0.5, 10, 1.25
 
 
-def count_shards(machine: ClusterMachine) -> int:
-    return count_hot_shards(machine) + machine.worker_machine_count
+def open_partials(machine: ClusterMachine) -> ShardedAnswers:
+    return ShardedAnswers(machine.cloud, machine.workload.name, SHARDS_PER_MACHINE * machine.worker_machine_count)
 
 
-def open_answers(machine: ClusterMachine) -> ShardedAnswers:
-    return ShardedAnswers(machine.cloud, machine.workload.name, count_shards(machine))
+def open_cache(machine: ClusterMachine) -> CachedAnswers:
+    options = machine.options
+    return CachedAnswers((options.answers_directory or options.directory / "answers") / machine.workload.name)
 
 
 def list_queries(machine: ClusterMachine) -> list[Query]:
-    draws = [*suite.draw_queries(machine.options, machine.workload), list_analyst_queries(machine)]
-    return list(dict.fromkeys(query for draw in draws for query in draw))
+    options = machine.options
+    rounds = product((suite.draw_queries, suite.draw_analyst_queries), range(options.draws), options.layouts)
+    draws = (draw(options, machine.workload, round_index, layout) for draw, round_index, layout in rounds)
+    return list(dict.fromkeys(query for queries in draws for query in queries))
 
 
-def compute_partials(machine: ClusterMachine, shard_index: int, queries: Sequence[Query]) -> Iterator[pa.Table]:
-    """Yields each query's partial answer. The shard is generated only if `--answers-directory` lacks one."""
-    options, workload, shard_count = machine.options, machine.workload, count_shards(machine)
-    with ExitStack() as stack:
-
-        @cache
-        def open_reference() -> Reference:
-            return stack.enter_context(workload.open_shard(options.directory, shard_index, shard_count))
-
-        directory = options.answers_directory or options.directory / "answers"
-        answers = CachedAnswers(
-            directory / workload.name / f"shard-{shard_index}-of-{shard_count}",
-            lambda query: open_reference().run_query(query.partial_sql),
-        )
-        yield from map(answers.get_answer, queries)
-
-
-def prepare_hot_shards(machine: ClusterMachine) -> None:
-    """Needs no cluster."""
+def list_uncached_queries(machine: ClusterMachine) -> list[Query]:
+    """Only the client has the cache, so it tells the other machines what is missing."""
+    queries = list_queries(machine)
+    location = {"Bucket": machine.cloud.bucket, "Key": f"answers/{machine.options.label}-missing.json"}
     if machine.is_client:
-        for shard_index in range(count_hot_shards(machine)):
-            list(compute_partials(machine, shard_index, list_queries(machine)))
+        digests = list(map(compute_query_digest, open_cache(machine).list_missing_queries(queries)))
+        machine.s3_client.put_object(**location, Body=json.dumps(digests))
+    machine.wait_at_barrier("missing-answers")
+    digests = json.load(machine.s3_client.get_object(**location)["Body"])
+    return [query for query in queries if compute_query_digest(query) in digests]
+
+
+def count_query_groups(machine: ClusterMachine, shard_index: int, shard_count: int) -> int:
+    """Returns how many machines share a shard: one for each mean shard that its most active symbol would fill."""
+    if machine.workload.top_symbol_percent is None:
+        return 1
+    if shard_index == 0:
+        return math.ceil(machine.workload.top_symbol_percent / 100 * shard_count)
+    return max(1, int(ACTIVITY_SCALE / (shard_index + ACTIVITY_RANK_OFFSET) ** ACTIVITY_EXPONENT * shard_count))
 
 
 def store_partials(machine: ClusterMachine) -> None:
-    """The machines without workers, the client first, share the hot shards."""
-    hot_shard_count = count_hot_shards(machine)
+    answers, queries = open_partials(machine), list_uncached_queries(machine)
     if machine.worker_index is None:
-        position = machine.other_hosts.index(machine.options.host)
-        shard_indexes = list(range(position, hot_shard_count, len(machine.other_hosts)))
-    else:
-        shard_indexes = [hot_shard_count + machine.worker_index]
-    answers, queries = open_answers(machine), list_queries(machine)
-    for shard_index in shard_indexes:
-        missing_queries = [query for query in queries if not answers.has_partial(query, shard_index)]
-        partials = compute_partials(machine, shard_index, missing_queries)
-        for query, partial in zip(missing_queries, partials, strict=True):
-            answers.write_partial(query, shard_index, partial)
+        return
+    groups = [
+        (shard_index, queries[group_index::group_count])
+        for shard_index in range(answers.shard_count)
+        for group_count in [count_query_groups(machine, shard_index, answers.shard_count)]
+        for group_index in range(min(group_count, len(queries)))
+    ]
+    for index, (shard_index, group) in enumerate(groups):
+        is_reserved = index < machine.worker_machine_count
+        if index == machine.worker_index or (not is_reserved and machine.claim_work(f"reference-{index}")):
+            missing_queries = [query for query in group if not answers.has_partial(query, shard_index)]
+            shard = (shard_index, answers.shard_count)
+            for query, partial in compute_partials(machine.options.directory, machine.workload, shard, missing_queries):
+                answers.write_partial(query, shard_index, partial)
+
+
+def read_answer(machine: ClusterMachine, query: Query) -> pa.Table | None:
+    """Returns the cached answer, or else merges and caches it. Returns `None` while a partial answer is missing."""
+    cache = open_cache(machine)
+    answer = cache.read_answer(query)
+    if answer is None and (answer := open_partials(machine).read_answer(query)) is not None:
+        cache.write_answer(query, answer)
+    return answer
+
+
+def merge_answers(machine: ClusterMachine) -> None:
+    if machine.is_client:
+        missing_names = [query.name for query in list_queries(machine) if read_answer(machine, query) is None]
+        if missing_names:
+            raise ValueError(f"partial answers of {missing_names} are missing; repeat `reference` with a new --label")

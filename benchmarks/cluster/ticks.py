@@ -1,18 +1,17 @@
 """The phases that load the benchmark's ticks and time its queries."""
 
 import time
-from collections import defaultdict
-from collections.abc import Iterator, Sequence
-from itertools import count, product
+from dataclasses import replace
+from itertools import product
 
 from benchmarks import suite
 from benchmarks.cluster.machine import ClusterMachine
-from benchmarks.measurement import Job, Run, RunLog, measure_jobs
-from benchmarks.queries import Query, load_queries
+from benchmarks.loading import generate_objects
+from benchmarks.measurement import Run, RunLog, measure_jobs
+from benchmarks.metering import read_reported_figures
+from benchmarks.queries import load_queries
 from benchmarks.report import write_json
 from benchmarks.wide_join import measure_wide_query
-
-CONCURRENT_ANALYST_COUNT = 8
 
 
 def create_run_log(machine: ClusterMachine, name: str) -> RunLog:
@@ -21,55 +20,38 @@ def create_run_log(machine: ClusterMachine, name: str) -> RunLog:
 
 def load_ticks(machine: ClusterMachine) -> None:
     if machine.worker_index is not None:
-        shard = f"{machine.worker_index}/{machine.worker_machine_count}"
+        file_shard = (machine.worker_index, machine.worker_machine_count)
         for layout in machine.options.layouts:
-            print(machine.workload.generate_objects(machine.cloud, layout, "--shard", shard), flush=True)
+            generate_objects(machine.workload, machine.cloud, layout, file_shard)
 
 
 def index_ticks(machine: ClusterMachine) -> None:
     if machine.is_client:
-        for layout in machine.options.layouts:
+        for binary_path, layout in product(machine.options.binaries, machine.options.layouts):
             start = time.monotonic()
-            machine.workload.add_tables(machine.cloud, layout)
-            print(f"indexed the {layout} layout in {time.monotonic() - start:.1f} s", flush=True)
+            machine.workload.add_tables(replace(machine.cloud, binary_path=binary_path), layout)
+            print(f"{binary_path} indexed the {layout} layout in {time.monotonic() - start:.1f} s", flush=True)
+
+
+def measure_rounds(machine: ClusterMachine, name: str, draw: suite.DrawQueries, analyst_count: int) -> None:
+    """Runs each round with each binary in turn. Several binaries need every machine, to replace its worker."""
+    options, log = machine.options, create_run_log(machine, name)
+    start_deadline = time.monotonic() + options.phase_timeout
+    for turn_index, (round_index, binary_path) in enumerate(product(range(options.runs), options.binaries)):
+        if len(options.binaries) > 1:
+            machine.switch_workers(binary_path, f"{name}-{turn_index}")
+        if machine.is_client:
+            cloud = replace(machine.cloud, binary_path=binary_path)
+            jobs = suite.plan_round(options, machine.workload, cloud, draw, round_index)
+            measure_jobs(jobs, log, analyst_count, options.timeout, start_deadline - time.monotonic())
 
 
 def measure_queries(machine: ClusterMachine) -> None:
-    options = machine.options
-    if not machine.is_client:
-        return
-    draws = suite.draw_queries(options, machine.workload)
-    jobs = suite.plan_rounds(options, machine.workload, machine.cloud, draws, options.class_runs or options.runs)
-    if options.class_runs:
-        jobs = limit_class_runs(jobs, options.class_runs)
-    measure_jobs(jobs, create_run_log(machine, "benchmark"), options.analysts, options.timeout, options.phase_timeout)
-
-
-def limit_class_runs(jobs: Sequence[Job], run_count: int) -> list[Job]:
-    """Keeps the first `run_count` jobs of each class on each layout."""
-    counters: dict[tuple[str, str], Iterator[int]] = defaultdict(count)
-    return [job for job in jobs if next(counters[job.layout, job.query.query_class]) < run_count]
-
-
-def list_analyst_queries(machine: ClusterMachine) -> list[Query]:
-    """Analysts run more look-ups than anything else: each with three median symbols, and with a popular one."""
-    workload, queries = machine.workload, load_queries(machine.options.queries)
-    lookups = [query for query in queries if query.query_class == "lookup"]
-    return [
-        *workload.bind_queries(queries, 0),
-        *workload.bind_queries(lookups, 1),
-        *workload.bind_queries(lookups, 2),
-        *workload.bind_popular_lookups(lookups),
-    ]
+    measure_rounds(machine, "benchmark", suite.draw_queries, 1)
 
 
 def measure_concurrent_analysts(machine: ClusterMachine) -> None:
-    options = machine.options
-    if machine.is_client:
-        draws = [list_analyst_queries(machine)]
-        jobs = suite.plan_rounds(options, machine.workload, machine.cloud, draws, options.runs)
-        log = create_run_log(machine, "analysts")
-        measure_jobs(jobs, log, CONCURRENT_ANALYST_COUNT, options.timeout, options.phase_timeout)
+    measure_rounds(machine, "analysts", suite.draw_analyst_queries, machine.options.analysts)
 
 
 def measure_launch(machine: ClusterMachine) -> None:
@@ -88,8 +70,8 @@ def measure_launch(machine: ClusterMachine) -> None:
             cloud, query.sql, worker_count, options.timeout, "--timeline", timeline_path, exit_timeout_seconds=0
         )
         print(query.name, figures, flush=True)
-        cpu_seconds = figures["worker_cpu_seconds"]
-        run = Run(query, layout, start_unix_seconds, result.elapsed_seconds, cpu_seconds, result.statistics)
+        usage = read_reported_figures(result.statistics) | {"cpu_s": figures["worker_cpu_seconds"]}
+        run = Run(query, layout, start_unix_seconds, result.elapsed_seconds, usage, result.statistics)
         log.append_run(run, result.table)
         reports.append({"query": query.name, **figures})
         write_json(log.directory / "launch.json", {"runs": reports})

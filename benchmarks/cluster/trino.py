@@ -9,7 +9,7 @@ from argparse import ArgumentParser
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import replace
-from functools import cache
+from functools import partial
 from itertools import groupby, product
 from operator import itemgetter
 from pathlib import Path
@@ -31,6 +31,7 @@ from benchmarks.report import Row, compute_percentile, format_table, write_json
 from harness.process import CACHE_DIRECTORY, wait_until
 
 DEFINITIONS = tomllib.loads((BENCHMARKS_DIRECTORY / "peers/trino.toml").read_text())
+TRANSLATED_CLASSES = ("scan", "join", "shuffle")
 TIMEOUT_ERROR = "timed out"
 WARM_UP_TIMEOUT_SECONDS = 5
 
@@ -113,7 +114,11 @@ def prepare_trino(machine: ClusterMachine) -> None:
         sql = Template(template).substitute(layout=layout, url=url)
         result = client.run_statement(sql, layout, options.phase_timeout)
         print(f"{layout:8} {sql.splitlines()[0][:60]:60} {result.elapsed_seconds:.2f} s", flush=True)
-    queries = [query for query in suite.draw_queries(options, machine.workload)[0] if query.query_class != "lookup"]
+    queries = [
+        query
+        for query in machine.workload.bind_queries(suite.select_queries(options), 0)
+        if query.query_class in TRANSLATED_CLASSES
+    ]
     for index, query in enumerate(queries):
         layout = options.layouts[index % len(options.layouts)]
         run_query(client, query, layout, min(options.timeout, WARM_UP_TIMEOUT_SECONDS), None)
@@ -132,7 +137,7 @@ def measure_trino(machine: ClusterMachine) -> None:
     for job in suite.plan_jobs(options, machine.workload, machine.cloud):
         if (job.query, job.layout) in completed_jobs:
             completed_jobs.remove((job.query, job.layout))
-        elif job.query.query_class != "lookup" and (job.query.name, job.layout) not in failures:
+        elif job.query.query_class in TRANSLATED_CLASSES and (job.query.name, job.layout) not in failures:
             if time.monotonic() > start_deadline:
                 raise TimeoutError("--phase-timeout has passed; repeat the phase with the same --label to continue")
             if run_query(client, job.query, job.layout, options.timeout, log).error:
@@ -148,7 +153,7 @@ def run_query(client: TrinoClient, query: Query, layout: str, timeout_seconds: i
         run.elapsed_seconds = timeout_seconds if error.is_timeout else 0
     else:
         table, run.statistics = result.table, {"query_id": result.query_id}
-        run.elapsed_seconds, run.worker_cpu_seconds = result.elapsed_seconds, result.cpu_seconds
+        run.elapsed_seconds, run.figures = result.elapsed_seconds, {"cpu_s": result.cpu_seconds}
     if log is not None:
         log.append_run(run, table)
     print(f"{layout:8} {query.name:28} {run.error or f'{run.elapsed_seconds:.2f} s'}", flush=True)
@@ -159,7 +164,7 @@ def compare_trino(machine: ClusterMachine) -> None:
     """Checks both engines' answers of this label, and reports their times side by side."""
     if not machine.is_client:
         return
-    get_answer, log = cache(reference.open_answers(machine).get_answer), open_run_log(machine)
+    get_answer, log = partial(reference.read_answer, machine), open_run_log(machine)
     coldq_runs = check_runs(ticks.create_run_log(machine, "benchmark"), get_answer)
     # Trino cannot see a row's position in its file, which decides among quotes of equal time.
     trino_runs = check_runs(log, lambda query: None if is_asof_query(query) else get_answer(query))
@@ -214,7 +219,7 @@ def compute_median_seconds(runs: Sequence[Run]) -> float:
 
 
 def compute_mean_cpu_seconds(runs: Sequence[Run]) -> float | None:
-    durations = [run.worker_cpu_seconds for run in runs if not run.error]
+    durations = [run.figures.get("cpu_s", 0) for run in runs if not run.error]
     return fmean(durations) if durations else None
 
 

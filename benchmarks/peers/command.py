@@ -11,9 +11,9 @@ from typing import Any
 import pyarrow as pa
 
 from benchmarks import local, suite
+from benchmarks.answers import prepare_answers
 from benchmarks.peers.engines import ENGINES
 from benchmarks.peers.similarity import check_similarity
-from benchmarks.queries import QUERY_CLASSES
 from benchmarks.report import Row, format_table, write_json
 from benchmarks.workload import Workload
 
@@ -40,7 +40,7 @@ def run_command(options: Namespace) -> bool:
         summarize_ratios(layout, query_class, engine, rows)
         for layout in options.layouts
         for engine in options.engines
-        for query_class in (*QUERY_CLASSES, "all")
+        for query_class in (*dict.fromkeys(row["class"] for row in rows), "all")
     ]
     print(f"\nCPU seconds\n\n{format_table(rows)}\n\ncoldq's CPU time over the peer's\n\n{format_table(ratio_rows)}")
     output = {"workload": workload.name, "threads": options.threads, "cpu_seconds": rows, "ratios": ratio_rows}
@@ -56,16 +56,17 @@ def read_report(path: Path, workload: Workload) -> dict[str, Any]:
 
 
 def measure_peers(options: Namespace, workload: Workload) -> list[Row]:
-    answers = local.open_answers(options.directory, workload)
     rows = []
     for layout in options.layouts:
         directories = local.generate_local_copy(options.directory, workload, layout)
-        for query in suite.draw_queries(options, workload)[0]:
+        queries = workload.bind_queries(suite.select_queries(options), 0, layout)
+        answers = prepare_answers(options.directory, workload, queries)
+        for query in queries:
             row: Row = {"layout": layout, "class": query.query_class, "query": query.name}
             for engine in options.engines:
                 run_query = ENGINES[engine](query, directories, layout, options.threads)
                 try:
-                    row[engine] = run_query and measure_cpu_seconds(run_query, answers.get_answer(query), options.runs)
+                    row[engine] = run_query and measure_cpu_seconds(run_query, answers.read_answer(query), options.runs)
                 except Exception as error:  # Each engine has its own exception types.
                     print(f"{engine} failed {query.name} on the {layout} layout: {str(error)[:300]}", flush=True)
                     row[engine] = None

@@ -9,15 +9,15 @@ from pathlib import Path
 import pyarrow as pa
 
 from benchmarks.queries import Query
+from benchmarks.writers import get_row_order
 from harness.reference import Reference, quote_literal
 
 PreparedQuery = Callable[[], pa.Table] | None
 
 
 def prepare_duckdb(query: Query, directories: Mapping[str, Path], layout: str, thread_count: int) -> PreparedQuery:
-    # The text is unchanged, so DuckDB is not charged for the reference's deduplication of ASOF ties.
-    connection = Reference(directories, {"threads": thread_count}).connection
-    return lambda: connection.sql(query.sql).to_arrow_table()
+    reference = Reference(directories, {"threads": thread_count})
+    return lambda: reference.run_unchanged_query(query.sql)
 
 
 def prepare_polars(query: Query, directories: Mapping[str, Path], layout: str, thread_count: int) -> PreparedQuery:
@@ -27,7 +27,9 @@ def prepare_polars(query: Query, directories: Mapping[str, Path], layout: str, t
 
     if not hasattr(PolarsQueries, f"build_{query.name}"):
         return None
-    return lambda: PolarsQueries(directories, layout == "sorted", query).build_query().collect().to_arrow()
+    return lambda: (
+        PolarsQueries(directories, get_row_order(layout) == "sorted", query).build_query().collect().to_arrow()
+    )
 
 
 def prepare_clickhouse(query: Query, directories: Mapping[str, Path], layout: str, thread_count: int) -> PreparedQuery:
@@ -37,7 +39,7 @@ def prepare_clickhouse(query: Query, directories: Mapping[str, Path], layout: st
     for pattern, replacement in tomllib.loads(Path(__file__).with_name("clickhouse.toml").read_text())["replacements"]:
         sql = re.sub(pattern, replacement, sql)
     for name, directory in directories.items():
-        pattern = quote_literal(f"{directory}/{'' if name == 'symbols' else '*/'}*.parquet")
+        pattern = quote_literal(f"{directory}/{'' if any(directory.glob('*.parquet')) else '*/'}*.parquet")
         sql = f"file({pattern})".join(re.split(rf"(?<=FROM |JOIN ){name}\b", sql))
     sql += f" SETTINGS max_threads = {thread_count}, join_use_nulls = 1, session_timezone = 'UTC'"
     return lambda: chdb.query(sql, "ArrowTable")
