@@ -29,7 +29,9 @@ def add_options(parser: ArgumentParser) -> None:
 
 def run_command(options: Namespace) -> bool:
     workload = suite.create_workload(options)
-    with start_cloud(options.directory / "cloud", profile=options.profile, seed=options.seed) as cloud:
+    with start_cloud(
+        options.directory / "cloud", profile=options.profile, scales_plans=False, seed=options.seed
+    ) as cloud:
         for layout in options.layouts:
             generate_objects(workload, cloud, layout)
             workload.add_tables(cloud, layout)

@@ -39,6 +39,7 @@ def run_command(options: Namespace) -> bool:
             profile=options.profile,
             node_count=options.nodes,
             seed=options.seed,
+            scales_plans=False,
             arguments=["--", install_worker(cloud_directory, options.binaries[0])],
         )
     ) as cloud:

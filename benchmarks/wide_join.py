@@ -42,7 +42,9 @@ def run_command(options: Namespace) -> bool:
     expected = prepare_answers(options.directory, workload, [query]).read_answer(query)
     reports = []
     directory = options.directory / "cloud"
-    with start_cloud(directory, profile=options.profile, node_count=options.nodes, seed=options.seed) as cloud:
+    with start_cloud(
+        directory, profile=options.profile, node_count=options.nodes, seed=options.seed, scales_plans=False
+    ) as cloud:
         generate_objects(workload, cloud, options.layout)
         workload.add_tables(cloud, options.layout)
         for _ in range(options.runs):

@@ -19,6 +19,7 @@ from pyarrow import parquet
 from harness.process import Argument, get_binary_path, run_coldq, start_server
 
 SCRATCH_BUCKET_COUNT = 64
+SMALL_TABLE_COST_MODEL = json.dumps({"stage_latency_seconds": 2e-5})
 
 
 @dataclass(frozen=True)
@@ -40,6 +41,8 @@ class Cloud:
     """Holds those files and, for a local cloud, `nodes.json`."""
     binary_path: Path = field(default_factory=get_binary_path)
     """The client's executable."""
+    scales_plans: bool = False
+    """If set, a command with `--workers` gives small tables the partitioned plans of large ones."""
 
     @classmethod
     def from_env_file(cls, path: Path) -> "Cloud":
@@ -54,8 +57,13 @@ class Cloud:
         url = {"COLDQ_URL": f"s3://{self.bucket}/{name}"}
         return replace(self, variables={**self.variables, **url}, loader_variables={**self.loader_variables, **url})
 
+    def get_variables(self, arguments: Sequence[Argument]) -> Mapping[str, str]:
+        """Returns the environment of a `coldq` command with `arguments`."""
+        is_scaled = self.scales_plans and "--workers" in arguments
+        return {"COLDQ_COST_MODEL": SMALL_TABLE_COST_MODEL, **self.variables} if is_scaled else self.variables
+
     def run_command(self, *arguments: Argument, check: bool = True) -> subprocess.CompletedProcess[str]:
-        return run_coldq(*arguments, variables=self.variables, check=check, binary_path=self.binary_path)
+        return run_coldq(*arguments, variables=self.get_variables(arguments), check=check, binary_path=self.binary_path)
 
     def create_client(self, service: str = "s3") -> Any:
         """Returns a boto3 client for `s3` or `lambda`, with the loader's credentials."""
@@ -102,7 +110,7 @@ class Cloud:
             run_coldq(
                 "query",
                 *options,
-                variables=self.variables,
+                variables=self.get_variables(options),
                 timeout_seconds=timeout_seconds + 600,
                 binary_path=self.binary_path,
             )
@@ -163,6 +171,7 @@ def start_cloud(
     seed: int = 0,
     arguments: Sequence[Argument] = (),
     variables: Mapping[str, str] | None = None,
+    scales_plans: bool = True,
 ) -> Iterator[Cloud]:
     """Runs `coldq cloud up` until the block ends. Starting again in the same `directory` keeps the data."""
     directory.mkdir(parents=True, exist_ok=True)
@@ -171,4 +180,4 @@ def start_cloud(
     command: list[Argument] = [get_binary_path(), "cloud", "up", "--directory", directory, "--nodes", node_count]
     command += ["--profile", profile, "--seed", seed, *arguments]
     with start_server(command, directory / "cloud-up.log", env_path.exists, variables):
-        yield Cloud.from_env_file(env_path)
+        yield replace(Cloud.from_env_file(env_path), scales_plans=scales_plans)

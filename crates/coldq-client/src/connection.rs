@@ -5,6 +5,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use coldq_aws::{Cloud, CloudConfig, ConfigError, ObjectLocation};
 use coldq_catalog::{AddedTables, Catalog, TableSource, add_tables};
+use coldq_planner::CostModel;
 use coldq_protocol::{Deployment, Outcome, QueryId, SCRATCH_BUCKET_COUNT, StageGraph};
 use coldq_runtime::{GarbageReport, Platform, Policy, QueryClient, QueryRequest};
 use futures::TryStreamExt;
@@ -18,6 +19,7 @@ pub struct Connection {
     pub(crate) cloud: Cloud,
     pub(crate) deployment: Deployment,
     pub(crate) queries: QueryClient,
+    pub(crate) cost_model: CostModel,
     /// A label for the history, not an identity.
     user: String,
 }
@@ -39,12 +41,13 @@ impl Connection {
         let root = parse_variable(get_variable, "COLDQ_URL", str::parse)?.ok_or(ConfigError::MissingColdqUrl)?;
         let bucket_count = parse_variable(get_variable, "COLDQ_SCRATCH_BUCKET_COUNT", parse_scratch_bucket_count)?;
         let policy = parse_variable(get_variable, "COLDQ_POLICY", |text| serde_json::from_str::<Policy>(text))?;
+        let cost_model = parse_variable(get_variable, "COLDQ_COST_MODEL", |text| serde_json::from_str(text))?;
         let deployment =
             Deployment { scratch_bucket_count: bucket_count.unwrap_or(SCRATCH_BUCKET_COUNT), ..Deployment::new(root) };
         let queries =
             QueryClient::new(Platform::new(&cloud), deployment.clone()).with_policy(policy.unwrap_or_default());
         let user = ["COLDQ_USER", "USER", "LOGNAME"].into_iter().find_map(get_variable).unwrap_or_default();
-        Ok(Self { cloud, deployment, queries, user })
+        Ok(Self { cloud, deployment, queries, cost_model: cost_model.unwrap_or_default(), user })
     }
 
     pub fn get_coldq_url(&self) -> &ObjectLocation {

@@ -142,6 +142,7 @@ impl Connection {
         initial_usage: Usage,
     ) -> Result<PreparedStatement> {
         input.options.sql.original_schemas = input.snapshot.original_schemas.clone();
+        input.options.plan.cost_model = self.cost_model;
         run_on_planning_thread(async move || {
             let PlanningInput { sql, options, snapshot, .. } = &input;
             let planned = plan_sql(sql, &snapshot.tables, &options.sql)?;

@@ -3,6 +3,7 @@
 pub mod aggregates;
 mod co_moment;
 mod distinct_rows;
+mod identifiers;
 pub mod kernels;
 mod session;
 pub mod types;
@@ -11,6 +12,7 @@ mod vectorized;
 pub use aggregates::get_aggregate;
 pub use co_moment::CoMomentState;
 pub use distinct_rows::DistinctRows;
+pub use identifiers::{AggregateId, KernelId, parse_call};
 pub use kernels::get_kernel;
 pub use session::{configure_session, create_task_context};
 pub use vectorized::map_values;

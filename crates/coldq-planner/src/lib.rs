@@ -13,7 +13,7 @@ mod stages;
 mod statistics;
 mod time_bounds;
 
-pub use cost::MAX_WORKER_COUNT;
+pub use coldq_protocol::cost::{CostModel, MAX_WORKER_COUNT};
 pub use distribute::exchange_levels::MAX_EXCHANGE_LEVEL_COUNT;
 pub use estimate::QueryEstimate;
 pub use query::{DistributedPlan, PlanOptions, plan_query, plan_single_partition};

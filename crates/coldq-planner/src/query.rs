@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use coldq_fragment::{Plan, Routing};
 use coldq_protocol::StageGraph;
+use coldq_protocol::cost::{CostModel, MAX_WORKER_COUNT};
 use coldq_sql::PlannedQuery;
 use datafusion::arrow::datatypes::{Field, Schema};
 use datafusion::common::plan_err;
 use datafusion::error::Result;
 
-use crate::cost::{MAX_WORKER_COUNT, WidthPolicy, estimate_row_bytes, estimate_transfer_seconds};
+use crate::cost::{estimate_row_bytes, estimate_transfer_seconds};
 use crate::distribute::exchange::KEEP_ROWS;
 use crate::distribute::exchange_levels::MAX_EXCHANGE_LEVEL_COUNT;
 use crate::distribute::scan::summarize_scans;
@@ -25,10 +26,11 @@ use crate::stages::FinishedStages;
 
 #[derive(Debug, Clone, Copy, Default)]
 pub struct PlanOptions {
-    /// The task count of the widest stages. By default each stage is sized from its work.
+    /// The task count of the largest scan, and the limit for every stage. By default each is sized from its work.
     pub worker_count: Option<u32>,
     /// The levels of every exchange. By default they are chosen by cost.
     pub exchange_levels: Option<u32>,
+    pub cost_model: CostModel,
 }
 
 #[derive(Debug)]
@@ -65,16 +67,12 @@ pub async fn plan_query(query: &PlannedQuery, options: &PlanOptions) -> Result<D
     }
     let plan = rewrite_rank_filters(rewrite_asof_joins(plan_single_partition(query).await?)?)?;
     let scans = summarize_scans(&plan)?;
-    // Without rows to scan there is nothing to scale the widths by.
-    let width_policy = options.worker_count.filter(|_| scans.largest_scan_seconds > 0.0).map_or(
-        WidthPolicy::Automatic,
-        |worker_count| WidthPolicy::Fixed {
-            worker_count,
-            largest_scan_seconds: scans.largest_scan_seconds,
-            largest_fragment_seconds: scans.largest_scan_seconds,
-        },
-    );
-    let mut distributor = Distributor::new(width_policy, options.exchange_levels);
+    let cost_model = CostModel {
+        max_task_count: options.worker_count.unwrap_or(options.cost_model.max_task_count),
+        ..options.cost_model
+    };
+    let widest_scan_seconds = options.worker_count.map(|_| scans.largest_scan_seconds).filter(|&seconds| seconds > 0.0);
+    let mut distributor = Distributor::new(cost_model, widest_scan_seconds, options.exchange_levels);
 
     let schema = plan.schema();
     let seconds_per_row = estimate_transfer_seconds(estimate_row_bytes(&schema));
@@ -82,7 +80,7 @@ pub async fn plan_query(query: &PlannedQuery, options: &PlanOptions) -> Result<D
     // The result stage has one output.
     let fragment = if relation.get_only_fragment().is_some_and(|fragment| fragment.stage_index.is_none()) {
         relation.fragments.remove(0)
-    } else if width_policy.choose_consumer_count(relation.get_byte_count(), 0.0) == 1 {
+    } else if cost_model.choose_consumer_count(relation.get_byte_count(), 0.0) == 1 {
         let fragment = distributor.gather(relation, KEEP_ROWS)?;
         if fragment.stage_index.is_some() { distributor.merge_fragments(fragment.into())? } else { fragment }
     } else {

@@ -37,9 +37,9 @@ impl CommittedOutput {
 
     /// Returns a fragment whose task `i` reads the rows of task `i` of this output, which must have one slice.
     pub fn read_aligned(&self) -> Result<Fragment> {
-        let Fragment { plan, task_count, row_count, byte_count, hash_columns, .. } = self.fragment.clone();
+        let Fragment { plan, task_count, row_count, byte_count, partitioning, .. } = self.fragment.clone();
         let plan = ExchangeInput::new(vec![self.create_input(1, 1).into()], plan.schema()).into_plan(Vec::new())?;
-        Ok(Fragment { byte_count, hash_columns, ..Fragment::new(plan, task_count, row_count) })
+        Ok(Fragment { byte_count, partitioning, ..Fragment::new(plan, task_count, row_count) })
     }
 }
 

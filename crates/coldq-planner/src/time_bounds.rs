@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, Plan, evaluate_to_array};
+use coldq_functions::{KernelId, parse_call};
 use coldq_operators::asof::{AsofJoinExec, OutputColumn};
 use coldq_operators::cells::is_cell_time_type;
 use coldq_scan::{TableScanExec, is_nondecreasing};
@@ -45,17 +46,15 @@ pub(crate) fn split_shift(expression: &Expression, schema: &Schema) -> (Expressi
 fn try_split_shift(expression: &Expression, schema: &Schema) -> Option<(Expression, i64)> {
     let get_time_type = |time: &Expression| time.data_type(schema).ok().filter(is_cell_time_type);
     let time_type = get_time_type(expression)?;
-    // The SQL layer's functions have a literal of their return type as their last argument.
-    let (operator, left, right) =
-        match (expression.downcast_ref::<BinaryExpr>(), expression.downcast_ref::<ScalarFunctionExpr>()) {
-            (Some(binary), _) => (*binary.op(), binary.left(), binary.right()),
-            (_, function) => match (function?.name(), function?.args()) {
-                ("relabel", [operand, _]) => return get_time_type(operand).map(|_| split_shift(operand, schema)),
-                ("add", [left, right, _]) => (Operator::Plus, left, right),
-                ("subtract", [left, right, _]) => (Operator::Minus, left, right),
-                _ => return None,
-            },
-        };
+    let (operator, left, right) = match (expression.downcast_ref::<BinaryExpr>(), parse_call(expression)) {
+        (Some(binary), _) => (*binary.op(), binary.left(), binary.right()),
+        (_, Some((KernelId::Relabel, [operand]))) => {
+            return get_time_type(operand).map(|_| split_shift(operand, schema));
+        }
+        (_, Some((KernelId::Add, [left, right]))) => (Operator::Plus, left, right),
+        (_, Some((KernelId::Subtract, [left, right]))) => (Operator::Minus, left, right),
+        _ => return None,
+    };
     let shift_type = match time_type {
         DataType::Timestamp(unit, _) => DataType::Duration(unit),
         DataType::Int32 | DataType::Int64 => time_type.clone(),

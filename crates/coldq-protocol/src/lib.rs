@@ -1,6 +1,7 @@
 //! Stage graphs, object keys and stored records.
 
 pub mod base64_bytes;
+pub mod cost;
 mod deployment;
 mod query_id;
 mod records;

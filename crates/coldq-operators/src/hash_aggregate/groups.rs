@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, evaluate_expressions, evaluate_to_array, relabel_batch};
+use coldq_functions::AggregateId;
 use datafusion::arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
 use datafusion::arrow::buffer::BooleanBuffer;
 use datafusion::arrow::compute::is_null;
@@ -19,7 +20,7 @@ use parking_lot::Mutex;
 use crate::key_table::{KeyTable, MAX_DECODED_BYTES};
 
 pub(super) fn collects_values(function: &AggregateFunctionExpr) -> bool {
-    function.fun().name() == "collect"
+    AggregateId::identify_function(function.fun()) == Some(AggregateId::Collect)
 }
 
 #[derive(Clone)]
@@ -50,7 +51,8 @@ impl Function {
     }
 
     fn is_plain_count(&self) -> bool {
-        let is_count = self.definition.fun().name() == "count" && !self.definition.is_distinct();
+        let is_count = AggregateId::identify_function(self.definition.fun()) == Some(AggregateId::Count)
+            && !self.definition.is_distinct();
         is_count && self.arguments.len() == 1 && self.filter.is_none()
     }
 

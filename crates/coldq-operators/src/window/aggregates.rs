@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, evaluate_expressions, evaluate_to_array};
-use coldq_functions::{CoMomentState, canonicalize_nan};
+use coldq_functions::{AggregateId, CoMomentState, canonicalize_nan};
 use datafusion::arrow::array::{
     Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, Int64Array, UInt32Array,
 };
@@ -77,20 +77,21 @@ fn reduce_incrementally(
             .filter(|nulls| nulls.null_count() > 0)
     };
     let result_type = aggregate.field().data_type().clone();
-    Ok(Some(match (aggregate.fun().name(), &result_type) {
-        ("count", DataType::Int64) => Arc::new(Int64Array::from_iter_values(count_rows())),
-        ("sum", DataType::Decimal128(..)) => {
+    let Some(function) = AggregateId::identify_function(aggregate.fun()) else { return Ok(None) };
+    Ok(Some(match (function, &result_type) {
+        (AggregateId::Count, DataType::Int64) => Arc::new(Int64Array::from_iter_values(count_rows())),
+        (AggregateId::Sum, DataType::Decimal128(..)) => {
             let Some(prefix_sums) = sum_prefixes_exactly(values, is_valid)? else { return Ok(None) };
             let sums = frames.iterate_ranges().map(|frame| prefix_sums[frame.end] - prefix_sums[frame.start]);
             Arc::new(Decimal128Array::new(sums.collect(), find_nulls()).with_data_type(result_type))
         }
-        ("sum", DataType::Float64) => {
+        (AggregateId::Sum, DataType::Float64) => {
             let Some(values) = values.as_primitive_opt::<Float64Type>() else { return Ok(None) };
             let read_value = |row_index| if is_valid(row_index) { values.value(row_index) } else { 0.0 };
             let sums = reduce_frames(frames, 0.0, read_value, |left, right| left + right);
             Arc::new(Float64Array::new(sums.into_iter().map(canonicalize_nan).collect(), find_nulls()))
         }
-        ("co_moment", _) => {
+        (AggregateId::CoMoment, _) => {
             let [x, y] = [0, 1].map(|index| arguments[index].as_primitive::<Float64Type>().values());
             let read_state = |row_index| {
                 if is_valid(row_index) {
@@ -105,8 +106,8 @@ fn reduce_incrementally(
                 find_nulls(),
             ))
         }
-        (name @ ("min" | "max"), _) if fits_in_i64(values.data_type()) => {
-            let keys = i64::encode_array(values, name == "max")?;
+        (extreme @ (AggregateId::Min | AggregateId::Max), _) if fits_in_i64(values.data_type()) => {
+            let keys = i64::encode_array(values, extreme == AggregateId::Max)?;
             let identity = (i64::MAX, NO_ROW);
             let read_key = |row_index| if is_valid(row_index) { (keys[row_index], row_index as u32) } else { identity };
             let row_indices =
@@ -126,8 +127,8 @@ fn aggregate_each_frame(
 ) -> Result<Option<ArrayRef>> {
     let copied_row_count: usize = frames.iterate_ranges().map(|frame| frame.len()).sum();
     // A single accumulator would also read the whole frame of `collect` for each row.
-    let is_cheaper =
-        aggregate.fun().name() == "collect" || copied_row_count <= MAX_COPIED_FRAME_LENGTH * frames.starts.len();
+    let is_cheaper = AggregateId::identify_function(aggregate.fun()) == Some(AggregateId::Collect)
+        || copied_row_count <= MAX_COPIED_FRAME_LENGTH * frames.starts.len();
     if !is_cheaper || !aggregate.groups_accumulator_supported() {
         return Ok(None);
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, Plan, replace_children};
+use coldq_functions::AggregateId;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::error::Result;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
@@ -97,7 +98,7 @@ impl Distributor {
             partial_states.get_row_count() * MERGE_SECONDS_PER_ROW + group_count * demand.seconds_per_row;
         let task_count = match keys.is_empty() {
             true => 1,
-            false => self.width_policy.choose_consumer_count(partial_states.get_byte_count(), compute_seconds),
+            false => self.cost_model.choose_consumer_count(partial_states.get_byte_count(), compute_seconds),
         };
         let task_count = task_count.min(group_count.ceil() as u32);
         let merge_states = |mode: AggregateMode, row_count: f64, fragment: Fragment| -> Result<Fragment> {
@@ -137,7 +138,9 @@ fn list_key_sources(aggregate: &AggregateExec) -> Vec<Option<usize>> {
 pub(crate) fn counts_all_rows(function: &AggregateFunctionExpr) -> bool {
     let is_value =
         |argument: &Expression| argument.downcast_ref().is_some_and(|value: &Literal| !value.value().is_null());
-    function.fun().name() == "count" && !function.is_distinct() && function.expressions().iter().all(is_value)
+    AggregateId::identify_function(function.fun()) == Some(AggregateId::Count)
+        && !function.is_distinct()
+        && function.expressions().iter().all(is_value)
 }
 
 /// Returns the aggregate over raw rows whose final values `node` emits: `node` itself, or its partial child.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use coldq_fragment::Expression;
+use coldq_functions::AggregateId;
 use coldq_operators::cells::{CellColumns, CellTree, ShiftRange};
 use datafusion::error::Result;
 use datafusion::physical_expr::expressions::lit;
@@ -13,7 +14,6 @@ use crate::cost::{MAX_TASK_INPUT_BYTES, estimate_row_bytes};
 use crate::distribute::cell_join::MIN_TIMES_PER_CELL;
 use crate::distribute::cells::{CellScan, PieceRows, build_cell_tree, choose_cell_key};
 use crate::distribute::relation::Fragment;
-use crate::distribute::scan::estimate_scan_seconds;
 use crate::distribute::{Demand, Distributor};
 use crate::row_pipeline::ScanSource;
 
@@ -44,14 +44,16 @@ impl Distributor {
     ) -> Result<Option<Fragment>> {
         let (input, keys) = (aggregate.input(), aggregate.group_expr().input_exprs());
         let row_count = self.estimator.estimate_row_count(input)?;
-        let collects_values = aggregate.aggr_expr().iter().any(|function| function.fun().name() == "collect");
+        let collects_values = aggregate
+            .aggr_expr()
+            .iter()
+            .any(|function| AggregateId::identify_function(function.fun()) == Some(AggregateId::Collect));
         let has_small_groups = group_count * MAX_ROWS_PER_GROUP >= row_count;
         if !(collects_values || has_small_groups) || aggregate.group_expr().has_grouping_set() {
             return Ok(None);
         }
         let Some(source) = ScanSource::detect(input)? else { return Ok(None) };
-        let task_count =
-            self.choose_scan_task_count(estimate_scan_seconds(&source.scan), row_count * demand.seconds_per_row);
+        let task_count = self.choose_scan_task_count(&[&source.scan], row_count * demand.seconds_per_row);
         let byte_count = row_count * estimate_row_bytes(&aggregate.schema());
         if task_count == 1 || byte_count > 2.0 * MAX_TASK_INPUT_BYTES * f64::from(task_count) {
             return Ok(None);

@@ -18,7 +18,6 @@ use crate::distribute::Distributor;
 use crate::distribute::cells::{CellScan, PieceRows, SAMPLING_STAGE_COUNT, build_cell_tree, choose_cell_key};
 use crate::distribute::join::Join;
 use crate::distribute::relation::{Fragment, Relation};
-use crate::distribute::scan::estimate_scan_seconds;
 use crate::distribute::self_join::SelfJoin;
 use crate::row_pipeline::ScanSource;
 use crate::time_bounds::split_shift;
@@ -78,10 +77,9 @@ impl Distributor {
         let [small_bytes, large_bytes] =
             [small_side, large_side].map(|side| row_counts[side] * estimate_row_bytes(&children[side].schema()));
         // A selective filter can make the input with the costlier scan the smaller one.
-        let small_scan_seconds =
-            ScanSource::detect(children[small_side])?.map(|small| estimate_scan_seconds(&small.scan));
+        let small_source = ScanSource::detect(children[small_side])?;
         let task_count = self.choose_scan_task_count(
-            estimate_scan_seconds(&source.scan).max(small_scan_seconds.unwrap_or(0.0)),
+            &Vec::from_iter(small_source.iter().chain([&source]).map(|source| &source.scan)),
             match_seconds + row_counts[small_side] * JOIN_BUILD_SECONDS_PER_ROW,
         );
         let is_broadcast_within = |byte_limit: f64| join.can_broadcast(small_side) && small_bytes <= byte_limit;

@@ -13,11 +13,12 @@ use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::union::UnionExec;
 
-use crate::columns::{create_column, get_column_indices};
+use crate::columns::{create_column, get_column_index};
 use crate::cost::{EXPRESSION_SECONDS_PER_ROW, estimate_transfer_seconds};
 use crate::distribute::Distributor;
 use crate::distribute::exchange_levels::choose_levels;
 use crate::distribute::join_inputs::scan_keys;
+use crate::distribute::partitioning::Partitioning;
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::scan::summarize_scans;
 use crate::row_pipeline::{ScanSource, list_columns};
@@ -86,9 +87,8 @@ impl Distributor {
             return self.gather(relation, combiner);
         }
         let fragment = self.exchange(relation, &Partitioner::Hash(keys.to_vec()), task_count, combiner)?;
-        let key_columns = get_column_indices(keys);
-        let hash_columns = if key_columns.len() == keys.len() { key_columns } else { Vec::new() };
-        Ok(Fragment { hash_columns: hash_columns.into_iter().map(|index| vec![index]).collect(), ..fragment })
+        let key_columns = keys.iter().map(|key| Vec::from_iter(get_column_index(key))).collect();
+        Ok(Fragment { partitioning: Partitioning::from_hash_columns(key_columns), ..fragment })
     }
 
     /// Puts all rows into one task.

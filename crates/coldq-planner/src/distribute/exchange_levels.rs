@@ -5,7 +5,7 @@
 //! After a level, task `bucket_index * source_count + source_index` holds the rows of one bucket of consumers that came
 //! from one group of producers.
 
-use crate::cost::{SLICE_READ_SECONDS, STAGE_LATENCY_SECONDS, estimate_transfer_seconds};
+use crate::cost::{SLICE_READ_SECONDS, estimate_transfer_seconds};
 
 pub const MAX_EXCHANGE_LEVEL_COUNT: u32 = 3;
 
@@ -90,7 +90,7 @@ fn estimate_seconds(levels: &[ExchangeLevel], byte_count: f64) -> f64 {
         let (group_size, reader_count) = (f64::from(level.group_size), f64::from(level.reader_count));
         // An intermediate task both receives and sends its rows.
         let transfer_count = if level_index + 1 < levels.len() { 2.0 } else { 1.0 };
-        STAGE_LATENCY_SECONDS
+        coldq_protocol::cost::CostModel::DEFAULT.stage_latency_seconds
             + group_size * (SLICE_READ_SECONDS + reader_count * SHARED_SECONDS_PER_READ)
             + reader_count * SHARED_SECONDS_PER_TASK
             + transfer_count * estimate_transfer_seconds(byte_count / reader_count)

@@ -17,7 +17,8 @@ use crate::cost::{
 use crate::distribute::cell_join::choose_band_build_side;
 use crate::distribute::exchange::KEEP_ROWS;
 use crate::distribute::join_inputs::replicate_plan;
-use crate::distribute::relation::{Fragment, Relation, map_hash_columns};
+use crate::distribute::partitioning::{Partitioning, list_copies};
+use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::self_join::SelfJoin;
 use crate::distribute::union::relabel_fragment;
 use crate::distribute::{Demand, Distributor, list_projected_columns};
@@ -146,7 +147,7 @@ impl Distributor {
         let total_bytes = byte_counts[LEFT] + byte_counts[RIGHT];
         let task_count = match join.keys[LEFT].is_empty() {
             true => 1,
-            false => self.width_policy.choose_consumer_count(total_bytes, build_seconds + probe_seconds),
+            false => self.cost_model.choose_consumer_count(total_bytes, build_seconds + probe_seconds),
         };
         let are_single_tasks = relations.iter().all(Relation::is_single_task);
         if let Some(side) = broadcast_side.filter(|_| !(are_single_tasks && task_count == 1)) {
@@ -156,7 +157,7 @@ impl Distributor {
                 + probe_seconds / reader_count;
             let partition_seconds = estimate_transfer_seconds(byte_counts[1 - side]) / reader_count
                 + (estimate_transfer_seconds(total_bytes) + build_seconds + probe_seconds) / f64::from(task_count)
-                + self.width_policy.get_stage_latency_seconds();
+                + self.cost_model.stage_latency_seconds;
             let is_cheaper = byte_counts[side] <= MAX_TASK_INPUT_BYTES / 3.0 && broadcast_seconds <= partition_seconds;
             if is_cheaper || join.keys[LEFT].is_empty() {
                 return self.broadcast_join(&join, relations, side, probe_seconds);
@@ -240,24 +241,24 @@ impl Distributor {
         let mut hash_columns = vec![Vec::new(); key_count];
         for (side, input) in inputs.iter().enumerate().filter(|_| task_count > 1) {
             let source_columns = join.list_source_columns(side);
-            for (key_columns, input_columns) in std::iter::zip(&mut hash_columns, &input.hash_columns) {
-                key_columns.extend(map_hash_columns(std::slice::from_ref(input_columns), &source_columns).concat());
+            for (key_columns, input_columns) in std::iter::zip(&mut hash_columns, input.partitioning.get_hash_columns())
+            {
+                key_columns.extend(list_copies(input_columns, &source_columns));
             }
         }
-        if hash_columns.iter().any(Vec::is_empty) {
-            hash_columns.clear();
-        }
+
         let fragment = self.combine_fragments(join.node, inputs, JOIN_BUILD_SECONDS_PER_ROW)?;
         let plan = join.create_plan(fragment.plan.children().into_iter().cloned().collect(), build_side)?;
-        Ok(Fragment { plan, hash_columns, ..fragment }.into())
+        Ok(Fragment { plan, partitioning: Partitioning::from_hash_columns(hash_columns), ..fragment }.into())
     }
 }
 
 /// If `relation` is hash partitioned by some of `keys`, returns their indices in hashing order and the task count.
 fn find_partitioning(relation: &Relation, keys: &[Expression]) -> Option<(Vec<usize>, u32)> {
-    let fragment = relation.get_only_fragment().filter(|fragment| !fragment.hash_columns.is_empty())?;
+    let fragment =
+        relation.get_only_fragment().filter(|fragment| !fragment.partitioning.get_hash_columns().is_empty())?;
     let find_key = |key_columns: &Vec<usize>| {
         keys.iter().position(|key| get_column_index(key).is_some_and(|index| key_columns.contains(&index)))
     };
-    Some((fragment.hash_columns.iter().map(find_key).collect::<Option<_>>()?, fragment.task_count))
+    Some((fragment.partitioning.get_hash_columns().iter().map(find_key).collect::<Option<_>>()?, fragment.task_count))
 }

@@ -113,7 +113,7 @@ impl Distributor {
         let row_count = self.estimator.estimate_row_count(large_input)?;
         let byte_count = row_count * estimate_row_bytes(&large_input.schema());
         if self.estimator.estimate_distinct_count(large_keys, large_input)? * MIN_ROWS_PER_KEY > row_count
-            || self.width_policy.choose_consumer_count(byte_count, 0.0) == 1
+            || self.cost_model.choose_consumer_count(byte_count, 0.0) == 1
         {
             return Ok(None);
         }

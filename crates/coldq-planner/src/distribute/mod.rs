@@ -12,6 +12,7 @@ pub(crate) mod exchange;
 pub(crate) mod exchange_levels;
 mod join;
 mod join_inputs;
+pub(crate) mod partitioning;
 mod quantile;
 mod recursion;
 pub(crate) mod relation;
@@ -28,6 +29,7 @@ use std::sync::Arc;
 use coldq_fragment::{Operator, Plan, replace_children};
 use coldq_operators::asof::AsofJoinExec;
 use coldq_operators::window::KeepTopRows;
+use coldq_protocol::cost::CostModel;
 use coldq_scan::TableScanExec;
 use datafusion::error::Result;
 use datafusion::physical_plan::ExecutionPlanProperties;
@@ -47,8 +49,7 @@ use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 
 use crate::columns::get_column_index;
-use crate::cost::{EXPRESSION_SECONDS_PER_ROW, WidthPolicy};
-use crate::distribute::cells::CellPlacement;
+use crate::cost::EXPRESSION_SECONDS_PER_ROW;
 use crate::distribute::exchange::KEEP_ROWS;
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::sort::add_required_sorts;
@@ -83,7 +84,9 @@ impl Demand {
 
 #[derive(Debug)]
 pub(crate) struct Distributor {
-    pub width_policy: WidthPolicy,
+    pub cost_model: CostModel,
+    /// If the user has chosen a width, the time of the scan that gets `max_task_count` tasks.
+    widest_scan_seconds: Option<f64>,
     /// The user's choice of levels for every exchange.
     pub exchange_level_count: Option<u32>,
     /// The most levels of any exchange so far.
@@ -92,20 +95,18 @@ pub(crate) struct Distributor {
     pub estimator: CardinalityEstimator,
     /// The rows of each materialized common table expression, by ID.
     pub materialized_outputs: HashMap<u64, Vec<CommittedOutput>>,
-    /// The address of the last node that was distributed in cells, and those cells.
-    pub last_placement: Option<(usize, CellPlacement)>,
 }
 
 impl Distributor {
-    pub fn new(width_policy: WidthPolicy, exchange_level_count: Option<u32>) -> Self {
+    pub fn new(cost_model: CostModel, widest_scan_seconds: Option<f64>, exchange_level_count: Option<u32>) -> Self {
         Self {
-            width_policy,
+            cost_model,
+            widest_scan_seconds,
             exchange_level_count,
             max_level_count: 0,
             stages: StageBuilder::default(),
             estimator: CardinalityEstimator::default(),
             materialized_outputs: HashMap::new(),
-            last_placement: None,
         }
     }
 
@@ -115,12 +116,7 @@ impl Distributor {
         }
         let skip = node.downcast_ref::<GlobalLimitExec>().map_or(0, GlobalLimitExec::skip);
         if skip == 0 && node.fetch().is_none() {
-            let relation = self.distribute_without_limit(node, demand)?;
-            // The work of a splittable fragment is mostly its scan, which the policy knows already.
-            for fragment in relation.fragments.iter().filter(|fragment| !fragment.is_splittable) {
-                self.width_policy.record_fragment(fragment.work_seconds);
-            }
-            return Ok(relation);
+            return self.distribute_without_limit(node, demand);
         }
         // Each task applies the node's own limit to its rows, which is not enough.
         let relation = self.distribute_without_limit(node, Demand::SINGLE_TASK_ORDER)?;

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, Operator, Plan, Routing};
-use coldq_functions::{get_aggregate, get_kernel};
+use coldq_functions::{AggregateId, get_kernel};
 use coldq_operators::capture::{CaptureColumns, ReadCapturedColumns};
 use datafusion::arrow::datatypes::{DataType, Schema};
 use datafusion::common::{JoinType, NullEquality, ScalarValue};
@@ -58,7 +58,7 @@ impl QuantileCall {
                 | DataType::Time64(_)
                 | DataType::Timestamp(..)
         );
-        let is_quantile = function.fun().name() == "collect"
+        let is_quantile = AggregateId::identify_function(function.fun()) == Some(AggregateId::Collect)
             && ["list_quantile_cont", "list_quantile_disc"].contains(&kernel)
             && [is_keyed, is_distinct] == [lit(false), lit(false)];
         (is_quantile && has_integer_order && !is_volatile(&value)).then(|| Self {
@@ -121,7 +121,7 @@ impl<'a> QuantileAggregate<'a> {
             let mut arguments = vec![create_null(&WEIGHTED_KEY_TYPE)?, lit(false), lit(false), lit(kernel_name)];
             arguments.extend_from_slice(select_parameters(fractions));
             arguments.push(create_null(&DataType::new_list(element_type.clone(), true))?);
-            let builder = AggregateExprBuilder::new(Arc::clone(get_aggregate("collect")?), arguments);
+            let builder = AggregateExprBuilder::new(AggregateId::Collect.get_function(), arguments);
             let builder = builder.schema(self.aggregate.input_schema()).alias(format!("{kernel_name}#{source_index}"));
             Ok((Arc::new(builder.build()?), None))
         };
@@ -207,7 +207,7 @@ impl Distributor {
         let saved_value_count = largest_value_count - value_count / f64::from(input.get_task_count());
         let saved_seconds = saved_value_count * (estimate_transfer_seconds(VALUE_BYTES) + SORT_SECONDS_PER_VALUE);
         size.group_count <= MAX_GROUP_COUNT.min(row_count / 16.0)
-            && (saved_seconds > EXTRA_STAGE_COUNT * self.width_policy.get_stage_latency_seconds()
+            && (saved_seconds > EXTRA_STAGE_COUNT * self.cost_model.stage_latency_seconds
                 || largest_value_count * VALUE_BYTES > MAX_TASK_INPUT_BYTES)
     }
 

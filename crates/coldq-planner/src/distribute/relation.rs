@@ -5,6 +5,7 @@ use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::error::Result;
 
 use crate::cost::estimate_row_bytes;
+use crate::distribute::partitioning::Partitioning;
 
 /// A plan that `task_count` tasks run, each on its own rows. It becomes a stage when something consumes it.
 #[derive(Debug, Clone)]
@@ -17,9 +18,7 @@ pub(crate) struct Fragment {
     pub byte_count: f64,
     /// The time to produce the rows.
     pub work_seconds: f64,
-    /// If not empty, a row is in the task that hash partitioning on these keys selects. Each key lists the columns that
-    /// hold its value.
-    pub hash_columns: Vec<Vec<usize>>,
+    pub partitioning: Partitioning,
     /// Set if each value of a column is in few tasks. Only estimates may rely on it.
     pub clustering: Option<Clustering>,
     /// True if running the plan on parts of a task's scanned rows, and concatenating the outputs, is a valid attempt.
@@ -53,7 +52,7 @@ impl Fragment {
             task_count,
             row_count,
             work_seconds: 0.0,
-            hash_columns: Vec::new(),
+            partitioning: Partitioning::Unknown,
             clustering: None,
             is_splittable: false,
             stage_index: None,
@@ -70,7 +69,7 @@ impl Fragment {
             plan,
             row_count,
             work_seconds: self.work_seconds + self.row_count * seconds_per_row,
-            hash_columns: map_hash_columns(&self.hash_columns, source_columns),
+            partitioning: self.partitioning.map_columns(source_columns),
             clustering: self.clustering.and_then(|clustering| clustering.map_column(source_columns)),
             ..self
         }
@@ -81,17 +80,6 @@ impl Fragment {
         let source_columns: Vec<_> = (0..self.plan.schema().fields().len()).map(Some).collect();
         self.extend(plan, row_fraction, seconds_per_row, &source_columns)
     }
-}
-
-/// Renumbers `hash_columns` for a node's output. The partitioning is lost if one of its keys is.
-pub(crate) fn map_hash_columns(hash_columns: &[Vec<usize>], source_columns: &[Option<usize>]) -> Vec<Vec<usize>> {
-    let map_key = |key_columns: &Vec<usize>| {
-        let is_key =
-            |output_index: &usize| source_columns[*output_index].is_some_and(|index| key_columns.contains(&index));
-        let output_columns: Vec<usize> = (0..source_columns.len()).filter(is_key).collect();
-        (!output_columns.is_empty()).then_some(output_columns)
-    };
-    hash_columns.iter().map(map_key).collect::<Option<_>>().unwrap_or_default()
 }
 
 /// The union of the rows of one or more fragments with equal column types.
@@ -136,7 +124,8 @@ impl Relation {
     pub fn is_partitioned_by(&self, column_indices: &[usize]) -> bool {
         let has_key = |key_columns: &Vec<usize>| key_columns.iter().any(|index| column_indices.contains(index));
         self.get_only_fragment().is_some_and(|fragment| {
-            fragment.task_count == 1 || (!fragment.hash_columns.is_empty() && fragment.hash_columns.iter().all(has_key))
+            fragment.task_count == 1
+                || matches!(&fragment.partitioning, Partitioning::Hash(keys) if keys.iter().all(has_key))
         })
     }
 

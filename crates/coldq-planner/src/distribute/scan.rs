@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use coldq_fragment::Plan;
 use coldq_operators::asof::AsofJoinExec;
+use coldq_protocol::cost::CostModel;
 use coldq_scan::TableScanExec;
 use datafusion::arrow::array::make_comparator;
 use datafusion::arrow::compute::SortOptions;
@@ -11,7 +12,7 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::error::Result;
 use datafusion::physical_plan::ExecutionPlan;
 
-use crate::cost::{DECODE_SECONDS_PER_VALUE, LINK_BYTES_PER_SECOND, WidthPolicy};
+use crate::cost::{DECODE_SECONDS_PER_VALUE, LINK_BYTES_PER_SECOND};
 use crate::distribute::relation::{Clustering, Fragment, Relation};
 use crate::distribute::{Demand, Distributor};
 
@@ -30,6 +31,10 @@ pub(crate) fn estimate_scan_seconds(scan: &TableScanExec) -> f64 {
     let column_count = scan.schema().fields().len() as f64 + 1.0;
     scan.get_byte_count() as f64 / SCAN_BYTES_PER_SECOND
         + scan.get_row_count() as f64 * column_count * DECODE_SECONDS_PER_VALUE
+}
+
+fn estimate_request_seconds(scan: &TableScanExec) -> f64 {
+    scan.get_splits().len() as f64 * SECONDS_PER_SPLIT
 }
 
 /// Describes the column by which the files appear to be sorted, if `scan` emits it.
@@ -66,25 +71,27 @@ pub(crate) fn summarize_scans(plan: &Plan) -> Result<ScanSummary> {
 }
 
 impl Distributor {
-    /// Returns the task count for scans that take `scan_seconds`, followed by `later_seconds` in the same tasks.
-    pub fn choose_scan_task_count(&self, scan_seconds: f64, later_seconds: f64) -> u32 {
-        match self.width_policy {
-            WidthPolicy::Automatic => self.width_policy.choose_task_count(scan_seconds + later_seconds),
-            WidthPolicy::Fixed { .. } => self.width_policy.choose_task_count(scan_seconds),
-        }
+    /// Returns the count of the tasks that read `scans` and then compute for `later_seconds`.
+    pub fn choose_scan_task_count(&self, scans: &[&TableScanExec], later_seconds: f64) -> u32 {
+        let scan_seconds = scans.iter().map(|scan| estimate_scan_seconds(scan));
+        let request_seconds = scans.iter().map(|scan| estimate_request_seconds(scan));
+        let work_seconds = scan_seconds.clone().chain(request_seconds).sum::<f64>() + later_seconds;
+        let Some(widest_seconds) = self.widest_scan_seconds else {
+            return self.cost_model.choose_task_count(work_seconds);
+        };
+        // Other scans get tasks in proportion to the widest one, and no fewer than by default.
+        let max_task_count = self.cost_model.max_task_count;
+        let share = (scan_seconds.fold(0.0, f64::max) / widest_seconds).min(1.0);
+        let default_count = CostModel { max_task_count, ..CostModel::DEFAULT }.choose_task_count(work_seconds);
+        default_count.max((share * f64::from(max_task_count)).round() as u32)
     }
 
     pub fn distribute_scan(&mut self, node: &Plan, demand: Demand) -> Result<Relation> {
         let scan = node.downcast_ref::<TableScanExec>().expect("the caller checked the type");
         let row_count = self.estimator.estimate_row_count(node)?;
-        let scan_seconds = estimate_scan_seconds(scan);
-        let request_seconds = scan.get_splits().len() as f64 * SECONDS_PER_SPLIT;
-        let mut task_count =
-            self.choose_scan_task_count(scan_seconds, request_seconds + row_count * demand.seconds_per_row);
-        let work_seconds = scan_seconds + request_seconds;
-        if matches!(self.width_policy, WidthPolicy::Automatic)
-            && scan.get_limit().is_some_and(|limit| limit <= MAX_SMALL_LIMIT)
-        {
+        let work_seconds = estimate_scan_seconds(scan) + estimate_request_seconds(scan);
+        let mut task_count = self.choose_scan_task_count(&[scan], row_count * demand.seconds_per_row);
+        if self.widest_scan_seconds.is_none() && scan.get_limit().is_some_and(|limit| limit <= MAX_SMALL_LIMIT) {
             let worst_case_task_count = (work_seconds / MAX_LIMIT_TASK_SECONDS).ceil() as u32;
             task_count = task_count.min(worst_case_task_count.max(MIN_LIMIT_TASK_COUNT));
         }

@@ -43,10 +43,9 @@ impl Distributor {
         let transfer_seconds = estimate_transfer_seconds(estimate_row_bytes(&sort.input().schema()));
         let relation = self.distribute(sort.input(), Demand::unordered(transfer_seconds))?;
         let sort_seconds = relation.get_row_count() * (SORT_SECONDS_PER_ROW + demand.seconds_per_row);
-        let task_count = self.width_policy.choose_consumer_count(relation.get_byte_count(), sort_seconds);
+        let task_count = self.cost_model.choose_consumer_count(relation.get_byte_count(), sort_seconds);
         // Range partitioning takes two more stages than a sort in one task.
-        let is_worth_partitioning =
-            task_count > 1 && sort_seconds > 2.0 * self.width_policy.get_stage_latency_seconds();
+        let is_worth_partitioning = task_count > 1 && sort_seconds > 2.0 * self.cost_model.stage_latency_seconds;
         let fragment =
             if demand.order == OrderDemand::AcrossTasks && is_worth_partitioning && !has_volatile_key(ordering) {
                 self.partition_by_range(vec![(relation, ordering.to_vec())], task_count, true)?.remove(0)

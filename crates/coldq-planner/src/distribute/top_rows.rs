@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, Plan};
+use coldq_functions::AggregateId;
 use coldq_scan::TopRows;
 use datafusion::arrow::compute::SortOptions;
 use datafusion::arrow::datatypes::{DataType, Schema};
@@ -51,8 +52,10 @@ pub(crate) fn answer_aggregate_from_statistics(node: &Plan) -> Result<Option<Pla
     let Some(source) = ScanSource::detect(aggregate.input())? else { return Ok(None) };
     let (mut columns, mut extremes) = (list_columns(&node.schema()), Vec::new());
     for (column, function) in columns.iter_mut().zip(aggregate.aggr_expr()) {
-        if let (name @ ("min" | "max"), [argument]) = (function.fun().name(), &function.expressions()[..]) {
-            let options = SortOptions { descending: name == "max", nulls_first: false };
+        if let (Some(extreme @ (AggregateId::Min | AggregateId::Max)), [argument]) =
+            (AggregateId::identify_function(function.fun()), &function.expressions()[..])
+        {
+            let options = SortOptions { descending: extreme == AggregateId::Max, nulls_first: false };
             let Some(top_rows) = lower_key(&source, argument, options, 1)? else { return Ok(None) };
             extremes.push(top_rows);
         } else if let Some(row_count) = source.scan.get_exact_output_row_count().filter(|_| counts_all_rows(function)) {

@@ -10,6 +10,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::materialized_cte::{MaterializedCteExec, MaterializedCteScanExec};
 
 use crate::cost::EXPRESSION_SECONDS_PER_ROW;
+use crate::distribute::partitioning::Partitioning;
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::{Demand, Distributor};
 
@@ -24,10 +25,12 @@ impl Distributor {
         let reads_table = |fragment: &&Fragment| fragment.is_splittable;
         // One task would wait for the store once for each scan, one after the other.
         let scan_count = relation.fragments.iter().filter(reads_table).count();
-        if are_all_single_tasks && scan_count <= 4 && work_seconds <= self.width_policy.get_stage_latency_seconds() {
+        if are_all_single_tasks && scan_count <= 4 && work_seconds <= self.cost_model.stage_latency_seconds {
             return Ok(self.combine_fragments(node, relation.fragments, EXPRESSION_SECONDS_PER_ROW)?.into());
         }
-        relation.map_fragments(|fragment| relabel_fragment(fragment, node.schema()))
+        relation.map_fragments(|fragment| {
+            relabel_fragment(Fragment { partitioning: Partitioning::Unknown, ..fragment }, node.schema())
+        })
     }
 
     /// Commits the rows of the expression once, so that all its readers see the same ones.

@@ -3,6 +3,7 @@
 //! Local time runs backward when daylight saving time ends, so scans cannot prune through the conversion. This rule
 //! adds the bounds on the instant that the condition implies.
 
+use coldq_functions::KernelId;
 use coldq_functions::kernels::calendar::{SECONDS_PER_DAY, Zone};
 use coldq_functions::types::get_ticks_per_second;
 use datafusion::arrow::datatypes::DataType;
@@ -43,9 +44,9 @@ impl OptimizerRule for AddLocalTimeBounds {
 fn find_zone_shift(expr: &Expr) -> Option<(&[Expr], bool)> {
     let Expr::ScalarFunction(call) = expr else { return None };
     let return_type = call.args.last()?.as_literal()?.data_type();
-    match call.name() {
-        "to_local" => Some((&call.args, false)),
-        "floor_divide" | "monotonic_cast" if return_type.is_temporal() => find_zone_shift(&call.args[0])
+    match KernelId::identify_function(&call.func)? {
+        KernelId::ToLocal => Some((&call.args, false)),
+        KernelId::FloorDivide | KernelId::MonotonicCast if return_type.is_temporal() => find_zone_shift(&call.args[0])
             .map(|(arguments, is_date)| (arguments, is_date || return_type == DataType::Date32)),
         _ => None,
     }

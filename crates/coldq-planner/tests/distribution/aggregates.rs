@@ -8,10 +8,10 @@ use datafusion::arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use crate::test_database::TestDatabase;
+use crate::test_database::{TestDatabase, create_options};
 use crate::ticks::{Layout, TickTable};
 
-const SEVEN_WORKERS: PlanOptions = PlanOptions { worker_count: Some(7), exchange_levels: None };
+const SEVEN_WORKERS: PlanOptions = create_options(Some(7), None);
 
 #[tokio::test]
 async fn groups_with_a_clustered_time_key_need_no_exchange() -> Result<()> {

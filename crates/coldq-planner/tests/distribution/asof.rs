@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use crate::graph_runner::RowCounts;
-use crate::test_database::TestDatabase;
+use crate::test_database::{TestDatabase, create_options};
 use crate::ticks::{Layout, Tick, TickTable, create_tick_database};
 
 type RowFilter = (&'static str, fn(&Tick) -> bool);
@@ -166,10 +166,10 @@ async fn random_joins_match_a_nested_loop_in_every_strategy() -> Result<()> {
         let quotes = quote_table.add_to(&mut database, "quotes", &mut random).await?;
         for _ in 0..10 {
             let query = Query::generate(&mut random);
-            let options = PlanOptions {
-                worker_count: *[None, Some(1), Some(3), Some(7), Some(7), Some(40)].choose(&mut random).unwrap(),
-                exchange_levels: *[None, None, Some(2)].choose(&mut random).unwrap(),
-            };
+            let options = create_options(
+                *[None, Some(1), Some(3), Some(7), Some(7), Some(40)].choose(&mut random).unwrap(),
+                *[None, None, Some(2)].choose(&mut random).unwrap(),
+            );
             let (sql, piece_count) = (query.build_sql(), random.random_range(1..=2));
             let description = format!("seed={seed}, {quote_table:?}, {options:?}, piece_count={piece_count}\n{sql}");
             let stages = database.plan_stages(&sql, options).await.context(description.clone())?.describe_stages()?;
@@ -190,7 +190,7 @@ async fn random_joins_match_a_nested_loop_in_every_strategy() -> Result<()> {
 
 /// Returns the rows that the stages of `sql` scan, and those that they send to other stages.
 async fn measure_rows(database: &TestDatabase, sql: &str, worker_count: Option<u32>) -> Result<RowCounts> {
-    database.count_rows(sql, PlanOptions { worker_count, exchange_levels: Some(1) }).await
+    database.count_rows(sql, create_options(worker_count, Some(1))).await
 }
 
 #[tokio::test]

@@ -3,10 +3,10 @@
 use anyhow::Result;
 use coldq_planner::PlanOptions;
 
-use crate::test_database::TestDatabase;
+use crate::test_database::{TestDatabase, create_options};
 use crate::ticks::{Layout, create_tick_database};
 
-const SEVEN_WORKERS: PlanOptions = PlanOptions { worker_count: Some(7), exchange_levels: None };
+const SEVEN_WORKERS: PlanOptions = create_options(Some(7), None);
 
 /// Checks each query on every layout, without and with NULL keys and times.
 async fn check_on_all_layouts(queries: &[String]) -> Result<()> {
@@ -183,7 +183,7 @@ async fn band_joins_and_time_equalities_find_each_pair_once() -> Result<()> {
 async fn a_task_with_more_rows_than_memory_spills_or_cuts_them() -> Result<()> {
     let mut database = create_tick_database(Layout::Sorted, 400_000, 0.0).await?;
     let band = "a.symbol = b.symbol AND a.venue = b.venue AND b.id BETWEEN a.id + 1 AND a.id + 2";
-    let options = PlanOptions { worker_count: Some(2), exchange_levels: None };
+    let options = create_options(Some(2), None);
     for sql in [
         "SELECT sum(id * a), sum(id * b) FROM (SELECT id, lead(id) OVER w AS a, sum(id) OVER (w ROWS 999 PRECEDING) AS b FROM quotes WINDOW w AS (ORDER BY ts, id))",
         "SELECT sum(id * a) FROM (SELECT id, count(*) OVER (ORDER BY second RANGE 3 PRECEDING) AS a FROM quotes)",

@@ -14,7 +14,7 @@ use coldq_sql::{PlannedStatement, SqlOptions, plan_sql};
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::compute::concat_batches;
 
-use crate::test_database::{TestDatabase, format_rows};
+use crate::test_database::{TestDatabase, create_options, format_rows};
 
 const CASE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../coldq-sql/tests/dialect");
 
@@ -109,5 +109,5 @@ async fn cases_give_their_expected_values_by_default() -> Result<()> {
 
 #[tokio::test]
 async fn cases_give_their_expected_values_on_several_workers() -> Result<()> {
-    check_cases(PlanOptions { worker_count: Some(3), exchange_levels: None }).await
+    check_cases(create_options(Some(3), None)).await
 }

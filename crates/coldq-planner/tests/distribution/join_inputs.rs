@@ -6,9 +6,9 @@ use anyhow::Result;
 use coldq_planner::PlanOptions;
 use datafusion::arrow::array::{ArrayRef, Int64Array, RecordBatch};
 
-use crate::test_database::TestDatabase;
+use crate::test_database::{TestDatabase, create_options};
 
-const WIDE_PLAN: PlanOptions = PlanOptions { worker_count: Some(8), exchange_levels: Some(1) };
+const WIDE_PLAN: PlanOptions = create_options(Some(8), Some(1));
 
 /// `facts` has 5 values of `key`, 2 of which are in `dimension`. `dimension` has one row group.
 async fn create_database() -> Result<TestDatabase> {
@@ -99,7 +99,7 @@ async fn a_self_join_scans_and_exchanges_its_rows_once() -> Result<()> {
 async fn a_self_join_whose_rows_exceed_memory_reads_them_again() -> Result<()> {
     let mut database = TestDatabase::new();
     database.add_random_table("large", 600_000, 400_000).await?;
-    let options = PlanOptions { worker_count: Some(2), exchange_levels: None };
+    let options = create_options(Some(2), None);
     for key in ["id", "key"] {
         let sql = format!("SELECT count(*), sum(a.value * b.id) FROM large a JOIN large b USING ({key})");
         database.memory_limit_bytes = 1 << 30;

@@ -1,9 +1,8 @@
 //! Each operator gives the same rows however it is split.
 
 use anyhow::Result;
-use coldq_planner::PlanOptions;
 
-use crate::test_database::TestDatabase;
+use crate::test_database::{TestDatabase, create_options};
 
 pub async fn create_database() -> Result<TestDatabase> {
     let mut database = TestDatabase::new();
@@ -171,7 +170,7 @@ async fn joins_sorts_and_aggregates_spill_beyond_the_memory_limit() -> Result<()
     let mut database = TestDatabase::new();
     database.add_random_table("first", 700_000, 500_000).await?;
     database.add_random_table("second", 600_000, 500_000).await?;
-    let options = PlanOptions { worker_count: Some(1), exchange_levels: None };
+    let options = create_options(Some(1), None);
     let summary = "count(*), sum(a.id), sum(b.id), max(a.name), max(b.name)";
     for sql in [
         format!("SELECT {summary} FROM first a FULL JOIN second b ON a.key = b.key"),

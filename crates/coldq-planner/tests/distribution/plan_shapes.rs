@@ -7,10 +7,10 @@ use coldq_planner::PlanOptions;
 use datafusion::arrow::array::{ArrayRef, Int64Array, RecordBatch};
 
 use crate::operators::create_database;
-use crate::test_database::TestDatabase;
+use crate::test_database::{TestDatabase, create_options};
 
 async fn list_task_counts(sql: &str, worker_count: Option<u32>, exchange_levels: Option<u32>) -> Result<Vec<u32>> {
-    let plan = create_database().await?.plan_stages(sql, PlanOptions { worker_count, exchange_levels }).await?;
+    let plan = create_database().await?.plan_stages(sql, create_options(worker_count, exchange_levels)).await?;
     Ok(plan.get_graph().stages.iter().map(|stage| stage.task_count).collect())
 }
 
@@ -61,7 +61,7 @@ async fn a_join_on_a_clustered_key_needs_no_exchange() -> Result<()> {
 
 #[tokio::test]
 async fn a_row_count_that_statistics_prove_needs_no_scan() -> Result<()> {
-    let (database, options) = (create_database().await?, PlanOptions { worker_count: Some(16), exchange_levels: None });
+    let (database, options) = (create_database().await?, create_options(Some(16), None));
     for (condition, is_proven) in [("true", true), ("id >= 1000", true), ("id >= 1001", false), ("value >= 0", false)] {
         let sql = format!("SELECT count(*), count(1) FROM large WHERE {condition}");
         database.check_query(&sql).await?;

@@ -3,9 +3,9 @@
 use anyhow::Result;
 use coldq_planner::PlanOptions;
 
-use crate::test_database::TestDatabase;
+use crate::test_database::{TestDatabase, create_options};
 
-const WIDE_PLAN: PlanOptions = PlanOptions { worker_count: Some(30), exchange_levels: None };
+const WIDE_PLAN: PlanOptions = create_options(Some(30), None);
 
 #[tokio::test]
 async fn bracketed_quantiles_equal_those_of_all_values() -> Result<()> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use coldq_aws::{InMemoryStore, ObjectLocation, ObjectStore, PutMode};
 use coldq_functions::create_task_context;
-use coldq_planner::{DistributedPlan, PlanOptions, plan_query, plan_single_partition};
+use coldq_planner::{CostModel, DistributedPlan, PlanOptions, plan_query, plan_single_partition};
 use coldq_scan::ParquetTable;
 use coldq_sql::{PlannedQuery, PlannedStatement, SqlOptions, Tables, plan_sql};
 use coldq_worker::PlanExecutor;
@@ -19,6 +19,15 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::graph_runner::{RowCounts, run_graph};
+
+/// With a `worker_count`, stages cost so little that small tables get the plans of large ones.
+pub const fn create_options(worker_count: Option<u32>, exchange_levels: Option<u32>) -> PlanOptions {
+    let cost_model = match worker_count {
+        Some(_) => CostModel { stage_latency_seconds: 4e-6, ..CostModel::DEFAULT },
+        None => CostModel::DEFAULT,
+    };
+    PlanOptions { worker_count, exchange_levels, cost_model }
+}
 
 pub struct TestDatabase {
     store: Arc<dyn ObjectStore>,
@@ -115,7 +124,7 @@ impl TestDatabase {
             (Some(70), None, 1),
         ];
         for (worker_count, exchange_levels, piece_count) in configurations {
-            let options = PlanOptions { worker_count, exchange_levels };
+            let options = create_options(worker_count, exchange_levels);
             let description = format!("{sql}\n{options:?}, piece_count={piece_count}");
             let rows =
                 sort_unless_ordered(self.run_stages(sql, options, piece_count).await.context(description.clone())?);

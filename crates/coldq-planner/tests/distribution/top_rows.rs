@@ -1,9 +1,8 @@
 //! Scans below a top-k, `min` or `max` skip rows without changing the result.
 
 use anyhow::Result;
-use coldq_planner::PlanOptions;
 
-use crate::test_database::TestDatabase;
+use crate::test_database::{TestDatabase, create_options};
 
 async fn create_database() -> Result<TestDatabase> {
     let mut database = TestDatabase::new();
@@ -34,7 +33,7 @@ async fn a_key_may_fail_on_rows_that_the_filter_rejects() -> Result<()> {
 #[tokio::test]
 async fn statistics_exclude_the_row_groups_without_an_extreme() -> Result<()> {
     let database = create_database().await?;
-    let options = PlanOptions { worker_count: Some(2), exchange_levels: None };
+    let options = create_options(Some(2), None);
     for (sql, max_scanned_row_count) in [
         ("SELECT id, name FROM t ORDER BY id DESC LIMIT 150", 400),
         ("SELECT id FROM t WHERE id < 1050 ORDER BY id DESC LIMIT 3", 600),

@@ -70,7 +70,7 @@ impl Distributor {
         let history_seconds = estimate_scan_seconds(&history.source.scan);
         let expected_seconds = recent_seconds.min(history_seconds) * MISSING_KEY_SHARE;
         let task_count =
-            resolver_count.max(self.width_policy.choose_task_count(expected_seconds)).min(join.key_count as u32).max(1);
+            resolver_count.max(self.cost_model.choose_task_count(expected_seconds)).min(join.key_count as u32).max(1);
 
         let extents = Extents {
             time_bounds: vec![(0, 0); history.extents.row_counts.len()],
@@ -90,7 +90,7 @@ impl Distributor {
                 Search { probe, cost_share: if has_dictionaries { PROBE_COST_SHARE } else { 1.0 }, recent_seconds };
             // Without rounds, every task that resolves rows searches all splits.
             let search_seconds = search.estimate_seconds(&history) * f64::from(resolver_count);
-            if search_seconds > MAX_SEARCH_STAGE_COUNT * self.width_policy.get_stage_latency_seconds() {
+            if search_seconds > MAX_SEARCH_STAGE_COUNT * self.cost_model.stage_latency_seconds {
                 return self.search_in_rounds(join, rows, resolver_count, history, &search);
             }
         }
@@ -133,8 +133,7 @@ impl Distributor {
         search: &Search,
     ) -> Result<Relation> {
         let missing_count = (rows.left.get_row_count() * MISSING_KEY_SHARE).min(join.key_count * 4.0);
-        let mut round_seconds =
-            (FIRST_ROUND_SHARE * search.recent_seconds).max(self.width_policy.get_stage_latency_seconds());
+        let mut round_seconds = (FIRST_ROUND_SHARE * search.recent_seconds).max(self.cost_model.stage_latency_seconds);
         let (mut fragments, mut remaining) = (Vec::new(), Some(history));
         while let Some(history) = remaining {
             let inputs = self.partition_by_keys(join, rows, task_count)?;
@@ -165,7 +164,7 @@ impl Distributor {
         let (seconds, split_count) = (search.estimate_seconds(history), history.extents.row_counts.len());
         // A later round is seldom needed, so it uses only workers that are running anyway.
         let task_count =
-            self.width_policy.choose_task_count(seconds.min(search.recent_seconds)).min(split_count.max(1) as u32);
+            self.cost_model.choose_task_count(seconds.min(search.recent_seconds)).min(split_count.max(1) as u32);
         // A task with all files of a period finds a key in its last rows, and needs no others.
         let splits = (0..split_count).sorted_by_key(|&index| history.extents.time_bounds[index].1).collect_vec();
         let get_share = |task_index: usize| {

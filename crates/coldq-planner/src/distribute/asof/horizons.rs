@@ -90,8 +90,7 @@ impl Distributor {
             join.left_row_count * deferred_share * (estimate_transfer_seconds(row_bytes) + join.seconds_per_left_row);
         // The left input runs twice.
         Ok(deferred_share >= MIN_DEFERRED_SHARE
-            && seconds * HOT_KEY_SHARE.max(1.0 / join.key_count)
-                > STAGE_COUNT * self.width_policy.get_stage_latency_seconds()
+            && seconds * HOT_KEY_SHARE.max(1.0 / join.key_count) > STAGE_COUNT * self.cost_model.stage_latency_seconds
             && probes.iter().map(|probe| probe.is_strict).all_equal()
             && ScanSource::detect(left)?.is_some())
     }
@@ -131,7 +130,7 @@ impl Distributor {
         let left = self.distribute(join.node.get_left(), create_exchange_demand(join.node.get_left()))?;
         let byte_count = left.get_byte_count() + matches.get_byte_count();
         let task_count =
-            self.width_policy.choose_consumer_count(byte_count, join.left_row_count * join.seconds_per_left_row);
+            self.cost_model.choose_consumer_count(byte_count, join.left_row_count * join.seconds_per_left_row);
         let mut left_keys = join.specification.left_keys.clone();
         left_keys.push(Arc::clone(&join.specification.probes[0].left_time));
         let left = self.partition_by_hash(left, &left_keys, task_count, KEEP_ROWS)?;

@@ -15,15 +15,11 @@ mod horizons;
 use std::sync::Arc;
 
 use crate::columns::get_column_index;
-use crate::cost::{
-    MAX_TASK_INPUT_BYTES, STAGE_LATENCY_SECONDS, WidthPolicy, estimate_row_bytes, estimate_transfer_seconds,
-};
-use crate::distribute::cells::{
-    CellPlacement, CellScan, HOT_KEY_SHARE, PieceRows, SAMPLING_STAGE_COUNT, build_cell_tree,
-};
+use crate::cost::{MAX_TASK_INPUT_BYTES, estimate_row_bytes, estimate_transfer_seconds};
+use crate::distribute::cells::{CellScan, HOT_KEY_SHARE, PieceRows, SAMPLING_STAGE_COUNT, build_cell_tree};
 use crate::distribute::exchange::KEEP_ROWS;
+use crate::distribute::partitioning::{CellPlacement, Partitioning};
 use crate::distribute::relation::{Fragment, Relation};
-use crate::distribute::scan::estimate_scan_seconds;
 use crate::distribute::{Demand, Distributor};
 use crate::physical::asof::get_right_scan;
 use crate::row_pipeline::ScanSource;
@@ -82,7 +78,7 @@ impl Join<'_> {
     }
 
     /// Describes the cells of the output, if it has the columns by which `router` places the left rows.
-    fn describe_placement(&self, router: &RouteToCells) -> Option<(usize, CellPlacement)> {
+    fn describe_placement(&self, router: &RouteToCells) -> Option<CellPlacement> {
         let find_output = |expression: &Expression| {
             let column = OutputColumn::Left { column_index: get_column_index(expression)? };
             self.specification.output_columns.iter().position(|other| *other == column)
@@ -92,8 +88,7 @@ impl Join<'_> {
             None => None,
         };
         let (tree, time_column) = (Arc::clone(&router.tree), find_output(&router.columns.time)?);
-        let placement = CellPlacement { tree, key_column, time_column, shift: router.shifts[0].first };
-        Some((std::ptr::from_ref(self.node).addr(), placement))
+        Some(CellPlacement { tree, key_column, time_column, shift: router.shifts[0].first })
     }
 
     fn get_probe_seconds(&self) -> f64 {
@@ -209,20 +204,15 @@ impl Distributor {
 
     fn choose_asof_task_count(&mut self, join: &Join<'_>, input_byte_count: f64) -> Result<u32> {
         let Some(right_scan) = get_right_scan(join.node) else {
-            return Ok(self.width_policy.choose_consumer_count(input_byte_count, join.estimate_compute_seconds()));
-        };
-        let right_seconds = estimate_scan_seconds(right_scan);
-        let left_seconds = match ScanSource::detect(join.node.get_left())? {
-            Some(source) => estimate_scan_seconds(&source.scan),
-            None => estimate_transfer_seconds(estimate_byte_count(join.node.get_left(), join.left_row_count)),
+            return Ok(self.cost_model.choose_consumer_count(input_byte_count, join.estimate_compute_seconds()));
         };
         let compute_seconds = join.estimate_compute_seconds();
-        Ok(match self.width_policy {
-            WidthPolicy::Automatic if left_seconds + right_seconds + compute_seconds < 2.0 * STAGE_LATENCY_SECONDS => 1,
-            _ => self.choose_scan_task_count(
-                right_seconds.max(left_seconds),
-                right_seconds.min(left_seconds) + compute_seconds,
-            ),
+        Ok(match ScanSource::detect(join.node.get_left())? {
+            Some(left) => self.choose_scan_task_count(&[&left.scan, right_scan], compute_seconds),
+            None => {
+                let left_byte_count = estimate_byte_count(join.node.get_left(), join.left_row_count);
+                self.choose_scan_task_count(&[right_scan], estimate_transfer_seconds(left_byte_count) + compute_seconds)
+            }
         })
     }
 
@@ -287,8 +277,11 @@ impl Distributor {
         let mut relation = self.join_cells(join, [left, right], mode, boundary_row_count, deferred_share)?;
 
         let outside_rows = left_scan.map(|scan| self.scan_rows_outside_cells(&scan)).transpose()?;
-        self.last_placement =
-            outside_rows.as_ref().filter(|rows| rows.is_none()).and_then(|_| join.describe_placement(&left_router));
+        if matches!(outside_rows, Some(None))
+            && let Some(placement) = join.describe_placement(&left_router)
+        {
+            relation.fragments[0].partitioning = Partitioning::Cells(placement);
+        }
         if let Some(rows) = outside_rows.flatten() {
             let plan = join.create_plan(&rows.plan, &join.create_empty_right(), JoinMode::Complete);
             relation.fragments.push(join.extend_left(rows, plan));
@@ -356,7 +349,7 @@ impl Distributor {
         let byte_count = rows.left.get_byte_count() + rows.right.get_byte_count();
         let seconds =
             rows.left.get_row_count() * join.seconds_per_left_row + rows.right.get_row_count() * SECONDS_PER_CANDIDATE;
-        let task_count = self.width_policy.choose_consumer_count(byte_count, seconds);
+        let task_count = self.cost_model.choose_consumer_count(byte_count, seconds);
         task_count.min(join.key_count as u32).max(1)
     }
 

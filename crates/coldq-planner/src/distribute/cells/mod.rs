@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use coldq_fragment::{Expression, Operator, Plan};
 use coldq_operators::cells::{CellColumns, CellTree, Extents, RouteToCells, ShiftRange};
+use coldq_protocol::cost::CostModel;
 use coldq_scan::{TableScanExec, TaskAssignment};
 use datafusion::arrow::array::{Array, AsArray};
 use datafusion::arrow::compute::cast;
@@ -20,7 +21,7 @@ use itertools::Itertools;
 
 pub(crate) use self::builder::build_cell_tree;
 use crate::columns::get_column_index;
-use crate::cost::{EXPRESSION_SECONDS_PER_ROW, STAGE_LATENCY_SECONDS, estimate_row_bytes, estimate_transfer_seconds};
+use crate::cost::{EXPRESSION_SECONDS_PER_ROW, estimate_row_bytes, estimate_transfer_seconds};
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::scan::{estimate_scan_seconds, find_clustering};
 use crate::distribute::{Demand, Distributor};
@@ -140,6 +141,7 @@ impl CellScan {
     }
 
     /// Returns true if the cells read their rows sooner in place than through an exchange of `stage_count` stages.
+    /// The rows that two cells both read do not shrink with a table, so a stage has its default latency here.
     pub fn is_cheaper_in_place(&self, tree: &CellTree, shifts: &[ShiftRange], stage_count: u32) -> Result<bool> {
         let count_wasted_rows = |&index: &usize| match self.has_page_pruning {
             true => self.extents.row_counts[index].min(PAGE_OVERHEAD_ROW_COUNT),
@@ -153,7 +155,8 @@ impl CellScan {
         let wasted_seconds =
             estimate_scan_seconds(&self.source.scan) * wasted_row_count / self.get_row_count().max(1.0);
         let transfer_seconds = estimate_transfer_seconds(cell_row_count * estimate_row_bytes(&self.schema));
-        Ok(WASTED_TIME_WEIGHT * wasted_seconds <= transfer_seconds + f64::from(stage_count) * STAGE_LATENCY_SECONDS)
+        Ok(WASTED_TIME_WEIGHT * wasted_seconds
+            <= transfer_seconds + f64::from(stage_count) * CostModel::DEFAULT.stage_latency_seconds)
     }
 
     /// Returns false if most cells would open most splits, because the files are in no useful order.
@@ -184,16 +187,6 @@ impl CellScan {
     fn project_scan(&self, scan: TableScanExec) -> Result<Plan> {
         project_columns(Arc::new(scan), &self.source.columns, &self.schema)
     }
-}
-
-/// Says that the first fragment of a node's relation has task `i` in cell `i`, and that no row has a null key or time.
-#[derive(Debug, Clone)]
-pub(crate) struct CellPlacement {
-    pub tree: Arc<CellTree>,
-    /// Output columns of the node. A row's time is that column plus `shift`.
-    pub key_column: Option<usize>,
-    pub time_column: usize,
-    pub shift: i64,
 }
 
 /// Whether the pieces of a split attempt divide a cell's scanned rows.
@@ -267,7 +260,7 @@ impl Distributor {
         let key_share =
             if 100.0 * key_count <= row_count { HOT_KEY_SHARE.max(1.0 / key_count) } else { 1.0 / key_count };
         let largest_share = key_share + (1.0 - key_share) / f64::from(task_count);
-        let stage_seconds = f64::from(stage_count) * self.width_policy.get_stage_latency_seconds();
+        let stage_seconds = f64::from(stage_count) * self.cost_model.stage_latency_seconds;
         let cell_seconds = (1.0 + WORK_SHARE_PER_STAGE * f64::from(stage_count)) * seconds / f64::from(task_count);
         task_count > 1 && seconds * largest_share > cell_seconds + stage_seconds
     }

@@ -180,7 +180,7 @@ impl Distributor {
         let marker_columns = list_columns(&side_plan.schema()).split_off(cells.plan.schema().fields().len());
         let side = finish_rows(self.stages.create_side_output(&mut cells, side_plan, side_row_count), &marker_columns)?;
 
-        let task_count = self.width_policy.choose_consumer_count(side.byte_count, side.row_count * seconds_per_row);
+        let task_count = self.cost_model.choose_consumer_count(side.byte_count, side.row_count * seconds_per_row);
         let side = self.partition_by_hash(
             side.into(),
             windows.keys,

@@ -20,12 +20,12 @@ use self::across_cells::{CellInput, CellWindows};
 pub(crate) use self::top_rows::rewrite_rank_filters;
 use crate::columns::{get_column_index, get_column_indices};
 use crate::cost::{SORT_SECONDS_PER_ROW, WINDOW_SECONDS_PER_ROW, estimate_row_bytes, estimate_transfer_seconds};
-use crate::distribute::cells::{CellPlacement, CellScan, SAMPLING_STAGE_COUNT, build_cell_tree, choose_cell_key};
+use crate::distribute::cells::{CellScan, SAMPLING_STAGE_COUNT, build_cell_tree, choose_cell_key};
 use crate::distribute::exchange::KEEP_ROWS;
+use crate::distribute::partitioning::{CellPlacement, Partitioning};
 use crate::distribute::relation::{Fragment, Relation};
-use crate::distribute::scan::estimate_scan_seconds;
 use crate::distribute::{Demand, Distributor};
-use crate::row_pipeline::{RowPipeline, ScanSource, substitute_all};
+use crate::row_pipeline::ScanSource;
 use crate::time_bounds::split_shift;
 
 /// Cells exchange a few rows for each partition that they divide, so partitions must have many more rows than that.
@@ -46,9 +46,9 @@ impl Distributor {
         let key_count = self.estimator.estimate_distinct_count(&keys, child)?;
         let cell_windows = CellWindows::classify(node, windows, key_count);
         if let Some(cell_windows) = &cell_windows
-            && let Some(input) = self.scan_window_cells(cell_windows, child, total_seconds_per_row)?
+            && let Some(relation) = self.scan_window_cells(cell_windows, child, total_seconds_per_row)?
         {
-            return self.compute_across_cells(cell_windows, input);
+            return Ok(relation);
         }
         let cell_windows = cell_windows.filter(|windows| !windows.ordering.is_empty());
         if keys.is_empty() && cell_windows.is_none() {
@@ -57,12 +57,10 @@ impl Distributor {
         }
 
         let transfer_seconds = estimate_transfer_seconds(estimate_row_bytes(&child.schema()));
-        self.last_placement = None;
         let mut relation = self.distribute(child, Demand::unordered(transfer_seconds))?;
-        let placement = self.last_placement.take();
         let row_count = relation.get_row_count();
         let task_count =
-            self.width_policy.choose_consumer_count(relation.get_byte_count(), row_count * total_seconds_per_row);
+            self.cost_model.choose_consumer_count(relation.get_byte_count(), row_count * total_seconds_per_row);
         let is_partitioned =
             relation.is_partitioned_by(&get_column_indices(&keys)) && 4 * relation.get_task_count() >= task_count;
         if let Some(windows) = cell_windows.filter(|_| !is_partitioned) {
@@ -71,12 +69,11 @@ impl Distributor {
                 |stage_count| self.are_cells_cheaper(seconds, row_count, key_count, task_count, stage_count);
             let (is_keeping_cheaper, is_sampling_cheaper) =
                 (are_cells_cheaper(1), are_cells_cheaper(SAMPLING_STAGE_COUNT));
-            if let Some(router) = find_input_cells(&windows, placement)?.filter(|_| is_keeping_cheaper)
+            if let Some(router) = find_input_cells(&windows, &relation.fragments[0]).filter(|_| is_keeping_cheaper)
                 && 2 * router.tree.get_cell_count() >= task_count
                 && count_parts(&windows, &router.tree) <= MAX_BOUNDARY_SHARE * row_count
             {
-                let input = self.keep_input_cells(&windows, relation, &router)?;
-                return self.compute_across_cells(&windows, input);
+                return self.keep_input_cells(&windows, relation, &router);
             }
             if is_sampling_cheaper {
                 let fragment =
@@ -90,21 +87,21 @@ impl Distributor {
             let task_count = task_count.min(self.estimator.estimate_useful_task_count(&keys, child)?);
             self.partition_by_hash(relation, &keys, task_count, KEEP_ROWS)?
         };
-        let hash_columns = input.hash_columns.clone();
-        Ok(Fragment { hash_columns, ..self.combine_fragments(node, vec![input], seconds_per_row)? }.into())
+        let partitioning = input.partitioning.clone();
+        Ok(Fragment { partitioning, ..self.combine_fragments(node, vec![input], seconds_per_row)? }.into())
     }
 
-    /// Returns the cells of `child` if it is a table whose files let each task read its cell in place.
+    /// Computes `windows` if `child` is a table whose files let each task read its cell in place.
     fn scan_window_cells(
         &mut self,
         windows: &CellWindows<'_>,
         child: &Plan,
         seconds_per_row: f64,
-    ) -> Result<Option<CellInput>> {
+    ) -> Result<Option<Relation>> {
         let child = skip_sort(child);
         let Some(source) = ScanSource::detect(child)? else { return Ok(None) };
         let row_count = self.estimator.estimate_row_count(child)?;
-        let task_count = self.choose_scan_task_count(estimate_scan_seconds(&source.scan), row_count * seconds_per_row);
+        let task_count = self.choose_scan_task_count(&[&source.scan], row_count * seconds_per_row);
         if task_count == 1 {
             return Ok(None);
         }
@@ -112,7 +109,10 @@ impl Distributor {
             // Totals need no order, so any division of the rows serves.
             let boundary_count = windows.key_count * f64::from(task_count);
             return (boundary_count <= MAX_BOUNDARY_SHARE * row_count || windows.keys.is_empty())
-                .then(|| self.scan_any_division(child, &source, task_count, boundary_count))
+                .then(|| {
+                    let input = self.scan_any_division(child, &source, task_count, boundary_count)?;
+                    self.compute_across_cells(windows, input)
+                })
                 .transpose();
         };
         let key: Option<Expression> =
@@ -131,8 +131,8 @@ impl Distributor {
         if !is_suitable {
             return Ok(None);
         }
-        self.last_placement = describe_placement(windows, &tree, &columns, 0);
-        self.scan_ordered_cells(&scan, &tree, boundary_count, options.descending).map(Some)
+        let input = self.scan_ordered_cells(&scan, &tree, boundary_count, options.descending)?;
+        Ok(Some(declare_cells(self.compute_across_cells(windows, input)?, &tree, &columns, 0)))
     }
 
     /// Leaves the rows of the first fragment of `relation` in their cells, and sends the others to theirs.
@@ -141,16 +141,16 @@ impl Distributor {
         windows: &CellWindows<'_>,
         mut relation: Relation,
         router: &RouteToCells,
-    ) -> Result<CellInput> {
+    ) -> Result<Relation> {
         let mut rows = self.merge_fragments(relation.fragments.remove(0).into())?;
         if !relation.fragments.is_empty() {
             let late_rows = self.route_relation(relation, router)?;
             let union = UnionExec::try_new(vec![rows.plan, late_rows.plan])?;
             rows.plan = Arc::new(CoalescePartitionsExec::new(union));
         }
-        self.last_placement = describe_placement(windows, &router.tree, &router.columns, router.shifts[0].first);
         let (is_reversed, part_count) = (windows.ordering[0].options.descending, count_parts(windows, &router.tree));
-        Ok(CellInput { rows, source: None, is_reversed, part_count })
+        let relation = self.compute_across_cells(windows, CellInput { rows, source: None, is_reversed, part_count })?;
+        Ok(declare_cells(relation, &router.tree, &router.columns, router.shifts[0].first))
     }
 }
 
@@ -163,37 +163,30 @@ fn count_parts(windows: &CellWindows<'_>, tree: &CellTree) -> f64 {
     windows.key_count * tree.count_cells_per_key() + f64::from(tree.get_cell_count())
 }
 
-/// Describes the output of `windows`, whose input is in the cells of `columns` and has no null in them.
-fn describe_placement(
-    windows: &CellWindows<'_>,
-    tree: &Arc<CellTree>,
-    columns: &CellColumns,
-    shift: i64,
-) -> Option<(usize, CellPlacement)> {
-    let key_column = match &columns.key {
-        Some(key) => Some(get_column_index(key)?),
-        None => None,
-    };
-    let placement =
-        CellPlacement { tree: Arc::clone(tree), key_column, time_column: get_column_index(&columns.time)?, shift };
-    Some((Arc::as_ptr(windows.node).addr(), placement))
+/// Records that the first fragment of `relation` is in the cells of `columns`, which have no null.
+fn declare_cells(mut relation: Relation, tree: &Arc<CellTree>, columns: &CellColumns, shift: i64) -> Relation {
+    let key_column = columns.key.as_ref().and_then(get_column_index);
+    if let Some(time_column) = get_column_index(&columns.time)
+        && key_column.is_some() == columns.key.is_some()
+    {
+        relation.fragments[0].partitioning =
+            Partitioning::Cells(CellPlacement { tree: Arc::clone(tree), key_column, time_column, shift });
+    }
+    relation
 }
 
-/// Returns the cells of the input of `windows`, if it is a projection of the node with `placement`, and the cells divide
-/// its partitions in their order.
-fn find_input_cells(
-    windows: &CellWindows<'_>,
-    placement: Option<(usize, CellPlacement)>,
-) -> Result<Option<RouteToCells>> {
-    let pipeline = RowPipeline::decompose(skip_sort(windows.node.children()[0]))?;
-    let placement = placement.filter(|(node_address, _)| *node_address == Arc::as_ptr(&pipeline.source).addr());
-    let Some((_, CellPlacement { tree, key_column, time_column, shift })) = placement else { return Ok(None) };
-    let lowered_keys = substitute_all(windows.keys, &pipeline.columns)?;
-    let key_index = lowered_keys.iter().position(|key| key_column.is_some() && get_column_index(key) == key_column);
+/// Returns the cells of `input`, if they divide the partitions of `windows` in their order.
+fn find_input_cells(windows: &CellWindows<'_>, input: &Fragment) -> Option<RouteToCells> {
+    let Partitioning::Cells(cells) = &input.partitioning else { return None };
+    let key = match cells.key_column {
+        Some(column) => Some(windows.keys.iter().find(|key| get_column_index(key) == Some(column)).cloned()?),
+        None => None,
+    };
     let time = Arc::clone(&windows.ordering[0].expr);
-    let (base_time, own_shift) = split_shift(&pipeline.lower_expression(&time)?, &pipeline.source.schema());
-    let is_compatible =
-        get_column_index(&base_time) == Some(time_column) && key_index.is_some() == key_column.is_some();
-    let columns = CellColumns { key: key_index.map(|index| Arc::clone(&windows.keys[index])), time };
-    Ok(is_compatible.then(|| RouteToCells { tree, columns, shifts: vec![ShiftRange::from_shift(shift - own_shift)] }))
+    let (base_time, own_shift) = split_shift(&time, &input.plan.schema());
+    (get_column_index(&base_time) == Some(cells.time_column)).then(|| RouteToCells {
+        tree: Arc::clone(&cells.tree),
+        columns: CellColumns { key, time },
+        shifts: vec![ShiftRange::from_shift(cells.shift - own_shift)],
+    })
 }

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, Operator as _, Plan};
+use coldq_functions::AggregateId;
 use coldq_operators::window::{AppendTaskIndex, WindowCall};
 use datafusion::arrow::compute::SortOptions;
 use datafusion::arrow::datatypes::{DataType, Schema};
@@ -116,11 +117,11 @@ impl Summary {
                 (span, function, Merge::Edge { is_last, ignores_nulls })
             }
             WindowCall::Aggregate { aggregate, filter } if !filter.is_some_and(is_volatile) => {
-                let merge = match aggregate.fun().name() {
-                    "count" => Merge::Count,
-                    "sum" => Merge::Sum,
-                    "min" if !aggregate.field().data_type().is_nested() => Merge::Min,
-                    "max" if !aggregate.field().data_type().is_nested() => Merge::Max,
+                let merge = match AggregateId::identify_function(aggregate.fun())? {
+                    AggregateId::Count => Merge::Count,
+                    AggregateId::Sum => Merge::Sum,
+                    AggregateId::Min if !aggregate.field().data_type().is_nested() => Merge::Min,
+                    AggregateId::Max if !aggregate.field().data_type().is_nested() => Merge::Max,
                     _ => return None,
                 };
                 let function = create_function(Arc::new(aggregate.fun().clone()).into(), aggregate.expressions());
@@ -323,7 +324,7 @@ fn merge_parts(windows: &CellWindows<'_>, parts: Plan, is_reversed: bool) -> Res
     let mut window = WindowBuilder { input: parts, keys: &keys, ordering: &ordering, calls: Vec::new() };
     for ((_, summary), value) in std::iter::zip(&summaries, values) {
         let definition = match summary.merge {
-            Merge::Count => Arc::clone(coldq_functions::get_aggregate("sum")?).into(),
+            Merge::Count => AggregateId::Sum.get_function().into(),
             _ => summary.function.definition.clone(),
         };
         let is_count = summary.merge == Merge::Count;
@@ -360,7 +361,7 @@ impl Distributor {
         let parts =
             input.rows.clone().extend(summarize_parts(windows, input)?, row_fraction, AGGREGATE_SECONDS_PER_ROW, &[]);
         let task_count =
-            self.width_policy.choose_consumer_count(parts.byte_count, parts.row_count * SORT_SECONDS_PER_ROW);
+            self.cost_model.choose_consumer_count(parts.byte_count, parts.row_count * SORT_SECONDS_PER_ROW);
         let keys = list_columns(&parts.plan.schema()).into_iter().take(windows.keys.len()).collect_vec();
         let parts =
             self.partition_by_hash(parts.into(), &keys, task_count.min(windows.key_count as u32).max(1), KEEP_ROWS)?;

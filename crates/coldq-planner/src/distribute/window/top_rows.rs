@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, Operator as _, Plan, replace_children};
+use coldq_functions::KernelId;
 use coldq_operators::window::{KeepTopRows, WindowCall, get_window_expressions};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
@@ -58,9 +59,10 @@ fn find_upper_bound(predicate: &Expression) -> Option<(usize, i64)> {
         }
     };
     // The binder converts each rank to a `BIGINT`.
-    let conversion = operand
-        .downcast_ref::<ScalarFunctionExpr>()
-        .filter(|function| function.name() == "monotonic_cast" && *function.return_type() == DataType::Int64);
+    let conversion = operand.downcast_ref::<ScalarFunctionExpr>().filter(|function| {
+        KernelId::identify_function(function.fun()) == Some(KernelId::MonotonicCast)
+            && *function.return_type() == DataType::Int64
+    });
     Some((get_column_index(conversion.map_or(operand, |function| &function.args()[0]))?, bound))
 }
 

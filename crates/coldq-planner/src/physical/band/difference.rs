@@ -1,14 +1,13 @@
 //! Finds the bounds on a difference that a comparison with a constant implies, as in `abs(a.ts - b.ts) < 5`.
 //!
-//! It knows the SQL layer's functions by name. Their last argument is a literal of the return type. The bounds may be
-//! wider than the comparison, which the join still evaluates.
+//! The bounds may be wider than the comparison, which the join still evaluates.
 
 use std::sync::Arc;
 
 use coldq_fragment::Expression;
+use coldq_functions::{KernelId, parse_call};
 use datafusion::arrow::datatypes::{DataType, Schema, TimeUnit};
 use datafusion::common::ScalarValue;
-use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::expressions::Literal;
 
 /// The calendar difference of two instants equals the elapsed time below this, whatever the time zone.
@@ -32,11 +31,6 @@ struct Difference<'a> {
     limit: f64,
 }
 
-fn get_call(expression: &Expression) -> Option<(&str, &[Expression])> {
-    let function = expression.downcast_ref::<ScalarFunctionExpr>()?;
-    Some((function.name(), function.args().split_last()?.1))
-}
-
 fn get_literal(expression: &Expression) -> Option<&ScalarValue> {
     expression.downcast_ref::<Literal>().map(Literal::value)
 }
@@ -55,8 +49,8 @@ fn get_ticks_per_second(time: &Expression, schema: &Schema) -> Option<f64> {
 }
 
 fn parse_difference<'a>(expression: &'a Expression, schema: &Schema) -> Option<Difference<'a>> {
-    Some(match get_call(expression)? {
-        ("subtract", [left, right]) => {
+    Some(match parse_call(expression)? {
+        (KernelId::Subtract, [left, right]) => {
             // `epoch` divides an integer by a constant.
             if let (Some((left, divisor)), Some((right, right_divisor))) = (parse_quotient(left), parse_quotient(right))
                 && divisor == right_divisor
@@ -75,18 +69,18 @@ fn parse_difference<'a>(expression: &'a Expression, schema: &Schema) -> Option<D
             };
             Difference { operands: [left, right], unit, error: 0.0, limit: MAX_BOUND }
         }
-        (name @ ("interval_nanoseconds" | "interval_seconds"), [interval]) => {
-            let ("subtract_timestamps", [left, right, zone]) = get_call(interval)? else { return None };
+        (name @ (KernelId::IntervalNanoseconds | KernelId::IntervalSeconds), [interval]) => {
+            let (KernelId::SubtractTimestamps, [left, right, zone]) = parse_call(interval)? else { return None };
             let ticks_per_second = get_ticks_per_second(left, schema)?;
             let is_utc = get_literal(zone)?.try_as_str() == Some(Some("UTC"));
             Difference {
                 operands: [left, right],
-                unit: if name == "interval_seconds" { ticks_per_second } else { ticks_per_second / 1e9 },
+                unit: if name == KernelId::IntervalSeconds { ticks_per_second } else { ticks_per_second / 1e9 },
                 error: ticks_per_second / 1e6,
                 limit: if is_utc { MAX_BOUND } else { MAX_CALENDAR_FREE_SECONDS * ticks_per_second },
             }
         }
-        ("date_diff", [start, end, part]) => {
+        (KernelId::DateDiff, [start, end, part]) => {
             let seconds = match get_literal(part)?.try_as_str()?? {
                 "microsecond" => 1e-6,
                 "millisecond" => 1e-3,
@@ -105,8 +99,8 @@ fn parse_difference<'a>(expression: &'a Expression, schema: &Schema) -> Option<D
 
 /// Parses a cast to a double that is divided by a positive constant.
 fn parse_quotient(expression: &Expression) -> Option<(&Expression, f64)> {
-    let ("divide", [dividend, divisor]) = get_call(expression)? else { return None };
-    let ("monotonic_cast", [integer, ..]) = get_call(dividend)? else { return None };
+    let (KernelId::Divide, [dividend, divisor]) = parse_call(expression)? else { return None };
+    let (KernelId::MonotonicCast, [integer, ..]) = parse_call(dividend)? else { return None };
     let is_double = matches!(get_literal(divisor)?, ScalarValue::Float64(_));
     Some((integer, get_number(divisor).filter(|&divisor| is_double && divisor >= 1.0)?))
 }
@@ -114,8 +108,10 @@ fn parse_quotient(expression: &Expression) -> Option<(&Expression, f64)> {
 /// Returns bounds that hold whenever `lower <= upper`.
 pub(super) fn find_difference_bounds(lower: &Expression, upper: &Expression, schema: &Schema) -> Vec<DifferenceBound> {
     // Each entry says that an expression, or its negation, is at most a constant.
-    let limits = match (get_number(lower), get_number(upper), get_call(lower)) {
-        (None, Some(maximum), Some(("abs", [operand]))) => vec![(operand, false, maximum), (operand, true, maximum)],
+    let limits = match (get_number(lower), get_number(upper), parse_call(lower)) {
+        (None, Some(maximum), Some((KernelId::Abs, [operand]))) => {
+            vec![(operand, false, maximum), (operand, true, maximum)]
+        }
         (None, Some(maximum), _) => vec![(lower, false, maximum)],
         (Some(minimum), None, _) => vec![(upper, true, -minimum)],
         _ => Vec::new(),
