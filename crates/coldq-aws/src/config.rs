@@ -40,6 +40,10 @@ pub struct CloudConfig {
     /// A URL without a trailing `/`. Buckets are addressed by path, so that all of them share one connection pool.
     pub s3_endpoint: String,
     pub lambda_endpoint: String,
+    /// `None` for a store outside AWS, which has no AWS accounts.
+    pub(crate) sts_endpoint: Option<String>,
+    /// A PUT to a bucket whose name starts with this fails unless the caller's account owns the bucket.
+    pub owned_bucket_prefix: Option<String>,
 }
 
 type VariableLookup<'a> = &'a dyn Fn(&str) -> Option<String>;
@@ -74,9 +78,13 @@ impl CloudConfig {
                 .or_else(|| get_setting("endpoint_url"));
             validate_endpoint(name, &url.unwrap_or_else(|| format!("https://{service}.{region}.amazonaws.com")))
         };
+        let s3_endpoint = resolve_endpoint("s3")?;
+        let has_sts = s3_endpoint.contains(".amazonaws.") || get_variable("AWS_ENDPOINT_URL_STS").is_some();
         Ok(Self {
             credentials,
-            s3_endpoint: resolve_endpoint("s3")?,
+            s3_endpoint,
+            sts_endpoint: has_sts.then(|| resolve_endpoint("sts")).transpose()?,
+            owned_bucket_prefix: None,
             lambda_endpoint: resolve_endpoint("lambda")?,
             region,
         })

@@ -21,6 +21,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
+use crate::resolver::CachingResolver;
 use crate::{CloudConfig, CloudError, CloudErrorKind, StoreClock, TransferProgress, convert_to_unix_ms};
 
 /// SigV4 leaves only these characters unescaped.
@@ -30,6 +31,8 @@ pub const URI_COMPONENT: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.')
 const MAX_CONNECTION_COUNT: usize = 400;
 /// Leaves time for one retransmitted SYN.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1800);
+/// After this, the host's next address is tried in parallel. Without it, hyper divides the timeout among the addresses.
+const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
 /// S3 closes idle connections after about 20 s. Closing first avoids writing a request into a closed connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// Keeps NAT gateways from dropping the connection of a long invocation.
@@ -46,18 +49,20 @@ type RequestBody = StreamBody<futures::stream::Iter<std::vec::IntoIter<Result<Fr
 pub enum Service {
     S3,
     Lambda,
+    Sts,
 }
 
 /// Plain endpoints do not load the TLS roots.
 #[derive(Debug)]
 enum Transport {
-    Http(Client<HttpConnector, RequestBody>),
-    Https(Client<HttpsConnector<HttpConnector>, RequestBody>),
+    Http(Client<HttpConnector<CachingResolver>, RequestBody>),
+    Https(Client<HttpsConnector<HttpConnector<CachingResolver>>, RequestBody>),
 }
 
 #[derive(Debug)]
 pub struct HttpClient {
     service: Service,
+    endpoint: String,
     config: CloudConfig,
     transport: Transport,
     connection_permits: Semaphore,
@@ -97,16 +102,17 @@ impl HttpResponse {
 }
 
 impl HttpClient {
-    pub fn new(service: Service, config: &CloudConfig) -> Self {
-        let mut connector = HttpConnector::new();
+    pub fn new(service: Service, endpoint: &str, config: &CloudConfig) -> Self {
+        let mut connector = HttpConnector::new_with_resolver(CachingResolver::default());
         connector.set_nodelay(true);
         connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
         connector.set_keepalive(Some(KEEPALIVE_INTERVAL));
+        connector.set_connection_attempt_delay(Some(NEXT_ADDRESS_DELAY));
         connector.enforce_http(false);
         let mut builder = Client::builder(TokioExecutor::new());
         builder.http1_max_buf_size(MAX_READ_BUFFER_BYTES);
         builder.pool_idle_timeout(IDLE_TIMEOUT).pool_max_idle_per_host(MAX_CONNECTION_COUNT);
-        let transport = if get_endpoint(service, config).to_ascii_lowercase().starts_with("https:") {
+        let transport = if endpoint.to_ascii_lowercase().starts_with("https:") {
             #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds without CMake")]
             let tls = HttpsConnectorBuilder::new()
                 .with_provider_and_webpki_roots(rustls::crypto::ring::default_provider())
@@ -119,6 +125,7 @@ impl HttpClient {
         };
         Self {
             service,
+            endpoint: endpoint.to_owned(),
             config: config.clone(),
             transport,
             connection_permits: Semaphore::new(MAX_CONNECTION_COUNT),
@@ -142,7 +149,7 @@ impl HttpClient {
             Transport::Http(client) => client.request(request),
             Transport::Https(client) => client.request(request),
         };
-        let endpoint = get_endpoint(self.service, &self.config);
+        let endpoint = &self.endpoint;
         let create_error = |cause: String| CloudError::new(CloudErrorKind::Transient, format!("{endpoint}: {cause}"));
         let (head, mut body) = match timeout(response_timeout, pending_response).await {
             Ok(Ok(response)) => response.into_parts(),
@@ -171,7 +178,7 @@ impl HttpClient {
     }
 
     fn sign_request(&self, request: HttpRequest) -> Result<Request<RequestBody>, Box<dyn std::error::Error>> {
-        let url = format!("{}{}", get_endpoint(self.service, &self.config), request.path_and_query);
+        let url = format!("{}{}", self.endpoint, request.path_and_query);
         let mut settings = SigningSettings::default();
         let payload;
         let (service_name, signable_body) = match self.service {
@@ -186,6 +193,7 @@ impl HttpClient {
                 payload = request.body.concat();
                 ("lambda", SignableBody::Bytes(&payload))
             }
+            Service::Sts => ("sts", SignableBody::Bytes(&[])),
         };
         let identity = self.config.credentials.clone().into();
         let parameters = SigningParams::builder()
@@ -208,13 +216,6 @@ impl HttpClient {
         }
         let frames: Vec<_> = request.body.into_iter().map(|chunk| Ok(Frame::data(chunk))).collect();
         Ok(builder.body(StreamBody::new(futures::stream::iter(frames)))?)
-    }
-}
-
-fn get_endpoint(service: Service, config: &CloudConfig) -> &str {
-    match service {
-        Service::S3 => &config.s3_endpoint,
-        Service::Lambda => &config.lambda_endpoint,
     }
 }
 

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use crate::{
     CloudError, CloudErrorKind, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, ObjectSummary, PutMode,
-    convert_to_unix_ms,
+    StorageClass, convert_to_unix_ms,
 };
 
 #[derive(Debug, Clone)]
@@ -18,6 +18,7 @@ struct StoredObject {
     body: Bytes,
     etag: String,
     modified_unix_ms: u64,
+    storage_class: StorageClass,
 }
 
 #[derive(Debug, Default)]
@@ -28,6 +29,11 @@ pub struct InMemoryStore {
 impl InMemoryStore {
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// Keeps the ETag, as a lifecycle transition does.
+    pub fn set_storage_class(&self, location: &ObjectLocation, storage_class: StorageClass) {
+        self.objects.lock().get_mut(location).expect("the object exists").storage_class = storage_class;
     }
 
     /// Returns the locations of all objects in all buckets, in order.
@@ -53,7 +59,13 @@ impl ObjectStore for InMemoryStore {
             }
             Some(_) => return Err(create_error(CloudErrorKind::Rejected, "416 InvalidRange")),
         };
-        Ok(GetOutput { body, etag: object.etag, object_size, was_throttled: false })
+        Ok(GetOutput {
+            body,
+            etag: object.etag,
+            object_size,
+            storage_class: object.storage_class,
+            was_throttled: false,
+        })
     }
 
     async fn put_object(
@@ -70,7 +82,10 @@ impl ObjectStore for InMemoryStore {
             let message = format!("PUT {location}: 412 PreconditionFailed");
             return Err(CloudError::new(CloudErrorKind::PreconditionFailed, message));
         }
-        objects.insert(location.clone(), StoredObject { body, etag: etag.clone(), modified_unix_ms });
+        objects.insert(
+            location.clone(),
+            StoredObject { body, etag: etag.clone(), modified_unix_ms, storage_class: StorageClass::Standard },
+        );
         Ok(etag)
     }
 
@@ -93,6 +108,7 @@ impl ObjectStore for InMemoryStore {
                 size: object.body.len() as u64,
                 etag: object.etag.clone(),
                 modified_unix_ms: object.modified_unix_ms,
+                storage_class: object.storage_class,
             });
         let objects = summaries.by_ref().take(max_key_count.min(1000)).collect();
         Ok(ListPage { objects, is_truncated: summaries.next().is_some() })

@@ -22,7 +22,7 @@ pub struct LambdaClient {
 
 impl LambdaClient {
     pub fn new(config: &CloudConfig) -> Self {
-        Self { http_client: HttpClient::new(Service::Lambda, config) }
+        Self { http_client: HttpClient::new(Service::Lambda, &config.lambda_endpoint, config) }
     }
 
     /// Sends a signed GET to the Lambda endpoint and returns the response body.

@@ -3,6 +3,7 @@
 //! The clients send each request once. Retries, hedging and metering are wrappers over [`ObjectStore`] that take their
 //! time from Tokio and their randomness from a seed, so a simulation can run them deterministically.
 
+mod account;
 mod cloud;
 mod config;
 mod error;
@@ -16,9 +17,11 @@ mod location;
 mod metering;
 mod pacing;
 mod pending_requests;
+mod resolver;
 mod retry;
 mod s3;
 mod s3_xml;
+mod storage_class;
 mod store;
 mod store_clock;
 mod unix_time;
@@ -36,6 +39,7 @@ pub use metering::{MeteredStore, RequestCounts, RequestMeter};
 pub use pending_requests::PendingRequests;
 pub use retry::{RetryPolicy, RetryingStore};
 pub use s3::S3Client;
+pub use storage_class::StorageClass;
 pub use store::{GetOptions, GetOutput, ListPage, ObjectStore, ObjectSummary, PutMode, TransferProgress};
 pub use store_clock::StoreClock;
 pub use unix_time::convert_to_unix_ms;

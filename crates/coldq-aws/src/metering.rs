@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// The counts by request type include retries and hedges. They exclude throttled and unsent requests, which are free.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
 pub struct RequestCounts {
     pub get_count: u64,
     pub put_count: u64,
@@ -22,6 +22,8 @@ pub struct RequestCounts {
     pub bytes_written: u64,
     pub throttled_count: u64,
     pub hedge_count: u64,
+    /// The fees of the storage classes that the responses named.
+    pub retrieval_dollars: f64,
 }
 
 #[derive(Debug, Default)]
@@ -80,7 +82,9 @@ impl ObjectStore for MeteredStore {
     async fn get_object(&self, location: &ObjectLocation, options: GetOptions) -> Result<GetOutput, CloudError> {
         let request = self.inner.get_object(location, options);
         let output = self.meter.record_request(|counts| &mut counts.get_count, request).await?;
-        self.meter.counts.lock().bytes_read += output.body.len() as u64;
+        let (byte_count, mut counts) = (output.body.len() as u64, self.meter.counts.lock());
+        counts.bytes_read += byte_count;
+        counts.retrieval_dollars += output.storage_class.compute_retrieval_dollars(1, byte_count);
         Ok(output)
     }
 

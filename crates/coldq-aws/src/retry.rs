@@ -17,7 +17,7 @@ use crate::{
     CloudError, CloudErrorKind, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, PutMode, RequestMeter,
 };
 
-/// Each timeout runs from the first attempt, and no attempt starts after it. Dropping the future stops sooner.
+/// Each timeout runs from the first attempt, and only the second attempt may start after it.
 #[derive(Debug, Clone, Copy)]
 pub struct RetryPolicy {
     /// Applies while no connection can be opened, which is usually a wrong endpoint.
@@ -77,7 +77,8 @@ impl Retrier {
             let delay_limit = Duration::from_millis(max_delay_ms.min(initial_delay_ms << attempt_count.min(16)));
             let delay = delay_limit.mul_f64(self.rng.lock().random_range(0.25..1.0));
             attempt_count += 1;
-            if Instant::now() + delay > deadline {
+            // One connect timeout alone exceeds `unreachable_timeout`.
+            if attempt_count > 1 && Instant::now() + delay > deadline {
                 let elapsed = first_attempt_time.elapsed();
                 return Err(CloudError::new(
                     error.kind,

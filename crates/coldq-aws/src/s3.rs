@@ -11,11 +11,12 @@ use http::{Method, StatusCode};
 use md5::{Digest, Md5};
 use percent_encoding::{AsciiSet, utf8_percent_encode};
 
+use crate::account::CallerAccount;
 use crate::http_client::{HttpClient, HttpRequest, HttpResponse, Service, URI_COMPONENT};
-use crate::s3_xml::{DeleteResult, ErrorDocument, ListBucketResult, escape_text, parse_document};
+use crate::s3_xml::{DeleteResponse, ErrorDocument, ListBucketResult, escape_text, parse_document};
 use crate::{
     CloudConfig, CloudError, CloudErrorKind, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, PutMode,
-    StoreClock, TransferProgress,
+    StorageClass, StoreClock, TransferProgress,
 };
 
 const URI_PATH: &AsciiSet = &URI_COMPONENT.remove(b'/');
@@ -28,11 +29,16 @@ const CHECKSUM_HEADER: &str = "x-amz-checksum-crc32";
 pub struct S3Client {
     http_client: Arc<HttpClient>,
     region: String,
+    /// A prefix of bucket names, and the account that must own such a bucket for a PUT to succeed.
+    expected_owner: Option<(String, Arc<CallerAccount>)>,
 }
 
 impl S3Client {
     pub fn new(config: &CloudConfig) -> Self {
-        Self { http_client: Arc::new(HttpClient::new(Service::S3, config)), region: config.region.clone() }
+        let expected_owner = (config.owned_bucket_prefix.clone().zip(config.sts_endpoint.as_ref()))
+            .map(|(prefix, sts_endpoint)| (prefix, Arc::new(CallerAccount::new(sts_endpoint, config))));
+        let http_client = Arc::new(HttpClient::new(Service::S3, &config.s3_endpoint, config));
+        Self { http_client, region: config.region.clone(), expected_owner }
     }
 
     pub(crate) fn get_store_clock(&self) -> Arc<StoreClock> {
@@ -64,16 +70,41 @@ impl S3Client {
         if response.status.is_success() {
             return Ok(response);
         }
-        Err(classify_error(response.status, &parse_document(&response.body).unwrap_or_default()))
+        let mut error = classify_error(response.status, &parse_document(&response.body).unwrap_or_default());
+        if let Some(region) = response.get_header("x-amz-bucket-region").filter(|region| *region != self.region) {
+            error.message += &format!(" (the bucket is in {region}, but the configured region is {})", self.region);
+        }
+        Err(error)
+    }
+
+    /// S3 may truncate a page before its first key, and then only the continuation token makes progress.
+    async fn list_until_first_key(&self, path_and_query: &str) -> Result<ListPage, CloudError> {
+        let mut continuation = String::new();
+        loop {
+            let mut request = HttpRequest::new(Method::GET, format!("{path_and_query}{continuation}"));
+            request.headers.push(("x-amz-optional-object-attributes", "RestoreStatus".into()));
+            let response = self.send_request(request, &TransferProgress::default()).await?;
+            let mut result: ListBucketResult = parse_document(&response.body)?;
+            let (token, page) = (result.next_continuation_token.take(), ListPage::from(result));
+            if !page.is_truncated || !page.objects.is_empty() {
+                return Ok(page);
+            }
+            let next = token.map(|token| format!("&continuation-token={}", utf8_percent_encode(&token, URI_COMPONENT)));
+            continuation = next.filter(|next| *next != continuation).ok_or_else(|| {
+                CloudError::new(CloudErrorKind::Rejected, "an empty truncated page has no new continuation token")
+            })?;
+        }
     }
 }
 
-fn classify_error(status: StatusCode, document: &ErrorDocument) -> CloudError {
+pub(crate) fn classify_error(status: StatusCode, document: &ErrorDocument) -> CloudError {
     let kind = match (status.as_u16(), document.code.as_str()) {
         (404, "NoSuchKey") => CloudErrorKind::NotFound,
         (412, _) => CloudErrorKind::PreconditionFailed,
         (409, _) => CloudErrorKind::Conflict,
-        (429, _) | (_, "SlowDown") => CloudErrorKind::Throttled,
+        (429, _) | (_, "SlowDown" | "Throttling" | "ThrottlingException" | "KMS.ThrottlingException") => {
+            CloudErrorKind::Throttled
+        }
         (500.. | 408, _) | (_, "RequestTimeout" | "BadDigest" | "IncompleteBody" | "InternalError") => {
             CloudErrorKind::Transient
         }
@@ -107,8 +138,15 @@ fn get_etag(response: &HttpResponse) -> Result<String, CloudError> {
 fn convert_get_response(response: HttpResponse, options: &GetOptions) -> Result<GetOutput, CloudError> {
     let etag = get_etag(&response)?;
     let body_length = response.body.len() as u64;
+    let storage_class = StorageClass::from_name(response.get_header("x-amz-storage-class").unwrap_or_default(), true);
     let Some(range) = &options.range else {
-        return Ok(GetOutput { body: response.body, etag, object_size: body_length, was_throttled: false });
+        return Ok(GetOutput {
+            body: response.body,
+            etag,
+            object_size: body_length,
+            storage_class,
+            was_throttled: false,
+        });
     };
     let content_range = response.get_header("content-range").unwrap_or_default();
     let parse_object_size = || {
@@ -120,7 +158,7 @@ fn convert_get_response(response: HttpResponse, options: &GetOptions) -> Result<
         let message = format!("range {range:?} got {body_length} bytes with Content-Range `{content_range}`");
         CloudError::new(CloudErrorKind::Transient, message)
     })?;
-    Ok(GetOutput { body: response.body, etag, object_size, was_throttled: false })
+    Ok(GetOutput { body: response.body, etag, object_size, storage_class, was_throttled: false })
 }
 
 #[async_trait]
@@ -155,6 +193,11 @@ impl ObjectStore for S3Client {
         if mode == PutMode::Create {
             request.headers.push(("if-none-match", "*".into()));
         }
+        if let Some((prefix, account)) = &self.expected_owner
+            && location.bucket.starts_with(prefix)
+        {
+            request.headers.push(("x-amz-expected-bucket-owner", account.fetch_id().await?.clone()));
+        }
         request.body = chunks;
         let response = self.send_request(request, &TransferProgress::default()).await;
         response.and_then(|response| get_etag(&response)).map_err(|error| error.add_context("PUT", location))
@@ -174,10 +217,7 @@ impl ObjectStore for S3Client {
         if let Some(key) = start_after {
             path_and_query += &format!("&start-after={}", utf8_percent_encode(key, URI_COMPONENT));
         }
-        let response =
-            self.send_request(HttpRequest::new(Method::GET, path_and_query), &TransferProgress::default()).await;
-        let result = response.and_then(|response| parse_document::<ListBucketResult>(&response.body));
-        result.map(ListPage::from).map_err(|error| error.add_context("LIST", prefix))
+        self.list_until_first_key(&path_and_query).await.map_err(|error| error.add_context("LIST", prefix))
     }
 
     async fn delete_objects(&self, bucket: &str, keys: &[String]) -> Result<(), CloudError> {
@@ -191,13 +231,15 @@ impl ObjectStore for S3Client {
         request.headers.push(("content-md5", BASE64.encode(Md5::digest(&document))));
         request.body = vec![document.into()];
         let response = self.send_request(request, &TransferProgress::default()).await;
-        let result = response.and_then(|response| parse_document::<DeleteResult>(&response.body));
-        match result.map_err(|error| error.add_context("DELETE in bucket", bucket))?.errors.first() {
-            None => Ok(()),
-            Some(error) => {
-                Err(classify_error(StatusCode::OK, error)
-                    .add_context("DELETE", ObjectLocation::new(bucket, &error.key)))
-            }
-        }
+        let key_errors = response.and_then(|response| match parse_document(&response.body)? {
+            DeleteResponse::DeleteResult { errors } => Ok(errors),
+            DeleteResponse::Error(document) => Err(classify_error(StatusCode::INTERNAL_SERVER_ERROR, &document)),
+        });
+        let key_errors = key_errors.map_err(|error| error.add_context("DELETE in bucket", bucket))?;
+        let convert_error = |document: &ErrorDocument| {
+            classify_error(StatusCode::OK, document).add_context("DELETE", ObjectLocation::new(bucket, &document.key))
+        };
+        // A retryable error takes precedence, so that every key that can be deleted is deleted.
+        key_errors.iter().map(convert_error).min_by_key(|error| !error.is_retryable()).map_or(Ok(()), Err)
     }
 }

@@ -4,7 +4,7 @@ use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use crate::{CloudError, CloudErrorKind, ListPage, ObjectSummary};
+use crate::{CloudError, CloudErrorKind, ListPage, ObjectSummary, StorageClass};
 
 pub fn parse_document<T: DeserializeOwned>(body: &[u8]) -> Result<T, CloudError> {
     quick_xml::de::from_str(&String::from_utf8_lossy(body))
@@ -19,16 +19,21 @@ pub struct ErrorDocument {
     pub message: String,
 }
 
+/// The variant is the name of the root element: S3 may report a failure with status 200.
 #[derive(Debug, Deserialize)]
-pub struct DeleteResult {
-    #[serde(rename = "Error", default)]
-    pub errors: Vec<ErrorDocument>,
+pub enum DeleteResponse {
+    DeleteResult {
+        #[serde(rename = "Error", default)]
+        errors: Vec<ErrorDocument>,
+    },
+    Error(ErrorDocument),
 }
 
 #[derive(Debug, Deserialize)]
 #[serde(rename_all = "PascalCase")]
 pub struct ListBucketResult {
     is_truncated: bool,
+    pub next_continuation_token: Option<String>,
     encoding_type: Option<String>,
     #[serde(default)]
     contents: Vec<ListEntry>,
@@ -42,6 +47,15 @@ struct ListEntry {
     #[serde(rename = "ETag")]
     etag: String,
     last_modified: chrono::DateTime<chrono::Utc>,
+    #[serde(default)]
+    storage_class: String,
+    restore_status: Option<RestoreStatus>,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct RestoreStatus {
+    is_restore_in_progress: bool,
 }
 
 impl From<ListBucketResult> for ListPage {
@@ -56,6 +70,10 @@ impl From<ListBucketResult> for ListPage {
             size: entry.size,
             etag: entry.etag,
             modified_unix_ms: entry.last_modified.timestamp_millis() as u64,
+            storage_class: StorageClass::from_name(
+                &entry.storage_class,
+                entry.restore_status.is_some_and(|status| !status.is_restore_in_progress),
+            ),
         });
         Self { objects: objects.collect(), is_truncated: result.is_truncated }
     }

@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::time::Instant;
 
-use crate::{CloudError, ObjectLocation};
+use crate::{CloudError, ObjectLocation, StorageClass};
 
 #[derive(Debug, Clone, Default)]
 pub struct GetOptions {
@@ -26,11 +26,12 @@ impl GetOptions {
     }
 }
 
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Default)]
 pub struct GetOutput {
     pub body: Bytes,
     pub etag: String,
     pub object_size: u64,
+    pub storage_class: StorageClass,
     /// True if the store throttled an earlier attempt of this request.
     pub was_throttled: bool,
 }
@@ -42,18 +43,20 @@ pub enum PutMode {
     Create,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct ObjectSummary {
     pub key: String,
     pub size: u64,
     pub etag: String,
     pub modified_unix_ms: u64,
+    pub storage_class: StorageClass,
 }
 
 #[derive(Debug, Clone, Default)]
 pub struct ListPage {
     /// In key order.
     pub objects: Vec<ObjectSummary>,
+    /// If true, `objects` is not empty.
     pub is_truncated: bool,
 }
 

@@ -75,7 +75,7 @@ impl ScriptedStore {
 impl ObjectStore for ScriptedStore {
     async fn get_object(&self, _: &ObjectLocation, options: GetOptions) -> Result<GetOutput, CloudError> {
         self.play_response(&options.progress).await?;
-        Ok(GetOutput { body: Bytes::from_static(b"body"), etag: String::new(), object_size: 4, was_throttled: false })
+        Ok(GetOutput { body: Bytes::from_static(b"body"), object_size: 4, ..GetOutput::default() })
     }
 
     async fn put_object(&self, _: &ObjectLocation, _: Vec<Bytes>, _: PutMode) -> Result<String, CloudError> {

@@ -4,29 +4,33 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
+use arrow::datatypes::DataType;
 use bytes::Bytes;
-use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary, PutMode};
+use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary, PutMode, StorageClass};
 use coldq_protocol::StageGraph;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 
-use crate::index_stage::{PinnedObject, index_object, plan_index_stage};
-use crate::listing::list_candidate_files;
-use crate::manifest::ManifestStorage;
+use crate::index_stage::{PinnedObject, plan_index_stage};
+use crate::listing::{Candidates, list_candidate_files};
+use crate::manifest::{ManifestFormat, ManifestStorage};
 use crate::table_builder::{CONCURRENT_MANIFEST_COUNT, IndexedFile, PreviousTable, TableBuilder};
-use crate::{Catalog, CatalogError, DataFile, DatasetVersion, Granularity, Result, TableRecord};
+use crate::{
+    Catalog, CatalogError, DataFile, DatasetVersion, Granularity, Result, SchemaOptions, TableRecord, index_objects,
+};
 
 /// Every query reads the version record, and 32 KiB adds 0.6 ms to that at 50 MiB/s.
 const MAX_INLINE_MANIFEST_BYTES: usize = 32 << 10;
-/// At the client's link speed, this many footers of 50 kB take a second.
-const MAX_UNINDEXED_FILE_COUNT: usize = 1000;
-const CONCURRENT_FOOTER_COUNT: usize = 128;
+/// At the client's link speed, this many footers of 50 kB take 10 s.
+const MAX_UNINDEXED_FILE_COUNT: usize = 10_000;
 
 #[derive(Debug, Clone)]
 pub struct TableSource {
     pub name: String,
     pub url: ObjectLocation,
+    /// In addition to the types that were declared for the table earlier.
+    pub declared_types: Vec<(String, DataType)>,
 }
 
 #[derive(Debug)]
@@ -35,6 +39,10 @@ pub struct AddedTable {
     pub record: Arc<TableRecord>,
     /// Objects that are neither hidden nor Parquet files.
     pub skipped_keys: Vec<String>,
+    /// Parquet files whose paths mark them as temporary or as metadata.
+    pub ignored_keys: Vec<String>,
+    /// The files that the table had in the previous version and no longer has.
+    pub removed_keys: Vec<String>,
 }
 
 #[derive(Debug)]
@@ -47,17 +55,13 @@ pub struct AddedTables {
 /// The footers that workers have read, or `None` for an object that is not a Parquet file.
 type IndexCache = HashMap<PinnedObject, Option<Bytes>>;
 
-fn pin_object(bucket: &str, object: &ObjectSummary) -> PinnedObject {
-    PinnedObject { location: ObjectLocation::new(bucket, &object.key), etag: object.etag.clone(), size: object.size }
-}
-
 fn find_table<'a>(version: &'a DatasetVersion, name: &str) -> Option<&'a Arc<TableRecord>> {
     version.tables.iter().find(|(existing, _)| existing.eq_ignore_ascii_case(name)).map(|(_, record)| record)
 }
 
 fn validate_sources(catalog: &Catalog, sources: &[TableSource]) -> Result<()> {
     let mut names = HashSet::new();
-    for TableSource { name, url } in sources {
+    for TableSource { name, url, .. } in sources {
         if name.is_empty() || !names.insert(name.to_ascii_lowercase()) {
             return Err(CatalogError::InvalidTableName(name.clone()));
         }
@@ -117,18 +121,34 @@ pub async fn remove_tables(catalog: &Catalog, names: &[String]) -> Result<u64> {
     }
 }
 
-/// Builds a table that is not in the catalog from the files that `url` names now. This process reads their footers.
-pub async fn index_url(store: &dyn ObjectStore, url: &ObjectLocation) -> Result<TableRecord> {
-    let objects = list_candidate_files(store, url).await?;
-    if objects.len() > MAX_UNINDEXED_FILE_COUNT {
-        let (url, file_count, limit) = (url.clone(), objects.len(), MAX_UNINDEXED_FILE_COUNT);
+/// Builds a table that is not in the catalog from the files that `urls`, which is not empty, name now.
+pub async fn index_urls(
+    store: &dyn ObjectStore,
+    urls: &[ObjectLocation],
+    options: &SchemaOptions,
+) -> Result<TableRecord> {
+    let listings = try_join_all(urls.iter().map(|url| list_candidate_files(store, url))).await?;
+    let mut all_objects = Vec::new();
+    for (url, Candidates { mut objects, .. }) in urls.iter().zip(listings) {
+        if objects.is_empty() {
+            return Err(CatalogError::NoFiles(url.clone()));
+        }
+        check_not_archived(url, objects.iter())?;
+        for object in objects.iter_mut().filter(|_| url.bucket != urls[0].bucket) {
+            object.key = ObjectLocation::new(&url.bucket, &object.key).to_string();
+        }
+        all_objects.extend(objects);
+    }
+    if all_objects.len() > MAX_UNINDEXED_FILE_COUNT {
+        let (url, file_count, limit) = (urls[0].clone(), all_objects.len(), MAX_UNINDEXED_FILE_COUNT);
         return Err(CatalogError::TooManyFiles { url, file_count, limit });
     }
-    let reads = objects.iter().map(|object| index_object(store, pin_object(&url.bucket, object))).collect_vec();
-    let indexes: Vec<_> = futures::stream::iter(reads).buffered(CONCURRENT_FOOTER_COUNT).try_collect().await?;
-    let files =
-        std::iter::zip(objects, indexes).filter_map(|(object, index)| Some(IndexedFile::new(object, index?.into())));
-    TableBuilder::new(url.clone(), files.try_collect()?, true)?.build_record(store, None).await
+    index_objects(store, &urls[0], all_objects, options).await
+}
+
+fn check_not_archived<'a>(url: &ObjectLocation, objects: impl Iterator<Item = &'a ObjectSummary>) -> Result<()> {
+    let archived = objects.filter(|object| object.storage_class == StorageClass::Archived);
+    CatalogError::refuse_archived_files(&url.bucket, archived.map(|object| (object.key.as_str(), object.size)))
 }
 
 /// A table's current objects, beside its record in the base version.
@@ -136,24 +156,32 @@ struct Listing<'a> {
     source: &'a TableSource,
     /// Each object with its description, if `previous` has the same version of it.
     objects: Vec<(ObjectSummary, Option<IndexedFile>)>,
+    ignored_keys: Vec<String>,
+    removed_keys: Vec<String>,
     previous: Option<PreviousTable<'a>>,
 }
 
 impl Listing<'_> {
     fn list_new_objects(&self) -> impl Iterator<Item = PinnedObject> {
         let new_objects = self.objects.iter().filter(|(_, known)| known.is_none());
-        new_objects.map(|(object, _)| pin_object(&self.source.url.bucket, object))
+        new_objects.map(|(object, _)| PinnedObject::new(&self.source.url.bucket, object))
     }
 }
 
 async fn list_source<'a>(catalog: &Catalog, base: &'a DatasetVersion, source: &'a TableSource) -> Result<Listing<'a>> {
     let store = catalog.store.as_ref();
-    let record = find_table(base, &source.name).filter(|record| record.url.bucket == source.url.bucket);
+    let record = find_table(base, &source.name);
     let manifests = record.iter().flat_map(|record| &record.manifests);
     let reads = manifests.map(|manifest| manifest.read_contents(store, Granularity::File, &[])).collect_vec();
     let file_lists = futures::stream::iter(reads).buffered(CONCURRENT_MANIFEST_COUNT).map_ok(|contents| contents.files);
-    let (objects, file_lists) =
+    let (Candidates { objects, ignored_keys }, file_lists) =
         futures::try_join!(list_candidate_files(store, &source.url), file_lists.try_collect::<Vec<_>>())?;
+    let has_same_bucket = record.is_some_and(|record| record.url.bucket == source.url.bucket);
+    let is_listed = |key: &String| has_same_bucket && objects.binary_search_by_key(&key, |object| &object.key).is_ok();
+    let removed_keys =
+        file_lists.iter().flatten().map(|file| &file.key).filter(|key| !is_listed(key)).cloned().collect();
+    // Format 1 lacks value traits and may have invalid bounds, so its footers are read again.
+    let record = record.filter(|record| has_same_bucket && record.manifests[0].format == ManifestFormat::Version2);
     let known_files: HashMap<&str, &DataFile> =
         file_lists.iter().flatten().map(|file| (file.key.as_str(), file)).collect();
     let recognize_object = |object: &ObjectSummary| {
@@ -161,14 +189,18 @@ async fn list_source<'a>(catalog: &Catalog, base: &'a DatasetVersion, source: &'
             .get(object.key.as_str())
             .filter(|file| file.etag == object.etag && file.size == object.size)?;
         Some(IndexedFile {
-            file: file.clone(),
+            file: DataFile { storage_class: object.storage_class, ..file.clone() },
             layout: record?.layouts[file.layout_index as usize].clone(),
             encoded_index: None,
         })
     };
     let known = objects.iter().map(recognize_object).collect_vec();
+    check_not_archived(
+        &source.url,
+        objects.iter().zip(&known).filter(|(_, known)| known.is_none()).map(|pair| pair.0),
+    )?;
     let previous = record.map(|record| PreviousTable { record, file_lists });
-    Ok(Listing { source, objects: objects.into_iter().zip(known).collect(), previous })
+    Ok(Listing { source, objects: objects.into_iter().zip(known).collect(), ignored_keys, removed_keys, previous })
 }
 
 fn cache_indexes(objects: Vec<PinnedObject>, batches: &[RecordBatch], cache: &mut IndexCache) -> Result<()> {
@@ -182,21 +214,25 @@ fn cache_indexes(objects: Vec<PinnedObject>, batches: &[RecordBatch], cache: &mu
 }
 
 async fn build_table(catalog: &Catalog, listing: Listing<'_>, cache: &IndexCache) -> Result<AddedTable> {
-    let Listing { source, objects, previous } = listing;
+    let Listing { source, objects, ignored_keys, removed_keys, previous } = listing;
     let (mut files, mut skipped_keys) = (Vec::new(), Vec::new());
     for (object, known) in objects {
         if let Some(file) = known {
             files.push(file);
-        } else if let Some(encoded_index) = &cache[&pin_object(&source.url.bucket, &object)] {
+        } else if let Some(encoded_index) = &cache[&PinnedObject::new(&source.url.bucket, &object)] {
             files.push(IndexedFile::new(object, encoded_index.clone())?);
         } else {
             skipped_keys.push(object.key);
         }
     }
-    let builder = TableBuilder::new(source.url.clone(), files, true)?;
+    let columns = previous.iter().flat_map(|previous| &previous.record.columns).filter(|column| column.is_declared);
+    let earlier_types = columns.map(|column| (column.name.clone(), column.data_type.clone()));
+    let declared_types = earlier_types.chain(source.declared_types.clone()).collect();
+    let builder =
+        TableBuilder::new(source.url.clone(), files, &SchemaOptions { declared_types, ignores_partitions: false })?;
     let mut record = builder.build_record(catalog.store.as_ref(), previous.as_ref()).await?;
     store_manifests(catalog, &mut record).await?;
-    Ok(AddedTable { name: source.name.clone(), record: Arc::new(record), skipped_keys })
+    Ok(AddedTable { name: source.name.clone(), record: Arc::new(record), skipped_keys, ignored_keys, removed_keys })
 }
 
 /// Moves the inline manifests of `record` into objects, unless there is only one small one.
@@ -226,7 +262,7 @@ fn create_next_version<'a>(base: &DatasetVersion, removed_names: impl Iterator<I
     let mut tables = base.tables.clone();
     removed_names.for_each(|removed_name| tables.retain(|name, _| !name.eq_ignore_ascii_case(removed_name)));
     let created_unix_ms = chrono::Utc::now().timestamp_millis();
-    DatasetVersion { number: base.number + 1, created_unix_ms, writer_id: rand::random(), tables }
+    DatasetVersion { number: base.number + 1, created_unix_ms, writer_id: rand::random(), tables, ..base.clone() }
 }
 
 async fn commit_tables(catalog: &Catalog, mut base: DatasetVersion, tables: &[AddedTable]) -> Result<CommitOutcome> {

@@ -37,8 +37,13 @@ pub fn decode_bounds(
     table_type: &DataType,
 ) -> Result<(ArrayRef, ArrayRef), ArrowError> {
     let decode_and_widen = |side| match decode_side(column, bounds, side)? {
-        Some(array) => cast(&array, table_type).map(Some),
-        None => Ok(None),
+        // A column without values may have any type, and numbers have another order as text.
+        Some(array)
+            if array.null_count() < array.len() && !(array.data_type().is_numeric() && table_type.is_string()) =>
+        {
+            cast(&array, table_type).map(Some)
+        }
+        _ => Ok(None),
     };
     let (Some(minimums), Some(maximums)) = (decode_and_widen(Side::Minimum)?, decode_and_widen(Side::Maximum)?) else {
         let unknown = new_null_array(table_type, bounds.len());

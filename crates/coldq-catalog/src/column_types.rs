@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Float32Type, Float64Type, TimeUnit};
-use arrow::error::ArrowError;
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, TimeUnit};
+
+/// The representation of `HUGEINT`.
+pub const HUGEINT: DataType = DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0);
 
 fn replace_field_type(field: &Field, data_type: DataType) -> FieldRef {
     Arc::new(Field::new(field.name(), data_type, true))
@@ -66,7 +66,8 @@ fn get_decimal_digits(data_type: &DataType) -> Option<(u8, u8)> {
 fn merge_numeric_types(left: &DataType, right: &DataType) -> Option<DataType> {
     use DataType::*;
     if left.is_floating() || right.is_floating() {
-        return Some(if [left, right].contains(&&Float64) { Float64 } else { Float32 });
+        let fits_float = |data_type: &DataType| matches!(data_type, Float32 | Int8 | Int16 | UInt8 | UInt16);
+        return Some(if fits_float(left) && fits_float(right) { Float32 } else { Float64 });
     }
     let ((left_digits, left_scale), (right_digits, right_scale)) =
         (get_decimal_digits(left)?, get_decimal_digits(right)?);
@@ -77,10 +78,7 @@ fn merge_numeric_types(left: &DataType, right: &DataType) -> Option<DataType> {
         };
         let width = get_width(left).max(get_width(right));
         let candidates = if is_signed { [Int8, Int16, Int32, Int64] } else { [UInt8, UInt16, UInt32, UInt64] };
-        if let Some(integer_type) = candidates.into_iter().find(|candidate| candidate.primitive_width() == Some(width))
-        {
-            return Some(integer_type);
-        }
+        return candidates.into_iter().find(|candidate| candidate.primitive_width() == Some(width)).or(Some(HUGEINT));
     }
     let scale = left_scale.max(right_scale);
     let precision = left_digits.max(right_digits) + scale;
@@ -97,14 +95,22 @@ pub fn merge_types(left: &DataType, right: &DataType) -> Option<DataType> {
         (Timestamp(left_unit, left_zone), Timestamp(right_unit, right_zone)) if left_zone == right_zone => {
             Some(Timestamp(*left_unit.max(right_unit), left_zone.clone()))
         }
+        (Date32, timestamp @ Timestamp(_, None)) | (timestamp @ Timestamp(_, None), Date32) => Some(timestamp.clone()),
+        (Utf8View, BinaryView) | (BinaryView, Utf8View) => Some(BinaryView),
         (Time64(left_unit), Time64(right_unit)) => Some(Time64(*left_unit.max(right_unit))),
         (List(left), List(right)) => merge_types(left.data_type(), right.data_type()).map(create_list_type),
-        (Struct(left), Struct(right)) if left.len() == right.len() => {
-            let merge_fields = |(left, right): (&FieldRef, &FieldRef)| {
-                let data_type = merge_types(left.data_type(), right.data_type())?;
-                (left.name() == right.name()).then(|| replace_field_type(left, data_type))
-            };
-            left.iter().zip(right).map(merge_fields).collect::<Option<_>>().map(Struct)
+        (Struct(left), Struct(right)) => {
+            let mut fields = left.to_vec();
+            for field in right {
+                match find_field(left, field.name()) {
+                    Some(index) => {
+                        let data_type = merge_types(left[index].data_type(), field.data_type())?;
+                        fields[index] = replace_field_type(&left[index], data_type);
+                    }
+                    None => fields.push(Arc::clone(field)),
+                }
+            }
+            Some(Struct(fields.into()))
         }
         (Map(left, _), Map(right, _)) => {
             let (left, right) = (get_map_types(left)?, get_map_types(right)?);
@@ -114,29 +120,22 @@ pub fn merge_types(left: &DataType, right: &DataType) -> Option<DataType> {
     }
 }
 
-/// Widens a column of one file to its table's type. Every NaN becomes the positive quiet NaN, because Arrow orders a
-/// negative NaN first and SQL orders every NaN last.
-pub fn convert_to_table_type(array: ArrayRef, table_type: &DataType) -> Result<ArrayRef, ArrowError> {
-    let array = if array.data_type() == table_type {
-        array
-    } else {
-        cast_with_options(&array, table_type, &CastOptions { safe: false, ..Default::default() })?
-    };
-    macro_rules! canonicalize_nan {
-        ($arrow_type:ty, $nan:expr) => {{
-            let floats = array.as_primitive::<$arrow_type>();
-            // A fold without an early exit is vectorized.
-            if floats.values().iter().fold(false, |has_nan, value| has_nan | value.is_nan()) {
-                return Ok(Arc::new(floats.unary::<_, $arrow_type>(|value| if value.is_nan() { $nan } else { value })));
-            }
-        }};
+/// Names match without regard to case, unless one matches exactly.
+pub fn find_field(fields: &[FieldRef], name: &str) -> Option<usize> {
+    let exact_index = fields.iter().position(|field| field.name() == name);
+    exact_index.or_else(|| fields.iter().position(|field| field.name().eq_ignore_ascii_case(name)))
+}
+
+/// Returns true if a file's column of `file_type` can be read as `declared_type`.
+pub fn is_convertible(file_type: &DataType, declared_type: &DataType) -> bool {
+    use DataType::*;
+    match (file_type, declared_type) {
+        (Date32 | Timestamp(..), Timestamp(..)) | (BinaryView, Utf8View) => true,
+        _ if file_type.is_numeric() => {
+            declared_type.is_numeric() || file_type.is_integer() && *declared_type == Utf8View
+        }
+        _ => merge_types(declared_type, file_type).as_ref() == Some(declared_type),
     }
-    match table_type {
-        DataType::Float32 => canonicalize_nan!(Float32Type, f32::NAN),
-        DataType::Float64 => canonicalize_nan!(Float64Type, f64::NAN),
-        _ => {}
-    }
-    Ok(array)
 }
 
 #[cfg(test)]
@@ -153,7 +152,8 @@ mod tests {
             (Int32, Int64, Some(Int64)),
             (UInt32, Int8, Some(Int64)),
             (UInt8, UInt32, Some(UInt32)),
-            (UInt64, Int64, Some(Decimal128(20, 0))),
+            (UInt64, Int64, Some(HUGEINT)),
+            (Int32, Float32, Some(Float64)),
             (Decimal128(9, 2), Decimal128(10, 4), Some(Decimal128(11, 4))),
             (Decimal128(38, 0), Decimal128(10, 4), None),
             (Int64, Float64, Some(Float64)),

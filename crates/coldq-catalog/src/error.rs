@@ -9,36 +9,58 @@ use coldq_protocol::TaskError;
 
 pub type Result<T, E = CatalogError> = std::result::Result<T, E>;
 
+const STALE_VERSION_HINT: &str = "so its rows are no longer readable in this dataset version; `coldq table add` commits a version of the current files";
+
+/// No type holds the values of a column in all files.
+#[derive(Debug)]
+pub struct SchemaConflict {
+    pub(crate) column: String,
+    /// Each type with the URL of a file that has it, or `None` for a declared type.
+    pub(crate) types: [(DataType, Option<String>); 2],
+}
+
+impl SchemaConflict {
+    pub fn format_message(&self, format_type: fn(&DataType) -> String) -> String {
+        let [first, second] = self.types.each_ref().map(|(data_type, url)| match url {
+            Some(url) => format!("{} in `{url}`", format_type(data_type)),
+            None => format!("declared as {}", format_type(data_type)),
+        });
+        format!(
+            "schema conflict: column `{0}` is {second}, but {first}, and no type holds the values of both exactly; \
+             choose one with `coldq table add --type '{0}=TYPE'`",
+            self.column
+        )
+    }
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum CatalogError {
     #[error(transparent)]
     Store(#[from] CloudError),
 
-    #[error("file `{0}` was deleted after it was indexed; run `coldq table add` again")]
+    #[error("file `{0}` was deleted after it was indexed, {STALE_VERSION_HINT}")]
     FileDeleted(ObjectLocation),
 
-    #[error("file `{0}` was overwritten after it was indexed; run `coldq table add` again")]
+    #[error("file `{0}` was overwritten after it was indexed, {STALE_VERSION_HINT}")]
     FileOverwritten(ObjectLocation),
 
     #[error("file `{location}` is corrupt or is not a supported Parquet file: {cause}")]
     CorruptFile { location: ObjectLocation, cause: String },
 
+    #[error("{}", .0.format_message(ToString::to_string))]
+    SchemaConflict(Box<SchemaConflict>),
+
+    #[error("a type is declared for column `{0}`, which no file or directory has")]
+    DeclaredColumnNotFound(String),
+
+    #[error("the directory value of column `{column}` in key `{key}` is not valid for the column's type")]
+    InvalidPartitionValue { column: String, key: String },
+
     #[error(
-        "schema conflict: column `{column}` is {second_type} in `{second_file}`, but {first_type} in `{first_file}`"
+        "archived files cannot be read: file_count={file_count}, byte_count={byte_count}, the first is `{first}`; \
+         restore them and run `coldq table add`, or exclude them"
     )]
-    SchemaConflict {
-        column: String,
-        first_type: Box<DataType>,
-        first_file: String,
-        second_type: Box<DataType>,
-        second_file: String,
-    },
-
-    #[error("file `{second_file}` has the partition directories {second:?}, but `{first_file}` has {first:?}")]
-    PartitionConflict { first: Vec<String>, first_file: String, second: Vec<String>, second_file: String },
-
-    #[error("the partition value of column `{column}` in key `{key}` is not a valid {data_type}")]
-    InvalidPartitionValue { column: String, key: String, data_type: DataType },
+    ArchivedFiles { first: ObjectLocation, file_count: usize, byte_count: u64 },
 
     #[error("no Parquet files were found under `{0}`")]
     NoFiles(ObjectLocation),
@@ -47,8 +69,8 @@ pub enum CatalogError {
     InvalidPattern(ObjectLocation, &'static str),
 
     #[error(
-        "`{directory}` is {format} table, whose log coldq does not read, so deleted and replaced rows would count; \
-         if it has none, use `{directory}**/*.parquet`"
+        "`{directory}` is {format} table, whose log coldq does not read, so deleted rows would count and renamed \
+         columns would be lost; to read its files as they are, use `{directory}**/*.parquet`"
     )]
     TableFormat { directory: ObjectLocation, format: &'static str },
 
@@ -72,7 +94,7 @@ pub enum CatalogError {
     #[error("dataset version {number} could not be committed: {cause}")]
     CommitFailed { number: u64, cause: String },
 
-    #[error("{object} has format version {actual}, but this program reads only version {expected}")]
+    #[error("{object} has format version {actual}, but this program reads only versions up to {expected}")]
     UnknownFormat { object: String, actual: u32, expected: u32 },
 
     #[error("a catalog record is corrupt: {0}")]
@@ -82,6 +104,17 @@ pub enum CatalogError {
 impl CatalogError {
     pub fn corrupt_file(location: &ObjectLocation, cause: impl Display) -> Self {
         Self::CorruptFile { location: location.clone(), cause: cause.to_string() }
+    }
+
+    /// Fails unless `files`, given by key and size, is empty.
+    pub fn refuse_archived_files<'a>(bucket: &str, files: impl Iterator<Item = (&'a str, u64)>) -> Result<()> {
+        let (keys, sizes): (Vec<&str>, Vec<u64>) = files.unzip();
+        let Some(first_key) = keys.first() else { return Ok(()) };
+        Err(Self::ArchivedFiles {
+            first: crate::locate_file(bucket, first_key),
+            file_count: keys.len(),
+            byte_count: sizes.iter().sum(),
+        })
     }
 
     /// Classifies the failure of a read with `If-Match`.

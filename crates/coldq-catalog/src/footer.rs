@@ -7,21 +7,17 @@ use coldq_aws::{ObjectLocation, ObjectStore};
 use parquet::basic::{ColumnOrder, CompressionCodec, SortOrder, Type as PhysicalType};
 use parquet::errors::ParquetError;
 use parquet::file::FOOTER_SIZE;
-use parquet::file::metadata::{
-    ColumnChunkMetaData, FooterTail, ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData,
-};
+use parquet::file::metadata::{ColumnChunkMetaData, FooterTail, ParquetMetaData, RowGroupMetaData};
 use serde::{Deserialize, Serialize};
 
-use crate::footer_repair::remove_column_extensions;
-use crate::{CatalogError, FileColumn, FileLayout, RangePolicy, Result, fetch_ranges, merge_ranges};
+use crate::footer_repair::decode_footer;
+use crate::writer_defects::{has_invalid_bounds, include_dictionary_headers};
+use crate::{CatalogError, FileColumn, FileLayout, RangePolicy, RawBounds, Result, fetch_ranges, merge_ranges};
 
 const MAGIC_BYTE_COUNT: u64 = 4;
 const FOOTER_PREFETCH_BYTES: u64 = 64 << 10;
 /// A longer bound is dropped: it would enlarge the manifest and hardly ever prune.
 const MAX_BOUND_BYTES: usize = 256;
-
-/// Releases of these compared the bytes of decimals wrongly: apache/arrow#42906 and ClickHouse/ClickHouse#83754.
-const MISORDERING_WRITERS: [&str; 2] = ["parquet-cpp version", "ClickHouse"];
 
 const CODECS: [CompressionCodec; 7] = [
     CompressionCodec::UNCOMPRESSED,
@@ -65,6 +61,12 @@ pub struct ColumnEntry {
     pub null_count: Option<u64>,
     pub nan_count: Option<u64>,
     pub distinct_count_hint: Option<u64>,
+}
+
+impl ColumnEntry {
+    pub fn get_bounds(&self) -> RawBounds<'_> {
+        RawBounds { minimum: self.minimum.as_deref(), maximum: self.maximum.as_deref(), nan_count: self.nan_count }
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -133,11 +135,7 @@ pub async fn read_footer_with_metadata(
         suffix = fetch_suffix(footer_length as u64).await?;
     }
     let footer = &suffix[suffix.len() - footer_length..suffix.len() - FOOTER_SIZE];
-    let metadata = ParquetMetaDataReader::decode_metadata(footer).or_else(|error| {
-        let repaired =
-            remove_column_extensions(footer).and_then(|footer| ParquetMetaDataReader::decode_metadata(&footer).ok());
-        repaired.ok_or_else(|| create_error(error))
-    })?;
+    let metadata = decode_footer(footer).map_err(create_error)?;
     Ok((index_metadata(&metadata, footer_length as u64, size - footer_length as u64).map_err(create_error)?, metadata))
 }
 
@@ -149,6 +147,7 @@ fn index_metadata(metadata: &ParquetMetaData, footer_length: u64, data_end: u64)
         let columns = layout.columns.iter().map(index_column).collect::<Result<_, _>>()?;
         row_groups.push(RowGroupEntry { row_count: row_group.num_rows().try_into()?, columns });
     }
+    include_dictionary_headers(metadata.file_metadata().created_by().unwrap_or_default(), &mut row_groups, data_end);
     let sorting_columns = metadata.row_groups().first().and_then(RowGroupMetaData::sorting_columns);
     let declared_sort_columns = (sorting_columns.into_iter().flatten())
         .take_while(|sorting| !sorting.descending)
@@ -185,11 +184,8 @@ fn index_column(
     );
     let is_signed = is_integer_or_float && leaf.sort_order() != SortOrder::UNSIGNED;
     let writer = metadata.file_metadata().created_by().unwrap_or_default();
-    let is_misordered = !is_integer_or_float
-        && column.stored_type.is_decimal()
-        && MISORDERING_WRITERS.iter().any(|prefix| writer.starts_with(prefix));
-    let is_order_known =
-        !is_misordered && metadata.file_metadata().column_order(column.leaf_indices.start) != ColumnOrder::UNKNOWN;
+    let is_order_known = !has_invalid_bounds(writer, leaf.physical_type(), &column.stored_type)
+        && metadata.file_metadata().column_order(column.leaf_indices.start) != ColumnOrder::UNKNOWN;
     if !is_order_known {
         entry.chunks[0].column_index = None;
     }

@@ -1,14 +1,38 @@
-//! Removes private extensions from a footer.
+//! Decodes a footer, after cutting out the fields that the Parquet crate cannot handle.
 //!
 //! Some writers, such as Dremio, added fields to `ColumnMetaData` under IDs that the format later gave to other types.
 //! A Thrift reader should skip a field of an unexpected type, but the Parquet crate misreads it. The catalog needs none
-//! of the later fields, so they are cut out.
+//! of the later fields. And the format asks a reader to ignore a logical type that it does not know or that does not fit
+//! the physical type, along with the bounds, whose order is then unknown.
 
-/// The field IDs from `FileMetaData` to `ColumnMetaData`: `row_groups`, `columns`, `meta_data`.
-const COLUMN_METADATA_PATH: [i64; 3] = [4, 1, 3];
-/// `encoding_stats`.
-const LAST_NEEDED_FIELD_ID: i64 = 13;
+use parquet::errors::Result;
+use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
+
+use crate::layout::encode_schema;
+
+/// The field IDs from `FileMetaData` to `SchemaElement`.
+const SCHEMA_ELEMENT_PATH: &[i64] = &[2];
+/// `row_groups`, `columns`.
+const COLUMN_CHUNK_PATH: &[i64] = &[4, 1];
+/// `row_groups`, `columns`, `meta_data`.
+const COLUMN_METADATA_PATH: &[i64] = &[4, 1, 3];
+const LOGICAL_TYPE_FIELD_ID: i64 = 10;
+const COLUMN_INDEX_FIELD_ID: i64 = 6;
+const STATISTICS_FIELD_ID: i64 = 12;
+const BLOOM_FILTER_FIELD_ID: i64 = 14;
 const MAX_DEPTH: usize = 32;
+
+/// Returns true if the Parquet crate can decode and encode the type of a `SchemaElement`.
+fn is_type_supported(element: &[u8]) -> bool {
+    // Field 2 with a list of two structs, of which the first is a group with an empty name and one child.
+    const SCHEMA_PREFIX: [u8; 7] = [0x29, 0x2C, 0x48, 0x00, 0x15, 0x02, 0x00];
+    // Only a leaf has field 1, the physical type.
+    let is_leaf = element.starts_with(&[0x15]);
+    !is_leaf
+        || ParquetMetaDataReader::decode_schema(&[&SCHEMA_PREFIX, element, &[0]].concat())
+            .and_then(encode_schema)
+            .is_ok()
+}
 
 /// Copies a message in Thrift's compact protocol.
 struct Copier<'a> {
@@ -16,6 +40,7 @@ struct Copier<'a> {
     output: Vec<u8>,
     /// The field IDs that lead to the current value.
     path: Vec<i64>,
+    has_removed_logical_type: bool,
 }
 
 impl<'a> Copier<'a> {
@@ -49,11 +74,22 @@ impl<'a> Copier<'a> {
     }
 
     fn copy_struct(&mut self, depth: usize) -> Option<()> {
-        let (mut field_id, mut cut_offset) = (0, None);
+        let first_cut_field_id = match &self.path[..] {
+            SCHEMA_ELEMENT_PATH => LOGICAL_TYPE_FIELD_ID,
+            COLUMN_CHUNK_PATH if self.has_removed_logical_type => COLUMN_INDEX_FIELD_ID,
+            COLUMN_METADATA_PATH if self.has_removed_logical_type => STATISTICS_FIELD_ID,
+            COLUMN_METADATA_PATH => BLOOM_FILTER_FIELD_ID,
+            _ => i64::MAX,
+        };
+        let (mut field_id, mut cut_offset, start_offset) = (0, None, self.output.len());
         loop {
             let field_offset = self.output.len();
             let header = self.copy_bytes(1)?[0];
             if header == 0 {
+                if self.path == SCHEMA_ELEMENT_PATH {
+                    cut_offset.take_if(|_| is_type_supported(&self.output[start_offset..]));
+                    self.has_removed_logical_type |= cut_offset.is_some();
+                }
                 self.output.drain(cut_offset.unwrap_or(field_offset)..field_offset);
                 return Some(());
             }
@@ -61,7 +97,7 @@ impl<'a> Copier<'a> {
                 0 => (self.copy_varint()? >> 1) as i16 as i64,
                 delta => field_id + i64::from(delta),
             };
-            if field_id > LAST_NEEDED_FIELD_ID && self.path == COLUMN_METADATA_PATH {
+            if field_id >= first_cut_field_id {
                 cut_offset.get_or_insert(field_offset);
             }
             // A boolean field's value is in its header.
@@ -75,10 +111,25 @@ impl<'a> Copier<'a> {
 }
 
 /// Returns `None` if `footer` is not a Thrift message.
-pub fn remove_column_extensions(footer: &[u8]) -> Option<Vec<u8>> {
-    let mut copier = Copier { input: footer, output: Vec::with_capacity(footer.len()), path: Vec::new() };
+fn remove_unsupported_fields(footer: &[u8]) -> Option<Vec<u8>> {
+    let mut copier = Copier {
+        input: footer,
+        output: Vec::with_capacity(footer.len()),
+        path: Vec::new(),
+        has_removed_logical_type: false,
+    };
     copier.copy_struct(0)?;
     Some(copier.output)
+}
+
+pub fn decode_footer(footer: &[u8]) -> Result<ParquetMetaData> {
+    let decode_metadata = |footer: &[u8]| {
+        let metadata = ParquetMetaDataReader::decode_metadata(footer)?;
+        encode_schema(metadata.file_metadata().schema_descr_ptr()).map(|_| metadata)
+    };
+    decode_metadata(footer).or_else(|error| {
+        remove_unsupported_fields(footer).and_then(|footer| decode_metadata(&footer).ok()).ok_or(error)
+    })
 }
 
 #[cfg(test)]
@@ -94,7 +145,7 @@ mod tests {
         // The enclosing column chunk has an integer as field 15.
         let suffix = [0x00, 0xC5, 0x02, 0x00, 0x00, 0x00];
         let footer = [&prefix[..], &extension, &suffix].concat();
-        assert_eq!(remove_column_extensions(&footer), Some([&prefix[..], &suffix].concat()));
-        assert_eq!(remove_column_extensions(&footer[..10]), None);
+        assert_eq!(remove_unsupported_fields(&footer), Some([&prefix[..], &suffix].concat()));
+        assert_eq!(remove_unsupported_fields(&footer[..10]), None);
     }
 }

@@ -1,14 +1,15 @@
 //! Partition columns from `name=value` directories, typed as DuckDB types them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Date32Array, Int64Array, StringViewArray, TimestampMicrosecondArray, new_null_array};
 use arrow::datatypes::{DataType, Date32Type, TimeUnit};
-use chrono::{NaiveDate, NaiveDateTime};
+use chrono::{NaiveDate, NaiveTime};
+use itertools::Itertools;
 use percent_encoding::percent_decode_str;
 
-use crate::{CatalogError, Result};
+use crate::{CatalogError, Result, TableColumn, convert_to_table_type};
 
 const NULL_DIRECTORY_VALUE: &str = "__HIVE_DEFAULT_PARTITION__";
 
@@ -21,22 +22,53 @@ fn split_partitions(key: &str) -> BTreeMap<&str, &str> {
     partitions
 }
 
-fn parse_date(text: &str) -> Option<i32> {
-    let starts_with_year = text.split('-').next()?.len() >= 2 && text.starts_with(|first: char| first.is_ascii_digit());
-    NaiveDate::parse_from_str(text, "%Y-%m-%d").ok().filter(|_| starts_with_year).map(Date32Type::from_naive_date)
+pub(crate) fn find_directory_value<'a>(key: &'a str, name: &str) -> Option<&'a str> {
+    split_partitions(key)
+        .into_iter()
+        .find_map(|(candidate, value)| candidate.eq_ignore_ascii_case(name).then_some(value))
 }
 
+/// Returns the date at the start of `text`, and the remaining text.
+fn parse_leading_date(text: &str) -> Option<(NaiveDate, &str)> {
+    let starts_with_year = text.bytes().take_while(u8::is_ascii_digit).count() >= 2;
+    let formats = [("%Y-%m-%d", '-'), ("%Y %m %d", ' ')];
+    let mut formats = formats.iter().filter(|(_, separator)| starts_with_year && text.matches(*separator).count() >= 2);
+    formats.find_map(|(format, _)| NaiveDate::parse_and_remainder(text, format).ok())
+}
+
+fn parse_date(text: &str) -> Option<i32> {
+    match text.trim() {
+        "epoch" => Some(0),
+        "infinity" => Some(i32::MAX),
+        "-infinity" => Some(-i32::MAX),
+        text => parse_leading_date(text)
+            .filter(|(_, rest)| rest.is_empty())
+            .map(|(date, _)| Date32Type::from_naive_date(date)),
+    }
+}
+
+/// A `TIMESTAMP` has no time zone, so an offset is dropped.
 fn parse_timestamp(text: &str) -> Option<i64> {
-    let text = text.replacen('T', " ", 1);
-    let text = text.strip_suffix('Z').or_else(|| text.strip_suffix("+00:00")).unwrap_or(&text);
-    let formats = ["%Y-%m-%d %H:%M:%S%.f", "%Y-%m-%d %H:%M"];
-    let timestamp = formats.iter().find_map(|format| NaiveDateTime::parse_from_str(text, format).ok())?;
-    Some(timestamp.and_utc().timestamp_micros())
+    let (date, time) = parse_leading_date(text.trim())?;
+    let time = time.strip_prefix(['T', ' '])?;
+    let (time, zone) =
+        ["%H:%M:%S%.f", "%H:%M"].iter().find_map(|format| NaiveTime::parse_and_remainder(time, format).ok())?;
+    let is_offset =
+        |digits: &str| digits.len() >= 2 && digits.bytes().all(|byte| byte.is_ascii_digit() || byte == b':');
+    (["", "Z", " UTC"].contains(&zone) || zone.strip_prefix(['+', '-']).is_some_and(is_offset))
+        .then(|| date.and_time(time).and_utc().timestamp_micros())
 }
 
 /// Leading zeros and a plus sign make a value a string, so that `007` keeps its digits.
 fn parse_integer(text: &str) -> Option<i64> {
-    text.parse().ok().filter(|value: &i64| value.to_string() == text)
+    let text = text.trim();
+    match text.as_bytes() {
+        [b'+', ..] | [b'0', _, b'+' | b'-', ..] => None,
+        [b'0', b'x' | b'X', ..] => i64::from_str_radix(&text[2..], 16).ok(),
+        [b'0', b'b' | b'B', ..] => i64::from_str_radix(&text[2..], 2).ok(),
+        [b'0', _, ..] => None,
+        _ => text.parse().ok(),
+    }
 }
 
 /// Returns `None` for a value that is null under any type but a string.
@@ -54,52 +86,60 @@ fn infer_value_type(value: &str) -> Option<DataType> {
     }
 }
 
-/// Returns the name and type of each partition column. All `keys` must have the same partition names.
-pub fn infer_partition_columns<'a>(mut keys: impl Iterator<Item = &'a str>) -> Result<Vec<(String, DataType)>> {
-    let Some(first_key) = keys.next() else { return Ok(Vec::new()) };
-    let mut types: BTreeMap<&str, Option<DataType>> =
-        split_partitions(first_key).into_iter().map(|(name, value)| (name, infer_value_type(value))).collect();
-    for key in keys {
-        let partitions = split_partitions(key);
-        if !partitions.keys().eq(types.keys()) {
-            return Err(CatalogError::PartitionConflict {
-                first: types.keys().map(ToString::to_string).collect(),
-                first_file: first_key.to_owned(),
-                second: partitions.keys().map(ToString::to_string).collect(),
-                second_file: key.to_owned(),
-            });
-        }
-        for (column_type, value) in types.values_mut().zip(partitions.values()) {
-            *column_type = match (column_type.take(), infer_value_type(value)) {
-                (Some(previous), Some(next)) if previous != next => Some(DataType::Utf8View),
-                (previous, next) => previous.or(next),
-            };
-        }
-    }
-    Ok(types.into_iter().map(|(name, data_type)| (name.to_owned(), data_type.unwrap_or(DataType::Utf8View))).collect())
+/// A name that occurs in `name=value` directories.
+pub struct Partition<'a> {
+    pub name: &'a str,
+    pub data_type: DataType,
+    pub distinct_count: usize,
+    pub has_plus_sign: bool,
 }
 
-/// Returns an array with the one value that the file at `key` has in the partition column `name`.
-pub fn parse_partition_value(key: &str, name: &str, data_type: &DataType) -> Result<ArrayRef> {
-    let parse_value = || -> Option<ArrayRef> {
-        let (_, value) =
-            split_partitions(key).into_iter().find(|(candidate, _)| candidate.eq_ignore_ascii_case(name))?;
+/// Returns the partitions in alphabetical order.
+pub fn infer_partitions<'a>(keys: impl Iterator<Item = &'a str>) -> Vec<Partition<'a>> {
+    let mut values_by_name: BTreeMap<&str, HashSet<&str>> = BTreeMap::new();
+    for (name, value) in keys.flat_map(split_partitions) {
+        values_by_name.entry(name).or_default().insert(value);
+    }
+    let describe_partition = |(name, values): (&'a str, HashSet<&str>)| {
+        let data_type = values.iter().filter_map(|value| infer_value_type(value)).all_equal_value();
+        let data_type = data_type.unwrap_or(DataType::Utf8View);
+        let has_plus_sign = data_type.is_string() && values.iter().any(|value| value.contains('+'));
+        Partition { name, data_type, distinct_count: values.len(), has_plus_sign }
+    };
+    values_by_name.into_iter().map(describe_partition).collect()
+}
+
+fn parse_value(text: &str, data_type: &DataType) -> Option<ArrayRef> {
+    if text == NULL_DIRECTORY_VALUE || text.eq_ignore_ascii_case("null") && !data_type.is_string() {
+        return Some(new_null_array(data_type, 1));
+    }
+    let text = percent_decode_str(text).decode_utf8().ok()?;
+    let parse_inferred_type = || -> Option<ArrayRef> {
         Some(match data_type {
-            _ if value == NULL_DIRECTORY_VALUE => new_null_array(data_type, 1),
-            DataType::Utf8View => {
-                Arc::new(StringViewArray::from_iter_values([percent_decode_str(value).decode_utf8().ok()?]))
+            DataType::Date32 => Arc::new(Date32Array::from_value(parse_date(&text)?, 1)),
+            DataType::Int64 => Arc::new(Int64Array::from_value(parse_integer(&text)?, 1)),
+            DataType::Timestamp(TimeUnit::Microsecond, None) => {
+                Arc::new(TimestampMicrosecondArray::from_value(parse_timestamp(&text)?, 1))
             }
-            _ if value.eq_ignore_ascii_case("null") => new_null_array(data_type, 1),
-            DataType::Date32 => Arc::new(Date32Array::from_value(parse_date(value)?, 1)),
-            DataType::Int64 => Arc::new(Int64Array::from_value(parse_integer(value)?, 1)),
-            _ => Arc::new(TimestampMicrosecondArray::from_value(parse_timestamp(value)?, 1)),
+            _ => return None,
         })
     };
-    parse_value().ok_or_else(|| CatalogError::InvalidPartitionValue {
-        column: name.to_owned(),
-        key: key.to_owned(),
-        data_type: data_type.clone(),
-    })
+    parse_inferred_type()
+        .or_else(|| convert_to_table_type(Arc::new(StringViewArray::from_iter_values([&text])), data_type).ok())
+}
+
+impl TableColumn {
+    /// Returns true if a directory in `key` gives the column's value, whether or not the file stores the column.
+    pub fn is_in_directory(&self, key: &str) -> bool {
+        self.is_partition && find_directory_value(key, &self.name).is_some()
+    }
+
+    /// Returns an array with the one value of a column that is not read from the file: its directory's, or else null.
+    pub fn parse_constant(&self, key: &str) -> Result<ArrayRef> {
+        let text = self.is_partition.then(|| find_directory_value(key, &self.name)).flatten();
+        parse_value(text.unwrap_or(NULL_DIRECTORY_VALUE), &self.data_type)
+            .ok_or_else(|| CatalogError::InvalidPartitionValue { column: self.name.clone(), key: key.to_owned() })
+    }
 }
 
 #[cfg(test)]
@@ -110,7 +150,10 @@ mod tests {
 
     #[test]
     fn values_get_the_types_that_duckdb_gives_them() {
-        let cases: [(&[&str], DataType, &[&str]); 7] = [
+        let cases: [(&[&str], DataType, &[&str]); 10] = [
+            (&["0x1F", "-0", "10 ", "-07"], DataType::Int64, &["31", "0", "10", "-7"]),
+            (&["epoch", "2024 01 02"], DataType::Date32, &["1970-01-01", "2024-01-02"]),
+            (&["2024-01-02 09:00:00-05"], DataType::Timestamp(TimeUnit::Microsecond, None), &["2024-01-02T09:00:00"]),
             (&["2024-01-02", "2024-1-3", "NULL"], DataType::Date32, &["2024-01-02", "2024-01-03", ""]),
             (&["2024-01-02T10:00"], DataType::Timestamp(TimeUnit::Microsecond, None), &["2024-01-02T10:00:00"]),
             (&["-5", "20240102", NULL_DIRECTORY_VALUE], DataType::Int64, &["-5", "20240102", ""]),
@@ -121,18 +164,12 @@ mod tests {
         ];
         for (values, expected_type, expected_values) in cases {
             let keys: Vec<String> = values.iter().map(|value| format!("t/k={value}/x=1.parquet")).collect();
-            let columns = infer_partition_columns(keys.iter().map(String::as_str)).unwrap();
-            assert_eq!(columns, [("k".to_owned(), expected_type.clone())], "{values:?}");
+            let Partition { name, data_type, .. } = infer_partitions(keys.iter().map(String::as_str)).remove(0);
+            assert_eq!((name, &data_type), ("k", &expected_type), "{values:?}");
+            let column = TableColumn { is_partition: true, ..TableColumn::new(name, data_type) };
             for (key, expected) in keys.iter().zip(expected_values) {
-                let value = parse_partition_value(key, "k", &expected_type).unwrap();
-                assert_eq!(array_value_to_string(&value, 0).unwrap(), *expected);
+                assert_eq!(array_value_to_string(&column.parse_constant(key).unwrap(), 0).unwrap(), *expected);
             }
         }
-    }
-
-    #[test]
-    fn different_partition_names_are_refused_with_both_keys() {
-        let error = infer_partition_columns(["t/a=1/x.parquet", "t/y.parquet"].into_iter()).unwrap_err().to_string();
-        assert!(error.contains("t/a=1/x.parquet") && error.contains("t/y.parquet"), "{error}");
     }
 }

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use arrow::array::{BinaryArray, RecordBatch};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use bytes::Bytes;
-use coldq_aws::{ObjectLocation, ObjectStore};
+use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary};
 use coldq_protocol::{ProgramKind, Stage, StageGraph, StageOutput, TaskError, TaskIo, TaskMetrics, TaskRequest};
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
 use crate::listing::has_parquet_extension;
-use crate::{CatalogError, Result, fetch_ranges, read_footer};
+use crate::value_traits::find_value_traits;
+use crate::{CatalogError, Result, fetch_ranges, locate_file, read_footer};
 
 const FILES_PER_TASK: usize = 256;
 const MAX_TASK_COUNT: usize = 128;
@@ -27,8 +28,14 @@ pub struct PinnedObject {
     pub size: u64,
 }
 
-/// The output has one row for each object, in order: its postcard-encoded [`crate::FileIndex`], or null if it is not
-/// a Parquet file.
+impl PinnedObject {
+    pub fn new(table_bucket: &str, object: &ObjectSummary) -> Self {
+        Self { location: locate_file(table_bucket, &object.key), etag: object.etag.clone(), size: object.size }
+    }
+}
+
+/// The output has one row for each object, in order: its postcard-encoded value traits and [`crate::FileIndex`], or null
+/// if it is not a Parquet file.
 pub fn create_index_schema() -> SchemaRef {
     Arc::new(Schema::new(vec![Field::new("file_index", DataType::Binary, true)]))
 }
@@ -55,13 +62,13 @@ pub fn plan_index_stage(objects: &[PinnedObject]) -> Result<StageGraph> {
 
 /// Returns `None` for an object that is not a Parquet file, by its name and by its content.
 pub(crate) async fn index_object(store: &dyn ObjectStore, object: PinnedObject) -> Result<Option<Vec<u8>>> {
-    let PinnedObject { location, etag, size } = object;
-    match read_footer(store, &location, &etag, size, None).await {
-        Ok(index) => Ok(Some(postcard::to_stdvec(&index)?)),
+    let &PinnedObject { ref location, ref etag, size } = &object;
+    match read_footer(store, location, etag, size, None).await {
+        Ok(index) => Ok(Some(postcard::to_stdvec(&(find_value_traits(store, &object, &index).await?, index))?)),
         Err(error @ CatalogError::CorruptFile { .. }) if !has_parquet_extension(&location.key) => {
             let magic_range = 0..4;
             let requests = Vec::from_iter((size >= magic_range.end).then(|| magic_range.clone()));
-            let magic = fetch_ranges(store, &location, &etag, requests).await?.get_bytes(magic_range);
+            let magic = fetch_ranges(store, location, etag, requests).await?.get_bytes(magic_range);
             if magic.is_some_and(|magic| magic.starts_with(b"PAR")) { Err(error) } else { Ok(None) }
         }
         Err(error) => Err(error),

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use parquet::arrow::parquet_to_arrow_schema;
 use parquet::basic::{ConvertedType, LogicalType, Type as PhysicalType};
-use parquet::errors::{ParquetError, Result};
+use parquet::errors::Result;
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{FileMetaData, ParquetMetaData, ParquetMetaDataReader, ParquetMetaDataWriter};
 use parquet::schema::types::{ColumnDescPtr, SchemaDescPtr};
@@ -28,6 +28,20 @@ pub struct FileColumn {
     pub flat_leaf: Option<ColumnDescPtr>,
 }
 
+impl FileColumn {
+    pub fn is_int96(&self) -> bool {
+        self.flat_leaf.as_ref().is_some_and(|leaf| leaf.physical_type() == PhysicalType::INT96)
+    }
+
+    /// Returns the type to decode to for a table of `table_type`. Only `INT96` has a choice of units.
+    pub fn choose_decoded_type(&self, table_type: &DataType) -> DataType {
+        match table_type {
+            DataType::Timestamp(unit, _) if self.is_int96() => DataType::Timestamp(*unit, None),
+            _ => self.stored_type.clone(),
+        }
+    }
+}
+
 #[derive(Debug)]
 pub struct FileLayout {
     pub schema: SchemaDescPtr,
@@ -45,22 +59,24 @@ impl FileLayout {
             let flat_leaf = (!field.data_type().is_nested()).then(|| schema.column(first_leaf));
             let (stored_type, sql_type) = choose_types(field.data_type(), flat_leaf.as_ref());
             let leaf_indices = first_leaf..first_leaf + leaves.count();
-            columns.push(FileColumn { name: field.name().clone(), stored_type, sql_type, leaf_indices, flat_leaf });
-        }
-        if let Some(column) = columns.iter().duplicates_by(|column| column.name.to_ascii_lowercase()).next() {
-            return Err(ParquetError::General(format!("column name `{}` occurs twice, ignoring case", column.name)));
+            // Like DuckDB, it reads `b` and `B` as `b` and `B_1`.
+            let mut names =
+                std::iter::once(field.name().clone()).chain((1..).map(|number| format!("{}_{number}", field.name())));
+            let name = names.find(|name| !columns.iter().any(|column| column.name.eq_ignore_ascii_case(name)));
+            columns.push(FileColumn {
+                name: name.expect("a suffix is free"),
+                stored_type,
+                sql_type,
+                leaf_indices,
+                flat_leaf,
+            });
         }
         Ok(Self { schema, columns })
     }
 
     /// Encodes the schema as the Thrift metadata of a file without row groups.
     pub fn encode(&self) -> Result<Bytes> {
-        let metadata =
-            ParquetMetaData::new(FileMetaData::new(1, 0, None, None, Arc::clone(&self.schema), None), vec![]);
-        let mut bytes = Vec::new();
-        ParquetMetaDataWriter::new(&mut bytes, &metadata).finish()?;
-        bytes.truncate(bytes.len() - FOOTER_SIZE);
-        Ok(bytes.into())
+        encode_schema(Arc::clone(&self.schema))
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
@@ -71,6 +87,14 @@ impl FileLayout {
     pub fn find_column(&self, name: &str) -> Option<usize> {
         self.columns.iter().position(|column| column.name.eq_ignore_ascii_case(name))
     }
+}
+
+pub(crate) fn encode_schema(schema: SchemaDescPtr) -> Result<Bytes> {
+    let metadata = ParquetMetaData::new(FileMetaData::new(1, 0, None, None, schema, None), vec![]);
+    let mut bytes = Vec::new();
+    ParquetMetaDataWriter::new(&mut bytes, &metadata).finish()?;
+    bytes.truncate(bytes.len() - FOOTER_SIZE);
+    Ok(bytes.into())
 }
 
 /// Returns the stored type and the SQL type of a column that the Parquet reader would decode to `default_type`.

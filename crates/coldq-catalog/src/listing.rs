@@ -3,11 +3,46 @@
 use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary};
 use glob::{MatchOptions, Pattern};
 
+use crate::table_formats::{refuse_enclosing_logs, refuse_logs};
 use crate::{CatalogError, Result};
 
 const PARQUET_SUFFIXES: [&str; 3] = [".parquet", ".parq", ".pq"];
 /// Directory markers, checksums, backups and unfinished uploads.
 const IGNORED_SUFFIXES: [&str; 8] = ["/", "$folder$", ".crc", ".tmp", ".bak", ".part", ".inprogress", "._copying_"];
+/// After a leading `.` or `_`, these start the names under which tools keep metadata, uncommitted output and copies.
+/// Case matters, because `.SPX` and `_NDX` are symbols.
+const AUXILIARY_NAMES: [&str; 22] = [
+    "archive",
+    "backup",
+    "bak",
+    "cache",
+    "change_data",
+    "checkpoint",
+    "delta_log",
+    "hive",
+    "hoodie",
+    "impala",
+    "ipynb",
+    "magic",
+    "metadata",
+    "old",
+    "part-",
+    "snapshot",
+    "spark",
+    "staging",
+    "temp",
+    "tmp",
+    "trash",
+    "Trash",
+];
+
+#[derive(Debug, Default)]
+pub struct Candidates {
+    /// In key order.
+    pub objects: Vec<ObjectSummary>,
+    /// The objects with a Parquet extension whose paths have an auxiliary name.
+    pub ignored_keys: Vec<String>,
+}
 
 fn has_suffix(key: &str, suffixes: &[&str]) -> bool {
     let key = key.to_ascii_lowercase();
@@ -19,38 +54,58 @@ pub fn has_parquet_extension(key: &str) -> bool {
     has_suffix(key, &PARQUET_SUFFIXES)
 }
 
-/// Spark and Hive hide names such as `_SUCCESS`, `_temporary` and `.staging`, but not a partition such as `_day=1`.
-fn is_ignored(relative_key: &str) -> bool {
-    let is_hidden = |name: &str| name.starts_with('.') || (name.starts_with('_') && !name.contains('='));
-    relative_key.is_empty() || relative_key.split('/').any(is_hidden) || has_suffix(relative_key, &IGNORED_SUFFIXES)
+/// `_day=1` is a partition.
+fn is_hidden(name: &str) -> bool {
+    name.starts_with('.') || (name.starts_with('_') && !name.contains('='))
 }
 
-/// Names the table format if `relative_key` belongs to a log that may have retired some of the data files beside it.
-/// The first commit of a Delta Lake table only adds files.
-fn find_table_format(relative_key: &str) -> Option<&'static str> {
-    match relative_key.split_once('/')? {
-        ("_delta_log", name) if name.split('.').next()?.parse::<u64>().ok()? > 0 => Some("a Delta Lake"),
-        ("metadata", name) if name.ends_with(".metadata.json") => Some("an Iceberg"),
-        (".hoodie", _) => Some("a Hudi"),
-        _ => None,
+fn is_auxiliary(name: &str) -> bool {
+    // macOS stores the attributes of `NAME` in `._NAME`.
+    name.starts_with("._")
+        || is_hidden(name) && AUXILIARY_NAMES.iter().any(|word| name.trim_start_matches(['.', '_']).starts_with(word))
+}
+
+/// Only the part of each key after `directory_length` bytes can hide an object.
+fn select_candidates(
+    objects: &[ObjectSummary],
+    directory_length: usize,
+    is_match: impl Fn(&str) -> bool,
+) -> Candidates {
+    let is_directory_marker = |key: &str| {
+        let directory = format!("{key}/");
+        objects
+            .get(objects.partition_point(|other| other.key < directory))
+            .is_some_and(|next| next.key.starts_with(&directory))
+    };
+    let mut candidates = Candidates::default();
+    for object in objects.iter().filter(|object| is_match(&object.key) && !has_suffix(&object.key, &IGNORED_SUFFIXES)) {
+        let mut names = object.key[directory_length..].split('/');
+        match has_parquet_extension(&object.key) {
+            _ if object.size == 0 && is_directory_marker(&object.key) => {}
+            true if names.any(is_auxiliary) => candidates.ignored_keys.push(object.key.clone()),
+            false if names.any(is_hidden) => {}
+            _ => candidates.objects.push(object.clone()),
+        }
     }
+    candidates
 }
 
-/// Returns the candidates in key order. `url` is a directory, with or without a trailing `/`, one file, or a pattern.
-pub async fn list_candidate_files(store: &dyn ObjectStore, url: &ObjectLocation) -> Result<Vec<ObjectSummary>> {
+/// `url` is a directory, with or without a trailing `/`, one file, or a pattern.
+pub async fn list_candidate_files(store: &dyn ObjectStore, url: &ObjectLocation) -> Result<Candidates> {
     let directory = url.join("");
-    let mut objects = store.list_objects(&directory).await?;
-    if let Some(format) = objects.iter().find_map(|object| find_table_format(&object.key[directory.key.len()..])) {
-        return Err(CatalogError::TableFormat { directory, format });
+    let (objects, enclosing_check) =
+        futures::join!(store.list_objects(&directory), refuse_enclosing_logs(store, &directory));
+    let objects = objects?;
+    refuse_logs(store, &url.bucket, &objects).await?;
+    let mut candidates = select_candidates(&objects, directory.key.len(), |_| true);
+    if !candidates.objects.is_empty() {
+        return enclosing_check.map(|()| candidates);
     }
-    objects.retain(|object| !is_ignored(&object.key[directory.key.len()..]));
-    if objects.is_empty() {
-        objects = store.list_page(url, None, 1).await?.objects;
-        objects.retain(|object| object.key == url.key && !url.key.ends_with('/'));
-    }
+    candidates.objects = store.list_page(url, None, 1).await?.objects;
+    candidates.objects.retain(|object| object.key == url.key && !url.key.ends_with('/'));
     match url.key.find(['*', '?', '[']) {
-        Some(wildcard_index) if objects.is_empty() => list_matching_files(store, url, wildcard_index).await,
-        _ => Ok(objects),
+        Some(wildcard_index) if candidates.objects.is_empty() => list_matching_files(store, url, wildcard_index).await,
+        _ => Ok(candidates),
     }
 }
 
@@ -58,12 +113,11 @@ async fn list_matching_files(
     store: &dyn ObjectStore,
     url: &ObjectLocation,
     wildcard_index: usize,
-) -> Result<Vec<ObjectSummary>> {
+) -> Result<Candidates> {
     let pattern = Pattern::new(&url.key).map_err(|error| CatalogError::InvalidPattern(url.clone(), error.msg))?;
     let options = MatchOptions { require_literal_separator: true, ..MatchOptions::new() };
     let prefix = &url.key[..wildcard_index];
     let directory_length = prefix.rfind('/').map_or(0, |index| index + 1);
-    let mut objects = store.list_objects(&ObjectLocation::new(&url.bucket, prefix)).await?;
-    objects.retain(|object| pattern.matches_with(&object.key, options) && !is_ignored(&object.key[directory_length..]));
-    Ok(objects)
+    let objects = store.list_objects(&ObjectLocation::new(&url.bucket, prefix)).await?;
+    Ok(select_candidates(&objects, directory_length, |key| pattern.matches_with(key, options)))
 }

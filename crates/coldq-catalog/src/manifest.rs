@@ -12,15 +12,17 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use coldq_aws::{GetOptions, ObjectLocation, ObjectStore};
+use coldq_aws::{GetOptions, ObjectLocation, ObjectStore, StorageClass};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{decode_arrays, decode_record, encode_arrays, encode_record};
-use crate::{CatalogError, ColumnStatistics, Containers, RangePolicy, Result, merge_ranges};
+use crate::value_traits::ValueTrait;
+use crate::{CatalogError, ColumnStatistics, Containers, RangePolicy, Result, format_1, merge_ranges};
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DataFile {
+    /// See [`locate_file`].
     pub key: String,
     pub etag: String,
     pub size: u64,
@@ -29,6 +31,23 @@ pub struct DataFile {
     pub row_group_count: u32,
     /// An index into [`crate::TableRecord::layouts`].
     pub layout_index: u32,
+    /// As of the last `table add`.
+    pub storage_class: StorageClass,
+    /// Reserved for pinning files by S3 version ID. Always `None`.
+    pub version_id: Option<String>,
+    /// Each with the index of its column in the layout.
+    pub value_traits: Vec<(usize, ValueTrait)>,
+}
+
+/// `key` is a key in the bucket of the table's URL, or the whole URL of a file in another bucket.
+pub fn locate_file(table_bucket: &str, key: &str) -> ObjectLocation {
+    key.parse().unwrap_or_else(|_| ObjectLocation::new(table_bucket, key))
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ManifestFormat {
+    Version1 { has_valid_bounds: bool },
+    Version2,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -51,7 +70,8 @@ pub struct ManifestRecord {
     pub row_group_count: u64,
     pub row_count: u64,
     pub(crate) storage: ManifestStorage,
-    section_lengths: Vec<u64>,
+    pub(crate) section_lengths: Vec<u64>,
+    pub(crate) format: ManifestFormat,
 }
 
 #[derive(Debug)]
@@ -84,7 +104,20 @@ impl ManifestRecord {
             row_count: row_groups.row_counts.iter().sum(),
             section_lengths: sections.iter().map(|section| section.len() as u64).collect(),
             storage: ManifestStorage::Inline(sections.concat().into()),
+            format: ManifestFormat::Version2,
         })
+    }
+
+    /// If false, the bounds of all but partition columns may be wrong, and only the files' footers can prune.
+    pub fn has_valid_bounds(&self) -> bool {
+        self.format != ManifestFormat::Version1 { has_valid_bounds: false }
+    }
+
+    fn decode_files(&self, section: &[u8]) -> Result<Vec<DataFile>> {
+        match self.format {
+            ManifestFormat::Version1 { .. } => format_1::decode_files(section),
+            ManifestFormat::Version2 => decode_record(section),
+        }
     }
 
     fn locate_section(&self, section_index: usize) -> Range<u64> {
@@ -126,7 +159,7 @@ impl ManifestRecord {
         let column_sections = column_indices.iter().map(|column_index| first_section + 1 + column_index);
         let section_indices: Vec<usize> = [0, first_section].into_iter().chain(column_sections).collect();
         let sections = self.read_sections(store, &section_indices).await?;
-        let files: Vec<DataFile> = decode_record(&sections[0])?;
+        let files = self.decode_files(&sections[0])?;
         let row_counts = match granularity {
             Granularity::File => files.iter().map(|file| file.row_count).collect(),
             Granularity::RowGroup => decode_record(&sections[1])?,
@@ -139,7 +172,7 @@ impl ManifestRecord {
     /// Returns each file with its postcard-encoded [`crate::FileIndex`].
     pub(crate) async fn read_file_indexes(&self, store: &dyn ObjectStore) -> Result<Vec<(DataFile, Bytes)>> {
         let sections = self.read_sections(store, &[0, self.section_lengths.len() - 1]).await?;
-        let files: Vec<DataFile> = decode_record(&sections[0])?;
+        let files = self.decode_files(&sections[0])?;
         Ok(files.into_iter().zip(decode_record::<Vec<Bytes>>(&sections[1])?).collect())
     }
 }

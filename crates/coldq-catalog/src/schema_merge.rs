@@ -1,64 +1,165 @@
 //! Derives a table's columns from the schemas and the partition directories of its files.
 
-use arrow::datatypes::DataType;
-use coldq_aws::ObjectLocation;
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, TimeUnit};
 use itertools::Itertools;
 
-use crate::column_types::merge_types;
-use crate::{CatalogError, DataFile, FileLayout, Result, TableColumn};
+use crate::column_types::{HUGEINT, find_field, is_convertible, merge_types};
+use crate::hive::{find_directory_value, infer_partitions};
+use crate::value_traits::ValueTrait;
+use crate::{CatalogError, DataFile, FileLayout, Result, SchemaConflict, TableColumn, locate_file};
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
+pub struct SchemaOptions {
+    /// Column names, with the types to use instead of inferred ones. The last entry of a name counts.
+    pub declared_types: Vec<(String, DataType)>,
+    /// If true, `name=value` directories do not become columns.
+    pub ignores_partitions: bool,
+}
+
+/// One column of one file, which also stands for the later files that have the same layout and traits.
+struct ColumnSource<'a> {
+    file: &'a DataFile,
+    name: &'a str,
+    data_type: DataType,
+    traits: Vec<ValueTrait>,
+}
+
+impl ColumnSource<'_> {
+    fn has_values(&self) -> bool {
+        self.file.row_count > 0 && !self.traits.contains(&ValueTrait::AllNull)
+    }
+
+    fn is_rounded_by(&self, table_type: &DataType) -> bool {
+        self.traits.contains(&ValueTrait::MayExceedDouble) && has_rounding_conversion(&self.data_type, table_type)
+    }
+
+    fn describe_type(&self, bucket: &str) -> (DataType, Option<String>) {
+        (self.data_type.clone(), Some(locate_file(bucket, &self.file.key).to_string()))
+    }
+}
+
+/// Returns true if `table_type` has a float where `file_type` has more digits than a `DOUBLE`.
+fn has_rounding_conversion(file_type: &DataType, table_type: &DataType) -> bool {
+    use DataType::*;
+    match (file_type, table_type) {
+        (Int64 | UInt64 | Decimal128(16.., _), _) => table_type.is_floating(),
+        (List(from), List(to)) | (Map(from, _), Map(to, _)) => {
+            has_rounding_conversion(from.data_type(), to.data_type())
+        }
+        (Struct(from), Struct(to)) => from.iter().any(|field| {
+            find_field(to, field.name())
+                .is_some_and(|index| has_rounding_conversion(field.data_type(), to[index].data_type()))
+        }),
+        _ => false,
+    }
+}
+
+/// Groups the files' columns by name, in order of first appearance.
+fn collect_sources<'a>(files: &'a [DataFile], layouts: &'a [FileLayout]) -> Vec<Vec<ColumnSource<'a>>> {
+    let mut groups: Vec<Vec<ColumnSource<'_>>> = Vec::new();
+    for file in files.iter().unique_by(|file| (file.layout_index, &file.value_traits)) {
+        for (column_index, column) in layouts[file.layout_index as usize].columns.iter().enumerate() {
+            let traits = file.value_traits.iter().filter(|(index, _)| *index == column_index);
+            let traits = traits.map(|(_, value_trait)| *value_trait).collect_vec();
+            let data_type = match &column.sql_type {
+                _ if traits.contains(&ValueTrait::HasNanoseconds) => DataType::Timestamp(TimeUnit::Nanosecond, None),
+                // The engine tells `DECIMAL(38, 0)` from `HUGEINT` by giving it one digit less.
+                &HUGEINT if !traits.contains(&ValueTrait::Has38Digits) => {
+                    DataType::Decimal128(DECIMAL128_MAX_PRECISION - 1, 0)
+                }
+                sql_type => sql_type.clone(),
+            };
+            let source = ColumnSource { file, name: &column.name, data_type, traits };
+            match groups.iter_mut().find(|group| group[0].name.eq_ignore_ascii_case(source.name)) {
+                Some(group) => group.push(source),
+                None => groups.push(vec![source]),
+            }
+        }
+    }
+    groups
+}
+
+/// Returns the narrowest type that holds all values of `sources`, or else two sources that conflict.
+fn infer_type<'a>(sources: &'a [ColumnSource<'a>]) -> Result<DataType, [&'a ColumnSource<'a>; 2]> {
+    let (with_values, without_values): (Vec<_>, Vec<_>) = sources.iter().partition(|source| source.has_values());
+    let (mut table_type, mut widest) = (DataType::Null, &sources[0]);
+    for &source in &with_values {
+        let merged_type = merge_types(&table_type, &source.data_type).ok_or([widest, source])?;
+        if merged_type != table_type {
+            (table_type, widest) = (merged_type, source);
+        }
+    }
+    let find_rounded = |table_type: &DataType| with_values.iter().find(|source| source.is_rounded_by(table_type));
+    if let Some(rounded) = find_rounded(&table_type) {
+        let float_source = with_values.iter().find(|source| rounded.is_rounded_by(&source.data_type));
+        return Err([rounded, float_source.unwrap_or(&widest)]);
+    }
+    // Writers guess the type of a column without values, so it counts only where it changes no value.
+    for source in without_values.iter().unique_by(|source| &source.data_type) {
+        let merged_type = merge_types(&table_type, &source.data_type);
+        table_type = merged_type.filter(|merged_type| find_rounded(merged_type).is_none()).unwrap_or(table_type);
+    }
+    Ok(if table_type == DataType::Null { DataType::Int32 } else { table_type })
+}
 
 /// Unites the files' columns by name, in order of first appearance, followed by the partition columns.
 pub fn merge_columns(
     bucket: &str,
     files: &[DataFile],
     layouts: &[FileLayout],
-    partitions: Vec<(String, DataType)>,
+    options: &SchemaOptions,
 ) -> Result<Vec<TableColumn>> {
-    let create_column = |name: &str, data_type: &DataType, is_partition| TableColumn {
-        name: name.to_owned(),
-        data_type: data_type.clone(),
-        is_partition,
-        distinct_count_hint: None,
+    let mut groups = collect_sources(files, layouts).into_iter().map(|sources| (sources, false)).collect_vec();
+    let keys = files.iter().filter(|_| !options.ignores_partitions).map(|file| file.key.as_str());
+    for partition in infer_partitions(keys) {
+        let name = partition.name;
+        let is_stored = |file: &&DataFile| layouts[file.layout_index as usize].find_column(name).is_some();
+        let (with_directory, without_directory): (Vec<_>, Vec<_>) =
+            files.iter().partition(|file| find_directory_value(&file.key, name).is_some());
+        // `CL=F/` beside `IBM/` is a symbol.
+        let is_plain_name = partition.distinct_count == 1 && !without_directory.iter().all(is_stored);
+        // Iceberg writes a space as `+`, and other writers do not.
+        let is_ambiguous = partition.has_plus_sign && with_directory.iter().all(is_stored);
+        if is_plain_name || is_ambiguous {
+            continue;
+        }
+        let group_index = groups.iter().position(|(sources, _)| sources[0].name.eq_ignore_ascii_case(name));
+        let name = group_index.map_or(name, |index| groups[index].0[0].name);
+        let source = ColumnSource { file: with_directory[0], name, data_type: partition.data_type, traits: Vec::new() };
+        let Some((sources, is_partition)) = group_index.map(|index| &mut groups[index]) else {
+            groups.push((vec![source], true));
+            continue;
+        };
+        sources.retain(|source| without_directory.iter().any(|file| file.layout_index == source.file.layout_index));
+        sources.insert(0, source);
+        *is_partition = true;
+    }
+    let is_column = |name: &str| groups.iter().any(|(sources, _)| sources[0].name.eq_ignore_ascii_case(name));
+    if let Some((name, _)) = options.declared_types.iter().find(|(name, _)| !is_column(name)) {
+        return Err(CatalogError::DeclaredColumnNotFound(name.clone()));
+    }
+    groups.iter().map(|(sources, is_partition)| create_column(bucket, sources, *is_partition, options)).collect()
+}
+
+/// If `is_partition`, the first source is the directories.
+fn create_column(
+    bucket: &str,
+    sources: &[ColumnSource<'_>],
+    is_partition: bool,
+    options: &SchemaOptions,
+) -> Result<TableColumn> {
+    let name = sources[0].name.to_owned();
+    let create_error = |types| CatalogError::SchemaConflict(Box::new(SchemaConflict { column: name.clone(), types }));
+    let declaration = options.declared_types.iter().rfind(|(declared, _)| declared.eq_ignore_ascii_case(&name));
+    let data_type = match declaration {
+        None => infer_type(sources).map_err(|pair| create_error(pair.map(|source| source.describe_type(bucket))))?,
+        Some((_, declared_type)) => {
+            let mut stored = sources.iter().skip(usize::from(is_partition)).filter(|source| source.has_values());
+            if let Some(source) = stored.find(|source| !is_convertible(&source.data_type, declared_type)) {
+                return Err(create_error([(declared_type.clone(), None), source.describe_type(bucket)]));
+            }
+            declared_type.clone()
+        }
     };
-    let is_partition = |name: &str| partitions.iter().any(|(partition, _)| partition.eq_ignore_ascii_case(name));
-    // Each column with the file that last changed its type.
-    let mut columns: Vec<(TableColumn, &DataFile)> = Vec::new();
-    for file in files.iter().unique_by(|file| (file.layout_index, file.row_count == 0)) {
-        for file_column in &layouts[file.layout_index as usize].columns {
-            let (name, file_type) = (&file_column.name, &file_column.sql_type);
-            let Some((column, source)) = columns.iter_mut().find(|(column, _)| column.name.eq_ignore_ascii_case(name))
-            else {
-                columns.push((create_column(name, file_type, false), file));
-                continue;
-            };
-            // Writers infer the types of a file without rows, so any file with rows overrides them.
-            let merged_type = match merge_types(&column.data_type, file_type) {
-                _ if file.row_count == 0 || is_partition(name) => continue,
-                _ if source.row_count == 0 => file_type.clone(),
-                Some(merged_type) if merged_type == column.data_type => continue,
-                Some(merged_type) => merged_type,
-                None => {
-                    return Err(CatalogError::SchemaConflict {
-                        column: name.clone(),
-                        first_type: Box::new(column.data_type.clone()),
-                        first_file: ObjectLocation::new(bucket, &source.key).to_string(),
-                        second_type: Box::new(file_type.clone()),
-                        second_file: ObjectLocation::new(bucket, &file.key).to_string(),
-                    });
-                }
-            };
-            (column.data_type, *source) = (merged_type, file);
-        }
-    }
-    let mut columns = columns.into_iter().map(|(column, _)| column).collect_vec();
-    for column in columns.iter_mut().filter(|column| column.data_type == DataType::Null) {
-        column.data_type = DataType::Int32;
-    }
-    for (name, data_type) in &partitions {
-        match columns.iter_mut().find(|column| column.name.eq_ignore_ascii_case(name)) {
-            Some(column) => *column = create_column(&column.name, data_type, true),
-            None => columns.push(create_column(name, data_type, true)),
-        }
-    }
-    Ok(columns)
+    Ok(TableColumn { is_partition, is_declared: declaration.is_some(), ..TableColumn::new(name, data_type) })
 }

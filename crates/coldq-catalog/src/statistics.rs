@@ -9,7 +9,7 @@ use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
 
 use crate::footer::ColumnEntry;
-use crate::{FileIndex, FileLayout, RawBounds, Result, TableColumn, decode_bounds, parse_partition_value};
+use crate::{FileIndex, FileLayout, Result, TableColumn, decode_bounds};
 
 /// One column's statistics, with one row for each container. Null means unknown.
 #[derive(Debug, Clone)]
@@ -142,17 +142,15 @@ pub fn describe_row_groups(
     columns: &[TableColumn],
 ) -> Result<Containers> {
     let row_counts: Vec<u64> = index.row_groups.iter().map(|row_group| row_group.row_count).collect();
-    let describe_column = |column: &TableColumn| match layout.find_column(&column.name) {
-        _ if column.is_partition => {
-            describe_constant(&parse_partition_value(key, &column.name, &column.data_type)?, &row_counts)
-        }
-        None => describe_constant(&new_null_array(&column.data_type, 1), &row_counts),
-        Some(column_index) => {
-            let entries: Vec<&ColumnEntry> =
-                index.row_groups.iter().map(|group| &group.columns[column_index]).collect();
-            describe_chunks(&entries, &layout.columns[column_index], &column.data_type)
-        }
-    };
+    let describe_column =
+        |column: &TableColumn| match layout.find_column(&column.name).filter(|_| !column.is_in_directory(key)) {
+            None => describe_constant(&column.parse_constant(key)?, &row_counts),
+            Some(column_index) => {
+                let entries: Vec<&ColumnEntry> =
+                    index.row_groups.iter().map(|group| &group.columns[column_index]).collect();
+                describe_chunks(&entries, &layout.columns[column_index], &column.data_type)
+            }
+        };
     Ok(Containers { columns: columns.iter().map(describe_column).collect::<Result<_>>()?, row_counts })
 }
 
@@ -161,13 +159,7 @@ fn describe_chunks(
     column: &crate::FileColumn,
     table_type: &DataType,
 ) -> Result<ColumnStatistics> {
-    let bounds: Vec<RawBounds<'_>> = (entries.iter())
-        .map(|entry| RawBounds {
-            minimum: entry.minimum.as_deref(),
-            maximum: entry.maximum.as_deref(),
-            nan_count: entry.nan_count,
-        })
-        .collect();
+    let bounds = Vec::from_iter(entries.iter().map(|entry| entry.get_bounds()));
     let (minimums, maximums) = decode_bounds(column, &bounds, table_type)?;
     let chunks = entries.iter().map(|entry| postcard::to_stdvec(&entry.chunks)).collect::<Result<Vec<_>, _>>()?;
     Ok(ColumnStatistics {

@@ -15,9 +15,17 @@ pub struct TableColumn {
     pub name: String,
     #[serde(serialize_with = "serialize_type", deserialize_with = "deserialize_type")]
     pub data_type: DataType,
-    /// True if the value comes from a `name=value` directory, even where the file has a column of that name.
+    /// True if a `name=value` directory, where a file has one, overrides the file's column of that name.
     pub is_partition: bool,
     pub distinct_count_hint: Option<u64>,
+    /// True if the user chose `data_type`, and so accepts that it rounds values.
+    pub is_declared: bool,
+}
+
+impl TableColumn {
+    pub fn new(name: impl Into<String>, data_type: DataType) -> Self {
+        Self { name: name.into(), data_type, is_partition: false, distinct_count_hint: None, is_declared: false }
+    }
 }
 
 /// Arrow IPC is the stable encoding of a type.
@@ -29,7 +37,7 @@ fn serialize_type<S: Serializer>(data_type: &DataType, serializer: S) -> Result<
     serializer.serialize_bytes(writer.get_ref())
 }
 
-fn deserialize_type<'de, D: Deserializer<'de>>(deserializer: D) -> Result<DataType, D::Error> {
+pub(crate) fn deserialize_type<'de, D: Deserializer<'de>>(deserializer: D) -> Result<DataType, D::Error> {
     let bytes = Bytes::deserialize(deserializer)?;
     let reader = StreamReader::try_new(&bytes[..], None).map_err(serde::de::Error::custom)?;
     Ok(reader.schema().field(0).data_type().clone())
@@ -37,7 +45,7 @@ fn deserialize_type<'de, D: Deserializer<'de>>(deserializer: D) -> Result<DataTy
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableRecord {
-    /// The files were found under this location, and all are in its bucket.
+    /// The files were found under this location.
     pub url: ObjectLocation,
     pub columns: Vec<TableColumn>,
     /// The distinct results of [`crate::FileLayout::encode`].

@@ -5,18 +5,17 @@ use std::ops::Range;
 use std::panic::resume_unwind;
 
 use bytes::Bytes;
-use coldq_aws::{GetOptions, ObjectLocation, ObjectStore, ObjectSummary};
-use futures::future::try_join_all;
+use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 
 use crate::encoding::encode_arrays;
 use crate::hints::HintCollector;
-use crate::hive::infer_partition_columns;
+use crate::index_stage::{PinnedObject, index_object};
 use crate::schema_merge::merge_columns;
 use crate::{
-    CatalogError, ColumnStatistics, Containers, DataFile, FileIndex, FileLayout, ManifestRecord, Result, TableColumn,
-    TableRecord, describe_row_groups, read_footer,
+    CatalogError, ColumnStatistics, Containers, DataFile, FileIndex, FileLayout, ManifestRecord, Result, SchemaOptions,
+    TableColumn, TableRecord, describe_row_groups,
 };
 
 /// A query on one day reads the row groups of one or two manifests: about 100 kB for each column.
@@ -26,6 +25,7 @@ const MAX_MANIFEST_FILE_COUNT: usize = 1024;
 const HINT_MANIFEST_COUNT: usize = 2;
 /// Building the manifests of a million row groups takes about 15 s of CPU time.
 const MAX_THREAD_COUNT: usize = 16;
+const CONCURRENT_FOOTER_COUNT: usize = 128;
 pub(crate) const CONCURRENT_MANIFEST_COUNT: usize = 32;
 
 /// A file whose footer has been read, now or for an earlier version.
@@ -39,7 +39,10 @@ pub(crate) struct IndexedFile {
 }
 
 impl IndexedFile {
-    pub fn new(object: ObjectSummary, encoded_index: Bytes) -> Result<Self> {
+    /// `description` is a result of [`index_object`].
+    pub fn new(object: ObjectSummary, description: Bytes) -> Result<Self> {
+        let (value_traits, encoded_index) = postcard::take_from_bytes(&description)?;
+        let encoded_index = description.slice_ref(encoded_index);
         let index: FileIndex = postcard::from_bytes(&encoded_index)?;
         let file = DataFile {
             key: object.key,
@@ -49,6 +52,9 @@ impl IndexedFile {
             row_count: index.get_row_count(),
             row_group_count: index.row_groups.len() as u32,
             layout_index: 0,
+            storage_class: object.storage_class,
+            version_id: None,
+            value_traits,
         };
         Ok(Self { file, layout: index.layout, encoded_index: Some(encoded_index) })
     }
@@ -72,7 +78,7 @@ pub(crate) struct TableBuilder {
 
 impl TableBuilder {
     /// `indexed_files` is in dataset order.
-    pub fn new(url: ObjectLocation, indexed_files: Vec<IndexedFile>, has_partitions: bool) -> Result<Self> {
+    pub fn new(url: ObjectLocation, indexed_files: Vec<IndexedFile>, options: &SchemaOptions) -> Result<Self> {
         if indexed_files.is_empty() {
             return Err(CatalogError::NoFiles(url));
         }
@@ -85,8 +91,7 @@ impl TableBuilder {
             .unzip();
         let layouts = encoded_layouts.iter().map(|bytes| FileLayout::decode(bytes)).collect::<Result<Vec<_>, _>>();
         let layouts = layouts.map_err(|error| CatalogError::CorruptRecord(error.to_string()))?;
-        let partition_keys = files.iter().filter(|_| has_partitions).map(|file| file.key.as_str());
-        let columns = merge_columns(&url.bucket, &files, &layouts, infer_partition_columns(partition_keys)?)?;
+        let columns = merge_columns(&url.bucket, &files, &layouts, options)?;
         Ok(Self { url, files, encoded_indexes, encoded_layouts, layouts, columns })
     }
 
@@ -228,16 +233,17 @@ fn divide_into_manifests(files: &[DataFile]) -> Vec<Range<usize>> {
     ranges
 }
 
-/// Builds a table that is not in the catalog from a few objects of one bucket, in the given order.
-pub async fn index_objects(store: &dyn ObjectStore, bucket: &str, keys: &[String]) -> Result<TableRecord> {
-    let index_object = async |key: &String| {
-        let location = ObjectLocation::new(bucket, key);
-        let probe = store.get_object(&location, GetOptions::from_range(0..1)).await?;
-        let index = read_footer(store, &location, &probe.etag, probe.object_size, None).await?;
-        let object = ObjectSummary { key: key.clone(), size: probe.object_size, etag: probe.etag, modified_unix_ms: 0 };
-        IndexedFile::new(object, postcard::to_stdvec(&index)?.into())
-    };
-    let files = try_join_all(keys.iter().map(index_object).collect_vec()).await?;
-    let url = ObjectLocation::new(bucket, keys.first().cloned().unwrap_or_default());
-    TableBuilder::new(url, files, false)?.build_record(store, None).await
+/// Builds a table that is not in the catalog from `objects` of the bucket of `url`, in the given order. This process
+/// reads their footers.
+pub async fn index_objects(
+    store: &dyn ObjectStore,
+    url: &ObjectLocation,
+    objects: Vec<ObjectSummary>,
+    options: &SchemaOptions,
+) -> Result<TableRecord> {
+    let reads = objects.iter().map(|object| index_object(store, PinnedObject::new(&url.bucket, object))).collect_vec();
+    let indexes: Vec<_> = futures::stream::iter(reads).buffered(CONCURRENT_FOOTER_COUNT).try_collect().await?;
+    let files =
+        std::iter::zip(objects, indexes).filter_map(|(object, index)| Some(IndexedFile::new(object, index?.into())));
+    TableBuilder::new(url.clone(), files.try_collect()?, options)?.build_record(store, None).await
 }

@@ -15,10 +15,10 @@ use coldq_aws::{CloudErrorKind, GetOptions, ObjectLocation, ObjectStore, PutMode
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{decode_record, encode_record};
-use crate::{CatalogError, Result, TableRecord};
+use crate::{CatalogError, Result, TableRecord, format_1};
 
 /// Covers version records and the manifests that they name.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const MAX_COMMIT_ATTEMPT_COUNT: u32 = 10;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +29,9 @@ pub struct DatasetVersion {
     /// Random, so that a writer recognizes its own record.
     pub(crate) writer_id: u128,
     pub tables: BTreeMap<String, Arc<TableRecord>>,
+    /// SQL text by name.
+    pub views: BTreeMap<String, String>,
+    pub macros: BTreeMap<String, String>,
 }
 
 #[derive(Debug, Clone)]
@@ -61,6 +64,7 @@ impl Catalog {
             .ok_or_else(|| CatalogError::CorruptRecord(format!("`{location}` is truncated")))?;
         match u32::from_le_bytes(*header) {
             FORMAT_VERSION => decode_record(record).map(Some),
+            1 => format_1::decode_version(record).map(Some),
             actual => {
                 Err(CatalogError::UnknownFormat { object: format!("`{location}`"), actual, expected: FORMAT_VERSION })
             }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use coldq_aws::{CloudError, ConfigError};
 use coldq_catalog::CatalogError;
+use coldq_functions::types::format_type;
 use coldq_protocol::{FailureKind, QueryFailure, QueryId};
 use coldq_runtime::RuntimeError;
 use datafusion::error::DataFusionError;
@@ -20,8 +21,8 @@ pub enum ClientError {
     #[error(transparent)]
     Cloud(#[from] CloudError),
 
-    #[error(transparent)]
-    Catalog(#[from] CatalogError),
+    #[error("{}", format_catalog_error(.0))]
+    Catalog(CatalogError),
 
     #[error(transparent)]
     Runtime(#[from] RuntimeError),
@@ -91,3 +92,16 @@ impl From<DataFusionError> for ClientError {
 }
 
 pub type Result<T> = std::result::Result<T, ClientError>;
+
+impl From<CatalogError> for ClientError {
+    fn from(error: CatalogError) -> Self {
+        Self::Catalog(error)
+    }
+}
+
+fn format_catalog_error(error: &CatalogError) -> String {
+    match error {
+        CatalogError::SchemaConflict(conflict) => conflict.format_message(format_type),
+        _ => error.to_string(),
+    }
+}

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
 use coldq_aws::{ObjectLocation, PutMode, convert_to_unix_ms};
-use coldq_catalog::index_url;
+use coldq_catalog::{SchemaOptions, index_urls};
 use coldq_encoding::{ExchangeError, ResultFile, ResultFileWriter, convert_batch, get_table_schema};
 use coldq_protocol::QueryId;
 use coldq_runtime::RuntimeError;
@@ -168,7 +168,12 @@ impl Connection {
     /// Opens the files that `sql` names by URL. The query reads the versions of them that exist now.
     async fn open_file_tables(&self, sql: &str) -> Result<Vec<(String, Arc<ParquetTable>)>> {
         let open_url = async |url: String| {
-            let record = index_url(self.cloud.store.as_ref(), &url.parse().map_err(ClientError::Planning)?).await?;
+            let record = index_urls(
+                self.cloud.store.as_ref(),
+                &[url.parse().map_err(ClientError::Planning)?],
+                &SchemaOptions::default(),
+            )
+            .await?;
             let table = ParquetTable::new(self.cloud.store.clone(), &url, Arc::new(record));
             Ok((url, Arc::new(table)))
         };

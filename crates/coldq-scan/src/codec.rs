@@ -131,6 +131,7 @@ impl NodeCodec for TableScanCodec {
 
     fn encode_node(&self, node: &Plan, context: &EncodeContext<'_>) -> Result<Vec<u8>> {
         let scan = node.downcast_ref::<TableScanExec>().expect("the codec is selected by the node's name");
+        scan.refuse_archived_files()?;
         let register_assignments = |assignments: &[TaskAssignment]| -> Result<(AssignmentSource, u32)> {
             let parameters = encode_assignments(scan, assignments, context)?;
             let prefix_task_count = count_tasks_per_prefix(assignments.iter().map(|assignment| &assignment.splits[..]));

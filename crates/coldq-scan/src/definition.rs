@@ -18,8 +18,7 @@ use crate::TopRows;
 pub const POSITION_COLUMN_NAME: &str = "__coldq_position";
 
 pub(crate) fn create_position_column() -> TableColumn {
-    let name = POSITION_COLUMN_NAME.to_owned();
-    TableColumn { name, data_type: DataType::UInt64, is_partition: false, distinct_count_hint: None }
+    TableColumn::new(POSITION_COLUMN_NAME, DataType::UInt64)
 }
 
 pub(crate) fn create_schema<'a>(columns: impl IntoIterator<Item = &'a TableColumn>) -> SchemaRef {

@@ -4,8 +4,8 @@ use std::fmt;
 use std::sync::Arc;
 
 use arrow::buffer::BooleanBuffer;
-use coldq_aws::ObjectStore;
-use coldq_catalog::{ChunkLocation, Containers};
+use coldq_aws::{ObjectStore, StorageClass};
+use coldq_catalog::{CatalogError, ChunkLocation, Containers};
 use coldq_fragment::{Expression, Plan, ScanCounters, create_plan_properties};
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Statistics, internal_datafusion_err, internal_err};
@@ -22,7 +22,7 @@ use crate::definition::{ScanDefinition, create_position_column, create_schema};
 use crate::estimates::estimate_statistics;
 use crate::planning::{SplitSet, describe_positions};
 use crate::read::{ReadContext, RowGroupSummary, read_splits, summarize_row_groups};
-use crate::{ColumnBounds, ParquetTable, Split, TopRows, divide_splits};
+use crate::{ColumnBounds, ParquetTable, Split, TopRows, convert_error, divide_splits};
 
 pub(crate) const NODE_NAME: &str = "TableScanExec";
 
@@ -113,6 +113,25 @@ impl TableScanExec {
     /// Returns the compressed bytes to fetch, before page pruning.
     pub fn get_byte_count(&self) -> u64 {
         self.splits.iter().map(|split| split.byte_count).sum()
+    }
+
+    /// Returns the fees that the files' storage classes add for reading each split once.
+    pub fn estimate_retrieval_dollars(&self) -> f64 {
+        let request_count = self.definition.columns.len() as u64;
+        self.splits
+            .iter()
+            .map(|split| split.file.storage_class.compute_retrieval_dollars(request_count, split.byte_count))
+            .sum()
+    }
+
+    pub(crate) fn refuse_archived_files(&self) -> Result<()> {
+        let files = self.splits.iter().filter(|split| split.byte_count > 0).map(|split| &split.file);
+        let archived = files.filter(|file| file.storage_class == StorageClass::Archived).dedup();
+        CatalogError::refuse_archived_files(
+            &self.definition.bucket,
+            archived.map(|file| (file.key.as_str(), file.size)),
+        )
+        .map_err(convert_error)
     }
 
     /// Returns the statistics of an output column, with one row for each split. `None` on a worker.

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use arrow::array::{BinaryArray, UInt64Array};
+use arrow::array::{BinaryArray, UInt64Array, new_null_array};
 use bytes::Bytes;
 use coldq_aws::ObjectStore;
-use coldq_catalog::{ColumnStatistics, Containers, Granularity, ManifestContents, TableRecord};
+use coldq_catalog::{ColumnStatistics, Containers, Granularity, ManifestContents, ManifestRecord, TableRecord};
 use datafusion::error::Result;
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
@@ -115,6 +115,7 @@ pub(crate) fn compute_first_positions(first_position: u64, row_counts: &[u64]) -
 impl SplitPlanner<'_> {
     pub async fn plan_splits(&self) -> Result<SplitSet> {
         let mut summaries = self.table.describe_manifests(self.column_indices).map_err(convert_error)?;
+        self.remove_invalid_bounds(&mut summaries);
         self.add_position_statistics(&mut summaries, 0);
         let pruning_results = prune_containers(&self.definition.conjuncts, &summaries);
         let first_positions = compute_first_positions(0, &summaries.row_counts);
@@ -127,7 +128,7 @@ impl SplitPlanner<'_> {
                 missing_row_count = missing_row_count.saturating_sub(summaries.row_counts[index]);
             }
         }
-        if !self.has_few_row_groups(&manifests) {
+        if !self.can_plan_row_groups(&manifests) {
             let parts = self.read_manifests(&manifests, Granularity::File).await?;
             manifests = manifests
                 .into_iter()
@@ -135,7 +136,7 @@ impl SplitPlanner<'_> {
                 .filter(|(_, part)| !part.splits.is_empty())
                 .map(|pair| pair.0)
                 .collect();
-            if !self.has_few_row_groups(&manifests) {
+            if !self.can_plan_row_groups(&manifests) {
                 return self.join_parts(parts);
             }
         }
@@ -151,10 +152,23 @@ impl SplitPlanner<'_> {
         Ok(splits)
     }
 
-    fn has_few_row_groups(&self, manifests: &[ManifestReference]) -> bool {
+    fn can_plan_row_groups(&self, manifests: &[ManifestReference]) -> bool {
         let row_group_count: u64 =
             manifests.iter().map(|(index, _)| self.table.manifests[*index].row_group_count).sum();
-        row_group_count <= MAX_PLANNED_ROW_GROUP_COUNT
+        row_group_count <= MAX_PLANNED_ROW_GROUP_COUNT && self.has_valid_bounds()
+    }
+
+    fn has_valid_bounds(&self) -> bool {
+        self.table.manifests.iter().all(ManifestRecord::has_valid_bounds)
+    }
+
+    fn remove_invalid_bounds(&self, containers: &mut Containers) {
+        for (statistics, column) in containers.columns.iter_mut().zip(&self.definition.columns) {
+            if !column.is_partition && !self.has_valid_bounds() {
+                statistics.minimums = new_null_array(&column.data_type, containers.row_counts.len());
+                statistics.maximums = Arc::clone(&statistics.minimums);
+            }
+        }
     }
 
     fn add_position_statistics(&self, containers: &mut Containers, first_position: u64) {
@@ -176,6 +190,7 @@ impl SplitPlanner<'_> {
     ) -> Result<SplitSet> {
         let contents = self.table.manifests[index].read_contents(self.store, granularity, self.column_indices).await;
         let mut contents = contents.map_err(convert_error)?;
+        self.remove_invalid_bounds(&mut contents.containers);
         self.add_position_statistics(&mut contents.containers, first_position);
         create_splits(contents, granularity, first_position).prune_splits(self.definition)
     }
@@ -186,8 +201,9 @@ fn create_splits(contents: ManifestContents, granularity: Granularity, mut first
     let mut splits: Vec<Split> = Vec::with_capacity(containers.get_container_count());
     for file in files {
         let split_count = if granularity == Granularity::File { 1 } else { file.row_group_count as usize };
-        let coldq_catalog::DataFile { key, etag, size, footer_length, layout_index, row_count, .. } = file;
-        let file = Arc::new(ScanFile { key, etag, size, footer_length, layout_index, first_position });
+        let coldq_catalog::DataFile { key, etag, size, footer_length, layout_index, row_count, storage_class, .. } =
+            file;
+        let file = Arc::new(ScanFile { key, etag, size, footer_length, layout_index, storage_class, first_position });
         let mut first_row = 0;
         for &row_count in &containers.row_counts[splits.len()..splits.len() + split_count] {
             let locate_row_group =

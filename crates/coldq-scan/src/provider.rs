@@ -5,14 +5,15 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
-use coldq_aws::{ObjectLocation, ObjectStore};
-use coldq_catalog::{Catalog, CatalogError, TableColumn, TableRecord, index_objects};
+use coldq_aws::{GetOptions, ObjectLocation, ObjectStore, ObjectSummary};
+use coldq_catalog::{Catalog, CatalogError, SchemaOptions, TableColumn, TableRecord, index_objects};
 use coldq_fragment::Plan;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::stats::Precision;
 use datafusion::common::{DFSchema, Statistics};
 use datafusion::error::Result;
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
+use futures::future::try_join_all;
 use itertools::Itertools;
 
 use crate::TableScanExec;
@@ -70,7 +71,18 @@ impl ParquetTable {
         bucket: &str,
         keys: &[String],
     ) -> Result<Self, CatalogError> {
-        let record = index_objects(store.as_ref(), bucket, keys).await?;
+        let probe_object = async |key: &String| {
+            let probe = store.get_object(&ObjectLocation::new(bucket, key), GetOptions::from_range(0..1)).await?;
+            Ok::<_, CatalogError>(ObjectSummary {
+                key: key.clone(),
+                size: probe.object_size,
+                etag: probe.etag,
+                ..Default::default()
+            })
+        };
+        let objects = try_join_all(keys.iter().map(probe_object).collect_vec()).await?;
+        let options = SchemaOptions { ignores_partitions: true, ..SchemaOptions::default() };
+        let record = index_objects(store.as_ref(), &ObjectLocation::new(bucket, ""), objects, &options).await?;
         Ok(Self::new(store, name, Arc::new(record)))
     }
 

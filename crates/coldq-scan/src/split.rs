@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use coldq_aws::StorageClass;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -18,13 +19,14 @@ const MAX_CUTTING_TASKS_PER_PREFIX: usize = 500;
 /// What one row adds to a split's cost, apart from its bytes. It keeps splits without bytes balanced.
 const ROW_COST_BYTES: f64 = 1.0;
 
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScanFile {
     pub key: String,
     pub(crate) etag: String,
     pub(crate) size: u64,
     pub(crate) footer_length: u64,
     pub(crate) layout_index: u32,
+    pub(crate) storage_class: StorageClass,
     /// The position of the file's first row in dataset order.
     pub first_position: u64,
 }
@@ -109,8 +111,7 @@ mod tests {
     use super::*;
 
     fn create_splits(row_counts: &[u64]) -> Vec<Split> {
-        let (key, etag) = (String::new(), String::new());
-        let file = Arc::new(ScanFile { key, etag, size: 0, footer_length: 0, layout_index: 0, first_position: 0 });
+        let file = Arc::new(ScanFile::default());
         let create_split = |(index, &row_count): (usize, &u64)| Split {
             file: Arc::clone(&file),
             first_row: row_counts[..index].iter().sum(),

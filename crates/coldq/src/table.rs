@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
+use arrow::datatypes::DataType;
 use clap::{Args, Subcommand};
 use coldq_catalog::{AddedTables, DatasetVersion, TableRecord, TableSource, remove_tables};
 use coldq_client::{Connection, format_bytes, format_count};
+use coldq_functions::types::parse_type;
 use futures::future::try_join_all;
 use itertools::Itertools;
 
@@ -24,6 +26,9 @@ enum TableCommand {
         /// Pairs of a table name and the s3:// URL of its directory, of its only file, or with wildcards.
         #[arg(value_names = ["NAME", "URL"], num_args = 2.., required = true)]
         tables: Vec<String>,
+        /// The type of a column whose files disagree, such as ts=TIMESTAMPTZ. The table keeps it until it is removed.
+        #[arg(long = "type", value_name = "COLUMN=TYPE", value_parser = parse_declared_type)]
+        declared_types: Vec<(String, DataType)>,
         /// The time allowed for reading footers.
         #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
         timeout: Duration,
@@ -51,8 +56,11 @@ pub async fn run_table_command(args: TableArgs) -> anyhow::Result<()> {
     let connection = Connection::from_environment()?;
     let catalog = connection.get_catalog();
     match args.command {
-        TableCommand::Add { tables, timeout } => {
-            let added = connection.add_tables(&parse_sources(&tables)?, timeout).await.context("cannot add tables")?;
+        TableCommand::Add { tables, declared_types, timeout } => {
+            let added = connection
+                .add_tables(&parse_sources(&tables, &declared_types)?, timeout)
+                .await
+                .context("cannot add tables")?;
             print_added_tables(&added);
         }
         TableCommand::Remove { names } => println!("{}", remove_tables(&catalog, &names).await?),
@@ -72,13 +80,18 @@ pub async fn run_table_command(args: TableArgs) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn parse_sources(arguments: &[String]) -> anyhow::Result<Vec<TableSource>> {
+fn parse_declared_type(text: &str) -> Result<(String, DataType), String> {
+    let (name, type_name) = text.rsplit_once('=').ok_or("expected COLUMN=TYPE")?;
+    Ok((name.to_owned(), parse_type(type_name).map_err(|error| error.message().into_owned())?))
+}
+
+fn parse_sources(arguments: &[String], declared_types: &[(String, DataType)]) -> anyhow::Result<Vec<TableSource>> {
     let (pairs, rest) = arguments.as_chunks();
     ensure!(rest.is_empty(), "table `{}` has no URL: the arguments are pairs of NAME and URL", rest[0]);
     let parse_source = |[name, url]: &[String; 2]| {
         let url =
             url.parse().map_err(|cause| anyhow!("table `{name}`: {cause}; upload local files with an S3 client"))?;
-        Ok(TableSource { name: name.clone(), url })
+        Ok(TableSource { name: name.clone(), url, declared_types: declared_types.to_vec() })
     };
     pairs.iter().map(parse_source).collect()
 }
@@ -91,12 +104,18 @@ fn describe_size(table: &TableRecord) -> String {
 fn print_added_tables(added: &AddedTables) {
     for table in &added.tables {
         eprintln!("{}: {}", table.name, describe_size(&table.record));
-        if let [first_key, ..] = &table.skipped_keys[..] {
-            eprintln!(
-                "{}: skipped {} objects that are not Parquet, such as `{first_key}`",
-                table.name,
-                table.skipped_keys.len()
-            );
+        for (action, noun, keys, reason) in [
+            ("skipped", "object", &table.skipped_keys, "without a Parquet footer"),
+            ("ignored", "file", &table.ignored_keys, "under a name for metadata or temporary files"),
+            ("removed", "file", &table.removed_keys, "of the previous version"),
+        ] {
+            if let Some(key) = keys.first() {
+                eprintln!(
+                    "{}: {action} {} {reason}, such as `{key}`",
+                    table.name,
+                    format_count(keys.len() as u64, noun)
+                );
+            }
         }
     }
     let footers = format_count(added.read_footer_count as u64, "footer");

@@ -114,7 +114,7 @@ impl<P: PhysicalDecoder> FlatDecoder<P> {
         Ok(Self {
             is_optional: leaf.max_def_level() > 0,
             pages: ChunkPages::new(&column.sources[0], leaf)?,
-            stored_type: file_column.stored_type.clone(),
+            stored_type: file_column.choose_decoded_type(&column.table_type),
             table_type: column.table_type.clone(),
             physical,
             dictionary: None,

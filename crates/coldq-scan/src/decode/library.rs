@@ -4,9 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{
-    Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, StringViewArray, new_empty_array, new_null_array,
-};
+use arrow::array::{Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, StringViewArray, new_empty_array};
 use arrow::compute::concat;
 use arrow::datatypes::{DataType, Field, Fields, IntervalMonthDayNano};
 use coldq_catalog::{FileColumn, FileLayout, convert_to_table_type};
@@ -62,7 +60,7 @@ fn isolate_column(layout: &FileLayout, column: &FileColumn) -> Result<SchemaDesc
     let mut root = layout.schema.get_column_root_ptr(column.leaf_indices.start);
     // Intervals and UUIDs are read as their bytes.
     if let DataType::FixedSizeBinary(length) = column.stored_type {
-        let builder = Type::primitive_type_builder(&column.name, PhysicalType::FIXED_LEN_BYTE_ARRAY);
+        let builder = Type::primitive_type_builder(root.name(), PhysicalType::FIXED_LEN_BYTE_ARRAY);
         root = Arc::new(builder.with_repetition(root.get_basic_info().repetition()).with_length(length).build()?);
     }
     Ok(Arc::new(SchemaDescriptor::new(Arc::new(Type::group_type_builder("schema").with_fields(vec![root]).build()?))))
@@ -78,22 +76,23 @@ fn format_uuid(bytes: &[u8]) -> String {
     [&digits[..8], &digits[8..12], &digits[12..16], &digits[16..20], &digits[20..]].join("-")
 }
 
-fn convert_array(array: ArrayRef, table_type: &DataType) -> Result<ArrayRef> {
-    Ok(match (array.as_fixed_size_binary_opt(), table_type) {
+fn convert_array(array: ArrayRef, file_type: &DataType, table_type: &DataType) -> Result<ArrayRef> {
+    let array: ArrayRef = match (array.as_fixed_size_binary_opt(), file_type) {
         (Some(bytes), DataType::Interval(_)) => {
             Arc::new(bytes.iter().map(|bytes| bytes.map(decode_interval)).collect::<IntervalMonthDayNanoArray>())
         }
         (Some(bytes), DataType::Utf8View) => {
             Arc::new(bytes.iter().map(|bytes| bytes.map(format_uuid)).collect::<StringViewArray>())
         }
-        _ if *array.data_type() == DataType::Null => new_null_array(table_type, array.len()),
-        _ => convert_to_table_type(array, table_type)?,
-    })
+        _ => array,
+    };
+    Ok(convert_to_table_type(array, table_type)?)
 }
 
 /// Decodes every selected row, and applies masks afterwards.
 pub(super) struct LibraryDecoder {
     reader: ParquetRecordBatchReader,
+    file_type: DataType,
     table_type: DataType,
     /// The selected rows that have not been returned or skipped.
     selection: VecDeque<Range<usize>>,
@@ -111,7 +110,11 @@ impl LibraryDecoder {
             return Err(ParquetError::NYI("an interval inside a list, struct or map".into()));
         }
         let hint = column.flat_leaf.as_ref().map(|leaf| {
-            Fields::from(vec![Field::new(&column.name, column.stored_type.clone(), leaf.max_def_level() > 0)])
+            Fields::from(vec![Field::new(
+                leaf.name(),
+                column.choose_decoded_type(table_type),
+                leaf.max_def_level() > 0,
+            )])
         });
         let levels = parquet_to_arrow_field_levels(&schema, ProjectionMask::all(), hint.as_ref())?;
         let row_selection = RowSelection::from_consecutive_ranges(selection.iter().cloned(), sources[0].row_count);
@@ -124,6 +127,7 @@ impl LibraryDecoder {
                 *batch_size,
                 Some(row_selection),
             )?,
+            file_type: column.sql_type.clone(),
             table_type: table_type.clone(),
             selection: selection.iter().cloned().collect(),
             buffered: new_empty_array(&column.stored_type),
@@ -159,6 +163,6 @@ impl ColumnDecoder for LibraryDecoder {
         self.take_values(rows.len(), |part| parts.push(part))?;
         let array = concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>())?;
         let array = mask.map_or_else(|| Ok(Arc::clone(&array)), |mask| mask.filter_array(&array))?;
-        Ok(ColumnValues::Plain(convert_array(array, &self.table_type)?))
+        Ok(ColumnValues::Plain(convert_array(array, &self.file_type, &self.table_type)?))
     }
 }

@@ -21,7 +21,7 @@ mod vectorize;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, TimeUnit};
+use arrow::datatypes::DataType;
 use coldq_catalog::FileLayout;
 use parquet::basic::Type as PhysicalType;
 use parquet::errors::Result;
@@ -44,6 +44,7 @@ pub(crate) struct StoredColumn {
     pub layout: Arc<FileLayout>,
     pub column_index: usize,
     pub table_type: DataType,
+    pub allows_rounding: bool,
     /// One for each leaf.
     pub sources: Vec<ChunkSource>,
     /// Only these rows may be requested.
@@ -72,9 +73,7 @@ impl StoredColumn {
             (_, DataType::Null) => Ok(None),
             (PhysicalType::INT32 | PhysicalType::FLOAT, _) => self.wrap_physical(WordDecoder::<i32>::default()),
             (PhysicalType::INT64 | PhysicalType::DOUBLE, _) => self.wrap_physical(WordDecoder::<i64>::default()),
-            (PhysicalType::INT96, DataType::Timestamp(TimeUnit::Microsecond, _)) => {
-                self.wrap_physical(Int96Decoder::default())
-            }
+            (PhysicalType::INT96, _) => self.wrap_physical(Int96Decoder::new(&self.table_type, self.allows_rounding)),
             (PhysicalType::BYTE_ARRAY, DataType::Utf8View) => self.wrap_physical(ViewDecoder::new(true)),
             (PhysicalType::BYTE_ARRAY, DataType::BinaryView) => self.wrap_physical(ViewDecoder::new(false)),
             (PhysicalType::FIXED_LEN_BYTE_ARRAY, DataType::Decimal128(..)) => {

@@ -5,7 +5,7 @@
 
 use std::cell::RefCell;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use parquet::basic::CompressionCodec;
 use parquet::column::page::{Page, PageMetadata, PageReader};
 use parquet::errors::{ParquetError, Result};
@@ -21,6 +21,7 @@ use super::bit_packing::create_truncation_error;
 const MAX_PAGE_BYTES: usize = i32::MAX as usize;
 /// The first guess at the compression ratio of a frame that does not state its size.
 const ASSUMED_COMPRESSION_RATIO: usize = 8;
+const MAX_LZ4_COMPRESSION_RATIO: usize = 255;
 
 thread_local! {
     static ZSTD_CONTEXT: RefCell<DCtx<'static>> = RefCell::new(DCtx::create());
@@ -45,17 +46,50 @@ fn decompress_zstd(prefix: &[u8], frames: &[u8]) -> Result<Bytes> {
     }
 }
 
+/// Hadoop's framing is a sequence of blocks. A block has its decompressed size, and then one or more parts of raw LZ4,
+/// each after its own size. The Parquet crate reads only blocks of one part.
+fn decompress_hadoop_lz4(prefix: &[u8], mut blocks: &[u8]) -> Result<Bytes> {
+    let take_size =
+        |bytes: &mut &[u8]| bytes.try_get_u32().map(|size| size as usize).map_err(|_| create_truncation_error());
+    let mut page = prefix.to_vec();
+    while !blocks.is_empty() {
+        let (mut offset, block_bytes) = (page.len(), take_size(&mut blocks)?);
+        if block_bytes > blocks.len() * MAX_LZ4_COMPRESSION_RATIO {
+            return Err(create_truncation_error());
+        }
+        page.resize(offset + block_bytes, 0);
+        while offset < page.len() {
+            let part_bytes = take_size(&mut blocks)?;
+            let part = blocks.split_off(..part_bytes).ok_or_else(create_truncation_error)?;
+            offset += lz4_flex::decompress_into(part, &mut page[offset..])
+                .map_err(|error| ParquetError::External(error.into()))?;
+        }
+    }
+    Ok(page.into())
+}
+
+type Decompress = fn(&[u8], &[u8]) -> Result<Bytes>;
+
 pub(super) struct ChunkPages {
     reader: SerializedPageReader<ChunkSource>,
-    /// If true, `reader` returns pages that are still compressed.
-    is_zstd: bool,
+    /// If set, `reader` returns pages that are still compressed.
+    decompress: Option<Decompress>,
 }
 
 impl ChunkPages {
     pub fn new(source: &ChunkSource, leaf: ColumnDescPtr) -> Result<Self> {
-        let is_zstd = source.location.get_codec() == CompressionCodec::ZSTD;
-        let codec = if is_zstd { CompressionCodec::UNCOMPRESSED } else { source.location.get_codec() };
-        Ok(Self { reader: source.open_page_reader(leaf, codec)?, is_zstd })
+        let open_pages = |decompress: Option<Decompress>| -> Result<Self> {
+            let codec = if decompress.is_some() { CompressionCodec::UNCOMPRESSED } else { source.location.get_codec() };
+            Ok(Self { reader: source.open_page_reader(leaf.clone(), codec)?, decompress })
+        };
+        open_pages(match source.location.get_codec() {
+            CompressionCodec::ZSTD => Some(decompress_zstd),
+            // Writers have given this codec three different framings.
+            CompressionCodec::LZ4 if open_pages(Some(decompress_hadoop_lz4))?.get_next_page().is_ok() => {
+                Some(decompress_hadoop_lz4)
+            }
+            _ => None,
+        })
     }
 }
 
@@ -70,8 +104,9 @@ impl Iterator for ChunkPages {
 impl PageReader for ChunkPages {
     fn get_next_page(&mut self) -> Result<Option<Page>> {
         let mut page = self.reader.get_next_page()?;
+        let Some(decompress) = self.decompress else { return Ok(page) };
         // The levels of a version 2 page precede its compressed values.
-        let (bytes, level_bytes) = match page.as_mut().filter(|_| self.is_zstd) {
+        let (bytes, level_bytes) = match page.as_mut() {
             None | Some(Page::DataPageV2 { is_compressed: false, .. }) => return Ok(page),
             Some(Page::DataPage { buf, .. } | Page::DictionaryPage { buf, .. }) => (buf, 0),
             Some(Page::DataPageV2 { buf, def_levels_byte_len, rep_levels_byte_len, .. }) => {
@@ -79,7 +114,7 @@ impl PageReader for ChunkPages {
             }
         };
         let (levels, frames) = bytes.split_at_checked(level_bytes).ok_or_else(create_truncation_error)?;
-        *bytes = decompress_zstd(levels, frames)?;
+        *bytes = decompress(levels, frames)?;
         Ok(page)
     }
 
@@ -99,6 +134,15 @@ impl PageReader for ChunkPages {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_hadoop_block_may_have_several_parts() {
+        let part = lz4_flex::compress(&[7; 1000]);
+        let sized_part = [&(part.len() as u32).to_be_bytes()[..], &part].concat();
+        let block = [&2000_u32.to_be_bytes()[..], &sized_part.repeat(2)].concat();
+        assert_eq!(decompress_hadoop_lz4(&[7], &block.repeat(2)).unwrap(), vec![7; 4001]);
+        assert!(decompress_hadoop_lz4(b"", &block[..block.len() - 1]).is_err());
+    }
 
     #[test]
     fn frames_are_decompressed_whether_or_not_they_state_their_size() {

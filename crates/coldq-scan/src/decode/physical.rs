@@ -3,14 +3,12 @@
 use std::marker::PhantomData;
 use std::sync::Arc;
 
-use arrow::array::{
-    ArrayData, ArrayRef, BinaryViewArray, ByteView, Decimal128Array, StringViewArray, TimestampMicrosecondArray,
-    make_array,
-};
+use arrow::array::{ArrayData, ArrayRef, BinaryViewArray, ByteView, Decimal128Array, StringViewArray, make_array};
 use arrow::buffer::{Buffer, NullBuffer};
 use arrow::compute::cast;
-use arrow::datatypes::{ArrowNativeType, DataType};
+use arrow::datatypes::{ArrowNativeType, DataType, TimeUnit};
 use bytes::Bytes;
+use coldq_catalog::has_nanoseconds;
 use parquet::basic::Encoding;
 use parquet::data_type::Int96;
 use parquet::errors::{ParquetError, Result};
@@ -149,34 +147,50 @@ impl<T: Word> PhysicalDecoder for WordDecoder<T> {
 }
 
 /// Spark's timestamps: 8 bytes of nanoseconds, then 4 bytes of the Julian day.
-#[derive(Default)]
-pub(super) struct Int96Decoder(Bytes);
+pub(super) struct Int96Decoder {
+    bytes: Bytes,
+    keeps_nanoseconds: bool,
+    allows_rounding: bool,
+}
 
 impl Int96Decoder {
     const VALUE_BYTES: usize = 12;
+
+    pub fn new(table_type: &DataType, allows_rounding: bool) -> Self {
+        let keeps_nanoseconds = matches!(table_type, DataType::Timestamp(TimeUnit::Nanosecond, _));
+        Self { bytes: Bytes::new(), keeps_nanoseconds, allows_rounding }
+    }
 }
 
 impl PhysicalDecoder for Int96Decoder {
     type Value = i64;
 
     fn start_page(&mut self, encoding: Encoding, bytes: Bytes) -> Result<bool> {
-        self.0 = bytes;
+        self.bytes = bytes;
         Ok(encoding == Encoding::PLAIN)
     }
 
     fn append_values(&mut self, count: usize, output: &mut Vec<i64>) -> Result<()> {
-        let convert_value = |bytes: &[u8; Self::VALUE_BYTES]| {
+        for bytes in take_bytes(&mut self.bytes, count * Self::VALUE_BYTES)?.as_chunks::<{ Self::VALUE_BYTES }>().0 {
             let get_word = |index: usize| u32::from_le_bytes(bytes.as_chunks().0[index]);
             let mut value = Int96::new();
             value.set_data(get_word(0), get_word(1), get_word(2));
-            value.to_micros()
-        };
-        output.extend(take_bytes(&mut self.0, count * Self::VALUE_BYTES)?.as_chunks().0.iter().map(convert_value));
+            let (ticks, is_valid, required_type) = match self.keeps_nanoseconds {
+                true => (value.to_nanos(), value.to_micros().unsigned_abs() < i64::MAX as u64 / 1000, "TIMESTAMP"),
+                false => (value.to_micros(), self.allows_rounding || !has_nanoseconds(&value), "TIMESTAMP_NS"),
+            };
+            if !is_valid {
+                let message =
+                    format!("an INT96 value needs the type {required_type}; declare it with `coldq table add --type`");
+                return Err(ParquetError::General(message));
+            }
+            output.push(ticks);
+        }
         Ok(())
     }
 
     fn skip_values(&mut self, count: usize) -> Result<()> {
-        take_bytes(&mut self.0, count * Self::VALUE_BYTES).map(drop)
+        take_bytes(&mut self.bytes, count * Self::VALUE_BYTES).map(drop)
     }
 
     fn create_array(
@@ -185,7 +199,7 @@ impl PhysicalDecoder for Int96Decoder {
         nulls: Option<NullBuffer>,
         stored_type: &DataType,
     ) -> Result<ArrayRef> {
-        Ok(Arc::new(TimestampMicrosecondArray::new(values.into(), nulls).with_data_type(stored_type.clone())))
+        WordDecoder::<i64>::default().create_array(values, nulls, stored_type)
     }
 }
 

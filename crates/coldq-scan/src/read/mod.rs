@@ -21,7 +21,7 @@ use std::sync::atomic::Ordering;
 use arrow::array::RecordBatch;
 use arrow::compute::BatchCoalescer;
 use coldq_aws::{ObjectLocation, ObjectStore};
-use coldq_catalog::{CatalogError, FileLayout};
+use coldq_catalog::{CatalogError, FileLayout, locate_file};
 use coldq_fragment::ScanCounters;
 use datafusion::common::runtime::SpawnedTask;
 use datafusion::error::{DataFusionError, Result};
@@ -121,11 +121,11 @@ fn open_files(definition: &ScanDefinition, splits: &[Split]) -> Result<Vec<(Arc<
         layouts.insert(file.layout_index, Arc::clone(&layout));
         let stored_columns = (definition.columns.iter())
             .map(|column| {
-                let is_stored = !column.is_partition && column.name != crate::POSITION_COLUMN_NAME;
+                let is_stored = !column.is_in_directory(&file.key) && column.name != crate::POSITION_COLUMN_NAME;
                 layout.find_column(&column.name).filter(|_| is_stored)
             })
             .collect();
-        let location = ObjectLocation::new(&definition.bucket, &file.key);
+        let location = locate_file(&definition.bucket, &file.key);
         files.push((Arc::new(OpenFile { file, location, layout, stored_columns, budget_seconds }), splits.to_vec()));
     }
     Ok(files)

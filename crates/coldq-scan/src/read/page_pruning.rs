@@ -4,11 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use arrow::array::{BinaryArray, UInt32Array, UInt64Array, new_null_array};
+use arrow::array::{BinaryArray, UInt32Array, UInt64Array};
 use arrow::compute::take;
 use coldq_catalog::{
     ColumnStatistics, Containers, FetchedRanges, FileColumn, RangePolicy, RawBounds, TableColumn, decode_bounds,
-    fetch_ranges, merge_ranges, parse_partition_value,
+    fetch_ranges, merge_ranges,
 };
 use datafusion::error::Result;
 use itertools::Itertools;
@@ -176,11 +176,7 @@ fn select_pages(context: &ReadContext, plan: &mut RowGroupPlan, fetched: &Fetche
 }
 
 fn describe_unindexed_column(file: &OpenFile, column: &TableColumn, interval_count: usize) -> Result<ColumnStatistics> {
-    let value = if column.is_partition {
-        parse_partition_value(&file.file.key, &column.name, &column.data_type).map_err(convert_error)?
-    } else {
-        new_null_array(&column.data_type, 1)
-    };
+    let value = column.parse_constant(&file.file.key).map_err(convert_error)?;
     let bounds = take(&value, &UInt32Array::from_value(0, interval_count), None)?;
     Ok(ColumnStatistics {
         minimums: Arc::clone(&bounds),

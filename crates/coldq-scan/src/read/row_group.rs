@@ -6,9 +6,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, new_null_array};
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::buffer::BooleanBuffer;
-use coldq_catalog::{FetchedRanges, parse_partition_value};
+use coldq_catalog::FetchedRanges;
 use datafusion::error::Result;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 
@@ -221,12 +221,8 @@ impl RowGroupReader {
         let Some(stored_index) = file.stored_columns[column_index] else {
             return Ok(if column.name == POSITION_COLUMN_NAME {
                 Box::new(PositionDecoder { first_position: file.file.first_position + plan.first_row })
-            } else if column.is_partition {
-                let value =
-                    parse_partition_value(&file.file.key, &column.name, &column.data_type).map_err(convert_error)?;
-                Box::new(ConstantDecoder::new(value))
             } else {
-                Box::new(ConstantDecoder::new(new_null_array(&column.data_type, 1)))
+                Box::new(ConstantDecoder::new(column.parse_constant(&file.file.key).map_err(convert_error)?))
             });
         };
         let create_source = |chunk: &ChunkPlan| ChunkSource {
@@ -239,6 +235,7 @@ impl RowGroupReader {
             layout: Arc::clone(&file.layout),
             column_index: stored_index,
             table_type: column.data_type.clone(),
+            allows_rounding: column.is_declared,
             sources: plan.chunks[column_index].iter().map(create_source).collect(),
             selection: plan.selection.iter().map(|selected| selected.rows.clone()).collect(),
             batch_size: self.context.batch_size,

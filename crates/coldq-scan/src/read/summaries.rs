@@ -60,6 +60,7 @@ async fn read_dictionary(
     let column = StoredColumn {
         layout: Arc::clone(&file.layout),
         column_index: file.stored_columns[column_index].expect("the file has a chunk of the column"),
+        allows_rounding: true,
         table_type: context.definition.columns[column_index].data_type.clone(),
         sources: vec![ChunkSource { bytes: Arc::new(bytes), location: chunk, pages: None, row_count: 0 }],
         selection: Vec::new(),

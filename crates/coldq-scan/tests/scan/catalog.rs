@@ -1,9 +1,10 @@
 //! Versions, incremental indexing and concurrent writers.
 
 use anyhow::Result;
+use coldq_aws::StorageClass;
 use futures::future::try_join_all;
 
-use crate::fixture::{BUCKET, Fixture, encode_id_file, list_ids, run_query};
+use crate::fixture::{BUCKET, Fixture, encode_id_file, list_ids, plan_scan, run_query};
 
 async fn read_ids(fixture: &Fixture, version: Option<u64>) -> Result<Vec<i64>> {
     Ok(list_ids(&run_query(&fixture.open_session(version, 8192).await?, "SELECT id FROM t").await?))
@@ -86,5 +87,30 @@ async fn reused_manifests_equal_rebuilt_ones() -> Result<()> {
     let session = fixture.open_session(None, 8192).await?;
     let rows = run_query(&session, "SELECT id FROM t WHERE id IN (1, 5000, 11000, 16000, 30000)").await?;
     assert_eq!(list_ids(&rows), [1, 5000, 30_000, 16_000]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_changed_storage_class_is_priced_without_reading_footers() -> Result<()> {
+    let (fixture, _) = Fixture::load_files([encode_id_file(0..10, 10), encode_id_file(10..20, 10)]).await?;
+    fixture.set_storage_class("t/000000.parquet", StorageClass::GlacierInstantRetrieval);
+    assert_eq!(fixture.add_table("t").await?.read_footer_count, 0);
+
+    let session = fixture.open_session(None, 8192).await?;
+    let scan = plan_scan(&session, "SELECT id FROM t WHERE id < 5").await?;
+    assert_eq!(scan.estimate_retrieval_dollars(), 9.6e-6 + scan.get_byte_count() as f64 / 1024_f64.powi(3) * 0.03);
+    assert_eq!(plan_scan(&session, "SELECT id FROM t WHERE id > 15").await?.estimate_retrieval_dollars(), 0.0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn new_archived_files_are_counted_and_refused() -> Result<()> {
+    let fixture = Fixture::new();
+    for key in ["t/a.parquet", "t/b.parquet"] {
+        fixture.put_file(key, vec![0; 50].into()).await;
+        fixture.set_storage_class(key, StorageClass::Archived);
+    }
+    let error = fixture.add_table("t").await.unwrap_err().to_string();
+    assert!(error.contains("file_count=2, byte_count=100, the first is `s3://bucket/t/a.parquet`"), "{error}");
     Ok(())
 }

@@ -7,7 +7,9 @@ use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use arrow::compute::concat_batches;
 use async_trait::async_trait;
 use bytes::Bytes;
-use coldq_aws::{InMemoryStore, MeteredStore, ObjectLocation, ObjectStore, PutMode, RequestCounts, RequestMeter};
+use coldq_aws::{
+    InMemoryStore, MeteredStore, ObjectLocation, ObjectStore, PutMode, RequestCounts, RequestMeter, StorageClass,
+};
 use coldq_catalog::{AddedTables, Catalog, TableSource, add_tables, run_index_task};
 use coldq_fragment::Plan;
 use coldq_protocol::{Piece, StageGraph, TaskError, TaskIo, TaskRequest};
@@ -40,6 +42,7 @@ pub struct Fixture {
     pub store: Arc<dyn ObjectStore>,
     pub catalog: Catalog,
     meter: Arc<RequestMeter>,
+    objects: Arc<InMemoryStore>,
 }
 
 fn locate_deployment() -> ObjectLocation {
@@ -95,13 +98,17 @@ pub fn list_ids(batch: &RecordBatch) -> Vec<i64> {
 impl Fixture {
     pub fn new() -> Self {
         let meter = Arc::new(RequestMeter::default());
-        let store: Arc<dyn ObjectStore> =
-            Arc::new(MeteredStore::new(Arc::new(InMemoryStore::new()), Arc::clone(&meter)));
-        Self { catalog: Catalog::new(Arc::clone(&store), &locate_deployment()), store, meter }
+        let objects = Arc::new(InMemoryStore::new());
+        let store: Arc<dyn ObjectStore> = Arc::new(MeteredStore::new(objects.clone(), Arc::clone(&meter)));
+        Self { catalog: Catalog::new(Arc::clone(&store), &locate_deployment()), store, meter, objects }
     }
 
     pub async fn put_file(&self, key: &str, bytes: Bytes) {
         self.store.put_object(&ObjectLocation::new(BUCKET, key), vec![bytes], PutMode::Overwrite).await.unwrap();
+    }
+
+    pub fn set_storage_class(&self, key: &str, storage_class: StorageClass) {
+        self.objects.set_storage_class(&ObjectLocation::new(BUCKET, key), storage_class);
     }
 
     /// Adds the files under `name/`.
@@ -117,7 +124,7 @@ impl Fixture {
         };
         add_tables(
             &self.catalog,
-            &[TableSource { name: name.into(), url: ObjectLocation::new(BUCKET, name) }],
+            &[TableSource { name: name.into(), url: ObjectLocation::new(BUCKET, name), declared_types: Vec::new() }],
             run_graph,
         )
         .await

@@ -1,0 +1,131 @@
+//! The S3 client against responses that AWS sends and the stand-in store does not.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use anyhow::Result;
+use coldq_aws::{
+    Cloud, CloudConfig, CloudErrorKind, GetOptions, ObjectLocation, ObjectStore, PutMode, S3Client, StorageClass,
+};
+use parking_lot::Mutex;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpListener;
+
+/// The status, further header lines, and the body.
+type Response = (u16, &'static str, String);
+
+/// Starts a server that sends `responses` in order. Returns its configuration and the heads of its requests.
+async fn start_server(responses: Vec<Response>) -> Result<(CloudConfig, Arc<Mutex<Vec<String>>>)> {
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let endpoint = format!("http://{}", listener.local_addr()?);
+    let requests = Arc::new(Mutex::new(Vec::new()));
+    let received = Arc::clone(&requests);
+    tokio::spawn(async move {
+        for (status, headers, body) in responses {
+            let (mut stream, mut head) = (BufReader::new(listener.accept().await?.0), String::new());
+            while stream.read_line(&mut head).await? > 2 {}
+            let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+            stream.read_exact(&mut vec![0; length.unwrap_or(0)]).await?;
+            received.lock().push(head);
+            let headers = format!("{headers}etag: \"1\"\r\nconnection: close\r\ncontent-length: {}", body.len());
+            stream.write_all(format!("HTTP/1.1 {status} \r\n{headers}\r\n\r\n{body}").as_bytes()).await?;
+        }
+        std::io::Result::Ok(())
+    });
+    let variables = HashMap::from([
+        ("AWS_ACCESS_KEY_ID", "id"),
+        ("AWS_SECRET_ACCESS_KEY", "secret"),
+        ("AWS_REGION", "us-east-1"),
+        ("AWS_ENDPOINT_URL", &endpoint),
+        ("AWS_ENDPOINT_URL_STS", &endpoint),
+    ]);
+    Ok((CloudConfig::from_variables(&|name| variables.get(name).map(ToString::to_string))?, requests))
+}
+
+fn create_listing(is_truncated: bool, elements: &str) -> Response {
+    (200, "", format!("<ListBucketResult><IsTruncated>{is_truncated}</IsTruncated>{elements}</ListBucketResult>"))
+}
+
+fn format_entry(elements: &str) -> String {
+    let required = "<Key>k</Key><Size>1</Size><ETag>e</ETag><LastModified>2026-01-05T00:00:00Z</LastModified>";
+    format!("<Contents>{required}{elements}</Contents>")
+}
+
+fn format_error(code: &str) -> String {
+    format!("<Error><Key>k</Key><Code>{code}</Code></Error>")
+}
+
+fn locate_object(bucket: &str) -> ObjectLocation {
+    ObjectLocation::new(bucket, "k")
+}
+
+#[tokio::test]
+async fn an_empty_truncated_page_is_continued_only_with_a_new_token() -> Result<()> {
+    let empty_page = create_listing(true, "<NextContinuationToken>a/b=</NextContinuationToken>");
+    let responses = vec![empty_page.clone(), create_listing(false, &format_entry("")), empty_page.clone(), empty_page];
+    let (config, requests) = start_server(responses).await?;
+    let client = S3Client::new(&config);
+    assert_eq!(client.list_page(&locate_object("b"), None, 1).await?.objects.len(), 1);
+    assert!(requests.lock()[1].contains("&continuation-token=a%2Fb%3D "));
+    assert_eq!(client.list_objects(&locate_object("b")).await.unwrap_err().kind, CloudErrorKind::Rejected);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_object_is_archived_until_its_restore_has_finished() -> Result<()> {
+    let format_restore =
+        |is_running| format!("<RestoreStatus><IsRestoreInProgress>{is_running}</IsRestoreInProgress></RestoreStatus>");
+    for (name, restore_status, expected) in [
+        ("INTELLIGENT_TIERING", String::new(), StorageClass::Standard),
+        ("ONEZONE_IA", String::new(), StorageClass::InfrequentAccess),
+        ("GLACIER", String::new(), StorageClass::Archived),
+        ("DEEP_ARCHIVE", format_restore(true), StorageClass::Archived),
+        ("DEEP_ARCHIVE", format_restore(false), StorageClass::Standard),
+    ] {
+        let entry = format_entry(&format!("<StorageClass>{name}</StorageClass>{restore_status}"));
+        let (config, _) = start_server(vec![create_listing(false, &entry)]).await?;
+        assert_eq!(
+            S3Client::new(&config).list_objects(&locate_object("b")).await?[0].storage_class,
+            expected,
+            "{entry}"
+        );
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_read_survives_kms_throttling_and_is_metered_by_its_storage_class() -> Result<()> {
+    let object = (200, "x-amz-storage-class: GLACIER_IR\r\n", "x".repeat(1 << 20));
+    let (config, _) = start_server(vec![(400, "", format_error("KMS.ThrottlingException")), object]).await?;
+    let cloud = Cloud::new(&config);
+    cloud.store.get_object(&locate_object("b"), GetOptions::default()).await?;
+    assert_eq!(cloud.meter.get_counts().retrieval_dollars, 9.6e-6 + 0.03 / 1024.0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_deletion_that_fails_with_status_200_is_retryable() -> Result<()> {
+    let key_errors = [format_error("AccessDenied"), format_error("InternalError")].concat();
+    for body in [format_error("InternalError"), format!("<DeleteResult>{key_errors}</DeleteResult>")] {
+        let (config, _) = start_server(vec![(200, "", body)]).await?;
+        let error = S3Client::new(&config).delete_objects("b", &["k".into()]).await.unwrap_err();
+        assert!(error.is_retryable() && error.message.contains("InternalError"), "{error}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn only_uploads_to_owned_buckets_name_the_callers_account() -> Result<()> {
+    let identity =
+        "<Response><GetCallerIdentityResult><Account>012345678901</Account></GetCallerIdentityResult></Response>";
+    let responses = ["", identity, "", ""].map(|body| (200, "", body.to_owned()));
+    let (mut config, requests) = start_server(responses.to_vec()).await?;
+    config.owned_bucket_prefix = Some("main-scratch-".into());
+    let client = S3Client::new(&config);
+    for bucket in ["exports", "main-scratch-00", "main-scratch-01"] {
+        client.put_object(&locate_object(bucket), Vec::new(), PutMode::Overwrite).await?;
+    }
+    let names_account = |head: &String| head.contains("x-amz-expected-bucket-owner: 012345678901\r\n");
+    assert_eq!(Vec::from_iter(requests.lock().iter().map(names_account)), [false, false, true, true]);
+    Ok(())
+}
