@@ -12,6 +12,7 @@ use itertools::Itertools;
 
 use super::asof::plan_asof_join;
 use super::function_call::split_function_name;
+use super::random::{inline_random_columns, reads_random_column};
 use super::scope::{Scope, find_column};
 use super::{Binder, Relation, ScopeColumn, is_same_name, plan};
 use crate::file_tables::FileTable;
@@ -290,12 +291,12 @@ impl Binder<'_> {
         let mut scope = Scope::new(self, all_columns.clone());
         let mut filter = None;
         if let JoinConstraint::On(condition) = constraint {
-            let condition = super::random::inline_random_columns(&scope.bind_condition(condition)?)?;
-            if join_type == JoinType::Inner && !is_asof && !scope.subqueries.is_empty() {
+            let condition = scope.bind_condition(condition)?;
+            if join_type == JoinType::Inner && !is_asof && (!scope.subqueries.is_empty() || reads_random_column(&condition)) {
                 filter = Some(condition);
             } else {
                 (left_plan, right_plan) = scope.prepare_join_inputs(left_plan, right_plan, &condition)?;
-                conditions.push(condition);
+                conditions.push(inline_random_columns(condition, [&left_plan, &right_plan])?);
             }
         }
         let mut plan = if is_asof {

@@ -14,7 +14,7 @@ use crate::overloads::Typed;
 /// No other column's name starts with `#` and a letter.
 const NAME_PREFIX: &str = "#random";
 
-pub(super) fn is_random_column(column: &Column) -> bool {
+fn is_random_column(column: &Column) -> bool {
     column.relation.is_none() && column.name.starts_with(NAME_PREFIX)
 }
 
@@ -35,7 +35,7 @@ pub(super) fn find_same_expression<'e>(
     expr: &Expr,
 ) -> Option<usize> {
     candidates.clone().position(|candidate| candidate == expr).or_else(|| {
-        let text = expr.column_refs().into_iter().any(is_random_column).then(|| restore_random_calls(expr))?;
+        let text = reads_random_column(expr).then(|| restore_random_calls(expr))?;
         candidates.position(|candidate| restore_random_calls(candidate) == text)
     })
 }
@@ -48,12 +48,19 @@ pub(super) fn define_random_columns(input: LogicalPlan, expr: &Expr) -> Result<L
     plan::extend(input, definitions)
 }
 
-/// A join evaluates its condition for each pair of rows, so no input can hold the random values.
-pub(super) fn inline_random_columns(condition: &Expr) -> Result<Expr> {
+/// A join evaluates its condition for each pair of rows, so no input can hold the random values. Each call gets an unused
+/// argument from both `inputs`, which keeps the optimizer from moving it into one.
+pub(super) fn inline_random_columns(condition: Expr, inputs: [&LogicalPlan; 2]) -> Result<Expr> {
     if condition.column_refs_counts().into_iter().any(|(column, count)| is_random_column(column) && count > 1) {
-        return not_impl_err!("this use of random() in ON; move it to WHERE or to an input of the join");
+        return not_impl_err!("this use of random() in the condition of an outer join");
     }
-    Ok(restore_random_calls(condition))
+    let columns = inputs.into_iter().filter_map(|input| plan::list_columns(input).into_iter().next());
+    let call = Typed::call_kernel("random", columns.map(|column| Typed::from_predicate(column.is_null())), DOUBLE)?;
+    plan::replace_subexpressions(condition, |node| node.try_as_col().is_some_and(is_random_column).then(|| call.expr.clone()))
+}
+
+pub(super) fn reads_random_column(expr: &Expr) -> bool {
+    expr.column_refs().into_iter().any(is_random_column)
 }
 
 impl Binder<'_> {

@@ -15,7 +15,7 @@ use itertools::Itertools;
 use super::aggregation::Grouping;
 use super::decorrelation::{inline_projections, resolve_outer_references};
 use super::function_call::BoundCall;
-use super::random::{define_random_columns, is_random_column};
+use super::random::{define_random_columns, reads_random_column};
 use super::scope::{Scope, convert_to_outer_reference, reads_any};
 use super::{Relation, ScopeColumn, check_count, plan};
 use crate::overloads::Typed;
@@ -181,7 +181,7 @@ impl Scope<'_, '_> {
             split_conjunction_owned(condition).into_iter().partition(|conjunct| {
                 conjunct.contains_outer()
                     || reads_any(conjunct, &self.subqueries)
-                    || conjunct.column_refs().into_iter().any(is_random_column)
+                    || reads_random_column(conjunct)
             });
         early_conjuncts.iter().try_for_each(|conjunct| self.check_columns(&input, conjunct, clause))?;
         let mut plan = plan::filter(input, early_conjuncts)?;
