@@ -12,6 +12,9 @@ use crate::parser::VARIABLE_MARKER;
 const RESOURCE_SETTINGS: &[&str] =
     &["enable_progress_bar", "max_memory", "memory_limit", "preserve_insertion_order", "temp_directory", "threads"];
 
+/// DuckDB's extensions for S3, Parquet and time zones. `INSTALL` and `LOAD` accept them, and do nothing.
+const BUILT_IN_EXTENSIONS: &[&str] = &["aws", "httpfs", "icu", "parquet"];
+
 #[derive(Debug)]
 pub(crate) struct Macro<Body> {
     pub parameters: Vec<ast::MacroArg>,
@@ -72,6 +75,12 @@ impl Definitions {
                 if variable.0.len() == 1 && RESOURCE_SETTINGS.contains(&&*get_name(&variable)) =>
             {
                 Ok(())
+            }
+            Statement::Install { extension_name: name } | Statement::Load { extension_name: name } => {
+                match BUILT_IN_EXTENSIONS.contains(&&*name.value.to_lowercase()) {
+                    true => Ok(()),
+                    false => not_impl_err!("the extension `{name}`"),
+                }
             }
             Statement::Set(_) if !self.tables.is_empty() => not_impl_err!("SET after a temporary table or view"),
             Statement::Set(Set::SetTimeZone { value, .. }) => self.set_time_zone(&value),

@@ -114,6 +114,8 @@ async fn statements_other_than_queries_are_answered_or_refused() -> Result<()> {
         ),
         ("SET threads = 4; CREATE MACRO f(x, y := 10) AS x * y; SELECT f(2), f(2, y := 3), f(2, 4)", "20, 6, 8"),
         ("CREATE MACRO early(n) AS TABLE FROM trades WHERE id < n; SELECT count(early.id) FROM early(2 + 2)", "3"),
+        ("\u{feff}INSTALL httpfs; LOAD 'httpfs';\n\u{feff}SELECT\u{200b}1 +\u{a0}1", "2"),
+        (&format!("SELECT {}1{}", "1 IN ((SELECT ".repeat(30), "))".repeat(30)), "true"),
         ("SHOW TABLES", "quotes; sample; symbols; trades"),
         ("DESCRIBE SELECT 1.5 AS x", "x, DECIMAL(2,1), YES, NULL, NULL, NULL"),
         (
@@ -127,6 +129,11 @@ async fn statements_other_than_queries_are_answered_or_refused() -> Result<()> {
     assert!(matches!(explanation, PlannedStatement::Explain { is_analyze: true, .. }));
     for (sql, expected_message) in [
         ("", "no statement"),
+        ("LOAD spatial; SELECT 1", "extension `spatial`"),
+        ("SELECT prise FROM trades", "the closest name is `price`"),
+        ("SELECT avgg(price) FROM trades", "the closest name is `avg`"),
+        ("SELECT lenght(symbol) FROM trades", "the closest name is `length`"),
+        ("FROM trade", "the closest name is `trades`"),
         ("DELETE FROM trades", "DELETE"),
         ("SET default_order = 'DESC'; SELECT 1", "SET TimeZone"),
         ("CREATE OR REPLACE VIEW a AS SELECT 1; FROM a", "CREATE TEMP TABLE"),
@@ -188,7 +195,6 @@ async fn statements_past_the_limits_are_refused() -> Result<()> {
             (0..100).map(|index| format!("rank() OVER (ORDER BY range + {index})")).join(", ")
         ),
         format!("SELECT {}1{}", "list_reduce([1], lambda a, b: 0.5 + ".repeat(40), ")".repeat(40)),
-        format!("SELECT {}1{}", "1 IN ((SELECT ".repeat(30), "))".repeat(30)),
         format!("WITH t0 AS (SELECT 1 AS x){doubling_tables} FROM t39"),
     ] {
         let error = plan_sql(&sql, &Tables::new(), &SqlOptions::default()).expect_err(&sql[..40]).to_string();

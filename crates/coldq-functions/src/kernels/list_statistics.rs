@@ -112,19 +112,17 @@ fn match_element_type(arguments: &Arguments, statistic: Statistic) -> Result<Arr
     let is_decimal = get_element_type(arguments.return_type).as_ref().unwrap_or(arguments.return_type).is_decimal();
     let interpolate_decimals =
         |lower: i64, upper: i64, weight| ((upper - lower) as f64).mul_add(weight, lower as f64) as i64;
+    let interpolate_floats =
+        |lower: f64, upper: f64, weight: f64| canonicalize_nan(lower.mul_add(1.0 - weight, upper * weight));
     match arguments.get_list(0)?.value_type() {
         // An aggregate gathers narrow decimals as their unscaled integers, in half the memory.
         DataType::Int64 if is_decimal => {
             select_primitives::<Int64Type, i64>(arguments, statistic, identity, interpolate_decimals)
         }
-        DataType::Float64 => {
-            select_primitives::<Float64Type, f64>(arguments, statistic, identity, |lower, upper, weight| {
-                canonicalize_nan(lower * (1.0 - weight) + upper * weight)
-            })
-        }
+        DataType::Float64 => select_primitives::<Float64Type, f64>(arguments, statistic, identity, interpolate_floats),
         DataType::Float32 => {
             select_primitives::<Float32Type, f32>(arguments, statistic, identity, |lower, upper, weight| {
-                canonicalize_nan(f64::from(upper - lower).mul_add(weight, lower.into())) as f32
+                interpolate_floats(lower.into(), upper.into(), weight) as f32
             })
         }
         DataType::Decimal128(..=MAX_NARROW_PRECISION, _) => {

@@ -46,7 +46,13 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
         _ => apply_binary_function(arguments, f64::powf),
     }),
     ("atan2", |arguments| apply_binary_function(arguments, f64::atan2)),
-    ("nextafter", |arguments| apply_binary_function(arguments, libm::nextafter)),
+    ("nextafter", |arguments| match arguments.return_type {
+        DataType::Float32 => arguments.map_binary::<Float32Type, Float32Type, Float32Type>(
+            |value, target| (libm::nextafterf(value, target), false),
+            |_, _| internal_datafusion_err!("nextafter cannot fail"),
+        ),
+        _ => apply_binary_function(arguments, libm::nextafter),
+    }),
     // Takes an integer and the width of its type in bits.
     ("bit_count", |arguments| {
         arguments.map_rows(|row| Ok(Some(i64::from((row.get_integer(0) << (64 - row.get_integer(1))).count_ones()))))

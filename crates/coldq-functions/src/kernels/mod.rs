@@ -7,6 +7,7 @@
 
 mod arguments;
 mod arithmetic;
+mod bins;
 mod blob;
 pub mod calendar;
 mod cast;
@@ -90,6 +91,7 @@ const UNTYPED_KERNELS: &[&str] = &["cast", "hash", "list_value", "list_position"
 static KERNELS: LazyLock<HashMap<&'static str, Arc<ScalarUDF>>> = LazyLock::new(|| {
     let tables = [
         arithmetic::KERNELS,
+        bins::KERNELS,
         blob::KERNELS,
         cast::KERNELS,
         date_part::KERNELS,

@@ -55,7 +55,7 @@ fn split_at_matches<'a>(text: &'a str, regex: &Regex) -> Vec<Option<&'a str>> {
         parts.push(Some(&text[start..separator.start]));
         start = separator.end;
     }
-    parts.extend((!text.is_empty()).then_some(Some(&text[start..])));
+    parts.extend((!text.is_empty() || !regex.is_match(text)).then_some(Some(&text[start..])));
     parts
 }
 

@@ -1,10 +1,9 @@
 //! Binds expressions.
 
 use coldq_functions::types::BOOLEAN;
-use datafusion::arrow::array::Array;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{DataFusionError, Result, ScalarValue, not_impl_err, plan_err};
+use datafusion::common::{DataFusionError, Result, not_impl_err, plan_err};
 use datafusion::logical_expr::{Expr, Operator, lit};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 
@@ -245,10 +244,7 @@ impl Scope<'_, '_> {
                 }
             },
             E::InUnnest { expr: value, array_expr: container, negated } => {
-                let operands = self.bind_all([&**container, value])?;
-                let is_empty = matches!(operands[0].expr.as_literal(), Some(ScalarValue::List(list)) if list.is_valid(0) && list.value_length(0) == 0);
-                let is_member = resolver.call_function("contains", &operands)?;
-                negate_if(*negated, if is_empty { Typed::from_value(false) } else { is_member })
+                negate_if(*negated, self.bind_call("contains", [&**container, value])?)
             }
             E::InSubquery { expr: value, subquery, negated } => {
                 negate_if(*negated, self.bind_any_subquery(value, Operator::Eq, subquery)?)

@@ -14,6 +14,7 @@ use super::asof::plan_asof_join;
 use super::function_call::split_function_name;
 use super::random::{inline_random_columns, reads_random_column};
 use super::scope::{Scope, find_column};
+use super::suggestion::describe_candidates;
 use super::{Binder, Relation, ScopeColumn, is_same_name, plan};
 use crate::file_tables::FileTable;
 use crate::overloads::Typed;
@@ -189,7 +190,10 @@ impl Binder<'_> {
         match self.tables.iter().find(|(candidate, _)| is_in_default_schema && is_same_name(candidate, &table_name)) {
             Some((table_name, provider)) => self.scan_table(table_name, provider),
             None => {
-                plan_err!("table `{name}` does not exist; the tables are: {}", self.tables.keys().take(50).join(", "))
+                plan_err!(
+                    "table `{name}` does not exist{}",
+                    describe_candidates(&table_name, "tables", self.tables.keys())
+                )
             }
         }
     }
@@ -292,7 +296,10 @@ impl Binder<'_> {
         let mut filter = None;
         if let JoinConstraint::On(condition) = constraint {
             let condition = scope.bind_condition(condition)?;
-            if join_type == JoinType::Inner && !is_asof && (!scope.subqueries.is_empty() || reads_random_column(&condition)) {
+            if join_type == JoinType::Inner
+                && !is_asof
+                && (!scope.subqueries.is_empty() || reads_random_column(&condition))
+            {
                 filter = Some(condition);
             } else {
                 (left_plan, right_plan) = scope.prepare_join_inputs(left_plan, right_plan, &condition)?;

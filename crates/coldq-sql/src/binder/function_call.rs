@@ -196,7 +196,9 @@ impl Scope<'_, '_> {
             }
             ("unnest", [list]) => self.register_unnest(list),
             (name, _) if super::window::is_window_function(name) => plan_err!("`{name}` needs an OVER clause"),
-            (name, arguments) => self.call_scalar_function(name, arguments),
+            (name, arguments) => self
+                .call_scalar_function(name, arguments)
+                .map_err(|error| self.suggest_function(error, name, arguments)),
         }
     }
 

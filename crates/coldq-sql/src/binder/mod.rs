@@ -32,6 +32,7 @@ mod set_operation;
 mod shared_quantiles;
 mod sharing;
 mod subquery;
+mod suggestion;
 mod window;
 mod window_exclusion;
 mod window_frame;

@@ -56,7 +56,9 @@ pub(super) fn inline_random_columns(condition: Expr, inputs: [&LogicalPlan; 2]) 
     }
     let columns = inputs.into_iter().filter_map(|input| plan::list_columns(input).into_iter().next());
     let call = Typed::call_kernel("random", columns.map(|column| Typed::from_predicate(column.is_null())), DOUBLE)?;
-    plan::replace_subexpressions(condition, |node| node.try_as_col().is_some_and(is_random_column).then(|| call.expr.clone()))
+    plan::replace_subexpressions(condition, |node| {
+        node.try_as_col().is_some_and(is_random_column).then(|| call.expr.clone())
+    })
 }
 
 pub(super) fn reads_random_column(expr: &Expr) -> bool {

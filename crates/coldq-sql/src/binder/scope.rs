@@ -11,6 +11,7 @@ use itertools::Itertools;
 use super::expression::ConstantFolding;
 use super::plan::{has_column, replace_subexpressions};
 use super::subquery::Subquery;
+use super::suggestion::describe_candidates;
 use super::{Binder, ScopeColumn, is_same_name};
 use crate::overloads::aggregate::{PrimitiveCall, SortKey};
 use crate::overloads::{Resolver, Typed};
@@ -125,8 +126,8 @@ impl<'a, 'b> Scope<'a, 'b> {
         match self.resolve_path(path)? {
             Some(value) => Ok(value),
             None => {
-                let names = self.columns.iter().map(|column| &column.name).unique().take(50).join(", ");
-                let candidates = if names.is_empty() { names } else { format!("; the columns are {names}") };
+                let names = self.columns.iter().chain(&self.items).map(|column| &column.name);
+                let candidates = describe_candidates(&path[path.len() - 1].value, "columns", names);
                 plan_err!("column `{}` does not exist{candidates}", path.iter().map(|part| &part.value).join("."))
             }
         }

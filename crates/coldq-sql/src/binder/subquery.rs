@@ -179,9 +179,7 @@ impl Scope<'_, '_> {
         // Correlated conjuncts go on top, where decorrelation finds them first.
         let (late_conjuncts, early_conjuncts): (Vec<Expr>, Vec<Expr>) =
             split_conjunction_owned(condition).into_iter().partition(|conjunct| {
-                conjunct.contains_outer()
-                    || reads_any(conjunct, &self.subqueries)
-                    || reads_random_column(conjunct)
+                conjunct.contains_outer() || reads_any(conjunct, &self.subqueries) || reads_random_column(conjunct)
             });
         early_conjuncts.iter().try_for_each(|conjunct| self.check_columns(&input, conjunct, clause))?;
         let mut plan = plan::filter(input, early_conjuncts)?;

@@ -88,7 +88,8 @@ impl Resolver {
                 self.test_membership(element, &candidates, false)?
             }
             ("list_contains" | "list_has" | "contains", [element]) => {
-                let are_present = list.expr.clone().is_not_null().and(element.expr.clone().is_not_null());
+                let is_empty = list.apply("list_length", [], BIGINT)?.expr.eq(Typed::from_value(0_i64).expr);
+                let are_present = list.expr.clone().is_not_null().and(element.expr.clone().is_not_null().or(is_empty));
                 self.keep_if(are_present, Typed::from_predicate(self.find_element(list, element)?.expr.is_not_null()))?
             }
             ("list_sort" | "list_reverse_sort", [] | [_] | [_, _]) => {

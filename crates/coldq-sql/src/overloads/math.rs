@@ -1,7 +1,7 @@
 //! Numeric functions.
 
 use coldq_functions::kernels::UNARY_FUNCTIONS;
-use coldq_functions::types::{BIGINT, DOUBLE, create_decimal_type, get_decimal_shape, is_integer};
+use coldq_functions::types::{BIGINT, DOUBLE, create_decimal_type, create_list_type, get_decimal_shape, is_integer};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::Operator;
@@ -21,6 +21,18 @@ impl Resolver {
             ("log", [_, _]) => {
                 let take_logarithm = |index: usize| self.call_function("log10", &arguments[index..=index]);
                 self.calculate(&take_logarithm(1)?, Arithmetic::Divide, &take_logarithm(0)?)?
+            }
+            ("nextafter", [_, _]) if self.find_common_type(arguments)? == DataType::Float32 => {
+                Typed::call_kernel(name, self.unify(arguments)?, DataType::Float32)?
+            }
+            ("equi_width_bins", [minimum, maximum, bin_count, is_rounded]) => {
+                let bound_type = if is_integer(&self.find_common_type([minimum, maximum])?) { BIGINT } else { DOUBLE };
+                let rest = [
+                    self.coerce_to_double(maximum)?,
+                    self.coerce_to_integer(bin_count)?,
+                    self.cast(&self.coerce(is_rounded, &DataType::Boolean)?, &BIGINT)?,
+                ];
+                self.coerce_to_double(minimum)?.apply(name, rest, create_list_type(bound_type))?
             }
             ("pow" | "power" | "atan2" | "nextafter", [left, right]) => {
                 let kernel = if name == "power" { "pow" } else { name };

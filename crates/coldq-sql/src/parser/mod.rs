@@ -54,7 +54,7 @@ pub(crate) fn parse_statements(sql: &str) -> Result<Vec<Statement>> {
     if sql.len() > MAX_SQL_BYTES {
         return plan_err!("the SQL text has {} bytes; the limit is {MAX_SQL_BYTES}", sql.len());
     }
-    let tokens = read_tokens(sql.trim_start_matches('\u{feff}'))?;
+    let tokens = read_tokens(sql)?;
     check_subqueries(&tokens).and_then(|()| create_parser(tokens).parse_statements()).map_err(describe_error)
 }
 

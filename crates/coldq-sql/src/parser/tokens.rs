@@ -98,7 +98,10 @@ struct Level {
 }
 
 pub(super) fn rewrite_tokens(mut input: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
-    input.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+    // Pasted text may have zero-width spaces, and concatenated files several byte order marks.
+    input.retain(|token| {
+        !matches!(token.token, Token::Whitespace(_) | Token::Char('\u{200b}'..='\u{200f}' | '\u{2060}' | '\u{feff}'))
+    });
     input.push(TokenWithSpan::wrap(Token::SemiColon));
     check_limits(&input)?;
     // Parameters are numbered first, because a rewrite may reorder them.

@@ -75,7 +75,9 @@ pub fn classify_statement(statement: &str) -> StatementKind {
     }
     match tokens.iter().find(|token| !is_whitespace(token)) {
         None => StatementKind::Empty,
-        Some(token) if token.to_string().eq_ignore_ascii_case("set") => StatementKind::Setting,
+        Some(token) if ["set", "install", "load"].contains(&&*token.to_string().to_lowercase()) => {
+            StatementKind::Setting
+        }
         Some(_) => StatementKind::Query,
     }
 }
