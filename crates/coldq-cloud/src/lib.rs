@@ -3,6 +3,7 @@
 mod conformance;
 mod directory;
 mod failover;
+mod index_loss;
 mod join;
 mod layout;
 mod local;
@@ -34,6 +35,8 @@ enum CloudCommand {
     Join(join::JoinArgs),
     /// Print the counters of the running cloud that the environment variables name.
     Status(status::StatusArgs),
+    /// Restart the index groups that wait for lost index nodes. Writes that only those nodes hold are lost.
+    AcceptIndexLoss(index_loss::AcceptIndexLossArgs),
     /// Start a temporary cloud, measure each figure of its profile from outside, and compare.
     Conformance(conformance::ConformanceArgs),
     /// Record concurrent requests to a running store, and check that they are linearizable.
@@ -56,6 +59,7 @@ pub fn run_cloud_command(args: CloudArgs) -> anyhow::Result<()> {
         CloudCommand::Up(args) => run_server(None, serve_until_signal(start_local_cloud(&args))),
         CloudCommand::Join(args) => run_server(None, serve_until_signal(join::join_cluster(&args))),
         CloudCommand::Status(args) => tokio::runtime::Runtime::new()?.block_on(status::print_status(&args)),
+        CloudCommand::AcceptIndexLoss(args) => run_server(Some(1), index_loss::accept_index_loss(&args)),
         CloudCommand::Conformance(args) => run_server(None, conformance::check_conformance(&args)),
         CloudCommand::CheckStore(args) => run_server(Some(2), coldq_store_check::run_check_store(args)),
         CloudCommand::Probe => conformance::run_probe_worker(),

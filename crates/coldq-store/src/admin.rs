@@ -1,6 +1,6 @@
 //! Control of a running store over the peer protocol, which the profile's delays, limits and faults do not affect.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -31,7 +31,9 @@ pub struct StoreStatus {
     pub object_counts: BTreeMap<String, u64>,
     pub unreachable_store_nodes: Vec<String>,
     /// Unreachable, or still catching up.
-    pub unready_index_nodes: Vec<String>,
+    pub unready_index_nodes: BTreeSet<String>,
+    /// Names the peers that each restarted replica waits for.
+    pub index_recovery_waits: Vec<String>,
     /// Their objects are missing from `object_counts`.
     pub unavailable_index_groups: Vec<u8>,
 }
@@ -76,6 +78,20 @@ impl StoreAdmin {
         try_join_all(buckets.iter().cloned().map(create_checked_bucket)).await.map(drop)
     }
 
+    /// Restarts every index group that has no leader from its most recent reachable replica, and returns those groups.
+    /// Acknowledged writes that only the other replicas hold are lost.
+    pub async fn accept_index_loss(&self) -> anyhow::Result<Vec<u8>> {
+        let restart_group = |group| async move {
+            if self.index.run_query::<()>(group, None, Query::ConfirmLeader).await.is_ok() {
+                return anyhow::Ok(None);
+            }
+            self.index.force_restart(group).await.with_context(|| format!("cannot restart index group {group}"))?;
+            Ok(Some(group))
+        };
+        let results = join_all((0..self.index.topology.get_group_count()).map(restart_group)).await;
+        results.into_iter().filter_map(Result::transpose).collect()
+    }
+
     pub async fn get_status(&self) -> StoreStatus {
         let fetch_counts = |peer_index: usize| async move {
             let peer = &self.store_peers[peer_index];
@@ -89,22 +105,21 @@ impl StoreAdmin {
             tokio::time::timeout(STATUS_TIMEOUT, query).await.ok().and_then(Result::ok)
         };
         let node_counts = futures::stream::iter(0..self.store_peers.len()).map(fetch_counts);
-        let find_unready_node = |(address, node): (&String, _)| {
-            let address = address.clone();
-            async move {
-                (tokio::time::timeout(STATUS_TIMEOUT, self.index.is_node_voting(node)).await != Ok(true))
-                    .then_some(address)
-            }
-        };
-        let index_nodes: Vec<_> =
-            self.index.topology.get_addresses(Role::Index).iter().zip(0..).map(find_unready_node).collect();
-        let (node_counts, unready_nodes, group_buckets): (Vec<_>, _, _) = tokio::join!(
+        let groups = 0..self.index.topology.get_group_count();
+        let (node_counts, replica_statuses, group_buckets): (Vec<_>, _, _) = tokio::join!(
             node_counts.buffered(CONCURRENT_CALL_COUNT).collect(),
-            join_all(index_nodes),
-            join_all((0..self.index.topology.get_group_count()).map(fetch_buckets)),
+            join_all(groups.clone().map(|group| self.index.fetch_replica_statuses(group))),
+            join_all(groups.map(fetch_buckets)),
         );
-        let unready_index_nodes = unready_nodes.into_iter().flatten().collect();
-        let mut status = StoreStatus { unready_index_nodes, ..Default::default() };
+        let mut status = StoreStatus::default();
+        for (node, replica) in replica_statuses.into_iter().flatten() {
+            if !replica.as_ref().is_some_and(|replica| replica.is_voting) {
+                status
+                    .unready_index_nodes
+                    .insert(self.index.topology.get_addresses(Role::Index)[usize::from(node)].clone());
+            }
+            status.index_recovery_waits.extend(replica.and_then(|replica| replica.wait_description));
+        }
         for (peer, counts) in self.store_peers.iter().zip(node_counts) {
             let Some(NodeCounts { requests, blocks }) = counts else {
                 status.unreachable_store_nodes.push(peer.address.clone());

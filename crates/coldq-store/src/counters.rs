@@ -60,6 +60,7 @@ declare_counts! {
         /// Disk reads that failed their checksum.
         corrupt_read_count,
         repaired_block_count,
+        scrubbed_block_count,
         /// Unreferenced blocks that a sweep deleted.
         swept_block_count,
         disk_bytes_read,

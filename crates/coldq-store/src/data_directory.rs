@@ -65,6 +65,11 @@ pub fn create_directory(path: &Path) -> io::Result<()> {
     missing_paths.into_iter().try_for_each(sync_parent_directory)
 }
 
+/// Opens `path` for reading and writing, and creates it if it is missing.
+pub fn open_file(path: &Path) -> io::Result<File> {
+    File::options().read(true).write(true).create(true).truncate(false).open(path)
+}
+
 /// Runs file operations on the blocking thread pool.
 pub async fn run_blocking<T: Send + 'static>(operation: impl FnOnce() -> T + Send + 'static) -> T {
     match tokio::task::spawn_blocking(operation).await.map_err(|error| error.try_into_panic()) {

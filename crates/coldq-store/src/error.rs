@@ -37,6 +37,9 @@ pub enum StoreError {
     /// The request had no effect and can be sent to another replica.
     #[error("the index node does not lead the group")]
     NotLeader,
+    /// Like `NotLeader`, from a replica that waits for its peers.
+    #[error("{0}")]
+    AwaitingPeers(String),
     #[error("the leader of the index group changed; the write may or may not have taken effect")]
     OutcomeUnknown,
     /// The request had no effect.

@@ -14,6 +14,7 @@ mod index;
 mod node;
 mod object;
 mod rpc;
+mod scrub;
 mod topology;
 
 pub use admin::{StoreAdmin, StoreStatus};

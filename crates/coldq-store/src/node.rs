@@ -30,6 +30,9 @@ pub struct NodeArgs {
     /// Seconds that one PUT may take. Blocks of an interrupted PUT are reclaimed within three times this
     #[arg(long, default_value_t = 900, value_parser = clap::value_parser!(u32).range(1..1_000_000))]
     pub upload_timeout_seconds: u32,
+    /// Rate at which the node reads and verifies its stored data in the background
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..))]
+    pub scrub_mib_per_second: u32,
     /// Makes an index node answer reads without confirming that it still leads, which the linearizability tests must
     /// detect. It cannot be set from the command line.
     #[arg(skip)]

@@ -17,7 +17,7 @@ enum Command {
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let filter = std::env::var("RUST_LOG").unwrap_or_else(|_| "coldq_store=info".to_owned());
-    tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
+    tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).with_ansi(false).init();
     match Command::parse() {
         Command::Index(args) => run_index_node(args).await,
         Command::StaleIndex(args) => run_index_node(NodeArgs { inject_stale_reads: true, ..args }).await,

@@ -15,12 +15,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use coldq_profile::sync_parent_directory;
+use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use parking_lot::Mutex;
 
 use super::BlockRange;
 use crate::data_directory::{DataDirectory, create_directory};
 use crate::error::{StoreError, StoreResult};
-use crate::object::BlockId;
+use crate::object::{Block, BlockId};
 use crate::topology::GroupIndex;
 
 const CHUNK_SIZE: usize = 16 << 10;
@@ -115,6 +116,23 @@ impl BlockDisk {
             self.corrupt_blocks.lock().insert(id);
             StoreError::CorruptBlock(id.to_string())
         })
+    }
+
+    /// Verifies the disk's bytes, not those in the page cache. A block that was not cached is not left there.
+    pub fn verify_block(&self, block: Block) -> StoreResult<()> {
+        let range = BlockRange { block, offset: 0, size: block.size };
+        let evict_block = || {
+            if let Ok(file) = File::open(self.get_block_path(block.id)) {
+                let _ = posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
+            }
+        };
+        let was_cached = self.try_read_cached_range(range).is_some();
+        evict_block();
+        self.read_range(range)?;
+        if !was_cached {
+            evict_block();
+        }
+        Ok(())
     }
 
     pub fn delete_block(&self, id: BlockId) -> io::Result<()> {

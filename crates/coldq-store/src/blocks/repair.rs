@@ -1,14 +1,15 @@
 //! Restores lost copies and deletes unreferenced ones.
 //!
-//! Each node reconciles its disk with its inventory in the index: at start, periodically, and after a read found
-//! damage. That covers an empty disk, an old disk, corruption and garbage. Each node also has the blocks of its
-//! successors copied to other nodes when they stay silent.
+//! Each node reconciles its disk with its inventory in the index: at start, periodically, and after a read or a
+//! scrub found damage. That covers an empty disk, an old disk, corruption and garbage. Each node also has the blocks of
+//! its successors copied to other nodes when they stay silent.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use rand::seq::SliceRandom;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -19,6 +20,7 @@ use crate::data_directory::run_blocking;
 use crate::error::{StoreError, StoreResult};
 use crate::index::protocol::{BlockPage, Command, Query};
 use crate::object::{BlockId, LocatedBlock};
+use crate::scrub::{SCRUB_PASS_INTERVAL, ScrubRate};
 use crate::topology::{GroupIndex, NodeIndex};
 
 const MIN_RECONCILE_INTERVAL: Duration = Duration::from_secs(2);
@@ -45,6 +47,16 @@ pub async fn reconcile_periodically(node: Arc<BlockNode>, interval: Duration) {
             // The random factor keeps the nodes from querying the index at the same time.
             let _ = timeout(interval.mul_f64(rand::random_range(0.25..0.75)), node.damage_signal.notified()).await;
         }
+    }
+}
+
+/// Reads every block of this node. Reconciliation then replaces those that are corrupt.
+pub async fn scrub_periodically(node: Arc<BlockNode>, mib_per_second: u32) {
+    loop {
+        if let Err(error) = node.scrub_blocks(ScrubRate::new(mib_per_second)).await {
+            tracing::info!("a scrub failed and will be repeated: {error}");
+        }
+        sleep(SCRUB_PASS_INTERVAL).await;
     }
 }
 
@@ -81,6 +93,41 @@ impl BlockNode {
         self.index.run_query(group, None, Query::ListBlocks { node, after }).await
     }
 
+    /// Returns all blocks that `group` assigns to this node.
+    async fn fetch_inventory(&self, group: GroupIndex) -> StoreResult<BlockPage> {
+        // Its epochs were closed before the first page was read, so the pages show every block of theirs.
+        let mut inventory = self.fetch_inventory_page(group, self.node_index, &[]).await?;
+        let mut previous_count = 0;
+        while inventory.blocks.len() > previous_count {
+            previous_count = inventory.blocks.len();
+            let page = self.fetch_inventory_page(group, self.node_index, &inventory.blocks).await?;
+            inventory.blocks.extend(page.blocks);
+        }
+        Ok(inventory)
+    }
+
+    async fn scrub_blocks(&self, mut rate: ScrubRate) -> StoreResult<()> {
+        let mut blocks = Vec::new();
+        for group in 0..self.index.topology.get_group_count() {
+            let disk = self.disk.clone();
+            if !run_blocking(move || disk.list_blocks(group)).await?.is_empty() {
+                blocks.extend(self.fetch_inventory(group).await?.blocks.iter().map(|located| located.block));
+            }
+        }
+        // In random order, so that a node that restarts often still verifies all its blocks.
+        blocks.shuffle(&mut rand::rng());
+        for block in blocks {
+            let disk = self.disk.clone();
+            if let Err(error) = run_blocking(move || disk.verify_block(block)).await {
+                rate.has_found_damage |= matches!(error, StoreError::CorruptBlock(_));
+                self.report_read_error(&error);
+            }
+            self.counters.blocks.lock().scrubbed_block_count += 1;
+            rate.wait_after_read(block.size as usize).await;
+        }
+        Ok(())
+    }
+
     async fn reconcile_group(&self, group: GroupIndex) -> StoreResult<()> {
         let damaged_blocks = self.sweep_group(group).await?;
         run_copies(damaged_blocks.iter().map(|located| self.copy_block_here(located)).collect()).await
@@ -89,21 +136,13 @@ impl BlockNode {
     /// Deletes the unreferenced blocks of closed epochs, and returns the missing or corrupt blocks with another copy.
     async fn sweep_group(&self, group: GroupIndex) -> StoreResult<Vec<LocatedBlock>> {
         let _sweep = self.sweep_lock.write().await;
-        let mut page = self.fetch_inventory_page(group, self.node_index, &[]).await?;
-        // These epochs were closed before the first page was read, so the pages show every block of theirs.
-        let closed_epochs = page.closed_epochs.clone();
+        let BlockPage { blocks: mut damaged_blocks, closed_epochs } = self.fetch_inventory(group).await?;
         let disk = self.disk.clone();
         let mut unreferenced_ids = run_blocking(move || disk.list_blocks(group)).await?;
-        let mut damaged_blocks = Vec::new();
-        while !page.blocks.is_empty() {
-            let next_page = self.fetch_inventory_page(group, self.node_index, &page.blocks).await?;
-            for located in std::mem::replace(&mut page, next_page).blocks {
-                let id = located.block.id;
-                if (!unreferenced_ids.remove(&id) || self.disk.is_known_corrupt(id)) && located.nodes.len() > 1 {
-                    damaged_blocks.push(located);
-                }
-            }
-        }
+        damaged_blocks.retain(|located| {
+            let id = located.block.id;
+            (!unreferenced_ids.remove(&id) || self.disk.is_known_corrupt(id)) && located.nodes.len() > 1
+        });
         let garbage: Vec<BlockId> =
             unreferenced_ids.into_iter().filter(|id| closed_epochs.contains(&id.epoch)).collect();
         self.counters.blocks.lock().swept_block_count += garbage.len() as u64;

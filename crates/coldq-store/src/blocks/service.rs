@@ -70,13 +70,14 @@ impl BlockNode {
         };
         match &result {
             Ok(bytes) => self.counters.blocks.lock().disk_bytes_read += bytes.len() as u64,
-            Err(error) => {
-                self.counters.blocks.lock().corrupt_read_count +=
-                    u64::from(matches!(error, StoreError::CorruptBlock(_)));
-                self.damage_signal.notify_one();
-            }
+            Err(error) => self.report_read_error(error),
         }
         result
+    }
+
+    pub(super) fn report_read_error(&self, error: &StoreError) {
+        self.counters.blocks.lock().corrupt_read_count += u64::from(matches!(error, StoreError::CorruptBlock(_)));
+        self.damage_signal.notify_one();
     }
 
     pub(super) async fn write_local_block(&self, id: BlockId, data: Bytes, mode: WriteMode) -> StoreResult<()> {

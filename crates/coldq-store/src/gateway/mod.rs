@@ -73,6 +73,7 @@ pub async fn serve_store(context: NodeContext, listener: TcpListener) -> anyhow:
     let blocks = BlockNode::open(&context, index.clone(), counters.clone())?;
     let upload_timeout = Duration::from_secs(args.upload_timeout_seconds.into());
     tokio::spawn(repair::reconcile_periodically(blocks.clone(), upload_timeout));
+    tokio::spawn(repair::scrub_periodically(blocks.clone(), args.scrub_mib_per_second));
     tokio::spawn(blocks.clone().send_deletions());
     let (silent_node_sender, silent_nodes) = watch::channel(Vec::new());
     tokio::spawn(liveness::watch_successors(blocks.clone(), silent_node_sender));

@@ -32,7 +32,9 @@ impl From<StoreError> for S3Error {
             StoreError::DiskFull => {
                 return create_custom_error("InsufficientStorage", StatusCode::INSUFFICIENT_STORAGE, error.to_string());
             }
-            StoreError::NotLeader | StoreError::Unavailable(_) => S3ErrorCode::ServiceUnavailable,
+            StoreError::NotLeader | StoreError::AwaitingPeers(_) | StoreError::Unavailable(_) => {
+                S3ErrorCode::ServiceUnavailable
+            }
             StoreError::MissingBlock(_)
             | StoreError::CorruptBlock(_)
             | StoreError::OutcomeUnknown

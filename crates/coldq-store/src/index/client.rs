@@ -4,9 +4,11 @@
 //! group, and abandons the node once another one leads. A read is then repeated. A write is repeated only if it
 //! certainly had no effect, because applying it twice could undo another client's write.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -22,8 +24,11 @@ use crate::rpc::{CallError, Peer};
 use crate::topology::{GroupIndex, NodeIndex, Role, Topology};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// Shorter than the time after which S3 clients give up, so that they receive the cause.
+const LEADER_SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
 const LATE_REPLY_THRESHOLD: Duration = Duration::from_millis(400);
 const REPORT_TIMEOUT: Duration = Duration::from_millis(200);
+const REPLICA_TIMEOUT: Duration = Duration::from_secs(3);
 const PROBE_INTERVAL: Duration = Duration::from_millis(60);
 
 pub struct IndexClient {
@@ -39,7 +44,8 @@ struct GroupState {
     leader: Mutex<Option<NodeIndex>>,
     /// When a probe last found the leader. The lock lets concurrent requests share one probe.
     probe_time: tokio::sync::Mutex<Option<Instant>>,
-    last_connection_error: Mutex<Option<String>>,
+    /// Why the last probe of each node failed, if that can explain an outage.
+    probe_errors: Mutex<BTreeMap<NodeIndex, String>>,
 }
 
 impl IndexClient {
@@ -98,40 +104,43 @@ impl IndexClient {
         self.probe_peers[usize::from(node)].open_connection();
     }
 
-    /// Returns whether `node` answers and votes in all its groups.
-    pub async fn is_node_voting(&self, node: NodeIndex) -> bool {
-        for group in
-            (0..self.topology.get_group_count()).filter(|&group| self.topology.get_replicas(group).contains(&node))
-        {
-            let request =
-                IndexRequest { group, charge: None, operation: Operation::Raft(RaftRequest::GetStatus.into()) };
-            if !self.probe_peers[usize::from(node)]
-                .call_idempotent(&request)
-                .await
-                .is_ok_and(|status: ReplicaStatus| status.is_voting)
-            {
-                return false;
-            }
-        }
-        true
+    pub(super) async fn call_replica<T: DeserializeOwned>(
+        &self,
+        group: GroupIndex,
+        node: NodeIndex,
+        request: RaftRequest,
+    ) -> anyhow::Result<T> {
+        let request = IndexRequest { group, charge: None, operation: Operation::Raft(request.into()) };
+        let peer = &self.probe_peers[usize::from(node)];
+        let reply = timeout(REPLICA_TIMEOUT, peer.call_idempotent(&request)).await;
+        Ok(reply.with_context(|| format!("{} did not reply in {REPLICA_TIMEOUT:?}", peer.address))??)
+    }
+
+    /// Returns each node of `group` with its status, if it answers.
+    pub async fn fetch_replica_statuses(&self, group: GroupIndex) -> Vec<(NodeIndex, Option<ReplicaStatus>)> {
+        let fetch_status =
+            |node| async move { (node, self.call_replica(group, node, RaftRequest::GetStatus).await.ok()) };
+        join_all(self.topology.get_replicas(group).into_iter().map(fetch_status)).await
     }
 
     async fn call_leader<T: DeserializeOwned>(&self, request: IndexRequest, memory_bytes: usize) -> StoreResult<T> {
         let group = request.group;
         let state = &self.groups[usize::from(group)];
-        let deadline = Instant::now() + REQUEST_TIMEOUT;
-        while Instant::now() < deadline {
+        let start_time = Instant::now();
+        let deadline = start_time + REQUEST_TIMEOUT;
+        let mut has_leader = true;
+        while has_leader && Instant::now() < deadline {
             let known_leader = *state.leader.lock();
             let node = match known_leader {
                 Some(node) => node,
-                None => match timeout_at(deadline, Box::pin(self.find_leader(group))).await {
+                None => match timeout(LEADER_SEARCH_TIMEOUT, Box::pin(self.find_leader(group))).await {
                     Ok(node) => node,
                     Err(_) => break,
                 },
             };
             let wait_for_failover = async {
                 sleep(LATE_REPLY_THRESHOLD).await;
-                let _ = timeout_at(deadline, Box::pin(self.wait_for_other_leader(group, node))).await;
+                has_leader = timeout_at(deadline, Box::pin(self.wait_for_other_leader(group, node))).await == Ok(true);
             };
             let error = tokio::select! {
                 biased;
@@ -142,7 +151,7 @@ impl IndexClient {
                 () = wait_for_failover => CallError::NoReply(String::new()),
             };
             if let CallError::Failed(error) = &error
-                && *error != StoreError::NotLeader
+                && !matches!(error, StoreError::NotLeader | StoreError::AwaitingPeers(_))
             {
                 return Err(error.clone());
             }
@@ -152,13 +161,20 @@ impl IndexClient {
             }
             sleep(Duration::from_millis(5)).await;
         }
-        let cause = state.last_connection_error.lock().as_ref().map(|error| format!("; {error}")).unwrap_or_default();
-        Err(StoreError::Unavailable(format!("index group {group} had no leader for {REQUEST_TIMEOUT:?}{cause}")))
+        let cause: String = state.probe_errors.lock().values().map(|error| format!("; {error}")).collect();
+        Err(StoreError::Unavailable(format!(
+            "index group {group} had no leader for {:.0?}{cause}",
+            start_time.elapsed()
+        )))
     }
 
-    async fn wait_for_other_leader(&self, group: GroupIndex, node: NodeIndex) {
-        while self.find_leader(group).await == node {
-            sleep(LATE_REPLY_THRESHOLD).await;
+    /// Returns false if no node leads.
+    async fn wait_for_other_leader(&self, group: GroupIndex, node: NodeIndex) -> bool {
+        loop {
+            match timeout(LEADER_SEARCH_TIMEOUT, self.find_leader(group)).await {
+                Ok(leader) if leader == node => sleep(LATE_REPLY_THRESHOLD).await,
+                result => return result.is_ok(),
+            }
         }
     }
 
@@ -182,15 +198,19 @@ impl IndexClient {
 
     async fn probe_until_leading(&self, group: GroupIndex, node: NodeIndex, is_delayed: bool) -> NodeIndex {
         let request = IndexRequest { group, charge: None, operation: Operation::Read(Query::ConfirmLeader) };
-        let last_connection_error = &self.groups[usize::from(group)].last_connection_error;
+        let probe_errors = &self.groups[usize::from(group)].probe_errors;
         // The preferred leader usually leads, which spares the other two a connection from every store node.
         if is_delayed {
             sleep(PROBE_INTERVAL / 2).await;
         }
         loop {
-            match timeout(REQUEST_TIMEOUT / 4, self.probe_peers[usize::from(node)].call(&request, 0)).await {
+            let reply = timeout(REQUEST_TIMEOUT / 4, self.probe_peers[usize::from(node)].call(&request, 0)).await;
+            probe_errors.lock().remove(&node);
+            match reply {
                 Ok(Ok(())) => return node,
-                Ok(Err(CallError::NotSent(message))) => *last_connection_error.lock() = Some(message),
+                Ok(Err(CallError::NotSent(message) | CallError::Failed(StoreError::AwaitingPeers(message)))) => {
+                    probe_errors.lock().insert(node, message);
+                }
                 _ => {}
             }
             sleep(PROBE_INTERVAL).await;

@@ -1,4 +1,4 @@
-//! A replica's background work: recovery, membership, leader placement, checkpoints and epochs.
+//! A replica's background work: recovery, membership, leader placement, checkpoints, epochs and scrubs.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -6,19 +6,18 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use coldq_profile::get_unix_ms;
-use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
-use openraft::{ChangeMembers, EmptyNode, Membership, RaftMetrics};
+use openraft::{ChangeMembers, EmptyNode, RaftMetrics};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::protocol::Command;
-use super::raft_network::ReplicaStatus;
-use super::replica::{Recovery, Replica};
+use super::raft_network::STATUS_TIMEOUT;
+use super::replica::Replica;
 use super::rows::ReadRows;
 use super::{RaftId, RaftTypes, get_node_index};
+use crate::node::NodeArgs;
+use crate::scrub::{SCRUB_PASS_INTERVAL, ScrubRate};
 
-const RECOVERY_INTERVAL: Duration = Duration::from_millis(30);
-const STATUS_TIMEOUT: Duration = Duration::from_millis(300);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 const LEADER_TASK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -26,9 +25,9 @@ const LEADER_TASK_TIMEOUT: Duration = Duration::from_secs(5);
 const MULTIPART_LIFETIME_IN_TIMEOUTS: u64 = 96;
 
 /// Runs until the replica's storage fails.
-pub async fn maintain_replica(replica: Arc<Replica>, upload_timeout_seconds: u32) -> anyhow::Result<()> {
+pub async fn maintain_replica(replica: &Replica, args: &NodeArgs) -> anyhow::Result<()> {
     let lead_group = async {
-        recover_replica(&replica).await?;
+        replica.recover_replica().await?;
         let mut was_leader = false;
         loop {
             sleep(MAINTENANCE_INTERVAL).await;
@@ -36,7 +35,7 @@ pub async fn maintain_replica(replica: Arc<Replica>, upload_timeout_seconds: u32
                 tracing::info!(nodes = ?replica.nodes, is_leader = was_leader, "this node's role in a group changed");
             }
             if was_leader {
-                let result = timeout(LEADER_TASK_TIMEOUT, run_leader_tasks(&replica, upload_timeout_seconds)).await;
+                let result = timeout(LEADER_TASK_TIMEOUT, run_leader_tasks(replica, args.upload_timeout_seconds)).await;
                 if let Ok(Err(error)) = result {
                     tracing::info!("a task of the group leader failed and will be repeated: {error:#}");
                 }
@@ -45,48 +44,22 @@ pub async fn maintain_replica(replica: Arc<Replica>, upload_timeout_seconds: u32
     };
     tokio::select! {
         result = lead_group => result,
-        result = maintain_storage(&replica) => result,
+        result = maintain_storage(replica) => result,
+        result = scrub_periodically(replica, args.scrub_mib_per_second) => result,
+    }
+}
+
+async fn scrub_periodically(replica: &Replica, mib_per_second: u32) -> anyhow::Result<()> {
+    loop {
+        sleep(SCRUB_PASS_INTERVAL).await;
+        let rate = ScrubRate::new(mib_per_second);
+        replica.state_machine.scrub_file(&rate).await?;
+        replica.log.scrub_segments(&rate).await?;
     }
 }
 
 fn get_metrics(replica: &Replica) -> RaftMetrics<RaftTypes> {
     replica.raft.metrics().borrow_watched().clone()
-}
-
-/// Waits until the replica's log has reached that of every reachable voter, then lets it campaign. The first replica
-/// founds the group once all replicas have reported an empty log.
-async fn recover_replica(replica: &Replica) -> anyhow::Result<()> {
-    let own_id = *replica.raft.node_id();
-    let is_preferred_leader = replica.nodes[0] == get_node_index(own_id);
-    loop {
-        let other_nodes = replica.nodes.iter().filter(|&&node| node != get_node_index(own_id));
-        let statuses = join_all(other_nodes.map(|&node| replica.network.fetch_status(node, STATUS_TIMEOUT))).await;
-        let mut statuses: Vec<ReplicaStatus> = statuses.into_iter().flatten().collect();
-        statuses.push(replica.get_status());
-        // A learner cannot campaign, so waiting for entries that only it has would never end.
-        let last_log_id =
-            statuses.iter().filter(|status| !status.is_learner).filter_map(|status| status.last_log_id).max();
-        let is_new_group =
-            statuses.len() == replica.nodes.len() && statuses.iter().all(|status| status.last_log_id.is_none());
-        let leader_votes = statuses.iter().filter_map(|status| status.vote).filter(|vote| vote.committed);
-        let leader_vote = leader_votes.max_by_key(|vote| vote.leader_id);
-        let has_quorum = 2 * statuses.len() > replica.nodes.len();
-        if has_quorum {
-            *replica.recovery.lock() = Recovery::Behind { last_log_id, leader_vote };
-        }
-        if is_new_group && is_preferred_leader {
-            let voters: BTreeSet<RaftId> = statuses.iter().map(|status| status.raft_id).collect();
-            replica.raft.initialize(Membership::new_with_defaults(vec![voters], [])).await?;
-            break;
-        }
-        sleep(RECOVERY_INTERVAL).await;
-        if has_quorum && last_log_id.is_some() && replica.log.get_last_log_id() >= last_log_id {
-            break;
-        }
-    }
-    *replica.recovery.lock() = Recovery::Complete;
-    replica.raft.runtime_config().elect(true);
-    Ok(())
 }
 
 async fn maintain_storage(replica: &Replica) -> anyhow::Result<()> {

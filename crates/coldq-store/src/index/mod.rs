@@ -6,7 +6,9 @@
 
 pub mod client;
 mod commands;
+mod damage;
 mod hot_ranges;
+mod loss_acceptance;
 mod maintenance;
 mod proposals;
 pub mod protocol;
@@ -14,12 +16,15 @@ mod queries;
 mod raft_log;
 mod raft_network;
 mod rate_limiter;
+mod recovery;
 mod replica;
+mod replica_host;
 mod rows;
 mod silent_nodes;
 mod state_machine;
 #[cfg(test)]
 mod storage_tests;
+mod verified_file;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -32,7 +37,7 @@ use tokio::task::JoinSet;
 
 use self::protocol::{IndexRequest, Operation, Proposal, WriteOutcome};
 use self::queries::{PlacementHints, answer_query};
-use self::replica::Replica;
+use self::replica_host::ReplicaHost;
 use crate::error::{StoreError, StoreResult};
 use crate::node::NodeContext;
 use crate::rpc::{Reply, Server, Service};
@@ -55,7 +60,7 @@ fn get_node_index(raft_id: RaftId) -> NodeIndex {
 }
 
 struct IndexService {
-    replicas: HashMap<GroupIndex, Arc<Replica>>,
+    replicas: HashMap<GroupIndex, Arc<ReplicaHost>>,
     hints: PlacementHints,
 }
 
@@ -64,14 +69,14 @@ impl Service for IndexService {
 
     async fn handle_request(self: Arc<Self>, request: IndexRequest, _: Bytes, reply: Reply) {
         let charge = request.charge.as_ref();
-        match (request.operation, self.replicas.get(&request.group)) {
+        match (request.operation, self.replicas.get(&request.group).map(|host| host.get_replica())) {
             (Operation::ReportSilentNodes(nodes), _) => {
                 self.hints.silent_nodes.record_report(&nodes);
                 reply.send(Ok(()));
             }
             (_, None) => reply.send::<()>(Err(StoreError::NotLeader)),
             (Operation::Read(query), Some(replica)) => match replica.prepare_read(charge).await {
-                Ok(()) => answer_query(&*replica.state_machine.get_view(), &self.hints, query, reply),
+                Ok(()) => answer_query(&replica, &self.hints, query, reply),
                 Err(error) => reply.send::<()>(Err(error)),
             },
             (Operation::Write(command), Some(replica)) => reply.send(replica.propose_command(command, charge).await),
@@ -82,16 +87,18 @@ impl Service for IndexService {
 }
 
 pub async fn serve_index(context: NodeContext, listener: TcpListener) -> anyhow::Result<()> {
+    let context = Arc::new(context);
     let mut replicas = HashMap::new();
     let mut maintenance_tasks = JoinSet::new();
     for group in 0..context.topology.get_group_count() {
         if context.topology.get_replicas(group).contains(&context.identity.node_index) {
-            let replica = Replica::open(&context, group).await.with_context(|| {
+            let host = ReplicaHost::open(&context, group).await.with_context(|| {
                 format!("cannot open index group {group} in `{}`", context.directory.path.display())
             })?;
-            let maintenance = maintenance::maintain_replica(replica.clone(), context.args.upload_timeout_seconds);
-            maintenance_tasks.spawn(async move { maintenance.await.context(format!("index group {group} failed")) });
-            replicas.insert(group, replica);
+            replicas.insert(group, host.clone());
+            let context = context.clone();
+            maintenance_tasks
+                .spawn(async move { host.run_replica(&context).await.context(format!("index group {group} failed")) });
         }
     }
     let service = Arc::new(IndexService { replicas, hints: PlacementHints::default() });

@@ -6,10 +6,12 @@ use std::ops::{ControlFlow, Range};
 use bytes::Bytes;
 use serde::Serialize;
 
+use super::damage::DamageSignal;
 use super::hot_ranges::ReadTracker;
 use super::protocol::{
     BlockPage, BucketRecord, BucketState, FoundObject, ListPage, ListQuery, ObjectSlice, PendingUpload, Query, UploadId,
 };
+use super::replica::Replica;
 use super::rows::*;
 use super::silent_nodes::SilentNodes;
 use crate::error::StoreError;
@@ -39,31 +41,42 @@ impl PlacementHints {
     }
 }
 
-pub fn answer_query(rows: &impl ReadRows, hints: &PlacementHints, query: Query, reply: Reply) {
+pub fn answer_query(replica: &Replica, hints: &PlacementHints, query: Query, reply: Reply) {
+    let rows = &*replica.state_machine.get_view();
+    let reply = QueryReply { reply, damage: &replica.damage };
     match query {
-        Query::ConfirmLeader => reply.send(Ok(())),
+        Query::ConfirmLeader => reply.send_result(Ok(())),
         Query::GetObject { name, range, gateway } => {
-            send_result(reply, get_object(rows, name, range).map(|object| hints.add_to_object(object, gateway)));
+            reply.send_result(get_object(rows, name, range).map(|object| hints.add_to_object(object, gateway)));
         }
-        Query::ListObjects(query) => send_result(reply, list_objects(rows, &query)),
-        Query::GetBucket { bucket } => send_result(reply, get_bucket(rows, hints, &bucket)),
-        Query::ListBuckets => send_result(reply, list_buckets(rows)),
+        Query::ListObjects(query) => reply.send_result(list_objects(rows, &query, replica.get_unrecorded_groups())),
+        Query::GetBucket { bucket } => reply.send_result(get_bucket(rows, hints, &bucket)),
+        Query::ListBuckets => reply.send_result(list_buckets(rows)),
         Query::GetNestedGroups { bucket, directory } => {
-            send_result(reply, get_nested_groups(rows, &bucket, &directory));
+            reply.send_result(get_nested_groups(rows, &bucket, &directory));
         }
-        Query::ListParts { name, upload_id } => send_result(reply, list_parts(rows, &name, &upload_id)),
+        Query::ListParts { name, upload_id } => reply.send_result(list_parts(rows, &name, &upload_id)),
         Query::ListUploads { bucket, prefix, after, max_count } => {
-            send_result(reply, list_uploads(rows, bucket, &prefix, after, max_count));
+            reply.send_result(list_uploads(rows, bucket, &prefix, after, max_count));
         }
-        Query::ListBlocks { node, after } => send_result(reply, list_blocks(rows, node, after)),
+        Query::ListBlocks { node, after } => reply.send_result(list_blocks(rows, node, after)),
     }
 }
 
-fn send_result<T: Serialize>(reply: Reply, result: RowResult<T>) {
-    reply.send(result.map_err(|error| match error {
-        RowError::Refused(error) => error,
-        RowError::Storage(error) => error.into(),
-    }));
+struct QueryReply<'a> {
+    reply: Reply,
+    damage: &'a DamageSignal,
+}
+
+impl QueryReply<'_> {
+    fn send_result<T: Serialize>(self, result: RowResult<T>) {
+        self.reply.send(result.map_err(|error| match error {
+            RowError::Refused(error) => error,
+            // The replica is about to stop, and the gateway repeats the query at the next leader.
+            RowError::Storage(_) if self.damage.get_cause().is_some() => StoreError::NotLeader,
+            RowError::Storage(error) => error.into(),
+        }));
+    }
 }
 
 fn get_object(rows: &impl ReadRows, name: ObjectName, range: Option<ByteRange>) -> RowResult<FoundObject> {
@@ -107,9 +120,9 @@ fn read_slice(rows: &impl ReadRows, name: &ObjectName, is_inline: bool, range: R
     Ok(create_slice(Content::Blocks(blocks), first_block_offset))
 }
 
-fn list_objects(rows: &impl ReadRows, query: &ListQuery) -> RowResult<ListPage> {
+fn list_objects(rows: &impl ReadRows, query: &ListQuery, unrecorded_groups: GroupMask) -> RowResult<ListPage> {
     rows.read_bucket(&query.bucket)?;
-    let nested_groups = get_nested_groups(rows, &query.bucket, get_directory(&query.prefix))?;
+    let nested_groups = unrecorded_groups | get_nested_groups(rows, &query.bucket, get_directory(&query.prefix))?;
     let mut page = ListPage { entries: Vec::new(), is_truncated: false, nested_groups };
     let row_prefix = encode_object_key(&query.bucket, &query.prefix);
     let key_offset = row_prefix.len() - query.prefix.len();

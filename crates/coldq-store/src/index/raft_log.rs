@@ -1,8 +1,11 @@
 //! A group's Raft log: append-only segment files, written and synced by one thread.
 //!
 //! Votes, truncations and purges are records like entries, so replaying the segments in order restores everything. Each
-//! record has a size and a CRC-32. An invalid record at the end is a torn write that was never acknowledged. The thread
-//! writes all records that are waiting with one `fdatasync`.
+//! record has a size and a CRC-32. The thread writes all records that are waiting with one `fdatasync`.
+//!
+//! A power loss can persist any subset of the pages of that write, so the records alone cannot tell a torn write from
+//! damage. After each sync the thread therefore notes the end of the log in a separate file. That file is not synced:
+//! it may lag, but is never ahead. An invalid record before the noted position is damage, and one after it is dropped.
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
@@ -11,17 +14,21 @@ use std::ops::{Bound, RangeBounds};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
 
 use coldq_profile::sync_parent_directory;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
 use openraft::{LogState, RaftLogReader};
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use super::RaftTypes;
-use crate::data_directory::{create_directory, run_blocking};
+use super::damage::DamageSignal;
+use crate::data_directory::{create_directory, open_file, run_blocking};
+use crate::scrub::ScrubRate;
 
 const SEGMENT_BYTES: u64 = 8 << 20;
 /// A follower that lags by more segments gets a snapshot.
@@ -29,6 +36,7 @@ const RETAINED_SEGMENT_COUNT: usize = 4;
 const CACHE_BYTES: usize = 4 << 20;
 const MAX_READ_BYTES: usize = 2 << 20;
 const RECORD_HEADER_SIZE: usize = 8;
+pub const SYNCED_POSITION_FILE: &str = "synced-position";
 
 type Entry = EntryOf<RaftTypes>;
 type LogId = LogIdOf<RaftTypes>;
@@ -41,6 +49,9 @@ enum Record {
     TruncateFrom(u64),
     Purge(LogId),
 }
+
+/// A segment number and an offset.
+type Position = (u64, u64);
 
 struct Segment {
     number: u64,
@@ -71,10 +82,12 @@ struct State {
     first_cached_position: usize,
     cached_bytes: usize,
     unwritten_bytes: usize,
+    synced_position: Position,
 }
 
 struct PendingWrite {
     file: Arc<File>,
+    segment_number: u64,
     offset: u64,
     bytes: Vec<u8>,
     on_durable: Box<dyn FnOnce(io::Result<()>) + Send>,
@@ -84,41 +97,108 @@ struct PendingWrite {
 pub struct RaftLog {
     directory: PathBuf,
     state: Arc<Mutex<State>>,
+    writer: Arc<Mutex<Option<Writer>>>,
+    damage: DamageSignal,
+}
+
+struct Writer {
     writes: mpsc::Sender<PendingWrite>,
+    thread: JoinHandle<()>,
 }
 
 impl RaftLog {
-    pub fn open(directory: &Path) -> io::Result<Self> {
+    pub fn open(directory: &Path, damage: DamageSignal) -> io::Result<Self> {
         create_directory(directory)?;
         let mut numbers: Vec<u64> = Vec::new();
         for entry in fs::read_dir(directory)? {
             numbers.extend(entry?.file_name().to_str().and_then(|name| name.parse::<u64>().ok()));
         }
         numbers.sort_unstable();
-        let mut state = State::default();
-        let mut torn_path = None;
+        let position_path = directory.join(SYNCED_POSITION_FILE);
+        let position_file = open_file(&position_path)?;
+        let (synced_position, _) = decode_record(&fs::read(position_path)?).unwrap_or_default();
+        let mut state = State { synced_position, ..State::default() };
+        let (mut valid_position, mut is_torn) = (Position::default(), false);
         for number in numbers {
             state.segments.push_back(Segment::open(directory, number)?);
-            let path = state.get_last_segment().path.clone();
-            let content = fs::read(&path)?;
-            if let Some(torn_path) = torn_path.as_ref().filter(|_| !content.is_empty()) {
-                return Err(io::Error::other(format!("Raft log segment {torn_path:?} is corrupt")));
+            let content = fs::read(&state.get_last_segment().path)?;
+            if content.is_empty() {
+                continue;
             }
-            if !state.replay_segment(&content) {
-                torn_path = Some(path);
+            if is_torn {
+                return Err(report_invalid_record(&damage, directory, valid_position));
             }
+            is_torn = !state.replay_segment(&content);
+            valid_position = (number, state.get_last_segment().size);
+        }
+        if valid_position < synced_position {
+            return Err(report_invalid_record(&damage, directory, valid_position));
+        }
+        let mut expected_indexes = state.slots.iter().zip(state.purged.map_or(0, |log_id| log_id.index + 1)..);
+        if let Some((_, index)) = expected_indexes.find(|(slot, index)| slot.log_id.index != *index) {
+            return Err(damage.report_damage(format!("the Raft log `{}` lacks entry {index}", directory.display())));
+        }
+        if is_torn {
+            tracing::warn!("dropped an incomplete write from the end of the Raft log `{}`", directory.display());
         }
         for segment in &state.segments {
             segment.file.set_len(segment.size)?;
             segment.file.sync_data()?;
         }
         let (writes, write_receiver) = mpsc::channel();
-        let log = Self { directory: directory.to_owned(), state: Arc::new(Mutex::new(state)), writes };
+        let log = Self {
+            directory: directory.to_owned(),
+            state: Arc::new(Mutex::new(state)),
+            writer: Arc::default(),
+            damage,
+        };
         let (state, directory) = (log.state.clone(), log.directory.clone());
-        std::thread::Builder::new()
+        let thread = std::thread::Builder::new()
             .name("raft-log".to_owned())
-            .spawn(move || write_records(&write_receiver, &state, &directory))?;
+            .spawn(move || write_records(&write_receiver, &state, &directory, &position_file))?;
+        *log.writer.lock() = Some(Writer { writes, thread });
         Ok(log)
+    }
+
+    /// Returns when the log no longer changes its directory.
+    pub async fn stop_writer(&self) {
+        let writer = self.writer.lock().take();
+        if let Some(Writer { writes, thread }) = writer {
+            drop(writes);
+            let _ = run_blocking(move || thread.join()).await;
+        }
+    }
+
+    /// Verifies the synced records, which are otherwise read only after a restart.
+    pub async fn scrub_segments(&self, rate: &ScrubRate) -> io::Result<()> {
+        let synced_parts: Vec<_> = {
+            let state = self.state.lock();
+            let segments = state.segments.iter().filter(|segment| segment.number <= state.synced_position.0);
+            segments
+                .map(|segment| (segment.file.clone(), state.synced_position.min((segment.number, segment.size))))
+                .collect()
+        };
+        for (file, (number, size)) in synced_parts {
+            let find_valid_size = move || {
+                let (mut content, mut offset) = (vec![0; size as usize], 0);
+                // Bytes that cannot be read stay zero, which no record is.
+                let _ = file.read_exact_at(&mut content, 0);
+                while let Some((_, record_size)) = decode_record::<Record>(&content[offset..]) {
+                    offset += record_size;
+                }
+                offset as u64
+            };
+            let valid_size = run_blocking(find_valid_size).await;
+            if valid_size < size {
+                return Err(report_invalid_record(&self.damage, &self.directory, (number, valid_size)));
+            }
+            rate.wait_after_read(size as usize).await;
+        }
+        Ok(())
+    }
+
+    pub fn get_purged_log_id(&self) -> Option<LogId> {
+        self.state.lock().purged
     }
 
     pub fn get_last_log_id(&self) -> Option<LogId> {
@@ -150,7 +230,7 @@ impl RaftLog {
             state.segments.push_back(segment);
         }
         let segment = state.get_last_segment();
-        let (file, offset) = (segment.file.clone(), segment.size);
+        let (file, segment_number, offset) = (segment.file.clone(), segment.number, segment.size);
         if offset == 0 {
             // Repeats the records that would be lost with the older segments.
             leading_records.extend(state.vote.map(Record::Vote));
@@ -163,8 +243,9 @@ impl RaftLog {
             state.apply_record(record, bytes.len() - start);
         }
         state.unwritten_bytes += bytes.len();
-        let write = PendingWrite { file, offset, bytes, on_durable: Box::new(on_durable) };
-        self.writes.send(write).map_err(|_| io::Error::other("the Raft log writer has stopped"))
+        let write = PendingWrite { file, segment_number, offset, bytes, on_durable: Box::new(on_durable) };
+        let result = self.writer.lock().as_ref().and_then(|writer| writer.writes.send(write).ok());
+        result.ok_or_else(|| io::Error::other("the Raft log writer has stopped"))
     }
 
     async fn append_durably(&self, record: Record) -> io::Result<()> {
@@ -193,12 +274,15 @@ impl RaftLog {
         if stored_records.is_empty() {
             return Ok(cached_entries);
         }
-        let read_entry = |(file, offset, size): (Arc<File>, u64, u32)| {
+        let log = self.clone();
+        let read_entry = move |(file, offset, size): (Arc<File>, u64, u32)| {
             let mut bytes = vec![0; size as usize];
             file.read_exact_at(&mut bytes, offset)?;
             match decode_record(&bytes) {
                 Some((Record::Entry(entry), _)) => Ok(Arc::unwrap_or_clone(entry)),
-                _ => Err(io::Error::other(format!("the Raft log record at offset {offset} is corrupt"))),
+                _ => Err(log
+                    .damage
+                    .report_damage(format!("the Raft log `{}` has a damaged entry", log.directory.display()))),
             }
         };
         run_blocking(move || {
@@ -211,7 +295,7 @@ impl RaftLog {
 impl Segment {
     fn open(directory: &Path, number: u64) -> io::Result<Self> {
         let path = directory.join(format!("{number:012}"));
-        let file = Arc::new(File::options().read(true).write(true).create(true).truncate(false).open(&path)?);
+        let file = Arc::new(open_file(&path)?);
         Ok(Self { number, path, file, size: 0, max_entry_index: 0 })
     }
 }
@@ -286,7 +370,12 @@ impl State {
     }
 }
 
-fn encode_record(record: &Record, mut output: Vec<u8>) -> io::Result<Vec<u8>> {
+fn report_invalid_record(damage: &DamageSignal, directory: &Path, (number, offset): Position) -> io::Error {
+    let directory = directory.display();
+    damage.report_damage(format!("the Raft log `{directory}` is damaged at offset {offset} of segment {number}"))
+}
+
+fn encode_record(record: &impl Serialize, mut output: Vec<u8>) -> io::Result<Vec<u8>> {
     let start = output.len();
     output.resize(start + RECORD_HEADER_SIZE, 0);
     let mut output = postcard::to_io(record, output).map_err(io::Error::other)?;
@@ -297,7 +386,7 @@ fn encode_record(record: &Record, mut output: Vec<u8>) -> io::Result<Vec<u8>> {
 }
 
 /// Returns the record at the start of `bytes` and its size, if it is valid.
-fn decode_record(bytes: &[u8]) -> Option<(Record, usize)> {
+fn decode_record<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, usize)> {
     let (size, bytes) = bytes.split_first_chunk()?;
     let (checksum, bytes) = bytes.split_first_chunk()?;
     let body = bytes.get(..u32::from_le_bytes(*size) as usize)?;
@@ -308,7 +397,12 @@ fn decode_record(bytes: &[u8]) -> Option<(Record, usize)> {
 }
 
 /// Stops at the first error, because a later record must never be durable without the earlier ones.
-fn write_records(receiver: &mpsc::Receiver<PendingWrite>, state: &Mutex<State>, directory: &Path) {
+fn write_records(
+    receiver: &mpsc::Receiver<PendingWrite>,
+    state: &Mutex<State>,
+    directory: &Path,
+    position_file: &File,
+) {
     while let Ok(first_write) = receiver.recv() {
         let writes: Vec<PendingWrite> = std::iter::once(first_write).chain(receiver.try_iter()).collect();
         let result = writes.chunk_by(|left, right| Arc::ptr_eq(&left.file, &right.file)).try_for_each(|writes| {
@@ -316,6 +410,9 @@ fn write_records(receiver: &mpsc::Receiver<PendingWrite>, state: &Mutex<State>, 
             writes[0].file.sync_data()?;
             if writes[0].offset == 0 { File::open(directory)?.sync_all() } else { Ok(()) }
         });
+        let last_write = &writes[writes.len() - 1];
+        let synced_position = (last_write.segment_number, last_write.offset + last_write.bytes.len() as u64);
+        let result = result.and_then(|()| position_file.write_all_at(&encode_record(&synced_position, Vec::new())?, 0));
         if let Err(error) = result {
             let create_error = || io::Error::new(error.kind(), error.to_string());
             writes.into_iter().for_each(|write| (write.on_durable)(Err(create_error())));
@@ -326,6 +423,7 @@ fn write_records(receiver: &mpsc::Receiver<PendingWrite>, state: &Mutex<State>, 
         let missing_number = {
             let mut state = state.lock();
             state.unwritten_bytes -= byte_count;
+            state.synced_position = synced_position;
             state.evict_entries();
             let needs_next = state.next_segment.is_none() && state.get_last_segment().size > SEGMENT_BYTES / 4;
             needs_next.then(|| state.get_next_number())

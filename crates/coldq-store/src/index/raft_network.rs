@@ -1,6 +1,6 @@
 //! The Raft messages between the replicas of a group.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -28,6 +28,7 @@ use crate::error::{StoreError, StoreResult};
 use crate::rpc::Peer;
 use crate::topology::{GroupIndex, NodeIndex, Role, Topology};
 
+pub const STATUS_TIMEOUT: Duration = Duration::from_millis(300);
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(1);
 const APPEND_TIMEOUT: Duration = Duration::from_secs(5);
 pub const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(600);
@@ -39,6 +40,10 @@ pub enum RaftRequest {
     GetStatus,
     /// Refused unless the replica has the ID `target`. A replica that lost its disk has a new one.
     Deliver { target: RaftId, message: RaftMessage },
+    /// Replies with `()` once the replica's log ends with a membership of `voters` in `term`.
+    ForceMembership { term: u64, voters: BTreeSet<RaftId> },
+    /// Replies with `()`. The replica stops waiting for its peers.
+    SkipRecovery,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,6 +88,10 @@ pub struct ReplicaStatus {
     pub is_voting: bool,
     /// The replica's own log does not name it as a voter.
     pub is_learner: bool,
+    /// The node has replaced a damaged replica of the group, so an empty log does not mean that the group is new.
+    pub has_discarded_files: bool,
+    /// Names the peers that the replica waits for.
+    pub wait_description: Option<String>,
     pub last_log_id: Option<LogIdOf<RaftTypes>>,
     pub vote: Option<VoteOf<RaftTypes>>,
 }

@@ -1,7 +1,7 @@
 //! One node's replica of an index group.
 
 use std::fs::{self, File};
-
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -18,19 +18,22 @@ use openraft::type_config::alias::{LogIdOf, SnapshotMetaOf, VoteOf};
 use openraft::{Config, LinearizerOption, Raft, Snapshot, SnapshotPolicy};
 use parking_lot::Mutex;
 use serde::Serialize;
+use tokio::sync::watch;
 
+use super::damage::DamageSignal;
 use super::proposals::ProposalQueue;
 use super::protocol::{Charge, Command, Proposal, WriteOutcome};
 use super::raft_log::RaftLog;
 use super::raft_network::{AppendRefusal, RaftMessage, RaftNetwork, RaftRequest, ReplicaStatus, SNAPSHOT_TIMEOUT};
 use super::rate_limiter::RateLimiter;
+use super::recovery::Recovery;
 use super::state_machine::{SnapshotData, StateMachine};
-use super::{RaftId, RaftTypes, generate_raft_id};
+use super::{RaftId, RaftTypes, generate_raft_id, get_node_index};
 use crate::data_directory::{DataDirectory, create_directory, run_blocking};
 use crate::error::{StoreError, StoreResult};
 use crate::node::NodeContext;
 use crate::rpc::Reply;
-use crate::topology::{GroupIndex, NodeIndex};
+use crate::topology::{GroupIndex, NodeIndex, Topology};
 
 const HEARTBEAT_INTERVAL_MS: u64 = 150;
 /// A follower campaigns after the lease, which equals the maximum, plus a timeout in this range: 0.95 to 1.2 s.
@@ -38,54 +41,56 @@ const ELECTION_TIMEOUT_MS: (u64, u64) = (350, 600);
 /// Half of the followers' lease, so reads stay correct even if clock rates differ by a factor of two.
 const READ_LEASE: Duration = Duration::from_millis(ELECTION_TIMEOUT_MS.1 / 2);
 
-/// What a restarted replica knows of the progress of its peers. Its disk may be an old copy, so it helps no leader or
-/// candidate that is behind any reachable peer, and does not campaign, until it has caught up.
-#[derive(Clone, Copy)]
-pub enum Recovery {
-    PollingPeers,
-    Behind { last_log_id: Option<LogIdOf<RaftTypes>>, leader_vote: Option<VoteOf<RaftTypes>> },
-    Complete,
-}
+pub const DISCARDED_EXTENSION: &str = "discarded";
 
 pub struct Replica {
     pub raft: Raft<RaftTypes, StateMachine>,
+    pub group: GroupIndex,
     pub nodes: Vec<NodeIndex>,
+    pub topology: Arc<Topology>,
     pub log: RaftLog,
     pub state_machine: StateMachine,
     pub network: RaftNetwork,
     pub rate_limiter: RateLimiter,
-    pub recovery: Mutex<Recovery>,
+    pub recovery: watch::Sender<Recovery>,
+    pub damage: DamageSignal,
     /// Held shared by every proposal. A transfer of leadership holds it exclusively, so that it interrupts none.
     pub proposal_gate: tokio::sync::RwLock<()>,
     proposals: ProposalQueue,
     pub data_directory: Arc<DataDirectory>,
     pub is_disk_full: AtomicBool,
     directory: PathBuf,
+    pub has_discarded_files: bool,
     /// The ID and the file of the snapshot that is being received.
     snapshot_transfer: Mutex<Option<(u64, File)>>,
     inject_stale_reads: bool,
 }
 
 impl Replica {
-    pub async fn open(context: &NodeContext, group: GroupIndex) -> anyhow::Result<Arc<Self>> {
-        let directory = context.directory.path.join(format!("group-{group}"));
-        let (log_path, state_path) = (directory.join("log"), directory.join("state.redb"));
-        create_directory(&directory)?;
-        let raft_id = read_or_create_raft_id(&directory, log_path.try_exists()?, context.identity.node_index)?;
-        let log = RaftLog::open(&log_path)?;
-        let state_machine = StateMachine::open(&state_path)?;
+    pub async fn open(context: &NodeContext, group: GroupIndex, damage: DamageSignal) -> anyhow::Result<Arc<Self>> {
+        let (directory, node_index) = (get_replica_directory(context, group), context.identity.node_index);
+        let (raft_id, log, state_machine) = {
+            let (directory, damage) = (directory.clone(), damage.clone());
+            run_blocking(move || open_files(&directory, node_index, &damage)).await?
+        };
+        let nodes = context.topology.get_replicas(group);
+        let peers = nodes.iter().copied().filter(|&node| node != node_index).collect();
         let network = RaftNetwork::new(&context.topology, group);
         let config = Arc::new(create_raft_config().validate()?);
         let raft = Raft::new(raft_id, config, network.clone(), log.clone(), state_machine.clone()).await?;
         Ok(Arc::new(Self {
             proposals: ProposalQueue::start(raft.clone(), &context.profile.store),
             raft,
-            nodes: context.topology.get_replicas(group),
+            group,
+            nodes,
+            topology: context.topology.clone(),
             log,
             state_machine,
             network,
             rate_limiter: RateLimiter::new(context.profile.store.rate_limit),
-            recovery: Mutex::new(Recovery::PollingPeers),
+            recovery: watch::Sender::new(Recovery::AwaitingPeers(peers)),
+            damage,
+            has_discarded_files: directory.with_extension(DISCARDED_EXTENSION).try_exists()?,
             proposal_gate: tokio::sync::RwLock::default(),
             data_directory: context.directory.clone(),
             is_disk_full: AtomicBool::new(context.directory.check_free_space().is_err()),
@@ -97,7 +102,8 @@ impl Replica {
 
     async fn confirm_leadership(&self) -> StoreResult<Linearizer<RaftTypes>> {
         let option = LinearizerOption::new(Some(READ_LEASE), true);
-        self.raft.get_local_read_linearizer(option).await.map_err(|_| StoreError::NotLeader)
+        let result = self.raft.get_local_read_linearizer(option).await;
+        result.map_err(|_| self.describe_wait().map_or(StoreError::NotLeader, StoreError::AwaitingPeers))
     }
 
     /// Waits until the state includes every write that was acknowledged before this call.
@@ -124,24 +130,39 @@ impl Replica {
         let raft_id = *self.raft.node_id();
         let membership = self.raft.metrics().borrow_watched().membership_config.clone();
         let is_voting = matches!(&membership.get_joint_config()[..], [voters] if voters.contains(&raft_id))
-            && matches!(*self.recovery.lock(), Recovery::Complete);
+            && matches!(*self.recovery.borrow(), Recovery::Complete);
         let is_learner = !membership.voter_ids().any(|id| id == raft_id);
         ReplicaStatus {
             raft_id,
             is_voting,
             is_learner,
+            has_discarded_files: self.has_discarded_files,
+            wait_description: self.describe_wait(),
             last_log_id: self.log.get_last_log_id(),
             vote: self.log.get_vote(),
         }
     }
 
     pub async fn handle_raft_request(&self, request: RaftRequest, reply: Reply) {
-        let RaftRequest::Deliver { target, message } = request else { return reply.send(Ok(self.get_status())) };
+        match request {
+            RaftRequest::GetStatus => reply.send(Ok(self.get_status())),
+            RaftRequest::Deliver { target, message } => self.handle_raft_message(target, message, reply).await,
+            RaftRequest::ForceMembership { term, voters } => {
+                send_raft_result(reply, self.force_membership(term, voters).await);
+            }
+            RaftRequest::SkipRecovery => {
+                self.recovery.send_replace(Recovery::Complete);
+                reply.send(Ok(()));
+            }
+        }
+    }
+
+    async fn handle_raft_message(&self, target: RaftId, message: RaftMessage, reply: Reply) {
         if target != *self.raft.node_id() {
             return reply.send::<()>(Err(StoreError::PreconditionFailed));
         }
-        if !self.may_accept_message(&message) {
-            return reply.send::<()>(Err(StoreError::Unavailable("the replica is recovering".to_owned())));
+        if let Err(error) = self.check_recovery(&message).await.and_then(|()| self.check_history(&message)) {
+            return reply.send::<()>(Err(error));
         }
         match message {
             RaftMessage::Append(request) => {
@@ -162,19 +183,26 @@ impl Replica {
         }
     }
 
-    fn may_accept_message(&self, message: &RaftMessage) -> bool {
-        let (last_log_id, leader_vote) = match *self.recovery.lock() {
-            Recovery::PollingPeers => return false,
-            Recovery::Behind { last_log_id, leader_vote } => (last_log_id, leader_vote),
-            Recovery::Complete => return true,
+    /// Reports damage if the current leader's log lacks an entry that this replica has applied, as after an accepted
+    /// loss. Raft assumes that this cannot happen, and would acknowledge the leader's entries without applying them.
+    fn check_history(&self, message: &RaftMessage) -> StoreResult<()> {
+        let Some(applied_id) = self.state_machine.get_last_applied_id() else { return Ok(()) };
+        // Terms never decrease along a log.
+        let is_conflicting = |log_id: &LogIdOf<RaftTypes>| {
+            (log_id.index <= applied_id.index && log_id.leader_id > applied_id.leader_id)
+                || (log_id.index >= applied_id.index && log_id.leader_id < applied_id.leader_id)
         };
-        match message {
-            RaftMessage::Vote(request) | RaftMessage::PreVote(request) => request.last_log_id >= last_log_id,
-            RaftMessage::Append(request) => Some(request.vote) >= leader_vote,
-            RaftMessage::InstallSnapshot { vote, .. } => Some(*vote) >= leader_vote,
-            RaftMessage::SnapshotChunk { .. } => true,
-            RaftMessage::TransferLeader(_) => false,
-        }
+        let (vote, conflicting_id) = match message {
+            RaftMessage::Append(request) => {
+                let entry_ids = request.entries.iter().map(|entry| entry.log_id);
+                (request.vote, entry_ids.chain(request.prev_log_id).chain(request.leader_commit).find(is_conflicting))
+            }
+            RaftMessage::InstallSnapshot { vote, meta, .. } => (*vote, meta.last_log_id.filter(is_conflicting)),
+            _ => return Ok(()),
+        };
+        let Some(log_id) = conflicting_id.filter(|_| Some(vote) >= self.log.get_vote()) else { return Ok(()) };
+        let cause = format!("the leader's entry {log_id} conflicts with the applied entry {applied_id}");
+        Err(self.damage.report_damage(cause).into())
     }
 
     async fn receive_snapshot_chunk(&self, transfer_id: u64, offset: u64, rows: Bytes) -> anyhow::Result<()> {
@@ -220,7 +248,7 @@ fn create_raft_config() -> Config {
         // Elections are enabled when recovery is complete.
         enable_elect: false,
         enable_leader_restore: Some(false),
-        // The leader refills a follower that returns with an old copy of its disk.
+        // The leader refills a follower that returns with an old copy of its disk. `recovery` makes that safe.
         allow_log_reversion: Some(true),
         // The maintenance task takes checkpoints and purges the log.
         snapshot_policy: SnapshotPolicy::Never,
@@ -229,10 +257,33 @@ fn create_raft_config() -> Config {
     }
 }
 
-fn read_or_create_raft_id(directory: &Path, has_log: bool, node_index: NodeIndex) -> anyhow::Result<RaftId> {
-    let path = directory.join("raft-id");
-    if !has_log {
-        write_file_atomically(&path, generate_raft_id(node_index).to_string().as_bytes())?;
+pub fn get_replica_directory(context: &NodeContext, group: GroupIndex) -> PathBuf {
+    context.directory.path.join(format!("group-{group}"))
+}
+
+fn open_files(
+    directory: &Path,
+    node_index: NodeIndex,
+    damage: &DamageSignal,
+) -> anyhow::Result<(RaftId, RaftLog, StateMachine)> {
+    let (id_path, log_path, state_path) =
+        (directory.join("raft-id"), directory.join("log"), directory.join("state.redb"));
+    create_directory(directory)?;
+    if !log_path.try_exists()? {
+        write_file_atomically(&id_path, generate_raft_id(node_index).to_string().as_bytes())?;
     }
-    fs::read_to_string(&path)?.parse().with_context(|| format!("`{}` does not hold a number", path.display()))
+    let id_bytes = match fs::read(&id_path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        result => result?,
+    };
+    let raft_id = String::from_utf8_lossy(&id_bytes).parse().ok().filter(|&id| get_node_index(id) == node_index);
+    let raft_id =
+        raft_id.ok_or_else(|| damage.report_damage(format!("`{}` is missing or damaged", id_path.display())))?;
+    let log = RaftLog::open(&log_path, damage.clone())?;
+    let state_machine = StateMachine::open(&state_path, damage)?;
+    if state_machine.get_last_applied_id() < log.get_purged_log_id() {
+        let cause = format!("`{}` lacks entries that were purged from the log", state_path.display());
+        return Err(damage.report_damage(cause).into());
+    }
+    Ok((raft_id, log, state_machine))
 }

@@ -15,14 +15,17 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{EntryOf, LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 use openraft::{EntryPayload, RaftSnapshotBuilder, Snapshot, SnapshotMeta, StoredMembership};
 use parking_lot::{Mutex, RwLock};
-use redb::{Database, Durability, ReadOnlyTable, ReadableDatabase};
+use redb::{Database, DatabaseError, Durability, ReadOnlyTable, ReadableDatabase, StorageBackend, StorageError};
 
 use super::RaftTypes;
 use super::commands::apply_proposal;
+use super::damage::DamageSignal;
 use super::protocol::WriteOutcome;
 use super::rows::{APPLIED_STATE_KEY, ROWS, ReadRows, WritableRows, WriteRows};
+use super::verified_file::{SCRUB_CHUNK_BYTES, VerifiedFile};
 use crate::data_directory::run_blocking;
 use crate::error::StoreResult;
+use crate::scrub::ScrubRate;
 
 /// A node has three groups.
 const CACHE_BYTES: usize = 24 << 20;
@@ -43,17 +46,40 @@ pub struct StateMachine(Arc<Shared>);
 struct Shared {
     /// The rows as of the last transaction. Sharing one view saves each query the cost of opening its own.
     view: RwLock<Arc<RowView>>,
+    last_applied_id: Mutex<Option<LogIdOf<RaftTypes>>>,
     /// Locked from the start of a transaction until its view is published, so that views never go back in time.
     database: Mutex<Database>,
-    file: File,
+    file: VerifiedFile,
 }
 
 impl StateMachine {
-    pub fn open(path: &Path) -> anyhow::Result<Self> {
-        let database = Database::builder().set_cache_size(CACHE_BYTES).create(path)?;
-        let view = run_transaction(&database, true, |_| Ok(()))?.1;
+    pub fn open(path: &Path, damage: &DamageSignal) -> anyhow::Result<Self> {
+        let file = VerifiedFile::open(path, damage.clone())?;
+        let mut builder = Database::builder();
+        builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
+        let database = builder.create_with_backend(file.clone()).map_err(|error| match error {
+            DatabaseError::Storage(StorageError::Io(error)) if error.raw_os_error().is_some() => error,
+            error => damage.report_damage(format!("`{}` is damaged: {error}", path.display())),
+        })?;
+        let ((last_applied_id, _), view) = run_transaction(&database, true, |rows| read_applied_state(rows))?;
         sync_parent_directory(path)?;
-        Ok(Self(Arc::new(Shared { view: RwLock::new(view), database: Mutex::new(database), file: File::open(path)? })))
+        let (view, last_applied_id) = (RwLock::new(view), Mutex::new(last_applied_id));
+        Ok(Self(Arc::new(Shared { view, last_applied_id, database: Mutex::new(database), file })))
+    }
+
+    pub fn get_last_applied_id(&self) -> Option<LogIdOf<RaftTypes>> {
+        *self.0.last_applied_id.lock()
+    }
+
+    pub async fn scrub_file(&self, rate: &ScrubRate) -> io::Result<()> {
+        for offset in (0..).step_by(SCRUB_CHUNK_BYTES) {
+            let file = self.0.file.clone();
+            if !run_blocking(move || file.scrub_chunk(offset)).await? {
+                break;
+            }
+            rate.wait_after_read(SCRUB_CHUNK_BYTES).await;
+        }
+        Ok(())
     }
 
     pub fn get_view(&self) -> Arc<RowView> {
@@ -69,6 +95,7 @@ impl StateMachine {
         run_blocking(move || {
             let database = shared.database.lock();
             let (output, view) = run_transaction(&database, is_durable, update).map_err(io::Error::other)?;
+            *shared.last_applied_id.lock() = read_applied_state(&*view)?.0;
             let _old_view = std::mem::replace(&mut *shared.view.write(), view.clone());
             Ok((output, view))
         })
@@ -124,6 +151,7 @@ pub fn encode_snapshot_row(output: &mut Vec<u8>, key: &[u8], value: &[u8]) {
     for field in [key, value] {
         output.extend_from_slice(&(field.len() as u32).to_le_bytes());
         output.extend_from_slice(field);
+        output.extend_from_slice(&crc32fast::hash(field).to_le_bytes());
     }
 }
 
@@ -139,10 +167,14 @@ fn replace_rows(rows: &mut WritableRows, snapshot: SnapshotData) -> io::Result<(
     let (mut key, mut value) = (Vec::new(), Vec::new());
     while !reader.fill_buf()?.is_empty() {
         for field in [&mut key, &mut value] {
-            let mut size = [0; 4];
+            let (mut size, mut checksum) = ([0; 4], [0; 4]);
             reader.read_exact(&mut size)?;
             field.resize(u32::from_le_bytes(size) as usize, 0);
             reader.read_exact(field)?;
+            reader.read_exact(&mut checksum)?;
+            if crc32fast::hash(field).to_le_bytes() != checksum {
+                return Err(io::Error::other("a row of the received snapshot fails its checksum"));
+            }
         }
         rows.write_raw_row(&key, &value)?;
     }
@@ -194,7 +226,7 @@ impl RaftSnapshotBuilder<RaftTypes> for StateMachine {
     async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<RaftTypes, SnapshotData>> {
         // Writes most of the changed pages out while entries can still be applied.
         let shared = self.0.clone();
-        run_blocking(move || shared.file.sync_data()).await?;
+        run_blocking(move || shared.file.sync_data()).await.map_err(io::Error::other)?;
         create_snapshot(self.update_rows(true, |_| Ok(())).await?.1)
     }
 }

@@ -1,6 +1,7 @@
 //! Tests of the Raft log and the state machine without a network.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -8,24 +9,32 @@ use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
 use openraft::testing::log::{StoreBuilder, Suite};
 use openraft::type_config::alias::EntryOf;
 use openraft::{Entry, EntryPayload, RaftLogReader, StorageError, Vote};
+use redb::StorageBackend;
 use tempfile::TempDir;
 
 use super::RaftTypes;
 use super::commands::apply_proposal;
+use super::damage::DamageSignal;
 use super::protocol::{Command, Proposal, StoredBody, WriteCondition};
-use super::raft_log::RaftLog;
+use super::raft_log::{RaftLog, SYNCED_POSITION_FILE};
 use super::rows::{ROWS, ReadRows};
 use super::state_machine::StateMachine;
+use super::verified_file::VerifiedFile;
 use crate::error::StoreError;
 use crate::object::{Block, BlockId, Content, LocatedBlock, ObjectName};
+use crate::scrub::ScrubRate;
+
+fn open_log(directory: &Path) -> std::io::Result<RaftLog> {
+    RaftLog::open(directory, DamageSignal::default())
+}
 
 struct TemporaryStorage;
 
 impl StoreBuilder<RaftTypes, RaftLog, StateMachine, TempDir> for TemporaryStorage {
     async fn build(&self) -> Result<(TempDir, RaftLog, StateMachine), StorageError<RaftTypes>> {
         let directory = TempDir::new().unwrap();
-        let log = RaftLog::open(&directory.path().join("log")).unwrap();
-        let state_machine = StateMachine::open(&directory.path().join("state")).unwrap();
+        let log = open_log(&directory.path().join("log")).unwrap();
+        let state_machine = StateMachine::open(&directory.path().join("state"), &DamageSignal::default()).unwrap();
         Ok((directory, log, state_machine))
     }
 }
@@ -43,6 +52,7 @@ fn create_entry(term: u64, index: u64, size: usize) -> EntryOf<RaftTypes> {
 
 fn list_segments(directory: &Path) -> Vec<PathBuf> {
     let mut paths: Vec<PathBuf> = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect();
+    paths.retain(|path| !path.ends_with(SYNCED_POSITION_FILE));
     paths.sort();
     paths
 }
@@ -55,7 +65,7 @@ async fn read_terms_and_indexes(log: &mut RaftLog) -> Vec<(u64, u64)> {
 #[tokio::test]
 async fn reopened_log_keeps_its_vote_truncation_and_purge_across_segments() -> anyhow::Result<()> {
     let directory = TempDir::new()?;
-    let mut log = RaftLog::open(directory.path())?;
+    let mut log = open_log(directory.path())?;
     log.save_vote(&Vote::new(7, 1)).await?;
     for index in 0..30 {
         log.blocking_append([create_entry(1, index, 1 << 20)]).await?;
@@ -66,7 +76,7 @@ async fn reopened_log_keeps_its_vote_truncation_and_purge_across_segments() -> a
     log.purge(create_entry(1, 17, 0).log_id).await?;
     log.blocking_append([create_entry(2, 22, 10)]).await?;
 
-    let mut log = RaftLog::open(directory.path())?;
+    let mut log = open_log(directory.path())?;
 
     assert_eq!(read_terms_and_indexes(&mut log).await, [(1, 18), (1, 19), (1, 20), (2, 21), (2, 22)]);
     assert_eq!(log.get_vote(), Some(Vote::new(7, 1)));
@@ -77,21 +87,90 @@ async fn reopened_log_keeps_its_vote_truncation_and_purge_across_segments() -> a
 #[tokio::test]
 async fn torn_record_is_dropped_wherever_it_was_cut() -> anyhow::Result<()> {
     let directory = TempDir::new()?;
-    let mut log = RaftLog::open(directory.path())?;
+    let mut log = open_log(directory.path())?;
     log.blocking_append([create_entry(1, 0, 10)]).await?;
     let path = &list_segments(directory.path())[0];
-    let intact_size = fs::read(path)?.len();
+    let position_path = directory.path().join(SYNCED_POSITION_FILE);
+    let (intact_size, synced_position) = (fs::read(path)?.len(), fs::read(&position_path)?);
     log.blocking_append([create_entry(1, 1, 10)]).await?;
     let content = fs::read(path)?;
 
     for size in intact_size..content.len() {
         fs::write(path, [&content[..size], &[0; 5]].concat())?;
-        RaftLog::open(directory.path())?.blocking_append([create_entry(2, 1, 3)]).await?;
+        fs::write(&position_path, &synced_position)?;
+        open_log(directory.path())?.blocking_append([create_entry(2, 1, 3)]).await?;
 
-        let entries = read_terms_and_indexes(&mut RaftLog::open(directory.path())?).await;
+        let entries = read_terms_and_indexes(&mut open_log(directory.path())?).await;
 
         assert_eq!(entries, [(1, 0), (2, 1)], "size={size}");
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn damage_to_any_synced_byte_of_the_log_is_reported_and_nothing_is_truncated() -> anyhow::Result<()> {
+    let directory = TempDir::new()?;
+    let mut running_log = open_log(directory.path())?;
+    running_log.blocking_append([create_entry(1, 0, 10), create_entry(1, 1, 10)]).await?;
+    running_log.save_vote(&Vote::new(7, 1)).await?;
+    running_log.stop_writer().await;
+    let path = &list_segments(directory.path())[0];
+    let (content, rate) = (fs::read(path)?, ScrubRate::new(1000));
+    running_log.scrub_segments(&rate).await?;
+
+    for offset in 0..content.len() {
+        let mut flipped_content = content.clone();
+        flipped_content[offset] ^= 1;
+        for damaged_content in [&content[..offset], &flipped_content] {
+            fs::write(path, damaged_content)?;
+            let damage = DamageSignal::default();
+
+            assert!(RaftLog::open(directory.path(), damage.clone()).is_err(), "offset={offset}");
+
+            assert!(damage.get_cause().is_some());
+            assert_eq!(fs::read(path)?, damaged_content);
+        }
+        assert!(running_log.scrub_segments(&rate).await.is_err(), "offset={offset}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn missing_log_segment_is_reported() -> anyhow::Result<()> {
+    let directory = TempDir::new()?;
+    let mut log = open_log(directory.path())?;
+    for index in 0..18 {
+        log.blocking_append([create_entry(1, index, 1 << 20)]).await?;
+    }
+    log.stop_writer().await;
+
+    for path in &list_segments(directory.path())[..3] {
+        fs::rename(path, path.with_extension("moved"))?;
+        assert!(open_log(directory.path()).is_err(), "path={path:?}");
+        fs::rename(path.with_extension("moved"), path)?;
+    }
+
+    Ok(open_log(directory.path()).map(drop)?)
+}
+
+#[test]
+fn page_that_changes_while_the_database_is_open_cannot_be_read() -> anyhow::Result<()> {
+    let (raw_file, damage) = (tempfile::NamedTempFile::new()?, DamageSignal::default());
+    fs::write(&raw_file, [1; 8192])?;
+    let file = VerifiedFile::open(raw_file.path(), damage.clone())?;
+    file.write(0, &[2; 320])?;
+    file.write(8192, &[3; 8192])?;
+    file.read(0, &mut [0; 16384])?;
+    assert!(file.scrub_chunk(0)?);
+
+    // One page that was in the file when it was opened, and one that was written later.
+    for offset in [4096, 12288] {
+        raw_file.as_file().write_all_at(&[0], offset + 100)?;
+        assert!(file.read(offset, &mut [0; 4096]).is_err(), "offset={offset}");
+    }
+
+    assert!(file.scrub_chunk(0).is_err());
+    assert!(damage.get_cause().is_some_and(|cause| cause.starts_with("page 1 ")));
     Ok(())
 }
 

@@ -1,4 +1,4 @@
-//! The framing of calls and replies.
+//! The framing of calls and replies. Each frame has a CRC-32, because TCP's 16-bit checksum is too weak for terabytes.
 
 use std::borrow::Borrow;
 use std::io::{self, IoSlice};
@@ -10,7 +10,7 @@ use serde::Serialize;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
-const HEADER_SIZE: usize = 20;
+const HEADER_SIZE: usize = 24;
 const MAX_FRAME_SIZE: usize = 64 << 20;
 /// Small, because a node may have 2,000 connections. Larger frames bypass the buffer.
 const READ_BUFFER_SIZE: usize = 8 << 10;
@@ -32,13 +32,21 @@ impl Frame {
         let head = postcard::to_io(message, head).expect("messages contain only serializable types");
         let mut frame = Self { head, payload };
         let message_size = frame.head.len() - HEADER_SIZE;
+        let checksum = compute_checksum(call_id, &frame.head[HEADER_SIZE..], &frame.payload);
         let mut header = &mut frame.head[..HEADER_SIZE];
         header.put_u64_le(call_id);
         header.put_u32_le(memory_bytes);
         header.put_u32_le(message_size as u32);
         header.put_u32_le(frame.payload.len() as u32);
+        header.put_u32_le(checksum);
         frame
     }
+}
+
+fn compute_checksum(call_id: u64, message: &[u8], payload: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    [&call_id.to_le_bytes(), message, payload].iter().for_each(|bytes| hasher.update(bytes));
+    hasher.finalize()
 }
 
 pub async fn write_frames(writer: &mut OwnedWriteHalf, frames: &[impl Borrow<Frame>]) -> io::Result<()> {
@@ -61,6 +69,7 @@ pub struct FrameHeader {
     pub memory_bytes: u32,
     message_size: usize,
     payload_size: usize,
+    checksum: u32,
 }
 
 pub struct FrameReader(BufReader<OwnedReadHalf>);
@@ -79,6 +88,7 @@ impl FrameReader {
             memory_bytes: bytes.get_u32_le(),
             message_size: bytes.get_u32_le() as usize,
             payload_size: bytes.get_u32_le() as usize,
+            checksum: bytes.get_u32_le(),
         })
     }
 
@@ -101,7 +111,11 @@ impl FrameReader {
             }
         }
         let mut payload = Bytes::from(buffer.into_inner());
-        Ok((payload.split_to(header.message_size), payload))
+        let message = payload.split_to(header.message_size);
+        if compute_checksum(header.call_id, &message, &payload) != header.checksum {
+            return Err(io::Error::other(format!("a frame of {size} bytes fails its checksum")));
+        }
+        Ok((message, payload))
     }
 
     /// Makes the socket readable once it has `byte_count` bytes, or once its receive buffer is full.

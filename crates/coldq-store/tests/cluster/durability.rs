@@ -3,7 +3,6 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
-use std::path::Path;
 
 use anyhow::Result;
 use coldq_aws::{CloudErrorKind, GetOptions, ObjectLocation, ObjectStore, PutMode};
@@ -11,43 +10,8 @@ use futures::{StreamExt, TryStreamExt};
 use nix::sys::resource::{Resource, setrlimit};
 use nix::sys::signal::{SigHandler, Signal, signal};
 
+use crate::support::samples::*;
 use crate::support::*;
-
-/// Empty, inline, one block and three blocks.
-const SIZES: [usize; 4] = [0, 1000, 100_000, 9 << 20];
-const DIRECTORY_COUNT: usize = 4;
-const BLOCK_COUNT: usize = 4 * DIRECTORY_COUNT;
-
-fn list_samples(prefix: &str) -> Vec<(ObjectLocation, usize)> {
-    let list_directory = |index| SIZES.map(|size| (locate_key(format!("{prefix}/{index}/{size}")), size));
-    (0..DIRECTORY_COUNT).flat_map(list_directory).collect()
-}
-
-async fn write_samples(cluster: &Cluster, store_index: usize, prefix: &str) -> Result<()> {
-    let client = cluster.create_client(store_index);
-    for (location, size) in list_samples(prefix) {
-        write_object(&client, &location, size).await?;
-    }
-    Ok(())
-}
-
-async fn verify_samples(cluster: &Cluster, store_index: usize, prefix: &str) -> Result<()> {
-    let (client, samples) = (cluster.create_client(store_index), list_samples(prefix));
-    for (location, size) in &samples {
-        verify_object(&client, location, *size).await?;
-    }
-    assert_eq!(client.list_objects(&locate_key(format!("{prefix}/"))).await?.len(), samples.len());
-    Ok(())
-}
-
-fn copy_directory(source: &Path, target: &Path) -> Result<()> {
-    for path in list_files(source) {
-        let target_path = target.join(path.strip_prefix(source)?);
-        fs::create_dir_all(target_path.with_file_name(""))?;
-        fs::copy(path, target_path)?;
-    }
-    Ok(())
-}
 
 #[tokio::test]
 async fn objects_survive_the_replacement_of_every_node_in_turn() -> Result<()> {
@@ -180,6 +144,20 @@ async fn corrupt_block_is_read_from_the_other_copy_and_repaired() -> Result<()> 
     let is_repaired =
         async || Ok(read_files()?.iter().zip(&intact_files).all(|(file, intact)| file.starts_with(intact)));
     wait_until("the files are repaired", is_repaired).await
+}
+
+#[tokio::test]
+async fn corrupt_copies_that_nobody_reads_are_repaired() -> Result<()> {
+    let mut cluster = Cluster::start(ClusterOptions::default()).await?;
+    write_samples(&cluster, 0, "samples").await?;
+
+    cluster.list_block_files(0).iter().try_for_each(|path| flip_bit(path, 50_000))?;
+
+    let is_repaired = async || Ok(cluster.admin.get_status().await.blocks.repaired_block_count == BLOCK_COUNT as u64);
+    wait_until("all copies are repaired", is_repaired).await?;
+    cluster.destroy_node(Node::Store(1))?;
+    cluster.destroy_node(Node::Store(2))?;
+    verify_samples(&cluster, 0, "samples").await
 }
 
 #[tokio::test]

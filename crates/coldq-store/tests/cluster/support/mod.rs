@@ -1,6 +1,7 @@
 //! Starts clusters of node processes and injects faults into them.
 
 mod network;
+pub mod samples;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -80,7 +81,10 @@ pub struct Cluster {
 impl Cluster {
     /// Starts all nodes and creates [`BUCKET`].
     pub async fn start(options: ClusterOptions) -> Result<Self> {
-        let directory = TempDir::new()?;
+        Self::start_in_directory(TempDir::new()?, options).await
+    }
+
+    pub async fn start_in_directory(directory: TempDir, options: ClusterOptions) -> Result<Self> {
         fs::write(directory.path().join("secret"), SECRET)?;
         let mut processes = BTreeMap::new();
         for node in (0..options.index_count).map(Node::Index).chain((0..options.store_count).map(Node::Store)) {
@@ -145,6 +149,10 @@ impl Cluster {
 
     pub fn get_data_directory(&self, node: Node) -> PathBuf {
         self.directory.path().join(format!("{node:?}"))
+    }
+
+    pub fn read_log(&self, node: Node) -> String {
+        fs::read_to_string(self.get_data_directory(node).with_extension("log")).unwrap_or_default()
     }
 
     pub fn get_process_id(&self, node: Node) -> u32 {
@@ -251,8 +259,7 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         for node in self.list_nodes() {
             let _ = self.kill_node(node);
-            let log = fs::read_to_string(self.get_data_directory(node).with_extension("log")).unwrap_or_default();
-            log.lines().take(100).for_each(|line| eprintln!("{node:?}: {line}"));
+            self.read_log(node).lines().take(100).for_each(|line| eprintln!("{node:?}: {line}"));
         }
     }
 }
