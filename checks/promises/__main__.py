@@ -14,9 +14,9 @@ from checks.promises.recording import RunOptions, record_run
 from checks.promises.verification import TimeLimits, Verifier, calculate_success_rate, describe_query, is_failed
 from harness.process import CACHE_DIRECTORY
 
-# Sized so that the three runs take about equally long.
-QUERY_COUNTS = {"standard": 1800, "chaos": 1150, "throttled": 150}
-ANALYST_COUNTS = {"standard": 14, "chaos": 20, "throttled": 4}
+# Sized so that the runs take about equally long.
+QUERY_COUNTS = {"standard": 1800, "chaos": 1150, "throttled": 150, "reused": 1800}
+ANALYST_COUNTS = {"standard": 14, "chaos": 20, "throttled": 4, "reused": 14}
 
 
 def summarize_record(record: Record) -> dict[str, object]:

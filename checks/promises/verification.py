@@ -14,7 +14,7 @@ from checks.promises.record import Command, Query, Record, Scenario
 from harness.comparison import assert_tables_equal
 from harness.reference import Reference, find_ordered_columns
 
-MIN_SUCCESS_RATES = {"standard": 0.999, "chaos": 0.99}
+MIN_SUCCESS_RATES = {"standard": 0.999, "reused": 0.999, "chaos": 0.99}
 CANCELLED_EXIT_CODE = 130
 KILLED_EXIT_CODE = -9
 # A client tries to commit a timeout during the last second before its deadline.

@@ -1,4 +1,4 @@
-//! The profile file format and the six built-in profiles.
+//! The profile file format and the built-in profiles.
 
 use serde::{Deserialize, Serialize};
 
@@ -8,8 +8,8 @@ use crate::{LatencyQuantiles, LogNormalLatency};
 pub const MIB: f64 = 1024.0 * 1024.0;
 
 /// Names of the built-in profiles.
-pub const PROFILE_NAMES: [&str; 6] =
-    ["standard", "fault-free", "zero-latency", "chaos", "throttled", "single-partition"];
+pub const PROFILE_NAMES: [&str; 7] =
+    ["standard", "fault-free", "zero-latency", "chaos", "throttled", "reused", "single-partition"];
 
 /// Returns the TOML text of the built-in profile called `name`.
 pub fn get_builtin_profile_text(name: &str) -> Option<&'static str> {
@@ -19,6 +19,7 @@ pub fn get_builtin_profile_text(name: &str) -> Option<&'static str> {
         "zero-latency" => include_str!("../profiles/zero-latency.toml"),
         "chaos" => include_str!("../profiles/chaos.toml"),
         "throttled" => include_str!("../profiles/throttled.toml"),
+        "reused" => include_str!("../profiles/reused.toml"),
         "single-partition" => include_str!("../profiles/single-partition.toml"),
         _ => return None,
     })
@@ -101,6 +102,8 @@ pub struct LauncherProfile {
     pub throttle_retry_max_seconds: f64,
     /// Delays before the retries of an `Event` whose worker failed.
     pub failure_retry_seconds: Vec<f64>,
+    /// How long an idle environment is kept for reuse. `None` starts a new one for each invocation.
+    pub environment_idle_seconds: Option<f64>,
     pub invoke_rate: Option<InvokeRateLimits>,
     pub cold_start_ms: Option<LogNormalLatency>,
     pub scaling: Option<ScalingLimit>,
@@ -200,6 +203,7 @@ impl Profile {
             ("pause_max_seconds", faults.pause_max_seconds),
         ];
         durations.extend(launcher.failure_retry_seconds.iter().map(|&delay| ("failure_retry_seconds", delay)));
+        durations.extend(launcher.environment_idle_seconds.map(|seconds| ("environment_idle_seconds", seconds)));
         let mut positive_values = vec![
             ("account_concurrency", f64::from(launcher.account_concurrency)),
             ("throttle_retry_initial_seconds", launcher.throttle_retry_initial_seconds),
@@ -301,6 +305,7 @@ mod tests {
             let limit = profile.store.rate_limit.as_mut().unwrap();
             (limit.writes_per_second, limit.reads_per_second) = (100.0, 200.0);
         });
+        assert_variant("reused", "standard", |profile| profile.launcher.environment_idle_seconds = Some(60.0));
         assert_variant("single-partition", "standard", |profile| {
             profile.store.rate_limit.as_mut().unwrap().scope = RateLimitScope::Bucket;
         });

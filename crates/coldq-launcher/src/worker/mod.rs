@@ -1,6 +1,7 @@
-//! Runs workers on this machine: one process per execution, with its limits and faults applied from outside.
+//! Runs workers on this machine: processes whose limits and faults are applied from outside.
 
 mod cpu_limit;
+mod environment;
 mod faults;
 mod log;
 mod process;
@@ -11,7 +12,7 @@ mod supervisor;
 mod usage;
 
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,9 +23,10 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use self::environment::{Environment, IdleEnvironments, Runtime};
 pub(crate) use self::faults::draw_duplicate_delay;
 use self::faults::{ExecutionFaults, draw_execution_faults};
-use self::runtime_api::RuntimeAddresses;
+use self::runtime_api::{RuntimeAddresses, RuntimeServer};
 use self::spawner::Spawner;
 use self::store_endpoint::StoreEndpointSelector;
 pub use self::store_endpoint::probe_node;
@@ -45,6 +47,8 @@ pub(crate) struct ExecutionRequest {
     faults: ExecutionFaults,
     /// What is left of the invoke latency and the cold start. The worker gets its event no earlier.
     start_delay: Duration,
+    /// The same for a reused process, which has no cold start.
+    warm_start_delay: Duration,
 }
 
 impl ExecutionRequest {
@@ -57,19 +61,21 @@ impl ExecutionRequest {
     ) -> Self {
         let faults = draw_execution_faults(&context.profile.launcher, invocation.fault_seed, attempt);
         let start_delay = (cold_start_time + faults.cold_start).saturating_duration_since(Instant::now());
-        Self { reservation_id, invocation: invocation.clone(), attempt, faults, start_delay }
+        let warm_start_delay = cold_start_time.saturating_duration_since(Instant::now());
+        Self { reservation_id, invocation: invocation.clone(), attempt, faults, start_delay, warm_start_delay }
     }
 }
 
 pub(crate) struct Executor {
     context: Arc<NodeContext>,
     spawner: Spawner,
+    idle_environments: IdleEnvironments,
     runtime_addresses: RuntimeAddresses,
     store_endpoints: Arc<StoreEndpointSelector>,
     temporary_root: PathBuf,
     shared_key: Option<AccessKey>,
     /// The `NAME=VALUE` entries that are equal for all workers.
-    shared_environment: Vec<String>,
+    shared_variables: Vec<String>,
 }
 
 impl Executor {
@@ -81,7 +87,7 @@ impl Executor {
         std::fs::create_dir_all(&temporary_root)
             .with_context(|| format!("cannot create `{}`", temporary_root.display()))?;
         let limits = context.profile.launcher.worker;
-        let mut shared_environment = vec![
+        let mut shared_variables = vec![
             "AWS_EC2_METADATA_DISABLED=true".to_owned(),
             format!("AWS_REGION={REGION}"),
             format!("AWS_DEFAULT_REGION={REGION}"),
@@ -95,16 +101,17 @@ impl Executor {
             "_HANDLER=bootstrap".to_owned(),
         ];
         let inherit_variable = |name| Some(format!("{name}={}", std::env::var(name).ok()?));
-        shared_environment.extend(INHERITED_VARIABLES.into_iter().filter_map(inherit_variable));
+        shared_variables.extend(INHERITED_VARIABLES.into_iter().filter_map(inherit_variable));
         let log_pipe = log::start_worker_log(args.common.data_directory.join("workers.log"))?;
         Ok(Arc::new(Self {
             spawner: Spawner::start(&args.worker_command, limits, log_pipe.into())?,
+            idle_environments: IdleEnvironments::default(),
             runtime_addresses: RuntimeAddresses::reserve_port()?,
             store_endpoints: StoreEndpointSelector::new(args.store_endpoints.clone()),
             context,
             temporary_root,
             shared_key: args.share_loader_key.then_some(AccessKey::LOADER),
-            shared_environment,
+            shared_variables,
         }))
     }
 
@@ -119,50 +126,64 @@ impl Executor {
     ) -> impl Future<Output = Option<Outcome>> {
         let (outcome_sender, outcome_receiver) = oneshot::channel();
         tokio::spawn(async move {
-            let class = if request.faults.is_slow { KeyClass::SlowWorker } else { KeyClass::Worker };
-            let key = AccessKey { class, number: rand::random() };
-            let directory = self.temporary_root.join(key.to_string());
-            if let Err(error) = self.run_worker(request, key, &directory, slot, outcome_sender).await {
+            let idle_environment = self.idle_environments.take_environment(request.invocation.function_index);
+            let mut environment = idle_environment.unwrap_or_else(|| self.create_environment(&request));
+            if let Err(error) = self.run_worker(request, &mut environment, slot, outcome_sender).await {
                 tracing::error!("cannot start a worker: {error:#}");
             }
-            if let Err(error) = tokio::fs::remove_dir_all(&directory).await {
-                tracing::warn!(%error, "cannot remove `{}`", directory.display());
+            match self.context.profile.launcher.environment_idle_seconds.map(Duration::from_secs_f64) {
+                Some(idle_timeout) => self.idle_environments.keep_environment(environment, idle_timeout).await,
+                None => environment.destroy_environment().await,
             }
         });
         outcome_receiver.map(Result::ok)
     }
 
+    fn create_environment(&self, request: &ExecutionRequest) -> Environment {
+        let class = if request.faults.is_slow { KeyClass::SlowWorker } else { KeyClass::Worker };
+        let key = AccessKey { class, number: rand::random() };
+        let directory = self.temporary_root.join(key.to_string());
+        Environment { function_index: request.invocation.function_index, key, directory, runtime: None }
+    }
+
     async fn run_worker(
         &self,
-        request: ExecutionRequest,
-        key: AccessKey,
-        directory: &Path,
+        mut request: ExecutionRequest,
+        environment: &mut Environment,
         slot: WorkerSlot,
         outcome_sender: oneshot::Sender<Outcome>,
     ) -> anyhow::Result<()> {
-        let earliest_start_time = Instant::now() + request.start_delay;
-        let listener = self.runtime_addresses.bind_listener().context("cannot listen for the Runtime API")?;
-        let store_endpoint = self.store_endpoints.select_endpoint().await;
-        let environment =
-            self.build_environment(&request.invocation, key, directory, listener.local_addr()?, store_endpoint);
-        let process = self.spawner.spawn_worker(environment, directory.to_owned()).await?;
-        let supervisor = Supervisor::new(&self.context, &request, process, directory, outcome_sender);
-        supervisor.supervise_worker(&request.invocation, listener, earliest_start_time, slot).await;
+        let now = Instant::now();
+        let (runtime, start_delay) = match environment.runtime.take() {
+            Some(runtime) => (runtime, request.warm_start_delay),
+            None => (self.start_runtime(environment).await?, request.start_delay),
+        };
+        // The key limits the bandwidth, so an environment stays as slow as it was created.
+        request.faults.is_slow = environment.key.class == KeyClass::SlowWorker;
+        let supervisor = Supervisor::new(&self.context, &request, runtime, &environment.directory, outcome_sender);
+        environment.runtime = supervisor.supervise_worker(&request.invocation, now + start_delay, slot).await;
         Ok(())
     }
 
-    fn build_environment(
+    async fn start_runtime(&self, environment: &Environment) -> anyhow::Result<Runtime> {
+        let listener = self.runtime_addresses.bind_listener().context("cannot listen for the Runtime API")?;
+        let store_endpoint = self.store_endpoints.select_endpoint().await;
+        let variables = self.build_variables(environment, listener.local_addr()?, store_endpoint);
+        let process = self.spawner.spawn_worker(variables, environment.directory.clone()).await?;
+        Ok(Runtime { process, server: RuntimeServer::start(self.context.clone(), listener) })
+    }
+
+    fn build_variables(
         &self,
-        invocation: &Invocation,
-        key: AccessKey,
-        directory: &Path,
+        environment: &Environment,
         runtime_address: SocketAddr,
         store_endpoint: &str,
     ) -> Vec<String> {
+        let (key, directory) = (environment.key, &environment.directory);
         let credentials = self.context.secret.derive_credentials(self.shared_key.unwrap_or(key));
-        let function_name = format_function_name(invocation.function_index);
-        let mut environment = self.shared_environment.clone();
-        environment.extend([
+        let function_name = format_function_name(environment.function_index);
+        let mut variables = self.shared_variables.clone();
+        variables.extend([
             format!("AWS_ACCESS_KEY_ID={}", credentials.access_key_id),
             format!("AWS_SECRET_ACCESS_KEY={}", credentials.secret_access_key),
             format!("AWS_ENDPOINT_URL_S3={store_endpoint}"),
@@ -173,6 +194,6 @@ impl Executor {
             format!("LAMBDA_TASK_ROOT={}", directory.display()),
             format!("TMPDIR={}", directory.display()),
         ]);
-        environment
+        variables
     }
 }

@@ -3,20 +3,23 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener as StdTcpListener};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
-use coldq_profile::{LauncherProfile, REGION, accept_connection, bind_listener, get_unix_ms};
+use coldq_profile::{REGION, accept_connection, bind_listener, get_unix_ms};
 use futures::stream::{FuturesUnordered, StreamExt};
 use http::{Method, Request, StatusCode};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper::body::Incoming;
+use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::front::format_function_name;
 use crate::http_server::{HttpResponse, build_json_response, serve_http, set_header};
 use crate::invocation::{Invocation, Outcome};
+use crate::node::NodeContext;
 
 /// Gives each worker its own loopback address, all with one port.
 ///
@@ -42,23 +45,39 @@ impl RuntimeAddresses {
 
 /// The worker's progress, as seen through its calls.
 pub(super) enum RuntimeEvent {
-    /// It is due to receive its event, which it does when the supervisor confirms.
-    Starting(oneshot::Sender<()>),
+    /// It asked for an event, and gets the invocation that is sent here.
+    EventRequested(oneshot::Sender<Invocation>),
     Responded(Outcome),
-    /// It asked for another event, or reported that it cannot initialize.
-    Finished,
+    InitializationFailed,
 }
 
-pub(super) struct RuntimeApi<'a> {
-    pub invocation: &'a Invocation,
-    pub profile: &'a LauncherProfile,
-    pub earliest_start_time: Instant,
-    pub events: mpsc::UnboundedSender<RuntimeEvent>,
-    pub has_responded: AtomicBool,
+/// Serves one process until it is dropped.
+pub(super) struct RuntimeServer {
+    pub events: mpsc::UnboundedReceiver<RuntimeEvent>,
+    /// Set while the process waits for an event.
+    pub event_request: Option<oneshot::Sender<Invocation>>,
+    _task: AbortOnDropHandle<Infallible>,
 }
 
-impl RuntimeApi<'_> {
-    pub async fn serve_worker(&self, listener: TcpListener) -> Infallible {
+impl RuntimeServer {
+    pub fn start(context: Arc<NodeContext>, listener: TcpListener) -> Self {
+        let (sender, events) = mpsc::unbounded_channel();
+        let api = RuntimeApi { context, events: sender, request_id: Mutex::default(), has_responded: false.into() };
+        let task = tokio::spawn(async move { api.serve_worker(listener).await });
+        Self { events, event_request: None, _task: AbortOnDropHandle::new(task) }
+    }
+}
+
+struct RuntimeApi {
+    context: Arc<NodeContext>,
+    events: mpsc::UnboundedSender<RuntimeEvent>,
+    /// Of the latest event.
+    request_id: Mutex<Option<String>>,
+    has_responded: AtomicBool,
+}
+
+impl RuntimeApi {
+    async fn serve_worker(&self, listener: TcpListener) -> Infallible {
         let mut connections = FuturesUnordered::new();
         loop {
             tokio::select! {
@@ -75,14 +94,14 @@ impl RuntimeApi<'_> {
         let path = request.uri.path().strip_prefix("/2018-06-01/runtime/").unwrap_or_default();
         match (&request.method, &path.split('/').collect::<Vec<_>>()[..]) {
             (&Method::GET, ["invocation", "next"]) => self.deliver_event().await,
-            (&Method::POST, ["invocation", request_id, _]) if *request_id != self.invocation.request_id.to_string() => {
+            (&Method::POST, ["invocation", request_id, _]) if self.request_id.lock().as_deref() != Some(request_id) => {
                 build_error_response(StatusCode::BAD_REQUEST, "InvalidRequestID", "the request ID is unknown")
             }
             (&Method::POST, ["invocation", _, "response"]) => self.receive_outcome(body, false).await,
             (&Method::POST, ["invocation", _, "error"]) => self.receive_outcome(body, true).await,
             (&Method::POST, ["init", "error"]) => {
                 let response = self.receive_outcome(body, true).await;
-                self.send_event(RuntimeEvent::Finished);
+                self.send_event(RuntimeEvent::InitializationFailed);
                 response
             }
             _ => build_error_response(StatusCode::NOT_FOUND, "UnknownOperation", request.uri.path()),
@@ -90,28 +109,23 @@ impl RuntimeApi<'_> {
     }
 
     async fn deliver_event(&self) -> HttpResponse {
-        if self.has_responded.load(Ordering::Relaxed) {
-            self.send_event(RuntimeEvent::Finished);
-            return std::future::pending().await;
-        }
-        tokio::time::sleep_until(self.earliest_start_time).await;
-        let (confirmation_sender, confirmation) = oneshot::channel();
-        self.send_event(RuntimeEvent::Starting(confirmation_sender));
-        if confirmation.await.is_err() {
-            return std::future::pending().await;
-        }
-        let deadline_unix_ms = get_unix_ms() + (self.profile.worker.timeout_seconds * 1e3) as u64;
-        let function_name = format_function_name(self.invocation.function_index);
+        let (sender, receiver) = oneshot::channel();
+        self.send_event(RuntimeEvent::EventRequested(sender));
+        let Ok(invocation) = receiver.await else { return std::future::pending().await };
+        *self.request_id.lock() = Some(invocation.request_id.to_string());
+        self.has_responded.store(false, Ordering::Relaxed);
+        let deadline_unix_ms = get_unix_ms() + (self.context.profile.launcher.worker.timeout_seconds * 1e3) as u64;
+        let function_name = format_function_name(invocation.function_index);
         let function_arn = format!("arn:aws:lambda:{REGION}:000000000000:function:{function_name}");
-        let mut response = build_json_response(StatusCode::OK, self.invocation.payload.clone());
-        set_header(&mut response, "lambda-runtime-aws-request-id", &self.invocation.request_id.to_string());
+        let mut response = build_json_response(StatusCode::OK, invocation.payload.clone());
+        set_header(&mut response, "lambda-runtime-aws-request-id", &invocation.request_id.to_string());
         set_header(&mut response, "lambda-runtime-deadline-ms", &deadline_unix_ms.to_string());
         set_header(&mut response, "lambda-runtime-invoked-function-arn", &function_arn);
         response
     }
 
     async fn receive_outcome(&self, body: Incoming, is_function_error: bool) -> HttpResponse {
-        let limit_bytes = self.profile.request_response_payload_bytes;
+        let limit_bytes = self.context.profile.launcher.request_response_payload_bytes;
         let (outcome, response) = match Limited::new(body, limit_bytes).collect().await {
             Ok(body) => (
                 Outcome { payload: body.to_bytes(), is_function_error },
@@ -132,7 +146,6 @@ impl RuntimeApi<'_> {
     }
 
     fn send_event(&self, event: RuntimeEvent) {
-        // The supervisor outlives this server.
         let _ = self.events.send(event);
     }
 }

@@ -1,4 +1,4 @@
-//! Follows one worker from its spawn to its exit, enforcing its limits and injecting its faults.
+//! Follows one execution from its start to its end, enforcing its limits and injecting its faults.
 
 use std::path::Path;
 use std::process::ExitStatus;
@@ -7,14 +7,13 @@ use std::time::Duration;
 
 use coldq_profile::get_unix_ms;
 use nix::sys::signal::Signal;
-use tokio::net::TcpListener;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::cpu_limit::CpuLimit;
+use super::environment::Runtime;
 use super::faults::ExecutionFaults;
-use super::process::WorkerProcess;
-use super::runtime_api::{RuntimeApi, RuntimeEvent};
+use super::runtime_api::RuntimeEvent;
 use super::{ExecutionRequest, usage};
 use crate::front::format_function_name;
 use crate::invocation::{Attempt, Invocation, Outcome};
@@ -35,7 +34,9 @@ static SAMPLE_EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
 pub(super) struct Supervisor<'a> {
     context: &'a NodeContext,
     faults: ExecutionFaults,
-    process: WorkerProcess,
+    runtime: Runtime,
+    /// What earlier executions in the same process have used.
+    initial_cpu_time: Duration,
     directory: &'a Path,
     record: InvocationRecord,
     /// `None` once the outcome is sent.
@@ -54,7 +55,7 @@ impl<'a> Supervisor<'a> {
     pub fn new(
         context: &'a NodeContext,
         request: &ExecutionRequest,
-        process: WorkerProcess,
+        runtime: Runtime,
         directory: &'a Path,
         outcome_sender: oneshot::Sender<Outcome>,
     ) -> Self {
@@ -65,7 +66,7 @@ impl<'a> Supervisor<'a> {
             invocation_type: invocation.invocation_type,
             is_invoked_by_worker: invocation.is_invoked_by_worker,
             node_index: context.node_index,
-            pid: process.pid.as_raw(),
+            pid: runtime.process.pid.as_raw(),
             spawn_unix_ms: get_unix_ms(),
             start_unix_ms: None,
             exit_unix_ms: None,
@@ -80,16 +81,19 @@ impl<'a> Supervisor<'a> {
         };
         context.recorder.record_spawn(&record);
         let spawn_time = Instant::now();
+        let is_reused = runtime.server.event_request.is_some();
+        let initial_cpu_time = if is_reused { runtime.process.read_cpu_time() } else { Duration::ZERO };
         Self {
             context,
             faults: *faults,
-            process,
+            runtime,
+            initial_cpu_time,
             directory,
             record,
             outcome_sender: Some(outcome_sender),
             spawn_time,
             start_time: None,
-            cpu_limit: CpuLimit::new(1.0, Duration::ZERO, spawn_time),
+            cpu_limit: CpuLimit::new(1.0, initial_cpu_time, spawn_time),
             sample_interval: if faults.is_slow { SHORT_SAMPLE_INTERVAL } else { SAMPLE_INTERVAL },
             resume_time: None,
             next_memory_check_cpu_time: MEMORY_CHECK_CPU_TIME,
@@ -97,30 +101,31 @@ impl<'a> Supervisor<'a> {
         }
     }
 
-    /// Returns when the process has been reaped.
+    /// Returns the runtime if it can serve another invocation. Otherwise its process has been reaped.
     pub async fn supervise_worker(
         mut self,
         invocation: &Invocation,
-        listener: TcpListener,
         earliest_start_time: Instant,
         slot: WorkerSlot,
-    ) {
-        let (events, mut event_receiver) = mpsc::unbounded_channel();
-        let profile = &self.context.profile.launcher;
-        let runtime_api = RuntimeApi { invocation, profile, earliest_start_time, events, has_responded: false.into() };
-        // The server stays open until the process is dead, so that the worker never sees a connection error.
-        let mut server = std::pin::pin!(runtime_api.serve_worker(listener));
+    ) -> Option<Runtime> {
         let kill_cause = loop {
+            let (is_waiting, check_time) = (self.runtime.server.event_request.is_some(), self.get_next_check_time());
+            if is_waiting && self.outcome_sender.is_none() {
+                break None;
+            }
             let step = tokio::select! {
                 biased;
-                Some(event) = event_receiver.recv() => match event {
-                    RuntimeEvent::Starting(confirmation) => self.handle_start(confirmation),
+                Some(event) = self.runtime.server.events.recv() => match event {
+                    RuntimeEvent::EventRequested(request) => {
+                        self.runtime.server.event_request = Some(request);
+                        Ok(())
+                    }
                     RuntimeEvent::Responded(outcome) => self.handle_response(outcome),
-                    RuntimeEvent::Finished => break None,
+                    RuntimeEvent::InitializationFailed => break None,
                 },
-                () = self.process.wait_for_exit() => break None,
-                () = tokio::time::sleep_until(self.get_next_check_time()) => self.check_worker(),
-                never = &mut server => match never {},
+                () = tokio::time::sleep_until(earliest_start_time), if is_waiting => self.deliver_event(invocation),
+                () = self.runtime.process.wait_for_exit() => break None,
+                () = tokio::time::sleep_until(check_time) => self.check_worker(),
             };
             if let Err(cause) = step {
                 break Some(cause);
@@ -128,10 +133,10 @@ impl<'a> Supervisor<'a> {
         };
         let billed_duration = self.start_time.map(|start_time| start_time.elapsed()).unwrap_or_default();
         drop(slot);
-        self.finish_worker(kill_cause, billed_duration).await;
+        self.finish_worker(kill_cause, billed_duration).await
     }
 
-    fn handle_start(&mut self, confirmation: oneshot::Sender<()>) -> Result<(), ExitCause> {
+    fn deliver_event(&mut self, invocation: &Invocation) -> Result<(), ExitCause> {
         if self.start_time.is_none() {
             if self.outcome_sender.as_ref().is_some_and(oneshot::Sender::is_closed) {
                 return Err(ExitCause::Cancelled);
@@ -140,12 +145,14 @@ impl<'a> Supervisor<'a> {
             self.start_time = Some(now);
             if self.faults.is_slow {
                 let slowdown = self.context.profile.launcher.faults.slow_factor;
-                self.cpu_limit = CpuLimit::new(slowdown, self.process.read_cpu_time(), now);
+                self.cpu_limit = CpuLimit::new(slowdown, self.runtime.process.read_cpu_time(), now);
             }
             self.record.start_unix_ms = Some(get_unix_ms());
             self.context.recorder.record_progress(&self.record);
         }
-        let _ = confirmation.send(());
+        if let Some(request) = self.runtime.server.event_request.take() {
+            let _ = request.send(invocation.clone());
+        }
         Ok(())
     }
 
@@ -190,7 +197,7 @@ impl<'a> Supervisor<'a> {
         if self.get_timeout_time() <= now {
             return Err(ExitCause::Timeout);
         }
-        let cpu_time = self.process.read_cpu_time();
+        let cpu_time = self.runtime.process.read_cpu_time();
         let cpu_resume_time = self.cpu_limit.add_sample(cpu_time, now);
         if cpu_resume_time.is_some() {
             self.sample_interval = SHORT_SAMPLE_INTERVAL;
@@ -203,7 +210,7 @@ impl<'a> Supervisor<'a> {
             self.context.recorder.record_progress(&self.record);
         }
         if resume_time.is_some() != self.resume_time.is_some() {
-            self.process.send_signal(if resume_time.is_some() { Signal::SIGSTOP } else { Signal::SIGCONT });
+            self.runtime.process.send_signal(if resume_time.is_some() { Signal::SIGSTOP } else { Signal::SIGCONT });
         }
         self.resume_time = resume_time;
 
@@ -214,7 +221,8 @@ impl<'a> Supervisor<'a> {
         if cpu_time >= self.next_disk_check_cpu_time {
             self.next_disk_check_cpu_time = cpu_time + DISK_CHECK_CPU_TIME;
             let limit_bytes = self.context.profile.launcher.worker.temporary_disk_mb << 20;
-            if usage::measure_temporary_disk_bytes(self.process.pid, self.directory, limit_bytes) > limit_bytes {
+            if usage::measure_temporary_disk_bytes(self.runtime.process.pid, self.directory, limit_bytes) > limit_bytes
+            {
                 return Err(ExitCause::TemporaryDiskLimit);
             }
         }
@@ -222,21 +230,26 @@ impl<'a> Supervisor<'a> {
     }
 
     fn check_memory(&mut self) -> Result<(), ExitCause> {
-        let memory_bytes = usage::read_memory_bytes(self.process.pid).unwrap_or_default();
+        let memory_bytes = usage::read_memory_bytes(self.runtime.process.pid).unwrap_or_default();
         self.record.peak_memory_bytes = self.record.peak_memory_bytes.max(memory_bytes);
         let limit_bytes = self.context.profile.launcher.worker.memory_mb << 20;
         if memory_bytes > limit_bytes { Err(ExitCause::MemoryLimit) } else { Ok(()) }
     }
 
-    async fn finish_worker(mut self, kill_cause: Option<ExitCause>, billed_duration: Duration) {
-        let (exit_status, cpu_time) = self.process.kill_and_reap().await;
+    async fn finish_worker(mut self, kill_cause: Option<ExitCause>, billed_duration: Duration) -> Option<Runtime> {
+        let is_idle = self.runtime.server.event_request.is_some() && self.outcome_sender.is_none();
+        let is_kept = is_idle && self.context.profile.launcher.environment_idle_seconds.is_some();
+        let (exit_status, cpu_time) = match is_kept {
+            true => (ExitStatus::default(), self.runtime.process.read_cpu_time()),
+            false => self.runtime.process.kill_and_reap().await,
+        };
         let exit_cause = kill_cause.or(self.record.exit_cause).unwrap_or(ExitCause::UnexpectedExit);
         let failure = self.outcome_sender.take().map(|sender| (sender, self.describe_failure(exit_cause, exit_status)));
         let record = InvocationRecord {
             exit_unix_ms: Some(get_unix_ms()),
             exit_cause: Some(exit_cause),
             is_crashed: exit_cause == ExitCause::InjectedCrash,
-            cpu_seconds: cpu_time.as_secs_f64(),
+            cpu_seconds: cpu_time.saturating_sub(self.initial_cpu_time).as_secs_f64(),
             ..self.record
         };
         // Lambda bills whole milliseconds, and 1,024 MB as one GB.
@@ -246,6 +259,7 @@ impl<'a> Supervisor<'a> {
         if let Some((sender, outcome)) = failure {
             let _ = sender.send(outcome);
         }
+        is_kept.then_some(self.runtime)
     }
 
     /// An injected crash is reported like any other, so that the engine cannot recognize it.
