@@ -1,6 +1,6 @@
 //! Counts store requests.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -9,6 +9,7 @@ use tokio::time::Instant;
 
 use crate::{
     CloudError, CloudErrorKind, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, PendingRequests, PutMode,
+    TransferProgress,
 };
 
 /// The counts by request type include retries and hedges. They exclude throttled and unsent requests, which are free.
@@ -26,10 +27,17 @@ pub struct RequestCounts {
     pub retrieval_dollars: f64,
 }
 
+#[derive(Debug)]
+enum Transfer {
+    Download(Arc<TransferProgress>),
+    Upload { byte_count: u64 },
+}
+
 #[derive(Debug, Default)]
 pub struct RequestMeter {
     counts: Mutex<RequestCounts>,
     last_error: Mutex<Option<(Instant, CloudError)>>,
+    transfers: Mutex<Vec<Weak<Transfer>>>,
     pub pending_requests: PendingRequests,
 }
 
@@ -41,6 +49,24 @@ impl RequestMeter {
     /// Returns the latest retryable error after `start_time`, even if a retry has hidden it from the caller.
     pub fn find_last_error(&self, start_time: Instant) -> Option<CloudError> {
         self.last_error.lock().as_ref().filter(|(time, _)| *time >= start_time).map(|(_, error)| error.clone())
+    }
+
+    /// Returns the bytes that the GETs in flight have received, and the total size of the PUTs in flight.
+    pub fn count_bytes_in_flight(&self) -> (u64, u64) {
+        self.transfers.lock().iter().filter_map(Weak::upgrade).fold((0, 0), |(received, sent), transfer| {
+            match &*transfer {
+                Transfer::Download(progress) => (received + progress.get_received_bytes(), sent),
+                Transfer::Upload { byte_count } => (received, sent + byte_count),
+            }
+        })
+    }
+
+    /// The transfer is in flight until the result is dropped.
+    fn register_transfer(&self, transfer: Transfer) -> Arc<Transfer> {
+        let (transfer, mut transfers) = (Arc::new(transfer), self.transfers.lock());
+        transfers.retain(|transfer| transfer.strong_count() > 0);
+        transfers.push(Arc::downgrade(&transfer));
+        transfer
     }
 
     pub(crate) fn record_hedge(&self) {
@@ -80,6 +106,7 @@ impl MeteredStore {
 #[async_trait]
 impl ObjectStore for MeteredStore {
     async fn get_object(&self, location: &ObjectLocation, options: GetOptions) -> Result<GetOutput, CloudError> {
+        let _transfer = self.meter.register_transfer(Transfer::Download(options.progress.clone()));
         let request = self.inner.get_object(location, options);
         let output = self.meter.record_request(|counts| &mut counts.get_count, request).await?;
         let (byte_count, mut counts) = (output.body.len() as u64, self.meter.counts.lock());
@@ -95,6 +122,7 @@ impl ObjectStore for MeteredStore {
         mode: PutMode,
     ) -> Result<String, CloudError> {
         let byte_count: usize = chunks.iter().map(Bytes::len).sum();
+        let _transfer = self.meter.register_transfer(Transfer::Upload { byte_count: byte_count as u64 });
         let request = self.inner.put_object(location, chunks, mode);
         let etag = self.meter.record_request(|counts| &mut counts.put_count, request).await?;
         self.meter.counts.lock().bytes_written += byte_count as u64;

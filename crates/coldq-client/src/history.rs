@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Float64Array, RecordBatch, StringArray, TimestampMillisecondArray, UInt64Array};
-use coldq_protocol::{FailureKind, Outcome};
+use coldq_protocol::FailureKind;
 use coldq_runtime::HistoryEntry;
 
 use crate::{Connection, Result};
 
-fn get_status(outcome: Option<&Outcome>) -> &'static str {
-    match outcome.map(|outcome| outcome.result.as_ref().map_err(|failure| failure.kind)) {
+fn get_status(entry: &HistoryEntry) -> &'static str {
+    match entry.outcome.as_ref().map(|outcome| outcome.result.as_ref().map_err(|failure| failure.kind)) {
+        None if entry.read_error.is_some() => "unreadable",
         None => "running",
         Some(Ok(_)) => "succeeded",
         Some(Err(FailureKind::Error)) => "failed",
@@ -37,12 +38,14 @@ impl Connection {
         let get_cost_dollars =
             |entry: &HistoryEntry| Some((entry.outcome.as_ref()?.statistics.cost_dollars * 1e6).round() / 1e6);
         let count_rows = |entry: &HistoryEntry| Some(entry.outcome.as_ref()?.result.as_ref().ok()?.count_rows());
-        let get_error = |entry: &HistoryEntry| Some(entry.outcome.as_ref()?.result.as_ref().err()?.to_string());
+        let get_error = |entry: &HistoryEntry| {
+            entry.read_error.clone().or_else(|| Some(entry.outcome.as_ref()?.result.as_ref().err()?.to_string()))
+        };
         let columns = [
             ("query_id", collect_column::<StringArray, _>(entries, |entry| Some(entry.record.query_id.to_string()))),
             ("started_at", Arc::new(TimestampMillisecondArray::from_iter_values(start_times).with_timezone("UTC"))),
             ("user", collect_column::<StringArray, _>(entries, |entry| Some(&entry.record.user))),
-            ("status", collect_column::<StringArray, _>(entries, |entry| Some(get_status(entry.outcome.as_ref())))),
+            ("status", collect_column::<StringArray, _>(entries, |entry| Some(get_status(entry)))),
             ("dataset_version", collect_column::<UInt64Array, _>(entries, |entry| entry.record.dataset_version)),
             ("elapsed_seconds", collect_column::<Float64Array, _>(entries, get_elapsed_seconds)),
             ("cost_dollars", collect_column::<Float64Array, _>(entries, get_cost_dollars)),

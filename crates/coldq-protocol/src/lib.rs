@@ -12,8 +12,8 @@ mod task;
 pub use deployment::{Deployment, FUNCTION_COUNT, SCRATCH_BUCKET_COUNT};
 pub use query_id::QueryId;
 pub use records::{
-    FORMAT_VERSION, FailureKind, FormatError, Outcome, QueryFailure, QueryRecord, ResultManifest, ResultPart,
-    decode_invocation, decode_record, encode_invocation, encode_record,
+    FORMAT_VERSION, FailureKind, FormatError, INVOCATION_FORMAT_VERSION, Outcome, QueryFailure, QueryRecord,
+    ResultManifest, ResultPart, decode_invocation, decode_record, encode_invocation, encode_record,
 };
 pub use stage_graph::{ProgramKind, Stage, StageGraph, StageInput, StageOutput};
 pub use statistics::{AttemptKind, AttemptRecord, QueryStatistics, StageStatistics, Usage};

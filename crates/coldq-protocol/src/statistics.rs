@@ -22,6 +22,9 @@ pub struct Usage {
     pub throttled_request_count: u64,
     pub bytes_read: u64,
     pub bytes_written: u64,
+    /// The fees of storage classes other than S3 Standard.
+    #[serde(default)]
+    pub retrieval_dollars: f64,
 }
 
 impl From<RequestCounts> for Usage {
@@ -43,6 +46,7 @@ impl Usage {
             + self.invocation_count as f64 * DOLLARS_PER_INVOCATION
             + self.read_request_count as f64 * DOLLARS_PER_READ_REQUEST
             + self.write_request_count as f64 * DOLLARS_PER_WRITE_REQUEST
+            + self.retrieval_dollars
     }
 
     /// Returns `self + factor * other`.
@@ -65,6 +69,7 @@ impl Usage {
             throttled_request_count: sum_counts(|usage| usage.throttled_request_count),
             bytes_read: sum_counts(|usage| usage.bytes_read),
             bytes_written: sum_counts(|usage| usage.bytes_written),
+            retrieval_dollars: sum_field(&|usage| usage.retrieval_dollars),
         }
     }
 }
@@ -117,6 +122,8 @@ pub enum AttemptKind {
     Piece,
     /// Run by a worker that was waiting for the task's output.
     Stolen,
+    /// Still running when the query failed.
+    Unfinished,
 }
 
 /// One bar of a timeline. Times are in ms from the start of the query, on the worker's clock.

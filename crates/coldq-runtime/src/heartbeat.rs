@@ -1,7 +1,7 @@
 //! A worker's state, as one object that it overwrites.
 //!
 //! A supervisor reads all its children's states with one LIST: the ETag changes with every write, and the object's size
-//! encodes the state. The body holds the worker's usage, for progress and cost limits.
+//! encodes the state. The body serves progress displays, the cost limit and the diagnosis of a failure.
 
 use std::time::Duration;
 
@@ -10,38 +10,31 @@ use coldq_aws::{CloudError, ObjectLocation};
 use coldq_protocol::Usage;
 use serde::{Deserialize, Serialize};
 
+use crate::plan::TaskId;
 use crate::query::Query;
 
-/// Exceeds the longest encoding of a [`HeartbeatBody`].
-const BODY_LENGTH: u64 = 96;
 /// The second heartbeat is the first that shows a slow worker.
 pub const FIRST_INTERVAL: Duration = Duration::from_millis(300);
 const MAX_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_NARROW_WORKER_COUNT: u32 = 1000;
-const MIN_PEER_CPU_PERCENT: u8 = 40;
-/// These keep a heartbeat under 1,600 bytes.
+/// These keep a heartbeat under 3 kB.
 const PERCENT_STEP: u8 = 4;
 const PERCENT_CODE_COUNT: u64 = 2 + 100 / PERCENT_STEP as u64;
 const TIME_CODE_COUNT: u64 = 27;
+/// The object's size modulo this is the code of the state.
+const STATE_CODE_COUNT: u64 = 2 + 3 * PERCENT_CODE_COUNT * TIME_CODE_COUNT;
 
 /// How fast a worker advances.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Pace {
+pub struct WorkerProgress {
     /// The highest share of a CPU that the worker has had while it had work.
     pub cpu_percent: Option<u8>,
     /// True if it lately waited for cores that other processes used. A backup would only add to their load.
     pub is_contended: bool,
+    /// True if it lately did nothing but wait for a store request. It excludes `is_contended`.
+    pub is_stalled: bool,
     /// Predicted for a task that a split backup could shorten. Zero once that task has been computed.
     pub remaining_time: Option<Duration>,
-}
-
-impl Pace {
-    /// Returns true if the share is under a third of the peers'. If theirs is low too, the work is not CPU-bound, and
-    /// another worker would be no faster.
-    pub fn is_slower(self, peer_percent: Option<u8>) -> bool {
-        let is_below = |(own, peer): (u8, u8)| peer >= MIN_PEER_CPU_PERCENT && own < peer / 3;
-        !self.is_contended && self.cpu_percent.zip(peer_percent).is_some_and(is_below)
-    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -50,13 +43,20 @@ pub enum WorkerState {
     Claimed,
     /// The worker has exited, and needs no replacement.
     Finished,
-    Running(Pace),
+    Running(WorkerProgress),
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct HeartbeatBody {
     pub usage: Usage,
     pub written_unix_ms: u64,
+    /// Since the start of the query.
+    pub worker_start_ms: u32,
+    /// The task and the start of the latest attempt that is running.
+    pub attempt: Option<(TaskId, u32)>,
+    /// The description and the age of the oldest store request.
+    pub pending_request: Option<(String, Duration)>,
+    pub last_error: Option<String>,
 }
 
 /// What a LIST shows of a heartbeat.
@@ -73,16 +73,18 @@ pub fn encode_heartbeat(state: WorkerState, body: &HeartbeatBody) -> Bytes {
     let code = match state {
         WorkerState::Claimed => 0,
         WorkerState::Finished => 1,
-        WorkerState::Running(pace) => {
-            let percent_code = pace.cpu_percent.map_or(0, |percent| 1 + u64::from(percent / PERCENT_STEP));
+        WorkerState::Running(progress) => {
+            let percent_code = progress.cpu_percent.map_or(0, |percent| 1 + u64::from(percent / PERCENT_STEP));
             let is_covered = |time, code: &u64| decode_remaining_time(*code) <= Some(time);
             let time_code =
-                pace.remaining_time.and_then(|time| (1..TIME_CODE_COUNT).rfind(|code| is_covered(time, code)));
-            2 + u64::from(pace.is_contended) + 2 * (percent_code + PERCENT_CODE_COUNT * time_code.unwrap_or(0))
+                progress.remaining_time.and_then(|time| (1..TIME_CODE_COUNT).rfind(|code| is_covered(time, code)));
+            let condition_code = if progress.is_stalled { 2 } else { u64::from(progress.is_contended) };
+            2 + condition_code + 3 * (percent_code + PERCENT_CODE_COUNT * time_code.unwrap_or(0))
         }
     };
     let mut bytes = postcard::to_stdvec(body).expect("a heartbeat is serializable");
-    bytes.resize((BODY_LENGTH + code) as usize, 0);
+    let size = (bytes.len() as u64).saturating_sub(code).next_multiple_of(STATE_CODE_COUNT) + code;
+    bytes.resize(size as usize, 0);
     bytes.into()
 }
 
@@ -95,17 +97,17 @@ fn decode_remaining_time(code: u64) -> Option<Duration> {
     }
 }
 
-fn decode_state(object_size: u64) -> Option<WorkerState> {
-    Some(match object_size.checked_sub(BODY_LENGTH)? {
-        0 => WorkerState::Claimed,
-        1 => WorkerState::Finished,
-        code => WorkerState::Running(Pace {
-            cpu_percent: ((code / 2 - 1) % PERCENT_CODE_COUNT)
-                .checked_sub(1)
-                .map(|step_count| step_count as u8 * PERCENT_STEP),
-            remaining_time: decode_remaining_time((code / 2 - 1) / PERCENT_CODE_COUNT),
-            is_contended: code % 2 == 1,
-        }),
+fn decode_state(object_size: u64) -> WorkerState {
+    let code = match object_size % STATE_CODE_COUNT {
+        0 => return WorkerState::Claimed,
+        1 => return WorkerState::Finished,
+        code => code - 2,
+    };
+    WorkerState::Running(WorkerProgress {
+        cpu_percent: (code / 3 % PERCENT_CODE_COUNT).checked_sub(1).map(|step_count| step_count as u8 * PERCENT_STEP),
+        remaining_time: decode_remaining_time(code / 3 / PERCENT_CODE_COUNT),
+        is_contended: code % 3 == 1,
+        is_stalled: code % 3 == 2,
     })
 }
 
@@ -135,14 +137,17 @@ impl Query {
         worker_index: Option<u32>,
     ) -> Result<Vec<Heartbeat>, CloudError> {
         let mut prefix = self.plan.locate_heartbeats(parent_index);
-        let name_start = prefix.key.len();
         prefix.key.extend(worker_index.map(|index| format!("{index}.")));
-        let heartbeats = self.platform.list_objects(&prefix).await?.into_iter().filter_map(|object| {
-            let (worker_index, generation) = object.key.get(name_start..)?.split_once('.')?;
+        self.list_heartbeats_under(&prefix).await
+    }
+
+    pub async fn list_heartbeats_under(&self, prefix: &ObjectLocation) -> Result<Vec<Heartbeat>, CloudError> {
+        let heartbeats = self.platform.list_objects(prefix).await?.into_iter().filter_map(|object| {
+            let mut numbers = object.key.rsplit('.').map(|number| number.parse().ok());
             Some(Heartbeat {
-                worker_index: worker_index.parse().ok()?,
-                generation: generation.parse().ok()?,
-                state: decode_state(object.size)?,
+                generation: numbers.next()??,
+                worker_index: numbers.next()??,
+                state: decode_state(object.size),
                 modified_unix_ms: object.modified_unix_ms,
                 etag: object.etag,
             })
@@ -160,7 +165,7 @@ impl Query {
         generation: u32,
     ) -> Result<Option<(WorkerState, HeartbeatBody)>, CloudError> {
         let object = self.platform.find_object(&self.locate_heartbeat(worker_index, generation), None).await?;
-        Ok(object.and_then(|object| decode_state(object.object_size).zip(postcard::from_bytes(&object.body).ok())))
+        Ok(object.and_then(|object| Some((decode_state(object.object_size), postcard::from_bytes(&object.body).ok()?))))
     }
 
     /// Decides from one observation, with a margin for S3's timestamps, which are in whole seconds.
@@ -178,20 +183,18 @@ mod tests {
     fn object_size_encodes_every_state() {
         let percents = (0..=100).step_by(PERCENT_STEP.into()).map(Some).chain([None]);
         let times = (0..TIME_CODE_COUNT).map(decode_remaining_time);
-        let paces = percents.flat_map(|percent| times.clone().map(move |time| (percent, time))).flat_map(
+        let progresses = percents.flat_map(|percent| times.clone().map(move |time| (percent, time))).flat_map(
             |(percent, remaining_time)| {
-                [false, true].map(|is_contended| Pace { cpu_percent: percent, is_contended, remaining_time })
+                [(false, false), (true, false), (false, true)].map(|(is_contended, is_stalled)| WorkerProgress {
+                    cpu_percent: percent,
+                    is_contended,
+                    is_stalled,
+                    remaining_time,
+                })
             },
         );
-        for state in paces.map(WorkerState::Running).chain([WorkerState::Claimed, WorkerState::Finished]) {
-            assert_eq!(decode_state(encode_heartbeat(state, &HeartbeatBody::default()).len() as u64), Some(state));
+        for state in progresses.map(WorkerState::Running).chain([WorkerState::Claimed, WorkerState::Finished]) {
+            assert_eq!(decode_state(encode_heartbeat(state, &HeartbeatBody::default()).len() as u64), state);
         }
-    }
-
-    #[test]
-    fn worker_on_an_overloaded_machine_is_not_slow() {
-        let pace = Pace { cpu_percent: Some(10), ..Pace::default() };
-        assert!(pace.is_slower(Some(90)));
-        assert!(!Pace { is_contended: true, ..pace }.is_slower(Some(90)));
     }
 }

@@ -6,7 +6,9 @@
 
 mod client;
 mod commit_object;
+mod diagnosis;
 mod error;
+mod failure_detector;
 mod heartbeat;
 mod outcome;
 mod plan;
@@ -17,9 +19,9 @@ mod report;
 mod result_files;
 mod scratch;
 mod supervisor;
-mod usage_estimate;
 mod usage_ledger;
 mod worker;
+mod worker_census;
 
 pub use client::{
     GarbageReport, HistoryEntry, QueryClient, QueryHandle, QueryProgress, QueryRequest, ResultStream, StageProgress,

@@ -3,20 +3,17 @@
 //! Invariant: the outcome key is created once, with `If-None-Match: *`, and never deleted. A process reports only an
 //! outcome that it has read from the key or is known to have written, so all processes report the same one.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use coldq_aws::{GetOutput, ObjectLocation};
-use coldq_protocol::{Deployment, FailureKind, Outcome, QueryFailure, QueryId, Usage, decode_record, encode_record};
-use tokio::time::timeout;
+use coldq_protocol::{Deployment, FailureKind, Outcome, QueryFailure, QueryId, decode_record, encode_record};
+use tokio::time::sleep;
 
+use crate::diagnosis::{DIAGNOSIS_TIMEOUT, diagnose_query};
 use crate::query::Query;
-use crate::report::create_statistics;
-use crate::usage_estimate::estimate_usage;
 use crate::{Platform, RuntimeError};
-
-/// If the heartbeats take longer to read, a failure is charged as if every worker had run since the launch.
-const USAGE_ESTIMATE_TIMEOUT: Duration = Duration::from_millis(200);
 
 pub async fn read_outcome(
     platform: &Platform,
@@ -46,42 +43,68 @@ pub struct CommittedOutcome {
     pub is_own: bool,
 }
 
-impl Query {
-    /// Proposes an outcome, and returns the stored one.
-    pub async fn commit_outcome(&self, outcome: Outcome) -> Result<CommittedOutcome, RuntimeError> {
-        let location = self.plan.deployment.locate_outcome(self.plan.query_id);
-        let body = encode_record(&outcome);
-        let finished_write_count = self.scratch.count_finished_writes();
-        match self.platform.create_object(&location, std::slice::from_ref(&body), None).await? {
-            Some(stored) if stored.body != body => {
-                let outcome =
-                    decode_record(&stored.body).map_err(|error| RuntimeError::from_unreadable(&location, error))?;
-                Ok(CommittedOutcome { outcome, is_own: false })
-            }
-            _ => {
-                self.scratch.confirm_writes(finished_write_count);
-                Ok(CommittedOutcome { outcome, is_own: true })
-            }
+/// Proposes an outcome, and returns the stored one.
+pub async fn create_outcome(
+    platform: &Platform,
+    deployment: &Deployment,
+    query_id: QueryId,
+    outcome: Outcome,
+) -> Result<CommittedOutcome, RuntimeError> {
+    let (location, body) = (deployment.locate_outcome(query_id), encode_record(&outcome));
+    match platform.create_object(&location, std::slice::from_ref(&body), None).await? {
+        Some(stored) if stored.body != body => {
+            let outcome =
+                decode_record(&stored.body).map_err(|error| RuntimeError::from_unreadable(&location, error))?;
+            Ok(CommittedOutcome { outcome, is_own: false })
         }
+        _ => Ok(CommittedOutcome { outcome, is_own: true }),
+    }
+}
+
+/// `unix_ms` lasts from the query's start to its deadline.
+pub fn describe_timeout(unix_ms: Range<u64>) -> QueryFailure {
+    let timeout = Duration::from_millis(unix_ms.end - unix_ms.start);
+    QueryFailure::new(FailureKind::Timeout, format!("the query did not finish within its timeout of {timeout:?}"))
+}
+
+impl Query {
+    /// See [`create_outcome`].
+    pub async fn commit_outcome(&self, outcome: Outcome) -> Result<CommittedOutcome, RuntimeError> {
+        let finished_write_count = self.scratch.count_finished_writes();
+        let committed = create_outcome(&self.platform, &self.plan.deployment, self.plan.query_id, outcome).await?;
+        if committed.is_own {
+            self.scratch.confirm_writes(finished_write_count);
+        }
+        Ok(committed)
     }
 
-    pub async fn commit_failure(&self, failure: QueryFailure) -> Result<CommittedOutcome, RuntimeError> {
-        let estimate = timeout(USAGE_ESTIMATE_TIMEOUT, estimate_usage(self)).await.ok().and_then(Result::ok);
-        let end_unix_ms = self.platform.get_unix_ms().min(self.plan.deadline_unix_ms);
-        let worker_seconds =
-            f64::from(self.plan.worker_count) * end_unix_ms.saturating_sub(self.plan.launched_unix_ms) as f64 / 1e3;
-        let usage = estimate.map_or(Usage { worker_seconds, ..Usage::default() }, |estimate| estimate.usage);
-        let statistics = create_statistics(&self.plan, usage);
+    /// Returns when the timeout is due, with the diagnosis ready, so that the time until the deadline is left for the commit.
+    pub async fn wait_for_timeout(&self) {
+        let get_remaining_time = || self.platform.get_time_until(self.plan.get_timeout_unix_ms());
+        sleep(get_remaining_time().saturating_sub(DIAGNOSIS_TIMEOUT)).await;
+        // A client that opens an overdue query has no deadline to meet.
+        if self.platform.get_unix_ms() < self.plan.deadline_unix_ms {
+            self.diagnosis.get_or_init(|| diagnose_query(self, get_remaining_time())).await;
+        }
+        sleep(get_remaining_time()).await;
+    }
+
+    pub async fn commit_failure(&self, mut failure: QueryFailure) -> Result<CommittedOutcome, RuntimeError> {
+        let remaining_time = self.platform.get_time_until(self.plan.deadline_unix_ms);
+        let timeout =
+            if remaining_time.is_zero() { DIAGNOSIS_TIMEOUT } else { DIAGNOSIS_TIMEOUT.min(remaining_time / 4) };
+        let diagnosis = self.diagnosis.get_or_init(|| diagnose_query(self, timeout)).await;
+        if failure.kind == FailureKind::Timeout {
+            failure.message.extend(diagnosis.causes.iter().flat_map(|cause| ["; ", cause]));
+        }
+        let statistics = diagnosis.statistics.clone();
         self.commit_outcome(Outcome { finished_unix_ms: self.platform.get_unix_ms(), result: Err(failure), statistics })
             .await
     }
 
     pub fn describe_timeout(&self, last_launch_error: Option<String>) -> QueryFailure {
-        let timeout = Duration::from_millis(self.plan.deadline_unix_ms - self.plan.started_unix_ms);
-        let cause = last_launch_error.map(|error| format!("; the last launch error was: {error}")).unwrap_or_default();
-        QueryFailure::new(
-            FailureKind::Timeout,
-            format!("the query did not finish within its timeout of {timeout:?}{cause}"),
-        )
+        let mut failure = describe_timeout(self.plan.started_unix_ms..self.plan.deadline_unix_ms);
+        failure.message.extend(last_launch_error.map(|error| format!("; the last launch error was: {error}")));
+        failure
     }
 }

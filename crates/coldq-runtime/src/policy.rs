@@ -17,20 +17,10 @@ pub struct Policy {
     /// All finishers run a cheap final task, and the first commit wins. Each worker of a narrow query is invoked twice,
     /// and so waits for the shorter of two cold starts.
     pub races_final_task: bool,
-    /// Launches with `Event` instead of `RequestResponse`. It frees the caller's sockets, but is off because crashes
-    /// and 429s then show only as missing heartbeats. Turn it on if a proxy closes long requests. See
-    /// `journal/launch.md`.
-    pub launches_with_events: bool,
 }
 
 impl Default for Policy {
     fn default() -> Self {
-        Self {
-            replaces_stragglers: true,
-            max_piece_count: 8,
-            steals_overdue_tasks: true,
-            races_final_task: true,
-            launches_with_events: false,
-        }
+        Self { replaces_stragglers: true, max_piece_count: 8, steals_overdue_tasks: true, races_final_task: true }
     }
 }

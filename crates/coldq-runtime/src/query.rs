@@ -9,7 +9,8 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use crate::Platform;
-use crate::heartbeat::Pace;
+use crate::diagnosis::Diagnosis;
+use crate::heartbeat::WorkerProgress;
 use crate::plan::{Invocation, Plan, Role, SharedPayload};
 use crate::scratch::ScratchWriter;
 
@@ -29,7 +30,8 @@ pub struct Query {
     /// Set once the launcher has refused a call of this process for lack of capacity.
     pub is_launch_throttled: AtomicBool,
     /// What this process's latest heartbeat says.
-    pub pace: Mutex<Pace>,
+    pub progress: Mutex<WorkerProgress>,
+    pub diagnosis: tokio::sync::OnceCell<Diagnosis>,
     running_signal: Option<ObjectLocation>,
     has_seen_running_signal: AtomicBool,
     check_count: AtomicU32,
@@ -50,7 +52,8 @@ impl Query {
             payload,
             ended: CancellationToken::new(),
             is_launch_throttled: AtomicBool::new(false),
-            pace: Mutex::default(),
+            progress: Mutex::default(),
+            diagnosis: Default::default(),
             has_seen_running_signal: AtomicBool::new(false),
             check_count: AtomicU32::new(0),
         }
@@ -105,12 +108,12 @@ impl Query {
         Ok(self.platform.find_object(&outcome_location, Some(0..1)).await?.is_some())
     }
 
+    /// It never uses `Event`, which the launcher retries for minutes after a refusal, also once the query has ended.
     pub async fn invoke_worker(
         &self,
         worker_index: u32,
         generation: u32,
         role: Role,
-        invocation_type: InvocationType,
     ) -> Result<InvokeOutput, CloudError> {
         let blobs = self.plan.select_blobs(&self.payload.blobs, worker_index);
         let shared = SharedPayload { plan: self.payload.plan.clone(), blobs };
@@ -119,6 +122,6 @@ impl Query {
         let piece_index = if let Role::Piece { piece_index, .. } = role { piece_index } else { 0 };
         let function_index = self.plan.query_id.get_random_bits().wrapping_add(worker_index + generation + piece_index);
         let function_name = Deployment::format_function_name(function_index);
-        self.platform.invoker.invoke_function(&function_name, invocation_type, payload).await
+        self.platform.invoker.invoke_function(&function_name, InvocationType::RequestResponse, payload).await
     }
 }

@@ -141,6 +141,11 @@ impl ScratchWriter {
         self.count_finished_writes() > 0 || self.has_unconfirmed_writes()
     }
 
+    /// Advances the abandoned requests without waiting, so that they do not look like unanswered ones.
+    pub fn poll_abandoned_writes(&self) {
+        self.log.lock().abandoned.retain_mut(|request| request.now_or_never().is_none());
+    }
+
     pub async fn finish_abandoned_writes(&self) {
         let requests: FuturesUnordered<_> = std::mem::take(&mut self.log.lock().abandoned).into_iter().collect();
         requests.count().await;

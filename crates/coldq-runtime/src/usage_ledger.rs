@@ -26,6 +26,7 @@ const fn create_usage(worker_seconds: f64, read_request_count: u64, write_reques
         throttled_request_count: 0,
         bytes_read: 0,
         bytes_written: 0,
+        retrieval_dollars: 0.0,
     }
 }
 
@@ -38,7 +39,7 @@ const ROOT_EXIT_USAGE: Usage = create_usage(0.05, 0, 1);
 /// Hedged PUTs, and heartbeats that fall due between the last report and the exit.
 const LATE_WRITES_PER_INVOCATION: f64 = 0.25;
 /// The slower invocation of the only worker often learns of the outcome before it has done all the work.
-const LONE_TWIN_FRACTION: f64 = 0.85;
+const SINGLE_WORKER_DUPLICATE_USAGE_FRACTION: f64 = 0.85;
 /// A finisher that loses the outcome's PUT and deletes scratch, and what it adds for each bucket.
 const CLEANUP_USAGE: Usage = create_usage(0.55, 3, 3);
 const BUCKET_CLEANUP_USAGE: Usage = create_usage(0.0, 0, 2);
@@ -110,10 +111,14 @@ impl UsageLedger {
             outcome_ms: own_sample.time_ms + OUTCOME_DELAY_MS,
             waited_usage,
         };
-        let mut parts = vec![(QUERY_USAGE, 1.0), (own_sample.usage, 1.0), (projection.project_client(), 1.0)];
+        let mut parts = vec![
+            (QUERY_USAGE, 1.0),
+            (own_sample.usage, 1.0),
+            (project_client_usage(query, projection.get_age(projection.outcome_ms)), 1.0),
+        ];
         if query.plan.is_only_worker_raced() {
             let twin_usage = Usage { write_request_count: 1, ..own_sample.usage };
-            parts.push((twin_usage, LONE_TWIN_FRACTION));
+            parts.push((twin_usage, SINGLE_WORKER_DUPLICATE_USAGE_FRACTION));
         } else if query.plan.is_launch_raced && !self.is_launch_throttled {
             let twin_usages = self.samples.values().chain([&own_sample]).filter_map(|sample| sample.twin_usage);
             let twin_usages: Vec<Usage> = twin_usages.collect();
@@ -157,6 +162,18 @@ fn count_repetitions(ages: Range<Duration>, get_interval: impl Fn(Duration) -> D
     count
 }
 
+/// Returns the requests of a client that has waited until the query's age is `end_age`.
+pub fn project_client_usage(query: &Query, end_age: Duration) -> Usage {
+    let plan = &query.plan;
+    let first_poll_age = if plan.is_only_worker_raced() { FIRST_POLL_AGE } else { Duration::ZERO };
+    let read_count = count_repetitions(first_poll_age..end_age, |age| compute_poll_interval(age) + POLL_DELAY);
+    let list_count = count_repetitions(get_first_list_delay(plan.worker_count)..end_age, |age| {
+        query.compute_heartbeat_interval(age) / LISTS_PER_HEARTBEAT
+    });
+    let signal_count = plan.list_running_signals().len() as u64;
+    create_usage(0.0, read_count.round() as u64, list_count.round() as u64 + signal_count)
+}
+
 impl Projection<'_> {
     fn get_age(&self, time_ms: u32) -> Duration {
         let plan = &self.query.plan;
@@ -165,16 +182,6 @@ impl Projection<'_> {
 
     fn count_heartbeats(&self, ages: Range<Duration>) -> f64 {
         count_repetitions(ages, |age| self.query.compute_heartbeat_interval(age))
-    }
-
-    fn project_client(&self) -> Usage {
-        let (plan, end_age) = (&self.query.plan, self.get_age(self.outcome_ms));
-        let first_poll_age = if plan.is_only_worker_raced() { FIRST_POLL_AGE } else { Duration::ZERO };
-        let first_list_age = get_first_list_delay(plan.worker_count);
-        let read_count = count_repetitions(first_poll_age..end_age, |age| compute_poll_interval(age) + POLL_DELAY);
-        let list_count = self.count_heartbeats(first_list_age..end_age) * f64::from(LISTS_PER_HEARTBEAT);
-        let signal_count = plan.list_running_signals().len() as u64;
-        create_usage(0.0, read_count.round() as u64, list_count.round() as u64 + signal_count)
     }
 
     /// Returns when the last task of a worker was committed by any of its invocations, or else the time of the outcome.

@@ -145,6 +145,8 @@ impl Call {
         let (faults, started_at) = (&profile.faults, Instant::now());
         let draw_fault = |probability, window| world.draw_bool(probability).then(|| world.draw_duration(0.0, window));
         let crash_delay = draw_fault(faults.crash_probability, faults.crash_window_seconds);
+        let kill_delay = world.lock_state().faults.kill_time.and_then(|time| time.checked_duration_since(started_at));
+        let crash_delay = crash_delay.or(kill_delay);
         let pause_delay = draw_fault(faults.pause_probability, faults.pause_window_seconds);
         let slow_factor = if world.draw_bool(faults.slow_probability) { faults.slow_factor } else { 1.0 };
         let WorkerName { worker_index, generation } =

@@ -22,6 +22,7 @@ pub struct Process {
     pub is_client: bool,
     /// The process's time minus the true time.
     clock_skew_ms: i64,
+    pub is_partitioned: bool,
     pub store_clock: Arc<StoreClock>,
     slow_factor: f64,
     resources: Arc<Resources>,
@@ -47,7 +48,9 @@ impl Process {
     }
 
     pub fn new_worker(world: Arc<World>, slow_factor: f64) -> Self {
-        Self::new(world, false, slow_factor)
+        let probability = world.lock_state().faults.partition_probability;
+        let is_partitioned = probability > 0.0 && world.draw_bool(probability);
+        Self { is_partitioned, ..Self::new(world, false, slow_factor) }
     }
 
     fn new(world: Arc<World>, is_client: bool, slow_factor: f64) -> Self {
@@ -68,6 +71,7 @@ impl Process {
             world,
             is_client,
             clock_skew_ms: 0,
+            is_partitioned: false,
             store_clock: Arc::default(),
             slow_factor,
             resources: Arc::new(resources),

@@ -122,6 +122,13 @@ impl ObjectStore for Process {
         let progress = options.progress.clone();
         let read = |world: Arc<World>, location| async move { world.objects.get_object(&location, options).await };
         let mut output = self.send_request(Operation::Get, location, read).await?;
+        if self.is_partitioned
+            && classify_object(location) == "commit"
+            && location.key.ends_with(['1', '3', '5', '7', '9'])
+        {
+            sleep(Duration::from_secs(8)).await;
+            return Err(CloudError::new(CloudErrorKind::Transient, format!("GET {location}: no response within 8s")));
+        }
         progress.record_bytes(0);
         self.transfer_bytes(output.body.len(), false).await;
         let state = &mut *self.world.lock_state();

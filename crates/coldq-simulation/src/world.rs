@@ -25,6 +25,10 @@ pub struct Faults {
     pub conflict_probability: f64,
     /// One bit of a GET's body from a scratch bucket is flipped.
     pub corruption_probability: f64,
+    /// A worker's machine reaches only some of its peers: its GETs of half of the commits time out.
+    pub partition_probability: f64,
+    /// Every worker that runs at this time is killed.
+    pub kill_time: Option<Instant>,
     pub is_store_unreachable: bool,
     /// Every request gets 503.
     pub is_store_throttling: bool,

@@ -33,6 +33,7 @@ pub async fn run_cancel_command(query_id: QueryId) -> Result<()> {
 
 pub async fn run_gc_command() -> Result<()> {
     let report = Connection::from_environment()?.collect_garbage().await?;
+    report.read_errors.iter().for_each(|error| eprintln!("warning: skipped a query: {error}"));
     eprintln!(
         "deleted {} ({}) and committed {}",
         format_count(report.deleted_object_count, "object"),

@@ -110,6 +110,7 @@ fn spawn_process(
     stack: &mut [u128],
 ) -> anyhow::Result<(Pid, OwnedFd)> {
     DirBuilder::new()
+        .recursive(true)
         .mode(0o700)
         .create(directory)
         .with_context(|| format!("cannot create `{}`", directory.display()))?;

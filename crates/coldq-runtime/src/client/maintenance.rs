@@ -24,8 +24,10 @@ const UNRECORDED_QUERY_TIMEOUT: Duration = Duration::from_secs(3600);
 #[derive(Debug, Clone)]
 pub struct HistoryEntry {
     pub record: QueryRecord,
-    /// `None` while the query runs.
+    /// `None` while the query runs, or if `read_error` is set.
     pub outcome: Option<Outcome>,
+    /// Why the record or the outcome cannot be decoded.
+    pub read_error: Option<String>,
 }
 
 #[derive(Debug, Clone, Default)]
@@ -33,6 +35,8 @@ pub struct GarbageReport {
     pub timed_out_query_count: u64,
     pub deleted_object_count: u64,
     pub deleted_byte_count: u64,
+    /// One message for each query that was skipped because its record or its outcome cannot be decoded.
+    pub read_errors: Vec<String>,
 }
 
 impl GarbageReport {
@@ -44,6 +48,28 @@ impl GarbageReport {
 
 fn parse_query_id(prefix: &ObjectLocation, object: &ObjectSummary) -> Option<QueryId> {
     QueryId::parse_prefix(object.key.strip_prefix(&prefix.key)?)
+}
+
+/// Separates the error of an object that cannot be decoded, which concerns one query, from those that end a command.
+fn separate_read_error<T>(result: Result<T, RuntimeError>) -> Result<Result<T, String>, RuntimeError> {
+    match result {
+        Err(error @ RuntimeError::Unreadable { .. }) => Ok(Err(error.to_string())),
+        result => result.map(Ok),
+    }
+}
+
+/// Returns what the ID tells of a query whose record cannot be decoded.
+fn create_blank_record(query_id: QueryId) -> QueryRecord {
+    let (sql, user, unix_ms) = (String::new(), String::new(), query_id.get_created_unix_ms());
+    QueryRecord {
+        query_id,
+        sql,
+        user,
+        dataset_version: None,
+        started_unix_ms: unix_ms,
+        deadline_unix_ms: unix_ms,
+        cost_limit_dollars: None,
+    }
 }
 
 impl QueryClient {
@@ -64,8 +90,11 @@ impl QueryClient {
         let query_ids: Vec<QueryId> = objects.iter().filter_map(|object| parse_query_id(&prefix, object)).collect();
         let entries = stream::iter(query_ids).map(async |query_id| {
             let outcome = read_outcome(&self.platform, &self.deployment, query_id);
-            let (stored, outcome) = futures::try_join!(self.read_stored_query(query_id), outcome)?;
-            Ok(HistoryEntry { record: stored.record, outcome })
+            let (stored, outcome) = futures::join!(self.read_stored_query(query_id), outcome);
+            let (stored, outcome) = (separate_read_error(stored)?, separate_read_error(outcome)?);
+            let read_error = outcome.as_ref().err().or(stored.as_ref().err()).cloned();
+            let record = stored.map_or_else(|_| create_blank_record(query_id), |stored| stored.record);
+            Ok(HistoryEntry { record, outcome: outcome.ok().flatten().filter(|_| read_error.is_none()), read_error })
         });
         entries.buffered(MAX_CONCURRENT_QUERY_COUNT).try_collect().await
     }
@@ -78,11 +107,14 @@ impl QueryClient {
             self.list_query_ids(self.deployment.locate_outcome_prefix()),
         )?;
         for query_id in &recorded_ids - &ended_ids {
-            let handle = self.open_query(query_id).await?;
-            if handle.query.platform.get_unix_ms() >= handle.get_record().deadline_unix_ms {
-                handle.commit_failure(handle.query.describe_timeout(None)).await?;
-                ended_ids.insert(query_id);
-                report.timed_out_query_count += 1;
+            let commit_timeout = async { self.commit_overdue_timeout(&self.read_stored_query(query_id).await?).await };
+            match separate_read_error(commit_timeout.await)? {
+                Ok(None) => {}
+                Ok(Some(_)) => {
+                    ended_ids.insert(query_id);
+                    report.timed_out_query_count += 1;
+                }
+                Err(error) => report.read_errors.push(error),
             }
         }
         let is_garbage = |query_id: QueryId| {
@@ -97,7 +129,7 @@ impl QueryClient {
             self.platform.delete_objects(&prefix.bucket, &keys).await.map(|()| objects)
         });
         report.add_deleted_objects(&try_join_all(deletions).await?.concat());
-        report.add_deleted_objects(&self.delete_unused_result_files().await?);
+        self.delete_unused_result_files(&mut report).await?;
         Ok(report)
     }
 
@@ -106,7 +138,7 @@ impl QueryClient {
         Ok(objects.iter().filter_map(|object| parse_query_id(&prefix, object)).collect())
     }
 
-    async fn delete_unused_result_files(&self) -> Result<Vec<ObjectSummary>, RuntimeError> {
+    async fn delete_unused_result_files(&self, report: &mut GarbageReport) -> Result<(), RuntimeError> {
         let prefix = self.deployment.locate_result_prefix();
         let mut files_by_query: BTreeMap<QueryId, Vec<ObjectSummary>> = BTreeMap::new();
         for file in self.platform.list_objects(&prefix).await? {
@@ -120,6 +152,14 @@ impl QueryClient {
             };
             Ok(delete_unnamed_files(&self.platform, &self.deployment, query_id, &outcome, files).await?)
         });
-        deletions.buffer_unordered(MAX_CONCURRENT_QUERY_COUNT).try_concat().await
+        let results: Vec<_> =
+            deletions.buffer_unordered(MAX_CONCURRENT_QUERY_COUNT).map(separate_read_error).try_collect().await?;
+        for result in results {
+            match result {
+                Ok(files) => report.add_deleted_objects(&files),
+                Err(error) => report.read_errors.push(error),
+            }
+        }
+        Ok(())
     }
 }

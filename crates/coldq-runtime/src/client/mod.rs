@@ -4,34 +4,37 @@ mod handle;
 mod maintenance;
 mod progress;
 mod result;
+mod supervision;
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use coldq_aws::{CloudError, InvocationType, convert_to_unix_ms};
+use coldq_aws::{CloudError, convert_to_unix_ms};
 use coldq_protocol::{
-    Deployment, FailureKind, Outcome, QueryFailure, QueryId, QueryRecord, StageGraph, Usage, decode_record,
-    encode_record,
+    Deployment, INVOCATION_FORMAT_VERSION, Outcome, QueryFailure, QueryId, QueryRecord, StageGraph, Usage,
+    decode_record, encode_record,
 };
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 pub use self::handle::QueryHandle;
-pub(crate) use self::handle::{FIRST_POLL_AGE, compute_poll_interval};
+use self::handle::{HandleState, create_cancellation};
 pub use self::maintenance::{GarbageReport, HistoryEntry};
 pub use self::progress::{QueryProgress, StageProgress};
 pub use self::result::ResultStream;
+use self::supervision::SupervisedQuery;
+pub(crate) use self::supervision::{FIRST_POLL_AGE, compute_poll_interval};
 use crate::error::convert_to_failure;
-use crate::outcome::read_outcome;
-use crate::plan::{CompiledPlan, Role, SharedPayload, compile_plan};
+use crate::outcome::{create_outcome, describe_timeout, read_outcome};
+use crate::plan::{CompiledPlan, SharedPayload, compile_plan};
 use crate::platform::limit_duration;
 use crate::query::Query;
 use crate::{Platform, Policy, RuntimeError};
 
 /// How long a client repeats a request. Waiting for an outcome is the exception: it lasts until the query's deadline.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(2);
+const OTHER_VERSION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Scratch objects expire after a day.
 pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
@@ -74,6 +77,9 @@ impl QueryRequest {
 struct StoredQuery {
     record: QueryRecord,
     launch: SharedPayload,
+    /// The version of `launch`.
+    #[serde(default)]
+    invocation_format_version: u32,
 }
 
 #[derive(Clone)]
@@ -112,44 +118,77 @@ impl QueryClient {
         let CompiledPlan { plan, payload, blob_parts } =
             compile_plan(graph, &record, &request, &self.deployment, &self.policy)?;
         let query = Arc::new(Query::new(platform.clone(), plan, payload, None));
-        let handle = if request.is_detached {
-            QueryHandle::attach(record, query.clone(), None)
-        } else {
-            QueryHandle::launch(record, query.clone())
-        };
-        let launch_detached =
-            launch_with_events(&query, 0..if request.is_detached { query.plan.count_finishers() } else { 0 });
-        let launch =
-            async { futures::try_join!(launch_detached, store_query(&query, handle.get_record(), blob_parts)) };
-        if let Err(error) = limit_duration(platform.get_time_until(query.plan.get_timeout_unix_ms()), launch).await {
-            if platform.get_unix_ms() >= query.plan.get_timeout_unix_ms() {
-                let failure = query.describe_timeout(None);
-                return match handle.commit_failure(failure).await?.result {
-                    Ok(_) => Ok(handle),
-                    Err(failure) => Err(failure.into()),
-                };
+        let roots = if request.is_detached { 0..query.plan.count_finishers() } else { query.plan.list_children(None) };
+        let supervised = SupervisedQuery::launch(query.clone(), roots);
+        let timeout_unix_ms = query.plan.get_timeout_unix_ms();
+        let stored = limit_duration(platform.get_time_until(timeout_unix_ms), store_query(&query, &record, blob_parts));
+        let state = match stored.await {
+            Err(_) if platform.get_unix_ms() >= timeout_unix_ms => {
+                let outcome = supervised.commit_failure(query.describe_timeout(None)).await?;
+                outcome.result.as_ref().map_err(Clone::clone)?;
+                HandleState::Ended(outcome.into())
             }
-            // Workers that have started would otherwise run a query that has no record.
-            limit_duration(RETRY_TIMEOUT / 4, handle.commit_failure(convert_to_failure(&error))).await.ok();
-            return Err(error.into());
-        }
-        if request.is_detached { handle.complete_detached_launch().await } else { Ok(handle) }
+            Err(error) => {
+                // Workers that have started would otherwise run a query that has no record.
+                limit_duration(RETRY_TIMEOUT / 2, supervised.commit_failure(convert_to_failure(&error))).await.ok();
+                return Err(error.into());
+            }
+            Ok(()) if request.is_detached => match supervised.complete_detached_launch().await? {
+                Some(outcome) => HandleState::Ended(outcome.into()),
+                None => HandleState::Running(SupervisedQuery::attach(query).into()),
+            },
+            Ok(()) => HandleState::Running(supervised.into()),
+        };
+        Ok(QueryHandle { record, state })
     }
 
-    /// Returns a handle on a query that any client has submitted.
+    /// Returns a handle on a query that any client has submitted. If another version of coldq did, this one cannot
+    /// supervise the workers, and returns only once the query has ended.
     pub async fn open_query(&self, query_id: QueryId) -> Result<QueryHandle, RuntimeError> {
-        let (stored, outcome) = futures::try_join!(
-            self.read_stored_query(query_id),
-            read_outcome(&self.platform, &self.deployment, query_id)
-        )?;
-        let plan = stored.launch.decode_plan()?;
-        let query = Query::new(self.platform.synchronize_clock(), plan, stored.launch, None);
-        Ok(QueryHandle::attach(stored.record, Arc::new(query), outcome))
+        let find_outcome = || read_outcome(&self.platform, &self.deployment, query_id);
+        let (stored, mut outcome) = futures::try_join!(self.read_stored_query(query_id), find_outcome())?;
+        let state = loop {
+            if let Some(outcome) = outcome {
+                break HandleState::Ended(outcome.into());
+            } else if let Some(query) = self.attach_query(&stored)? {
+                break HandleState::Running(query.into());
+            }
+            tokio::time::sleep(OTHER_VERSION_POLL_INTERVAL).await;
+            outcome = self.commit_overdue_timeout(&stored).await?.or(find_outcome().await?);
+        };
+        Ok(QueryHandle { record: stored.record, state })
     }
 
     /// Commits a cancellation. Returns the stored outcome, which is another one if the query had already ended.
     pub async fn cancel_query(&self, query_id: QueryId) -> Result<Outcome, RuntimeError> {
-        self.open_query(query_id).await?.cancel_query().await
+        self.commit_failure(&self.read_stored_query(query_id).await?, create_cancellation()).await
+    }
+
+    /// Returns `None` if the plan has another version's format.
+    fn attach_query(&self, stored: &StoredQuery) -> Result<Option<SupervisedQuery>, RuntimeError> {
+        if stored.invocation_format_version != INVOCATION_FORMAT_VERSION {
+            return Ok(None);
+        }
+        let (plan, launch) = (stored.launch.decode_plan()?, stored.launch.clone());
+        Ok(Some(SupervisedQuery::attach(Arc::new(Query::new(self.platform.synchronize_clock(), plan, launch, None)))))
+    }
+
+    async fn commit_failure(&self, stored: &StoredQuery, failure: QueryFailure) -> Result<Outcome, RuntimeError> {
+        if let Some(query) = self.attach_query(stored)? {
+            return query.commit_failure(failure).await;
+        }
+        let finished_unix_ms = self.platform.synchronize_clock().get_unix_ms();
+        let outcome = Outcome { finished_unix_ms, result: Err(failure), statistics: Default::default() };
+        Ok(create_outcome(&self.platform, &self.deployment, stored.record.query_id, outcome).await?.outcome)
+    }
+
+    /// Returns `None` before the deadline.
+    async fn commit_overdue_timeout(&self, stored: &StoredQuery) -> Result<Option<Outcome>, RuntimeError> {
+        let QueryRecord { started_unix_ms, deadline_unix_ms, .. } = stored.record;
+        if self.platform.synchronize_clock().get_unix_ms() < deadline_unix_ms {
+            return Ok(None);
+        }
+        self.commit_failure(stored, describe_timeout(started_unix_ms..deadline_unix_ms)).await.map(Some)
     }
 
     async fn read_stored_query(&self, query_id: QueryId) -> Result<StoredQuery, RuntimeError> {
@@ -159,31 +198,19 @@ impl QueryClient {
     }
 }
 
-impl QueryHandle {
-    /// See [`QueryClient::cancel_query`].
-    pub async fn cancel_query(&self) -> Result<Outcome, RuntimeError> {
-        self.commit_failure(QueryFailure::new(FailureKind::Cancelled, "the query was cancelled")).await
-    }
-}
-
 async fn store_query(query: &Query, record: &QueryRecord, blob_parts: Vec<Vec<Bytes>>) -> Result<(), CloudError> {
     let plan = &query.plan;
     let blobs = if plan.blob_layout.is_stored() { Default::default() } else { query.payload.blobs.clone() };
     let launch = SharedPayload { plan: query.payload.plan.clone(), blobs };
-    let record_body = [encode_record(&StoredQuery { record: record.clone(), launch })];
+    let record_body = [encode_record(&StoredQuery {
+        record: record.clone(),
+        launch,
+        invocation_format_version: INVOCATION_FORMAT_VERSION,
+    })];
     let record_location = plan.deployment.locate_record(plan.query_id);
     let signals = plan.list_running_signals().into_iter().map(|location| (location, Vec::new()));
     let parts = (0..).zip(blob_parts).map(|(part_index, chunks)| (plan.locate_blob_part(part_index), chunks));
     let writes =
         signals.chain(parts).map(async |(location, chunks)| query.scratch.write_object(&location, chunks).await);
     futures::try_join!(query.platform.write_object(&record_location, &record_body), try_join_all(writes)).map(drop)
-}
-
-/// The launcher keeps an `Event` until it can run it, whatever happens to the client.
-async fn launch_with_events(query: &Query, worker_indices: Range<u32>) -> Result<(), CloudError> {
-    let role = Role::Worker { split_task: None };
-    let calls = worker_indices.map(|worker_index| {
-        query.platform.retry_request(move || query.invoke_worker(worker_index, 0, role, InvocationType::Event))
-    });
-    try_join_all(calls).await.map(drop)
 }

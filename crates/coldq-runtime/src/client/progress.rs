@@ -6,10 +6,10 @@ use coldq_aws::CloudError;
 use coldq_protocol::Usage;
 use futures::future::try_join_all;
 
-use super::QueryHandle;
+use super::supervision::SupervisedQuery;
 use crate::RuntimeError;
 use crate::plan::TaskId;
-use crate::usage_estimate::estimate_usage;
+use crate::worker_census::take_census;
 
 #[derive(Debug, Clone, Default)]
 pub struct QueryProgress {
@@ -37,11 +37,11 @@ impl CommitCounts {
     }
 }
 
-impl QueryHandle {
-    /// Sends up to 32 GETs, and one LIST for each unfinished shard of the stages that can be running.
+impl SupervisedQuery {
+    /// Takes a census of the workers, and sends one LIST for each unfinished shard of the stages that can be running.
     pub async fn read_progress(&self) -> Result<QueryProgress, RuntimeError> {
         let lists = try_join_all(self.list_open_shards().into_iter().map(|first_task| self.count_shard(first_task)));
-        let (estimate, _) = futures::try_join!(estimate_usage(&self.query), lists)?;
+        let (estimate, _) = futures::try_join!(take_census(&self.query), lists)?;
         let counts = self.commit_counts.lock();
         let stages = (0..).zip(self.query.plan.get_submitted_stages()).map(|(stage_index, stage)| StageProgress {
             label: stage.label.clone(),

@@ -55,8 +55,8 @@ pub fn compile_plan(
     }
     let result_stage_index = stages.len() as u32 - 1;
     append_manifest_stage(&mut stages);
-    // Without a client to supervise it, a single worker needs a second one to replace it.
-    let worker_count = assign_workers(&mut stages).max(if request.is_detached { 2 } else { 1 });
+    // Without a client to supervise them, the finishers replace each other.
+    let worker_count = assign_workers(&mut stages).max(if request.is_detached { super::MAX_FINISHER_COUNT } else { 1 });
     let bucket_count = assign_buckets(&mut stages).min(deployment.scratch_bucket_count);
     let final_stage = &stages[stages.len() - 1];
     let producers = final_stage.inputs.iter().map(|input| &stages[input.stage_index as usize]);

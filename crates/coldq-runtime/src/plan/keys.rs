@@ -9,6 +9,7 @@
 //! | `segment.ATTEMPT.N` | | Output that a commit or a piece refers to |
 //! | `claim.STAGE.TASK.N` | `If-None-Match` | A consumer is running the task |
 //! | `heartbeat.GROUP.WORKER.GENERATION` | | A worker's state |
+//! | `failure` | `If-None-Match` | A worker is about to commit a failure |
 
 use std::fmt;
 
@@ -22,6 +23,13 @@ const WORKER_COUNT_PER_SIGNAL: u32 = 256;
 /// Up to this many workers poll the outcome key itself.
 const MAX_DIRECT_POLLER_COUNT: u32 = 128;
 
+impl TaskId {
+    pub fn parse_commit_key(key: &str) -> Option<Self> {
+        let mut numbers = key.rsplit('.').map(|number| number.parse().ok());
+        Some(Self { task_index: numbers.next()??, stage_index: numbers.nth(1)?? })
+    }
+}
+
 impl Plan {
     fn locate_scratch(&self, bucket_index: u32, name: fmt::Arguments) -> ObjectLocation {
         let first_bucket_index = self.query_id.get_random_bits() % self.deployment.scratch_bucket_count;
@@ -33,6 +41,18 @@ impl Plan {
     /// Returns the prefixes that together hold all scratch objects of the query.
     pub fn list_scratch_prefixes(&self) -> impl Iterator<Item = ObjectLocation> {
         (0..self.bucket_count).map(|bucket_index| self.locate_scratch(bucket_index, format_args!("")))
+    }
+
+    pub fn list_heartbeat_prefixes(&self) -> impl Iterator<Item = ObjectLocation> {
+        self.list_scratch_prefixes().map(|prefix| ObjectLocation::new(prefix.bucket, prefix.key + "heartbeat."))
+    }
+
+    pub fn list_commit_prefixes(&self) -> impl Iterator<Item = ObjectLocation> {
+        self.list_scratch_prefixes().map(|prefix| ObjectLocation::new(prefix.bucket, prefix.key + "commit."))
+    }
+
+    pub fn locate_failure_claim(&self) -> ObjectLocation {
+        self.locate_scratch(0, format_args!("failure"))
     }
 
     pub fn list_running_signals(&self) -> Vec<ObjectLocation> {

@@ -7,13 +7,10 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::heartbeat::{Heartbeat, Pace, WorkerState};
+use crate::failure_detector::{Observation, START_TIMEOUT, Tolerance, Verdict, classify_worker};
+use crate::heartbeat::{Heartbeat, WorkerProgress, WorkerState};
 use crate::platform::find_median;
 
-/// The 99.9th percentile of a cold start, plus a heartbeat's PUT and a LIST.
-const START_TIMEOUT: Duration = Duration::from_millis(1100);
-/// The 99.9th percentile of a hedged PUT, less the time by which the previous heartbeat was seen late.
-const HEARTBEAT_MARGIN: Duration = Duration::from_millis(150);
 /// Added to every timeout once a peer waits for a core. An overloaded machine delays both a worker and its requests,
 /// and may do so before that worker can report it.
 const CONTENTION_MARGIN: Duration = Duration::from_millis(700);
@@ -21,8 +18,12 @@ const CONTENTION_MARGIN: Duration = Duration::from_millis(700);
 /// What a split backup takes besides its pieces: a claim, the slowest of their cold starts, and the merge.
 const BACKUP_OVERHEAD: Duration = Duration::from_millis(700);
 
+/// If many children are silent at once, the cause is more likely the store or the launcher, and timeouts grow by this.
+const COMMON_CAUSE_TIMEOUT_FACTOR: u32 = 8;
 /// A task that is slow on this many workers in a row is slow by itself.
 const MAX_SLOW_GENERATION: u32 = 3;
+/// The same for an object that no worker can read. A broken machine looks idle, and so attracts replacements.
+const MAX_STALLED_GENERATION: u32 = 6;
 
 #[derive(Debug, Clone)]
 pub enum Phase {
@@ -51,7 +52,7 @@ pub struct Child {
     start_delay: Option<Duration>,
     /// The most by which a heartbeat has exceeded its interval.
     max_lateness: Duration,
-    pace: Pace,
+    progress: WorkerProgress,
 }
 
 impl Child {
@@ -64,12 +65,12 @@ impl Child {
             crash_count: 0,
             start_delay: None,
             max_lateness: Duration::ZERO,
-            pace: Pace::default(),
+            progress: WorkerProgress::default(),
         }
     }
 
     pub fn start_generation(&mut self, generation: u32) {
-        (self.generation, self.pace) = (generation, Pace::default());
+        (self.generation, self.progress) = (generation, WorkerProgress::default());
         self.phase = Phase::Starting { since: Instant::now() };
     }
 
@@ -95,7 +96,7 @@ impl Child {
             (_, WorkerState::Claimed) => {}
             (_, WorkerState::Finished) => self.phase = Phase::Done,
             (Phase::Running { etag, .. }, _) if *etag == heartbeat.etag => {}
-            (phase, WorkerState::Running(pace)) => {
+            (phase, WorkerState::Running(progress)) => {
                 match phase {
                     Phase::Starting { since } => self.start_delay = Some(since.elapsed()),
                     Phase::Running { due_at, .. } => {
@@ -103,7 +104,8 @@ impl Child {
                     }
                     Phase::Refused | Phase::Done => {}
                 }
-                self.pace = Pace { cpu_percent: self.pace.cpu_percent.max(pace.cpu_percent), ..pace };
+                self.progress =
+                    WorkerProgress { cpu_percent: self.progress.cpu_percent.max(progress.cpu_percent), ..progress };
                 self.phase = Phase::Running { etag: heartbeat.etag, due_at: Instant::now() + heartbeat_interval };
             }
         }
@@ -111,28 +113,28 @@ impl Child {
 }
 
 /// The conditions under which the children's heartbeats were listed.
-pub struct Observation {
+pub struct ListConditions {
     pub listed_at: Instant,
     /// Added to every timeout.
     pub extra_margin: Duration,
-    pub own_pace: Pace,
+    pub own_progress: WorkerProgress,
     /// The pieces of a split backup, or `None` if the launcher would refuse them.
     pub piece_count: Option<u32>,
     /// The time since the first workers started.
     pub running_time: Duration,
 }
 
-/// Returns the positions of the children that a split backup would overtake, the latest first.
+/// Returns the child_indices of the children that a split backup would overtake, the latest first.
 ///
 /// Two thirds of the peers must be near their end, so that the backup gets capacity that would otherwise be idle.
-fn find_lagging_children(children: &[Child], observation: &Observation) -> Vec<usize> {
+fn find_lagging_children(children: &[Child], observation: &ListConditions) -> Vec<usize> {
     let get_remaining_time = |child: &Child| match child.phase {
         Phase::Done => Some(Duration::ZERO),
-        _ => child.pace.remaining_time,
+        _ => child.progress.remaining_time,
     };
     // An unknown time sorts last.
     let times = children.iter().map(get_remaining_time).map(|time| time.unwrap_or(Duration::MAX));
-    let mut times: Vec<Duration> = times.chain(observation.own_pace.remaining_time).collect();
+    let mut times: Vec<Duration> = times.chain(observation.own_progress.remaining_time).collect();
     times.sort_unstable();
     // Of three workers, two may lag.
     let peer_index = if times.len() <= 3 { 0 } else { times.len() * 2 / 3 - 1 };
@@ -144,46 +146,51 @@ fn find_lagging_children(children: &[Child], observation: &Observation) -> Vec<u
     let is_lagging = |child: &Child| {
         child.is_running() && child.generation < MAX_SLOW_GENERATION && get_remaining_time(child) > Some(max_time)
     };
-    let mut positions: Vec<usize> = (0..children.len()).filter(|&position| is_lagging(&children[position])).collect();
-    positions.sort_by_key(|&position| Reverse(get_remaining_time(&children[position])));
-    positions
+    let mut child_indices: Vec<usize> =
+        (0..children.len()).filter(|&child_index| is_lagging(&children[child_index])).collect();
+    child_indices.sort_by_key(|&child_index| Reverse(get_remaining_time(&children[child_index])));
+    child_indices
 }
 
-/// Returns the positions of the children that should be replaced.
-pub fn find_stragglers(children: &[Child], observation: &Observation) -> Vec<usize> {
+/// Returns the child_indices of the children that should be replaced.
+pub fn find_stragglers(children: &[Child], observation: &ListConditions) -> Vec<usize> {
     let start_delay = find_median(children.iter().filter_map(|child| child.start_delay)).unwrap_or_default();
     let lateness = find_median(children.iter().filter(|child| child.is_running()).map(|child| child.max_lateness));
-    let is_contended =
-        observation.own_pace.is_contended || children.iter().any(|child| child.pace.is_contended && child.is_running());
+    let is_contended = observation.own_progress.is_contended
+        || children.iter().any(|child| child.progress.is_contended && child.is_running());
     let margin =
         observation.extra_margin + (lateness.unwrap_or_default() * 4).max(CONTENTION_MARGIN * is_contended.into());
     // The supervisor counts as a peer, and the upper median is used, so that an only child can be slow too.
     let cpu_percents =
-        children.iter().filter_map(|child| child.pace.cpu_percent).chain(observation.own_pace.cpu_percent);
+        children.iter().filter_map(|child| child.progress.cpu_percent).chain(observation.own_progress.cpu_percent);
     let median_cpu_percent = find_median(cpu_percents.map(Reverse)).map(|median| median.0);
 
-    // How many times its timeout a child has been silent for.
-    let compute_silence_ratio = |child: &Child| match child.phase {
-        Phase::Starting { since } => {
-            let timeout =
-                (START_TIMEOUT.max(start_delay * 3) + margin) * (1 << child.generation.saturating_sub(1).min(3));
-            observation.listed_at.duration_since(since).div_duration_f64(timeout)
-        }
-        Phase::Running { due_at, .. } => {
-            observation.listed_at.duration_since(due_at).div_duration_f64(HEARTBEAT_MARGIN + margin)
-        }
-        Phase::Refused | Phase::Done => 0.0,
+    let classify_child = |child: &Child, timeout_factor| {
+        let mut tolerance = Tolerance { margin, timeout_factor, peer_cpu_percent: median_cpu_percent };
+        let observed = match child.phase {
+            Phase::Starting { since } => {
+                tolerance.margin += (start_delay * 3).saturating_sub(START_TIMEOUT);
+                tolerance.timeout_factor <<= child.generation.saturating_sub(1).min(3);
+                Observation::Starting { delay: observation.listed_at - since }
+            }
+            Phase::Running { due_at, .. } => {
+                Observation::Running { lateness: observation.listed_at - due_at, progress: child.progress }
+            }
+            Phase::Refused | Phase::Done => return Verdict::Healthy,
+        };
+        classify_worker(observed, tolerance)
     };
-    let is_slow = |child: &Child| {
-        child.is_running() && child.generation < MAX_SLOW_GENERATION && child.pace.is_slower(median_cpu_percent)
+    let silent_count = children.iter().filter(|child| classify_child(child, 1) == Verdict::Silent).count();
+    let timeout_factor = if silent_count > 1 + children.len() / 8 { COMMON_CAUSE_TIMEOUT_FACTOR } else { 1 };
+    let is_straggler = |child: &Child| match classify_child(child, timeout_factor) {
+        Verdict::Healthy => false,
+        Verdict::Silent => true,
+        Verdict::Stalled => child.generation < MAX_STALLED_GENERATION,
+        Verdict::Slow => child.generation < MAX_SLOW_GENERATION,
     };
-    // If many are silent at once, the cause is more likely the store or the launcher than the workers.
-    let silent_count = children.iter().filter(|child| compute_silence_ratio(child) > 1.0).count();
-    let max_ratio = if silent_count > 1 + children.len() / 8 { 8.0 } else { 1.0 };
-    let is_straggler = |child: &Child| compute_silence_ratio(child) > max_ratio || is_slow(child);
-    let lagging_positions = find_lagging_children(children, observation).into_iter();
-    let positions = (0..children.len()).filter(|&position| is_straggler(&children[position]));
-    positions.chain(lagging_positions.filter(|&position| !is_straggler(&children[position]))).collect()
+    let lagging_indices = find_lagging_children(children, observation).into_iter();
+    let child_indices = (0..children.len()).filter(|&child_index| is_straggler(&children[child_index]));
+    child_indices.chain(lagging_indices.filter(|&child_index| !is_straggler(&children[child_index]))).collect()
 }
 
 #[cfg(test)]
@@ -195,22 +202,22 @@ mod tests {
         let now = Instant::now();
         let create_child = |due_at, is_contended| Child {
             phase: Phase::Running { etag: String::new(), due_at },
-            pace: Pace { is_contended, ..Pace::default() },
+            progress: WorkerProgress { is_contended, ..WorkerProgress::default() },
             ..Child::new(0, now)
         };
-        for (lateness_ms, is_contended, expected_positions) in
+        for (lateness_ms, is_contended, expected_indices) in
             [(500, false, vec![0]), (500, true, vec![]), (900, true, vec![0])]
         {
             let listed_at = now + Duration::from_millis(lateness_ms);
-            let observation = Observation {
+            let observation = ListConditions {
                 listed_at,
                 extra_margin: Duration::ZERO,
-                own_pace: Pace::default(),
+                own_progress: WorkerProgress::default(),
                 piece_count: None,
                 running_time: Duration::ZERO,
             };
             let children = [create_child(now, false), create_child(listed_at, is_contended)];
-            assert_eq!(find_stragglers(&children, &observation), expected_positions, "lateness_ms={lateness_ms}");
+            assert_eq!(find_stragglers(&children, &observation), expected_indices, "lateness_ms={lateness_ms}");
         }
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use coldq_aws::{CloudError, CloudErrorKind, InvocationType, InvokeOutput};
+use coldq_aws::{CloudError, CloudErrorKind, InvokeOutput};
 use coldq_protocol::{Outcome, QueryFailure, decode_record};
 use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
@@ -18,7 +18,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use self::child::{Child, Observation, Phase, find_stragglers};
+use self::child::{Child, ListConditions, Phase, find_stragglers};
 use crate::error::convert_to_failure;
 use crate::heartbeat::{Heartbeat, HeartbeatBody, WorkerState, encode_heartbeat};
 use crate::plan::{CLIENT_CALL_INTERVAL, Reply, Role, TaskId, WORKER_CALL_INTERVAL};
@@ -60,9 +60,9 @@ pub enum SupervisionEnd {
 
 enum Event {
     Listed { listed_at: Instant, heartbeats: Result<Vec<Heartbeat>, CloudError> },
-    Returned { position: usize, generation: u32, result: Result<InvokeOutput, CloudError> },
-    RetryDue { position: usize, generation: u32 },
-    Claimed { position: usize, generation: u32, split_task: Option<TaskId> },
+    Returned { child_index: usize, generation: u32, result: Result<InvokeOutput, CloudError> },
+    RetryDue { child_index: usize, generation: u32 },
+    Claimed { child_index: usize, generation: u32, split_task: Option<TaskId> },
     Ignored,
 }
 
@@ -96,14 +96,15 @@ impl Supervisor {
         let created_at = Instant::now();
         let call_interval = if parent_index.is_none() { CLIENT_CALL_INTERVAL } else { WORKER_CALL_INTERVAL };
         let children =
-            (0..).zip(indices).map(|(position, index)| Child::new(index, created_at + call_interval * position));
+            (0..).zip(indices).map(|(child_index, index)| Child::new(index, created_at + call_interval * child_index));
         let state = Mutex::new(State { children: children.collect(), ..State::default() });
         Self { query, parent_index, mode, created_at, state }
     }
 
-    /// Stops supervising the children that are not finishers. Call it before [`Self::supervise_children`].
-    pub fn retain_finishers(&self) {
-        self.state.lock().children.truncate(self.query.plan.count_finishers() as usize);
+    /// Returns true if the launcher may still be about to start a child.
+    pub fn is_child_starting(&self) -> bool {
+        let is_starting = |child: &Child| matches!(child.phase, Phase::Starting { .. }) && child.refusal_count == 0;
+        self.state.lock().children.iter().any(is_starting)
     }
 
     pub fn is_done(&self) -> bool {
@@ -132,9 +133,9 @@ impl Supervisor {
         let mut events = PendingEvents::new();
         let child_count = self.state.lock().children.len();
         if self.mode == LaunchMode::LaunchAll {
-            events.extend((0..child_count).map(|position| self.invoke_child(position, 0, None)));
+            events.extend((0..child_count).map(|child_index| self.invoke_child(child_index, 0, None)));
             if self.query.plan.is_launch_raced {
-                events.extend((0..child_count).map(|position| self.invoke_twin(position)));
+                events.extend((0..child_count).map(|child_index| self.invoke_twin(child_index)));
             }
         }
         let first_delay = match self.mode {
@@ -163,21 +164,21 @@ impl Supervisor {
             Event::Listed { heartbeats: Err(error), .. } => {
                 return Some(SupervisionEnd::Failed(convert_to_failure(error)));
             }
-            Event::Returned { position, generation, result: Ok(output) } => {
-                return self.handle_response(&mut state, position, generation, output, events);
+            Event::Returned { child_index, generation, result: Ok(output) } => {
+                return self.handle_response(&mut state, child_index, generation, output, events);
             }
-            Event::Returned { position, generation, result: Err(error) } => {
-                return self.handle_refusal(&mut state, position, generation, error, events);
+            Event::Returned { child_index, generation, result: Err(error) } => {
+                return self.handle_refusal(&mut state, child_index, generation, error, events);
             }
-            Event::RetryDue { position, generation } => {
-                let child = &mut state.children[position];
+            Event::RetryDue { child_index, generation } => {
+                let child = &mut state.children[child_index];
                 if child.generation == generation && matches!(child.phase, Phase::Refused) {
                     child.start_generation(generation);
-                    events.push(self.invoke_child(position, generation, None));
+                    events.push(self.invoke_child(child_index, generation, None));
                 }
             }
-            Event::Claimed { position, generation, split_task } => {
-                events.push(self.invoke_child(position, generation, split_task));
+            Event::Claimed { child_index, generation, split_task } => {
+                events.push(self.invoke_child(child_index, generation, split_task));
                 if let Some(task) = split_task {
                     let piece_indices = 1..self.query.plan.count_pieces(task.stage_index);
                     piece_indices.for_each(|piece_index| events.push(self.invoke_piece(task, piece_index, generation)));
@@ -204,18 +205,18 @@ impl Supervisor {
         let list_duration = listed_at.elapsed();
         state.has_reached_launcher |= !heartbeats.is_empty();
         for heartbeat in heartbeats {
-            if let Ok(position) =
+            if let Ok(child_index) =
                 state.children.binary_search_by_key(&heartbeat.worker_index, |child| child.worker_index)
             {
                 let list_period = self.get_list_interval() + list_duration;
-                state.children[position].observe_heartbeat(heartbeat, heartbeat_interval, list_period);
+                state.children[child_index].observe_heartbeat(heartbeat, heartbeat_interval, list_period);
             }
         }
         state.list_count += 1;
         if state.list_count == 1 && self.mode == LaunchMode::LaunchMissing {
-            for (position, child) in state.children.iter().enumerate() {
+            for (child_index, child) in state.children.iter().enumerate() {
                 if child.generation == 0 && matches!(child.phase, Phase::Starting { .. }) {
-                    events.push(self.invoke_child(position, 0, None));
+                    events.push(self.invoke_child(child_index, 0, None));
                 }
             }
         }
@@ -228,10 +229,10 @@ impl Supervisor {
         let plan = &self.query.plan;
         let piece_counts = plan.list_stages().map(|(stage_index, _)| plan.count_pieces(stage_index));
         let is_launch_throttled = self.query.is_launch_throttled.load(Ordering::Relaxed);
-        let observation = Observation {
+        let observation = ListConditions {
             listed_at,
             extra_margin,
-            own_pace: *self.query.pace.lock(),
+            own_progress: *self.query.progress.lock(),
             piece_count: piece_counts.max().filter(|_| !is_launch_throttled),
             running_time: self.query.get_age().saturating_sub(FIRST_LIST_DELAY),
         };
@@ -242,11 +243,11 @@ impl Supervisor {
         // While the launcher refuses calls, a standby would only add to them. Consumers run the missing tasks.
         let is_throttled_standby = matches!(self.mode, LaunchMode::Standby { .. }) && is_launch_throttled;
         let replaces_any_worker = self.query.plan.policy.replaces_stragglers && !is_throttled_standby;
-        for position in stragglers {
-            let is_needed = replaces_any_worker || state.children[position].worker_index < finisher_count;
+        for child_index in stragglers {
+            let is_needed = replaces_any_worker || state.children[child_index].worker_index < finisher_count;
             if is_needed && state.replacement_count < budget {
                 state.replacement_count += 1;
-                events.push(self.replace_child(position, &mut state.children[position]));
+                events.push(self.replace_child(child_index, &mut state.children[child_index]));
             }
         }
         events.push(self.list_heartbeats(self.get_list_interval().max(list_duration)));
@@ -255,7 +256,7 @@ impl Supervisor {
     fn handle_response<'a>(
         &'a self,
         state: &mut State,
-        position: usize,
+        child_index: usize,
         generation: u32,
         output: InvokeOutput,
         events: &PendingEvents<'a>,
@@ -265,12 +266,12 @@ impl Supervisor {
         if let Some(Reply { outcome: Some(outcome), .. }) = reply {
             return Some(SupervisionEnd::OutcomeReceived(Box::new(outcome)));
         }
-        let child = &mut state.children[position];
+        let child = &mut state.children[child_index];
         if child.generation != generation || child.is_done() {
             return None;
         }
         if reply.as_ref().is_some_and(|reply| reply.needs_replacement) {
-            events.push(self.replace_child(position, child));
+            events.push(self.replace_child(child_index, child));
         } else if reply.is_some_and(|reply| !reply.is_superseded) {
             child.phase = Phase::Done;
         } else if output.is_function_error {
@@ -281,7 +282,7 @@ impl Supervisor {
                     format!("worker {worker_index} failed {MAX_CRASH_COUNT} times; the last error was: {error}");
                 return Some(SupervisionEnd::Failed(convert_to_failure(message)));
             }
-            events.push(self.replace_child(position, child));
+            events.push(self.replace_child(child_index, child));
         }
         None
     }
@@ -289,7 +290,7 @@ impl Supervisor {
     fn handle_refusal<'a>(
         &'a self,
         state: &mut State,
-        position: usize,
+        child_index: usize,
         generation: u32,
         error: CloudError,
         events: &PendingEvents<'a>,
@@ -306,7 +307,7 @@ impl Supervisor {
         }
         state.last_launch_error = Some(error.message);
         // A child whose connection broke after it started keeps running, and its heartbeats show whether it does.
-        let child = &mut state.children[position];
+        let child = &mut state.children[child_index];
         if child.generation == generation && matches!(child.phase, Phase::Starting { .. }) {
             child.phase = Phase::Refused;
             // Finishers retry sooner, because a query needs one of them to end.
@@ -315,7 +316,7 @@ impl Supervisor {
             let delay = (Duration::from_millis(100) * (1 << child.refusal_count.min(8))).min(max_delay);
             child.refusal_count += 1;
             let delay = self.query.platform.add_jitter(delay);
-            events.push(sleep(delay).map(move |()| Event::RetryDue { position, generation }).boxed());
+            events.push(sleep(delay).map(move |()| Event::RetryDue { child_index, generation }).boxed());
         }
         None
     }
@@ -330,34 +331,31 @@ impl Supervisor {
         })
     }
 
-    fn invoke_child(&self, position: usize, generation: u32, split_task: Option<TaskId>) -> BoxFuture<'_, Event> {
+    fn invoke_child(&self, child_index: usize, generation: u32, split_task: Option<TaskId>) -> BoxFuture<'_, Event> {
         Box::pin(async move {
-            let worker_index = self.state.lock().children[position].worker_index;
-            let uses_events = self.query.plan.policy.launches_with_events;
-            let invocation_type = if uses_events { InvocationType::Event } else { InvocationType::RequestResponse };
-            let result =
-                self.query.invoke_worker(worker_index, generation, Role::Worker { split_task }, invocation_type);
-            Event::Returned { position, generation, result: result.await }
+            let worker_index = self.state.lock().children[child_index].worker_index;
+            let result = self.query.invoke_worker(worker_index, generation, Role::Worker { split_task });
+            Event::Returned { child_index, generation, result: result.await }
         })
     }
 
     /// Invokes a child a second time. A refusal is not repeated, since the first call is.
-    fn invoke_twin(&self, position: usize) -> BoxFuture<'_, Event> {
+    fn invoke_twin(&self, child_index: usize) -> BoxFuture<'_, Event> {
         let ignore_refusal = |event| match event {
             Event::Returned { result: Err(_), .. } => Event::Ignored,
             event => event,
         };
-        self.invoke_child(position, 0, None).map(ignore_refusal).boxed()
+        self.invoke_child(child_index, 0, None).map(ignore_refusal).boxed()
     }
 
     /// A piece that is refused or lost is run by the replacement.
     fn invoke_piece(&self, task: TaskId, piece_index: u32, generation: u32) -> BoxFuture<'_, Event> {
         let (worker_index, role) = (self.query.plan.get_owner(task), Role::Piece { task, piece_index });
-        let call = self.query.invoke_worker(worker_index, generation, role, InvocationType::RequestResponse);
+        let call = self.query.invoke_worker(worker_index, generation, role);
         call.map(|_| Event::Ignored).boxed()
     }
 
-    fn replace_child(&self, position: usize, child: &mut Child) -> BoxFuture<'_, Event> {
+    fn replace_child(&self, child_index: usize, child: &mut Child) -> BoxFuture<'_, Event> {
         let (worker_index, generation) = (child.worker_index, child.generation + 1);
         tracing::debug!(worker_index, generation, ?child, "replacing a worker");
         child.start_generation(generation);
@@ -371,7 +369,7 @@ impl Supervisor {
             );
             // A worker that starts during a store outage would only fail. The child is a straggler once the outage ends.
             if is_claimed && matches!(has_ended, Ok(false)) {
-                Event::Claimed { position, generation, split_task }
+                Event::Claimed { child_index, generation, split_task }
             } else {
                 Event::Ignored
             }
@@ -392,7 +390,7 @@ impl Supervisor {
                 .iter()
                 .map(async |&task| self.query.platform.find_object(&plan.locate_commit(task), Some(0..1)).await),
         );
-        let position = commits.await.iter().position(|commit| !matches!(commit, Ok(Some(_))))?;
-        Some(tasks[position]).filter(is_split)
+        let child_index = commits.await.iter().position(|commit| !matches!(commit, Ok(Some(_))))?;
+        Some(tasks[child_index]).filter(is_split)
     }
 }

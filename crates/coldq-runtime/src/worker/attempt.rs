@@ -104,6 +104,7 @@ impl TaskIo for AttemptIo {
 impl Worker {
     /// Returns when the task is committed by any attempt, or this worker's piece is. A failure ends the invocation.
     pub async fn run_task(self: &Arc<Self>, task: TaskId, mode: TaskMode) {
+        let _attempt = self.running_attempts.register_attempt(task, self.query.get_timeline_ms());
         let may_be_committed = mode != TaskMode::Own || self.generation > 0 || self.is_payload_stale;
         tokio::select! {
             biased;

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use super::activity::RunningAttempts;
 use super::forecast::Forecast;
 use super::readiness::KnownCommits;
 use super::scope::Scope;
@@ -64,17 +65,18 @@ pub struct Worker {
     pub own_slices: Mutex<BTreeMap<SliceId, (TaskId, SliceRecord)>>,
     /// Of the latest own task that a split backup could shorten.
     pub forecast: Mutex<Forecast>,
+    pub running_attempts: RunningAttempts,
     /// Runs while an executor does, and while one waits for a producer.
     pub execution_time: Stopwatch,
     pub wait_time: Stopwatch,
 
     /// Held while a stolen task runs, which bounds memory to that of two attempts.
     pub steal_lock: tokio::sync::Mutex<()>,
-    /// `None` until an inquiry finds a lost worker. Then the number of healthy ones that were found since the last.
+    /// `None` until a heartbeat check finds a lost worker. Then the number of healthy ones that were found since the last.
     pub healthy_owner_count: Mutex<Option<u32>>,
     is_superseded: AtomicBool,
     task_durations_ms: Mutex<BTreeMap<u32, Vec<u32>>>,
-    started_at: Instant,
+    pub started_at: Instant,
     /// What this invocation had used by the time at which it would have exited as the losing twin.
     pub twin_usage: OnceLock<Usage>,
     initial_usage: Usage,
@@ -111,6 +113,7 @@ impl Worker {
             commit_notify: Notify::new(),
             own_slices: Mutex::default(),
             forecast: Mutex::default(),
+            running_attempts: RunningAttempts::default(),
             execution_time: Stopwatch::default(),
             wait_time: Stopwatch::default(),
 

@@ -2,10 +2,12 @@
 //!
 //! The invocation is a single future that spawns nothing on the async runtime, so dropping it stops all its work.
 
+mod activity;
 mod attempt;
 mod background;
 mod commit;
 mod context;
+mod cost_limit;
 mod forecast;
 mod input;
 mod local_completion;
@@ -63,14 +65,18 @@ pub async fn run_invocation(
     let query_id = query.plan.query_id;
     let span = tracing::warn_span!("worker", %query_id, index = worker.index, generation = worker.generation);
     // The client and the finishers commit the timeout. The other workers would only compete with them for its key.
-    let timeout_unix_ms =
-        if worker.roots.is_some() { query.plan.get_timeout_unix_ms() } else { query.plan.deadline_unix_ms };
+    let wait_for_timeout = async {
+        match worker.roots {
+            Some(_) => query.wait_for_timeout().await,
+            None => sleep(query.platform.get_time_until(query.plan.deadline_unix_ms)).await,
+        }
+    };
     let max_outage_seconds = if worker.roots.is_some() { FINISHER_MAX_OUTAGE_SECONDS } else { MAX_OUTAGE_SECONDS };
     let end = tokio::select! {
         biased;
         end = worker.wait_for_end() => end,
         () = query.ended.cancelled() => WorkerEnd::OutcomeSeen,
-        () = sleep(query.platform.get_time_until(timeout_unix_ms)) => WorkerEnd::TimedOut,
+        () = wait_for_timeout => WorkerEnd::TimedOut,
         end = worker.wait_for_time_limit(time_limit) => end,
         error = query.platform.wait_for_outage(max_outage_seconds) => return Err(error.into()),
         end = run_worker(&worker).instrument(span.clone()) => end,

@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+use coldq_aws::CloudError;
 use coldq_protocol::Outcome;
 use futures::TryFutureExt;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::context::{Worker, WorkerEnd};
 use crate::RuntimeError;
+use crate::diagnosis::DIAGNOSIS_TIMEOUT;
 use crate::error::convert_to_failure;
 use crate::heartbeat::WorkerState;
 use crate::outcome::read_outcome;
@@ -18,6 +21,8 @@ use crate::scratch::delete_scratch;
 
 /// Bounds each step if the store does not answer. `gc` completes what is left.
 const STEP_TIMEOUT: Duration = Duration::from_secs(20);
+/// A diagnosis, the commit, and the delay until other workers see the outcome.
+const FAILURE_CLAIM_DURATION: Duration = Duration::from_millis(1500);
 const ABANDONED_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The slower of two hedged PUTs can take effect after its writer has exited. A second deletion catches it.
 const SECOND_PASS_DELAY: Duration = Duration::from_millis(400);
@@ -41,8 +46,7 @@ impl Worker {
         let margin_count = if self.roots.is_some() { self.index + 2 } else { 1 };
         let duration = time_limit.mul_f64(1.0 - TIME_LIMIT_MARGIN_FRACTION * f64::from(margin_count));
         sleep(duration).await;
-        let busy_time = self.execution_time.get_total().saturating_sub(self.wait_time.get_total());
-        if self.committing_task.lock().is_some() || busy_time < duration.mul_f64(MAX_ATTEMPT_FRACTION) {
+        if self.committing_task.lock().is_some() || self.get_busy_time() < duration.mul_f64(MAX_ATTEMPT_FRACTION) {
             return WorkerEnd::Expired;
         }
         let (worker_index, seconds) = (self.index, time_limit.as_secs_f64());
@@ -63,9 +67,8 @@ impl Worker {
             WorkerEnd::TimedOut => self.query.describe_timeout(self.children.get_last_launch_error()),
             WorkerEnd::Failed(failure) => failure,
         };
-        // If all tasks fail, an earlier one has usually committed the outcome.
         let commit_failure = async {
-            if self.query.check_has_ended().await? {
+            if self.wait_for_other_failure().await? {
                 Ok(None)
             } else {
                 self.query.commit_failure(failure).await.map(Some)
@@ -80,14 +83,29 @@ impl Worker {
         }
     }
 
+    /// Returns true if the query has ended. If all tasks fail, one worker diagnoses the query while the others wait.
+    async fn wait_for_other_failure(&self) -> Result<bool, CloudError> {
+        let (query, location) = (&self.query, self.query.plan.locate_failure_claim());
+        if query.plan.worker_count == 1 || query.diagnosis.initialized() {
+            return query.check_has_ended().await;
+        }
+        let (is_claimed, has_ended) =
+            futures::join!(query.scratch.create_claim(&location, Bytes::new()), query.check_has_ended());
+        let (mut has_ended, expiry_time) =
+            (has_ended?, Instant::now() + query.platform.add_jitter(FAILURE_CLAIM_DURATION));
+        while !is_claimed && !has_ended && Instant::now() < expiry_time {
+            sleep(DIAGNOSIS_TIMEOUT).await;
+            has_ended = query.check_has_ended().await?;
+        }
+        Ok(has_ended)
+    }
+
     async fn exit_running_query(&self) -> Result<(), RuntimeError> {
         let scratch = &self.query.scratch;
         timeout(ABANDONED_WRITE_TIMEOUT, scratch.finish_abandoned_writes()).await.ok();
         // A leaf's parent gets its response. A parent that did not invoke it at worst launches a replacement that
         // exits.
-        let is_response_awaited = self.generation == 0
-            && self.query.plan.find_parent(self.index).is_some()
-            && !self.query.plan.policy.launches_with_events;
+        let is_response_awaited = self.generation == 0 && self.query.plan.find_parent(self.index).is_some();
         if matches!(self.role, Role::Worker { .. }) && !self.is_superseded() && !is_response_awaited {
             self.write_heartbeat(WorkerState::Finished).await?;
         }

@@ -12,10 +12,10 @@ use super::readiness::GroupProgress;
 pub const CHECK_INTERVAL: Duration = Duration::from_millis(40);
 /// A claim, a commit and its discovery.
 pub const STEAL_OVERHEAD: Duration = Duration::from_millis(250);
-/// The first inquiry about a producer's heartbeat follows this much time without a commit. Later ones back off.
-pub const INQUIRY_DELAY: Duration = Duration::from_millis(1000);
-const MAX_INQUIRY_DELAY: Duration = Duration::from_secs(8);
-/// After finding a lost worker, a consumer inquires at short intervals until it has found this many healthy ones in a
+/// The first check of a producer's heartbeat follows this delay after the last commit. Later ones back off.
+pub const HEARTBEAT_CHECK_DELAY: Duration = Duration::from_millis(1000);
+const MAX_HEARTBEAT_CHECK_DELAY: Duration = Duration::from_secs(8);
+/// After finding a lost worker, a consumer checks heartbeats at short intervals until it has found this many healthy ones in a
 /// row.
 const MAX_HEALTHY_OWNER_COUNT: u32 = 6;
 /// A task longer than this finishes sooner on new workers, which its supervisor launches.
@@ -41,16 +41,16 @@ impl StealState {
     }
 }
 
-/// The position of one consumer among all readers of a group of producers.
+/// The index of one consumer among all readers of a group of producers.
 pub struct ReaderRank {
-    pub position: u32,
+    pub reader_index: u32,
     pub reader_count: u32,
 }
 
 impl ReaderRank {
     /// Every producer has another first reader, which is not the worker of the same index.
     fn get_rank(&self, producer_index: u32) -> u32 {
-        (self.position + self.reader_count - (producer_index + 1) % self.reader_count) % self.reader_count
+        (self.reader_index + self.reader_count - (producer_index + 1) % self.reader_count) % self.reader_count
     }
 
     /// One reader acts at once, two after one step, four after two steps, and so on.
@@ -65,15 +65,15 @@ pub struct Candidate {
     /// A short task that is later than its peers' spread explains, and that no worker is known to have stolen.
     pub is_overdue: bool,
     /// Its worker's heartbeat should be read.
-    pub is_inquiry_due: bool,
+    pub is_heartbeat_check_due: bool,
     pub check_interval: Duration,
 }
 
 pub struct StealSchedule {
     rank: ReaderRank,
     states: BTreeMap<u32, StealState>,
-    inquired_at: Instant,
-    inquiry_delay: Duration,
+    heartbeat_checked_at: Instant,
+    heartbeat_check_delay: Duration,
 }
 
 /// Returns `None` until 70% of the producers have committed.
@@ -86,7 +86,12 @@ fn compute_overdue_time(progress: &GroupProgress, typical_duration: Duration) ->
 
 impl StealSchedule {
     pub fn new(rank: ReaderRank) -> Self {
-        Self { rank, states: BTreeMap::new(), inquired_at: Instant::now(), inquiry_delay: INQUIRY_DELAY }
+        Self {
+            rank,
+            states: BTreeMap::new(),
+            heartbeat_checked_at: Instant::now(),
+            heartbeat_check_delay: HEARTBEAT_CHECK_DELAY,
+        }
     }
 
     pub fn get_state(&mut self, task_index: u32) -> &mut StealState {
@@ -94,8 +99,8 @@ impl StealSchedule {
     }
 
     pub fn record_healthy_owner(&mut self, task_index: u32) {
-        self.inquired_at = Instant::now();
-        self.inquiry_delay = (self.inquiry_delay * 3 / 2).min(MAX_INQUIRY_DELAY);
+        self.heartbeat_checked_at = Instant::now();
+        self.heartbeat_check_delay = (self.heartbeat_check_delay * 3 / 2).min(MAX_HEARTBEAT_CHECK_DELAY);
         self.get_state(task_index).postpone_steal(STEAL_OVERHEAD);
     }
 
@@ -118,13 +123,21 @@ impl StealSchedule {
                 .is_some_and(|time| Instant::now() >= time + (typical_duration + STEAL_OVERHEAD) * step_count);
         // A few workers that steal commit steadily, which must not hide that most of the group is missing.
         let is_mostly_missing = overdue_time.is_none()
-            && progress.started_at.elapsed() >= (typical_duration + INQUIRY_DELAY * (1 + step_count.min(2))) * 2;
-        let is_stalled = progress.get_last_change().elapsed() >= INQUIRY_DELAY * (1 + step_count);
-        let is_inquiry_due = match healthy_owner_count.filter(|&count| count < MAX_HEALTHY_OWNER_COUNT) {
+            && progress.started_at.elapsed()
+                >= (typical_duration + HEARTBEAT_CHECK_DELAY * (1 + step_count.min(2))) * 2;
+        let is_stalled = progress.get_last_change().elapsed() >= HEARTBEAT_CHECK_DELAY * (1 + step_count);
+        let is_heartbeat_check_due = match healthy_owner_count.filter(|&count| count < MAX_HEALTHY_OWNER_COUNT) {
             // Where one worker is lost, many may be: the launcher may be refusing them all.
-            Some(count) => self.inquired_at.elapsed() >= CHECK_INTERVAL * count * count,
-            None => self.inquired_at.elapsed() >= self.inquiry_delay && (is_mostly_missing || is_stalled),
+            Some(count) => self.heartbeat_checked_at.elapsed() >= CHECK_INTERVAL * count * count,
+            None => {
+                self.heartbeat_checked_at.elapsed() >= self.heartbeat_check_delay && (is_mostly_missing || is_stalled)
+            }
         };
-        Some(Candidate { task_index, is_overdue, is_inquiry_due, check_interval: CHECK_INTERVAL * (1 + step_count) })
+        Some(Candidate {
+            task_index,
+            is_overdue,
+            is_heartbeat_check_due,
+            check_interval: CHECK_INTERVAL * (1 + step_count),
+        })
     }
 }

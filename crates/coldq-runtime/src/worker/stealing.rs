@@ -22,16 +22,17 @@ use tokio::time::{sleep, timeout};
 use super::attempt::TaskMode;
 use super::context::{Worker, WorkerEnd};
 use super::readiness::{GroupProgress, compute_list_interval};
-use super::steal_schedule::{CHECK_INTERVAL, INQUIRY_DELAY, ReaderRank, STEAL_OVERHEAD, StealSchedule, StealState};
+use super::steal_schedule::{
+    CHECK_INTERVAL, HEARTBEAT_CHECK_DELAY, ReaderRank, STEAL_OVERHEAD, StealSchedule, StealState,
+};
 use super::stopwatch::Stopwatch;
 use crate::error::{classify_cloud_error, convert_to_failure};
+use crate::failure_detector::{Observation, Tolerance, Verdict, classify_worker};
 use crate::heartbeat::{Heartbeat, WorkerState};
 use crate::plan::{InputSource, Role, TaskId};
 
-/// A worker without any heartbeat this long after its invocation was due is taken for lost.
-const LAUNCH_TIMEOUT: Duration = Duration::from_millis(2500);
-/// A claimed launch that has not written a heartbeat after this long was refused. It allows for S3's whole seconds.
-const CLAIMED_LAUNCH_TIMEOUT: Duration = Duration::from_millis(2000);
+/// Allows for the whole seconds of S3's timestamps, and lets the parent act first.
+const OBSERVATION_MARGIN: Duration = Duration::from_millis(1400);
 /// In a wider query, so many consumers lose claims that their reads would add up.
 const MAX_EAGER_WORKER_COUNT: u32 = 128;
 const MIN_CLAIM_DURATION: Duration = Duration::from_millis(1000);
@@ -45,8 +46,8 @@ impl Worker {
     ) -> Result<Infallible, TaskError> {
         // The first poll has returned by then, and has often found every producer.
         sleep(CHECK_INTERVAL * 2).await;
-        let (position, reader_count) = self.query.plan.rank_reader(source, self.index);
-        let mut schedule = StealSchedule::new(ReaderRank { position, reader_count });
+        let (reader_index, reader_count) = self.query.plan.rank_reader(source, self.index);
+        let mut schedule = StealSchedule::new(ReaderRank { reader_index, reader_count });
         let is_stealable = |task_index| {
             let task = source.get_producer(task_index);
             !self.is_running_own_task(task) && self.commits.get_commit_time(task).is_none()
@@ -63,7 +64,7 @@ impl Worker {
                 if is_overdue && self.steal_overdue_task(task, state, typical_duration).await? {
                     continue;
                 }
-                if candidate.is_inquiry_due {
+                if candidate.is_heartbeat_check_due {
                     if self.is_owner_lost(task).await? {
                         self.steal_task(task, state).await?;
                         continue;
@@ -107,21 +108,24 @@ impl Worker {
         let query = &self.query;
         let owner_index = query.plan.get_owner(task);
         let heartbeats = query.list_worker_heartbeats(owner_index).await.map_err(classify_cloud_error)?;
-        let is_lost = if heartbeats.is_empty() {
-            query.is_launch_throttled.load(Ordering::Relaxed)
-                || query.platform.get_time_since(query.plan.get_invocation_unix_ms(owner_index)) > LAUNCH_TIMEOUT
-        } else {
-            let is_healthy = |heartbeat: &Heartbeat| match heartbeat.state {
-                WorkerState::Claimed => {
-                    query.platform.get_time_since(heartbeat.modified_unix_ms) < CLAIMED_LAUNCH_TIMEOUT
-                }
-                WorkerState::Running(pace) => !pace.is_slower(self.query.pace.lock().cpu_percent),
-                WorkerState::Finished => false,
-            };
-            !heartbeats
-                .iter()
-                .any(|heartbeat| is_healthy(heartbeat) && query.is_heartbeat_recent(heartbeat.modified_unix_ms))
+        let peer_cpu_percent = query.progress.lock().cpu_percent;
+        let tolerance = Tolerance { margin: OBSERVATION_MARGIN, timeout_factor: 1, peer_cpu_percent };
+        let observe_heartbeat = |heartbeat: &Heartbeat| {
+            let age = query.platform.get_time_since(heartbeat.modified_unix_ms);
+            match heartbeat.state {
+                WorkerState::Claimed => Some(Observation::Starting { delay: age }),
+                WorkerState::Running(progress) => Some(Observation::Running {
+                    lateness: age.saturating_sub(query.get_heartbeat_interval() * 2),
+                    progress,
+                }),
+                WorkerState::Finished => None,
+            }
         };
+        let is_launch_pending = heartbeats.is_empty() && !query.is_launch_throttled.load(Ordering::Relaxed);
+        let delay = query.platform.get_time_since(query.plan.get_invocation_unix_ms(owner_index));
+        let launch = is_launch_pending.then_some(Observation::Starting { delay });
+        let mut observations = heartbeats.iter().filter_map(observe_heartbeat).chain(launch);
+        let is_lost = observations.all(|observation| classify_worker(observation, tolerance) != Verdict::Healthy);
         let mut healthy_owner_count = self.healthy_owner_count.lock();
         *healthy_owner_count = if is_lost { Some(0) } else { healthy_owner_count.map(|count| count + 1) };
         Ok(is_lost)
@@ -180,7 +184,7 @@ impl Worker {
         let task = self.query.plan.get_final_task();
         let mut state = StealState::default();
         loop {
-            sleep(INQUIRY_DELAY * self.index.max(1)).await;
+            sleep(HEARTBEAT_CHECK_DELAY * self.index.max(1)).await;
             let steal_if_lost = async {
                 if state.is_due() && self.is_owner_lost(task).await? {
                     self.steal_task(task, &mut state).await

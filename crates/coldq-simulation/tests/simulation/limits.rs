@@ -1,9 +1,11 @@
-//! Clock skew, throttling and the platform's time limit.
+//! Clock skew, throttling, damaged records, the cost limit and the platform's time limit.
 
 use std::time::Duration;
 
 use anyhow::ensure;
+use coldq_aws::{ObjectStore, PutMode};
 use coldq_profile::Profile;
+use coldq_protocol::FailureKind;
 use coldq_runtime::{Policy, QueryRequest, RuntimeError};
 use coldq_simulation::{Shape, check_result, measure_query, run_simulation};
 use tokio::time::sleep;
@@ -94,6 +96,67 @@ fn timeout_beyond_the_lifetime_of_scratch_is_refused() {
         let request = world.create_request(Duration::from_secs(3 * 24 * 3600));
         let error = world.start_client().submit_query(request, &workload.graph).await.err();
         ensure!(matches!(error, Some(RuntimeError::TimeoutTooLong(_))), "error={error:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn cost_limit_counts_killed_workers_and_their_replacements() {
+    for (worker_count, limit_dollars) in [(8, 0.004), (200, 0.1)] {
+        let workload = build_workload(Shape::Aggregate, worker_count, 100.0);
+        run_with_seeds("fault-free", 3, async |world| {
+            world.change_faults(|faults| faults.kill_time = Some(world.started_at + Duration::from_secs(4)));
+            let request = QueryRequest { cost_limit_dollars: Some(limit_dollars), ..world.create_request(TIMEOUT) };
+            let client = world.start_client().with_policy(Policy { max_piece_count: 1, ..Policy::default() });
+            let outcome = client.submit_query(request, &workload.graph).await?.wait_for_outcome().await?;
+            ensure!(outcome.result.is_err_and(|failure| failure.kind == FailureKind::CostLimit));
+            world.wait_until_idle().await;
+            let counters = world.get_counters();
+            ensure!(counters.crash_count >= worker_count.into());
+            for dollars in [counters.usage.compute_cost_dollars(), outcome.statistics.cost_dollars] {
+                ensure!((limit_dollars..limit_dollars * 1.4).contains(&dollars), "dollars={dollars}");
+            }
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn no_worker_starts_long_after_throttled_detached_queries_have_ended() {
+    let workload = build_workload(Shape::Aggregate, 32, 0.3);
+    run_with_seeds("throttled", 3, async |world| {
+        let queries = (0..12).map(async |_| {
+            let request = QueryRequest { is_detached: true, ..world.create_request(TIMEOUT * 5) };
+            world.start_client().submit_query(request, &workload.graph).await?.wait_for_outcome().await
+        });
+        ensure!(futures::future::try_join_all(queries).await?.iter().all(|outcome| outcome.result.is_ok()));
+        let end_time = tokio::time::Instant::now();
+        world.wait_until_idle().await;
+        ensure!(world.get_counters().refused_invocation_count > 0);
+        // The profile's duplicates start up to 3 s and a cold start late.
+        ensure!(world.list_workers().iter().all(|worker| worker.started_at < end_time + Duration::from_secs(5)));
+        Ok(())
+    });
+}
+
+#[test]
+fn damaged_outcome_stops_neither_history_nor_gc() {
+    let mut builder = create_builder(0.1);
+    builder.padding_length = 100_000;
+    let workload = builder.build_shape(Shape::Scan, 1, 1);
+    run_with_seeds("fault-free", 1, async |world| {
+        let client = world.start_client();
+        for _ in 0..2 {
+            client.submit_query(world.create_request(TIMEOUT), &workload.graph).await?.wait_for_outcome().await?;
+        }
+        world.wait_until_idle().await;
+        client.collect_garbage().await?;
+        let location = world.deployment.locate_outcome(client.list_history(1).await?[0].record.query_id);
+        world.objects.put_object(&location, vec!["{".into()], PutMode::Overwrite).await?;
+        let history = client.list_history(10).await?;
+        ensure!(history[0].read_error.is_some() && history[1].outcome.is_some(), "history={history:?}");
+        let report = client.collect_garbage().await?;
+        ensure!(report.read_errors.len() == 1 && report.deleted_object_count == 0, "report={report:?}");
         Ok(())
     });
 }

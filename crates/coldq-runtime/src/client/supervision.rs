@@ -1,0 +1,226 @@
+//! Waits for one query's outcome, and meanwhile supervises the roots of its launch tree.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use coldq_aws::{CloudError, GetOutput, ObjectLocation};
+use coldq_protocol::{FailureKind, Outcome, QueryFailure};
+use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::progress::CommitCounts;
+use crate::RuntimeError;
+use crate::outcome::complete_outcome;
+use crate::platform::limit_duration;
+use crate::query::Query;
+use crate::scratch::delete_scratch;
+use crate::supervisor::{LaunchMode, SupervisionEnd, Supervisor};
+
+/// A look-up's outcome arrives in a response. Polls before the median cold start would only add to its cost.
+pub const FIRST_POLL_AGE: Duration = Duration::from_millis(250);
+const POLL_INTERVALS: Range<Duration> = Duration::from_millis(12)..Duration::from_millis(500);
+/// The interval is the query's age divided by this.
+const POLL_COUNT_PER_AGE: u32 = 80;
+const MAX_CONCURRENT_POLL_COUNT: usize = 3;
+/// Concurrent polls share the client's link, so each asks for at most 5 ms of it.
+const POLL_BYTES: u64 = 256 << 10;
+/// How long before the deadline the client stops waiting for the store.
+const DEADLINE_MARGIN: Duration = Duration::from_millis(100);
+/// The time allowed for committing a failure if the deadline does not bound it.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The time allowed for launching the roots of a detached query once a finisher runs.
+const LAUNCH_TIMEOUT: Duration = Duration::from_secs(3);
+/// Finishers delete scratch too, if any is running.
+const DELETION_TIMEOUT: Duration = Duration::from_millis(300);
+
+pub fn compute_poll_interval(query_age: Duration) -> Duration {
+    (query_age / POLL_COUNT_PER_AGE).clamp(POLL_INTERVALS.start, POLL_INTERVALS.end)
+}
+
+async fn wait_until(condition: impl Fn() -> bool) {
+    while !condition() {
+        sleep(POLL_INTERVALS.start).await;
+    }
+}
+
+pub(super) struct SupervisedQuery {
+    pub(super) query: Arc<Query>,
+    pub(super) commit_counts: Mutex<CommitCounts>,
+    supervisor: Arc<Supervisor>,
+    supervision: Shared<BoxFuture<'static, SupervisionEnd>>,
+    launch_task: Mutex<Option<AbortOnDropHandle<SupervisionEnd>>>,
+    outcome: Mutex<Option<Outcome>>,
+    /// False for a query that was opened after its timeout was due.
+    is_bound_by_deadline: bool,
+}
+
+impl SupervisedQuery {
+    fn new(query: Arc<Query>, worker_indices: Range<u32>, mode: LaunchMode) -> Self {
+        let supervisor = Arc::new(Supervisor::new(query.clone(), None, worker_indices, mode));
+        let owned_supervisor = supervisor.clone();
+        let is_bound_by_deadline =
+            matches!(mode, LaunchMode::LaunchAll) || query.platform.get_unix_ms() < query.plan.get_timeout_unix_ms();
+        Self {
+            is_bound_by_deadline,
+            query,
+            commit_counts: Mutex::default(),
+            supervisor,
+            supervision: async move { owned_supervisor.supervise_children().await }.boxed().shared(),
+            launch_task: Mutex::default(),
+            outcome: Mutex::default(),
+        }
+    }
+
+    /// Starts to invoke the roots `worker_indices` in the background.
+    pub fn launch(query: Arc<Query>, worker_indices: Range<u32>) -> Self {
+        let handle = Self::new(query, worker_indices, LaunchMode::LaunchAll);
+        *handle.launch_task.lock() = Some(AbortOnDropHandle::new(tokio::spawn(handle.supervision.clone())));
+        handle
+    }
+
+    /// Supervises the roots only while the caller waits for the outcome.
+    pub fn attach(query: Arc<Query>) -> Self {
+        let roots = query.plan.list_children(None);
+        Self::new(query, roots, LaunchMode::Standby { delay: Duration::ZERO })
+    }
+
+    /// Returns the stored outcome by the query's deadline, or an error that says that it is unknown.
+    pub async fn wait_for_outcome(&self) -> Result<Outcome, RuntimeError> {
+        if let Some(outcome) = self.outcome.lock().clone() {
+            return Ok(outcome);
+        }
+        let watch_workers = async {
+            match self.supervision.clone().await {
+                SupervisionEnd::OutcomeReceived(outcome) => Ok(*outcome),
+                SupervisionEnd::Failed(failure) => Err(failure),
+                SupervisionEnd::ChildrenDone => std::future::pending().await,
+            }
+        };
+        let result = tokio::select! {
+            biased;
+            result = watch_workers => result,
+            outcome = self.poll_outcome() => Ok(outcome?),
+            () = self.query.wait_for_timeout() => {
+                Err(self.query.describe_timeout(self.supervisor.get_last_launch_error()))
+            }
+        };
+        match result {
+            Ok(outcome) => Ok(self.record_outcome(outcome).await),
+            Err(failure) => self.commit_failure(failure).await,
+        }
+    }
+
+    /// Waits until one of the finishers, which `self` has launched, runs and so can end the query alone. The other
+    /// roots are launched only then, so that none holds the concurrency slot for which a finisher waits.
+    ///
+    /// Returns the outcome if the query has ended, and fails if that is a timeout.
+    pub async fn complete_detached_launch(self) -> Result<Option<Outcome>, RuntimeError> {
+        let (query, plan) = (&self.query, &self.query.plan);
+        let launch_other_roots = async {
+            wait_until(|| self.supervisor.is_finisher_running()).await;
+            let indices = plan.count_finishers()..plan.list_children(None).end;
+            let others = Supervisor::new(query.clone(), None, indices, LaunchMode::LaunchAll);
+            // The finishers launch any root that this does not.
+            tokio::select! {
+                biased;
+                () = others.supervise_children().then(|_| std::future::pending()) => {}
+                () = wait_until(|| !self.supervisor.is_child_starting() && !others.is_child_starting()) => {}
+                () = sleep(LAUNCH_TIMEOUT) => {}
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = self.wait_for_outcome() => match outcome? {
+                Outcome { result: Err(failure), .. } if failure.kind == FailureKind::Timeout => Err(failure.into()),
+                outcome => Ok(Some(outcome)),
+            },
+            () = launch_other_roots => Ok(None),
+        }
+    }
+
+    /// A poll that starts just after the commit is faster than the commit's PUT and the committer's response.
+    async fn poll_outcome(&self) -> Result<Outcome, RuntimeError> {
+        let query = &self.query;
+        if query.plan.is_only_worker_raced() {
+            // The loser of the race may respond first, without the outcome.
+            timeout(FIRST_POLL_AGE.saturating_sub(query.get_age()), self.supervision.clone()).await.ok();
+        }
+        let ticks = stream::unfold(Duration::ZERO, |delay| async move {
+            sleep(delay).await;
+            Some(((), compute_poll_interval(query.get_age())))
+        });
+        // Without the box, the compiler cannot prove that a caller in another crate has a `Send` future.
+        let mut polls = ticks.map(|()| self.find_outcome_head()).buffer_unordered(MAX_CONCURRENT_POLL_COUNT).boxed();
+        loop {
+            let result = match polls.next().await.expect("the ticks do not end") {
+                Ok(Some(head)) => complete_outcome(&query.platform, &self.locate_outcome(), head).await.map(Some),
+                result => result.map(|_| None).map_err(RuntimeError::from),
+            };
+            match result {
+                Ok(Some(outcome)) => return Ok(outcome),
+                Ok(None) => {}
+                Err(RuntimeError::Cloud(error)) if error.is_retryable() => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    async fn find_outcome_head(&self) -> Result<Option<GetOutput>, CloudError> {
+        let finished_write_count = self.query.scratch.count_finished_writes();
+        let head = self.query.platform.find_object(&self.locate_outcome(), Some(0..POLL_BYTES)).await?;
+        if head.is_none() {
+            self.query.scratch.confirm_writes(finished_write_count);
+        }
+        Ok(head)
+    }
+
+    fn locate_outcome(&self) -> ObjectLocation {
+        self.query.plan.deployment.locate_outcome(self.query.plan.query_id)
+    }
+
+    /// Proposes a failure, and returns the stored outcome.
+    pub async fn commit_failure(&self, failure: QueryFailure) -> Result<Outcome, RuntimeError> {
+        if let Some(outcome) = self.outcome.lock().clone() {
+            return Ok(outcome);
+        }
+        let (query, plan) = (&self.query, &self.query.plan);
+        let commit_timeout = self.limit_to_deadline(COMMIT_TIMEOUT);
+        let reason = failure.message.clone();
+        let describe_unknown = |cause: CloudError| {
+            let cause = CloudError::new(cause.kind, format!("{reason}, and committing that failed: {cause}"));
+            RuntimeError::OutcomeUnknown { query_id: plan.query_id, cause }
+        };
+        let committed =
+            limit_duration(commit_timeout, query.commit_failure(failure)).await.map_err(|error| match error {
+                RuntimeError::Cloud(cause) if cause.is_retryable() => describe_unknown(cause),
+                error => error,
+            })?;
+        if committed.is_own {
+            timeout(self.limit_to_deadline(DELETION_TIMEOUT), delete_scratch(&query.platform, plan)).await.ok();
+        }
+        Ok(self.record_outcome(committed.outcome).await)
+    }
+
+    /// Shortens `duration` so that a client that has waited for the query returns by its deadline.
+    fn limit_to_deadline(&self, duration: Duration) -> Duration {
+        if !self.is_bound_by_deadline {
+            return duration;
+        }
+        self.query
+            .platform
+            .get_time_until(self.query.plan.deadline_unix_ms)
+            .saturating_sub(DEADLINE_MARGIN)
+            .min(duration)
+    }
+
+    async fn record_outcome(&self, outcome: Outcome) -> Outcome {
+        self.launch_task.lock().take();
+        self.query.ended.cancel();
+        timeout(self.limit_to_deadline(DELETION_TIMEOUT), self.query.scratch.delete_unconfirmed_writes()).await.ok();
+        self.outcome.lock().insert(outcome).clone()
+    }
+}

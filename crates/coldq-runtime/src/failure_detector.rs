@@ -1,0 +1,75 @@
+//! Decides from a worker's heartbeats whether it has failed. A parent then replaces it, and a consumer runs its task.
+//!
+//! A wrong verdict costs time or money, and never changes a result.
+
+use std::time::Duration;
+
+use crate::heartbeat::WorkerProgress;
+
+/// The 99.9th percentile of a cold start, plus a heartbeat's PUT and a LIST.
+pub const START_TIMEOUT: Duration = Duration::from_millis(1100);
+/// The 99.9th percentile of a hedged PUT, less the time by which the previous heartbeat was seen late.
+const HEARTBEAT_MARGIN: Duration = Duration::from_millis(150);
+/// If the peers get less, the work is not CPU-bound, and another worker would be no faster.
+const MIN_PEER_CPU_PERCENT: u8 = 40;
+const MIN_SLOWDOWN_FACTOR: u8 = 3;
+
+#[derive(Debug, Clone, Copy)]
+pub enum Observation {
+    /// No heartbeat exists `delay` after the invocation.
+    Starting { delay: Duration },
+    /// The next heartbeat has been due for `lateness`.
+    Running { lateness: Duration, progress: WorkerProgress },
+}
+
+/// What the observer knows about the conditions that all workers share.
+#[derive(Debug, Clone, Copy)]
+pub struct Tolerance {
+    /// Added to each timeout.
+    pub margin: Duration,
+    /// Multiplies each timeout.
+    pub timeout_factor: u32,
+    pub peer_cpu_percent: Option<u8>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Verdict {
+    Healthy,
+    /// Crashed, paused, or never started.
+    Silent,
+    /// Writes heartbeats, but gets no response to another request.
+    Stalled,
+    /// Gets a small fraction of its peers' CPU time, although its machine has idle cores.
+    Slow,
+}
+
+pub fn classify_worker(observation: Observation, tolerance: Tolerance) -> Verdict {
+    let is_overdue = |delay, timeout: Duration| delay > (timeout + tolerance.margin) * tolerance.timeout_factor;
+    let is_slow = |(own, peer): (u8, u8)| peer >= MIN_PEER_CPU_PERCENT && own < peer / MIN_SLOWDOWN_FACTOR;
+    match observation {
+        Observation::Starting { delay } if is_overdue(delay, START_TIMEOUT) => Verdict::Silent,
+        Observation::Running { lateness, .. } if is_overdue(lateness, HEARTBEAT_MARGIN) => Verdict::Silent,
+        Observation::Running { progress, .. } if progress.is_stalled => Verdict::Stalled,
+        Observation::Running { progress, .. }
+            if !progress.is_contended && progress.cpu_percent.zip(tolerance.peer_cpu_percent).is_some_and(is_slow) =>
+        {
+            Verdict::Slow
+        }
+        _ => Verdict::Healthy,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn worker_on_an_overloaded_machine_is_not_slow() {
+        let tolerance = Tolerance { margin: Duration::ZERO, timeout_factor: 1, peer_cpu_percent: Some(90) };
+        for (is_contended, expected_verdict) in [(false, Verdict::Slow), (true, Verdict::Healthy)] {
+            let progress = WorkerProgress { cpu_percent: Some(10), is_contended, ..WorkerProgress::default() };
+            let observation = Observation::Running { lateness: Duration::ZERO, progress };
+            assert_eq!(classify_worker(observation, tolerance), expected_verdict);
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Measures what a worker's heartbeats report.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use coldq_protocol::Usage;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::context::Worker;
+use crate::heartbeat::{HeartbeatBody, WorkerProgress};
+use crate::plan::TaskId;
+
+/// A shorter sample of the CPU share says more about request latency than about the machine.
+const MIN_CPU_SAMPLE_DURATION: Duration = Duration::from_millis(200);
+/// A worker is stalled if a request is older than this, and it has been inactive for as long. A hedged request on a
+/// healthy path takes under half of it.
+const STALL_DURATION: Duration = Duration::from_millis(1000);
+/// Heartbeats, polls and retries stay below these rates.
+const MIN_ACTIVE_BYTES_PER_SECOND: f64 = 256e3;
+const MIN_ACTIVE_CPU_FRACTION: f64 = 0.15;
+/// An upload shows no progress before its end, so it is allowed the time that it takes on a saturated link.
+const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 8e6;
+const MAX_ERROR_LENGTH: usize = 500;
+
+/// The task and the start of each attempt that runs.
+#[derive(Default)]
+pub struct RunningAttempts(Mutex<Vec<Weak<(TaskId, u32)>>>);
+
+impl RunningAttempts {
+    /// The attempt counts as running until the result is dropped.
+    pub fn register_attempt(&self, task: TaskId, start_ms: u32) -> Arc<(TaskId, u32)> {
+        let (attempt, mut attempts) = (Arc::new((task, start_ms)), self.0.lock());
+        attempts.retain(|attempt| attempt.strong_count() > 0);
+        attempts.push(Arc::downgrade(&attempt));
+        attempt
+    }
+}
+
+/// Cumulative figures.
+#[derive(Clone, Copy)]
+struct Sample {
+    time: Instant,
+    /// While a task had work.
+    busy_time: Duration,
+    run_queue_time: Duration,
+    /// With the bytes of unfinished responses.
+    usage: Usage,
+    uploading_bytes: u64,
+}
+
+pub struct ActivityMonitor {
+    progress: WorkerProgress,
+    previous: Sample,
+    /// The start of the current measurement of the CPU share.
+    cpu_sample: Sample,
+    active_at: Instant,
+}
+
+impl ActivityMonitor {
+    pub fn new(worker: &Worker) -> Self {
+        let sample = worker.take_sample();
+        Self { progress: WorkerProgress::default(), previous: sample, cpu_sample: sample, active_at: sample.time }
+    }
+
+    pub fn measure_progress(&mut self, worker: &Worker) -> WorkerProgress {
+        worker.query.scratch.poll_abandoned_writes();
+        let (sample, progress) = (worker.take_sample(), &mut self.progress);
+        let busy_time = sample.busy_time.saturating_sub(self.cpu_sample.busy_time);
+        if busy_time >= MIN_CPU_SAMPLE_DURATION {
+            let cpu_fraction = (sample.usage.cpu_seconds - self.cpu_sample.usage.cpu_seconds) / busy_time.as_secs_f64();
+            progress.cpu_percent = progress.cpu_percent.max(Some((cpu_fraction * 100.0).min(100.0) as u8));
+            progress.is_contended =
+                sample.run_queue_time.saturating_sub(self.cpu_sample.run_queue_time) > busy_time / 2;
+            self.cpu_sample = sample;
+        }
+        let previous = std::mem::replace(&mut self.previous, sample);
+        let (usage, seconds) =
+            (sample.usage.add_scaled(&previous.usage, -1.0), (sample.time - previous.time).as_secs_f64());
+        // A replacement would be throttled too.
+        if usage.throttled_request_count > 0
+            || usage.cpu_seconds >= MIN_ACTIVE_CPU_FRACTION * seconds
+            || (usage.bytes_read + usage.bytes_written) as f64 >= MIN_ACTIVE_BYTES_PER_SECOND * seconds
+        {
+            self.active_at = sample.time;
+        }
+        let upload_time = Duration::from_secs_f64(sample.uploading_bytes as f64 / MIN_UPLOAD_BYTES_PER_SECOND);
+        let oldest_request = worker.query.platform.request_meter.pending_requests.find_oldest_request();
+        progress.is_stalled =
+            oldest_request.is_some_and(|(_, age)| age.min(self.active_at.elapsed()) >= STALL_DURATION + upload_time);
+        let is_throttled = sample.usage.throttled_request_count > 0;
+        progress.remaining_time =
+            worker.forecast.lock().predict_remaining_time().filter(|time| time.is_zero() || !is_throttled);
+        *progress
+    }
+}
+
+impl Worker {
+    fn take_sample(&self) -> Sample {
+        let (received_bytes, uploading_bytes) = self.query.platform.request_meter.count_bytes_in_flight();
+        let usage = self.query.platform.measure_usage();
+        Sample {
+            time: Instant::now(),
+            busy_time: self.get_busy_time(),
+            run_queue_time: (self.query.platform.run_queue_meter)(),
+            usage: Usage { bytes_read: usage.bytes_read + received_bytes, ..usage },
+            uploading_bytes,
+        }
+    }
+
+    /// Returns how long executors have run without waiting for a producer.
+    pub fn get_busy_time(&self) -> Duration {
+        self.execution_time.get_total().saturating_sub(self.wait_time.get_total())
+    }
+
+    pub fn create_heartbeat_body(&self) -> HeartbeatBody {
+        let meter = &self.query.platform.request_meter;
+        let last_error = meter.find_last_error(self.started_at);
+        HeartbeatBody {
+            usage: self.measure_usage(),
+            written_unix_ms: self.query.platform.get_unix_ms(),
+            worker_start_ms: self.start_timeline_ms,
+            attempt: self.running_attempts.0.lock().iter().rev().find_map(Weak::upgrade).map(|attempt| *attempt),
+            pending_request: meter.pending_requests.find_oldest_request(),
+            last_error: last_error.map(|error| error.message.chars().take(MAX_ERROR_LENGTH).collect()),
+        }
+    }
+}
