@@ -24,7 +24,7 @@ def record_command(cloud: Cloud, *arguments: Argument, on_launch: LaunchCallback
     start_time = time.time()
     with subprocess.Popen(
         [str(get_binary_path()), *texts],
-        env=build_environment(cloud.variables),
+        env=build_environment(cloud.get_variables(arguments)),
         stdin=subprocess.DEVNULL,
         stdout=subprocess.PIPE,
         stderr=subprocess.PIPE,

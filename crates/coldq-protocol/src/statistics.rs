@@ -35,6 +35,7 @@ impl From<RequestCounts> for Usage {
             throttled_request_count: counts.throttled_count,
             bytes_read: counts.bytes_read,
             bytes_written: counts.bytes_written,
+            retrieval_dollars: counts.retrieval_dollars,
             ..Self::default()
         }
     }
