@@ -4,11 +4,13 @@ import hashlib
 import io
 import math
 import os
+import shutil
 import tempfile
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import duckdb
 import pyarrow as pa
@@ -18,7 +20,6 @@ from benchmarks.loading import generate_files
 from benchmarks.measurement import Run, RunLog
 from benchmarks.queries import Query
 from benchmarks.workload import Workload
-from harness.cloud import Cloud
 from harness.comparison import assert_tables_equal
 from harness.reference import TIE_RULE_PATTERN, Reference, find_ordered_columns
 
@@ -26,6 +27,7 @@ from harness.reference import TIE_RULE_PATTERN, Reference, find_ordered_columns
 DAILY_QUOTES_PER_SHARD = 50_000_000
 # In an answer's schema metadata: the CPU time that DuckDB needs for the query.
 CPU_SECONDS_KEY = b"duckdb_cpu_seconds"
+OUT_OF_SPACE_ERRORS = (duckdb.OutOfMemoryException, duckdb.IOException)
 
 
 def compute_query_digest(query: Query) -> str:
@@ -64,15 +66,21 @@ class CachedAnswers:
 class ShardedAnswers:
     """Partial answers that many machines write to the store."""
 
-    def __init__(self, cloud: Cloud, dataset_name: str, shard_count: int) -> None:
-        self._client = cloud.create_client()
-        self._bucket = cloud.bucket
+    def __init__(self, s3_client: Any, bucket: str, dataset_name: str, shard_count: int) -> None:
+        self._client = s3_client
+        self._bucket = bucket
         self._key_prefix = f"answers/{dataset_name}/{shard_count}-shards"
         self.shard_count = shard_count
 
     def has_partial(self, query: Query, shard_index: int) -> bool:
         response = self._client.list_objects_v2(Bucket=self._bucket, Prefix=self._get_key(query, shard_index))
         return "Contents" in response
+
+    def list_missing_shards(self, query: Query) -> list[int]:
+        prefix = self._get_key(query, 0).rpartition("/")[0]
+        pages = self._client.get_paginator("list_objects_v2").paginate(Bucket=self._bucket, Prefix=f"{prefix}/")
+        keys = {item["Key"] for page in pages for item in page.get("Contents", [])}
+        return [index for index in range(self.shard_count) if self._get_key(query, index) not in keys]
 
     def write_partial(self, query: Query, shard_index: int, partial: pa.Table) -> None:
         body = io.BytesIO()
@@ -105,20 +113,20 @@ def compute_partials(
     memory_limit_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // 2
     for layout in dict.fromkeys(query.reference_layout for query in queries):
         with tempfile.TemporaryDirectory(dir=directory) as name:
-            reference = Reference(
-                generate_files(workload, Path(name), layout, symbol_shard),
+            tables = generate_files(workload, Path(name), layout, symbol_shard)
+            settings: dict[str, str | int] = {
+                "memory_limit": f"{memory_limit_bytes}B",
+                "temp_directory": f"{name}/spill",
+                "max_temp_directory_size": f"{shutil.disk_usage(name).free * 9 // 10}B",
                 # More threads cost DuckDB more CPU time.
-                {
-                    "temp_directory": f"{name}/spill",
-                    "memory_limit": f"{memory_limit_bytes}B",
-                    "threads": min(4, len(os.sched_getaffinity(0))),
-                },
-            )
+                "threads": min(4, len(os.sched_getaffinity(0))),
+            }
+            reference = Reference(tables, settings)
             with reference.connection:
                 for query in (query for query in queries if query.reference_layout == layout):
                     try:
                         yield query, compute_partial(reference, query)
-                    except duckdb.OutOfMemoryException as error:
+                    except OUT_OF_SPACE_ERRORS as error:
                         print(f"no reference answer of {query.name} on shard {symbol_shard}: {error}", flush=True)
 
 
@@ -130,7 +138,7 @@ def compute_partial(reference: Reference, query: Query) -> pa.Table:
         start = time.process_time()
         try:
             reference.run_unchanged_query(timed_sql)
-        except duckdb.OutOfMemoryException:
+        except OUT_OF_SPACE_ERRORS:
             return partial
     return partial.replace_schema_metadata({CPU_SECONDS_KEY: str(time.process_time() - start)})
 

@@ -12,7 +12,8 @@ from benchmarks.answers import check_runs, prepare_answers
 from benchmarks.builds import install_worker
 from benchmarks.loading import generate_files, generate_objects
 from benchmarks.measurement import RunLog, measure_jobs
-from benchmarks.roofline import Machine
+from benchmarks.metering import load_profile
+from benchmarks.roofline import MachineLimits, Roofline
 from benchmarks.workload import Workload
 from harness.cloud import Cloud, start_cloud
 
@@ -56,9 +57,8 @@ def run_command(options: Namespace) -> bool:
             measure_jobs(jobs, log, options.analysts, options.timeout)
     answers = prepare_answers(options.directory, workload, (run.query for run in log.read_runs()))
     runs = check_runs(log, answers.read_answer)
-    machine = Machine(options.cores, suite.get_worker_count(options) or options.cores)
-    rooflines = suite.compute_rooflines(options, workload, machine)
-    return suite.publish_report(options, runs, rooflines, options.output or log.directory / "report.json")
+    roofline = Roofline(workload, load_profile(options.profile), options.cores, MachineLimits())
+    return suite.publish_report(options, runs, roofline, options.output or log.directory / "report.json")
 
 
 def generate_local_copy(directory: Path, workload: Workload, layout: str) -> dict[str, Path]:

@@ -18,7 +18,7 @@ TARGET_P95_SECONDS = {"lookup": 1.5, "scan": 5.0, "join": 10.0, "shuffle": 10.0,
 # At 2,000 cores. A look-up's work does not grow with the cores.
 TARGET_DOLLARS = {"lookup": 0.001, "scan": 0.5, "join": 1.0, "shuffle": 1.0, "study": 1.0}
 FIGURE_NAMES = ["dollars", "cpu_s", "duckdb_cpu_s", "billed_s", "planning_s", "tail", "requests", "throttled"]
-FIGURE_NAMES += ["workers", "scanned_mb", "exchanged_mb"]
+FIGURE_NAMES += ["workers", "scanned_mb", "exchanged_mb", "roofline_s"]
 # Below this, the ratio of CPU times compares the engines' start-up.
 MIN_COMPARED_CPU_SECONDS = 2
 
@@ -89,13 +89,11 @@ def summarize_totals(layout_row: Row, query_rows: Sequence[Row], baseline_rows: 
     }
 
 
-def build_report(runs: Sequence[Run], rooflines: Mapping[tuple[str, str], float], core_count: int) -> dict[str, Any]:
-    """`rooflines` holds seconds by layout and query name. Binaries get letters; the first to run is the baseline."""
+def build_report(runs: Sequence[Run], core_count: int) -> dict[str, Any]:
+    """Binaries get letters; the first to run is the baseline."""
     letters = dict(zip(dict.fromkeys(run.binary for run in runs), ascii_uppercase, strict=False))
     runs = [replace(run, binary=letters[run.binary]) for run in runs]
     query_rows = group_runs(runs, "layout", "class", "query", "binary")
-    for row in query_rows:
-        row["roofline_s"] = rooflines.get((row["layout"], row["query"]))
     class_rows = group_runs(runs, "layout", "class", "binary")
     for row in class_rows:
         target_dollars = TARGET_DOLLARS.get(row["class"])

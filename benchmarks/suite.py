@@ -8,10 +8,9 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from benchmarks.measurement import Job, Run
-from benchmarks.metering import load_profile
 from benchmarks.queries import HELD_OUT_CLASS, QUERY_CLASSES, Query, load_queries
 from benchmarks.report import build_report, print_report, write_json
-from benchmarks.roofline import Machine, compute_roofline_seconds, measure_column_costs
+from benchmarks.roofline import Roofline
 from benchmarks.workload import QUOTES_PER_DAY_PER_CORE, REAL_QUOTES_PER_DAY, SCAN_DAY_COUNT, Workload
 from benchmarks.writers import LAYOUTS
 from harness.cloud import Cloud
@@ -136,21 +135,12 @@ def plan_round(options: Namespace, workload: Workload, cloud: Cloud, draw: DrawQ
     return jobs
 
 
-def compute_rooflines(options: Namespace, workload: Workload, machine: Machine) -> dict[tuple[str, str], float]:
-    profile = load_profile(options.profile)
-    column_costs = {layout: measure_column_costs(workload, layout) for layout in options.layouts}
-    return {
-        (layout, query.name): compute_roofline_seconds(query, layout, workload, column_costs[layout], profile, machine)
-        for layout in options.layouts
-        for query in select_queries(options)
-    }
-
-
-def publish_report(
-    options: Namespace, runs: Sequence[Run], rooflines: dict[tuple[str, str], float], path: Path
-) -> bool:
+def publish_report(options: Namespace, runs: Sequence[Run], roofline: Roofline, path: Path) -> bool:
     """Prints and saves the report. Returns whether every run gave a checked, correct answer."""
-    report = build_report(runs, rooflines, options.cores)
+    for run in runs:
+        if (seconds := roofline.compute_seconds(run.query, run.layout, get_worker_count(options))) is not None:
+            run.figures["roofline_s"] = seconds
+    report = build_report(runs, options.cores)
     settings = {name: str(value) for name, value in vars(options).items() if not callable(value)}
     conditions = {
         "workload": create_workload(options).name,

@@ -37,6 +37,8 @@ class Workload:
     """`None` makes all symbols equally active."""
     earlier_day_fraction: float = 1
     """The size of each day but the last, relative to `quotes_per_day`."""
+    skipped_day_count: int = 0
+    """Trading days between START_DATE and the first day."""
 
     @property
     def name(self) -> str:
@@ -47,7 +49,20 @@ class Workload:
 
     def list_days(self) -> list[date]:
         days = (START_DATE + timedelta(offset) for offset in count())
-        return list(islice((day for day in days if day.weekday() < 5), self.day_count))
+        return list(
+            islice(
+                (day for day in days if day.weekday() < 5),
+                self.skipped_day_count,
+                self.skipped_day_count + self.day_count,
+            )
+        )
+
+    def select_day(self, day: date) -> "Workload":
+        """Returns the same rows of only that day."""
+        skipped_day_count = self.skipped_day_count + self.list_days().index(day)
+        return replace(
+            self, quotes_per_day=round(self.count_quotes(day, day)), day_count=1, skipped_day_count=skipped_day_count
+        )
 
     def count_quotes(self, first_day: date, last_day: date) -> float:
         """Returns the expected number of quotes from `first_day` to `last_day`, inclusive."""
@@ -63,12 +78,18 @@ class Workload:
             common += ["--distribution", "uniform"]
         else:
             common += ["--top-symbol-percent", self.top_symbol_percent]
-        if self.earlier_day_fraction == 1 or self.day_count == 1:
-            return [[*common, "--days", self.day_count, "--quotes-per-day", self.quotes_per_day]]
-        earlier_quote_count = round(self.quotes_per_day * self.earlier_day_fraction)
+        # Each range has its first day's offset, its day count and its size.
+        ranges: list[tuple[int, int, float]] = [(0, self.day_count, 1)]
+        if self.earlier_day_fraction != 1 and self.day_count > 1:
+            ranges = [(self.day_count - 1, 1, 1), (0, self.day_count - 1, self.earlier_day_fraction)]
         return [
-            [*common, "--skip-days", self.day_count - 1, "--days", 1, "--quotes-per-day", self.quotes_per_day],
-            [*common, "--days", self.day_count - 1, "--quotes-per-day", earlier_quote_count],
+            [
+                *common,
+                *("--skip-days", self.skipped_day_count + offset),
+                *("--days", day_count),
+                *("--quotes-per-day", round(self.quotes_per_day * fraction)),
+            ]
+            for offset, day_count, fraction in ranges
         ]
 
     def generate_symbols(self, directory: Path) -> Path:

@@ -6,7 +6,7 @@ import tempfile
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
@@ -68,15 +68,6 @@ class Cloud:
     def create_client(self, service: str = "s3") -> Any:
         """Returns a boto3 client for `s3` or `lambda`, with the loader's credentials."""
         return create_boto3_client(service, self.loader_variables)
-
-    def create_single_copy_bucket(self, bucket: str) -> None:
-        """Creates a bucket of the stand-in store that keeps one copy of each block, unless it exists."""
-        client = self.create_client()
-        client.meta.events.register(
-            "before-sign.s3.CreateBucket", lambda request, **_: request.headers.add_header("x-coldq-copy-count", "1")
-        )
-        with suppress(client.exceptions.BucketAlreadyOwnedByYou):
-            client.create_bucket(Bucket=bucket)
 
     def upload_directory(self, directory: Path, key_prefix: str) -> str:
         """Copies the files under `directory` to the cloud's bucket, and returns their URL."""

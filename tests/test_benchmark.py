@@ -16,10 +16,13 @@ from pyarrow import parquet
 
 from benchmarks.answers import check_runs, merge_partials
 from benchmarks.cluster.command import PHASES
+from benchmarks.cluster.limits import PROBES
 from benchmarks.loading import generate_files
 from benchmarks.measurement import Run, RunLog
+from benchmarks.metering import load_profile
 from benchmarks.queries import HELD_OUT_CLASS, QUERY_CLASSES, Query, load_queries
 from benchmarks.report import summarize_runs
+from benchmarks.roofline import MachineLimits, Roofline
 from benchmarks.workload import Workload
 from benchmarks.writers import get_reference_layout
 from harness.comparison import assert_tables_equal
@@ -81,6 +84,23 @@ def test_wrong_answers_and_errors_are_misses(tmp_path):
     assert summarize_runs(check_runs(log, lambda _: None))["unchecked"] == 4
 
 
+def test_roofline_reads_whole_files_only_when_the_prefix_rate_is_the_limit():
+    [query] = WORKLOAD.bind_queries(load_queries(["effective_spread"]), 0)
+
+    def compute_seconds(reads_per_second, **limits):
+        profile = load_profile("zero-latency")
+        profile["store"]["rate_limit"] = {"scope": "prefix", "reads_per_second": reads_per_second, "burst_seconds": 0}
+        return Roofline(WORKLOAD, profile, 10**6, MachineLimits(**limits)).compute_seconds(
+            query, "sorted-pyarrow", None
+        )
+
+    # 400,000 quotes are a twentieth of a full file.
+    assert compute_seconds(1) == pytest.approx(1 / 20)
+    network_seconds = compute_seconds(10**6, network_bytes_per_second=10**6)
+    assert network_seconds == compute_seconds(10**6, disk_bytes_per_second=10**6) > 1
+    assert network_seconds * 1.2 < compute_seconds(1, network_bytes_per_second=10**6) < 2 * 400_000 / 65_536
+
+
 def run_benchmark_command(*arguments):
     command = [sys.executable, "-m", "benchmarks", *map(str, arguments)]
     process = subprocess.run(command, cwd=REPOSITORY_DIRECTORY, capture_output=True, text=True, timeout=600)
@@ -136,6 +156,7 @@ def test_cluster_benchmark_runs_every_phase_on_three_loopback_machines(tmp_path)
     options += ["--profile", "zero-latency", "--quotes-per-day", 50_000, "--symbols", 50, "--days", 2, "--runs", 1]
     options += ["--queries", "symbol_bars", "feed_latency", "effective_spread", "--layouts", "sorted"]
     options += ["--tpch-scale-factor", 0.01, "--archive-days", 4, "--phase-timeout", 120]
+    options += ["--wide-workers", 4, "--probe-seconds", 0.1, "--probe-disk-mib", 4]
 
     def run_everywhere(*phases):
         def run_on_host(host):
@@ -150,7 +171,10 @@ def test_cluster_benchmark_runs_every_phase_on_three_loopback_machines(tmp_path)
     finally:
         run_everywhere("stop")
 
-    for name, run_count in [("benchmark", 3), ("analysts", 5), ("launch", 1), ("tpch", 3), ("archive", 1)]:
+    limits = json.loads((tmp_path / "limits.json").read_text())
+    assert [(limits[name]["machines"], limits[name]["total_mb_per_s"] > 0) for name in PROBES] == [(3, True)] * 4
+    run_counts = {"benchmark": 3, "analysts": 5, "launch": 1, "tpch": 3, "scale": 5, "scale-analysts": 5, "archive": 2}
+    for name, run_count in run_counts.items():
         rows = json.loads((tmp_path / f"runs/main-{name}/report.json").read_text())["classes"]
         assert [sum(row[key] for row in rows) for key in ("runs", "misses", "unchecked")] == [run_count, 0, 0]
 

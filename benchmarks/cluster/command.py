@@ -1,21 +1,23 @@
 """Runs phases of the many-machine benchmark. Every machine gets the same command, except for --host."""
 
+import json
 import time
 import traceback
 from argparse import ArgumentParser, Namespace
 from collections.abc import Callable
-from functools import cache
+from functools import cache, partial
 from pathlib import Path
 
 import pyarrow as pa
 
 from benchmarks import suite
 from benchmarks.answers import check_runs
-from benchmarks.cluster import archive, reference, ticks, tpch, trino
+from benchmarks.cluster import limits, reference, scale, ticks, tpch, trino
 from benchmarks.cluster.machine import ClusterMachine
 from benchmarks.measurement import RunLog
+from benchmarks.metering import load_profile
 from benchmarks.queries import Query
-from benchmarks.roofline import Machine
+from benchmarks.roofline import Roofline
 
 
 def collect_reports(machine: ClusterMachine) -> None:
@@ -23,21 +25,24 @@ def collect_reports(machine: ClusterMachine) -> None:
     options = machine.options
     if not machine.is_client:
         return
-    answers_by_class = {"tpch": tpch.open_answers(machine), "archive": archive.open_answers(machine)}
 
     @cache
-    def get_answer(query: Query) -> pa.Table | None:
-        answers = answers_by_class.get(query.query_class)
-        return answers.read_answer(query) if answers else reference.read_answer(machine, query)
+    def get_answer(query: Query, is_scale_phase: bool) -> pa.Table | None:
+        if query.query_class == "tpch":
+            return tpch.open_answers(machine).read_answer(query)
+        return (
+            scale.open_answers(machine, query).read_answer(query)
+            if is_scale_phase
+            else reference.read_answer(machine, query)
+        )
 
-    worker_count = suite.get_worker_count(options) or options.cores
-    hardware = Machine(options.cores, worker_count, options.transfer_ns_per_byte / 1e9)
-    rooflines = suite.compute_rooflines(options, machine.workload, hardware)
+    roofline = Roofline(machine.workload, load_profile(options.profile), options.cores, limits.read_limits(machine))
     failed_names = []
     for path in sorted(options.directory.glob(f"runs/{options.label}-*/runs.jsonl")):
         print(f"\n{path.parent.name}")
-        runs = check_runs(RunLog(path.parent), get_answer)
-        if not suite.publish_report(options, runs, rooflines, path.with_name("report.json")):
+        is_scale_phase = path.parent.name.removeprefix(f"{options.label}-").startswith(("scale", "archive"))
+        runs = check_runs(RunLog(path.parent), partial(get_answer, is_scale_phase=is_scale_phase))
+        if not suite.publish_report(options, runs, roofline, path.with_name("report.json")):
             failed_names.append(path.parent.name)
     if failed_names:
         raise ValueError(f"{', '.join(failed_names)}: some runs failed, were wrong or had no reference answer")
@@ -47,6 +52,7 @@ PHASES: dict[str, Callable[[ClusterMachine], None]] = {
     "start": ClusterMachine.start_nodes,
     "load": ticks.load_ticks,
     "index": ticks.index_ticks,
+    "limits": limits.measure_limits,
     "benchmark": ticks.measure_queries,
     "launch": ticks.measure_launch,
     "analysts": ticks.measure_concurrent_analysts,
@@ -58,9 +64,12 @@ PHASES: dict[str, Callable[[ClusterMachine], None]] = {
     "merge-reference": reference.merge_answers,
     "load-tpch": tpch.load_tpch,
     "tpch": tpch.measure_tpch,
-    "load-archive": archive.load_archive,
-    "count-archive": archive.count_archive_rows,
-    "archive": archive.measure_archive,
+    "scale": scale.measure_scale,
+    "scale-analysts": scale.measure_analysts,
+    "scale-reference": scale.store_partials,
+    "load-archive": scale.load_archive,
+    "archive": scale.measure_archive,
+    "archive-reference": scale.store_archive_partials,
     "collect": collect_reports,
     "compare-trino": trino.compare_trino,
     "stop": ClusterMachine.stop_nodes,
@@ -75,6 +84,7 @@ def add_options(parser: ArgumentParser) -> None:
     add = parser.add_argument_group("machines").add_argument
     add("--hosts", type=split_hosts, required=True, help="the machines that store blocks and run workers")
     add("--index-hosts", type=split_hosts, default=[], help="default: the first three of --hosts")
+    add("--lost-hosts", type=split_hosts, default=[], help="machines that get no work and are not awaited")
     add("--host", help="this machine, as the lists name it; omit it on the one client machine")
     add("--client-host", help="the client machine's name; it then runs its own endpoints, and Trino's coordinator")
     add("--secret-file", type=Path, required=True, help="the same text of at least 16 bytes on every machine")
@@ -87,8 +97,10 @@ def add_options(parser: ArgumentParser) -> None:
     add("--launch-queries", nargs="+", default=["effective_spread"], metavar="PATTERN", help="for the phase `launch`")
     add("--launch-runs", type=int, default=1, help="runs of each of those (default: %(default)s)")
     add("--tpch-scale-factor", type=float, default=1000, help="default: %(default)s")
-    add("--archive-days", type=int, default=250, help="default: %(default)s")
-    add("--transfer-ns-per-byte", type=float, default=0, help="CPU time of the network, for the roofline")
+    add("--archive-days", type=int, default=545, help="days after `load-archive` (default: %(default)s)")
+    add("--wide-workers", type=int, default=2000, help="workers of the wide queries of `scale` (default: %(default)s)")
+    add("--probe-seconds", type=float, default=8, help="duration of each probe of `limits` (default: %(default)s)")
+    add("--probe-disk-mib", type=int, default=2048, help="size of the disk probe's file (default: %(default)s)")
     trino.add_options(parser)
     suite.add_workload_options(parser)
     suite.add_measurement_options(parser)
@@ -106,15 +118,18 @@ def run_command(options: Namespace) -> bool:
     machine = ClusterMachine(options)
     is_successful = True
     for index, phase in enumerate(options.phases):
-        if index > 0:
-            machine.wait_at_barrier(f"{index}-{options.phases[index - 1]}")
-        start = time.monotonic()
+        start, error_text = time.monotonic(), None
         try:
             PHASES[phase](machine)
-        except Exception:
+        except Exception as error:
             if phase == "start":
                 raise
             traceback.print_exc()
-            is_successful = False
-        print(f"phase {phase} took {time.monotonic() - start:.1f} s", flush=True)
+            is_successful, error_text = False, repr(error)
+        if index + 1 < len(options.phases):
+            machine.wait_at_barrier(f"{index}-{phase}")
+        record = {"label": options.label, "phase": phase, "seconds": time.monotonic() - start, "error": error_text}
+        with (options.directory / "phases.jsonl").open("a") as file:
+            print(json.dumps(record), file=file)
+        print(f"phase {phase} took {record['seconds']:.1f} s", flush=True)
     return is_successful

@@ -1,21 +1,28 @@
 """One machine's role in the cluster, its stand-in nodes, and the barrier between phases."""
 
+import json
 import os
 import signal
 import subprocess
+import time
 from argparse import Namespace
+from collections.abc import Sequence
 from functools import cached_property
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 from botocore.exceptions import BotoCoreError, ClientError
 
+from benchmarks.answers import ShardedAnswers
 from benchmarks.builds import install_worker
 from benchmarks.suite import create_workload
 from harness.cloud import Cloud
 from harness.process import CommandError, build_environment, get_binary_path, wait_until
 
-BARRIER_POLL_SECONDS = 3
+# All waiting machines together poll a barrier this often, unless the interval would exceed its maximum.
+BARRIER_POLLS_PER_SECOND = 20
+MAX_BARRIER_POLL_SECONDS = 3
+Item = TypeVar("Item")
 
 
 class ClusterMachine:
@@ -25,10 +32,10 @@ class ClusterMachine:
         self.options = options
         self.workload = create_workload(options)
         self.is_client = options.host is None
-        self.worker_index = options.hosts.index(options.host) if options.host in options.hosts else None
-        self.worker_machine_count = len(options.hosts)
-        # The machines without workers, in an order on which all agree. `None` is the client.
-        self.other_hosts = [None, *(host for host in options.index_hosts if host not in options.hosts)]
+        self.worker_hosts: list[str] = [host for host in options.hosts if host not in options.lost_hosts]
+        self.worker_index = self.worker_hosts.index(options.host) if options.host in self.worker_hosts else None
+        self.worker_machine_count = len(self.worker_hosts)
+        self._awaited_hosts = {*options.hosts, *options.index_hosts} - {*options.lost_hosts}
         self._cloud_directory = options.cloud_directory or options.directory / "cloud"
         self._pid_path = self._cloud_directory / "join.pid"
 
@@ -39,6 +46,23 @@ class ClusterMachine:
     @cached_property
     def s3_client(self) -> Any:
         return self.cloud.create_client()
+
+    def list_objects(self, key_prefix: str) -> list[dict[str, Any]]:
+        pages = self.s3_client.get_paginator("list_objects_v2").paginate(Bucket=self.cloud.bucket, Prefix=key_prefix)
+        return [item for page in pages for item in page.get("Contents", [])]
+
+    def write_json_object(self, key: str, value: object, **conditions: str) -> None:
+        self.s3_client.put_object(Bucket=self.cloud.bucket, Key=key, Body=json.dumps(value), **conditions)
+
+    def read_json_object(self, key: str) -> Any:
+        return json.load(self.s3_client.get_object(Bucket=self.cloud.bucket, Key=key)["Body"])
+
+    def open_partials(self, dataset_name: str, shard_count: int) -> ShardedAnswers:
+        return ShardedAnswers(self.s3_client, self.cloud.bucket, dataset_name, shard_count)
+
+    def select_share(self, items: Sequence[Item]) -> Sequence[Item]:
+        """Returns this machine's part of work that the worker machines divide."""
+        return [] if self.worker_index is None else items[self.worker_index :: self.worker_machine_count]
 
     def start_nodes(self) -> None:
         """Starts `coldq cloud join` so that it outlives this process, and waits until the whole cluster is ready."""
@@ -86,17 +110,6 @@ class ClusterMachine:
         install_worker(self._cloud_directory, binary_path)
         self.wait_at_barrier(f"{name}-installed")
 
-    def claim_work(self, name: str) -> bool:
-        """Returns true on one of the machines that ask for `name`, also if a retry meets its own write."""
-        client, host = self.s3_client, str(self.options.host).encode()
-        location = {"Bucket": self.cloud.bucket, "Key": f"claims/{self.options.label}/{name}"}
-        try:
-            client.put_object(**location, Body=host, IfNoneMatch="*")
-        except ClientError as error:
-            if error.response["Error"]["Code"] != "PreconditionFailed":
-                raise
-        return bool(client.get_object(**location)["Body"].read() == host)
-
     def _find_join_process(self) -> int | None:
         """The saved process ID counts only while that process still names this machine's cloud directory."""
         try:
@@ -107,29 +120,39 @@ class ClusterMachine:
             return None
         return pid if os.fsencode(self._cloud_directory) in arguments else None
 
-    def wait_at_barrier(self, name: str) -> None:
-        """Returns once every machine has arrived. Only the client lists the arrivals; the others poll one key."""
-        client, bucket = self.s3_client, self.cloud.bucket
+    def wait_at_barrier(self, name: str, is_release_synchronized: bool = False) -> None:
+        """Returns once every machine has arrived. Only the client lists the arrivals; the others poll one key.
+
+        With `is_release_synchronized`, all machines return at the same time by their clocks.
+        """
         prefix = f"barriers/{self.options.label}/{name}"
+        interval_seconds = min(MAX_BARRIER_POLL_SECONDS, len(self.options.hosts) / BARRIER_POLLS_PER_SECOND)
 
         def list_names(suffix: str) -> set[str]:
-            pages = client.get_paginator("list_objects_v2").paginate(Bucket=bucket, Prefix=f"{prefix}/{suffix}")
             try:
-                return {item["Key"].rpartition("/")[2] for page in pages for item in page.get("Contents", [])}
+                return {item["Key"].rpartition("/")[2] for item in self.list_objects(f"{prefix}/{suffix}")}
             except (BotoCoreError, ClientError) as error:
                 print(f"cannot list {prefix}/{suffix}, retrying: {error}", flush=True)
                 return set()
 
-        if not self.is_client:
-            client.put_object(Bucket=bucket, Key=f"{prefix}/arrived/{self.options.host}")
+        if self.is_client:
+            try:
+                description = f"all machines have finished {name}"
+                wait_until(
+                    lambda: self._awaited_hosts <= list_names("arrived/"),
+                    description,
+                    self.options.phase_timeout,
+                    min(1, interval_seconds),
+                )
+            except TimeoutError as error:
+                print(f"{error}; continuing without {sorted(self._awaited_hosts - list_names('arrived/'))}", flush=True)
+            # A lost machine delays one barrier. A late one is awaited again once it has caught up.
+            self._awaited_hosts = list_names("arrived/") or self._awaited_hosts
+            self.write_json_object(f"{prefix}/released", time.time() + 2 * interval_seconds)
+        else:
+            self.write_json_object(f"{prefix}/arrived/{self.options.host}", None)
             # The client waits one timeout for missing machines, and its own phases may take as long again.
             timeout_seconds = 2 * self.options.phase_timeout
-            wait_until(lambda: list_names("released"), f"{name} has ended", timeout_seconds, BARRIER_POLL_SECONDS)
-            return
-        hosts = {*self.options.hosts, *self.options.index_hosts}
-        try:
-            description = f"all machines have finished {name}"
-            wait_until(lambda: hosts <= list_names("arrived/"), description, self.options.phase_timeout, 1)
-        except TimeoutError as error:
-            print(f"{error}; continuing without {sorted(hosts - list_names('arrived/'))}", flush=True)
-        client.put_object(Bucket=bucket, Key=f"{prefix}/released")
+            wait_until(lambda: list_names("released"), f"{name} has ended", timeout_seconds, interval_seconds)
+        if is_release_synchronized:
+            time.sleep(max(0, self.read_json_object(f"{prefix}/released") - time.time()))

@@ -40,7 +40,7 @@ def count_parts(machine: ClusterMachine) -> int:
 
 
 def open_answers(machine: ClusterMachine) -> ShardedAnswers:
-    return ShardedAnswers(machine.cloud, get_dataset_name(machine), count_parts(machine))
+    return machine.open_partials(get_dataset_name(machine), count_parts(machine))
 
 
 def load_tpch(machine: ClusterMachine) -> None:
