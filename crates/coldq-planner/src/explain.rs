@@ -1,12 +1,18 @@
 //! Describes stages for `EXPLAIN` and for progress displays.
 
 use std::fmt::Write;
+use std::sync::Arc;
 
 use coldq_fragment::{OutputPlan, Partitioner, Plan, Routing};
+use coldq_operators::specialize_node;
+use coldq_operators::window::get_window_expressions;
 use datafusion::error::Result;
-use datafusion::physical_plan::displayable;
+use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::joins::HashJoinExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
 use itertools::Itertools;
 
+use crate::sql_text::{describe_node, format_expression};
 use crate::stages::FinishedStages;
 
 /// Names the stage's main operators, inputs first.
@@ -40,19 +46,28 @@ pub(crate) fn describe_stages(stages: &FinishedStages) -> Result<String> {
             let destination = if is_result { "result".to_owned() } else { describe_routing(&output.routing) };
             writeln!(text, "  output {output_index}: {destination}")?;
             // A side output repeats the nodes of the main plan below its own.
-            let line_limit = if output.is_side_output { 1 } else { usize::MAX };
-            for line in displayable(output.plan.as_ref()).indent(false).to_string().lines().take(line_limit) {
-                writeln!(text, "    {line}")?;
-            }
+            write_tree(&mut text, &output.plan, 2, !output.is_side_output)?;
         }
     }
     Ok(text)
 }
 
+fn write_tree(text: &mut String, node: &Plan, depth: usize, includes_children: bool) -> Result<()> {
+    let has_two_implementations = node.is::<AggregateExec>()
+        || node.is::<HashJoinExec>()
+        || node.is::<SortExec>()
+        || get_window_expressions(node).is_some();
+    let is_fallback = has_two_implementations && Arc::ptr_eq(node, &specialize_node(Arc::clone(node))?);
+    let suffix = if is_fallback { ", implementation=DataFusion" } else { "" };
+    writeln!(text, "{}{}{suffix}", "  ".repeat(depth), describe_node(node)?)?;
+    let mut children = node.children().into_iter().filter(|_| includes_children);
+    children.try_for_each(|child| write_tree(text, child, depth + 1, true))
+}
+
 fn describe_routing(routing: &Routing) -> String {
     let method = match &routing.partitioner {
         _ if routing.partition_count == 1 => return "one slice".to_owned(),
-        Partitioner::Hash(keys) => format!("hash of {}", keys.iter().join(", ")),
+        Partitioner::Hash(keys) => format!("hash of {}", keys.iter().map(format_expression).join(", ")),
         Partitioner::Column(_) => "range".to_owned(),
     };
     format!("{} slices for {} partitions by {method}", routing.slice_count, routing.partition_count)

@@ -9,6 +9,7 @@ mod logical;
 mod physical;
 mod query;
 mod row_pipeline;
+mod sql_text;
 mod stages;
 mod statistics;
 mod time_bounds;
