@@ -76,6 +76,7 @@ impl Distributor {
             if !(is_divisible || has_known_sizes) || !(has_time || scan.extents.is_sorted_by_key) {
                 continue;
             }
+            let task_count = scan.limit_cell_count(task_count);
             let (tree, shifts) = (build_cell_tree(&[&scan.extents], task_count)?, [ShiftRange::NONE]);
             if (is_divisible || estimate_largest_share(&scan, &tree)? * f64::from(task_count) <= MAX_CELL_IMBALANCE)
                 && scan.is_clustered(&tree)?

@@ -124,7 +124,7 @@ impl Distributor {
 
             let ShiftRange { first, last } = condition.distance;
             let copy_shifts = if owner == 1 { condition.distance } else { ShiftRange { first: -last, last: -first } };
-            let tree = Arc::new(build_cell_tree(&[&scan.extents], task_count)?);
+            let tree = Arc::new(build_cell_tree(&[&scan.extents], scan.limit_cell_count(task_count))?);
             let routers = [0, 1].map(|side| RouteToCells {
                 tree: Arc::clone(&tree),
                 columns: get_columns(side),

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Column, ExprSchema, JoinType, Result};
+use datafusion::common::{Column, JoinType, Result};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{AsOfJoin, Expr, Filter, LogicalPlan};
 use datafusion::optimizer::utils::is_restrict_null_predicate;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+
+use super::filter_pushdown::has_distinguishable_equals;
 
 /// DataFusion copies only `WHERE` conditions on the left key. This rule adds those inside the inputs, and those on the
 /// right key.
@@ -60,13 +62,9 @@ fn restrict_left_input(mut filter: Filter) -> Result<Transformed<LogicalPlan>> {
     Ok(Transformed::new_transformed(LogicalPlan::Filter(filter), is_changed))
 }
 
-/// Equal floats can differ for a predicate (`0.0` and `-0.0`), so they are left out.
 fn get_key_columns(join: &AsOfJoin) -> Vec<(Column, Column)> {
     let get_columns = |(left, right): &(Expr, Expr)| Some((left.try_as_col()?.clone(), right.try_as_col()?.clone()));
-    let is_exact = |(left, _): &(Column, Column)| {
-        join.left.schema().field_from_column(left).is_ok_and(|field| !field.data_type().is_floating())
-    };
-    join.on.iter().filter_map(get_columns).filter(is_exact).collect()
+    join.on.iter().filter(|(key, _)| !has_distinguishable_equals(key, &join.left)).filter_map(get_columns).collect()
 }
 
 /// Filters `plan` by those of `predicates` on `column` that are not yet known to hold. Returns true if there are any.

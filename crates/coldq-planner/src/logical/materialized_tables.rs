@@ -9,10 +9,10 @@ use datafusion::arrow::datatypes::FieldRef;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result, ScalarValue};
 use datafusion::logical_expr::utils::{conjunction, disjunction, split_conjunction};
-use datafusion::logical_expr::{
-    Expr, Filter, LogicalPlan, MaterializedCte, MaterializedCtePlan, Operator, Projection, lit,
-};
+use datafusion::logical_expr::{Expr, Filter, LogicalPlan, MaterializedCte, MaterializedCtePlan, Projection, lit};
 use itertools::Itertools;
+
+use super::filter_pushdown::is_plain_comparison;
 
 /// Replaces the body of each materialized table. Later tables come first, since they may read earlier ones.
 #[recursive::recursive]
@@ -25,18 +25,6 @@ fn rewrite_bodies(
     let table = table.with_new_inputs(Arc::clone(table.body()), Arc::clone(&continuation));
     let body = rewrite_body(&table)?.map_or_else(|| Arc::clone(table.body()), Arc::new);
     Ok(LogicalPlan::MaterializedCte(MaterializedCtePlan::Cte(table.with_new_inputs(body, continuation))))
-}
-
-/// Whether `condition` only compares columns with constants, and so can fail for no row.
-fn is_infallible(condition: &Expr) -> bool {
-    use Operator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
-    let is_fallible_node = |node: &Expr| {
-        Ok(match node {
-            Expr::BinaryExpr(binary) => !matches!(binary.op, And | Or | Eq | NotEq | Lt | LtEq | Gt | GtEq),
-            _ => !matches!(node, Expr::Column(_) | Expr::Literal(..) | Expr::InList(_) | Expr::Like(_) | Expr::Not(_)),
-        })
-    };
-    condition.exists(is_fallible_node).is_ok_and(|is_fallible| !is_fallible)
 }
 
 /// Returns the conjuncts of the filter directly above each scan of `table`.
@@ -64,8 +52,9 @@ pub(super) fn filter_bodies(
     rewrite_bodies(plan, &mut |table| {
         let readers = list_reader_conditions(table)?;
         let restrict_column = |column: Column| {
-            let is_restriction =
-                |condition: &&&Expr| is_infallible(condition) && condition.column_refs() == HashSet::from([&column]);
+            let is_restriction = |condition: &&&Expr| {
+                is_plain_comparison(condition) && condition.column_refs() == HashSet::from([&column])
+            };
             let restrict_reader =
                 |conditions: &Vec<&Expr>| conjunction(conditions.iter().filter(is_restriction).copied().cloned());
             disjunction(readers.iter().map(restrict_reader).collect::<Option<Vec<_>>>()?.into_iter().unique())

@@ -22,7 +22,6 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::optimizer::common_subexpr_eliminate::CommonSubexprEliminate;
 use datafusion::optimizer::eliminate_filter::EliminateFilter;
 use datafusion::optimizer::eliminate_limit::EliminateLimit;
-use datafusion::optimizer::eliminate_outer_join::EliminateOuterJoin;
 use datafusion::optimizer::optimize_projections::OptimizeProjections;
 use datafusion::optimizer::propagate_empty_relation::PropagateEmptyRelation;
 use datafusion::optimizer::push_down_limit::PushDownLimit;
@@ -32,7 +31,7 @@ use datafusion::optimizer::{Optimizer, OptimizerRule};
 use asof_key_filters::InferAsofKeyFilters;
 pub(crate) use asof_lowering::AsofJoinPlanner;
 use asof_lowering::lower_asof_joins;
-use filter_pushdown::PushDownSafeFilters;
+use filter_pushdown::{EliminateFilteredOuterJoin, PushDownSafeFilters};
 use group_keys::KeepGroupKeys;
 use join_keys::ExtractJoinKeys;
 use join_order::order_joins;
@@ -47,7 +46,7 @@ pub(crate) fn optimize_logical_plan(plan: LogicalPlan, session: &SessionState) -
         Arc::new(EliminateFilter::new()),
         Arc::new(EliminateLimit::new()),
         Arc::new(PropagateEmptyRelation::new()),
-        Arc::new(EliminateOuterJoin::new()),
+        Arc::new(EliminateFilteredOuterJoin),
         Arc::new(PushDownLimit::new()),
         Arc::new(PushDownSafeFilters),
         Arc::new(InferAsofKeyFilters),

@@ -12,11 +12,13 @@ use datafusion::arrow::array::{ArrayRef, Int64Array, RecordBatch, new_null_array
 use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::stats::Precision;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{ColumnStatistics, JoinType, ScalarValue, Statistics};
 use datafusion::datasource::source::DataSourceExec;
 use datafusion::error::Result;
-use datafusion::physical_expr::expressions::CaseExpr;
+use datafusion::physical_expr::expressions::{CaseExpr, Literal};
 use datafusion::physical_expr::utils::collect_columns;
+use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::statistics::StatisticsArgs;
@@ -157,6 +159,9 @@ fn count_distinct_values(expression: &Expression, schema: &Schema, statistics: &
     if expression.data_type(schema).ok()? == DataType::Boolean {
         return Some(3.0);
     }
+    if is_volatile(expression) {
+        return None;
+    }
     if let Some(case) = expression.downcast_ref::<CaseExpr>() {
         let results = case.when_then_expr().iter().map(|(_, result)| result).chain(case.else_expr());
         if let Some(count) =
@@ -199,14 +204,23 @@ fn probe_distinct_values(
     column_index: usize,
     column: &ColumnStatistics,
 ) -> Option<f64> {
-    let (minimum, maximum) = get_integer_range(column)?;
+    // A string or a list can grow with the probed value, as in `repeat('a', id)`.
+    let may_grow = |node: &Expression| {
+        let is_variable_number = |child: &&Expression| {
+            !child.is::<Literal>() && child.data_type(schema).is_ok_and(|data_type| data_type.is_numeric())
+        };
+        let data_type = node.data_type(schema)?;
+        let is_text = data_type.is_string() || data_type.is_binary();
+        Ok(data_type.is_nested() || (is_text && node.children().iter().skip(1).any(is_variable_number)))
+    };
+    let (minimum, maximum) = get_integer_range(column).filter(|_| matches!(expression.exists(may_grow), Ok(false)))?;
     let nullable_fields: Vec<Field> =
         schema.fields().iter().map(|field| field.as_ref().clone().with_nullable(true)).collect();
     let schema = Arc::new(Schema::new(nullable_fields));
     let mut columns: Vec<ArrayRef> =
         schema.fields().iter().map(|field| new_null_array(field.data_type(), PROBE_COUNT)).collect();
-    let mut scale = 1.0;
-    loop {
+    // The last scale makes all probed values equal.
+    for scale in (0..=16).map(|exponent| 16_f64.powi(exponent)) {
         let step = (maximum as f64 - minimum as f64) / scale / (PROBE_COUNT - 1) as f64;
         let values = Int64Array::from_iter_values(
             (0..PROBE_COUNT).map(|index| minimum.saturating_add((index as f64 * step) as i64)),
@@ -219,6 +233,6 @@ fn probe_distinct_values(
         if results.len() < PROBE_COUNT / 2 {
             return Some(results.len() as f64 * scale);
         }
-        scale *= 16.0;
     }
+    None
 }

@@ -136,14 +136,11 @@ async fn a_materialized_table_reads_only_the_rows_that_its_readers_keep() -> Res
     let sql = "WITH t AS (SELECT id, sum(value) AS total, max(name) AS name FROM sorted GROUP BY id)
                SELECT a.total, b.total FROM t a, t b WHERE a.id = 7 AND b.id BETWEEN 300000 AND 300009";
     database.check_query(sql).await?;
-    // Two pages of 20,000 rows remain. Each cell of the aggregate reads one, so further cells read them again.
+    // Two pages of 20,000 rows remain.
     for worker_count in [2, 8] {
         let options = PlanOptions { worker_count: Some(worker_count), ..WIDE_PLAN };
         let scanned_row_count = database.count_rows(sql, options).await?.scanned;
-        assert!(
-            scanned_row_count <= 20_000 * u64::from(worker_count),
-            "worker_count={worker_count}, scanned_row_count={scanned_row_count}"
-        );
+        assert!(scanned_row_count <= 40_000, "worker_count={worker_count}, scanned_row_count={scanned_row_count}");
     }
     Ok(())
 }

@@ -8,6 +8,7 @@ mod graph_runner;
 mod join_inputs;
 mod operators;
 mod plan_shapes;
+mod planning_limits;
 mod quantiles;
 mod test_database;
 mod ticks;

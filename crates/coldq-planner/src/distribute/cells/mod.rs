@@ -159,6 +159,12 @@ impl CellScan {
             <= transfer_seconds + f64::from(stage_count) * CostModel::DEFAULT.stage_latency_seconds)
     }
 
+    /// Returns at most `task_count`. Cells that are smaller than a split, or than its pages, would all read the same rows.
+    pub fn limit_cell_count(&self, task_count: u32) -> u32 {
+        let page_range_count = if self.has_page_pruning { self.get_row_count() / PAGE_OVERHEAD_ROW_COUNT } else { 0.0 };
+        task_count.min(page_range_count.max(self.extents.row_counts.len() as f64) as u32).max(1)
+    }
+
     /// Returns false if most cells would open most splits, because the files are in no useful order.
     pub fn is_clustered(&self, tree: &CellTree) -> Result<bool> {
         let opened_count: usize = tree.assign_extents(&self.extents, &[ShiftRange::NONE])?.iter().map(Vec::len).sum();
