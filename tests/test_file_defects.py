@@ -5,6 +5,7 @@ import math
 from decimal import Decimal
 from pathlib import Path
 
+import duckdb
 import pyarrow as pa
 import pytest
 from pyarrow import parquet
@@ -155,6 +156,17 @@ def test_a_declared_type_that_does_not_fit_is_an_error(cloud, tmp_path):
     cloud.run_command("table", "add", "t", url, "--type", "x=BIGINT")
     with pytest.raises(CommandError, match="more decimal digits"):
         cloud.run_query("FROM t")
+
+
+def test_uuids_and_zoned_times_do_not_behave_like_their_substitutes(cloud, tmp_path):
+    text = "A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11"
+    duckdb.execute(f"COPY (SELECT 1 AS id, '{text}'::UUID AS u, TIMETZ '10:00:00+02' AS z) TO '{tmp_path}/0.parquet'")
+    dataset = load_dataset(cloud, {"t": tmp_path})
+    for condition in [f"v = '{text}'", f"v IN ('{{{text.replace('-', '')}}}')", f"'{text}' >= v"]:
+        assert dataset.check_query(f"SELECT id FROM (SELECT id, u AS v FROM t) WHERE {condition}").table.num_rows == 1
+    dataset.check_query("SELECT hour(z) AS h FROM t")
+    with pytest.raises(CommandError, match="`z` is stored as TIME WITH TIME ZONE"):
+        dataset.check_query("SELECT z::VARCHAR FROM t")
 
 
 def test_column_names_that_differ_in_case_get_a_suffix(cloud, tmp_path):

@@ -21,6 +21,7 @@ mod manifest;
 mod ranges;
 mod schema_merge;
 mod statistics;
+mod substituted_types;
 mod table;
 mod table_builder;
 mod table_formats;
@@ -39,6 +40,7 @@ pub use manifest::{DataFile, Granularity, ManifestContents, ManifestRecord, loca
 pub use ranges::{FetchedRanges, RangePolicy, fetch_ranges, merge_ranges};
 pub use schema_merge::SchemaOptions;
 pub use statistics::{ColumnStatistics, Containers, describe_row_groups};
+pub use substituted_types::{SubstitutedType, format_uuid};
 pub use table::{TableColumn, TableRecord};
 pub use table_builder::index_objects;
 pub use value_traits::has_nanoseconds;

@@ -17,7 +17,7 @@ mod split;
 mod top_rows;
 
 pub use codec::TableScanCodec;
-pub use coldq_catalog::ColumnStatistics as ColumnBounds;
+pub use coldq_catalog::{ColumnStatistics as ColumnBounds, SubstitutedType, format_uuid};
 pub use definition::POSITION_COLUMN_NAME;
 pub use exec::{TableScanExec, TaskAssignment};
 pub use provider::{Dataset, ParquetTable, load_dataset};

@@ -13,6 +13,7 @@ mod key_reduction;
 mod local_time_bounds;
 mod materialized_tables;
 mod row_estimate;
+mod substituted_types;
 
 use std::sync::Arc;
 
@@ -62,6 +63,7 @@ pub(crate) fn optimize_logical_plan(plan: LogicalPlan, session: &SessionState) -
         (Optimizer::with_rules(filter_rules), Optimizer::with_rules(column_rules));
     let push_down_filters = |plan| filter_optimizer.optimize(plan, session, |_, _| {});
     let prune_columns = |plan| column_optimizer.optimize(plan, session, |_, _| {});
+    let plan = substituted_types::apply_substituted_types(plan)?;
     let plan = filter_bodies(push_down_filters(plan)?, push_down_filters)?;
     let plan = order_joins(reduce_aggregation_inputs(plan)?)?;
     let plan = prune_bodies(prune_columns(plan)?, prune_columns)?;

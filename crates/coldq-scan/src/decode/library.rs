@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, StringViewArray, new_empty_array};
 use arrow::compute::concat;
 use arrow::datatypes::{DataType, Field, Fields, IntervalMonthDayNano};
-use coldq_catalog::{FileColumn, FileLayout, convert_to_table_type};
+use coldq_catalog::{FileColumn, FileLayout, convert_to_table_type, format_uuid};
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowGroups, RowSelection};
 use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
 use parquet::basic::{ConvertedType, Type as PhysicalType};
@@ -69,11 +69,6 @@ fn isolate_column(layout: &FileLayout, column: &FileColumn) -> Result<SchemaDesc
 fn decode_interval(bytes: &[u8]) -> IntervalMonthDayNano {
     let get_field = |index: usize| u32::from_le_bytes(bytes.as_chunks().0[index]);
     IntervalMonthDayNano::new(get_field(0) as i32, get_field(1) as i32, i64::from(get_field(2)) * 1_000_000)
-}
-
-fn format_uuid(bytes: &[u8]) -> String {
-    let digits: String = bytes.iter().map(|byte| format!("{byte:02x}")).collect();
-    [&digits[..8], &digits[8..12], &digits[12..16], &digits[16..20], &digits[20..]].join("-")
 }
 
 fn convert_array(array: ArrayRef, file_type: &DataType, table_type: &DataType) -> Result<ArrayRef> {
