@@ -37,13 +37,15 @@ impl Connection {
 
     /// Like `from_environment`, with the variables that `get_variable` returns.
     pub fn from_variables(get_variable: &dyn Fn(&str) -> Option<String>) -> Result<Self> {
-        let cloud = Cloud::new(&CloudConfig::from_variables(get_variable)?);
+        let mut config = CloudConfig::from_variables(get_variable)?;
         let root = parse_variable(get_variable, "COLDQ_URL", str::parse)?.ok_or(ConfigError::MissingColdqUrl)?;
         let bucket_count = parse_variable(get_variable, "COLDQ_SCRATCH_BUCKET_COUNT", parse_scratch_bucket_count)?;
         let policy = parse_variable(get_variable, "COLDQ_POLICY", |text| serde_json::from_str::<Policy>(text))?;
         let cost_model = parse_variable(get_variable, "COLDQ_COST_MODEL", |text| serde_json::from_str(text))?;
         let deployment =
             Deployment { scratch_bucket_count: bucket_count.unwrap_or(SCRATCH_BUCKET_COUNT), ..Deployment::new(root) };
+        config.owned_bucket_prefix = Some(deployment.format_scratch_bucket_prefix());
+        let cloud = Cloud::new(&config);
         let queries =
             QueryClient::new(Platform::new(&cloud), deployment.clone()).with_policy(policy.unwrap_or_default());
         let user = ["COLDQ_USER", "USER", "LOGNAME"].into_iter().find_map(get_variable).unwrap_or_default();

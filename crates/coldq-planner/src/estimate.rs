@@ -5,6 +5,7 @@
 use coldq_protocol::{Stage, StageGraph, Usage};
 
 use crate::cost::SLICE_READ_SECONDS;
+use crate::distribute::scan::ScanSummary;
 
 /// Planning, the first cold start, the first read and the commit of the outcome.
 const QUERY_SECONDS: f64 = 0.45;
@@ -43,7 +44,8 @@ pub struct QueryEstimate {
     pub usage: Usage,
 }
 
-pub(crate) fn estimate_query(graph: &StageGraph, bytes_scanned: u64, exchange_level_count: u32) -> QueryEstimate {
+pub(crate) fn estimate_query(graph: &StageGraph, scans: &ScanSummary, exchange_level_count: u32) -> QueryEstimate {
+    let bytes_scanned = scans.byte_count;
     let worker_count = graph.stages.iter().map(|stage| stage.task_count).max().unwrap_or(1);
     let mut finish_seconds: Vec<f64> = Vec::new();
     for stage in &graph.stages {
@@ -53,10 +55,11 @@ pub(crate) fn estimate_query(graph: &StageGraph, bytes_scanned: u64, exchange_le
     }
     let work_seconds = finish_seconds.iter().copied().fold(0.0, f64::max);
     let straggler_seconds = STRAGGLER_SECONDS * f64::from(worker_count).ln().powi(2);
-    let usage = match worker_count {
+    let mut usage = match worker_count {
         1 => estimate_lone_worker_usage(work_seconds, bytes_scanned),
         _ => estimate_parallel_usage(graph, worker_count, &finish_seconds, straggler_seconds, bytes_scanned),
     };
+    usage.retrieval_dollars = scans.retrieval_dollars * usage.invocation_count as f64 / f64::from(worker_count);
     let exchange_outputs = graph.stages.iter().rev().skip(1).flat_map(|stage| &stage.outputs);
     QueryEstimate {
         bytes_scanned,

@@ -92,8 +92,5 @@ pub async fn plan_query(query: &PlannedQuery, options: &PlanOptions) -> Result<D
     let result = distributor.stages.add_output(fragment, Routing::SINGLE_SLICE);
 
     let stages = distributor.stages.finish(result.stage_index, &query.time_zone)?;
-    Ok(DistributedPlan {
-        estimate: estimate_query(&stages.graph, scans.byte_count, distributor.max_level_count),
-        stages,
-    })
+    Ok(DistributedPlan { estimate: estimate_query(&stages.graph, &scans, distributor.max_level_count), stages })
 }

@@ -32,9 +32,13 @@ impl Deployment {
         format!("coldq-worker-{}", function_index % FUNCTION_COUNT)
     }
 
+    pub fn format_scratch_bucket_prefix(&self) -> String {
+        format!("{}-scratch-", self.root.bucket)
+    }
+
     /// Returns one prefix of the scratch pool. All queries share it: names in it contain no `/`.
     pub fn locate_scratch_prefix(&self, bucket_index: u32) -> ObjectLocation {
-        let bucket = format!("{}-scratch-{:02}", self.root.bucket, bucket_index % self.scratch_bucket_count);
+        let bucket = format!("{}{:02}", self.format_scratch_bucket_prefix(), bucket_index % self.scratch_bucket_count);
         ObjectLocation::new(bucket, &self.root.key).join("scratch/")
     }
 

@@ -49,11 +49,12 @@ pub(crate) fn find_clustering(scan: &TableScanExec) -> Option<Clustering> {
 #[derive(Debug)]
 pub(crate) struct ScanSummary {
     pub byte_count: u64,
+    pub retrieval_dollars: f64,
     pub largest_scan_seconds: f64,
 }
 
 pub(crate) fn summarize_scans(plan: &Plan) -> Result<ScanSummary> {
-    let mut summary = ScanSummary { byte_count: 0, largest_scan_seconds: 0.0 };
+    let mut summary = ScanSummary { byte_count: 0, retrieval_dollars: 0.0, largest_scan_seconds: 0.0 };
     // The history of an ASOF join is read only as far as a key needs it.
     let mut histories: Vec<&Plan> = Vec::new();
     plan.apply(|node| {
@@ -63,6 +64,7 @@ pub(crate) fn summarize_scans(plan: &Plan) -> Result<ScanSummary> {
         }
         if let Some(scan) = node.downcast_ref::<TableScanExec>() {
             summary.byte_count += scan.get_byte_count();
+            summary.retrieval_dollars += scan.estimate_retrieval_dollars();
             summary.largest_scan_seconds = summary.largest_scan_seconds.max(estimate_scan_seconds(scan));
         }
         Ok(TreeNodeRecursion::Continue)
