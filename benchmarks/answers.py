@@ -9,6 +9,7 @@ import tempfile
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -19,6 +20,7 @@ from pyarrow import parquet
 from benchmarks.loading import generate_files
 from benchmarks.measurement import Run, RunLog
 from benchmarks.queries import Query
+from benchmarks.quote_pruning import prune_quotes
 from benchmarks.workload import Workload
 from harness.comparison import assert_tables_equal
 from harness.reference import TIE_RULE_PATTERN, Reference, find_ordered_columns
@@ -109,38 +111,55 @@ def compute_partials(
 ) -> Iterator[tuple[Query, pa.Table]]:
     """Generates a shard under `directory`, and deletes it afterwards. Skips a query that exhausts DuckDB's space."""
     directory.mkdir(parents=True, exist_ok=True)
-    # The stand-ins' nodes may run on the same machine.
-    memory_limit_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // 2
     for layout in dict.fromkeys(query.reference_layout for query in queries):
         with tempfile.TemporaryDirectory(dir=directory) as name:
             tables = generate_files(workload, Path(name), layout, symbol_shard)
-            settings: dict[str, str | int] = {
-                "memory_limit": f"{memory_limit_bytes}B",
-                "temp_directory": f"{name}/spill",
-                "max_temp_directory_size": f"{shutil.disk_usage(name).free * 9 // 10}B",
-                # More threads cost DuckDB more CPU time.
-                "threads": min(4, len(os.sched_getaffinity(0))),
-            }
-            reference = Reference(tables, settings)
-            with reference.connection:
-                for query in (query for query in queries if query.reference_layout == layout):
-                    try:
-                        yield query, compute_partial(reference, query)
-                    except OUT_OF_SPACE_ERRORS as error:
-                        print(f"no reference answer of {query.name} on shard {symbol_shard}: {error}", flush=True)
+            for query in (query for query in queries if query.reference_layout == layout):
+                try:
+                    yield query, compute_partial(tables, query, can_time_duckdb(workload, query))
+                except OUT_OF_SPACE_ERRORS as error:
+                    print(f"no reference answer of {query.name} on shard {symbol_shard}: {error}", flush=True)
 
 
-def compute_partial(reference: Reference, query: Query) -> pa.Table:
-    start = time.process_time()
-    partial = reference.run_query(query.partial_sql)
-    timed_sql = query.partial_sql if query.is_partial_timed else query.sql
-    if timed_sql != query.partial_sql or TIE_RULE_PATTERN.search(timed_sql):
-        start = time.process_time()
-        try:
-            reference.run_unchanged_query(timed_sql)
-        except OUT_OF_SPACE_ERRORS:
+def can_time_duckdb(workload: Workload, query: Query) -> bool:
+    top_symbol_quote_count = workload.quotes_per_day * (workload.top_symbol_percent or 0) / 100
+    return not query.probe_offsets_ms or top_symbol_quote_count <= DAILY_QUOTES_PER_SHARD
+
+
+def compute_partial(tables: dict[str, Path], query: Query, is_timed: bool) -> pa.Table:
+    """Uses temporary space beside the tables' directories."""
+    with tempfile.TemporaryDirectory(dir=tables["quotes"].parent) as name:
+        pruned_tables = tables
+        if query.probe_offsets_ms:
+            pruned_tables = {**tables, "quotes": Path(name, "quotes")}
+            [(_, _, columns, _)] = TIE_RULE_PATTERN.findall(query.partial_sql)
+            key_names = [key_name for key_name in ("symbol", "venue") if key_name in columns]
+            prune_quotes(tables, pruned_tables["quotes"], key_names, query.probe_offsets_ms)
+        partial = run_timed_query(pruned_tables, Path(name), lambda reference: reference.run_query(query.partial_sql))
+        timed_sql = query.partial_sql if query.is_partial_timed else query.sql
+        if timed_sql == query.partial_sql and not TIE_RULE_PATTERN.search(timed_sql):
             return partial
-    return partial.replace_schema_metadata({CPU_SECONDS_KEY: str(time.process_time() - start)})
+        if is_timed:
+            with suppress(*OUT_OF_SPACE_ERRORS):
+                timed = run_timed_query(tables, Path(name), lambda reference: reference.run_unchanged_query(timed_sql))
+                return partial.replace_schema_metadata(timed.schema.metadata)
+        return partial.replace_schema_metadata()
+
+
+def run_timed_query(tables: dict[str, Path], directory: Path, run_query: Callable[[Reference], pa.Table]) -> pa.Table:
+    """Spills to `directory`. The stand-ins' nodes may run on the same machine, so DuckDB leaves them some space."""
+    settings: dict[str, str | int] = {
+        "memory_limit": f"{os.sysconf('SC_PHYS_PAGES') * os.sysconf('SC_PAGE_SIZE') // 2}B",
+        "temp_directory": str(directory / "spill"),
+        "max_temp_directory_size": f"{shutil.disk_usage(directory).free * 9 // 10}B",
+        # More threads cost DuckDB more CPU time.
+        "threads": min(4, len(os.sched_getaffinity(0))),
+    }
+    reference = Reference(tables, settings)
+    with reference.connection:
+        start = time.process_time()
+        table = run_query(reference)
+        return table.replace_schema_metadata({CPU_SECONDS_KEY: str(time.process_time() - start)})
 
 
 def merge_partials(query: Query, partials: Sequence[pa.Table]) -> pa.Table:

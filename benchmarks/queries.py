@@ -28,6 +28,8 @@ class Query:
     parameters: Mapping[str, str] = field(default_factory=dict, compare=False)
     is_partial_timed: bool = False
     """Whether DuckDB's CPU time is that of `partial_sql` and `merge_sql`, because `sql` does other work on a shard."""
+    probe_offsets_ms: Sequence[int] = field(default=(), compare=False)
+    """If set, the query reads quotes only through ASOF joins, at these offsets from trades or at whole seconds."""
     reference_layout: str = "sorted"
     """The files from which the answer is computed."""
 
@@ -44,19 +46,17 @@ class Query:
 
 def create_query(name: str, query_class: str, sql: str, rule: Mapping[str, Any]) -> Query:
     """`rule` is the query's entry in shard_merges.toml."""
+    partial_sql, merge_sql = rule.get("partial", sql), rule.get("merge", "FROM partials ORDER BY ALL")
+    if keys := rule.get("sum_by"):
+        merge_sql = f"SELECT {keys}, sum(COLUMNS(* EXCLUDE ({keys}))) FROM partials GROUP BY {keys} ORDER BY {keys}"
     if table := rule.get("split_after"):
         match = re.search(rf"\b{table} AS \($.*?^\)", sql, re.DOTALL | re.MULTILINE)
         if match is None:
             raise ValueError(f"query {name} has no multi-line WITH table that matches split_after={table}")
-        partial_sql, merge_sql = (
-            f"{sql[: match.end()]} FROM {table}",
-            f"WITH {table} AS (FROM partials){sql[match.end() :]}",
-        )
-        return Query(name, query_class, sql, partial_sql, merge_sql, is_partial_timed=True)
-    merge_sql = rule.get("merge", "FROM partials ORDER BY ALL")
-    if keys := rule.get("sum_by"):
-        merge_sql = f"SELECT {keys}, sum(COLUMNS(* EXCLUDE ({keys}))) FROM partials GROUP BY {keys} ORDER BY {keys}"
-    return Query(name, query_class, sql, rule.get("partial", sql), merge_sql, {}, rule.get("is_partial_timed", False))
+        partial_sql = f"{sql[: match.end()]} FROM {table}"
+        merge_sql = f"WITH {table} AS (FROM partials){sql[match.end() :]}"
+    is_partial_timed = rule.get("is_partial_timed", bool(table))
+    return Query(name, query_class, sql, partial_sql, merge_sql, {}, is_partial_timed, rule.get("probe_offsets_ms", ()))
 
 
 def load_queries(patterns: Sequence[str] = ("*",), classes: Sequence[str] = QUERY_CLASSES) -> list[Query]:

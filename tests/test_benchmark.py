@@ -14,7 +14,7 @@ import pyarrow as pa
 import pytest
 from pyarrow import parquet
 
-from benchmarks.answers import check_runs, merge_partials
+from benchmarks.answers import check_runs, compute_partial, merge_partials
 from benchmarks.cluster.command import PHASES
 from benchmarks.cluster.limits import PROBES
 from benchmarks.loading import generate_files
@@ -35,13 +35,13 @@ QUERIES = load_queries(classes=(*QUERY_CLASSES, HELD_OUT_CLASS))
 
 @pytest.fixture(scope="module", params=["arrival-pyarrow", "arrival-duckdb"])
 def references(request, tmp_path_factory):
-    """A layout, the reference over all of its files, and those over three shards of its reference layout."""
-
-    def open_reference(layout, shard):
-        return Reference(generate_files(WORKLOAD, tmp_path_factory.mktemp(layout), layout, shard), {"threads": 2})
-
-    shards = [open_reference(get_reference_layout(request.param), (index, 3)) for index in range(3)]
-    return request.param, open_reference(request.param, (0, 1)), shards
+    """A layout, the reference over all of its files, and the tables of three shards of its reference layout."""
+    shard_layout = get_reference_layout(request.param)
+    shards = [
+        generate_files(WORKLOAD, tmp_path_factory.mktemp("shard"), shard_layout, (index, 3)) for index in range(3)
+    ]
+    whole = Reference(generate_files(WORKLOAD, tmp_path_factory.mktemp("whole"), request.param), {"threads": 2})
+    return request.param, whole, shards
 
 
 @pytest.mark.parametrize("query", QUERIES, ids=lambda query: query.name)
@@ -49,7 +49,7 @@ def test_answer_merged_from_shards_equals_whole_answer(references, query):
     layout, whole, shards = references
     [query] = WORKLOAD.bind_queries([query], 0, layout)
     expected = whole.run_query(query.sql)
-    merged = merge_partials(query, [reference.run_query(query.partial_sql) for reference in shards])
+    merged = merge_partials(query, [compute_partial(tables, query, is_timed=False) for tables in shards])
     assert expected.num_rows > 0
     assert_tables_equal(merged, expected, find_ordered_columns(query.sql, expected.column_names))
 
