@@ -27,7 +27,9 @@ pub use node::{
 };
 pub use operator::{BatchStream, Operator, OperatorCodec};
 pub use program::{EncodedProgram, OutputPlan, Program, Specializer, encode_program};
-pub use range_partition::{AssignRanges, ReadSamples, SampleKeys, SelectBoundaries};
+pub use range_partition::{
+    AssignRanges, EncodedSortKeys, ReadSamples, SampleKeys, SelectBoundaries, decode_sort_keys, encode_sort_keys,
+};
 pub use relabel::Relabel;
 pub use routing::{Partitioner, Router, Routing};
 

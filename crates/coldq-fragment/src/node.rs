@@ -8,9 +8,12 @@ use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::error::{DataFusionError, Result};
 use datafusion::physical_expr::EquivalenceProperties;
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
-use datafusion::physical_plan::{ChildrenPropertiesMode, Partitioning, PlanProperties, ReplaceChildrenOptions};
+use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
+use datafusion::physical_plan::{
+    ChildrenPropertiesMode, ExecutionPlanProperties, Partitioning, PlanProperties, ReplaceChildrenOptions,
+};
 
-use crate::{Expression, Plan};
+use crate::{Expression, Operator, Plan, Relabel};
 
 /// Returns the properties of a bounded node with one partition and no ordering.
 pub fn create_plan_properties(schema: SchemaRef) -> Arc<PlanProperties> {
@@ -23,7 +26,15 @@ pub fn create_plan_properties(schema: SchemaRef) -> Arc<PlanProperties> {
 }
 
 /// Returns a copy of `node` over `children`, with recomputed properties.
-pub fn replace_children(node: &Plan, children: Vec<Plan>) -> Result<Plan> {
+///
+/// A join declares no ordering. DataFusion would derive one from its inputs' orderings, which is false if probe rows tie
+/// or the join spills, so those are hidden from it.
+pub fn replace_children(node: &Plan, mut children: Vec<Plan>) -> Result<Plan> {
+    if node.is::<HashJoinExec>() || node.is::<NestedLoopJoinExec>() || node.is::<CrossJoinExec>() {
+        for child in children.iter_mut().filter(|child| child.output_ordering().is_some()) {
+            *child = Relabel { schema: child.schema() }.into_plan(vec![Arc::clone(child)])?;
+        }
+    }
     Arc::clone(node).replace_children(children, ReplaceChildrenOptions::new(ChildrenPropertiesMode::Recompute))
 }
 

@@ -31,13 +31,15 @@ fn get_key_options(keys: &[PhysicalSortExpr]) -> KeyOptions {
     keys.iter().map(|key| (key.options.descending, key.options.nulls_first)).collect()
 }
 
-fn encode_keys(keys: &[PhysicalSortExpr], context: &EncodeContext<'_>) -> Result<(Vec<Vec<u8>>, KeyOptions)> {
+pub type EncodedSortKeys = (Vec<Vec<u8>>, KeyOptions);
+
+pub fn encode_sort_keys(keys: &[PhysicalSortExpr], context: &EncodeContext<'_>) -> Result<EncodedSortKeys> {
     let expressions = keys.iter().map(|key| context.encode_expression(&key.expr)).collect::<Result<_>>()?;
     Ok((expressions, get_key_options(keys)))
 }
 
-fn decode_keys(
-    (expressions, options): (Vec<Vec<u8>>, KeyOptions),
+pub fn decode_sort_keys(
+    (expressions, options): EncodedSortKeys,
     input: &Plan,
     context: &DecodeContext<'_>,
 ) -> Result<Vec<PhysicalSortExpr>> {
@@ -141,12 +143,12 @@ impl Operator for SampleKeys {
     }
 
     fn encode(&self, context: &EncodeContext<'_>) -> Result<Vec<u8>> {
-        encode_record(&(encode_keys(&self.keys, context)?, self.sample_count))
+        encode_record(&(encode_sort_keys(&self.keys, context)?, self.sample_count))
     }
 
     fn decode(bytes: &[u8], children: &[Plan], context: &DecodeContext<'_>) -> Result<Self> {
         let (keys, sample_count) = decode_record(bytes)?;
-        Ok(Self::new(decode_keys(keys, &children[0], context)?, sample_count))
+        Ok(Self::new(decode_sort_keys(keys, &children[0], context)?, sample_count))
     }
 }
 
@@ -341,11 +343,11 @@ impl Operator for AssignRanges {
     }
 
     fn encode(&self, context: &EncodeContext<'_>) -> Result<Vec<u8>> {
-        encode_record(&(encode_keys(&self.keys, context)?, self.should_spread_ties))
+        encode_record(&(encode_sort_keys(&self.keys, context)?, self.should_spread_ties))
     }
 
     fn decode(bytes: &[u8], children: &[Plan], context: &DecodeContext<'_>) -> Result<Self> {
         let (keys, should_spread_ties) = decode_record(bytes)?;
-        Ok(Self { keys: decode_keys(keys, &children[0], context)?, should_spread_ties })
+        Ok(Self { keys: decode_sort_keys(keys, &children[0], context)?, should_spread_ties })
     }
 }

@@ -5,6 +5,7 @@ mod co_moment;
 mod distinct_rows;
 mod identifiers;
 pub mod kernels;
+pub mod row_order;
 mod session;
 pub mod types;
 mod vectorized;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{Field, Schema, SchemaRef};
 use bytes::Bytes;
 use coldq_catalog::TableColumn;
 use coldq_fragment::Expression;
@@ -13,13 +13,6 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::TopRows;
-
-/// A `UInt64` column with each row's number in dataset order: by file key, then by row number in the file.
-pub const POSITION_COLUMN_NAME: &str = "__coldq_position";
-
-pub(crate) fn create_position_column() -> TableColumn {
-    TableColumn::new(POSITION_COLUMN_NAME, DataType::UInt64)
-}
 
 pub(crate) fn create_schema<'a>(columns: impl IntoIterator<Item = &'a TableColumn>) -> SchemaRef {
     let create_field = |column: &TableColumn| Field::new(&column.name, column.data_type.clone(), true);

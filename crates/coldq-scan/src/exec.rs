@@ -18,9 +18,9 @@ use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Pla
 use futures::stream::BoxStream;
 use itertools::Itertools;
 
-use crate::definition::{ScanDefinition, create_position_column, create_schema};
+use crate::definition::{ScanDefinition, create_schema};
 use crate::estimates::estimate_statistics;
-use crate::planning::{SplitSet, describe_positions};
+use crate::planning::SplitSet;
 use crate::read::{ReadContext, RowGroupSummary, read_splits, summarize_row_groups};
 use crate::{ColumnBounds, ParquetTable, Split, TopRows, convert_error, divide_splits};
 
@@ -272,17 +272,6 @@ impl TableScanExec {
         });
         let properties = create_plan_properties(definition.create_output_schema());
         Self { definition: Arc::new(definition), planning, properties, ..self.clone() }
-    }
-
-    /// Appends [`crate::POSITION_COLUMN_NAME`] to the output, unless the output has it.
-    pub fn with_position_column(&self) -> Result<Self> {
-        self.replan_scan(|definition, splits| {
-            let get_first_position = |split: &Split| split.file.first_position + split.first_row;
-            let first_positions = splits.splits.iter().map(get_first_position).collect();
-            let statistics = describe_positions(first_positions, &splits.containers.row_counts);
-            append_output_column(definition, splits, &create_position_column(), &statistics);
-            Ok(())
-        })
     }
 
     /// Returns a scan with the output of `self`, followed by the further output columns of `other`, or `None` unless

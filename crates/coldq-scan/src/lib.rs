@@ -15,10 +15,10 @@ mod read;
 mod runtime_filter;
 mod split;
 mod top_rows;
+mod virtual_columns;
 
 pub use codec::TableScanCodec;
 pub use coldq_catalog::{ColumnStatistics as ColumnBounds, SubstitutedType, format_uuid};
-pub use definition::POSITION_COLUMN_NAME;
 pub use exec::{TableScanExec, TaskAssignment};
 pub use provider::{Dataset, ParquetTable, load_dataset};
 pub use pruning::is_nondecreasing;

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use arrow::array::{BinaryArray, UInt64Array, new_null_array};
+use arrow::array::new_null_array;
 use bytes::Bytes;
 use coldq_aws::ObjectStore;
 use coldq_catalog::{ColumnStatistics, Containers, Granularity, ManifestContents, ManifestRecord, TableRecord};
+use coldq_functions::row_order::VirtualColumn;
 use datafusion::error::Result;
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
@@ -13,6 +14,7 @@ use itertools::Itertools;
 use crate::definition::{ConjunctSet, ScanDefinition};
 use crate::pruning::prune_containers;
 use crate::split::RowGroupLocation;
+use crate::virtual_columns::{describe_manifests, describe_virtual_column};
 use crate::{ScanFile, Split, convert_error};
 
 /// Above this, splits are whole files and workers read footers. A row group costs about 100 bytes to download and 100
@@ -25,18 +27,6 @@ const CONCURRENT_MANIFEST_COUNT: usize = 256;
 pub(crate) struct SplitSet {
     pub splits: Vec<Split>,
     pub containers: Containers,
-}
-
-/// Returns the statistics of the position column for containers that start at `first_positions`.
-pub(crate) fn describe_positions(first_positions: Vec<u64>, row_counts: &[u64]) -> ColumnStatistics {
-    let last_positions = first_positions.iter().zip(row_counts).map(|(first, count)| first + count.saturating_sub(1));
-    ColumnStatistics {
-        maximums: Arc::new(UInt64Array::from_iter_values(last_positions)),
-        minimums: Arc::new(UInt64Array::from(first_positions)),
-        null_counts: UInt64Array::from_value(0, row_counts.len()),
-        byte_counts: UInt64Array::from_value(0, row_counts.len()),
-        chunks: BinaryArray::new_null(row_counts.len()),
-    }
 }
 
 impl SplitSet {
@@ -98,7 +88,7 @@ pub(crate) struct SplitPlanner<'a> {
     pub store: &'a dyn ObjectStore,
     pub table: &'a TableRecord,
     pub definition: &'a ScanDefinition,
-    /// The index in the table of each column of `definition`. The position column, if any, follows them.
+    /// The index in the table of each column of `definition`. The virtual columns follow them.
     pub column_indices: &'a [usize],
 }
 
@@ -116,9 +106,12 @@ impl SplitPlanner<'_> {
     pub async fn plan_splits(&self) -> Result<SplitSet> {
         let mut summaries = self.table.describe_manifests(self.column_indices).map_err(convert_error)?;
         self.remove_invalid_bounds(&mut summaries);
-        self.add_position_statistics(&mut summaries, 0);
-        let pruning_results = prune_containers(&self.definition.conjuncts, &summaries);
         let first_positions = compute_first_positions(0, &summaries.row_counts);
+        summaries.columns.extend(
+            self.list_virtual_columns()
+                .map(|column| describe_manifests(column, &first_positions, &summaries.row_counts)),
+        );
+        let pruning_results = prune_containers(&self.definition.conjuncts, &summaries);
         let mut missing_row_count = self.definition.limit.map_or(u64::MAX, |limit| limit as u64);
         let mut manifests: Vec<ManifestReference> = Vec::new();
         for (index, satisfied) in pruning_results.into_iter().enumerate() {
@@ -171,11 +164,9 @@ impl SplitPlanner<'_> {
         }
     }
 
-    fn add_position_statistics(&self, containers: &mut Containers, first_position: u64) {
-        if self.definition.columns.len() > self.column_indices.len() {
-            let first_positions = compute_first_positions(first_position, &containers.row_counts);
-            containers.columns.push(describe_positions(first_positions, &containers.row_counts));
-        }
+    fn list_virtual_columns(&self) -> impl Iterator<Item = VirtualColumn> {
+        let columns = &self.definition.columns[self.column_indices.len()..];
+        columns.iter().filter_map(|column| VirtualColumn::from_field_name(&column.name))
     }
 
     async fn read_manifests(&self, manifests: &[ManifestReference], granularity: Granularity) -> Result<Vec<SplitSet>> {
@@ -189,10 +180,13 @@ impl SplitPlanner<'_> {
         granularity: Granularity,
     ) -> Result<SplitSet> {
         let contents = self.table.manifests[index].read_contents(self.store, granularity, self.column_indices).await;
-        let mut contents = contents.map_err(convert_error)?;
-        self.remove_invalid_bounds(&mut contents.containers);
-        self.add_position_statistics(&mut contents.containers, first_position);
-        create_splits(contents, granularity, first_position).prune_splits(self.definition)
+        let mut set = create_splits(contents.map_err(convert_error)?, granularity, first_position);
+        self.remove_invalid_bounds(&mut set.containers);
+        for column in self.list_virtual_columns() {
+            let containers = set.splits.iter().map(|split| (&*split.file, split.get_rows())).collect_vec();
+            set.containers.columns.push(describe_virtual_column(column, &self.definition.bucket, &containers));
+        }
+        set.prune_splits(self.definition)
     }
 }
 

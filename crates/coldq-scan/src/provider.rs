@@ -8,6 +8,7 @@ use async_trait::async_trait;
 use coldq_aws::{GetOptions, ObjectLocation, ObjectStore, ObjectSummary};
 use coldq_catalog::{Catalog, CatalogError, SchemaOptions, TableColumn, TableRecord, index_objects};
 use coldq_fragment::Plan;
+use coldq_functions::row_order::VirtualColumn;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::stats::Precision;
 use datafusion::common::{DFSchema, Statistics};
@@ -17,8 +18,9 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 
 use crate::TableScanExec;
-use crate::definition::{ScanDefinition, create_position_column, create_schema};
+use crate::definition::{ScanDefinition, create_schema};
 use crate::planning::SplitPlanner;
+use crate::virtual_columns::create_table_column;
 
 /// The tables of one pinned version.
 #[derive(Debug)]
@@ -47,6 +49,7 @@ pub struct ParquetTable {
     pub(crate) store: Arc<dyn ObjectStore>,
     pub(crate) name: String,
     pub(crate) record: Arc<TableRecord>,
+    /// The columns of `record`, then the virtual ones.
     columns: Vec<TableColumn>,
     schema: SchemaRef,
 }
@@ -59,7 +62,7 @@ impl std::fmt::Debug for ParquetTable {
 
 impl ParquetTable {
     pub fn new(store: Arc<dyn ObjectStore>, name: &str, record: Arc<TableRecord>) -> Self {
-        let columns = record.columns.clone();
+        let columns = record.columns.iter().cloned().chain(VirtualColumn::ALL.map(create_table_column)).collect_vec();
         Self { store, name: name.to_owned(), schema: create_schema(&columns), columns, record }
     }
 
@@ -84,12 +87,6 @@ impl ParquetTable {
         let options = SchemaOptions { ignores_partitions: true, ..SchemaOptions::default() };
         let record = index_objects(store.as_ref(), &ObjectLocation::new(bucket, ""), objects, &options).await?;
         Ok(Self::new(store, name, Arc::new(record)))
-    }
-
-    /// Returns the table with [`crate::POSITION_COLUMN_NAME`] as an additional last column.
-    pub fn with_position_column(&self) -> Self {
-        let columns = self.record.columns.iter().cloned().chain([create_position_column()]).collect_vec();
-        Self { schema: create_schema(&columns), columns, ..self.clone() }
     }
 
     pub fn get_record(&self) -> &TableRecord {

@@ -4,6 +4,7 @@
 
 use std::ops::ControlFlow;
 
+use coldq_functions::row_order::VirtualColumn;
 use datafusion::common::{Result, not_impl_err, plan_err};
 use datafusion::sql::sqlparser::ast::{Expr, FunctionArg, FunctionArgExpr, TableFactor, Value, Visit, Visitor};
 use itertools::Itertools;
@@ -19,6 +20,8 @@ pub(crate) struct FileTable<'a> {
     pub url: &'a str,
     /// The qualifier of the columns if there is no alias: the function's name, or the file's without its extension.
     pub default_name: &'a str,
+    /// The columns that options append to those of the files, with their names.
+    pub added_columns: Vec<(VirtualColumn, String)>,
 }
 
 impl<'a> FileTable<'a> {
@@ -32,10 +35,16 @@ impl<'a> FileTable<'a> {
                 || name.quote_style == Some('\'') && name.value.contains('.') =>
             {
                 let file_name = name.value.rsplit('/').find(|part| !part.is_empty()).unwrap_or_default();
-                Self { url: &name.value, default_name: file_name.split('.').next().unwrap_or_default() }
+                Self {
+                    url: &name.value,
+                    default_name: file_name.split('.').next().unwrap_or_default(),
+                    added_columns: Vec::new(),
+                }
             }
             Some(args) if FUNCTION_NAMES.iter().any(|known| known.eq_ignore_ascii_case(&name.value)) => {
-                Self { url: read_url_argument(&args.args)?, default_name: &name.value }
+                let options = args.args.iter().filter_map(parse_column_option);
+                let added_columns = options.filter_map(|(column, name)| Some((column, name?))).sorted().collect();
+                Self { url: read_url_argument(&args.args)?, default_name: &name.value, added_columns }
             }
             _ => return Ok(None),
         };
@@ -53,12 +62,29 @@ fn read_url_argument(arguments: &[FunctionArg]) -> Result<&str> {
     if let [FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Value(value))), options @ ..] = arguments
         && let Value::SingleQuotedString(url) = &value.value
     {
-        return match options.iter().find(|option| !is_enabled_option(option)) {
+        return match options.iter().find(|option| !is_enabled_option(option) && parse_column_option(option).is_none()) {
             Some(option) => not_impl_err!("the option `{option}` of read_parquet"),
             None => Ok(url),
         };
     }
     not_impl_err!("read_parquet of anything but one string literal")
+}
+
+/// Returns the column that an option such as `filename = true` is about, and its name unless the option omits it.
+fn parse_column_option(option: &FunctionArg) -> Option<(VirtualColumn, Option<String>)> {
+    let text = option.to_string();
+    let (name, "=" | ":=" | "=>", value) = text.splitn(3, ' ').collect_tuple()? else { return None };
+    let mut columns = [VirtualColumn::FileName, VirtualColumn::FileRowNumber].into_iter();
+    let column = columns.find(|column| name.eq_ignore_ascii_case(column.get_sql_name()))?;
+    let name = match value.to_lowercase().as_str() {
+        "true" | "1" => Some(column.get_sql_name().to_owned()),
+        "false" | "0" => None,
+        _ if column == VirtualColumn::FileName => {
+            Some(value.strip_prefix('\'')?.strip_suffix('\'')?.replace("''", "'"))
+        }
+        _ => return None,
+    };
+    Some((column, name))
 }
 
 /// Accepts `name = true`, `name := 1` and `name => true`.

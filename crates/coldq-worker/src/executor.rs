@@ -5,7 +5,9 @@ use std::sync::atomic::Ordering;
 
 use async_trait::async_trait;
 use coldq_aws::ObjectStore;
-use coldq_fragment::{OutputPlan, Program, ScanCounters, TaskEnvironment, classify_error, wrap_task_error};
+use coldq_fragment::{
+    OutputPlan, Program, ScanCounters, Specializer, TaskEnvironment, classify_error, wrap_task_error,
+};
 use coldq_operators::{NODE_CODECS, SPECIALIZER};
 use coldq_protocol::{ProgramKind, TaskError, TaskExecutor, TaskIo, TaskMetrics, TaskRequest};
 use datafusion::common::config::SpillCompression;
@@ -23,6 +25,7 @@ const MAX_SPILL_BYTES: u64 = 1_800_000_000;
 pub struct PlanExecutor {
     store: Arc<dyn ObjectStore>,
     runtime: Arc<RuntimeEnv>,
+    specializer: Specializer,
 }
 
 impl PlanExecutor {
@@ -32,7 +35,11 @@ impl PlanExecutor {
             .with_memory_pool(Arc::new(FairSpillPool::new(memory_limit_bytes)))
             .with_max_temp_directory_size(MAX_SPILL_BYTES)
             .build_arc()?;
-        Ok(Self { store, runtime })
+        Ok(Self { store, runtime, specializer: SPECIALIZER })
+    }
+
+    pub fn with_specializer(self, specializer: Specializer) -> Self {
+        Self { specializer, ..self }
     }
 
     async fn run_fragment(&self, request: TaskRequest, io: Arc<dyn TaskIo>) -> Result<TaskMetrics> {
@@ -48,7 +55,8 @@ impl PlanExecutor {
         };
         let counters = Arc::clone(&environment.scan_counters);
         environment.io.set_progress_meter(Box::new(move || counters.compute_progress()));
-        let outputs = program.decode_outputs(&request.parameters, &environment, &context, NODE_CODECS, SPECIALIZER)?;
+        let outputs =
+            program.decode_outputs(&request.parameters, &environment, &context, NODE_CODECS, self.specializer)?;
         let mut outputs: Vec<(u32, OutputPlan)> = (0..).zip(outputs).collect();
         outputs.sort_by_key(|(_, output)| output.is_side_output);
         for (output_index, output) in outputs {

@@ -1,7 +1,7 @@
 //! `top_values`: the list of the values of the rows with the smallest keys, as for `max(x, 3)`.
 //!
-//! The arguments are `(value, key, count)`, with a `BIGINT` key and a constant count. Rows with a NULL are skipped, and
-//! earlier rows win ties. The state is the lists of the values and of their keys.
+//! The arguments are `(value, key, tie breaker, count)`: the last is a constant, and the two before it are `BIGINT`s. Rows
+//! with a NULL are skipped, and earlier rows win remaining ties. The state has a list for each of the first three.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -32,7 +32,7 @@ impl Definition for TopValues {
     }
 
     fn get_state_types(&self, argument_types: &[DataType]) -> Vec<DataType> {
-        vec![self.get_return_type(argument_types), create_list_type(BIGINT)]
+        vec![self.get_return_type(argument_types), create_list_type(BIGINT), create_list_type(BIGINT)]
     }
 
     fn create_grouped(&self, call: &AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
@@ -47,7 +47,8 @@ impl Definition for TopValues {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Candidate {
     group: u32,
-    key: i64,
+    /// The key and its tie breaker.
+    key: [i64; 2],
     /// In the concatenation of [`GroupedTop::values`].
     value_index: u32,
 }
@@ -56,7 +57,7 @@ struct Candidate {
 struct GroupedTop {
     max_count: usize,
     /// For each group, the largest key that may be among its best.
-    max_keys: Vec<i64>,
+    max_keys: Vec<[i64; 2]>,
     candidates: Vec<Candidate>,
     /// Not empty.
     values: Vec<ArrayRef>,
@@ -66,7 +67,7 @@ struct GroupedTop {
 
 impl GroupedTop {
     fn from_call(call: &AccumulatorArgs) -> Result<Self> {
-        let max_count = i64::try_from(get_constant(&call.exprs[2])?.clone())? as usize;
+        let max_count = i64::try_from(get_constant(&call.exprs[3])?.clone())? as usize;
         Ok(Self::new(max_count, call.expr_fields[0].data_type()))
     }
 
@@ -79,17 +80,13 @@ impl GroupedTop {
         Self::new(self.max_count, self.values[0].data_type())
     }
 
-    /// `rows` has the index in `values` and `keys`, and the group, of each row.
-    fn add_rows(
-        &mut self,
-        values: &ArrayRef,
-        keys: &ArrayRef,
-        rows: impl Iterator<Item = (usize, usize)>,
-    ) -> Result<()> {
-        let (keys, mut row_indices) = (&keys.as_primitive::<Int64Type>().values()[..], Vec::new());
-        for (row, group) in rows.filter(|&(row, group)| keys[row] <= self.max_keys[group]) {
+    /// `rows` has the index in `columns`, and the group, of each row.
+    fn add_rows(&mut self, columns: &[ArrayRef], rows: impl Iterator<Item = (usize, usize)>) -> Result<()> {
+        let [keys, tie_breakers] = [1, 2].map(|index| &columns[index].as_primitive::<Int64Type>().values()[..]);
+        let (values, mut row_indices) = (&columns[0], Vec::new());
+        for (row, group) in rows.filter(|&(row, group)| [keys[row], tie_breakers[row]] <= self.max_keys[group]) {
             let value_index = self.candidates.len() as u32;
-            self.candidates.push(Candidate { group: group as u32, key: keys[row], value_index });
+            self.candidates.push(Candidate { group: group as u32, key: [keys[row], tie_breakers[row]], value_index });
             row_indices.push(row as u32);
         }
         if !row_indices.is_empty() {
@@ -105,7 +102,7 @@ impl GroupedTop {
         for candidates in self.candidates.chunk_by(|left, right| left.group == right.group) {
             best.extend(candidates.iter().take(self.max_count));
             if let Some(last) = candidates.get(self.max_count - 1) {
-                self.max_keys[last.group as usize] = last.key.saturating_sub(1);
+                self.max_keys[last.group as usize] = last.key;
             }
         }
         let renumber = |(index, candidate): (u32, &mut Candidate)| std::mem::replace(&mut candidate.value_index, index);
@@ -125,24 +122,24 @@ impl GroupsAccumulator for GroupedTop {
         filter: Option<&BooleanArray>,
         group_count: usize,
     ) -> Result<()> {
-        self.max_keys.resize(group_count, i64::MAX);
-        let (values, keys) = (&arguments[0], &arguments[1]);
+        self.max_keys.resize(group_count, [i64::MAX; 2]);
+
         match select_rows(&arguments[..2], filter) {
-            Some(selection) => self.add_rows(values, keys, selection.valid_indices().map(|row| (row, groups[row]))),
-            None => self.add_rows(values, keys, groups.iter().copied().enumerate()),
+            Some(selection) => self.add_rows(arguments, selection.valid_indices().map(|row| (row, groups[row]))),
+            None => self.add_rows(arguments, groups.iter().copied().enumerate()),
         }
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], group_count: usize) -> Result<()> {
-        self.max_keys.resize(group_count, i64::MAX);
-        // Only the lengths of the two lists agree, because either may be a slice.
+        self.max_keys.resize(group_count, [i64::MAX; 2]);
+        // Only the lengths of the lists agree, because each may be a slice.
         let get_elements = |lists: &ListArray| {
             let offsets = lists.value_offsets();
             lists.values().slice(offsets[0] as usize, (offsets[lists.len()] - offsets[0]) as usize)
         };
-        let (values, keys) = (states[0].as_list(), states[1].as_list());
+        let keys = states[1].as_list();
         let groups = std::iter::zip(iterate_ranges(keys), groups).flat_map(|(range, &group)| range.map(move |_| group));
-        self.add_rows(&get_elements(values), &get_elements(keys), groups.enumerate())
+        self.add_rows(&Vec::from_iter(states.iter().map(|lists| get_elements(lists.as_list()))), groups.enumerate())
     }
 
     fn state(&mut self, emit_to: EmitTo) -> Result<Vec<ArrayRef>> {
@@ -161,8 +158,14 @@ impl GroupsAccumulator for GroupedTop {
         let values = self.values[0].slice(0, emitted_count);
         self.values[0] = self.values[0].slice(emitted_count, self.candidates.len());
         let nulls: NullBuffer = lengths.iter().map(|&length| length > 0).collect();
-        let keys = build_lists(Arc::new(Int64Array::from(keys)), lengths.clone(), None)?;
-        Ok(vec![build_lists(values, lengths, Some(nulls))?, keys])
+        let build_keys = |index: usize| {
+            build_lists(
+                Arc::new(Int64Array::from_iter_values(keys.iter().map(|key| key[index]))),
+                lengths.clone(),
+                None,
+            )
+        };
+        Ok(vec![build_lists(values, lengths.clone(), Some(nulls))?, build_keys(0)?, build_keys(1)?])
     }
 
     fn evaluate(&mut self, emit_to: EmitTo) -> Result<ArrayRef> {
@@ -175,7 +178,9 @@ impl GroupsAccumulator for GroupedTop {
 
     fn size(&self) -> usize {
         let value_bytes: usize = self.values.iter().map(|values| values.get_array_memory_size()).sum();
-        value_bytes + self.candidates.capacity() * size_of::<Candidate>() + self.max_keys.capacity() * size_of::<i64>()
+        value_bytes
+            + self.candidates.capacity() * size_of::<Candidate>()
+            + self.max_keys.capacity() * size_of::<[i64; 2]>()
     }
 }
 
@@ -188,7 +193,7 @@ struct SingleTop {
 
 impl SingleTop {
     fn compute_state(&mut self) -> Result<Vec<ArrayRef>> {
-        self.top.max_keys.resize(1, i64::MAX);
+        self.top.max_keys.resize(1, [i64::MAX; 2]);
         self.top.keep_best()?;
         let mut top = self.top.clone();
         for arguments in self.frame.iter().flatten() {
@@ -201,7 +206,7 @@ impl SingleTop {
 impl Accumulator for SingleTop {
     fn update_batch(&mut self, arguments: &[ArrayRef]) -> Result<()> {
         match &mut self.frame {
-            Some(frame) => frame.push_back(arguments[..2].to_vec()),
+            Some(frame) => frame.push_back(arguments[..3].to_vec()),
             None => self.top.update_batch(arguments, &vec![0; arguments[0].len()], None, 1)?,
         }
         Ok(())

@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use coldq_fragment::{DecodeContext, EncodeContext, NodeCodec, Plan, decode_record, encode_record};
+use coldq_fragment::{
+    DecodeContext, EncodeContext, EncodedSortKeys, NodeCodec, Plan, decode_record, decode_sort_keys, encode_record,
+    encode_sort_keys,
+};
 use datafusion::error::Result;
 use datafusion::physical_plan::ExecutionPlan;
 use serde::{Deserialize, Serialize};
@@ -16,7 +19,7 @@ struct JoinRecord {
     /// Each probe's left time and strictness.
     probes: Vec<(Vec<u8>, bool)>,
     right_time: Vec<u8>,
-    right_position: Option<Vec<u8>>,
+    tie_breakers: EncodedSortKeys,
     scan_key_index: Option<usize>,
     key_filter_limit: usize,
     is_left_larger: bool,
@@ -64,11 +67,7 @@ impl NodeCodec for AsofJoinCodec {
             right_keys: context.encode_expressions(&specification.right_keys)?,
             probes: specification.probes.iter().map(encode_probe).collect::<Result<_>>()?,
             right_time: context.encode_expression(&specification.right_time)?,
-            right_position: specification
-                .right_position
-                .as_ref()
-                .map(|position| context.encode_expression(position))
-                .transpose()?,
+            tie_breakers: encode_sort_keys(&specification.tie_breakers, context)?,
             scan_key_index: specification.scan_key_index,
             key_filter_limit: specification.key_filter_limit,
             is_left_larger: specification.is_left_larger,
@@ -100,10 +99,7 @@ impl NodeCodec for AsofJoinCodec {
             right_keys: context.decode_expressions(&record.right_keys, &right_schema)?,
             probes: record.probes.into_iter().map(decode_probe).collect::<Result<_>>()?,
             right_time: context.decode_expression(&record.right_time, &right_schema)?,
-            right_position: record
-                .right_position
-                .map(|bytes| context.decode_expression(&bytes, &right_schema))
-                .transpose()?,
+            tie_breakers: decode_sort_keys(record.tie_breakers, &children[1], context)?,
             scan_key_index: record.scan_key_index,
             key_filter_limit: record.key_filter_limit,
             is_left_larger: record.is_left_larger,

@@ -19,7 +19,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::chunk::{JoinedChunk, LeftBatch, LeftEntries};
 use super::history_search::{HistorySearch, Unit};
-use super::matcher::{Matcher, RightRows};
+use super::matcher::Matcher;
+use super::row_store::RowStore;
 use super::{AsofSpecification, Direction, HistoryScan};
 use crate::batch_buffer::BatchBuffer;
 use crate::cells::create_time_literal;
@@ -67,7 +68,7 @@ impl<T: EncodedTime> ChunkJoiner<T> {
             &entries.key_ids,
             &entries.times,
             interner.get_key_count(),
-            right_schema,
+            RowStore::new(Arc::clone(&specification), right_schema),
             get_memory_share(&context, PENDING_MEMORY_DIVISOR),
         );
         Ok(Self {
@@ -110,12 +111,8 @@ impl<T: EncodedTime> ChunkJoiner<T> {
                 unindexed_rows.push_batch(filter_record_batch(&batch, &BooleanArray::new(is_unindexed, None))?)?;
             }
             mask_null_rows(&mut key_ids, time_array.logical_nulls().as_ref());
-            let positions = match &specification.right_position {
-                Some(position) => i64::encode_array(&evaluate_to_array(position, &batch)?, is_reversed)?,
-                None => vec![0; batch.num_rows()],
-            };
-            let rows = RightRows { key_ids, times: T::encode_array(&time_array, is_reversed)?, positions };
-            self.matcher.add_right_batch(batch, rows, self.interner.get_key_count())?;
+            let times = T::encode_array(&time_array, is_reversed)?;
+            self.matcher.add_right_batch(batch, key_ids, times, self.interner.get_key_count())?;
             let index_byte_count = self.matcher.get_memory_size() + self.interner.get_memory_size();
             self.reservation.try_resize(self.left_byte_count + index_byte_count)?;
         }

@@ -7,7 +7,6 @@
 use std::ops::Range;
 
 use datafusion::arrow::array::RecordBatch;
-use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::error::Result;
 
 use super::row_store::{RowReference, RowStore};
@@ -35,17 +34,23 @@ fn is_roughly_monotonic<T: Ord>(rows: &[(T, i64, RowReference)]) -> bool {
     times.clone().is_sorted() || times.rev().is_sorted()
 }
 
+/// Compares two rows, each given by its time, its priority and its reference.
+#[inline(always)]
+fn is_better<T: Ord>(row: (&T, i64, RowReference), other: (&T, i64, RowReference), store: &mut RowStore) -> bool {
+    (row.0, row.1) > (other.0, other.1) || ((row.1, row.0) == (other.1, other.0) && store.wins_tie(row.2, other.2))
+}
+
 struct Slot<T> {
     left_time: T,
-    /// `best_time` and `best_position` are arbitrary while `best_row` is `NONE`.
+    /// `best_time` and `best_priority` are arbitrary while `best_row` is `NONE`.
     best_time: T,
-    best_position: i64,
+    best_priority: i64,
     best_row: RowReference,
 }
 
 impl<T: EncodedTime> Slot<T> {
     fn new(left_time: T) -> Self {
-        Self { left_time, best_time: T::get_maximum(), best_position: 0, best_row: RowReference::NONE }
+        Self { left_time, best_time: T::get_maximum(), best_priority: 0, best_row: RowReference::NONE }
     }
 }
 
@@ -58,18 +63,18 @@ struct KeySlots {
 }
 
 /// The encoded columns of one right batch.
-pub(super) struct RightRows<T> {
-    pub key_ids: Vec<u32>,
-    pub times: Vec<T>,
-    pub positions: Vec<i64>,
+struct RightRows<T> {
+    key_ids: Vec<u32>,
+    times: Vec<T>,
+    priorities: Vec<i64>,
 }
 
 impl<T> RightRows<T> {
-    /// Returns each row's time, position and reference.
+    /// Returns each row's time, priority and reference.
     fn iterate_rows(&self, batch_index: u32, rows: Range<usize>) -> impl Iterator<Item = (&T, i64, RowReference)> {
         let values =
-            self.times[rows.clone()].iter().zip(&self.positions[rows.clone()]).zip(rows.start as u32..rows.end as u32);
-        values.map(move |((time, &position), row_index)| (time, position, RowReference { batch_index, row_index }))
+            self.times[rows.clone()].iter().zip(&self.priorities[rows.clone()]).zip(rows.start as u32..rows.end as u32);
+        values.map(move |((time, &priority), row_index)| (time, priority, RowReference { batch_index, row_index }))
     }
 }
 
@@ -103,13 +108,7 @@ pub(super) struct Matcher<T> {
 
 impl<T: EncodedTime> Matcher<T> {
     /// Indexes the left entries `(key_ids[i], times[i])`. An entry with `NULL_KEY_ID` matches nothing.
-    pub fn new(
-        key_ids: &[u32],
-        times: &[T],
-        key_count: usize,
-        right_schema: SchemaRef,
-        pending_byte_limit: usize,
-    ) -> Self {
+    pub fn new(key_ids: &[u32], times: &[T], key_count: usize, store: RowStore, pending_byte_limit: usize) -> Self {
         let index = TimeIndex::new(key_ids, times, key_count);
         let slot_count = index.entries.len() + key_count;
         let (mut slots, mut slot_entries) = (Vec::with_capacity(slot_count), Vec::with_capacity(slot_count));
@@ -120,7 +119,6 @@ impl<T: EncodedTime> Matcher<T> {
             slots.extend(entries.iter().map(|(time, _)| time.clone()).chain([T::get_maximum()]).map(Slot::new));
             slot_entries.extend(entries.iter().map(|&(_, entry_index)| entry_index).chain([0]));
         }
-        let store = RowStore::new(right_schema);
         Self {
             keys,
             slots,
@@ -158,15 +156,22 @@ impl<T: EncodedTime> Matcher<T> {
     }
 
     /// Offers the rows of `batch` to their slots. Every key identifier must be below `key_count`, or `NULL_KEY_ID`.
-    pub fn add_right_batch(&mut self, batch: RecordBatch, rows: RightRows<T>, key_count: usize) -> Result<()> {
+    pub fn add_right_batch(
+        &mut self,
+        batch: RecordBatch,
+        key_ids: Vec<u32>,
+        times: Vec<T>,
+        key_count: usize,
+    ) -> Result<()> {
         while self.keys.len() < key_count {
             let slot_index = self.slots.len() as u32;
             self.keys.push(KeySlots { first: slot_index, last: slot_index, cursor: slot_index });
             self.slots.push(Slot::new(T::get_maximum()));
         }
         let batch_index = self.store.get_batch_count() as u32;
-        let run_count = 1 + rows.key_ids.windows(2).filter(|pair| pair[0] != pair[1]).count();
+        let run_count = 1 + key_ids.windows(2).filter(|pair| pair[0] != pair[1]).count();
         self.store.push_batch(batch)?;
+        let rows = RightRows { key_ids, times, priorities: self.store.compute_priorities(batch_index as usize) };
         if run_count * MINIMUM_RUN_LENGTH > rows.key_ids.len() {
             self.interleaved_batches.push((batch_index, rows));
         } else {
@@ -203,9 +208,9 @@ impl<T: EncodedTime> Matcher<T> {
         self.recent_key_count = offsets.windows(2).filter(|pair| pair[0] < pair[1]).count();
         let mut grouped_rows = std::mem::take(&mut self.grouped_rows);
         grouped_rows.resize(offsets.pop().unwrap_or(0) as usize, (T::get_maximum(), 0, RowReference::NONE));
-        iterate_rows().flatten().for_each(|(&key_id, (time, position, row))| {
+        iterate_rows().flatten().for_each(|(&key_id, (time, priority, row))| {
             if let Some(offset) = offsets.get_mut(key_id as usize) {
-                grouped_rows[*offset as usize] = (time.clone(), position, row);
+                grouped_rows[*offset as usize] = (time.clone(), priority, row);
                 *offset += 1;
             }
         });
@@ -216,7 +221,7 @@ impl<T: EncodedTime> Matcher<T> {
             if key.last - key.first > CACHED_SLOT_COUNT && !is_roughly_monotonic(rows) {
                 rows.sort_by(|left, right| left.0.cmp(&right.0));
             }
-            self.offer_run(key_id, rows.iter().map(|(time, position, row)| (time, *position, *row)));
+            self.offer_run(key_id, rows.iter().map(|(time, priority, row)| (time, *priority, *row)));
             start = end as usize;
         }
         self.grouped_rows = grouped_rows;
@@ -238,17 +243,19 @@ impl<T: EncodedTime> Matcher<T> {
                     next_row = Some(row);
                     break;
                 }
-                if (row.0, row.1) > (best.0, best.1) {
+                if is_better(row, best, &mut self.store) {
                     best = row;
                 }
             }
             let slot = &mut slots[cursor];
-            if slot.best_row.is_none() || (best.0, best.1) > (&slot.best_time, slot.best_position) {
+            if slot.best_row.is_none()
+                || is_better(best, (&slot.best_time, slot.best_priority, slot.best_row), &mut self.store)
+            {
                 if slot.best_row.is_none() || slot.best_row.batch_index < self.first_pending_batch {
                     self.pending_slots.push(key.first + cursor as u32);
                 }
                 slot.best_time.clone_from(best.0);
-                (slot.best_position, slot.best_row) = (best.1, best.2);
+                (slot.best_priority, slot.best_row) = (best.1, best.2);
             }
         }
         key.cursor = key.first + cursor as u32;

@@ -23,6 +23,7 @@ mod side_output;
 mod specification;
 #[cfg(test)]
 mod tests;
+mod ties;
 
 pub(crate) use codec::{AsofJoinCodec, AsofSideOutputCodec};
 pub use exec::{AsofJoinExec, JoinMode};

@@ -9,6 +9,7 @@ use datafusion::execution::memory_pool::MemoryReservation;
 
 use super::chunk::{JoinedChunk, LeftEntries};
 use super::matcher::{Matches, NO_MATCH};
+use super::ties::TieBreakers;
 use super::{AsofSpecification, Direction};
 use crate::key_interner::{KeyInterner, NULL_KEY_ID, mask_null_rows};
 use crate::time_encoding::EncodedTime;
@@ -50,17 +51,16 @@ impl<T: EncodedTime> RightIndex<T> {
         }
         let mut index = TimeIndex::new(&key_ids, &times, interner.get_key_count());
         drop((key_ids, times));
-        if let Some(position) = &specification.right_position {
-            let positions = i64::encode_array(&evaluate_to_array(position, &rows)?, is_reversed)?;
-            for bounds in index.key_offsets.windows(2) {
-                let entries = &mut index.entries[bounds[0] as usize..bounds[1] as usize];
-                for later in 1..entries.len() {
-                    let (earlier_row, later_row) = (entries[later - 1].1, entries[later].1);
-                    if entries[later - 1].0 == entries[later].0
-                        && positions[earlier_row as usize] > positions[later_row as usize]
-                    {
-                        entries[later].1 = earlier_row;
-                    }
+        let tie_breakers = TieBreakers::evaluate(&specification, &rows)?;
+        let compare_ties = tie_breakers.create_comparator(&tie_breakers);
+        for bounds in index.key_offsets.windows(2) {
+            let entries = &mut index.entries[bounds[0] as usize..bounds[1] as usize];
+            for later in 1..entries.len() {
+                let (earlier_row, later_row) = (entries[later - 1].1, entries[later].1);
+                if entries[later - 1].0 == entries[later].0
+                    && compare_ties(earlier_row as usize, later_row as usize).is_gt()
+                {
+                    entries[later].1 = earlier_row;
                 }
             }
         }

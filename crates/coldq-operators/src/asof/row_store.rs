@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, RecordBatch, RecordBatchOptions};
+use datafusion::arrow::array::{Array, DynComparator, RecordBatch, RecordBatchOptions};
 use datafusion::arrow::compute::interleave;
 use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::HashMap;
 use datafusion::error::Result;
 
+use super::AsofSpecification;
+use super::ties::TieBreakers;
 use crate::batches::release_unused_buffers;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -24,15 +27,26 @@ impl RowReference {
 }
 
 pub(super) struct RowStore {
+    specification: Arc<AsofSpecification>,
     schema: SchemaRef,
     batches: Vec<RecordBatch>,
+    tie_breakers: Vec<TieBreakers>,
+    /// By the indices of two batches.
+    tie_comparators: HashMap<[u32; 2], DynComparator>,
     /// Entry `i` is the row count and the byte count of `batches[..i]`.
     prefix_sizes: Vec<(usize, usize)>,
 }
 
 impl RowStore {
-    pub fn new(schema: SchemaRef) -> Self {
-        Self { schema, batches: Vec::new(), prefix_sizes: vec![(0, 0)] }
+    pub fn new(specification: Arc<AsofSpecification>, schema: SchemaRef) -> Self {
+        Self {
+            specification,
+            schema,
+            tie_breakers: Vec::new(),
+            tie_comparators: HashMap::new(),
+            batches: Vec::new(),
+            prefix_sizes: vec![(0, 0)],
+        }
     }
 
     pub fn get_batch_count(&self) -> usize {
@@ -48,8 +62,22 @@ impl RowStore {
     pub fn push_batch(&mut self, batch: RecordBatch) -> Result<()> {
         let (row_count, byte_count) = self.prefix_sizes[self.batches.len()];
         self.prefix_sizes.push((row_count + batch.num_rows(), byte_count + crate::get_slice_memory_size(&batch)?));
+        self.tie_breakers.push(TieBreakers::evaluate(&self.specification, &batch)?);
         self.batches.push(batch);
         Ok(())
+    }
+
+    pub fn compute_priorities(&self, batch_index: usize) -> Vec<i64> {
+        self.tie_breakers[batch_index].compute_priorities(self.batches[batch_index].num_rows())
+    }
+
+    /// True if `row` beats `other`, which has the same time and priority.
+    #[cold]
+    pub fn wins_tie(&mut self, row: RowReference, other: RowReference) -> bool {
+        let [keys, other_keys] = [row, other].map(|row| &self.tie_breakers[row.batch_index as usize]);
+        let entry = self.tie_comparators.entry([row.batch_index, other.batch_index]);
+        entry.or_insert_with(|| keys.create_comparator(other_keys))(row.row_index as usize, other.row_index as usize)
+            .is_gt()
     }
 
     /// Replaces the batches from `first_batch_index` on with one batch of `rows`, which must all be in those batches.
@@ -61,6 +89,8 @@ impl RowStore {
         let indices: Vec<(usize, usize)> =
             rows.map(|row| (row.batch_index as usize - first_batch_index, row.row_index as usize)).collect();
         let sources = self.batches.split_off(first_batch_index);
+        self.tie_breakers.truncate(first_batch_index);
+        self.tie_comparators.clear();
         self.prefix_sizes.truncate(first_batch_index + 1);
         let compacted = if indices.is_empty() {
             RecordBatch::new_empty(Arc::clone(&self.schema))

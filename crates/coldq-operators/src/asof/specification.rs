@@ -5,6 +5,7 @@ use std::fmt;
 use coldq_fragment::Expression;
 use datafusion::arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::common::{Result, not_impl_err, plan_err};
+use datafusion::physical_expr::PhysicalSortExpr;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -42,8 +43,8 @@ pub struct AsofSpecification {
     pub right_keys: Vec<Expression>,
     pub probes: Vec<Probe>,
     pub right_time: Expression,
-    /// An integer without nulls that breaks ties: the greatest wins in a backward join, and the least in a forward one.
-    pub right_position: Option<Expression>,
+    /// The order of right rows with equal keys and times. The last wins in a backward join, and the first in a forward one.
+    pub tie_breakers: Vec<PhysicalSortExpr>,
     /// The index of a key that is a column of the right scan, by which the operator may filter that scan.
     pub scan_key_index: Option<usize>,
     /// The right scan is filtered by the left rows' keys if there are at most this many.
@@ -82,7 +83,7 @@ impl AsofSpecification {
             .chain(&self.right_keys)
             .chain(left_times)
             .chain([&self.right_time])
-            .chain(&self.right_position)
+            .chain(self.tie_breakers.iter().map(|key| &key.expr))
             .chain(&self.right_outputs)
     }
 }

@@ -11,6 +11,7 @@ use datafusion::error::Result;
 use datafusion::execution::TaskContext;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::logical_expr::Operator;
+use datafusion::physical_expr::PhysicalSortExpr;
 use datafusion::physical_expr::expressions::{BinaryExpr, Column, IsNullExpr, lit};
 use datafusion::physical_plan::collect;
 use rand::rngs::StdRng;
@@ -140,7 +141,7 @@ impl Case {
             right_keys: keys,
             probes: self.strict_probes.iter().enumerate().map(build_probe).collect(),
             right_time: get_column(TIME_COLUMN),
-            right_position: Some(get_column(ID_COLUMN)),
+            tie_breakers: vec![PhysicalSortExpr::new_default(get_column(ID_COLUMN))],
             scan_key_index: None,
             key_filter_limit: 0,
             is_left_larger: self.is_left_larger,

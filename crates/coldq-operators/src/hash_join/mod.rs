@@ -22,6 +22,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use self::key_filter::KeyFilter;
 use self::probe::BuildInput;
 use self::runtime_filters::RuntimeFilters;
+pub(crate) use self::runtime_filters::replace_source_scan;
 use self::shared_input::{buffer_shared_input, find_pipeline_leaf};
 use crate::spill::{BufferedInput, MAX_SPILL_DEPTH, SpilledPartition, StreamSource, buffer_input, spill_partitions};
 

@@ -19,6 +19,7 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use itertools::Itertools;
 
 use super::key_set::{BloomFilter, RankedBitmap, has_words};
+use crate::sort::early_stop::EarlyStop;
 use crate::specialize::Specialized;
 
 /// With fewer scanned rows for each build row, creating a set costs more than it can save.
@@ -58,10 +59,28 @@ pub(super) fn find_source_column(node: &Plan, column_index: usize) -> Option<(us
             _ => None,
         }
     } else {
-        let is_transparent =
-            node.is::<CooperativeExec>() || Relabel::find_in(node).is_some() || Specialized::find_in(node).is_some();
+        let is_transparent = node.is::<CooperativeExec>()
+            || Relabel::find_in(node).is_some()
+            || Specialized::find_in(node).is_some()
+            || EarlyStop::find_in(node).is_some();
         is_transparent.then_some((0, column_index))
     }
+}
+
+/// Replaces the scan without a limit that a column of `plan` comes from. `replace` gets the column's index in the scan.
+pub(crate) fn replace_source_scan(
+    plan: &Plan,
+    column_index: usize,
+    replace: &mut dyn FnMut(&TableScanExec, usize) -> Result<Plan>,
+) -> Result<Option<Plan>> {
+    if let Some(scan) = plan.downcast_ref::<TableScanExec>().filter(|scan| scan.get_limit().is_none()) {
+        return replace(scan, column_index).map(Some);
+    }
+    let Some((child_index, column_index)) = find_source_column(plan, column_index) else { return Ok(None) };
+    let mut children = plan.children().into_iter().cloned().collect_vec();
+    let Some(child) = replace_source_scan(&children[child_index], column_index, replace)? else { return Ok(None) };
+    children[child_index] = child;
+    replace_children(plan, children).map(Some)
 }
 
 impl RuntimeFilters {
@@ -84,18 +103,13 @@ impl RuntimeFilters {
 
     /// Returns `None` unless the column comes from a scan without a limit.
     fn filter_column(&mut self, plan: &Plan, column_index: usize, key_index: usize) -> Result<Option<Plan>> {
-        if let Some(scan) = plan.downcast_ref::<TableScanExec>().filter(|scan| scan.get_limit().is_none()) {
+        replace_source_scan(plan, column_index, &mut |scan, column_index| {
             let column = Column::new(scan.schema().field(column_index).name(), column_index);
             let filter = RuntimeFilter::new(Arc::new(column));
             let filtered_scan = scan.with_filter(&(Arc::new(filter.clone()) as Expression))?;
             self.0.push(KeyColumnFilter { key_index, filter, scanned_row_count: scan.get_row_count() });
-            return Ok(Some(Arc::new(filtered_scan)));
-        }
-        let Some((child_index, column_index)) = find_source_column(plan, column_index) else { return Ok(None) };
-        let mut children = plan.children().into_iter().cloned().collect_vec();
-        let Some(child) = self.filter_column(&children[child_index], column_index, key_index)? else { return Ok(None) };
-        children[child_index] = child;
-        replace_children(plan, children).map(Some)
+            Ok(Arc::new(filtered_scan))
+        })
     }
 
     /// `bitmap` is the set of the only key column, if there is one already.

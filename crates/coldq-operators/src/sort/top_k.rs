@@ -19,6 +19,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use crate::batches::{compact_batch, concatenate_batches, split_into_batches};
 use crate::get_slice_memory_size;
+use crate::sort::early_stop::EarlyStop;
 use crate::sort::external::sort_externally;
 use crate::sort::packed::sort_row_indices;
 use crate::spill::MemoryBudget;
@@ -43,7 +44,8 @@ pub(crate) fn run_top_k(node: Plan, context: Arc<TaskContext>) -> BatchStream {
             compact_batch(take_record_batch(&rows, &UInt32Array::from(row_indices))?)
         };
         let mut budget = MemoryBudget::new("TopK", &context);
-        let mut input = sort.input().execute(0, Arc::clone(&context))?;
+        let early_stop = EarlyStop::default();
+        let mut input = early_stop.attach_to_scan(sort.input(), keys.first())?.execute(0, Arc::clone(&context))?;
         let (mut candidates, mut candidate_count, mut candidate_bytes) = (Vec::new(), 0, 0);
         let mut bound: Option<Vec<ArrayRef>> = None;
         while let Some(mut batch) = input.try_next().await? {
@@ -54,6 +56,9 @@ pub(crate) fn run_top_k(node: Plan, context: Arc<TaskContext>) -> BatchStream {
                 continue;
             }
             candidate_count += batch.num_rows();
+            if candidate_count >= fetch {
+                early_stop.stop_scan();
+            }
             candidate_bytes += get_slice_memory_size(&batch)?;
             candidates.push(compact_batch(batch)?);
             if candidate_count >= fetch.saturating_add(fetch / 2) {

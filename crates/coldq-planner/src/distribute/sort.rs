@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use coldq_fragment::Plan;
+use coldq_operators::window::get_window_expressions;
 use datafusion::error::Result;
 use datafusion::physical_expr::LexOrdering;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
@@ -88,8 +89,17 @@ pub(crate) fn add_sort(input: Plan, ordering: LexOrdering) -> Result<Plan> {
     Ok(Arc::new(SortExec::new(ordering, input)))
 }
 
+/// Returns the sort below `node`, if that is a window. It has the window's keys, and then their tie breakers.
+pub(crate) fn find_window_sort(node: &Plan) -> Option<&SortExec> {
+    get_window_expressions(node)?;
+    node.children()[0].downcast_ref::<SortExec>().filter(|sort| sort.fetch().is_none())
+}
+
 /// Gives `children` the orderings that `node` requires of its own children.
 pub(crate) fn add_required_sorts(node: &Plan, children: Vec<Plan>) -> Result<Vec<Plan>> {
+    if let Some(sort) = find_window_sort(node) {
+        return children.into_iter().map(|child| add_sort(child, sort.expr().clone())).collect();
+    }
     std::iter::zip(children, node.required_input_ordering())
         .map(|(child, requirements)| match requirements {
             Some(requirements) => add_sort(child, requirements.into_single().into()),

@@ -5,7 +5,9 @@ use std::fmt;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use coldq_functions::row_order::detach_tie_breakers;
 use coldq_operators::asof::{AsofJoinExec, AsofSpecification, Direction, JoinMode, OutputColumn, Probe};
+use datafusion::arrow::compute::SortOptions;
 use datafusion::arrow::datatypes::Schema;
 use datafusion::catalog::Session;
 use datafusion::common::tree_node::Transformed;
@@ -14,6 +16,7 @@ use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext
 use datafusion::logical_expr::{
     AsOfJoin, Expr, Extension, LogicalPlan, Operator, UserDefinedLogicalNode, UserDefinedLogicalNodeCore,
 };
+use datafusion::physical_expr::PhysicalSortExpr;
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_planner::{ExtensionPlanner, PhysicalPlanner};
@@ -87,6 +90,10 @@ impl ExtensionPlanner for AsofJoinPlanner {
         let plan_left = |expression| planner.create_physical_expr(expression, join.left.schema(), session, context);
         let plan_right = |expression| planner.create_physical_expr(expression, join.right.schema(), session, context);
         let operator = join.match_condition.op;
+        let (right_time, tie_breakers) = detach_tie_breakers(&join.match_condition.right);
+        let tie_breakers = tie_breakers
+            .iter()
+            .map(|key| Ok(PhysicalSortExpr::new(plan_right(&key.expr)?, SortOptions::new(!key.asc, key.nulls_first))));
 
         let (left_schema, right_schema) = (left.schema(), right.schema());
         let left_columns = (0..left_schema.fields().len()).map(|column_index| OutputColumn::Left { column_index });
@@ -102,8 +109,8 @@ impl ExtensionPlanner for AsofJoinPlanner {
                 left_time: plan_left(&join.match_condition.left)?,
                 is_strict: matches!(operator, Operator::Gt | Operator::Lt),
             }],
-            right_time: plan_right(&join.match_condition.right)?,
-            right_position: None,
+            right_time: plan_right(right_time)?,
+            tie_breakers: tie_breakers.collect::<Result<_>>()?,
             scan_key_index: None,
             key_filter_limit: 0,
             is_left_larger: false,

@@ -1,7 +1,7 @@
 //! Rewrites ASOF joins before they are distributed.
 //!
-//! 1. A right input that reads one table becomes a bare scan with each row's position, for the tie rule. Its
-//!    projection moves into the join, which evaluates it only for matched rows.
+//! 1. A right input that reads one table becomes a bare scan. Its projection moves into the join, which
+//!    evaluates it only for matched rows.
 //! 2. A chain of joins to the same rows at shifted times becomes one join with several probes.
 //! 3. The right scan loses the rows that are too late for every left row, and its history becomes a third child.
 
@@ -10,12 +10,13 @@ use std::sync::Arc;
 use coldq_fragment::{Expression, Plan};
 use coldq_operators::asof::{AsofJoinExec, AsofSpecification, Direction, JoinMode, OutputColumn, Probe};
 use coldq_operators::cells::create_time_literal;
-use coldq_scan::{POSITION_COLUMN_NAME, TableScanExec};
+use coldq_scan::TableScanExec;
 use datafusion::arrow::datatypes::{Field, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::error::Result;
 use datafusion::logical_expr::Operator;
-use datafusion::physical_expr::expressions::{BinaryExpr, col};
+use datafusion::physical_expr::PhysicalSortExpr;
+use datafusion::physical_expr::expressions::BinaryExpr;
 use datafusion::physical_expr::utils::{collect_columns, reassign_expr_columns};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::filter::FilterExec;
@@ -57,7 +58,11 @@ fn map_right_expressions(
     Ok(AsofSpecification {
         right_keys: specification.right_keys.iter().map(&map).collect::<Result<_>>()?,
         right_time: map(&specification.right_time)?,
-        right_position: specification.right_position.as_ref().map(&map).transpose()?,
+        tie_breakers: specification
+            .tie_breakers
+            .iter()
+            .map(|key| Ok(PhysicalSortExpr::new(map(&key.expr)?, key.options)))
+            .collect::<Result<_>>()?,
         right_outputs: specification.right_outputs.iter().map(&map).collect::<Result<_>>()?,
         ..specification.clone()
     })
@@ -65,16 +70,14 @@ fn map_right_expressions(
 
 fn absorb_right_projection(join: &AsofJoinExec) -> Result<Option<Plan>> {
     let Some(source) = ScanSource::detect(join.get_right())? else { return Ok(None) };
-    let scan = source.scan.with_position_column()?;
     let right_keys = &join.get_specification().right_keys;
     let key_count = CardinalityEstimator::default().estimate_distinct_count(right_keys, join.get_right())?;
     let specification = AsofSpecification {
-        right_position: Some(col(POSITION_COLUMN_NAME, &scan.schema())?),
         scan_key_index: choose_cell_key(&source, right_keys),
         key_filter_limit: (key_count / 2.0).min(MAX_FILTER_KEY_COUNT) as usize,
         ..map_right_expressions(join.get_specification(), |expression| substitute_columns(expression, &source.columns))?
     };
-    Ok(Some(Arc::new(create_join(join.get_left(), scan, specification))))
+    Ok(Some(Arc::new(create_join(join.get_left(), source.scan, specification))))
 }
 
 /// Rewrites an expression on the output of `join` as one on its left input, if it reads only left columns.

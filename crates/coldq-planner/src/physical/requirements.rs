@@ -1,4 +1,4 @@
-//! Gives every operator one input partition, in the order that it needs.
+//! Gives every operator one input partition.
 
 use std::sync::Arc;
 
@@ -7,8 +7,6 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::config::ConfigOptions;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
-use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
-use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 
 #[derive(Debug)]
@@ -29,15 +27,6 @@ impl PhysicalOptimizerRule for SatisfyRequirements {
 }
 
 fn satisfy_requirements(node: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
-    let mut children: Vec<_> = node.children().into_iter().cloned().collect();
-    for (child, requirement) in children.iter_mut().zip(node.required_input_ordering()) {
-        if let Some(ordering) = requirement.map(|alternatives| alternatives.into_single())
-            && !child.equivalence_properties().ordering_satisfy_requirement(ordering.clone())?
-        {
-            *child = Arc::new(SortExec::new(ordering.into(), Arc::clone(child)));
-        }
-    }
-    let node = replace_children_if_necessary(node, children)?;
     let is_partitioned = node.output_partitioning().partition_count() > 1;
     Ok(if is_partitioned { Arc::new(CoalescePartitionsExec::new(node)) } else { node })
 }

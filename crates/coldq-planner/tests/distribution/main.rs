@@ -3,6 +3,7 @@
 mod aggregates;
 mod asof;
 mod cells;
+mod declared_orderings;
 mod dialect;
 mod graph_runner;
 mod join_inputs;
@@ -10,6 +11,7 @@ mod operators;
 mod plan_shapes;
 mod planning_limits;
 mod quantiles;
+mod row_order;
 mod test_database;
 mod ticks;
 mod top_rows;

@@ -18,6 +18,7 @@ use parquet::file::properties::WriterProperties;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+use crate::declared_orderings::VERIFYING_SPECIALIZER;
 use crate::graph_runner::{RowCounts, run_graph};
 
 /// With a `worker_count`, stages cost so little that small tables get the plans of large ones.
@@ -91,7 +92,8 @@ impl TestDatabase {
     }
 
     pub async fn run_plan(&self, plan: &DistributedPlan, piece_count: u32) -> Result<Vec<RecordBatch>> {
-        let executor = PlanExecutor::new(Arc::clone(&self.store), self.memory_limit_bytes)?;
+        let executor = PlanExecutor::new(Arc::clone(&self.store), self.memory_limit_bytes)?
+            .with_specializer(VERIFYING_SPECIALIZER);
         let batches = run_graph(plan.get_graph(), &executor, piece_count).await;
         Ok(batches.with_context(|| plan.describe_stages().unwrap())?.0)
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, UInt64Array};
+use arrow::array::{ArrayRef, Int64Array};
 use parquet::errors::Result;
 
 use super::values::EncodedValues;
@@ -27,18 +27,18 @@ impl ColumnDecoder for ConstantDecoder {
     }
 }
 
-pub(crate) struct PositionDecoder {
-    /// The position of the row group's first row.
-    pub first_position: u64,
+pub(crate) struct RowNumberDecoder {
+    /// The value in the row group's first row.
+    pub first_number: i64,
 }
 
-impl ColumnDecoder for PositionDecoder {
+impl ColumnDecoder for RowNumberDecoder {
     fn decode_rows(&mut self, rows: Range<usize>, mask: Option<&RowMask>) -> Result<ColumnValues> {
-        let start = self.first_position + rows.start as u64;
-        let positions: Vec<u64> = match mask {
-            Some(mask) => mask.get_indices().iter().map(|&index| start + u64::from(index)).collect(),
-            None => (0..rows.len()).map(|index| start + index as u64).collect(),
+        let start = self.first_number + rows.start as i64;
+        let numbers: Vec<i64> = match mask {
+            Some(mask) => mask.get_indices().iter().map(|&index| start + i64::from(index)).collect(),
+            None => (0..rows.len()).map(|index| start + index as i64).collect(),
         };
-        Ok(ColumnValues::Plain(Arc::new(UInt64Array::from(positions))))
+        Ok(ColumnValues::Plain(Arc::new(Int64Array::from(numbers))))
     }
 }

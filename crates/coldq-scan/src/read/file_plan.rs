@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 
 use coldq_catalog::{ChunkLocation, describe_row_groups, read_footer};
 use coldq_fragment::decode_record;
+use coldq_functions::row_order::VirtualColumn;
 use datafusion::error::Result;
 use parquet::file::page_index::offset_index::PageLocation;
 
@@ -15,7 +16,8 @@ use super::request_budget::count_bytes;
 use super::{OpenFile, ReadContext};
 use crate::definition::ConjunctSet;
 use crate::pruning::prune_containers;
-use crate::{POSITION_COLUMN_NAME, Split, convert_error};
+use crate::virtual_columns::describe_virtual_column;
+use crate::{Split, convert_error};
 
 #[derive(Debug, Clone)]
 pub(super) struct SelectedRows {
@@ -133,9 +135,13 @@ async fn plan_from_footer(context: &ReadContext, file: &Arc<OpenFile>, split: &S
     let mut containers =
         describe_row_groups(&scan_file.key, &index, &file.layout, &definition.columns).map_err(convert_error)?;
     let first_rows = crate::planning::compute_first_positions(0, &containers.row_counts);
-    if let Some(column_index) = definition.columns.iter().position(|column| column.name == POSITION_COLUMN_NAME) {
-        let first_positions = first_rows.iter().map(|first_row| scan_file.first_position + first_row).collect();
-        containers.columns[column_index] = crate::planning::describe_positions(first_positions, &containers.row_counts);
+    let row_groups = std::iter::zip(&first_rows, &containers.row_counts)
+        .map(|(&first, count)| (&**scan_file, first..first + count))
+        .collect::<Vec<_>>();
+    for (column, statistics) in std::iter::zip(&definition.columns, &mut containers.columns) {
+        if let Some(column) = VirtualColumn::from_field_name(&column.name) {
+            *statistics = describe_virtual_column(column, &definition.bucket, &row_groups);
+        }
     }
     let mut plans = Vec::new();
     for ((row_group, first_row), pruning_result) in

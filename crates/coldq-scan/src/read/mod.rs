@@ -23,6 +23,7 @@ use arrow::compute::BatchCoalescer;
 use coldq_aws::{ObjectLocation, ObjectStore};
 use coldq_catalog::{CatalogError, FileLayout, locate_file};
 use coldq_fragment::ScanCounters;
+use coldq_functions::row_order::VirtualColumn;
 use datafusion::common::runtime::SpawnedTask;
 use datafusion::error::{DataFusionError, Result};
 use datafusion::execution::SendableRecordBatchStream;
@@ -121,7 +122,8 @@ fn open_files(definition: &ScanDefinition, splits: &[Split]) -> Result<Vec<(Arc<
         layouts.insert(file.layout_index, Arc::clone(&layout));
         let stored_columns = (definition.columns.iter())
             .map(|column| {
-                let is_stored = !column.is_in_directory(&file.key) && column.name != crate::POSITION_COLUMN_NAME;
+                let is_stored =
+                    !column.is_in_directory(&file.key) && VirtualColumn::from_field_name(&column.name).is_none();
                 layout.find_column(&column.name).filter(|_| is_stored)
             })
             .collect();

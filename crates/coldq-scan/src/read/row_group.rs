@@ -9,6 +9,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::buffer::BooleanBuffer;
 use coldq_catalog::FetchedRanges;
+use coldq_functions::row_order::VirtualColumn;
 use datafusion::error::Result;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 
@@ -16,14 +17,14 @@ use super::file_plan::{ChunkPlan, RowGroupPlan};
 use super::filter_order::Predicate;
 use super::prefetch::FetchedRowGroup;
 use super::{OpenFile, ReadContext};
+use crate::convert_error;
 use crate::decode::{
-    ChunkSource, ColumnDecoder, ColumnValues, ConstantDecoder, Dictionary, EntryResults, PositionDecoder, RowMask,
-    StoredColumn,
+    ChunkSource, ColumnDecoder, ColumnValues, ConstantDecoder, Dictionary, EntryResults, RowMask, StoredColumn,
 };
 use crate::definition::{ConjunctSet, ScanDefinition};
 use crate::pruning::{evaluate_on_arrays, select_true_rows};
 use crate::top_rows::TopRowsFilter;
-use crate::{POSITION_COLUMN_NAME, convert_error};
+use crate::virtual_columns::create_virtual_decoder;
 
 /// While more than one row in this many passes, a simple conjunct on all rows costs less than dropping rows first.
 const DEFERRAL_DENSITY_DIVISOR: usize = 4;
@@ -219,8 +220,8 @@ impl RowGroupReader {
         let column = &self.context.definition.columns[column_index];
         let (plan, file) = (&self.plan, &self.plan.file);
         let Some(stored_index) = file.stored_columns[column_index] else {
-            return Ok(if column.name == POSITION_COLUMN_NAME {
-                Box::new(PositionDecoder { first_position: file.file.first_position + plan.first_row })
+            return Ok(if let Some(column) = VirtualColumn::from_field_name(&column.name) {
+                create_virtual_decoder(column, &self.context.definition.bucket, &file.file, plan.first_row)
             } else {
                 Box::new(ConstantDecoder::new(column.parse_constant(&file.file.key).map_err(convert_error)?))
             });

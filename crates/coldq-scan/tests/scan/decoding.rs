@@ -8,6 +8,7 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type, TimeUnit};
 use bytes::Bytes;
 use coldq_catalog::convert_to_table_type;
+use coldq_functions::row_order::VirtualColumn;
 use datafusion::datasource::MemTable;
 use datafusion::prelude::SessionContext;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
@@ -142,6 +143,8 @@ fn generate_predicate(rng: &mut StdRng, depth: u32) -> String {
 
 async fn create_reference_session(files: &[Bytes], session: &SessionContext) -> Result<SessionContext> {
     let schema = session.table_provider("t").await?.schema();
+    let stored_count = schema.fields().len() - VirtualColumn::ALL.len();
+    let schema = Arc::new(schema.project(&Vec::from_iter(0..stored_count))?);
     let mut batches = Vec::new();
     for bytes in files {
         for batch in ParquetRecordBatchReaderBuilder::try_new(bytes.clone())?.build()? {
@@ -172,7 +175,11 @@ async fn random_scans_match_the_library_reader() -> Result<()> {
             let filter = if query_index == 0 { "true".into() } else { generate_predicate(rng, 2) };
             let sql = format!(
                 "SELECT {} FROM t WHERE {filter}",
-                if query_index < 6 { "*" } else { choose(rng, &["text, i64", "count(*)", "d18"]) }
+                if query_index < 6 {
+                    "i8, i32, u32, i64, f32, f64, d9, d18, d30, ts, flag, text, items"
+                } else {
+                    choose(rng, &["text, i64", "count(*)", "d18"])
+                }
             );
             let actual = run_query(&session, &sql).await.with_context(|| format!("seed={seed}: {sql}"))?;
             let expected = run_query(&reference, &sql).await?;

@@ -3,8 +3,6 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use arrow::array::AsArray;
-use arrow::datatypes::UInt64Type;
 use coldq_fragment::{Expression, OutputPlan, Program, Routing, TaskEnvironment, encode_program};
 use coldq_protocol::Piece;
 use coldq_scan::{TableScanCodec, TableScanExec, TaskAssignment};
@@ -101,19 +99,17 @@ async fn each_task_applies_its_own_filter() -> Result<()> {
 #[tokio::test]
 async fn positions_survive_added_filters_and_merged_columns() -> Result<()> {
     let (_, session) = load_ids().await?;
-    let other = plan_scan(&session, "SELECT payload FROM t WHERE id % 2 = 1").await?;
+    let other = plan_scan(&session, "SELECT payload, __coldq_position FROM t WHERE id % 2 = 1").await?;
     let scan = plan_scan(&session, "SELECT id FROM t WHERE id % 2 = 1").await?;
     assert!(scan.merge_columns(&plan_scan(&session, "SELECT payload FROM t").await?)?.is_none());
-    let scan = scan.merge_columns(&other)?.unwrap().with_position_column()?;
+    let scan = scan.merge_columns(&other)?.unwrap();
     let scan = scan.with_filter(&parse_filter(&session, &scan, "id > 29996")?)?;
     assert_eq!(scan.get_row_count(), 10_010);
 
     let rows = collect_rows(Arc::new(scan), &session).await?;
     let expected_ids: Vec<i64> = (29_997..30_010).step_by(2).collect();
-    assert_eq!((rows.num_columns(), list_ids(&rows)), (3, expected_ids.clone()));
-    assert!(
-        rows.column(2).as_primitive::<UInt64Type>().values().iter().map(|&position| position as i64).eq(expected_ids)
-    );
+    assert_eq!((rows.num_columns(), list_ids(&rows)), (3, expected_ids));
+    assert_eq!(rows.column(2), rows.column(0));
     Ok(())
 }
 

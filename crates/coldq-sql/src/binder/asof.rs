@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
+use coldq_functions::row_order::attach_tie_breakers;
 use datafusion::common::{Column, DFSchema, JoinConstraint, JoinType, Result, ScalarValue, not_impl_err, plan_err};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
-    AsOfJoin, AsOfMatch, BinaryExpr, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, lit, when,
+    AsOfJoin, AsOfMatch, BinaryExpr, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, SortExpr, lit,
+    when,
 };
 
 /// Which inputs an expression reads.
@@ -109,12 +111,14 @@ fn is_difference(expression: &Expr, later: &Expr, earlier: &Expr) -> bool {
 
 /// Plans `left ASOF [LEFT] JOIN right ON condition`. The output has the left columns, then the right columns.
 ///
-/// The operands of each comparison in `condition` must have equal types.
+/// The operands of each comparison in `condition` must have equal types. `list_tie_breakers` gives the order of the right
+/// rows that agree on its arguments.
 pub(super) fn plan_asof_join(
     left: LogicalPlan,
     right: LogicalPlan,
     condition: Expr,
     join_type: JoinType,
+    list_tie_breakers: impl FnOnce(&[&Expr]) -> Result<Vec<SortExpr>>,
 ) -> Result<LogicalPlan> {
     if !matches!(join_type, JoinType::Inner | JoinType::Left) {
         return not_impl_err!("ASOF {join_type} JOIN; only ASOF JOIN and ASOF LEFT JOIN are supported");
@@ -153,6 +157,7 @@ pub(super) fn plan_asof_join(
     }
     let output_columns = left_schema.columns().into_iter().chain(right.schema().columns());
     let output_columns: Vec<Expr> = output_columns.map(Expr::Column).collect();
+    let tie_breakers = list_tie_breakers(&Vec::from_iter(keys.iter().map(|(_, key)| key).chain([&inequality.right])))?;
     // The right time is null in exactly the unmatched rows only if it is a column: `coalesce(ts, 0)` is not.
     let right_time = match &inequality.right {
         Expr::Column(_) => inequality.right.clone(),
@@ -163,7 +168,7 @@ pub(super) fn plan_asof_join(
             Expr::Column(Column::from_name(name))
         }
     };
-    inequality.right = right_time.clone();
+    inequality.right = attach_tie_breakers(right_time.clone(), tie_breakers);
     let join =
         AsOfJoin::try_new(Arc::new(left.build()?), Arc::new(right.build()?), keys, inequality, JoinConstraint::On)?;
     let join = LogicalPlanBuilder::from(LogicalPlan::AsOfJoin(join));

@@ -1,15 +1,16 @@
 //! `DESCRIBE` and `SUMMARIZE`, which give one row for each column of a table or query.
 
-use coldq_functions::types::{BIGINT, INTERVAL, VARCHAR, format_type};
+use coldq_functions::types::{INTERVAL, VARCHAR, format_type};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{JoinType, Result};
 use datafusion::logical_expr::Operator;
 
 use super::aggregation::Grouping;
+use super::row_order::RowOrder;
 use super::scope::Scope;
 use super::{Binder, Relation, ScopeColumn, plan};
 use crate::overloads::Typed;
-use crate::overloads::aggregate::SortKey;
+
 use crate::parser::parse_expression;
 
 type TypeTest = fn(&DataType) -> bool;
@@ -58,8 +59,10 @@ impl Binder<'_> {
                     )?,
                     false => Typed::create_null(&VARCHAR)?,
                 };
-                branches
-                    .push((relation.order[0].value.compare_with(Operator::Eq, Typed::from_value(index as i64)), value));
+                branches.push((
+                    relation.order.keys[0].value.compare_with(Operator::Eq, Typed::from_value(index as i64)),
+                    value,
+                ));
             }
             relation.columns.push(ScopeColumn::new(*name, scope.resolver.create_case(branches, None)?));
         }
@@ -68,20 +71,15 @@ impl Binder<'_> {
         self.project_columns(relation)
     }
 
-    /// Returns the name and the type of each column, ordered by its index.
+    /// Returns the name and the type of each column. The one key of the order is its index.
     fn list_columns_as_rows(&mut self, input: &Relation) -> Result<Relation> {
-        let describe_column = |(index, column): (usize, &ScopeColumn)| {
-            let type_name = format_type(&column.value.data_type);
-            vec![Typed::from_text(&column.name), Typed::from_text(type_name), Typed::from_value(index as i64)]
+        let describe_column = |column: &ScopeColumn| {
+            vec![Typed::from_text(&column.name), Typed::from_text(format_type(&column.value.data_type))]
         };
-        let rows: Vec<_> = input.columns.iter().enumerate().map(describe_column).collect();
-        let columns = [("column_name", VARCHAR), ("column_type", VARCHAR), ("index", BIGINT)];
-        let mut relation =
-            self.create_constant_relation(columns.map(|(name, data_type)| (name.to_owned(), data_type)).into(), &rows)?;
-        relation
-            .order
-            .extend(relation.columns.pop().map(|index| SortKey { value: index.value, options: Default::default() }));
-        Ok(relation)
+        let rows: Vec<_> = input.columns.iter().map(describe_column).collect();
+        let columns = ["column_name", "column_type"].map(|name| (name.to_owned(), VARCHAR));
+        let relation = self.create_constant_relation(columns.into(), &rows)?;
+        Ok(Relation { order: RowOrder::from_request(relation.order.keys), ..relation })
     }
 
     /// Computes the relation's columns, which may be any expressions.

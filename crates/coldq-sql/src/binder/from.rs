@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use coldq_functions::row_order::VirtualColumn;
 use coldq_functions::types::{has_interval, normalize_type};
 use datafusion::catalog::TableProvider;
 use datafusion::common::{JoinType, Result, TableReference, not_impl_err, plan_datafusion_err, plan_err};
@@ -13,6 +14,7 @@ use itertools::Itertools;
 use super::asof::plan_asof_join;
 use super::function_call::split_function_name;
 use super::random::{inline_random_columns, reads_random_column};
+use super::row_order::RowOrder;
 use super::scope::{Scope, find_column};
 use super::suggestion::describe_candidates;
 use super::{Binder, Relation, ScopeColumn, is_same_name, plan};
@@ -23,7 +25,20 @@ const MAX_JOINED_TABLE_COUNT: usize = 64;
 
 impl Relation {
     fn create_single_row() -> Self {
-        Self { plan: plan::create_single_row(), columns: Vec::new(), order: Vec::new() }
+        Self { plan: plan::create_single_row(), columns: Vec::new(), order: RowOrder::default() }
+    }
+
+    /// Makes `column` of a table visible to `*`, as `name`.
+    fn add_virtual_column(&mut self, column: VirtualColumn, name: &str) -> Result<()> {
+        if find_column(&self.columns, None, name)?.is_some() {
+            return plan_err!(
+                "the option {} adds the column `{name}`, which the files have too",
+                column.get_sql_name()
+            );
+        }
+        let source = find_column(&self.columns[0].virtual_columns, None, column.get_sql_name())?;
+        self.columns.extend(source.map(|source| ScopeColumn::new(name, source.value.clone())));
+        Ok(())
     }
 
     /// Names the relation and its leading columns. A repeated column name gets a suffix: `a`, `a_1`.
@@ -139,6 +154,7 @@ impl Binder<'_> {
             let provider = self.tables.get(table.url);
             let provider = provider.ok_or_else(|| plan_datafusion_err!("the files `{}` were not opened", table.url))?;
             let mut relation = self.scan_table(table.url, provider)?;
+            table.added_columns.iter().try_for_each(|(column, name)| relation.add_virtual_column(*column, name))?;
             relation.columns.iter_mut().for_each(|column| column.table_name = Some(table.default_name.to_owned()));
             return relation.apply_alias(alias.as_ref());
         }
@@ -202,9 +218,18 @@ impl Binder<'_> {
         let qualifier = TableReference::bare(self.create_column(table_name).name);
         let scan = LogicalPlanBuilder::scan(qualifier, provider_as_source(Arc::clone(provider)), None)?.build()?;
         let (mut columns, mut definitions) = (Vec::new(), Vec::new());
+        let (mut virtual_columns, mut order) = (Vec::new(), RowOrder::default());
         let mut original_fields =
             self.options.original_schemas.get(table_name).into_iter().flat_map(|schema| schema.fields());
         for (column, field) in plan::list_columns(&scan).into_iter().zip(scan.schema().fields()) {
+            if let Some(virtual_column) = VirtualColumn::from_field_name(field.name()) {
+                let value = Typed::new(column, virtual_column.get_data_type());
+                if virtual_column == VirtualColumn::Position {
+                    order = RowOrder::from_values([value.clone()]);
+                }
+                virtual_columns.push(ScopeColumn::new(virtual_column.get_sql_name(), value));
+                continue;
+            }
             let data_type = normalize_type(field.data_type());
             let expr = if data_type == *field.data_type() { column } else { cast(column, data_type.clone()) };
             let mut value = Typed::new(expr, data_type);
@@ -215,7 +240,10 @@ impl Binder<'_> {
             columns
                 .push(ScopeColumn { table_name: Some(table_name.to_owned()), ..ScopeColumn::new(field.name(), value) });
         }
-        Ok(Relation { plan: plan::extend(scan, definitions)?, columns, order: Vec::new() })
+        if let Some(first) = columns.first_mut() {
+            first.virtual_columns = virtual_columns;
+        }
+        Ok(Relation { plan: plan::extend(scan, definitions)?, columns, order })
     }
 
     /// Adds the rows of `function` to each row of `input`, whose columns its arguments may read.
@@ -236,8 +264,9 @@ impl Binder<'_> {
             columns[0].second_name = Some(std::mem::replace(&mut columns[0].name, alias.name.value.clone()));
         }
         columns.iter_mut().for_each(|column| column.table_name = Some(function.name.clone()));
-        let mut output = Relation { plan: scope.plan_unnesting(input.plan)?, columns, order: Vec::new() }
-            .apply_alias(function.alias)?;
+        let plan = scope.plan_unnesting(input.plan)?;
+        let mut output =
+            Relation { plan, columns, order: input.order.break_ties(scope.input_order) }.apply_alias(function.alias)?;
         input.columns.append(&mut output.columns);
         Ok(Relation { columns: input.columns, ..output })
     }
@@ -312,6 +341,7 @@ impl Binder<'_> {
                 right_plan,
                 conditions.into_iter().reduce(Expr::and).unwrap_or_default(),
                 join_type,
+                |equal_keys| right.order.list_tie_breakers(scope.resolver, equal_keys),
             )?
         } else {
             scope.binder.join_laterally(left_plan, right_plan, join_type, conditions)?
@@ -319,9 +349,11 @@ impl Binder<'_> {
         if let Some(filter) = filter {
             plan = scope.plan_filter(plan, filter, "ON")?;
         }
-        let columns =
-            if matches!(join_type, JoinType::LeftSemi | JoinType::LeftAnti) { left_columns } else { all_columns };
-        Ok(Relation { plan, columns, order: Vec::new() })
+        Ok(match join_type {
+            JoinType::LeftSemi | JoinType::LeftAnti => Relation { plan, columns: left_columns, order: left.order },
+            _ if is_asof => Relation { plan, columns: all_columns, order: left.order },
+            _ => Relation { plan, columns: all_columns, order: left.order.break_ties(right.order) },
+        })
     }
 
     /// Replaces the two columns of `USING (name)` by one, at the position of the left one. Returns their comparison.

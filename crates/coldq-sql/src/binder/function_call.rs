@@ -287,7 +287,7 @@ impl Scope<'_, '_> {
             return not_impl_err!("an aggregate in a subquery that reads only columns of the outer query");
         }
         call.filter = call.filter.into_iter().chain(self.aggregate_filter.clone()).reduce(Expr::and);
-        self.resolver.call_aggregate(call.as_aggregate(&self.input_order), &mut |primitive| {
+        self.resolver.call_aggregate(call.as_aggregate(&self.input_order.keys), &mut |primitive| {
             let data_type = primitive.return_type.clone();
             if let Some((column, _)) = self.aggregates.iter().find(|(_, existing)| *existing == primitive) {
                 return Ok(Typed::from_column(column.clone(), data_type));

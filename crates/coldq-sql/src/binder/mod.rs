@@ -24,6 +24,7 @@ mod query;
 mod random;
 mod recursion;
 mod row_comparison;
+mod row_order;
 mod sampling;
 mod scope;
 mod select;
@@ -44,8 +45,8 @@ use datafusion::common::{Column, Result, plan_err};
 use datafusion::logical_expr::{Expr, LogicalPlan, MaterializedCte, MaterializedCteId, MaterializedCtePlan};
 use datafusion::sql::sqlparser::ast;
 
+use self::row_order::RowOrder;
 use crate::definitions::Definitions;
-use crate::overloads::aggregate::SortKey;
 use crate::overloads::{Resolver, Typed};
 use crate::{SqlOptions, Tables};
 
@@ -73,13 +74,23 @@ struct ScopeColumn {
     needs_qualifier: bool,
     /// The column of `range(3) r` is named `r`, and can also be read as `range`.
     second_name: Option<String>,
+    /// Set on the first column of a table: `rowid` and the other columns that `*` leaves out.
+    virtual_columns: Vec<ScopeColumn>,
     /// Set on a select item that `AS` names.
     is_alias: bool,
 }
 
 impl ScopeColumn {
     fn new(name: impl Into<String>, value: Typed) -> Self {
-        Self { table_name: None, name: name.into(), value, needs_qualifier: false, second_name: None, is_alias: false }
+        Self {
+            table_name: None,
+            name: name.into(),
+            value,
+            needs_qualifier: false,
+            second_name: None,
+            virtual_columns: Vec::new(),
+            is_alias: false,
+        }
     }
 
     fn belongs_to(&self, table_name: &str) -> bool {
@@ -96,9 +107,7 @@ fn is_same_name(left: &str, right: &str) -> bool {
 struct Relation {
     plan: LogicalPlan,
     columns: Vec<ScopeColumn>,
-    /// The order that the query asked for. The plan is sorted only where that is observable: under a `LIMIT` and at
-    /// the top. Until then it carries the keys, so that an outer `LIMIT` or `first()` sees the order as in DuckDB.
-    order: Vec<SortKey>,
+    order: RowOrder,
 }
 
 pub(crate) struct Binder<'a> {
@@ -164,12 +173,13 @@ impl<'a> Binder<'a> {
         let result = self.bind_temporary_tables(query).and_then(|()| self.bind_query(query));
         let is_for_pivot_values = self.pivot_value_query.is_some();
         let relation = self.pivot_value_query.take().map_or(result, Ok)?;
+        let relation = if relation.order.requested_key_count > 0 { self.sort_relation(relation)? } else { relation };
         let mut outputs = Vec::new();
         for column in &relation.columns {
             let value = self.resolver.prepare_result(&column.value)?;
             outputs.push(value.expr.alias(self.create_column(&column.name).name));
         }
-        let mut plan = plan::project(self.sort(relation.plan, &relation.order)?, outputs)?;
+        let mut plan = plan::project(relation.plan, outputs)?;
         for (id, name, body) in self.materialized_tables.into_iter().rev() {
             let node = MaterializedCte::try_new(id, name, Arc::new(body), Arc::new(plan))?;
             plan = LogicalPlan::MaterializedCte(MaterializedCtePlan::Cte(node));

@@ -1,7 +1,7 @@
 //! `PIVOT` and `UNPIVOT`.
 
 use coldq_functions::types::VARCHAR;
-use datafusion::arrow::compute::SortOptions;
+
 use datafusion::common::{Result, not_impl_err, plan_err};
 use datafusion::logical_expr::{Expr, LogicalPlan, Operator};
 use datafusion::sql::sqlparser::ast::{self, ExprWithAlias, FunctionArg, FunctionArgExpr, SelectItem, TableFactor};
@@ -10,11 +10,12 @@ use itertools::Itertools;
 use super::aggregation::Grouping;
 use super::column_name::get_column_name;
 use super::function_call::split_function_name;
+use super::row_order::RowOrder;
 use super::scope::Scope;
 use super::select::LateClauses;
 use super::{Binder, Relation, ScopeColumn, plan};
 use crate::overloads::Typed;
-use crate::overloads::aggregate::SortKey;
+
 use crate::parser::PIVOT_MARKER;
 
 const MAX_PIVOT_COLUMN_COUNT: usize = 1000;
@@ -130,6 +131,7 @@ impl Binder<'_> {
         keeps_nulls: bool,
     ) -> Result<Relation> {
         let mut scope = Scope::new(self, input.columns);
+        scope.input_order = input.order;
         let mut sources = Vec::new();
         for column in columns {
             sources.extend(scope.bind_item(&column.expr, column.alias.as_ref().map(|alias| alias.value.as_str()))?);
@@ -186,9 +188,12 @@ impl Scope<'_, '_> {
         scope.items = vec![ScopeColumn::new("value", text.clone())];
         let rows = scope.plan_filter(input.plan.clone(), key.expr.clone().is_not_null(), "PIVOT ON")?;
         let mut values = scope.finish_select(rows, Some(Grouping::from_keys(vec![text])), LateClauses::default())?;
-        values.order = vec![SortKey { value: values.columns[0].value.clone(), options: SortOptions::default() }];
-        values.plan =
-            plan::limit(self.binder.sort(values.plan, &values.order)?, None, Some(MAX_PIVOT_COLUMN_COUNT as i64 + 1));
+        values.order = RowOrder::from_request(values.order.keys);
+        values.plan = plan::limit(
+            self.binder.sort_plan(values.plan, &values.order)?,
+            None,
+            Some(MAX_PIVOT_COLUMN_COUNT as i64 + 1),
+        );
         self.binder.pivot_value_query = Some(values);
         plan_err!("the values of a PIVOT key are not known yet")
     }

@@ -1,22 +1,21 @@
 //! Queries: common table expressions, `VALUES`, sorting and limits.
 
-use std::collections::HashSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use coldq_functions::types::VARCHAR;
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::{DFSchema, Result, not_impl_err, plan_err};
-use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, Sort, Values, lit};
+use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, Values, lit};
 use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 
 use super::function_call::split_function_name;
+use super::row_order::RowOrder;
 use super::scope::Scope;
 use super::sharing::calls_random;
 use super::{Binder, BoundQuery, Relation, ScopeColumn, check_count, is_same_name, plan};
 use crate::overloads::Typed;
-use crate::overloads::aggregate::SortKey;
 
 const MAX_COMPUTED_ROW_COUNT: usize = 200;
 
@@ -119,7 +118,7 @@ impl Binder<'_> {
         let mut outputs = Vec::new();
         let named_values = relation.columns.iter_mut().map(|column| (column.name.as_str(), &mut column.value));
         let mut renamed_values: Vec<(Expr, Typed)> = Vec::new();
-        for (hint, value) in named_values.chain(relation.order.iter_mut().map(|key| ("key", &mut key.value))) {
+        for (hint, value) in named_values.chain(relation.order.keys.iter_mut().map(|key| ("key", &mut key.value))) {
             if !renamed_values.iter().any(|(original, _)| *original == value.expr) {
                 let column = self.create_column(hint);
                 outputs.push(value.expr.clone().alias(&column.name));
@@ -177,7 +176,8 @@ impl Binder<'_> {
     pub fn bind_table_names(mut self) -> Result<BoundQuery> {
         let rows = self.tables.keys().map(|name| vec![Typed::from_text(name)]).collect_vec();
         let relation = self.create_constant_relation(vec![("name".to_owned(), VARCHAR)], &rows)?;
-        Ok(BoundQuery { plan: relation.plan, is_for_pivot_values: false, column_names: vec!["name".to_owned()] })
+        let plan = plan::project(relation.plan, [relation.columns[0].value.expr.clone()])?;
+        Ok(BoundQuery { plan, is_for_pivot_values: false, column_names: vec!["name".to_owned()] })
     }
 
     pub(super) fn create_constant_relation(
@@ -187,9 +187,10 @@ impl Binder<'_> {
     ) -> Result<Relation> {
         let evaluate_row =
             |row: &Vec<Typed>| row.iter().map(|value| value.require_constant("an entry of VALUES").map(lit)).collect();
-        let values = rows.iter().map(evaluate_row).collect::<Result<Vec<Vec<Expr>>>>()?;
+        let mut values = rows.iter().map(evaluate_row).collect::<Result<Vec<Vec<Expr>>>>()?;
+        (0_i64..).zip(&mut values).for_each(|(row_index, row)| row.push(lit(row_index)));
         let (mut fields, mut scope_columns) = (Vec::new(), Vec::new());
-        for (name, data_type) in columns {
+        for (name, data_type) in columns.into_iter().chain([("row_index".to_owned(), DataType::Int64)]) {
             let column = self.create_column(&name);
             fields.push(Field::new(&column.name, data_type.clone(), true));
             scope_columns.push(ScopeColumn::new(name, Typed::from_column(column, data_type)));
@@ -199,15 +200,8 @@ impl Binder<'_> {
             true => LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema }),
             false => LogicalPlan::Values(Values { schema, values }),
         };
-        Ok(Relation { plan, columns: scope_columns, order: Vec::new() })
-    }
-
-    pub(super) fn sort(&self, input: LogicalPlan, order: &[SortKey]) -> Result<LogicalPlan> {
-        let mut seen_keys = HashSet::new();
-        let keys =
-            order.iter().filter(|key| key.value.data_type != DataType::Null && seen_keys.insert(&key.value.expr));
-        let expr = keys.map(|key| self.resolver.create_sort_expr(key)).collect::<Result<Vec<_>>>()?;
-        Ok(if expr.is_empty() { input } else { LogicalPlan::Sort(Sort { expr, input: Arc::new(input), fetch: None }) })
+        let order = RowOrder::from_values(scope_columns.pop().map(|row_index| row_index.value));
+        Ok(Relation { plan, columns: scope_columns, order })
     }
 
     fn limit_relation(&mut self, relation: Relation, query: &ast::Query) -> Result<Relation> {
@@ -239,10 +233,8 @@ impl Binder<'_> {
         if row_count.is_none() && skipped_count.is_none() {
             return Ok(relation);
         }
-        Ok(Relation {
-            plan: plan::limit(self.sort(relation.plan, &relation.order)?, skipped_count, row_count),
-            ..relation
-        })
+        let relation = self.sort_relation(relation)?;
+        Ok(Relation { plan: plan::limit(relation.plan, skipped_count, row_count), ..relation })
     }
 
     pub(super) fn bind_row_count(&mut self, expr: Option<&ast::Expr>) -> Result<Option<i64>> {

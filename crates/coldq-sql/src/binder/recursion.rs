@@ -10,6 +10,7 @@ use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, RecursiveQuery};
 use datafusion::sql::sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 
+use super::row_order::RowOrder;
 use super::{Binder, Relation, ScopeColumn, plan};
 use crate::overloads::Typed;
 
@@ -73,7 +74,7 @@ impl Binder<'_> {
         if !plan::list_outer_references(&plan).is_empty() {
             return not_impl_err!("a correlated reference from inside recursive table `{name}`");
         }
-        Ok(Relation { plan, columns, order: Vec::new() })
+        Ok(Relation { plan, columns, order: RowOrder::default() })
     }
 }
 
@@ -94,5 +95,5 @@ fn scan_work_table(name: &str, columns: &[ScopeColumn]) -> Result<Relation> {
         ..column.clone()
     };
     let columns = columns.iter().zip(plan::list_columns(&plan)).map(qualify_column).collect();
-    Ok(Relation { plan, columns, order: Vec::new() })
+    Ok(Relation { plan, columns, order: RowOrder::default() })
 }

@@ -6,10 +6,11 @@ use datafusion::logical_expr::{LogicalPlan, Operator};
 use datafusion::sql::sqlparser::ast;
 
 use super::function_call::find_marked_arguments;
+use super::row_order::RowOrder;
 use super::scope::Scope;
 use super::{Binder, Relation, plan};
 use crate::overloads::Typed;
-use crate::overloads::aggregate::SortKey;
+
 use crate::parser::{PERCENT_MARKER, SAMPLE_MARKER, parse_expression};
 
 impl Binder<'_> {
@@ -28,7 +29,7 @@ impl Binder<'_> {
         let mut definitions = Vec::new();
         let random = self.define_column(&random, "random", &mut definitions);
         relation.plan = plan::extend(relation.plan, definitions)?;
-        let order = vec![SortKey { value: random.clone(), options: Default::default() }];
+        let order = RowOrder::from_values([random.clone()]);
         relation.plan = match (method.as_str(), fraction) {
             ("" | "system" | "bernoulli", Some(fraction)) => {
                 plan::filter(relation.plan, [random.compare_with(Operator::Lt, fraction)])?
@@ -38,7 +39,7 @@ impl Binder<'_> {
                 scope.limit_by_position(shuffled, "round(size * count(*) OVER ())", fraction, 0)?.plan
             }
             ("" | "reservoir", None) => {
-                plan::limit(self.sort(relation.plan, &order)?, None, self.bind_row_count(Some(size))?)
+                plan::limit(self.sort_plan(relation.plan, &order)?, None, self.bind_row_count(Some(size))?)
             }
             _ => return plan_err!("sampling method `{method}` does not exist or needs a percentage"),
         };

@@ -10,10 +10,11 @@ use itertools::Itertools;
 
 use super::expression::ConstantFolding;
 use super::plan::{has_column, replace_subexpressions};
+use super::row_order::RowOrder;
 use super::subquery::Subquery;
 use super::suggestion::describe_candidates;
 use super::{Binder, ScopeColumn, is_same_name};
-use crate::overloads::aggregate::{PrimitiveCall, SortKey};
+use crate::overloads::aggregate::PrimitiveCall;
 use crate::overloads::{Resolver, Typed};
 
 /// Binds the expressions of one `SELECT`, or of one join condition.
@@ -28,7 +29,7 @@ pub(super) struct Scope<'a, 'b> {
     pub items: Vec<ScopeColumn>,
     /// The parameters of the enclosing lambdas and macros, innermost last.
     pub parameters: Vec<ScopeColumn>,
-    pub input_order: Vec<SortKey>,
+    pub input_order: RowOrder,
     pub named_windows: &'b [ast::NamedWindowDefinition],
     /// Set while a select item hides an input column of the same name, unless that column is one of these keys.
     pub keys_before_items: Option<Vec<Expr>>,
@@ -53,7 +54,7 @@ impl<'a, 'b> Scope<'a, 'b> {
             columns,
             items: Vec::new(),
             parameters: Vec::new(),
-            input_order: Vec::new(),
+            input_order: RowOrder::default(),
             named_windows: &[],
             keys_before_items: None,
             expanded_column: None,
@@ -110,6 +111,21 @@ impl<'a, 'b> Scope<'a, 'b> {
         for outer_columns in self.binder.outer_scopes.iter().rev() {
             if let Some(column) = find_column(outer_columns, table_name, name)? {
                 return convert_to_outer_reference(&column.value).map(Some);
+            }
+        }
+        self.resolve_virtual_column(table_name, name)
+    }
+
+    fn resolve_virtual_column(&self, table_name: Option<&str>, name: &str) -> Result<Option<Typed>> {
+        for (depth, columns) in [&self.columns].into_iter().chain(self.binder.outer_scopes.iter().rev()).enumerate() {
+            let virtual_columns = columns.iter().flat_map(|first| {
+                first
+                    .virtual_columns
+                    .iter()
+                    .map(|column| ScopeColumn { table_name: first.table_name.clone(), ..column.clone() })
+            });
+            if let Some(ScopeColumn { value, .. }) = find_column(&virtual_columns.collect_vec(), table_name, name)? {
+                return Ok(Some(if depth == 0 { value.clone() } else { convert_to_outer_reference(value)? }));
             }
         }
         Ok(None)

@@ -11,6 +11,7 @@ use super::expression::remove_parentheses;
 use super::function_call::{BoundCall, find_call, get_sort_options};
 use super::pivot::find_pivot_keys;
 use super::random::find_same_expression;
+use super::row_order::RowOrder;
 use super::scope::Scope;
 use super::{Binder, MAX_KEY_COUNT, Relation, ScopeColumn, check_count, plan};
 use crate::overloads::Typed;
@@ -88,7 +89,7 @@ impl Binder<'_> {
     /// Applies an `ORDER BY` that follows a set operation or a parenthesized query.
     pub(super) fn order_relation(&mut self, relation: Relation, order_by: &ast::OrderBy) -> Result<Relation> {
         let mut scope = Scope::new(self, relation.columns.clone());
-        scope.items = relation.columns;
+        (scope.items, scope.input_order) = (relation.columns, relation.order);
         let order = scope.bind_order_by(Some(order_by), None)?;
         scope.finish_select(relation.plan, None, LateClauses { order, ..Default::default() })
     }
@@ -96,14 +97,19 @@ impl Binder<'_> {
     /// Keeps the first row, in the relation's order, for each value of `keys`, which are columns.
     pub(super) fn deduplicate(&mut self, mut relation: Relation, keys: Vec<Typed>) -> Result<Relation> {
         let mut scope = Scope::new(self, Vec::new());
-        scope.input_order = relation.order.iter().filter(|key| !keys.contains(&key.value)).cloned().collect();
+        scope.input_order.keys = relation.order.keys.iter().filter(|key| !keys.contains(&key.value)).cloned().collect();
+        // Plain `DISTINCT` makes groups, which need not remember their first row.
+        if relation.columns.iter().all(|column| keys.contains(&column.value)) {
+            relation.order.keys.truncate(relation.order.requested_key_count);
+        }
         let values = relation.columns.iter_mut().map(|column| &mut column.value);
         for value in
-            values.chain(relation.order.iter_mut().map(|key| &mut key.value)).filter(|value| !keys.contains(value))
+            values.chain(relation.order.keys.iter_mut().map(|key| &mut key.value)).filter(|value| !keys.contains(value))
         {
             let first = scope.register_aggregate(BoundCall::new("first", vec![value.clone()]))?;
             *value = if value.data_type == DataType::Null { Typed::create_null(&DataType::Null)? } else { first };
         }
+        relation.order = relation.order.break_ties(RowOrder::from_values(keys.clone()));
         relation.plan = scope.plan_aggregation(relation.plan, &Grouping::from_keys(keys))?.0;
         Ok(relation)
     }
@@ -166,25 +172,12 @@ impl Scope<'_, '_> {
         mut clauses: LateClauses,
     ) -> Result<Relation> {
         if let Some(grouping) = &grouping {
-            // A window that fell back on the order of the input rows cannot see it through the aggregation.
-            let input_order =
-                self.input_order.iter().map(|key| self.resolver.create_sort_expr(key)).collect::<Result<Vec<_>>>()?;
             let key_columns;
             (plan, key_columns) = self.plan_aggregation(plan, grouping)?;
+            // Groups are in the order of their keys.
+            self.input_order =
+                RowOrder::from_values(grouping.keys.iter().filter(|key| key.expr.any_column_refs()).cloned());
             self.replace_keys(&key_columns, &mut clauses)?;
-            for (_, window) in &mut self.windows {
-                if let Expr::WindowFunction(window) = window
-                    && window.params.order_by == input_order
-                    && input_order
-                        .iter()
-                        .flat_map(|key| key.expr.column_refs())
-                        .any(|column| !plan::has_column(&plan, column))
-                {
-                    window.params.order_by.clear();
-                }
-            }
-        } else if clauses.order.is_empty() {
-            clauses.order = std::mem::take(&mut self.input_order);
         }
         if let Some(having) = clauses.having {
             plan = self.plan_filter(plan, having, "HAVING")?;
@@ -195,9 +188,10 @@ impl Scope<'_, '_> {
         }
         plan = self.plan_unnesting(plan)?;
 
-        let (mut items, mut order) = (std::mem::take(&mut self.items), clauses.order);
+        let mut items = std::mem::take(&mut self.items);
+        let mut order = RowOrder::from_request(clauses.order).break_ties(std::mem::take(&mut self.input_order));
         let named_values = items.iter_mut().map(|item| (item.name.as_str(), &mut item.value));
-        let keys = order.iter_mut().map(|key| &mut key.value).chain(clauses.distinct_keys.iter_mut().flatten());
+        let keys = order.keys.iter_mut().map(|key| &mut key.value).chain(clauses.distinct_keys.iter_mut().flatten());
         let (mut outputs, mut bound_values) = (Vec::new(), Vec::<(Expr, Typed)>::new());
         let item_count = named_values.len();
         for (index, (hint, value)) in named_values.chain(keys.map(|key| ("key", key))).enumerate() {
@@ -229,7 +223,7 @@ impl Scope<'_, '_> {
     fn replace_keys(&mut self, key_columns: &KeyColumns, clauses: &mut LateClauses) -> Result<()> {
         let values = (self.items.iter_mut().map(|item| &mut item.value))
             .chain(self.subqueries.iter_mut().flat_map(|(_, subquery)| subquery.iterate_inputs_mut()))
-            .chain(clauses.order.iter_mut().map(|key| &mut key.value))
+            .chain(clauses.order.iter_mut().chain(&mut self.input_order.keys).map(|key| &mut key.value))
             .chain(clauses.distinct_keys.iter_mut().flatten());
         let deferred = self.windows.iter_mut().chain(&mut self.unnested_lists).map(|(_, expr)| expr);
         for expr in
@@ -240,7 +234,7 @@ impl Scope<'_, '_> {
         Ok(())
     }
 
-    /// Expands the lists of `unnest(..)` calls side by side.
+    /// Expands the lists of `unnest(..)` calls side by side, and adds the index of their elements to `input_order`.
     pub fn plan_unnesting(&mut self, mut input: LogicalPlan) -> Result<LogicalPlan> {
         let lists = self.unnested_lists.clone();
         if lists.is_empty() {
@@ -250,7 +244,11 @@ impl Scope<'_, '_> {
             input = self.prepare_input(input, list, "unnest")?;
         }
         let input = plan::extend(input, lists.iter().map(|(column, list)| list.clone().alias(&column.name)).collect())?;
+        let mut columns: Vec<_> = lists.into_iter().map(|(column, _)| column).collect();
+        let (index_column, definition, element_order) = self.binder.number_elements(&input, &columns)?;
+        columns.push(index_column);
+        self.input_order = std::mem::take(&mut self.input_order).break_ties(element_order);
         let options = UnnestOptions::new().with_null_handling(NullHandling::Drop);
-        unnest_with_options(input, lists.into_iter().map(|(column, _)| column).collect(), options)
+        unnest_with_options(plan::extend(input, vec![definition])?, columns, options)
     }
 }

@@ -8,6 +8,7 @@ use datafusion::common::{JoinType, Result, not_impl_err, plan_err};
 use datafusion::logical_expr::{Expr, LogicalPlan, Union, Window};
 use datafusion::sql::sqlparser::ast::{SetExpr, SetOperator, SetQuantifier};
 
+use super::row_order::{RowOrder, concatenate_orders};
 use super::window::create_row_number;
 use super::{Binder, Relation, ScopeColumn, is_same_name, plan};
 use crate::overloads::Typed;
@@ -41,7 +42,7 @@ impl Binder<'_> {
 
     fn deduplicate_rows(&mut self, relation: Relation) -> Result<Relation> {
         let keys = relation.columns.iter().map(|column| column.value.clone()).collect();
-        self.deduplicate(relation, keys)
+        self.deduplicate(Relation { order: RowOrder::default(), ..relation }, keys)
     }
 
     /// Returns the name of each result column, and each input's values for them, all cast to common types.
@@ -101,13 +102,20 @@ impl Binder<'_> {
     }
 
     pub(super) fn unite(&mut self, inputs: Vec<Relation>, is_by_name: bool) -> Result<Relation> {
-        let (names, rows) = self.align_inputs(&inputs, is_by_name)?;
-        let outputs: Vec<_> = names.iter().map(|name| self.create_column(name)).collect();
+        let (names, mut rows) = self.align_inputs(&inputs, is_by_name)?;
+        let mut outputs: Vec<_> = names.iter().map(|name| self.create_column(name)).collect();
         let columns = names.into_iter().zip(&outputs).zip(&rows[0]);
         let columns = columns.map(|((name, column), value)| {
             ScopeColumn::new(name, Typed::from_column(column.clone(), value.data_type.clone()))
         });
         let columns = columns.collect();
+        let (mut order, key_rows) = concatenate_orders(&Vec::from_iter(inputs.iter().map(|input| &input.order)))?;
+        rows.iter_mut().zip(key_rows).for_each(|(row, keys)| row.extend(keys));
+        for key in &mut order.keys {
+            let column = self.create_column("key");
+            key.value = Typed::from_column(column.clone(), key.value.data_type.clone());
+            outputs.push(column);
+        }
         let project_input = |(input, row): (Relation, Vec<Typed>)| {
             plan::project(
                 input.plan,
@@ -121,7 +129,7 @@ impl Binder<'_> {
         } else {
             LogicalPlan::Union(Union::try_new(plans)?)
         };
-        Ok(Relation { plan, columns, order: Vec::new() })
+        Ok(Relation { plan, columns, order })
     }
 
     /// Keeps the left rows that are, or are not, among the right rows. With `ALL`, the n-th copy of a row matches only
@@ -131,7 +139,7 @@ impl Binder<'_> {
         let mut sides = Vec::new();
         for (input, row) in inputs.into_iter().zip(rows) {
             let columns = names.iter().zip(row).map(|(name, value)| ScopeColumn::new(name, value)).collect();
-            let mut side = self.rename_columns(Relation { plan: input.plan, columns, order: Vec::new() })?;
+            let mut side = self.rename_columns(Relation { columns, ..input })?;
             let typed_values = side.columns.iter().filter(|column| column.value.data_type != DataType::Null);
             let keys = typed_values.map(|column| Ok(self.resolver.get_comparison_key(&column.value)?.expr));
             let mut keys = keys.collect::<Result<Vec<Expr>>>()?;
@@ -139,6 +147,7 @@ impl Binder<'_> {
                 let copy_number = self.create_column("copy");
                 let window = create_row_number(keys.clone(), Vec::new()).alias(&copy_number.name);
                 side.plan = LogicalPlan::Window(Window::try_new(vec![window], Arc::new(side.plan))?);
+                side.order = RowOrder::from_values(side.columns.iter().map(|column| column.value.clone()));
                 keys.push(Expr::Column(copy_number));
             } else {
                 side = self.deduplicate_rows(side)?;

@@ -16,6 +16,7 @@ use super::aggregation::Grouping;
 use super::decorrelation::{inline_projections, resolve_outer_references};
 use super::function_call::BoundCall;
 use super::random::{define_random_columns, reads_random_column};
+use super::row_order::RowOrder;
 use super::scope::{Scope, convert_to_outer_reference, reads_any};
 use super::{Relation, ScopeColumn, check_count, plan};
 use crate::overloads::Typed;
@@ -77,7 +78,7 @@ impl Scope<'_, '_> {
             rows.columns.into_iter().map(|column| column.value).collect(),
         ))?;
         let (plan, _) = scope.plan_aggregation(rows.plan, &Grouping::from_keys(Vec::new()))?;
-        let relation = Relation { plan, columns: vec![ScopeColumn::new("list", list)], order: Vec::new() };
+        let relation = Relation { plan, columns: vec![ScopeColumn::new("list", list)], order: RowOrder::default() };
         let list = self.register_subquery(Subquery { relation, ..subquery })?;
         self.resolver.coalesce(&[list, self.resolver.create_list(&[])?])
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use coldq_functions::aggregates::get_aggregate;
+use coldq_functions::row_order::attach_tie_breakers;
 use coldq_functions::types::{BIGINT, DOUBLE};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, not_impl_err, plan_datafusion_err, plan_err};
@@ -20,7 +21,7 @@ use super::scope::Scope;
 use super::window_exclusion::compute_with_exclusion;
 use super::{check_count, is_same_name, plan};
 use crate::overloads::Typed;
-use crate::overloads::aggregate::{PrimitiveCall, is_aggregate};
+use crate::overloads::aggregate::{PrimitiveCall, is_aggregate, is_order_sensitive};
 use crate::parser::{Exclusion, parse_expression};
 
 const MAX_WINDOW_ORDER_COUNT: usize = 64;
@@ -37,7 +38,13 @@ pub(super) fn is_window_function(name: &str) -> bool {
 pub(super) fn create_row_number(partition_by: Vec<Expr>, order_by: Vec<SortExpr>) -> Expr {
     let window_frame = WindowFrame::new((!order_by.is_empty()).then_some(true));
     let function = find_window_function("row_number").expect("DataFusion has row_number");
-    WindowDefinition { partition_by, order_by, window_frame }.create_call(function.into(), vec![], None, false, false)
+    WindowDefinition { partition_by, order_by, window_frame, reads_row_order: false }.create_call(
+        function.into(),
+        vec![],
+        None,
+        false,
+        false,
+    )
 }
 
 #[derive(Clone)]
@@ -45,6 +52,13 @@ pub(super) struct WindowDefinition {
     pub partition_by: Vec<Expr>,
     pub order_by: Vec<SortExpr>,
     pub window_frame: WindowFrame,
+    /// True if the result depends on the order of the rows that tie on `order_by`.
+    pub reads_row_order: bool,
+}
+
+/// Stands for the order of the input rows, which is known only once any aggregation has been planned.
+fn create_row_order_placeholder() -> SortExpr {
+    lit("__coldq_row_order").sort(true, false)
 }
 
 impl WindowDefinition {
@@ -59,7 +73,12 @@ impl WindowDefinition {
         let params = WindowFunctionParams {
             args,
             partition_by: self.partition_by.clone(),
-            order_by: self.order_by.clone(),
+            order_by: self
+                .order_by
+                .iter()
+                .cloned()
+                .chain(self.reads_row_order.then(create_row_order_placeholder))
+                .collect(),
             window_frame: self.window_frame.clone(),
             filter: filter.map(Box::new),
             null_treatment: ignores_nulls.then_some(NullTreatment::IgnoreNulls),
@@ -198,7 +217,8 @@ impl Scope<'_, '_> {
             DataType::Date32 => key.relabel(DataType::Int32)?,
             _ => resolver.coerce_to_double(key)?,
         };
-        let is_known = value.expr.clone().is_not_null().and(key.expr.clone().is_not_null());
+        let is_known =
+            resolver.call_function("isfinite", std::slice::from_ref(value))?.expr.and(key.expr.clone().is_not_null());
         let mut values = vec![value.clone(), key.clone()];
         for coordinate in [value, &key] {
             let known = resolver.keep_if(is_known.clone(), coordinate.clone())?;
@@ -274,13 +294,13 @@ impl Scope<'_, '_> {
             // All rows are peers without an order, and ranking and offset functions ignore their frame.
             window_frame = WindowFrame::new((!order_by.is_empty()).then_some(true));
         }
-        let reads_positions = ["row_number", "lag", "lead", "ntile"].contains(&function_name)
+        let is_whole_partition = window_frame.start_bound.is_unbounded() && window_frame.end_bound.is_unbounded();
+        let reads_row_order = ["row_number", "lag", "lead", "ntile"].contains(&function_name)
             || function_name.ends_with("_value")
-            || (reads_frame && !window_frame.end_bound.is_unbounded());
-        if order_by.is_empty() && reads_positions {
-            order_by.clone_from(&self.input_order);
-        }
+            || is_order_sensitive(function_name)
+            || (reads_frame && window_frame.units == WindowFrameUnits::Rows && !is_whole_partition);
         Ok(WindowDefinition {
+            reads_row_order,
             partition_by: partition_by.into_iter().unique().collect(),
             order_by: order_by.iter().map(|key| resolver.create_sort_expr(key)).collect::<Result<_>>()?,
             window_frame,
@@ -291,12 +311,21 @@ impl Scope<'_, '_> {
     pub fn plan_windows(&mut self, mut input: LogicalPlan) -> Result<LogicalPlan> {
         let mut definitions = Vec::new();
         let mut nodes: Vec<Vec<WindowFunction>> = Vec::new();
-        let mut names: Vec<Vec<String>> = Vec::new();
+        let mut names_and_tie_breakers: Vec<Vec<(String, Vec<SortExpr>)>> = Vec::new();
         for (column, window) in self.windows.clone() {
             input = self.prepare_input(input, &window, "a window function")?;
             let Expr::WindowFunction(mut window) = window else { unreachable!("`windows` holds window functions") };
             let params = &mut window.params;
-            for key in params.partition_by.iter_mut().chain(params.order_by.iter_mut().map(|key| &mut key.expr)) {
+            let mut tie_breakers = Vec::new();
+            if params.order_by.pop_if(|key| *key == create_row_order_placeholder()).is_some() {
+                let keys = params.partition_by.iter().chain(params.order_by.iter().map(|key| &key.expr));
+                tie_breakers = self.input_order.list_tie_breakers(self.resolver, &keys.collect_vec())?;
+            }
+            if params.order_by.is_empty() {
+                params.order_by.append(&mut tie_breakers);
+            }
+            let sort_keys = params.order_by.iter_mut().chain(&mut tie_breakers).map(|key| &mut key.expr);
+            for key in params.partition_by.iter_mut().chain(sort_keys) {
                 let value = Typed::new(key.clone(), key.get_type(input.schema())?);
                 *key = self.binder.define_column(&value, "key", &mut definitions).expr;
             }
@@ -306,9 +335,9 @@ impl Scope<'_, '_> {
             let index = nodes.iter().position(has_same_keys).unwrap_or(nodes.len());
             nodes.resize_with(nodes.len().max(index + 1), Vec::new);
             check_count("distinct window orders in one SELECT", nodes.len(), MAX_WINDOW_ORDER_COUNT)?;
-            names.resize_with(nodes.len(), Vec::new);
+            names_and_tie_breakers.resize_with(nodes.len(), Vec::new);
             nodes[index].push(*window);
-            names[index].push(column.name);
+            names_and_tie_breakers[index].push((column.name, tie_breakers));
         }
         // An item that repeats a key reads its column, so that the sort need not carry the item's inputs too.
         for item in &mut self.items {
@@ -320,10 +349,17 @@ impl Scope<'_, '_> {
         // A sort on more keys also serves the windows whose keys are a prefix of them.
         let get_key_count =
             |node: &[WindowFunction]| (node[0].params.partition_by.len(), node[0].params.order_by.len());
-        for (node, names) in
-            nodes.into_iter().zip(names).sorted_by_key(|(node, _)| std::cmp::Reverse(get_key_count(node)))
+        for (node, names_and_tie_breakers) in nodes
+            .into_iter()
+            .zip(names_and_tie_breakers)
+            .sorted_by_key(|(node, _)| std::cmp::Reverse(get_key_count(node)))
         {
-            let calls = node.into_iter().zip(names).map(|(window, name)| Expr::from(window).alias(name));
+            let calls = node.into_iter().zip(names_and_tie_breakers).map(|(mut window, (name, tie_breakers))| {
+                if let Some(key) = window.params.order_by.last_mut() {
+                    key.expr = attach_tie_breakers(std::mem::take(&mut key.expr), tie_breakers);
+                }
+                Expr::from(window).alias(name)
+            });
             plan = LogicalPlan::Window(Window::try_new(calls.collect(), Arc::new(plan))?);
         }
         Ok(plan)

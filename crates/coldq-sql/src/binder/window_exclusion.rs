@@ -116,6 +116,7 @@ fn split_frame(window: &WindowDefinition, exclusion: Exclusion) -> Option<Vec<Pa
             let peers = WindowDefinition {
                 partition_by: keys.unique().cloned().collect(),
                 order_by: Vec::new(),
+                reads_row_order: false,
                 window_frame: WindowFrame::new(None),
             };
             parts.extend(split_frame(&peers, exclusion)?);

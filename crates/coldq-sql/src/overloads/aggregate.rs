@@ -103,6 +103,12 @@ pub(crate) fn is_aggregate(name: &str) -> bool {
     AGGREGATE_NAMES.contains(&name)
 }
 
+/// Whether the result of the aggregate `name` depends on the order of its rows.
+pub(crate) fn is_order_sensitive(name: &str) -> bool {
+    const NAMES: &[&str] = &["any_value", "arbitrary", "first", "group_concat", "last", "list", "mode"];
+    NAMES.contains(&name) || name.starts_with("arg") || name.ends_with("_by") || name.ends_with("agg")
+}
+
 #[derive(Debug, Clone, PartialEq)]
 pub(crate) struct SortKey {
     pub value: Typed,
@@ -116,7 +122,7 @@ pub(crate) struct AggregateCall<'a> {
     pub is_distinct: bool,
     pub filter: Option<Expr>,
     pub order_by: Vec<SortKey>,
-    /// The order of the input rows, if the query defines one. It stands in for a missing `order_by`.
+    /// Orders the rows that tie on `order_by`. It is empty in a window, whose rows arrive in their order.
     pub input_order: &'a [SortKey],
 }
 
@@ -315,7 +321,7 @@ impl Composer<'_> {
             ("first" | "arbitrary" | "last" | "any_value", [value]) => {
                 let (variant, order) = (
                     ArgExtreme { is_max: name == "last", skips_null_values: name == "any_value" },
-                    self.get_order().to_vec(),
+                    self.list_order_keys(),
                 );
                 self.select_by_keys(variant, value, &order)
             }
@@ -470,17 +476,31 @@ impl Composer<'_> {
         resolver.create_case(vec![(has_larger_values, unbounded), (has_values, bounded)], None)
     }
 
+    /// Selects the value of the first row with the smallest `key`, or with `is_max` the largest.
     fn select_extreme(&mut self, variant: ArgExtreme, value: &Typed, key: &Typed) -> Result<Typed> {
+        let (first_row, mut order) = (ArgExtreme { is_max: false, ..variant }, self.list_order_keys());
+        order.retain(|other| other.value != *key && value != key);
         if has_integer_key(&key.data_type) {
-            let arguments = [value.clone(), key.apply("integer_key", [], BIGINT)?];
-            return self.add_primitive(variant.get_name(), &arguments, false, value.data_type.clone());
+            return self.add_selection(first_row, value, self.create_integer_key(key, variant.is_max)?, &order);
         }
         self.restrict_rows(key.expr.clone().is_not_null());
-        self.select_by_keys(variant, value, &[SortKey { value: key.clone(), options: SortOptions::default() }])
+        order.insert(0, SortKey { value: key.clone(), options: SortOptions::new(variant.is_max, false) });
+        self.select_by_keys(first_row, value, &order)
     }
 
-    fn get_order(&self) -> &[SortKey] {
-        if self.call.order_by.is_empty() { self.call.input_order } else { &self.call.order_by }
+    /// Returns a `BIGINT` that ascends with `key`, or with `is_descending` descends. It is NULL where `key` is.
+    fn create_integer_key(&self, key: &Typed, is_descending: bool) -> Result<Typed> {
+        let key = key.apply("integer_key", [], BIGINT)?;
+        if is_descending {
+            self.resolver.calculate_bits("bitwise_xor", &key, &Typed::from_value(-1_i64))
+        } else {
+            Ok(key)
+        }
+    }
+
+    fn list_order_keys(&self) -> Vec<SortKey> {
+        let keys = self.call.order_by.iter().chain(self.call.input_order);
+        keys.filter(|key| key.value.data_type != DataType::Null).unique_by(|key| &key.value.expr).cloned().collect()
     }
 
     /// Selects the value of the first row in the order of `keys`, or with `is_max` of the last.
@@ -497,6 +517,16 @@ impl Composer<'_> {
             }
             _ => (Typed::from_value(0_i64), keys),
         };
+        self.add_selection(variant, value, integer_key, tie_breakers)
+    }
+
+    fn add_selection(
+        &mut self,
+        variant: ArgExtreme,
+        value: &Typed,
+        integer_key: Typed,
+        tie_breakers: &[SortKey],
+    ) -> Result<Typed> {
         let mut arguments = vec![value.clone(), integer_key];
         for key in tie_breakers {
             arguments.push(self.resolver.get_sort_key(&key.value)?);
@@ -510,19 +540,23 @@ impl Composer<'_> {
     /// Returns the values of the `count` rows with the smallest or largest keys.
     fn select_top(&mut self, is_descending: bool, value: &Typed, key: &Typed, count: &Typed) -> Result<Typed> {
         let constant_count = self.resolver.coerce_to_integer(count)?.require_constant("the count");
-        if let Ok(count @ ScalarValue::Int64(Some(1..))) = constant_count
+        let tie_breaker = match self.list_order_keys().as_slice() {
+            keys if keys.is_empty() || value == key => Some(Typed::from_value(0_i64)),
+            [SortKey { value, options }] if has_integer_key(&value.data_type) => {
+                Some(value.apply("integer_key", [Typed::from_value(encode_sort_options(*options))], BIGINT)?)
+            }
+            _ => None,
+        };
+        if let (Ok(count @ ScalarValue::Int64(Some(1..))), Some(tie_breaker)) = (constant_count, tie_breaker)
             && has_integer_key(&key.data_type)
             && !self.call.is_distinct
         {
-            let mut integer_key = key.apply("integer_key", [], BIGINT)?;
-            if is_descending {
-                integer_key = self.resolver.calculate_bits("bitwise_xor", &integer_key, &Typed::from_value(-1_i64))?;
-            }
-            let arguments = [value.clone(), integer_key, Typed::from_value(count)];
+            let arguments =
+                [value.clone(), self.create_integer_key(key, is_descending)?, tie_breaker, Typed::from_value(count)];
             return self.reduce("top_values", &arguments, create_list_type(value.data_type.clone()));
         }
         self.restrict_rows(value.expr.clone().is_not_null().and(key.expr.clone().is_not_null()));
-        self.call.order_by = vec![SortKey { value: key.clone(), options: SortOptions::new(is_descending, false) }];
+        self.call.order_by.insert(0, SortKey { value: key.clone(), options: SortOptions::new(is_descending, false) });
         match self.resolver.require_integer(count, &format!("the count in {}", self.call.name))? {
             count @ 1.. => self.collect("#head", value, &[Typed::from_value(count)]),
             count => plan_err!("the count in {} must be positive, but is {count}", self.call.name),
@@ -551,10 +585,18 @@ impl Composer<'_> {
         if is_quantile && element.data_type.is_decimal() && has_integer_key(&element.data_type) {
             element = element.apply("integer_key", [], BIGINT)?;
         }
-        let is_keyed = matches!(statistic.kernel, "identity" | "list_join" | "list_mode" | "list_slice")
-            && !self.get_order().is_empty();
+        let order = match self.call.is_distinct {
+            // With the rows' positions in its keys, a partial list could not drop repeated values.
+            true => {
+                [&self.call.order_by[..], &[SortKey { value: value.clone(), options: SortOptions::new(false, false) }]]
+                    .concat()
+            }
+            false => self.list_order_keys(),
+        };
+        let is_keyed =
+            matches!(statistic.kernel, "identity" | "list_join" | "list_mode" | "list_slice") && !order.is_empty();
         if is_keyed {
-            let key = resolver.encode_sort_keys(self.get_order())?;
+            let key = resolver.encode_sort_keys(&order)?;
             element = resolver.create_struct(vec![("value".to_owned(), element), ("key".to_owned(), key)])?;
         }
         let flags = [is_keyed, self.call.is_distinct].map(Typed::from_value);

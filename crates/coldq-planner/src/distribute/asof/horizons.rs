@@ -122,9 +122,10 @@ impl Distributor {
         let right_schema = join.node.get_right().schema();
         let mut right_columns = list_columns(&node.schema());
         let match_keys = right_columns.split_off(right_schema.fields().len());
-        let position = join.specification.right_position.clone().expect("the right input is a table");
+        // Scanned cells have a shifted column as their time, so it is NULL in exactly the probes without a match.
+        let right_time = &join.specification.right_time;
         let matches = matches.map_fragments(|fragment| {
-            let plan = FilterExec::try_new(is_not_null(Arc::clone(&position))?, Arc::clone(&fragment.plan))?;
+            let plan = FilterExec::try_new(is_not_null(Arc::clone(right_time))?, Arc::clone(&fragment.plan))?;
             Ok(fragment.extend_in_place(Arc::new(plan), 1.0, 0.0))
         })?;
         let left = self.distribute(join.node.get_left(), create_exchange_demand(join.node.get_left()))?;

@@ -26,7 +26,7 @@ use crate::distribute::cells::{CellScan, PieceRows};
 use crate::distribute::exchange::KEEP_ROWS;
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::scan::estimate_scan_seconds;
-use crate::distribute::sort::add_sort;
+use crate::distribute::sort::{add_sort, find_window_sort};
 use crate::row_pipeline::{ScanSource, list_columns, project_columns};
 
 /// The assumed number of rows in a `RANGE` frame.
@@ -42,6 +42,8 @@ pub(super) struct CellWindows<'a> {
     pub node: &'a Plan,
     pub keys: &'a [Expression],
     pub ordering: &'a [PhysicalSortExpr],
+    /// The order of peers. Cells do not divide those.
+    pub tie_breakers: Vec<PhysicalSortExpr>,
     pub functions: Vec<(&'a Arc<dyn WindowExpr>, Method)>,
     /// The estimated number of partitions.
     pub key_count: f64,
@@ -66,10 +68,16 @@ impl<'a> CellWindows<'a> {
             (window.partition_by() == keys && window.order_by() == ordering && is_repeatable && has_order)
                 .then_some((window, method))
         };
+        let is_tie_breaker = |key: &PhysicalSortExpr| !keys.contains(&key.expr) && !ordering.contains(key);
         Some(Self {
             node,
             keys,
             ordering,
+            tie_breakers: find_window_sort(node)
+                .into_iter()
+                .flat_map(|sort| sort.expr().clone())
+                .filter(is_tie_breaker)
+                .collect(),
             functions: windows.iter().map(classify_window).collect::<Option<_>>()?,
             key_count,
         })
@@ -159,7 +167,8 @@ impl Distributor {
         let input_column_count = input.rows.plan.schema().fields().len();
         let local_windows = windows.select_windows(Method::is_local);
         let seconds_per_row = SORT_SECONDS_PER_ROW + WINDOW_SECONDS_PER_ROW * local_windows.len() as f64;
-        let plan = append_windows(Arc::clone(&input.rows.plan), windows.get_sort_keys(), local_windows)?;
+        let sort_keys = [windows.get_sort_keys(), windows.tie_breakers.clone()].concat();
+        let plan = append_windows(Arc::clone(&input.rows.plan), sort_keys, local_windows)?;
         let mut cells = input.rows.extend_in_place(plan, 1.0, seconds_per_row);
         let finish_rows = |rows: Fragment, extra_columns: &[Expression]| {
             let plan = combine_with_summaries(windows, Arc::clone(&rows.plan), summaries.as_ref(), extra_columns)?;

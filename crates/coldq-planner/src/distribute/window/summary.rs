@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use coldq_fragment::{Expression, Operator as _, Plan};
+use coldq_fragment::{Expression, Operator as _, Plan, replace_children};
 use coldq_functions::AggregateId;
 use coldq_operators::window::{AppendTaskIndex, WindowCall};
 use datafusion::arrow::compute::SortOptions;
@@ -23,12 +23,12 @@ use datafusion::physical_expr::aggregate::AggregateExprBuilder;
 use datafusion::physical_expr::expressions::{BinaryExpr, CaseExpr, CastExpr, is_not_null, is_null, lit};
 use datafusion::physical_expr::utils::{collect_columns, reassign_expr_columns};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
+use datafusion::physical_plan::WindowExpr;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode};
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::windows::create_window_expr;
-use datafusion::physical_plan::{ExecutionPlan, WindowExpr};
 use itertools::Itertools;
 
 use super::across_cells::{CellInput, CellWindows, Method, append_windows};
@@ -223,7 +223,7 @@ fn summarize_parts(windows: &CellWindows<'_>, input: &CellInput) -> Result<Plan>
         WindowFunctionDefinition::WindowUDF(_) => None,
     };
     let aggregates: Option<Vec<_>> = summaries.iter().map(get_aggregate).collect();
-    let ordering = if aggregates.is_some() { &[] } else { windows.ordering };
+    let ordering = if aggregates.is_some() { Vec::new() } else { [windows.ordering, &windows.tie_breakers].concat() };
     let inputs = (keys.iter().chain(ordering.iter().map(|key| &key.expr)))
         .chain(summaries.iter().flat_map(|summary| summary.function.arguments.iter().chain(&summary.function.filter)));
     let inputs = inputs.cloned().unique().collect_vec();
@@ -254,8 +254,9 @@ fn summarize_parts(windows: &CellWindows<'_>, input: &CellInput) -> Result<Plan>
         // The running results in a part's last row are those of the whole part.
         let ordering =
             ordering.iter().map(|key| PhysicalSortExpr::new(find_column(&key.expr), key.options)).collect_vec();
+        let (ordering, tie_breakers) = ordering.split_at(windows.ordering.len());
         let mut window =
-            WindowBuilder { input: Arc::clone(&rows), keys: &keys, ordering: &ordering, calls: Vec::new() };
+            WindowBuilder { input: Arc::clone(&rows), keys: &keys, ordering, tie_breakers, calls: Vec::new() };
         for (summary, filter) in std::iter::zip(&summaries, filters) {
             let function = PartFunction {
                 definition: summary.function.definition.clone(),
@@ -280,6 +281,7 @@ struct WindowBuilder<'a> {
     input: Plan,
     keys: &'a [Expression],
     ordering: &'a [PhysicalSortExpr],
+    tie_breakers: &'a [PhysicalSortExpr],
     calls: Vec<Arc<dyn WindowExpr>>,
 }
 
@@ -305,8 +307,12 @@ impl WindowBuilder<'_> {
 
     /// Returns the window node, and the columns of its calls.
     fn build_plan(self) -> Result<(Plan, Vec<Expression>)> {
-        let sort_keys =
-            self.keys.iter().cloned().map(PhysicalSortExpr::new_default).chain(self.ordering.iter().cloned());
+        let sort_keys = self
+            .keys
+            .iter()
+            .cloned()
+            .map(PhysicalSortExpr::new_default)
+            .chain(self.ordering.iter().chain(self.tie_breakers).cloned());
         let input_column_count = self.input.schema().fields().len();
         let plan = append_windows(self.input, sort_keys.collect(), self.calls)?;
         let results = list_columns(&plan.schema()).split_off(input_column_count);
@@ -321,7 +327,8 @@ fn merge_parts(windows: &CellWindows<'_>, parts: Plan, is_reversed: bool) -> Res
     let task_index = keys.pop().expect("the task index is the last column");
     let values = keys.split_off(keys.len() - summaries.len());
     let ordering = [PhysicalSortExpr::new(Arc::clone(&task_index), SortOptions::new(is_reversed, false))];
-    let mut window = WindowBuilder { input: parts, keys: &keys, ordering: &ordering, calls: Vec::new() };
+    let mut window =
+        WindowBuilder { input: parts, keys: &keys, ordering: &ordering, tie_breakers: &[], calls: Vec::new() };
     for ((_, summary), value) in std::iter::zip(&summaries, values) {
         let definition = match summary.merge {
             Merge::Count => AggregateId::Sum.get_function().into(),
@@ -387,7 +394,7 @@ pub(super) fn combine_with_summaries(
     let (mode, null_equality) = (PartitionMode::CollectLeft, NullEquality::NullEqualsNull);
     let join = HashJoinExec::try_new(
         Arc::clone(summaries),
-        rows,
+        Arc::clone(&rows),
         on,
         None,
         &JoinType::Inner,
@@ -397,6 +404,7 @@ pub(super) fn combine_with_summaries(
         false,
     )?;
 
+    let join = replace_children(&(Arc::new(join) as Plan), vec![Arc::clone(summaries), rows])?;
     let output_schema = windows.node.schema();
     let mut columns = list_columns(&join.schema());
     let mut merged_columns = columns.split_off(row_count).into_iter();
@@ -413,5 +421,5 @@ pub(super) fn combine_with_summaries(
     }
     columns.extend_from_slice(extra_columns);
     let extra_fields = &row_schema.fields()[row_count - extra_columns.len()..];
-    project_columns(Arc::new(join), &columns, &Schema::new([output_schema.fields().as_ref(), extra_fields].concat()))
+    project_columns(join, &columns, &Schema::new([output_schema.fields().as_ref(), extra_fields].concat()))
 }

@@ -1,0 +1,118 @@
+//! Makes the order of rows cheap. The binder expresses it as columns; see [`coldq_functions::row_order`].
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use coldq_functions::row_order::{ELEMENT_INDEX_PREFIX, VirtualColumn, detach_tie_breakers};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, Result};
+use datafusion::logical_expr::builder::unnest_with_options;
+use datafusion::logical_expr::{Expr, Limit, LogicalPlan, SkipType, Sort, SortExpr, lit};
+use itertools::Itertools;
+
+fn rewrite_nodes(
+    plan: LogicalPlan,
+    rewrite: impl Fn(&LogicalPlan) -> Result<Option<LogicalPlan>>,
+) -> Result<Transformed<LogicalPlan>> {
+    plan.transform_down(|node| Ok(rewrite(&node)?.map_or(Transformed::no(node), Transformed::yes)))
+}
+
+/// Lets a scan stop after the rows that a `LIMIT` in dataset order needs, and skip those of its `OFFSET`.
+pub(super) fn limit_scans(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let limit_sort_input = |sort: &Sort, skip: usize| {
+        let keys = list_ascending_columns(&sort.input, sort.expr.iter().take_while(|key| key.asc).map(|key| &key.expr));
+        let (input, fetch) = (&sort.input, sort.fetch.map(|fetch| fetch.saturating_sub(skip)));
+        let input = Arc::new(select_rows(input, &keys, skip, fetch)?);
+        Some(LogicalPlan::Sort(Sort { expr: sort.expr.clone(), input, fetch }))
+    };
+    let rewrite_node = |node: &LogicalPlan| {
+        Ok(match node {
+            LogicalPlan::Sort(sort) if sort.fetch.is_some() => limit_sort_input(sort, 0),
+            LogicalPlan::Limit(limit)
+                if let (LogicalPlan::Sort(sort), SkipType::Literal(skip)) = (&*limit.input, limit.get_skip_type()?) =>
+            {
+                let create_limit = |sort| Limit { skip: None, fetch: limit.fetch.clone(), input: Arc::new(sort) };
+                limit_sort_input(sort, skip).map(create_limit).map(LogicalPlan::Limit)
+            }
+            _ => None,
+        })
+    };
+    rewrite_nodes(plan, rewrite_node).data()
+}
+
+/// Returns the indices in `input` of the leading `keys` that are columns. Constants order nothing, and are skipped.
+fn list_ascending_columns<'a>(input: &LogicalPlan, keys: impl Iterator<Item = &'a Expr>) -> Vec<usize> {
+    let keys = keys.map(|key| key.clone().unalias()).filter(|key| key.as_literal().is_none());
+    keys.map_while(|key| input.schema().maybe_index_of_column(key.try_as_col()?)).collect()
+}
+
+/// Returns `plan` without its first `skip` rows in the order of the columns `keys`, and with at least the next `fetch`.
+fn select_rows(plan: &LogicalPlan, keys: &[usize], skip: usize, fetch: Option<usize>) -> Option<LogicalPlan> {
+    let mut plan = plan.clone();
+    match &mut plan {
+        LogicalPlan::Projection(projection) => {
+            let keys = list_ascending_columns(&projection.input, keys.iter().map(|&index| &projection.expr[index]));
+            projection.input = Arc::new(select_rows(&projection.input, &keys, skip, fetch)?);
+        }
+        LogicalPlan::Union(union) if skip == 0 => {
+            for input in &mut union.inputs {
+                *input = select_rows(input, keys, 0, fetch).map_or_else(|| Arc::clone(input), Arc::new);
+            }
+        }
+        LogicalPlan::TableScan(scan) if skip == 0 || scan.filters.is_empty() => {
+            let position = Column::from(scan.projected_schema.qualified_field(*keys.first()?));
+            if position.name != VirtualColumn::Position.get_field_name() {
+                return None;
+            }
+            scan.filters.extend((skip > 0).then(|| Expr::Column(position).gt_eq(lit(skip as i64))));
+            scan.fetch = fetch;
+        }
+        _ => return None,
+    }
+    Some(plan)
+}
+
+/// Stops unnesting the element indices that nothing reads, which DataFusion's column pruning keeps.
+pub(super) fn remove_unused_element_indices(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let mut used_columns = HashSet::new();
+    plan.apply(|node| {
+        if !matches!(node, LogicalPlan::Unnest(_)) {
+            used_columns.extend(node.expressions().iter().flat_map(Expr::column_refs).cloned());
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    let is_needed = |column: &Column| !column.name.starts_with(ELEMENT_INDEX_PREFIX) || used_columns.contains(column);
+    rewrite_nodes(plan, |node| match node {
+        LogicalPlan::Unnest(unnest) if !unnest.exec_columns.iter().all(is_needed) => {
+            let columns = unnest.exec_columns.iter().filter(|column| is_needed(column)).cloned().collect();
+            unnest_with_options((*unnest.input).clone(), columns, unnest.options.clone()).map(Some)
+        }
+        _ => Ok(None),
+    })
+}
+
+/// Puts a sort directly below each window. Only the sort has the tie breakers, so rows that differ in them stay peers.
+pub(super) fn add_window_sorts(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let add_sort = |node: LogicalPlan| {
+        let LogicalPlan::Window(mut window) = node else { return Ok(Transformed::no(node)) };
+        let mut keys: Vec<SortExpr> = Vec::new();
+        let mut move_keys = |expr: Expr| {
+            let Expr::WindowFunction(mut call) = expr else { return Ok(Transformed::no(expr)) };
+            keys.extend(call.params.partition_by.iter().map(|key| key.clone().sort(true, false)));
+            for key in &mut call.params.order_by {
+                let (expr, tie_breakers) = detach_tie_breakers(&key.expr);
+                key.expr = expr.clone();
+                keys.extend([key.clone()].into_iter().chain(tie_breakers));
+            }
+            Ok(Transformed::yes(Expr::WindowFunction(call)))
+        };
+        window.window_expr =
+            window.window_expr.into_iter().map(|call| call.transform_down(&mut move_keys).data()).try_collect()?;
+        if !keys.is_empty() {
+            let expr = keys.into_iter().unique_by(|key| key.expr.clone()).collect();
+            window.input = Arc::new(LogicalPlan::Sort(Sort { expr, input: window.input, fetch: None }));
+        }
+        Ok(Transformed::yes(LogicalPlan::Window(window)))
+    };
+    plan.transform_up(add_sort).data()
+}
