@@ -77,3 +77,8 @@ def package_path(tmp_path_factory):
 def coldq(package_path):
     sys.path.insert(0, str(package_path))
     return importlib.import_module("coldq")
+
+
+@pytest.fixture
+def connection(coldq, tables):
+    return coldq.connect(tables.variables["COLDQ_URL"], env_file=tables.directory / "env")

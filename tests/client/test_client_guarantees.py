@@ -93,3 +93,11 @@ def test_infinite_dates_and_timestamps_are_written_as_text(tables, tmp_path):
 def test_map_with_integer_keys_is_a_json_object(tables):
     completed = tables.run_command("query", "SELECT histogram(n % 2) AS h FROM numbers", "--format", "jsonl")
     assert json.loads(completed.stdout) == {"h": {"0": 100_000, "1": 100_000}}
+
+
+def test_failed_query_has_statistics_and_a_timeline(tables, endless_sql, tmp_path):
+    reports = ["--stats", tmp_path / "stats.json", "--timeline", tmp_path / "timeline.html"]
+    assert tables.run_command("query", endless_sql, "--timeout", 6, *reports, check=False).returncode == 1
+    statistics = json.loads((tmp_path / "stats.json").read_text())
+    assert statistics["row_count"] is None and statistics["cost_dollars"] > 0
+    assert statistics["query_id"] in (tmp_path / "timeline.html").read_text()

@@ -17,11 +17,6 @@ from harness.process import REPOSITORY_DIRECTORY, wait_until
 SAMPLES_SQL = "SELECT * FROM samples ORDER BY id"
 
 
-@pytest.fixture
-def connection(coldq, tables):
-    return coldq.connect(tables.variables["COLDQ_URL"], env_file=tables.directory / "env")
-
-
 def test_nanoseconds_decimals_and_large_integers_survive_every_conversion(connection, samples):
     result = connection.sql(SAMPLES_SQL)
     assert result.to_arrow().equals(samples)

@@ -106,6 +106,13 @@ pub trait ObjectStore: Debug + Send + Sync {
     /// Deletes at most 1,000 keys. A missing key is not an error.
     async fn delete_objects(&self, bucket: &str, keys: &[String]) -> Result<(), CloudError>;
 
+    async fn delete_all_objects(&self, bucket: &str, keys: &[String]) -> Result<(), CloudError> {
+        for keys in keys.chunks(1000) {
+            self.delete_objects(bucket, keys).await?;
+        }
+        Ok(())
+    }
+
     /// Lists every key that starts with `prefix.key`.
     async fn list_objects(&self, prefix: &ObjectLocation) -> Result<Vec<ObjectSummary>, CloudError> {
         let mut objects: Vec<ObjectSummary> = Vec::new();

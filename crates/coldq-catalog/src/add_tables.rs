@@ -8,7 +8,7 @@ use arrow::datatypes::DataType;
 use bytes::Bytes;
 use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary, PutMode, StorageClass};
 use coldq_protocol::StageGraph;
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, try_join_all};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 
@@ -16,9 +16,8 @@ use crate::index_stage::{PinnedObject, plan_index_stage};
 use crate::listing::{Candidates, list_candidate_files};
 use crate::manifest::{ManifestFormat, ManifestStorage};
 use crate::table_builder::{CONCURRENT_MANIFEST_COUNT, IndexedFile, PreviousTable, TableBuilder};
-use crate::{
-    Catalog, CatalogError, DataFile, DatasetVersion, Granularity, Result, SchemaOptions, TableRecord, index_objects,
-};
+use crate::table_files::RetainedFile;
+use crate::{Catalog, CatalogError, DataFile, DatasetVersion, Result, SchemaOptions, TableRecord, index_objects};
 
 /// Every query reads the version record, and 32 KiB adds 0.6 ms to that at 50 MiB/s.
 const MAX_INLINE_MANIFEST_BYTES: usize = 32 << 10;
@@ -41,7 +40,15 @@ pub struct AddedTable {
     pub skipped_keys: Vec<String>,
     /// Parquet files whose paths mark them as temporary or as metadata.
     pub ignored_keys: Vec<String>,
-    /// The files that the table had in the previous version and no longer has.
+    pub changes: TableChanges,
+}
+
+/// How a table differs from that of the previous version.
+#[derive(Debug, Default)]
+pub struct TableChanges {
+    pub previous_record: Option<Arc<TableRecord>>,
+    pub added_keys: Vec<String>,
+    pub changed_keys: Vec<String>,
     pub removed_keys: Vec<String>,
 }
 
@@ -54,10 +61,6 @@ pub struct AddedTables {
 
 /// The footers that workers have read, or `None` for an object that is not a Parquet file.
 type IndexCache = HashMap<PinnedObject, Option<Bytes>>;
-
-fn find_table<'a>(version: &'a DatasetVersion, name: &str) -> Option<&'a Arc<TableRecord>> {
-    version.tables.iter().find(|(existing, _)| existing.eq_ignore_ascii_case(name)).map(|(_, record)| record)
-}
 
 fn validate_sources(catalog: &Catalog, sources: &[TableSource]) -> Result<()> {
     let mut names = HashSet::new();
@@ -110,13 +113,13 @@ pub async fn add_tables<E: From<CatalogError>>(
 /// Commits a version without the tables `names`, and returns its number. Earlier versions and the files stay.
 pub async fn remove_tables(catalog: &Catalog, names: &[String]) -> Result<u64> {
     loop {
-        let base = catalog.load_latest_version().await?;
-        if let Some(name) = names.iter().find(|name| find_table(&base, name).is_none()) {
+        let mut version = catalog.load_latest_version().await?;
+        if let Some(name) = names.iter().find(|name| version.find_table(name).is_none()) {
             return Err(CatalogError::TableNotFound(name.clone()));
         }
-        let version = create_next_version(&base, names.iter());
-        if catalog.commit_version(&version).await? {
-            return Ok(version.number);
+        names.iter().for_each(|name| version.remove_table(name));
+        if let Some(number) = catalog.commit_next_version(version).await? {
+            return Ok(number);
         }
     }
 }
@@ -156,8 +159,9 @@ struct Listing<'a> {
     source: &'a TableSource,
     /// Each object with its description, if `previous` has the same version of it.
     objects: Vec<(ObjectSummary, Option<IndexedFile>)>,
+    retained_files: Vec<RetainedFile>,
     ignored_keys: Vec<String>,
-    removed_keys: Vec<String>,
+    changes: TableChanges,
     previous: Option<PreviousTable<'a>>,
 }
 
@@ -169,21 +173,41 @@ impl Listing<'_> {
 }
 
 async fn list_source<'a>(catalog: &Catalog, base: &'a DatasetVersion, source: &'a TableSource) -> Result<Listing<'a>> {
-    let store = catalog.store.as_ref();
-    let record = find_table(base, &source.name);
-    let manifests = record.iter().flat_map(|record| &record.manifests);
-    let reads = manifests.map(|manifest| manifest.read_contents(store, Granularity::File, &[])).collect_vec();
-    let file_lists = futures::stream::iter(reads).buffered(CONCURRENT_MANIFEST_COUNT).map_ok(|contents| contents.files);
-    let (Candidates { objects, ignored_keys }, file_lists) =
-        futures::try_join!(list_candidate_files(store, &source.url), file_lists.try_collect::<Vec<_>>())?;
+    let record = base.find_table(&source.name);
+    let load_files =
+        async { OptionFuture::from(record.map(|record| catalog.load_files(record, &[]))).await.transpose() };
+    let (Candidates { mut objects, ignored_keys }, files) =
+        futures::try_join!(list_candidate_files(catalog.store.as_ref(), &source.url), load_files)?;
+    let retained_files = match &files {
+        Some(files) if files.table.record.url.join("") == source.url.join("") => {
+            files.retain_written_files(&mut objects)?
+        }
+        Some(files)
+            if files.iterate_files().filter_map(|file| files.find_write(file)).any(|write| write.has_inserted_rows) =>
+        {
+            return Err(CatalogError::InsertedRows(source.name.clone()));
+        }
+        _ => Vec::new(),
+    };
+    let file_lists = files.map(|files| files.table.file_lists).unwrap_or_default();
     let has_same_bucket = record.is_some_and(|record| record.url.bucket == source.url.bucket);
-    let is_listed = |key: &String| has_same_bucket && objects.binary_search_by_key(&key, |object| &object.key).is_ok();
-    let removed_keys =
-        file_lists.iter().flatten().map(|file| &file.key).filter(|key| !is_listed(key)).cloned().collect();
+    let known_files: HashMap<&str, &DataFile> =
+        file_lists.iter().flatten().filter(|_| has_same_bucket).map(|file| (file.key.as_str(), file)).collect();
+    let mut changes = TableChanges { previous_record: record.cloned(), ..TableChanges::default() };
+    let mut kept_keys: HashSet<&String> = retained_files.iter().map(|retained| &retained.file.file.key).collect();
+    for object in &objects {
+        match known_files.get(object.key.as_str()) {
+            None => changes.added_keys.push(object.key.clone()),
+            Some(file) => {
+                kept_keys.insert(&object.key);
+                changes.changed_keys.extend((file.etag != object.etag).then(|| object.key.clone()));
+            }
+        }
+    }
+    changes.removed_keys =
+        file_lists.iter().flatten().map(|file| &file.key).filter(|key| !kept_keys.contains(key)).cloned().collect();
     // Format 1 lacks value traits and may have invalid bounds, so its footers are read again.
     let record = record.filter(|record| has_same_bucket && record.manifests[0].format == ManifestFormat::Version2);
-    let known_files: HashMap<&str, &DataFile> =
-        file_lists.iter().flatten().map(|file| (file.key.as_str(), file)).collect();
     let recognize_object = |object: &ObjectSummary| {
         let file = *known_files
             .get(object.key.as_str())
@@ -200,7 +224,14 @@ async fn list_source<'a>(catalog: &Catalog, base: &'a DatasetVersion, source: &'
         objects.iter().zip(&known).filter(|(_, known)| known.is_none()).map(|pair| pair.0),
     )?;
     let previous = record.map(|record| PreviousTable { record, file_lists });
-    Ok(Listing { source, objects: objects.into_iter().zip(known).collect(), ignored_keys, removed_keys, previous })
+    Ok(Listing {
+        source,
+        objects: objects.into_iter().zip(known).collect(),
+        retained_files,
+        ignored_keys,
+        changes,
+        previous,
+    })
 }
 
 fn cache_indexes(objects: Vec<PinnedObject>, batches: &[RecordBatch], cache: &mut IndexCache) -> Result<()> {
@@ -214,7 +245,7 @@ fn cache_indexes(objects: Vec<PinnedObject>, batches: &[RecordBatch], cache: &mu
 }
 
 async fn build_table(catalog: &Catalog, listing: Listing<'_>, cache: &IndexCache) -> Result<AddedTable> {
-    let Listing { source, objects, ignored_keys, removed_keys, previous } = listing;
+    let Listing { source, objects, retained_files, ignored_keys, changes, previous } = listing;
     let (mut files, mut skipped_keys) = (Vec::new(), Vec::new());
     for (object, known) in objects {
         if let Some(file) = known {
@@ -225,6 +256,11 @@ async fn build_table(catalog: &Catalog, listing: Listing<'_>, cache: &IndexCache
             skipped_keys.push(object.key);
         }
     }
+    let listed_files = files.into_iter().map(|file| RetainedFile { order_key: Some(file.file.key.clone()), file });
+    let files = listed_files
+        .chain(retained_files)
+        .sorted_by_cached_key(|file| (file.order_key.is_none(), file.order_key.clone()));
+    let files = files.map(|retained| retained.file).collect();
     let columns = previous.iter().flat_map(|previous| &previous.record.columns).filter(|column| column.is_declared);
     let earlier_types = columns.map(|column| (column.name.clone(), column.data_type.clone()));
     let declared_types = earlier_types.chain(source.declared_types.clone()).collect();
@@ -232,11 +268,11 @@ async fn build_table(catalog: &Catalog, listing: Listing<'_>, cache: &IndexCache
         TableBuilder::new(source.url.clone(), files, &SchemaOptions { declared_types, ignores_partitions: false })?;
     let mut record = builder.build_record(catalog.store.as_ref(), previous.as_ref()).await?;
     store_manifests(catalog, &mut record).await?;
-    Ok(AddedTable { name: source.name.clone(), record: Arc::new(record), skipped_keys, ignored_keys, removed_keys })
+    Ok(AddedTable { name: source.name.clone(), record: Arc::new(record), skipped_keys, ignored_keys, changes })
 }
 
 /// Moves the inline manifests of `record` into objects, unless there is only one small one.
-async fn store_manifests(catalog: &Catalog, record: &mut TableRecord) -> Result<()> {
+pub(crate) async fn store_manifests(catalog: &Catalog, record: &mut TableRecord) -> Result<()> {
     let mut uploads = Vec::new();
     let has_one_manifest = record.manifests.len() == 1;
     for manifest in &mut record.manifests {
@@ -258,22 +294,20 @@ enum CommitOutcome {
     TableChanged(DatasetVersion),
 }
 
-fn create_next_version<'a>(base: &DatasetVersion, removed_names: impl Iterator<Item = &'a String>) -> DatasetVersion {
-    let mut tables = base.tables.clone();
-    removed_names.for_each(|removed_name| tables.retain(|name, _| !name.eq_ignore_ascii_case(removed_name)));
-    let created_unix_ms = chrono::Utc::now().timestamp_millis();
-    DatasetVersion { number: base.number + 1, created_unix_ms, writer_id: rand::random(), tables, ..base.clone() }
-}
-
 async fn commit_tables(catalog: &Catalog, mut base: DatasetVersion, tables: &[AddedTable]) -> Result<CommitOutcome> {
     loop {
-        let mut version = create_next_version(&base, tables.iter().map(|table| &table.name));
-        version.tables.extend(tables.iter().map(|table| (table.name.clone(), Arc::clone(&table.record))));
-        if catalog.commit_version(&version).await? {
-            return Ok(CommitOutcome::Committed(version.number));
+        let mut version = base.clone();
+        for table in tables {
+            if version.views.contains_key(&table.name.to_lowercase()) {
+                return Err(CatalogError::NameOfView(table.name.clone()));
+            }
+            version.insert_table(&table.name, Arc::clone(&table.record));
+        }
+        if let Some(number) = catalog.commit_next_version(version).await? {
+            return Ok(CommitOutcome::Committed(number));
         }
         let latest = catalog.load_latest_version().await?;
-        if tables.iter().any(|table| find_table(&latest, &table.name) != find_table(&base, &table.name)) {
+        if tables.iter().any(|table| latest.find_table(&table.name) != base.find_table(&table.name)) {
             return Ok(CommitOutcome::TableChanged(latest));
         }
         base = latest;

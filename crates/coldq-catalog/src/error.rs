@@ -35,6 +35,24 @@ impl SchemaConflict {
 
 #[derive(Debug, thiserror::Error)]
 pub enum CatalogError {
+    #[error("`{0}` is a view, not a table")]
+    NameOfView(String),
+
+    #[error(
+        "`{0}` changed after `table optimize` copied it, and that copy has rows that no other file has; restore the \
+             file, or save those rows and then remove and add the table"
+    )]
+    OriginalChanged(ObjectLocation),
+
+    #[error("table `{0}` has inserted rows, which another URL would drop; remove the table first")]
+    InsertedRows(String),
+
+    #[error("`{0}` was indexed in an earlier format; run `coldq table refresh` first")]
+    RefreshRequired(ObjectLocation),
+
+    #[error("garbage collection has deleted the files under `{0}`, because they were not committed within a day")]
+    WriteExpired(ObjectLocation),
+
     #[error(transparent)]
     Store(#[from] CloudError),
 

@@ -11,7 +11,7 @@ use percent_encoding::percent_decode_str;
 
 use crate::{CatalogError, Result, TableColumn, convert_to_table_type};
 
-const NULL_DIRECTORY_VALUE: &str = "__HIVE_DEFAULT_PARTITION__";
+pub const NULL_DIRECTORY_VALUE: &str = "__HIVE_DEFAULT_PARTITION__";
 
 /// Returns the raw value of each partition directory in `key`, ordered by name. The outermost of a name wins.
 fn split_partitions(key: &str) -> BTreeMap<&str, &str> {

@@ -42,26 +42,38 @@ pub fn create_index_schema() -> SchemaRef {
 
 pub fn plan_index_stage(objects: &[PinnedObject]) -> Result<StageGraph> {
     let task_count = objects.len().div_ceil(FILES_PER_TASK).min(MAX_TASK_COUNT);
+    let output = (create_index_schema(), objects.len() as u64 * ESTIMATED_INDEX_BYTES);
+    plan_object_stage("read footers", ProgramKind::IndexFiles, objects, task_count, ESTIMATED_FILE_SECONDS, output)
+}
+
+/// Returns a query of one stage, whose tasks each get a postcard-encoded run of `objects` as their parameters.
+pub fn plan_object_stage<T: Serialize>(
+    label: &str,
+    program_kind: ProgramKind,
+    objects: &[T],
+    task_count: usize,
+    object_seconds: f64,
+    (schema, estimated_bytes): (SchemaRef, u64),
+) -> Result<StageGraph> {
     let files_per_task = objects.len().div_ceil(task_count);
     let encode_task = |objects| Ok(Bytes::from(postcard::to_stdvec(objects)?));
     let task_parameters = objects.chunks(files_per_task).map(encode_task).collect::<Result<Vec<_>>>()?;
-    let estimated_bytes = objects.len() as u64 * ESTIMATED_INDEX_BYTES;
     let stage = Stage {
-        label: "read footers".to_owned(),
+        label: label.to_owned(),
         task_count: task_parameters.len() as u32,
-        program_kind: ProgramKind::IndexFiles,
+        program_kind,
         program: Bytes::new(),
         task_parameters,
         inputs: Vec::new(),
-        outputs: vec![StageOutput { schema: create_index_schema(), slice_count: 1, estimated_bytes }],
+        outputs: vec![StageOutput { schema, slice_count: 1, estimated_bytes }],
         is_splittable: false,
-        estimated_task_seconds: 0.2 + files_per_task as f64 * ESTIMATED_FILE_SECONDS,
+        estimated_task_seconds: 0.2 + files_per_task as f64 * object_seconds,
     };
     Ok(StageGraph { stages: vec![stage] })
 }
 
 /// Returns `None` for an object that is not a Parquet file, by its name and by its content.
-pub(crate) async fn index_object(store: &dyn ObjectStore, object: PinnedObject) -> Result<Option<Vec<u8>>> {
+pub async fn index_object(store: &dyn ObjectStore, object: PinnedObject) -> Result<Option<Vec<u8>>> {
     let &PinnedObject { ref location, ref etag, size } = &object;
     match read_footer(store, location, etag, size, None).await {
         Ok(index) => Ok(Some(postcard::to_stdvec(&(find_value_traits(store, &object, &index).await?, index))?)),

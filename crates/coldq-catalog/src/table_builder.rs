@@ -30,7 +30,7 @@ pub(crate) const CONCURRENT_MANIFEST_COUNT: usize = 32;
 
 /// A file whose footer has been read, now or for an earlier version.
 #[derive(Debug, Clone)]
-pub(crate) struct IndexedFile {
+pub struct IndexedFile {
     /// Its `layout_index` is not yet assigned.
     pub file: DataFile,
     pub layout: Bytes,
@@ -79,6 +79,13 @@ pub(crate) struct TableBuilder {
 impl TableBuilder {
     /// `indexed_files` is in dataset order.
     pub fn new(url: ObjectLocation, indexed_files: Vec<IndexedFile>, options: &SchemaOptions) -> Result<Self> {
+        let mut builder = Self::with_columns(url, indexed_files, &[])?;
+        builder.columns = merge_columns(&builder.url.bucket, &builder.files, &builder.layouts, options)?;
+        Ok(builder)
+    }
+
+    /// `columns` can hold the values of all files.
+    pub fn with_columns(url: ObjectLocation, indexed_files: Vec<IndexedFile>, columns: &[TableColumn]) -> Result<Self> {
         if indexed_files.is_empty() {
             return Err(CatalogError::NoFiles(url));
         }
@@ -91,7 +98,7 @@ impl TableBuilder {
             .unzip();
         let layouts = encoded_layouts.iter().map(|bytes| FileLayout::decode(bytes)).collect::<Result<Vec<_>, _>>();
         let layouts = layouts.map_err(|error| CatalogError::CorruptRecord(error.to_string()))?;
-        let columns = merge_columns(&url.bucket, &files, &layouts, options)?;
+        let columns = columns.iter().map(remove_hint).collect();
         Ok(Self { url, files, encoded_indexes, encoded_layouts, layouts, columns })
     }
 
@@ -144,7 +151,6 @@ impl TableBuilder {
 
     /// Counts the leading manifests that have the same files and columns as before.
     fn count_unchanged_manifests(&self, previous: &PreviousTable<'_>, file_ranges: &[Range<usize>]) -> usize {
-        let remove_hint = |column: &TableColumn| TableColumn { distinct_count_hint: None, ..column.clone() };
         let has_same_columns = previous.record.columns.iter().map(remove_hint).eq(self.columns.iter().cloned());
         let pairs = file_ranges.iter().zip(&previous.file_lists);
         pairs.take_while(|(range, files)| has_same_columns && self.files[(*range).clone()] == files[..]).count()
@@ -212,6 +218,10 @@ impl TableBuilder {
             file_statistics.merge_all()?,
         ))
     }
+}
+
+fn remove_hint(column: &TableColumn) -> TableColumn {
+    TableColumn { distinct_count_hint: None, ..column.clone() }
 }
 
 /// Fills manifests from the first key on, so that files appended in key order change only the last manifest.

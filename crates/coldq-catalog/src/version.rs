@@ -8,18 +8,16 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use coldq_aws::{CloudErrorKind, GetOptions, ObjectLocation, ObjectStore, PutMode};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{decode_record, encode_record};
-use crate::{CatalogError, Result, TableRecord, format_1};
+use crate::{CatalogError, Result, TableRecord, create_object, format_1};
 
 /// Covers version records and the manifests that they name.
 const FORMAT_VERSION: u32 = 2;
-const MAX_COMMIT_ATTEMPT_COUNT: u32 = 10;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DatasetVersion {
@@ -29,9 +27,29 @@ pub struct DatasetVersion {
     /// Random, so that a writer recognizes its own record.
     pub(crate) writer_id: u128,
     pub tables: BTreeMap<String, Arc<TableRecord>>,
-    /// SQL text by name.
+    /// The defining statements, by name in lowercase.
     pub views: BTreeMap<String, String>,
     pub macros: BTreeMap<String, String>,
+}
+
+/// Table names match without regard to case.
+impl DatasetVersion {
+    pub fn find_table(&self, name: &str) -> Option<&Arc<TableRecord>> {
+        self.tables.iter().find_map(|(existing, table)| existing.eq_ignore_ascii_case(name).then_some(table))
+    }
+
+    pub fn find_table_mut(&mut self, name: &str) -> Option<&mut Arc<TableRecord>> {
+        self.tables.iter_mut().find_map(|(existing, table)| existing.eq_ignore_ascii_case(name).then_some(table))
+    }
+
+    pub fn remove_table(&mut self, name: &str) {
+        self.tables.retain(|existing, _| !existing.eq_ignore_ascii_case(name));
+    }
+
+    pub fn insert_table(&mut self, name: &str, table: Arc<TableRecord>) {
+        self.remove_table(name);
+        self.tables.insert(name.to_owned(), table);
+    }
 }
 
 #[derive(Debug, Clone)]
@@ -43,6 +61,10 @@ pub struct Catalog {
 impl Catalog {
     pub fn new(store: Arc<dyn ObjectStore>, coldq_url: &ObjectLocation) -> Self {
         Self { store, root: coldq_url.join("catalog/") }
+    }
+
+    pub fn get_root(&self) -> &ObjectLocation {
+        &self.root
     }
 
     fn locate_version(&self, number: u64) -> ObjectLocation {
@@ -102,25 +124,19 @@ impl Catalog {
         }
     }
 
-    /// Returns false if another writer has committed `version.number`.
-    pub(crate) async fn commit_version(&self, version: &DatasetVersion) -> Result<bool> {
-        let body = vec![Bytes::copy_from_slice(&FORMAT_VERSION.to_le_bytes()), encode_record(version)?.into()];
-        let location = self.locate_version(version.number);
-        let mut attempt_count = 0;
-        // After any error the stored record decides who won. A missing key decides nothing.
-        while let Err(error) = self.store.put_object(&location, body.clone(), PutMode::Create).await {
-            attempt_count += 1;
-            match self.read_record(&location).await? {
-                Some(stored) if stored.writer_id == version.writer_id => break,
-                Some(_) => return Ok(false),
-                None if error.kind == CloudErrorKind::Rejected || attempt_count == MAX_COMMIT_ATTEMPT_COUNT => {
-                    return Err(CatalogError::CommitFailed { number: version.number, cause: error.to_string() });
-                }
-                None => tokio::time::sleep(Duration::from_millis(50) * attempt_count).await,
-            }
+    /// Commits an edited copy of a version as its successor, and returns the new number. Returns `None` if another writer
+    /// has committed the successor.
+    pub async fn commit_next_version(&self, mut version: DatasetVersion) -> Result<Option<u64>> {
+        let number = version.number + 1;
+        (version.number, version.created_unix_ms, version.writer_id) =
+            (number, chrono::Utc::now().timestamp_millis(), rand::random());
+        let body = Bytes::from([&FORMAT_VERSION.to_le_bytes()[..], &encode_record(&version)?].concat());
+        let stored = create_object(self.store.as_ref(), &self.locate_version(number), body.clone()).await;
+        if stored.map_err(|error| CatalogError::CommitFailed { number, cause: error.to_string() })? != body {
+            return Ok(None);
         }
         // Without the copy, readers take one more round trip.
-        self.store.put_object(&self.locate_latest_copy(), body, PutMode::Overwrite).await.ok();
-        Ok(true)
+        self.store.put_object(&self.locate_latest_copy(), vec![body], PutMode::Overwrite).await.ok();
+        Ok(Some(number))
     }
 }

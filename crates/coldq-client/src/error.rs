@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use coldq_aws::{CloudError, ConfigError};
+use coldq_aws::{CloudError, ConfigError, ObjectLocation};
 use coldq_catalog::CatalogError;
 use coldq_functions::types::format_type;
 use coldq_protocol::{FailureKind, QueryFailure, QueryId};
 use coldq_runtime::RuntimeError;
 use datafusion::error::DataFusionError;
 
+use crate::QueryReport;
 use crate::units::format_dollars;
 
 const COST_LIMIT_HINT: &str = "raise the limit with --max-cost (in Python: max_cost)";
@@ -45,6 +46,12 @@ pub enum ClientError {
         format_dollars(*limit_dollars))]
     CostLimit { estimate: String, limit_dollars: f64 },
 
+    #[error("table `{0}` was changed by another statement meanwhile, so nothing was committed")]
+    TableChanged(String),
+
+    #[error("cannot copy to `{url}`: {cause}")]
+    CopyFailed { url: ObjectLocation, cause: String },
+
     #[error("cannot use `{name}` as a table: {cause}")]
     InvalidTable { name: String, cause: String },
 
@@ -52,8 +59,8 @@ pub enum ClientError {
     MissingTimeline(QueryId),
 
     /// The stored outcome is a failure or a cancellation.
-    #[error("query {query_id}: {failure}{}", get_failure_hint(failure))]
-    Failed { query_id: QueryId, failure: QueryFailure },
+    #[error("query {}: {failure}{}", report.record.query_id, get_failure_hint(failure))]
+    Failed { report: Box<QueryReport>, failure: QueryFailure },
 }
 
 fn get_failure_hint(failure: &QueryFailure) -> String {

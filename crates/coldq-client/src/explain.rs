@@ -5,7 +5,7 @@ use coldq_protocol::StageStatistics;
 use coldq_runtime::QueryProgress;
 use itertools::Itertools;
 
-use crate::QueryResult;
+use crate::QueryReport;
 use crate::units::{format_bytes, format_count, format_dollars, format_integer};
 
 pub(crate) fn describe_estimate(estimate: &QueryEstimate) -> String {
@@ -80,12 +80,12 @@ pub(crate) fn format_stage_cells(stage_index: usize, stage: &StageStatistics) ->
     ]
 }
 
-pub(crate) fn describe_usage(result: &QueryResult) -> String {
-    let usage = &result.statistics.usage;
+pub(crate) fn describe_usage(report: &QueryReport) -> String {
+    let usage = &report.statistics.usage;
     format!(
         "{}, {}, {:.1} worker seconds ({:.1} of CPU), {}, {}, {} throttled",
         format_count(usage.invocation_count, "invocation"),
-        format_count(result.statistics.backup_count.into(), "backup"),
+        format_count(report.statistics.backup_count.into(), "backup"),
         usage.worker_seconds,
         usage.cpu_seconds,
         format_count(usage.read_request_count, "GET"),
@@ -95,13 +95,13 @@ pub(crate) fn describe_usage(result: &QueryResult) -> String {
 }
 
 /// Returns what `EXPLAIN ANALYZE` adds to `EXPLAIN`.
-pub(crate) fn describe_run(result: &QueryResult) -> String {
-    let stages = result.statistics.stages.iter().enumerate().map(|(index, stage)| format_stage_cells(index, stage));
+pub(crate) fn describe_run(report: &QueryReport) -> String {
+    let stages = report.statistics.stages.iter().enumerate().map(|(index, stage)| format_stage_cells(index, stage));
     let rows = std::iter::once(STAGE_HEADERS.map(String::from)).chain(stages).collect_vec();
     let get_width = |column_index: usize| rows.iter().map(|row| row[column_index].len()).max().unwrap_or(0);
     let lines = rows.iter().map(|row| {
         let numbers = (1..row.len()).map(|index| format!("  {:>width$}", row[index], width = get_width(index)));
         format!("{:width$}{}\n", row[0], numbers.format(""), width = get_width(0))
     });
-    format!("Actual: {}\nUsage: {}\n\n{}", result.describe_summary(), describe_usage(result), lines.format(""))
+    format!("Actual: {}\nUsage: {}\n\n{}", report.describe_summary(), describe_usage(report), lines.format(""))
 }

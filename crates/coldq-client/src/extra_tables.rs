@@ -7,12 +7,12 @@ use std::time::{Duration, SystemTime};
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
 use coldq_aws::{ObjectLocation, PutMode, convert_to_unix_ms};
-use coldq_catalog::{SchemaOptions, index_urls};
+use coldq_catalog::{DatasetVersion, SchemaOptions, index_urls};
 use coldq_encoding::{ExchangeError, ResultFile, ResultFileWriter, convert_batch, get_table_schema};
 use coldq_protocol::QueryId;
 use coldq_runtime::RuntimeError;
-use coldq_scan::{ParquetTable, load_dataset};
-use coldq_sql::{Tables, list_file_urls, list_table_names};
+use coldq_scan::{ParquetTable, open_tables};
+use coldq_sql::{References, SharedDefinitions, Tables, list_file_urls};
 use futures::future::try_join_all;
 use itertools::Itertools;
 
@@ -20,7 +20,7 @@ use crate::{ClientError, Connection, QueryOptions, QueryWatcher, Result};
 
 pub(crate) const RESULT_TABLE_PREFIX: &str = "result_";
 /// Larger data belongs in the catalog. At the client's link speed this is a few seconds of compressed rows.
-const MAX_LOCAL_TABLE_BYTES: usize = 2 << 30;
+pub const MAX_LOCAL_TABLE_BYTES: usize = 2 << 30;
 const DELETION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Rows that are uploaded to scratch for one query.
@@ -35,6 +35,7 @@ pub struct LocalTable {
 pub(crate) struct Snapshot {
     pub dataset_version: u64,
     pub tables: Tables,
+    pub shared: SharedDefinitions,
     pub original_schemas: BTreeMap<String, SchemaRef>,
 }
 
@@ -97,23 +98,38 @@ impl Connection {
         &self,
         sql: &str,
         options: &QueryOptions,
+        version: Option<&DatasetVersion>,
         uploads: &mut Uploads,
     ) -> Result<Snapshot> {
-        let table_names = list_table_names(sql)?;
-        let (dataset, file_tables, result_tables, local_tables) = tokio::try_join!(
-            async { Ok(load_dataset(self.cloud.store.clone(), &self.deployment.root, options.dataset_version).await?) },
+        let references = References::from_sql(sql)?;
+        let load_version = async {
+            match version {
+                Some(version) => Ok(version.clone()),
+                None => Ok(self.get_catalog().load_version(options.dataset_version).await?),
+            }
+        };
+        let (version, mut file_tables, mut result_tables, local_tables) = tokio::try_join!(
+            load_version,
             self.open_file_tables(sql),
-            self.open_result_tables(&table_names),
-            self.open_local_tables(&table_names, &options.local_tables, uploads),
+            self.open_result_tables(&references.table_names),
+            self.open_local_tables(&references.table_names, &options.local_tables, uploads),
         )?;
-        let (mut tables, mut original_schemas) = (dataset.tables, BTreeMap::new());
+        let view_names = version.views.keys().cloned().collect();
+        let statements = references.select_definitions(version.views.clone(), version.macros.clone())?;
+        for statement in &statements {
+            file_tables.extend(self.open_file_tables(statement).await?);
+            result_tables.extend(self.open_result_tables(&References::from_sql(statement)?.table_names).await?);
+        }
+        let (mut tables, mut original_schemas) = (open_tables(&self.cloud.store, &version), BTreeMap::new());
         tables.extend(file_tables.into_iter().map(|(url, table)| (url, table as _)));
+        let mut shared = SharedDefinitions { statements, view_names, tables: tables.clone() };
+        shared.tables.extend(result_tables.iter().map(|table| (table.name.clone(), table.files.clone() as _)));
         for table in result_tables.into_iter().chain(local_tables) {
             tables.retain(|name, _| !name.eq_ignore_ascii_case(&table.name));
             tables.insert(table.name.clone(), table.files);
             original_schemas.insert(table.name, table.original_schema);
         }
-        Ok(Snapshot { dataset_version: dataset.version, tables, original_schemas })
+        Ok(Snapshot { dataset_version: version.number, tables, shared, original_schemas })
     }
 
     /// Uploads the tables that `table_names` has, and adds their objects to `uploads` first.

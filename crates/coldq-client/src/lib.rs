@@ -3,6 +3,7 @@
 //! The client runs no data operator. [`Connection::prepare_statement`] pins a dataset version and plans;
 //! [`PreparedStatement::launch_query`] starts the workers; [`RunningQuery::wait_for_result`] returns the stored outcome.
 
+mod change;
 mod connection;
 mod error;
 mod explain;
@@ -10,16 +11,24 @@ mod extra_tables;
 mod history;
 mod planning_thread;
 mod query;
+mod report;
+mod session;
 mod statement;
 mod timeline;
 mod units;
+mod write;
 
+pub use change::Change;
 pub use coldq_protocol::{FailureKind, QueryId};
 pub use coldq_runtime::{QueryProgress, ResultStream};
 pub use connection::Connection;
 pub use error::{ClientError, Result};
 pub use explain::describe_progress;
-pub use extra_tables::LocalTable;
+pub use extra_tables::{LocalTable, MAX_LOCAL_TABLE_BYTES};
 pub use query::{QueryResult, QueryWatcher, RunningQuery};
+pub use report::QueryReport;
+pub use session::Session;
+pub use session::text::{is_complete_sql, split_statements};
 pub use statement::{DEFAULT_MAX_COST_DOLLARS, DEFAULT_TIMEOUT, PreparedStatement, QueryOptions, StatementOutput};
 pub use units::{format_bytes, format_count};
+pub use write::{OptimizeStep, TableOptimizer};

@@ -8,16 +8,14 @@ use std::time::Duration;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use coldq_aws::ObjectLocation;
-use coldq_protocol::{QueryId, QueryRecord, QueryStatistics, ResultManifest};
+use coldq_protocol::{QueryId, ResultManifest};
 use coldq_runtime::{QueryHandle, QueryProgress, ResultStream};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use serde_json::{Value, json};
 use tokio::sync::Notify;
 
 use crate::extra_tables::{RESULT_TABLE_PREFIX, Uploads};
-use crate::units::{format_bytes, format_count, format_dollars};
-use crate::{ClientError, Connection, Result};
+use crate::{ClientError, Connection, QueryReport, Result};
 
 /// Reading progress costs store requests, so short queries never do it.
 const FIRST_PROGRESS_DELAY: Duration = Duration::from_secs(1);
@@ -67,14 +65,11 @@ impl RunningQuery {
             never = self.report_progress(watcher) => match never {},
         };
         self.uploads.delete_objects(&self.connection).await;
-        let record = self.handle.get_record().clone();
-        Ok(QueryResult {
-            manifest: outcome.result.map_err(|failure| ClientError::Failed { query_id, failure })?,
-            elapsed: Duration::from_millis(outcome.finished_unix_ms.saturating_sub(record.started_unix_ms)),
-            statistics: outcome.statistics,
-            record,
-            connection: self.connection,
-        })
+        let report = QueryReport::new(self.handle.get_record().clone(), &outcome);
+        match outcome.result {
+            Ok(manifest) => Ok(QueryResult { report, manifest, connection: self.connection }),
+            Err(failure) => Err(ClientError::Failed { report: Box::new(report), failure }),
+        }
     }
 
     async fn report_progress(&self, watcher: &QueryWatcher) -> Infallible {
@@ -95,10 +90,7 @@ impl RunningQuery {
 /// A committed result. Its rows stay in the store, and can be read any number of times.
 #[derive(Clone)]
 pub struct QueryResult {
-    pub record: QueryRecord,
-    pub statistics: QueryStatistics,
-    /// From the start of planning to the commit of the manifest.
-    pub elapsed: Duration,
+    pub report: QueryReport,
     manifest: ResultManifest,
     connection: Connection,
 }
@@ -114,7 +106,7 @@ impl QueryResult {
 
     /// Returns the name under which later statements can read this result.
     pub fn get_table_name(&self) -> String {
-        format!("{RESULT_TABLE_PREFIX}{}", self.record.query_id)
+        format!("{RESULT_TABLE_PREFIX}{}", self.report.record.query_id)
     }
 
     pub fn get_schema(&self) -> Result<SchemaRef> {
@@ -123,60 +115,34 @@ impl QueryResult {
 
     /// Fetches nothing until the stream is polled.
     pub fn read_batches(&self) -> Result<(SchemaRef, ResultStream)> {
-        Ok(self.connection.queries.read_result(self.record.query_id, &self.manifest)?)
+        Ok(self.connection.queries.read_result(self.report.record.query_id, &self.manifest)?)
     }
 
     /// Streams the result's Parquet files in row order.
     pub fn fetch_files(&self) -> BoxStream<'static, Result<Bytes>> {
-        let files = self.connection.queries.fetch_result_files(self.record.query_id, &self.manifest);
+        let files = self.connection.queries.fetch_result_files(self.report.record.query_id, &self.manifest);
         files.map_ok(|(_, bytes)| bytes).err_into().boxed()
     }
 
     /// Returns the locations of the result's Parquet files in row order, after storing those that the manifest holds.
     pub async fn materialize_files(&self) -> Result<Vec<ObjectLocation>> {
-        Ok(self.connection.queries.materialize_result_files(self.record.query_id, &self.manifest).await?)
+        Ok(self.connection.queries.materialize_result_files(self.report.record.query_id, &self.manifest).await?)
     }
 
     /// Checks the checksum of each file that has another size than the manifest's, or was written after the outcome.
     pub(crate) async fn verify_files(&self) -> Result<()> {
-        let (connection, query_id) = (&self.connection, self.record.query_id);
+        let (connection, query_id) = (&self.connection, self.report.record.query_id);
         let mut manifest = self.manifest.clone();
         manifest.parts.retain(|part| part.inline_body.is_empty());
         if manifest.parts.is_empty() {
             return Ok(());
         }
-        let finished_unix_ms = self.record.started_unix_ms + self.elapsed.as_millis() as u64;
+        let finished_unix_ms = self.report.record.started_unix_ms + self.report.elapsed.as_millis() as u64;
         let locate_file = |file_name: &str| connection.deployment.locate_result_file(query_id, file_name);
         let objects = connection.cloud.store.list_objects(&locate_file("")).await?;
         let earlier_objects = objects.into_iter().filter(|object| object.modified_unix_ms <= finished_unix_ms);
         let sizes: HashMap<String, u64> = earlier_objects.map(|object| (object.key, object.size)).collect();
         manifest.parts.retain(|part| sizes.get(&locate_file(&part.file_name).key) != Some(&part.byte_count));
         Ok(connection.queries.fetch_result_files(query_id, &manifest).map_ok(drop).try_collect().await?)
-    }
-
-    /// Returns the document of `--stats`.
-    pub fn get_statistics(&self) -> Value {
-        let mut document = json!({
-            "query_id": self.record.query_id,
-            "dataset_version": self.record.dataset_version,
-            "elapsed_seconds": self.elapsed.as_secs_f64(),
-            "row_count": self.count_rows(),
-        });
-        if let (Value::Object(fields), Value::Object(statistics)) = (&mut document, json!(self.statistics)) {
-            fields.extend(statistics);
-        }
-        document
-    }
-
-    pub fn describe_summary(&self) -> String {
-        format!(
-            "{} in {:.2} s, {}, {} scanned, {} exchanged, {}",
-            format_count(self.count_rows(), "row"),
-            self.elapsed.as_secs_f64(),
-            format_count(self.statistics.worker_count.into(), "worker"),
-            format_bytes(self.statistics.bytes_scanned),
-            format_bytes(self.statistics.bytes_exchanged),
-            format_dollars(self.statistics.cost_dollars),
-        )
     }
 }

@@ -5,11 +5,13 @@ use std::time::{Duration, Instant};
 
 use arrow::array::AsArray;
 use arrow::compute::cast;
-use arrow::datatypes::DataType;
-use coldq_planner::{DistributedPlan, PlanOptions, plan_query};
+use arrow::datatypes::{DataType, SchemaRef};
+use coldq_catalog::DatasetVersion;
+use coldq_planner::{DistributedPlan, PlanOptions, plan_query_into};
 use coldq_protocol::{Stage, Usage};
 use coldq_runtime::QueryRequest;
 use coldq_sql::{PlannedStatement, SqlOptions, plan_sql};
+use coldq_write::FileSink;
 use datafusion::error::DataFusionError;
 use futures::TryStreamExt;
 use serde_json::{Value, json};
@@ -17,7 +19,7 @@ use serde_json::{Value, json};
 use crate::explain::{describe_estimate, describe_run};
 use crate::extra_tables::{Snapshot, Uploads};
 use crate::planning_thread::run_on_planning_thread;
-use crate::{ClientError, Connection, LocalTable, QueryResult, QueryWatcher, Result, RunningQuery};
+use crate::{Change, ClientError, Connection, LocalTable, QueryResult, QueryWatcher, Result, RunningQuery};
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);
 /// Five times the cost of an ASOF join over 10 billion rows.
@@ -39,6 +41,8 @@ pub struct QueryOptions {
     pub is_detached: bool,
     /// Records every attempt, as `EXPLAIN ANALYZE` always does.
     pub records_timeline: bool,
+    /// True if `sql.time_zone` overrides a session's earlier `SET TimeZone`.
+    pub has_own_time_zone: bool,
 }
 
 impl Default for QueryOptions {
@@ -52,6 +56,7 @@ impl Default for QueryOptions {
             local_tables: Vec::new(),
             is_detached: false,
             records_timeline: false,
+            has_own_time_zone: false,
         }
     }
 }
@@ -65,6 +70,7 @@ enum StatementKind {
 
 pub enum StatementOutput {
     Rows(QueryResult),
+    Change(Change),
     /// The text of an `EXPLAIN`, and the query that `EXPLAIN ANALYZE` ran.
     Explanation {
         text: String,
@@ -78,6 +84,7 @@ struct PlanningInput {
     sql: String,
     options: QueryOptions,
     snapshot: Arc<Snapshot>,
+    sink: Option<FileSink>,
     start_time: Instant,
 }
 
@@ -117,11 +124,29 @@ impl Connection {
         options: &QueryOptions,
         watcher: &QueryWatcher,
     ) -> Result<PreparedStatement> {
+        self.prepare_query(sql, options, None, None, watcher).await
+    }
+
+    /// `version` replaces the stored one that `options` selects. With a `sink`, the query writes its rows as files.
+    pub(crate) async fn prepare_query(
+        &self,
+        sql: &str,
+        options: &QueryOptions,
+        version: Option<&DatasetVersion>,
+        sink: Option<&FileSink>,
+        watcher: &QueryWatcher,
+    ) -> Result<PreparedStatement> {
         let (sql, start_time, mut uploads) = (sql.trim_start_matches('\u{feff}'), Instant::now(), Uploads::default());
         let (request, initial_usage) = (self.create_request(sql, options.timeout), self.get_usage());
         let planning = async {
-            let snapshot = Arc::new(self.open_snapshot(sql, options, &mut uploads).await?);
-            let input = PlanningInput { sql: sql.to_owned(), options: options.clone(), snapshot, start_time };
+            let snapshot = Arc::new(self.open_snapshot(sql, options, version, &mut uploads).await?);
+            let input = PlanningInput {
+                sql: sql.to_owned(),
+                options: options.clone(),
+                snapshot,
+                sink: sink.cloned(),
+                start_time,
+            };
             self.clone().plan_statement(input, request, initial_usage).await
         };
         let planned = limit_planning(planning, start_time, options.timeout, watcher).await;
@@ -142,6 +167,7 @@ impl Connection {
         initial_usage: Usage,
     ) -> Result<PreparedStatement> {
         input.options.sql.original_schemas = input.snapshot.original_schemas.clone();
+        input.options.sql.shared = input.snapshot.shared.clone();
         input.options.plan.cost_model = self.cost_model;
         run_on_planning_thread(async move || {
             let PlanningInput { sql, options, snapshot, .. } = &input;
@@ -152,7 +178,7 @@ impl Connection {
                 PlannedStatement::Explain { query, is_analyze: false } => (StatementKind::Explain, query),
                 PlannedStatement::Explain { query, is_analyze: true } => (StatementKind::ExplainAnalyze, query),
             };
-            let plan = plan_query(&query, &options.plan).await?;
+            let plan = plan_query_into(&query, &options.plan, input.sink.clone()).await?;
             request.dataset_version = Some(snapshot.dataset_version);
             request.cost_limit_dollars = Some(options.max_cost_dollars);
             request.is_detached = options.is_detached && !is_for_pivot;
@@ -202,9 +228,13 @@ impl PreparedStatement {
         })
     }
 
+    pub fn estimate_cost_dollars(&self) -> f64 {
+        self.plan.estimate.usage.compute_cost_dollars()
+    }
+
     pub fn check_cost_limit(&self) -> Result<()> {
         match self.request.cost_limit_dollars {
-            Some(limit_dollars) if self.plan.estimate.usage.compute_cost_dollars() > limit_dollars => {
+            Some(limit_dollars) if self.estimate_cost_dollars() > limit_dollars => {
                 Err(ClientError::CostLimit { estimate: self.describe_estimate(), limit_dollars })
             }
             _ => Ok(()),
@@ -221,7 +251,7 @@ impl PreparedStatement {
     }
 
     /// Runs the queries for the values of `PIVOT` keys, and returns the statement planned with them.
-    async fn resolve_pivots(mut self, watcher: &QueryWatcher) -> Result<Self> {
+    pub(crate) async fn resolve_pivots(mut self, watcher: &QueryWatcher) -> Result<Self> {
         while let Some(mut input) = self.pending_pivot.take() {
             let (connection, uploads) = (self.connection.clone(), std::mem::take(&mut self.uploads));
             let plan_with_values = async {
@@ -233,7 +263,7 @@ impl PreparedStatement {
                 }
                 input.options.sql.pivot_values.push(values);
                 input.options.max_cost_dollars =
-                    (input.options.max_cost_dollars - result.statistics.cost_dollars).max(0.0);
+                    (input.options.max_cost_dollars - result.report.statistics.cost_dollars).max(0.0);
                 let (start_time, timeout) = (input.start_time, input.options.timeout);
                 let request = connection.create_request(&input.sql, timeout.saturating_sub(start_time.elapsed()));
                 let planning = connection.clone().plan_statement(input, request, connection.get_usage());
@@ -261,10 +291,21 @@ impl PreparedStatement {
         }
     }
 
+    pub(crate) fn get_row_schema(&self) -> SchemaRef {
+        self.plan.row_schema.clone()
+    }
+
+    pub(crate) async fn run_query(self, watcher: &QueryWatcher) -> Result<QueryResult> {
+        if self.kind != StatementKind::Query {
+            self.discard_statement().await;
+            return Err(ClientError::Planning("EXPLAIN cannot give the rows of a table or of a file".into()));
+        }
+        self.resolve_pivots(watcher).await?.launch_plan().await?.wait_for_result(watcher).await
+    }
+
     pub async fn run_statement(self, watcher: &QueryWatcher) -> Result<StatementOutput> {
         if self.kind == StatementKind::Query {
-            let query = self.resolve_pivots(watcher).await?.launch_plan().await?;
-            return Ok(StatementOutput::Rows(query.wait_for_result(watcher).await?));
+            return Ok(StatementOutput::Rows(self.run_query(watcher).await?));
         }
         let (stages, estimate) = (self.plan.describe_stages()?, self.describe_estimate());
         let version = self.request.dataset_version.unwrap_or_default();
@@ -274,6 +315,6 @@ impl PreparedStatement {
             return Ok(StatementOutput::Explanation { text, result: None });
         }
         let result = self.launch_query().await?.wait_for_result(watcher).await?;
-        Ok(StatementOutput::Explanation { text: text + &describe_run(&result), result: Some(result) })
+        Ok(StatementOutput::Explanation { text: text + &describe_run(&result.report), result: Some(result) })
     }
 }

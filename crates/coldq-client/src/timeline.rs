@@ -3,11 +3,11 @@
 use serde_json::json;
 
 use crate::explain::{STAGE_HEADERS, describe_usage, format_stage_cells};
-use crate::{ClientError, QueryResult, Result};
+use crate::{ClientError, QueryReport, Result};
 
 const PAGE_TEMPLATE: &str = include_str!("timeline.html");
 
-impl QueryResult {
+impl QueryReport {
     /// Fails unless the query ran with [`crate::QueryOptions::records_timeline`].
     pub fn render_timeline(&self) -> Result<String> {
         if self.statistics.attempts.is_empty() {

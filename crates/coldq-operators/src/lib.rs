@@ -29,9 +29,10 @@ use datafusion::error::Result;
 pub use crate::specialize::{SPECIALIZER, specialize_node};
 pub use crate::time_encoding::fits_in_i64;
 
-/// The codecs of the scan and of this crate's nodes.
+/// The codecs of the scan, of the file writer and of this crate's nodes.
 pub const NODE_CODECS: &[&dyn NodeCodec] = &[
     &coldq_scan::TableScanCodec,
+    OperatorCodec::<coldq_write::WriteFiles>::INSTANCE,
     &asof::AsofJoinCodec,
     &asof::AsofSideOutputCodec,
     OperatorCodec::<asof::HistoryScan>::INSTANCE,

@@ -17,4 +17,4 @@ mod time_bounds;
 pub use coldq_protocol::cost::{CostModel, MAX_WORKER_COUNT};
 pub use distribute::exchange_levels::MAX_EXCHANGE_LEVEL_COUNT;
 pub use estimate::QueryEstimate;
-pub use query::{DistributedPlan, PlanOptions, plan_query, plan_single_partition};
+pub use query::{DistributedPlan, PlanOptions, plan_query, plan_query_into, plan_single_partition};

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use coldq_fragment::{Plan, Routing};
+use coldq_fragment::{Operator, Plan, Routing};
 use coldq_protocol::StageGraph;
 use coldq_protocol::cost::{CostModel, MAX_WORKER_COUNT};
 use coldq_sql::PlannedQuery;
-use datafusion::arrow::datatypes::{Field, Schema};
+use coldq_write::{FileSink, WriteFiles};
+use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::common::plan_err;
 use datafusion::error::Result;
 
@@ -36,6 +37,8 @@ pub struct PlanOptions {
 #[derive(Debug)]
 pub struct DistributedPlan {
     pub estimate: QueryEstimate,
+    /// Of the rows that the query returns or writes.
+    pub row_schema: SchemaRef,
     stages: FinishedStages,
 }
 
@@ -57,6 +60,15 @@ pub async fn plan_single_partition(query: &PlannedQuery) -> Result<Plan> {
 }
 
 pub async fn plan_query(query: &PlannedQuery, options: &PlanOptions) -> Result<DistributedPlan> {
+    plan_query_into(query, options, None).await
+}
+
+/// With a `sink`, the last stage writes the rows as files, and the result describes those.
+pub async fn plan_query_into(
+    query: &PlannedQuery,
+    options: &PlanOptions,
+    sink: Option<FileSink>,
+) -> Result<DistributedPlan> {
     for (name, value, maximum) in [
         ("workers", options.worker_count, MAX_WORKER_COUNT),
         ("exchange levels", options.exchange_levels, MAX_EXCHANGE_LEVEL_COUNT),
@@ -88,9 +100,18 @@ pub async fn plan_query(query: &PlannedQuery, options: &PlanOptions) -> Result<D
     };
     let fields = std::iter::zip(&query.column_names, schema.fields())
         .map(|(name, field)| Field::new(name, field.data_type().clone(), true));
-    let fragment = relabel_fragment(fragment, Arc::new(Schema::new(fields.collect::<Vec<_>>())))?;
+    let row_schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
+    let mut fragment = relabel_fragment(fragment, Arc::clone(&row_schema))?;
+    if let Some(sink) = sink {
+        let plan = WriteFiles::new(sink).into_plan(vec![Arc::clone(&fragment.plan)])?;
+        fragment = fragment.extend(plan, 0.0, seconds_per_row, &[None]);
+    }
     let result = distributor.stages.add_output(fragment, Routing::SINGLE_SLICE);
 
     let stages = distributor.stages.finish(result.stage_index, &query.time_zone)?;
-    Ok(DistributedPlan { estimate: estimate_query(&stages.graph, &scans, distributor.max_level_count), stages })
+    Ok(DistributedPlan {
+        row_schema,
+        estimate: estimate_query(&stages.graph, &scans, distributor.max_level_count),
+        stages,
+    })
 }

@@ -20,6 +20,8 @@ pub enum ProgramKind {
     Fragment,
     /// Reads Parquet footers for the catalog.
     IndexFiles,
+    /// Copies the committed files of a `COPY` to their URLs.
+    PublishFiles,
 }
 
 #[derive(Debug, Clone)]

@@ -4,7 +4,8 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use coldq_client::{
-    DEFAULT_MAX_COST_DOLLARS, DEFAULT_TIMEOUT, LocalTable, QueryId, QueryOptions, QueryWatcher, StatementOutput,
+    DEFAULT_MAX_COST_DOLLARS, DEFAULT_TIMEOUT, LocalTable, QueryId, QueryOptions, QueryWatcher, Session,
+    StatementOutput,
 };
 use datafusion::common::ScalarValue;
 use pyo3::exceptions::PyValueError;
@@ -25,6 +26,7 @@ struct Settings {
     max_cost: Option<f64>,
     time_zone: Option<String>,
     timeline: bool,
+    has_own_time_zone: bool,
 }
 
 fn convert_timeout(seconds: f64) -> PyResult<Duration> {
@@ -69,6 +71,7 @@ impl Statement {
             timeout: settings.timeout.map_or(Ok(DEFAULT_TIMEOUT), convert_timeout)?,
             max_cost_dollars,
             records_timeline: settings.timeline,
+            has_own_time_zone: settings.has_own_time_zone,
             ..QueryOptions::default()
         };
         options.plan.worker_count = settings.workers;
@@ -87,9 +90,17 @@ impl Statement {
     }
 }
 
+/// What a statement without rows has done.
+#[pyclass(frozen, get_all)]
+pub struct Change {
+    summary: String,
+    dataset_version: Option<u64>,
+    row_count: Option<u64>,
+}
+
 #[pyclass(frozen)]
 pub struct Connection {
-    client: coldq_client::Connection,
+    session: Session,
     runtime: BlockingRuntime,
 }
 
@@ -99,34 +110,45 @@ impl Connection {
     #[new]
     fn new(variables: HashMap<String, String>) -> PyResult<Self> {
         let client = coldq_client::Connection::from_variables(&|name| variables.get(name).cloned());
-        Ok(Self { client: client.map_err(convert_error)?, runtime: BlockingRuntime::new()? })
+        Ok(Self { session: Session::new(client.map_err(convert_error)?), runtime: BlockingRuntime::new()? })
     }
 
-    /// Returns the text of an `EXPLAIN`, and the result of a query that ran.
+    /// Returns the text of an `EXPLAIN`, the result of a query that ran, and the change of any other statement.
     fn run_statement(
         &self,
         py: Python,
         statement: &Statement,
         on_progress: Option<Bound<PyAny>>,
-    ) -> PyResult<(Option<String>, Option<SavedResult>)> {
+    ) -> PyResult<(Option<String>, Option<SavedResult>, Option<Change>)> {
         let output = self.runtime.watch_statement(py, on_progress, |watcher| async move {
-            self.client
-                .prepare_statement(&statement.sql, &statement.options, &watcher)
-                .await?
-                .run_statement(&watcher)
-                .await
+            self.session.run_text(&statement.sql, &statement.options, &watcher).await
         })?;
-        let (text, result) = match output {
-            StatementOutput::Rows(result) => (None, Some(result)),
-            StatementOutput::Explanation { text, result } => (Some(text), result),
+        let (text, result, change) = match output {
+            StatementOutput::Rows(result) => (None, Some(result), None),
+            StatementOutput::Explanation { text, result } => (Some(text), result, None),
+            StatementOutput::Change(change) => {
+                let (summary, dataset_version, row_count) =
+                    (change.describe_summary(), change.dataset_version, change.row_count);
+                (None, change.result, Some(Change { summary, dataset_version, row_count }))
+            }
         };
-        Ok((text, result.map(|result| SavedResult::new(result, &self.runtime))))
+        Ok((text, result.map(|result| SavedResult::new(result, &self.runtime)), change))
+    }
+
+    /// Returns each name with `table`, `view` or `temporary`.
+    fn list_tables(&self, py: Python, dataset_version: Option<u64>) -> PyResult<Vec<(String, &'static str)>> {
+        let catalog = self.session.get_connection().get_catalog();
+        let version = self.runtime.wait_for(py, async { Ok(catalog.load_version(dataset_version).await?) })?;
+        let tables = version.tables.into_keys().map(|name| (name, "table"));
+        let views = version.views.into_keys().map(|name| (name, "view"));
+        let temporary_names = self.session.list_temporary_relations().into_iter();
+        Ok(tables.chain(views).chain(temporary_names.map(|name| (name, "temporary"))).collect())
     }
 
     fn submit_query(&self, py: Python, statement: &Statement) -> PyResult<String> {
         let options = QueryOptions { is_detached: true, ..statement.options.clone() };
         self.runtime.watch_statement(py, None, |watcher| async move {
-            let prepared = self.client.prepare_statement(&statement.sql, &options, &watcher).await?;
+            let prepared = self.session.prepare_text(&statement.sql, &options, &watcher).await?;
             Ok(prepared.launch_query().await?.get_query_id().to_string())
         })
     }
@@ -134,7 +156,7 @@ impl Connection {
     /// Returns JSON.
     fn estimate_query(&self, py: Python, statement: &Statement) -> PyResult<String> {
         self.runtime.watch_statement(py, None, |watcher| async move {
-            let prepared = self.client.prepare_statement(&statement.sql, &statement.options, &watcher).await?;
+            let prepared = self.session.prepare_text(&statement.sql, &statement.options, &watcher).await?;
             let estimate = prepared.get_estimate().to_string();
             prepared.discard_statement().await;
             Ok(estimate)
@@ -143,16 +165,19 @@ impl Connection {
 
     fn wait_for_result(&self, py: Python, query_id: &str) -> PyResult<SavedResult> {
         let query_id = parse_query_id(query_id)?;
-        let result = async { self.client.open_query(query_id).await?.wait_for_result(&QueryWatcher::default()).await };
+        let result = async {
+            self.session.get_connection().open_query(query_id).await?.wait_for_result(&QueryWatcher::default()).await
+        };
         Ok(SavedResult::new(self.runtime.wait_for(py, result)?, &self.runtime))
     }
 
     fn cancel_query(&self, py: Python, query_id: &str) -> PyResult<bool> {
-        let outcome = self.runtime.wait_for(py, self.client.cancel_query(parse_query_id(query_id)?))?;
+        let outcome =
+            self.runtime.wait_for(py, self.session.get_connection().cancel_query(parse_query_id(query_id)?))?;
         Ok(outcome.result.is_err_and(|failure| failure.kind == coldq_client::FailureKind::Cancelled))
     }
 
     fn read_history(&self, py: Python, max_query_count: usize) -> PyResult<ArrowStream> {
-        Ok(self.runtime.wait_for(py, self.client.read_history(max_query_count))?.into())
+        Ok(self.runtime.wait_for(py, self.session.get_connection().read_history(max_query_count))?.into())
     }
 }

@@ -5,21 +5,29 @@ mod blocking;
 mod connection;
 mod result;
 
-use coldq_client::ClientError;
-use pyo3::create_exception;
-use pyo3::exceptions::PyException;
+use coldq_client::{ClientError, FailureKind};
+use pyo3::import_exception;
 use pyo3::prelude::*;
 
-create_exception!(coldq, Error, PyException, "A statement gave no result. The message names the cause.");
-create_exception!(coldq, CostLimitError, Error, "A query was refused or stopped because of `max_cost`.");
-create_exception!(coldq, QueryCancelledError, Error, "A query's outcome is a cancellation.");
+import_exception!(coldq.errors, CostLimitError);
+import_exception!(coldq.errors, DataError);
+import_exception!(coldq.errors, Error);
+import_exception!(coldq.errors, InternalError);
+import_exception!(coldq.errors, OperationalError);
+import_exception!(coldq.errors, ProgrammingError);
+import_exception!(coldq.errors, QueryCancelledError);
 
 fn convert_error(error: impl Into<ClientError>) -> PyErr {
-    match error.into() {
-        error if error.is_over_cost_limit() => CostLimitError::new_err(error.to_string()),
-        error if error.is_cancellation() => QueryCancelledError::new_err(error.to_string()),
-        error => Error::new_err(error.to_string()),
-    }
+    let error = error.into();
+    let create_exception = match &error {
+        _ if error.is_over_cost_limit() => CostLimitError::new_err,
+        _ if error.is_cancellation() => QueryCancelledError::new_err,
+        ClientError::Planning(_) | ClientError::InvalidTable { .. } => ProgrammingError::new_err,
+        ClientError::Internal(_) => InternalError::new_err,
+        ClientError::Failed { failure, .. } if failure.kind == FailureKind::Error => DataError::new_err,
+        _ => OperationalError::new_err,
+    };
+    create_exception(error.to_string())
 }
 
 fn create_error(cause: impl ToString) -> PyErr {
@@ -31,9 +39,7 @@ mod _native {
     #[pymodule_export]
     use super::arrow_stream::ArrowStream;
     #[pymodule_export]
-    use super::connection::{Connection, Statement};
+    use super::connection::{Change, Connection, Statement};
     #[pymodule_export]
     use super::result::{BatchReader, SavedResult};
-    #[pymodule_export]
-    use super::{CostLimitError, Error, QueryCancelledError};
 }

@@ -27,7 +27,7 @@ impl SavedResult {
 impl SavedResult {
     /// Returns JSON.
     fn get_statistics(&self) -> String {
-        self.result.get_statistics().to_string()
+        self.result.report.get_statistics().to_string()
     }
 
     fn get_table_name(&self) -> String {
@@ -35,11 +35,11 @@ impl SavedResult {
     }
 
     fn describe_summary(&self) -> String {
-        self.result.describe_summary()
+        self.result.report.describe_summary()
     }
 
     fn render_timeline(&self) -> PyResult<String> {
-        self.result.render_timeline().map_err(convert_error)
+        self.result.report.render_timeline().map_err(convert_error)
     }
 
     fn open_reader(&self) -> PyResult<BatchReader> {

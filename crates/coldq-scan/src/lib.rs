@@ -20,7 +20,7 @@ mod virtual_columns;
 pub use codec::TableScanCodec;
 pub use coldq_catalog::{ColumnStatistics as ColumnBounds, SubstitutedType, format_uuid};
 pub use exec::{TableScanExec, TaskAssignment};
-pub use provider::{Dataset, ParquetTable, load_dataset};
+pub use provider::{ParquetTable, open_tables};
 pub use pruning::is_nondecreasing;
 pub use read::RowGroupSummary;
 pub use runtime_filter::RuntimeFilter;

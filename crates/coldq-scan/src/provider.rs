@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use coldq_aws::{GetOptions, ObjectLocation, ObjectStore, ObjectSummary};
-use coldq_catalog::{Catalog, CatalogError, SchemaOptions, TableColumn, TableRecord, index_objects};
+use coldq_catalog::{CatalogError, DatasetVersion, SchemaOptions, TableColumn, TableRecord, index_objects};
 use coldq_fragment::Plan;
 use coldq_functions::row_order::VirtualColumn;
 use datafusion::catalog::{Session, TableProvider};
@@ -22,26 +22,12 @@ use crate::definition::{ScanDefinition, create_schema};
 use crate::planning::SplitPlanner;
 use crate::virtual_columns::create_table_column;
 
-/// The tables of one pinned version.
-#[derive(Debug)]
-pub struct Dataset {
-    /// 0 if no table has been added.
-    pub version: u64,
-    pub tables: BTreeMap<String, Arc<dyn TableProvider>>,
-}
-
-/// Loads `version`, or the latest one, in one round trip. A table's manifests are read when it is scanned.
-pub async fn load_dataset(
-    store: Arc<dyn ObjectStore>,
-    coldq_url: &ObjectLocation,
-    version: Option<u64>,
-) -> Result<Dataset, CatalogError> {
-    let version = Catalog::new(Arc::clone(&store), coldq_url).load_version(version).await?;
-    let open_table = |(name, record): (String, Arc<TableRecord>)| {
-        let table: Arc<dyn TableProvider> = Arc::new(ParquetTable::new(Arc::clone(&store), &name, record));
-        (name, table)
+/// Sends no request: a table's manifests are read when it is scanned.
+pub fn open_tables(store: &Arc<dyn ObjectStore>, version: &DatasetVersion) -> BTreeMap<String, Arc<dyn TableProvider>> {
+    let open_table = |(name, record): (&String, &Arc<TableRecord>)| {
+        (name.clone(), Arc::new(ParquetTable::new(Arc::clone(store), name, Arc::clone(record))) as _)
     };
-    Ok(Dataset { version: version.number, tables: version.tables.into_iter().map(open_table).collect() })
+    version.tables.iter().map(open_table).collect()
 }
 
 #[derive(Clone)]

@@ -6,7 +6,7 @@ use coldq_functions::kernels::calendar::Zone;
 use datafusion::common::{Result, not_impl_err, plan_err};
 use datafusion::sql::sqlparser::ast::{self, MacroDefinition, Set, Statement};
 
-use crate::parser::VARIABLE_MARKER;
+use crate::parser::{VARIABLE_MARKER, parse_statements};
 
 /// DuckDB's settings that change no result. They have no meaning here, and are accepted so that scripts run unchanged.
 const RESOURCE_SETTINGS: &[&str] =
@@ -15,7 +15,7 @@ const RESOURCE_SETTINGS: &[&str] =
 /// DuckDB's extensions for S3, Parquet and time zones. `INSTALL` and `LOAD` accept them, and do nothing.
 const BUILT_IN_EXTENSIONS: &[&str] = &["aws", "httpfs", "icu", "parquet"];
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(crate) struct Macro<Body> {
     pub parameters: Vec<ast::MacroArg>,
     pub body: Body,
@@ -64,6 +64,8 @@ pub(crate) struct Definitions {
     pub macros: BTreeMap<String, Macro<ast::Expr>>,
     pub table_macros: BTreeMap<String, Macro<ast::Query>>,
     pub tables: Vec<TemporaryTable>,
+    /// The catalog's views and macros that the text can reach, with the text's variables.
+    pub shared: Option<Box<Self>>,
 }
 
 impl Definitions {
@@ -104,13 +106,11 @@ impl Definitions {
                     }
                 }
             }
-            Statement::CreateView(view) if view.temporary && view.columns.is_empty() => {
-                self.add_table(&view.name, *view.query)
-            }
+            Statement::CreateView(view) if view.temporary => self.add_table(&view.name, view.columns, *view.query),
             Statement::CreateTable(ast::CreateTable { temporary: true, name, columns, query: Some(query), .. })
                 if columns.is_empty() =>
             {
-                self.add_table(&name, *query)
+                self.add_table(&name, Vec::new(), *query)
             }
             Statement::Query(_) => plan_err!("the SQL text has several queries; `coldq shell < FILE` runs a script"),
             _ => not_impl_err!(
@@ -118,6 +118,22 @@ impl Definitions {
                  TABLE or VIEW name AS query"
             ),
         }
+    }
+
+    /// Call it last: the text's own macros hide the catalog's.
+    pub fn add_shared_statements(&mut self, statements: &[String]) -> Result<()> {
+        if statements.is_empty() {
+            return Ok(());
+        }
+        let mut shared = Self { variables: self.variables.clone(), ..Self::default() };
+        for sql in statements {
+            parse_statements(sql)?.into_iter().try_for_each(|statement| shared.add_statement(statement))?;
+        }
+        self.macros = shared.macros.clone().into_iter().chain(std::mem::take(&mut self.macros)).collect();
+        self.table_macros =
+            shared.table_macros.clone().into_iter().chain(std::mem::take(&mut self.table_macros)).collect();
+        self.shared = Some(Box::new(shared));
+        Ok(())
     }
 
     fn set_time_zone(&mut self, name: &ast::Expr) -> Result<()> {
@@ -128,12 +144,14 @@ impl Definitions {
         Ok(())
     }
 
-    fn add_table(&mut self, name: &ast::ObjectName, query: ast::Query) -> Result<()> {
+    fn add_table(&mut self, name: &ast::ObjectName, columns: Vec<ast::ViewColumnDef>, query: ast::Query) -> Result<()> {
         let name = ast::Ident::new(get_name(name));
         if self.tables.iter().any(|table| table.alias.name == name) {
             return plan_err!("`{name}` is defined twice");
         }
-        let alias = ast::TableAlias { explicit: true, name, columns: Vec::new(), at: None };
+        let columns =
+            columns.into_iter().map(|column| ast::TableAliasColumnDef::from_name(column.name.value)).collect();
+        let alias = ast::TableAlias { explicit: true, name, columns, at: None };
         self.tables.push(TemporaryTable { alias, query });
         Ok(())
     }

@@ -8,9 +8,11 @@ mod definitions;
 mod file_tables;
 mod overloads;
 mod parser;
+mod references;
 mod statement;
-mod table_names;
 
 pub use file_tables::list_file_urls;
-pub use statement::{PlannedQuery, PlannedStatement, SqlOptions, Tables, plan_sql};
-pub use table_names::list_table_names;
+pub use references::References;
+pub use statement::{
+    InsertColumns, InsertTarget, PlannedQuery, PlannedStatement, SharedDefinitions, SqlOptions, Tables, plan_sql,
+};

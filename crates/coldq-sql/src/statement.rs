@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use coldq_functions::kernels::calendar::Zone;
-use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use datafusion::catalog::TableProvider;
 use datafusion::common::{Result, ScalarValue, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion::logical_expr::LogicalPlan;
@@ -18,6 +18,31 @@ use crate::parser::{count_positional_parameters, parse_statements};
 /// The tables that a statement may read, by name. Names match without regard to case.
 pub type Tables = BTreeMap<String, Arc<dyn TableProvider>>;
 
+/// The catalog's views and macros.
+#[derive(Debug, Clone, Default)]
+pub struct SharedDefinitions {
+    /// The result of [`crate::References::select_definitions`].
+    pub statements: Vec<String>,
+    /// Those of all views, reachable or not.
+    pub view_names: Vec<String>,
+    /// The tables that the views may read.
+    pub tables: Tables,
+}
+
+/// Which columns of a table get those of a query.
+#[derive(Debug, Clone)]
+pub enum InsertColumns {
+    ByPosition,
+    ByName,
+    Listed(Vec<String>),
+}
+
+#[derive(Debug, Clone)]
+pub struct InsertTarget {
+    pub column_types: Vec<(String, DataType)>,
+    pub columns: InsertColumns,
+}
+
 #[derive(Debug, Clone)]
 pub struct SqlOptions {
     /// An IANA time zone name. A leading `SET TimeZone` overrides it.
@@ -30,6 +55,9 @@ pub struct SqlOptions {
     pub pivot_values: Vec<Vec<String>>,
     /// The original schemas of tables whose files hold each interval as a struct of months, days and nanoseconds.
     pub original_schemas: BTreeMap<String, SchemaRef>,
+    pub shared: SharedDefinitions,
+    /// Set if the result must have the columns of a table.
+    pub insert_target: Option<InsertTarget>,
 }
 
 impl Default for SqlOptions {
@@ -40,6 +68,8 @@ impl Default for SqlOptions {
             named_parameters: BTreeMap::new(),
             pivot_values: Vec::new(),
             original_schemas: BTreeMap::new(),
+            shared: SharedDefinitions::default(),
+            insert_target: None,
         }
     }
 }
@@ -74,6 +104,7 @@ pub fn plan_sql(sql: &str, tables: &Tables, options: &SqlOptions) -> Result<Plan
     check_parameter_count(sql, options.positional_parameters.len())?;
     let mut definitions = Definitions::default();
     statements.into_iter().try_for_each(|statement| definitions.add_statement(statement))?;
+    definitions.add_shared_statements(&options.shared.statements)?;
     let time_zone = definitions.time_zone.unwrap_or(Zone::parse(&options.time_zone)?.get_name());
     let resolver = Resolver { time_zone, now_microseconds: chrono::Utc::now().timestamp_micros() };
     let (statement, explain_analyze) = match statement {
@@ -108,12 +139,15 @@ fn check_parameter_count(sql: &str, value_count: usize) -> Result<()> {
 fn bind_statement(statement: &Statement, binder: Binder) -> Result<BoundQuery> {
     match statement {
         Statement::Query(query) => binder.bind_statement(query),
-        Statement::ShowTables { .. } => binder.bind_table_names(),
+        Statement::ShowTables { .. } => {
+            let sql = "SELECT table_name AS name FROM information_schema.tables ORDER BY name";
+            bind_statement(&parse_statements(sql)?[0], binder)
+        }
         _ => {
             let keyword = statement.to_string().split(' ').next().unwrap_or_default().to_owned();
             not_impl_err!(
-                "{keyword} as the last statement; coldq runs queries, EXPLAIN, DESCRIBE, SUMMARIZE and SHOW TABLES. \
-                 --output writes a result to a file, and every result is the table result_QUERY_ID"
+                "{keyword} here; coldq runs queries, EXPLAIN of a query, DESCRIBE, SUMMARIZE, SHOW TABLES, CREATE, DROP, \
+                 INSERT and COPY TO"
             )
         }
     }

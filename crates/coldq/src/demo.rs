@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::Args;
 use coldq_aws::Cloud;
 use coldq_catalog::TableSource;
-use coldq_client::{Connection, QueryOptions, format_bytes, format_count};
+use coldq_client::{Connection, QueryOptions, Session, format_bytes, format_count};
 use coldq_cloud::{CloudOptions, RunningCloud, UpArgs, start_local_cloud};
 use coldq_generate::{Destination, GenerateOptions, generate_ticks};
 
@@ -98,7 +98,7 @@ async fn run_queries(connection: &Connection, listener: &InterruptListener) -> R
     reports.rows.format = Some(OutputFormat::Table);
     for (title, sql) in QUERIES {
         println!("\n-- {title}\n{sql};");
-        run_statement(connection, sql, QueryOptions::default(), &reports, listener).await?;
+        run_statement(&Session::new(connection.clone()), sql, QueryOptions::default(), &reports, listener).await?;
     }
     Ok(())
 }

@@ -1,13 +1,15 @@
 //! The `coldq` command line.
 
 mod demo;
+mod local_table;
 mod maintenance;
+mod optimize;
 mod output;
 mod query;
 mod shell;
-mod sql_text;
 mod table;
 mod terminal;
+mod text_file;
 
 use std::process::ExitCode;
 
@@ -46,7 +48,7 @@ enum Command {
     Demo(demo::DemoArgs),
     /// Write synthetic trades, quotes and symbols as Parquet.
     Generate(coldq_generate::GenerateArgs),
-    /// Add or remove tables, or list tables and dataset versions.
+    /// Add, refresh, optimize or remove tables, or list tables and dataset versions.
     Table(table::TableArgs),
     /// Serve Lambda invocations. The function platform starts this command.
     #[command(hide = true)]

@@ -9,12 +9,16 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use coldq_client::{
-    Connection, DEFAULT_MAX_COST_DOLLARS, DEFAULT_TIMEOUT, QueryId, QueryOptions, QueryResult, StatementOutput,
+    Change, ClientError, Connection, DEFAULT_MAX_COST_DOLLARS, DEFAULT_TIMEOUT, QueryId, QueryOptions, QueryReport,
+    QueryResult, Session, StatementOutput,
 };
+use datafusion::common::ScalarValue;
+use itertools::Itertools;
 
+use crate::local_table::read_local_table;
 use crate::output::{OutputArgs, check_file_is_writable, write_file};
-use crate::sql_text::{read_sql_file, read_sql_from_stdin};
 use crate::terminal::{InterruptListener, create_watcher};
+use crate::text_file::{read_sql_file, read_sql_from_stdin};
 
 #[derive(Debug, Args)]
 pub struct QueryArgs {
@@ -57,6 +61,12 @@ pub struct QuerySettings {
     /// IANA time zone of the statement
     #[arg(long, value_name = "NAME", env = "COLDQ_TIME_ZONE", default_value = "UTC")]
     pub time_zone: String,
+    /// Bind $NAME to a string, which converts like a string literal. The names 1, 2, ... bind `?`
+    #[arg(long = "param", value_name = "NAME=VALUE", value_parser = parse_assignment)]
+    parameters: Vec<(String, String)>,
+    /// Make a local CSV or Parquet file a table
+    #[arg(long = "table", value_name = "NAME=FILE", value_parser = parse_assignment)]
+    local_tables: Vec<(String, String)>,
 }
 
 #[derive(Debug, Clone, Default, Args)]
@@ -96,7 +106,12 @@ fn parse_sql_argument(text: &str) -> Result<String> {
     Ok(text.to_owned())
 }
 
-fn parse_timeout(text: &str) -> Result<Duration> {
+fn parse_assignment(text: &str) -> Result<(String, String)> {
+    let assignment = text.trim_start_matches('$').split_once('=').filter(|(name, _)| !name.is_empty());
+    assignment.map(|(name, value)| (name.to_owned(), value.to_owned())).context("expected a name, `=` and a value")
+}
+
+pub fn parse_timeout(text: &str) -> Result<Duration> {
     let timeout = match text.parse::<f64>() {
         Ok(seconds) => Duration::try_from_secs_f64(seconds)?,
         Err(_) => humantime::parse_duration(text)?,
@@ -105,13 +120,13 @@ fn parse_timeout(text: &str) -> Result<Duration> {
     Ok(timeout)
 }
 
-fn parse_dollars(text: &str) -> Result<f64> {
+pub fn parse_dollars(text: &str) -> Result<f64> {
     let dollars = text.trim_start_matches('$').parse::<f64>().ok();
     dollars.filter(|dollars| dollars.is_finite() && *dollars >= 0.0).context("expected a number of dollars, such as 20")
 }
 
 impl QuerySettings {
-    pub fn create_options(&self) -> QueryOptions {
+    pub fn create_options(&self) -> Result<QueryOptions> {
         let mut options = QueryOptions {
             dataset_version: self.dataset_version,
             timeout: self.timeout.unwrap_or(DEFAULT_TIMEOUT),
@@ -121,7 +136,23 @@ impl QuerySettings {
         options.plan.worker_count = self.worker_count;
         options.plan.exchange_levels = self.exchange_levels;
         options.sql.time_zone = self.time_zone.clone();
-        options
+        for (flag, assignments) in [("--param", &self.parameters), ("--table", &self.local_tables)] {
+            if let Some(name) = assignments.iter().map(|(name, _)| name.to_lowercase()).duplicates().next() {
+                bail!("{flag} {name} is given twice");
+            }
+        }
+        for (name, text) in self.parameters.iter().sorted_by_key(|(name, _)| name.parse::<usize>().ok()) {
+            let (value, expected_number) =
+                (ScalarValue::from(text.as_str()), options.sql.positional_parameters.len() + 1);
+            match name.parse::<usize>() {
+                Ok(number) if number == expected_number => options.sql.positional_parameters.push(value),
+                Ok(number) => bail!("--param {number} is given without --param {expected_number}"),
+                Err(_) => drop(options.sql.named_parameters.insert(name.clone(), value)),
+            }
+        }
+        options.local_tables =
+            self.local_tables.iter().map(|(name, path)| read_local_table(name, path.as_ref())).try_collect()?;
+        Ok(options)
     }
 }
 
@@ -131,22 +162,32 @@ impl ReportArgs {
         self.stats.iter().chain(&self.timeline).try_for_each(|path| check_file_is_writable(path))
     }
 
-    async fn write_reports(&self, result: &QueryResult) -> Result<()> {
+    async fn write_reports(&self, report: &QueryReport) -> Result<()> {
         if let Some(path) = &self.stats {
-            write_file(path, &format!("{:#}\n", result.get_statistics())).await?;
+            write_file(path, &format!("{:#}\n", report.get_statistics())).await?;
         }
         if let Some(path) = &self.timeline {
-            write_file(path, &result.render_timeline()?).await?;
+            write_file(path, &report.render_timeline()?).await?;
         }
         Ok(())
     }
 
+    /// A failed query has statistics and a timeline too. Its own error matters more than one in writing them.
+    async fn write_failure_reports<T>(&self, outcome: coldq_client::Result<T>) -> Result<T> {
+        if let Err(ClientError::Failed { report, .. }) = &outcome
+            && let Err(error) = self.write_reports(report).await
+        {
+            eprintln!("warning: {error:#}");
+        }
+        Ok(outcome?)
+    }
+
     /// The rows come last, so that a command that fails leaves no output file.
     async fn write_result(&self, result: &QueryResult, listener: &InterruptListener) -> Result<()> {
-        self.write_reports(result).await?;
-        let hint = format!("; the result is saved: coldq result {}", result.record.query_id);
+        self.write_reports(&result.report).await?;
+        let hint = format!("; the result is saved: coldq result {}", result.report.record.query_id);
         listener.run_interruptible(self.rows.write_result(result), hint).await?;
-        eprintln!("{}", result.describe_summary());
+        eprintln!("{}", result.report.describe_summary());
         Ok(())
     }
 }
@@ -166,12 +207,12 @@ impl QueryArgs {
 
 pub async fn run_query_command(args: QueryArgs) -> Result<()> {
     let sql = args.read_sql()?;
-    let connection = Connection::from_environment()?;
-    let options = QueryOptions { is_detached: args.detach, ..args.settings.create_options() };
+    let session = Session::for_one_text(Connection::from_environment()?);
+    let options = QueryOptions { is_detached: args.detach, ..args.settings.create_options()? };
     if !args.detach && !args.dry_run {
-        return run_statement(&connection, &sql, options, &args.reports, &InterruptListener::start()?).await;
+        return run_statement(&session, &sql, options, &args.reports, &InterruptListener::start()?).await;
     }
-    let statement = connection.prepare_statement(&sql, &options, &Default::default()).await?;
+    let statement = session.prepare_text(&sql, &options, &Default::default()).await?;
     if args.detach {
         println!("{}", statement.launch_query().await?.get_query_id());
         return Ok(());
@@ -180,15 +221,17 @@ pub async fn run_query_command(args: QueryArgs) -> Result<()> {
     if let Err(error) = statement.check_cost_limit() {
         eprintln!("without --dry-run: {error}");
     }
+    let estimate = statement.get_estimate();
+    statement.discard_statement().await;
     match &args.reports.stats {
-        Some(path) => write_file(path, &format!("{:#}\n", statement.get_estimate())).await,
+        Some(path) => write_file(path, &format!("{estimate:#}\n")).await,
         None => Ok(()),
     }
 }
 
 /// Runs a statement to its end. Ctrl-C cancels it.
 pub async fn run_statement(
-    connection: &Connection,
+    session: &Session,
     sql: &str,
     options: QueryOptions,
     reports: &ReportArgs,
@@ -197,17 +240,32 @@ pub async fn run_statement(
     reports.check_files()?;
     let options = QueryOptions { records_timeline: reports.timeline.is_some(), ..options };
     let watcher = create_watcher(listener.get_interrupt());
-    let output = connection.prepare_statement(sql, &options, &watcher).await?.run_statement(&watcher).await?;
+    let output = session.run_text(sql, &options, &watcher).await;
     drop(watcher);
-    match output {
+    match reports.write_failure_reports(output).await? {
+        StatementOutput::Change(change) => {
+            if let Some(result) = &change.result {
+                reports.write_reports(&result.report).await?;
+            }
+            print_change(&change);
+            Ok(())
+        }
         StatementOutput::Rows(result) => reports.write_result(&result, listener).await,
         StatementOutput::Explanation { text, result } => {
             if let Some(result) = result {
-                reports.write_reports(&result).await?;
+                reports.write_reports(&result.report).await?;
             }
             reports.rows.write_explanation(&text).await
         }
     }
+}
+
+/// Prints a new dataset version on stdout, as `table add` does.
+pub fn print_change(change: &Change) {
+    if !change.description.is_empty() {
+        eprintln!("{}", change.describe_summary());
+    }
+    change.dataset_version.inspect(|number| println!("{number}"));
 }
 
 /// Ctrl-C only stops waiting: the query may be someone else's.
@@ -217,14 +275,14 @@ pub async fn run_result_command(args: ResultArgs) -> Result<()> {
     let listener = InterruptListener::start()?;
     let wait_for_result = async {
         let query = connection.open_query(args.query_id).await?;
-        Ok(query.wait_for_result(&create_watcher(Arc::default())).await?)
+        args.reports.write_failure_reports(query.wait_for_result(&create_watcher(Arc::default())).await).await
     };
     let hint = format!("; to stop the query: coldq cancel {}", args.query_id);
     let result = listener.run_interruptible(wait_for_result, hint).await?;
     if !args.urls {
         return args.reports.write_result(&result, &listener).await;
     }
-    args.reports.write_reports(&result).await?;
+    args.reports.write_reports(&result.report).await?;
     result.materialize_files().await?.iter().for_each(|location| println!("{location}"));
     Ok(())
 }

@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use arrow::datatypes::DataType;
 use clap::{Args, Subcommand};
 use coldq_catalog::{AddedTables, DatasetVersion, TableRecord, TableSource, remove_tables};
 use coldq_client::{Connection, format_bytes, format_count};
-use coldq_functions::types::parse_type;
+use coldq_functions::types::{format_type, parse_type};
 use futures::future::try_join_all;
 use itertools::Itertools;
+
+use crate::optimize::{OptimizeArgs, run_optimize_command};
 
 #[derive(Args)]
 pub struct TableArgs {
@@ -26,19 +28,25 @@ enum TableCommand {
         /// Pairs of a table name and the s3:// URL of its directory, of its only file, or with wildcards.
         #[arg(value_names = ["NAME", "URL"], num_args = 2.., required = true)]
         tables: Vec<String>,
-        /// The type of a column whose files disagree, such as ts=TIMESTAMPTZ. The table keeps it until it is removed.
-        #[arg(long = "type", value_name = "COLUMN=TYPE", value_parser = parse_declared_type)]
-        declared_types: Vec<(String, DataType)>,
-        /// The time allowed for reading footers.
-        #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
-        timeout: Duration,
+        #[command(flatten)]
+        options: IndexOptions,
     },
+    /// List the tables' URLs again, report what has changed, and print the new dataset version.
+    Refresh {
+        /// [default: all tables that were added from a URL]
+        #[arg(value_name = "NAME")]
+        names: Vec<String>,
+        #[command(flatten)]
+        options: IndexOptions,
+    },
+    /// Replace a table's files by sorted, compacted copies, and print the new dataset version.
+    Optimize(OptimizeArgs),
     /// Print a new dataset version that lacks these tables. Their files and earlier versions stay.
     Remove {
         #[arg(value_name = "NAME", required = true)]
         names: Vec<String>,
     },
-    /// Print each table's name, size and URL.
+    /// Print each table's name, size and URL, and each view's and macro's definition.
     List {
         /// The version to describe, instead of the latest.
         #[arg(long)]
@@ -52,21 +60,56 @@ enum TableCommand {
     },
 }
 
+#[derive(Args)]
+struct IndexOptions {
+    /// The type of a column whose files disagree, such as ts=TIMESTAMPTZ. The table keeps it until it is removed.
+    #[arg(long = "type", value_name = "COLUMN=TYPE", value_parser = parse_declared_type)]
+    declared_types: Vec<(String, DataType)>,
+    /// The time allowed for reading footers.
+    #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+}
+
 pub async fn run_table_command(args: TableArgs) -> anyhow::Result<()> {
     let connection = Connection::from_environment()?;
     let catalog = connection.get_catalog();
     match args.command {
-        TableCommand::Add { tables, declared_types, timeout } => {
-            let added = connection
-                .add_tables(&parse_sources(&tables, &declared_types)?, timeout)
-                .await
-                .context("cannot add tables")?;
-            print_added_tables(&added);
+        TableCommand::Add { tables, options } => {
+            let sources = parse_sources(&tables, &options.declared_types)?;
+            print_added_tables(&connection.add_tables(&sources, options.timeout).await.context("cannot add tables")?);
         }
+        TableCommand::Refresh { names, options } => {
+            let mut version = catalog.load_version(None).await?;
+            version.tables.retain(|_, table| !catalog.is_written(&table.url));
+            if let Some(name) = names.iter().find(|name| version.find_table(name).is_none()) {
+                bail!("no table `{name}` was added from a URL");
+            }
+            version
+                .tables
+                .retain(|name, _| names.is_empty() || names.iter().any(|other| other.eq_ignore_ascii_case(name)));
+            let sources = version.tables.into_iter().map(|(name, table)| TableSource {
+                name,
+                url: table.url.clone(),
+                declared_types: options.declared_types.clone(),
+            });
+            print_added_tables(
+                &connection
+                    .add_tables(&sources.collect_vec(), options.timeout)
+                    .await
+                    .context("cannot refresh tables")?,
+            );
+        }
+        TableCommand::Optimize(args) => run_optimize_command(&connection, args).await?,
         TableCommand::Remove { names } => println!("{}", remove_tables(&catalog, &names).await?),
         TableCommand::List { dataset_version } => {
-            for (name, table) in &catalog.load_version(dataset_version).await?.tables {
+            let version = catalog.load_version(dataset_version).await?;
+            for (name, table) in &version.tables {
                 println!("{name}\t{}\t{}", describe_size(table), table.url);
+            }
+            for (kind, statements) in [("view", &version.views), ("macro", &version.macros)] {
+                for (name, sql) in statements {
+                    println!("{name}\t{kind}\t{}", sql.replacen("TEMP", "PERSISTENT", 1).replace('\n', "\n\t\t"));
+                }
             }
         }
         TableCommand::Versions { limit } => {
@@ -101,13 +144,34 @@ fn describe_size(table: &TableRecord) -> String {
     format!("{files}, {rows}, {}", format_bytes(table.byte_count))
 }
 
+fn print_column_changes(table_name: &str, previous: &TableRecord, current: &TableRecord) {
+    for name in previous.columns.iter().chain(&current.columns).map(|column| &column.name).unique() {
+        let find_type = |table: &TableRecord| {
+            Some(format_type(&table.columns.iter().find(|column| column.name == *name)?.data_type))
+        };
+        match (find_type(previous), find_type(current)) {
+            (None, Some(new_type)) => eprintln!("{table_name}: added column `{name}` {new_type}"),
+            (Some(_), None) => eprintln!("{table_name}: removed column `{name}`"),
+            (Some(old_type), Some(new_type)) if old_type != new_type => {
+                eprintln!("{table_name}: changed column `{name}` from {old_type} to {new_type}");
+            }
+            _ => {}
+        }
+    }
+}
+
 fn print_added_tables(added: &AddedTables) {
     for table in &added.tables {
         eprintln!("{}: {}", table.name, describe_size(&table.record));
+        if let Some(previous) = &table.changes.previous_record {
+            print_column_changes(&table.name, previous, &table.record);
+        }
         for (action, noun, keys, reason) in [
             ("skipped", "object", &table.skipped_keys, "without a Parquet footer"),
             ("ignored", "file", &table.ignored_keys, "under a name for metadata or temporary files"),
-            ("removed", "file", &table.removed_keys, "of the previous version"),
+            ("removed", "file", &table.changes.removed_keys, "of the previous version"),
+            ("changed", "file", &table.changes.changed_keys, "of the previous version"),
+            ("added", "file", &table.changes.added_keys, "since the previous version"),
         ] {
             if let Some(key) = keys.first() {
                 eprintln!(

@@ -4,6 +4,7 @@ import json
 import os
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import ExitStack
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, Self, Unpack
 
@@ -11,6 +12,8 @@ import pyarrow as pa
 
 from coldq import _native
 from coldq.conversion import convert_parameter, convert_table
+from coldq.cursor import Cursor
+from coldq.errors import InterfaceError
 from coldq.options import QueryOptions, Settings
 from coldq.progress import Progress, ProgressCallback, StageProgress, is_interactive, show_progress_line
 from coldq.result import Result
@@ -26,6 +29,7 @@ class Connection:
         self._native = _native.Connection(dict(variables))
         self._settings = settings
         self._tables: dict[str, pa.Table] = {}
+        self.is_closed = False
 
     def __enter__(self) -> Self:
         return self
@@ -33,16 +37,35 @@ class Connection:
     def __exit__(self, *exception: object) -> None:
         """There is nothing to release."""
 
+    def close(self) -> None:
+        """Makes later statements fail, as DB-API requires."""
+        self.is_closed = True
+
+    def commit(self) -> None:
+        """Has no effect: each statement commits by itself."""
+
+    def rollback(self) -> None:
+        """Has no effect: each statement commits by itself."""
+
+    def cursor(self) -> Cursor:
+        return Cursor(self)
+
+    def list_tables(self) -> dict[str, str]:
+        """Returns `table`, `view` or `temporary` for each name. It launches nothing."""
+        return dict(self._native.list_tables(self._settings.dataset_version)) | dict.fromkeys(self._tables, "temporary")
+
     def _create_statement(
         self, text: str, params: Parameters, tables: Tables, options: QueryOptions
     ) -> _native.Statement:
+        if self.is_closed:
+            raise InterfaceError("the connection is closed")
         if isinstance(params, str | bytes) or not isinstance(params, Iterable | None):
             raise TypeError(f"params must be a list or a dict, not a single {type(params).__name__}")
         named_values = params if isinstance(params, Mapping) else {}
         positional_values = [] if params is None or isinstance(params, Mapping) else params
         return _native.Statement(
             text,
-            self._settings.apply_options(options),
+            replace(self._settings.apply_options(options), has_own_time_zone=bool(options.get("time_zone"))),
             [convert_parameter(f"${number}", value) for number, value in enumerate(positional_values, 1)],
             {name: convert_parameter(f"${name}", value) for name, value in named_values.items()},
             self._tables | {name.lower(): convert_table(name, table) for name, table in (tables or {}).items()},

@@ -34,6 +34,8 @@ class Settings:
     max_cost: float | None = None
     time_zone: str | None = None
     timeline: bool = False
+    has_own_time_zone: bool = False
+    """True if `time_zone` was given for one statement, and so overrides an earlier `SET TimeZone`."""
 
     def apply_options(self, options: QueryOptions) -> "Settings":
         """Returns a copy with `options`. An unknown name or a wrong type raises `TypeError`."""

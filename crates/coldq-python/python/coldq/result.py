@@ -12,6 +12,7 @@ import pyarrow as pa
 
 from coldq import _native
 from coldq.conversion import convert_intervals, convert_to_pandas, convert_to_rows
+from coldq.errors import ProgrammingError
 
 if TYPE_CHECKING:
     import pandas
@@ -27,16 +28,22 @@ def format_html_row(tag: str, cells: Iterable[str]) -> str:
 class Result:
     """The rows stay in the store. Each `to_*` method reads them from their start.
 
-    The result of an `EXPLAIN` has one column, `plan`, with a row for each line. Printing it shows the text.
+    The result of an `EXPLAIN` has one column, `plan`, with a row for each line. Printing it shows the text. The
+    result of a statement that defines or writes something has no columns.
     """
 
-    def __init__(self, explanation: str | None, saved_result: _native.SavedResult | None) -> None:
+    def __init__(
+        self, explanation: str | None, saved_result: _native.SavedResult | None, change: _native.Change | None = None
+    ) -> None:
+        self._change = change
         self._explanation = explanation
         self._saved_result = saved_result
 
     def _get_saved_result(self) -> _native.SavedResult:
         if self._saved_result is None:
-            raise _native.Error("EXPLAIN runs no query: use EXPLAIN ANALYZE")
+            raise ProgrammingError(
+                "the statement ran no query" if self._change else "EXPLAIN runs no query: use EXPLAIN ANALYZE"
+            )
         return self._saved_result
 
     @property
@@ -50,6 +57,18 @@ class Result:
         return str(self.statistics["query_id"])
 
     @property
+    def row_count(self) -> int | None:
+        """The rows that the query returned, or that the statement wrote."""
+        if self._explanation is not None:
+            return len(self._explanation.splitlines())
+        return self._change.row_count if self._change else int(self.statistics["row_count"])
+
+    @property
+    def dataset_version(self) -> int | None:
+        """The version that the query read, or that the statement committed."""
+        return self._change.dataset_version if self._change else self.statistics["dataset_version"]
+
+    @property
     def table_name(self) -> str:
         """The name under which later statements can read this result."""
         return self._get_saved_result().get_table_name()
@@ -59,6 +78,8 @@ class Result:
         return self._open_batches()[0]
 
     def _open_batches(self) -> tuple[pa.Schema, Iterator[pa.RecordBatch]]:
+        if self._change:
+            return pa.schema([]), iter([])
         if self._explanation is not None:
             table = pa.table({"plan": self._explanation.splitlines()})
             return table.schema, iter(table.to_batches())
@@ -108,7 +129,7 @@ class Result:
     def _repr_html_(self) -> str:
         """A notebook shows the first rows above the summary."""
         summary = f"<pre>{html.escape(repr(self))}</pre>"
-        if self._explanation is not None:
+        if self._change or self._explanation is not None:
             return summary
         schema, batches = self._open_batches()
         rows = [format_html_row("th", schema.names)]
@@ -118,6 +139,8 @@ class Result:
         return f"<table>{''.join(rows)}</table>{summary}"
 
     def __repr__(self) -> str:
+        if self._change:
+            return self._change.summary
         if self._explanation is not None:
             return self._explanation
         return f"<coldq.Result {self.query_id}: {self._get_saved_result().describe_summary()}>"

@@ -13,7 +13,7 @@ use coldq_aws::{
 use coldq_catalog::{AddedTables, Catalog, TableSource, add_tables, run_index_task};
 use coldq_fragment::Plan;
 use coldq_protocol::{Piece, StageGraph, TaskError, TaskIo, TaskRequest};
-use coldq_scan::{TableScanExec, load_dataset};
+use coldq_scan::{TableScanExec, open_tables};
 use datafusion::prelude::{SessionConfig, SessionContext};
 use futures::stream::BoxStream;
 use parquet::arrow::ArrowWriter;
@@ -132,7 +132,8 @@ impl Fixture {
 
     pub async fn open_session(&self, version: Option<u64>, batch_size: usize) -> Result<SessionContext> {
         let session = create_session(batch_size);
-        for (name, table) in load_dataset(Arc::clone(&self.store), &locate_deployment(), version).await?.tables {
+        let version = Catalog::new(Arc::clone(&self.store), &locate_deployment()).load_version(version).await?;
+        for (name, table) in open_tables(&self.store, &version) {
             session.register_table(name, table)?;
         }
         Ok(session)

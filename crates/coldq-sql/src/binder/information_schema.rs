@@ -22,7 +22,13 @@ impl Binder<'_> {
     pub(super) fn bind_information_schema(&mut self, view_name: &str) -> Result<Relation> {
         let create_row = |table_name: &str, name: &str| ["memory", "main", table_name, name].map(Typed::from_text);
         let (names, mut rows) = match view_name {
-            "tables" => (TABLE_COLUMNS, self.tables.keys().map(|name| create_row(name, "BASE TABLE").into()).collect()),
+            "tables" => {
+                let views = self.options.shared.view_names.iter().map(|name| create_row(name, "VIEW").into());
+                (
+                    TABLE_COLUMNS,
+                    self.tables.keys().map(|name| create_row(name, "BASE TABLE").into()).chain(views).collect(),
+                )
+            }
             "columns" => (COLUMN_COLUMNS, Vec::new()),
             _ => return plan_err!("information_schema has only `tables` and `columns`, not `{view_name}`"),
         };

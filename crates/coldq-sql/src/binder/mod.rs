@@ -15,6 +15,7 @@ mod expression;
 mod from;
 mod function_call;
 mod information_schema;
+mod insert;
 mod lambda;
 mod literal;
 mod macros;
@@ -31,6 +32,7 @@ mod select;
 mod select_list;
 mod set_operation;
 mod shared_quantiles;
+mod shared_views;
 mod sharing;
 mod subquery;
 mod suggestion;
@@ -170,7 +172,7 @@ impl<'a> Binder<'a> {
     }
 
     pub fn bind_statement(mut self, query: &ast::Query) -> Result<BoundQuery> {
-        let result = self.bind_temporary_tables(query).and_then(|()| self.bind_query(query));
+        let result = self.bind_after_definitions(query);
         let is_for_pivot_values = self.pivot_value_query.is_some();
         let relation = self.pivot_value_query.take().map_or(result, Ok)?;
         let relation = if relation.order.requested_key_count > 0 { self.sort_relation(relation)? } else { relation };

@@ -3,7 +3,6 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use coldq_functions::types::VARCHAR;
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::{DFSchema, Result, not_impl_err, plan_err};
 use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, Values, lit};
@@ -14,7 +13,7 @@ use super::function_call::split_function_name;
 use super::row_order::RowOrder;
 use super::scope::Scope;
 use super::sharing::calls_random;
-use super::{Binder, BoundQuery, Relation, ScopeColumn, check_count, is_same_name, plan};
+use super::{Binder, Relation, ScopeColumn, check_count, is_same_name, plan};
 use crate::overloads::Typed;
 
 const MAX_COMPUTED_ROW_COUNT: usize = 200;
@@ -170,14 +169,6 @@ impl Binder<'_> {
             rows.push(scope.finish_select(plan::create_single_row(), None, Default::default())?);
         }
         self.unite(rows, false)
-    }
-
-    /// `SHOW TABLES`.
-    pub fn bind_table_names(mut self) -> Result<BoundQuery> {
-        let rows = self.tables.keys().map(|name| vec![Typed::from_text(name)]).collect_vec();
-        let relation = self.create_constant_relation(vec![("name".to_owned(), VARCHAR)], &rows)?;
-        let plan = plan::project(relation.plan, [relation.columns[0].value.expr.clone()])?;
-        Ok(BoundQuery { plan, is_for_pivot_values: false, column_names: vec!["name".to_owned()] })
     }
 
     pub(super) fn create_constant_relation(

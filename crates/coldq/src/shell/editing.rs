@@ -1,7 +1,6 @@
 //! Finds the ends of statements, and completes names.
 
-use datafusion::sql::sqlparser::dialect::DuckDbDialect;
-use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
+use coldq_client::is_complete_sql;
 use itertools::Itertools;
 use rustyline::completion::Completer;
 use rustyline::highlight::Highlighter;
@@ -9,19 +8,8 @@ use rustyline::hint::Hinter;
 use rustyline::validate::{ValidationContext, ValidationResult, Validator};
 use rustyline::{Context, Helper};
 
-use super::definitions::{Definition, parse_drop_statement};
-
 const KEYWORDS: &str = "ANALYZE ASOF BETWEEN DESCRIBE DISTINCT EXPLAIN FILTER FROM GROUP HAVING INTERVAL JOIN LEFT LIMIT \
                         ORDER OVER PARTITION QUALIFY SELECT TIMESTAMP UNION USING WHERE WINDOW WITH";
-
-/// Returns `None` if the text ends inside a literal or a block comment.
-fn tokenize_sql(sql: &str) -> Option<Vec<Token>> {
-    Tokenizer::new(&DuckDbDialect {}, sql).tokenize().ok()
-}
-
-pub fn is_whitespace(token: &Token) -> bool {
-    matches!(token, Token::Whitespace(_))
-}
 
 /// Returns the command line if `input` is one. `exit`, `quit` and `help` need no dot.
 pub fn find_command(input: &str) -> Option<String> {
@@ -34,52 +22,7 @@ pub fn find_command(input: &str) -> Option<String> {
 
 /// Returns true for a command, for statements that end with `;`, and for nothing but comments.
 pub fn is_complete_input(input: &str) -> bool {
-    find_command(input).is_some()
-        || tokenize_sql(input).is_some_and(|tokens| {
-            tokens.into_iter().rfind(|token| !is_whitespace(token)).is_none_or(|token| token == Token::SemiColon)
-        })
-}
-
-/// Splits at each `;` that is outside literals and comments.
-pub fn split_statements(input: &str) -> Vec<&str> {
-    let (mut statements, mut start) = (Vec::new(), 0);
-    for (index, _) in input.match_indices(';') {
-        if tokenize_sql(&input[start..=index]).is_some_and(|tokens| tokens.last() == Some(&Token::SemiColon)) {
-            statements.push(&input[start..index]);
-            start = index + 1;
-        }
-    }
-    statements.push(&input[start..]);
-    statements
-}
-
-pub enum StatementKind {
-    Empty,
-    /// A variable, a macro, or a temporary table or view.
-    Definition(Definition),
-    Drop {
-        name: String,
-        may_be_missing: bool,
-    },
-    Setting,
-    Query,
-}
-
-pub fn classify_statement(statement: &str) -> StatementKind {
-    let Some(tokens) = tokenize_sql(statement) else { return StatementKind::Query };
-    if let Some(definition) = Definition::parse_statement(statement) {
-        return StatementKind::Definition(definition);
-    }
-    if let Some((name, may_be_missing)) = parse_drop_statement(statement) {
-        return StatementKind::Drop { name, may_be_missing };
-    }
-    match tokens.iter().find(|token| !is_whitespace(token)) {
-        None => StatementKind::Empty,
-        Some(token) if ["set", "install", "load"].contains(&&*token.to_string().to_lowercase()) => {
-            StatementKind::Setting
-        }
-        Some(_) => StatementKind::Query,
-    }
+    find_command(input).is_some() || is_complete_sql(input)
 }
 
 pub struct SqlHelper {
@@ -146,15 +89,6 @@ impl Helper for SqlHelper {}
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn semicolons_in_literals_and_comments_end_no_statement() {
-        let first_statement = "SELECT ';' AS \"a;b\" /* ; */ -- ;\n";
-        assert!(!is_complete_input(first_statement));
-        assert!(!is_complete_input("SELECT 'a;"));
-        assert!(is_complete_input("SELECT 1; -- done"));
-        assert_eq!(split_statements(&format!("{first_statement};SELECT 2")), [first_statement, "SELECT 2"]);
-    }
 
     #[test]
     fn completion_depends_on_the_clause_and_the_named_tables() {

@@ -1,6 +1,5 @@
 //! `coldq shell`: statements end with `;`, and lines that start with `.` are commands.
 
-mod definitions;
 mod editing;
 
 use std::io::IsTerminal;
@@ -9,17 +8,16 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser, Subcommand};
-use coldq_client::{Connection, PreparedStatement, QueryWatcher, StatementOutput};
+use coldq_client::{Connection, Session, split_statements};
 use rustyline::error::ReadlineError;
 use rustyline::history::DefaultHistory;
 use rustyline::{Behavior, CompletionType, Config, Editor};
 
-use self::definitions::{Definition, DefinitionKind, Definitions};
-use self::editing::{SqlHelper, StatementKind, classify_statement, find_command, is_complete_input, split_statements};
+use self::editing::{SqlHelper, find_command, is_complete_input};
 use crate::output::{OutputArgs, OutputFormat};
 use crate::query::{QuerySettings, ReportArgs, run_statement};
-use crate::sql_text::{read_sql_file, read_sql_from_stdin};
-use crate::terminal::{InterruptListener, create_watcher};
+use crate::terminal::InterruptListener;
+use crate::text_file::{read_sql_file, read_sql_from_stdin};
 
 const MAX_HISTORY_LENGTH: usize = 10_000;
 
@@ -80,9 +78,8 @@ enum Command {
 }
 
 struct Shell {
-    connection: Connection,
+    session: Session,
     settings: QuerySettings,
-    definitions: Definitions,
     stdout_rows: OutputArgs,
     /// The files that only the next statement writes.
     next_reports: ReportArgs,
@@ -106,21 +103,7 @@ impl Shell {
             return self.run_command(&line).await;
         }
         for statement in split_statements(input) {
-            match classify_statement(statement) {
-                StatementKind::Empty => {}
-                StatementKind::Definition(definition) if self.definitions.is_redundant(&definition) => {}
-                StatementKind::Definition(definition) => self.add_definition(definition).await?,
-                StatementKind::Drop { name, may_be_missing } => ensure!(
-                    self.definitions.remove_relation(&name) || may_be_missing,
-                    "`{name}` is not a temporary table or view; `coldq table remove` drops a table of the catalog"
-                ),
-                StatementKind::Setting => {
-                    // The SQL front end accepts a setting only before a query.
-                    let sql = self.definitions.prepend_to_statement(&format!("{statement}\n; SELECT 1"));
-                    self.settings.time_zone = self.prepare_statement(&sql, &QueryWatcher::default()).await?.time_zone;
-                }
-                StatementKind::Query => self.run_sql(statement).await?,
-            }
+            self.run_sql(statement).await?;
         }
         Ok(ControlFlow::Continue(()))
     }
@@ -130,34 +113,7 @@ impl Shell {
         if reports.rows.output.is_none() {
             reports.rows = self.stdout_rows.clone();
         }
-        let (sql, options) = (self.definitions.prepend_to_statement(sql), self.settings.create_options());
-        run_statement(&self.connection, &sql, options, &reports, &InterruptListener::start()?).await
-    }
-
-    async fn prepare_statement(&self, sql: &str, watcher: &QueryWatcher) -> Result<PreparedStatement> {
-        Ok(self.connection.prepare_statement(sql, &self.settings.create_options(), watcher).await?)
-    }
-
-    /// A failure leaves the earlier definitions as they were.
-    async fn add_definition(&mut self, mut definition: Definition) -> Result<()> {
-        let definitions = self.definitions.with_definition(definition.clone())?;
-        if definition.kind != DefinitionKind::Table {
-            self.prepare_statement(&definitions.create_check_statement(&definition), &QueryWatcher::default()).await?;
-            self.definitions = definitions;
-            return Ok(());
-        }
-        let listener = InterruptListener::start()?;
-        let watcher = create_watcher(listener.get_interrupt());
-        let statement =
-            self.prepare_statement(&self.definitions.prepend_to_statement(&definition.sql), &watcher).await?;
-        let StatementOutput::Rows(result) = statement.run_statement(&watcher).await? else {
-            anyhow::bail!("EXPLAIN cannot define a table");
-        };
-        drop(watcher);
-        eprintln!("{}", result.describe_summary());
-        definition.bind_result(&result.get_table_name());
-        self.definitions = self.definitions.with_definition(definition)?;
-        Ok(())
+        run_statement(&self.session, sql, self.settings.create_options()?, &reports, &InterruptListener::start()?).await
     }
 
     async fn run_command(&mut self, line: &str) -> Result<ControlFlow<()>> {
@@ -183,22 +139,31 @@ impl Shell {
             Command::Timeline { file } => self.next_reports.timeline = Some(file),
             Command::Options(mut settings) => {
                 // The default would silently undo SET TimeZone, and so change answers.
-                if !words.iter().any(|word| word.starts_with("--time-zone")) {
+                if words.iter().any(|word| word.starts_with("--time-zone")) {
+                    self.session.clear_time_zone();
+                } else {
                     settings.time_zone = std::mem::take(&mut self.settings.time_zone);
                 }
                 self.settings = settings;
             }
             Command::Read { file } => return Box::pin(self.run_script(&read_sql_file(&file)?)).await,
-            Command::Reset => self.definitions = Definitions::default(),
-            Command::History => self.stdout_rows.write_batch(self.connection.read_history(20).await?).await?,
+            Command::Reset => self.session.clear_definitions(),
+            Command::History => {
+                self.stdout_rows.write_batch(self.session.get_connection().read_history(20).await?).await?
+            }
             Command::Quit => return Ok(ControlFlow::Break(())),
         }
         Ok(ControlFlow::Continue(()))
     }
 
     async fn print_tables(&self, selected_name: Option<&str>) -> Result<()> {
-        let catalog_tables = self.list_columns().await?.into_iter().map(|(name, columns)| (name, columns.join(", ")));
-        let temporary_tables = self.definitions.list_relation_names().map(|name| (name.into(), "(temporary)".into()));
+        let catalog_tables = self
+            .list_columns()
+            .await?
+            .into_iter()
+            .map(|(name, columns)| (name, if columns.is_empty() { "(view)".into() } else { columns.join(", ") }));
+        let temporary_tables =
+            self.session.list_temporary_relations().into_iter().map(|name| (name, "(temporary)".into()));
         let mut tables: Vec<(String, String)> = catalog_tables.chain(temporary_tables).collect();
         if let Some(selected_name) = selected_name {
             tables.retain(|(name, _)| name.eq_ignore_ascii_case(selected_name));
@@ -209,10 +174,11 @@ impl Shell {
     }
 
     async fn list_columns(&self) -> Result<Vec<(String, Vec<String>)>> {
-        let version = self.connection.get_catalog().load_version(self.settings.dataset_version).await?;
+        let version = self.session.get_connection().get_catalog().load_version(self.settings.dataset_version).await?;
         let tables = version.tables.into_iter();
         Ok(tables
             .map(|(name, table)| (name, table.columns.iter().map(|column| column.name.clone()).collect()))
+            .chain(version.views.into_keys().map(|name| (name, Vec::new())))
             .collect())
     }
 
@@ -228,7 +194,7 @@ impl Shell {
         editor.load_history(&history_path).ok();
         eprintln!("coldq {}. Enter .help for help.", env!("CARGO_PKG_VERSION"));
         loop {
-            let temporary_tables = self.definitions.list_relation_names().map(|name| (name.to_owned(), Vec::new()));
+            let temporary_tables = self.session.list_temporary_relations().into_iter().map(|name| (name, Vec::new()));
             editor.set_helper(Some(SqlHelper {
                 tables: catalog_tables.iter().cloned().chain(temporary_tables).collect(),
             }));
@@ -251,9 +217,8 @@ impl Shell {
 
 pub async fn run_shell_command(args: ShellArgs) -> Result<()> {
     let mut shell = Shell {
-        connection: Connection::from_environment()?,
+        session: Session::new(Connection::from_environment()?),
         settings: args.settings,
-        definitions: Definitions::default(),
         stdout_rows: OutputArgs { format: args.format, ..OutputArgs::default() },
         next_reports: ReportArgs::default(),
     };

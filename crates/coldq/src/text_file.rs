@@ -1,4 +1,4 @@
-//! Reads SQL as editors save it: UTF-8 or UTF-16, with or without a byte order mark, with LF, CRLF or CR line ends.
+//! Reads text as editors and spreadsheets save it: UTF-8 or UTF-16, with or without a byte order mark, with LF, CRLF or CR line ends.
 
 use std::fs::File;
 use std::io::Read;
@@ -9,10 +9,10 @@ use anyhow::{Context, Result, ensure};
 /// Refuses a data file that was passed by mistake before it fills the memory.
 const MAX_SQL_BYTES: u64 = 16 << 20;
 
-fn read_sql(source: impl Read) -> Result<String> {
+pub fn read_text(source: impl Read, max_byte_count: u64) -> Result<String> {
     let mut bytes = Vec::new();
-    source.take(MAX_SQL_BYTES + 1).read_to_end(&mut bytes)?;
-    ensure!(bytes.len() as u64 <= MAX_SQL_BYTES, "it is longer than {MAX_SQL_BYTES} bytes");
+    source.take(max_byte_count + 1).read_to_end(&mut bytes)?;
+    ensure!(bytes.len() as u64 <= max_byte_count, "it is longer than {max_byte_count} bytes");
     let decode_utf16 = |read_unit: fn([u8; 2]) -> u16| {
         let units: Vec<u16> = bytes.as_chunks().0.iter().copied().map(read_unit).collect();
         String::from_utf16(&units).context("it is not valid UTF-16 text")
@@ -26,10 +26,10 @@ fn read_sql(source: impl Read) -> Result<String> {
 }
 
 pub fn read_sql_file(path: &Path) -> Result<String> {
-    let sql = File::open(path).map_err(anyhow::Error::from).and_then(read_sql);
+    let sql = File::open(path).map_err(anyhow::Error::from).and_then(|file| read_text(file, MAX_SQL_BYTES));
     sql.with_context(|| format!("cannot read `{}`", path.display()))
 }
 
 pub fn read_sql_from_stdin() -> Result<String> {
-    read_sql(std::io::stdin()).context("cannot read SQL from stdin")
+    read_text(std::io::stdin(), MAX_SQL_BYTES).context("cannot read SQL from stdin")
 }

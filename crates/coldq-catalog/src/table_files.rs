@@ -1,0 +1,153 @@
+//! The files of a table in one version, and the records that follow from adding or replacing some of them.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
+
+use arrow::datatypes::Schema;
+use coldq_aws::{ObjectLocation, ObjectSummary};
+use futures::{StreamExt, TryStreamExt};
+use itertools::Itertools;
+
+use crate::add_tables::store_manifests;
+use crate::column_types::HUGEINT;
+use crate::manifest::ManifestFormat;
+use crate::table_builder::{CONCURRENT_MANIFEST_COUNT, PreviousTable, TableBuilder};
+use crate::{
+    Catalog, CatalogError, Containers, DataFile, Granularity, IndexedFile, Result, SchemaOptions, TableRecord,
+    WriteRecord,
+};
+
+pub struct TableFiles<'a> {
+    catalog: &'a Catalog,
+    pub(crate) table: PreviousTable<'a>,
+    /// One container for each file, with the columns that were requested.
+    pub statistics: Containers,
+    writes: BTreeMap<ObjectLocation, WriteRecord>,
+}
+
+/// A written file that stays in a table whose URL is listed again.
+pub(crate) struct RetainedFile {
+    /// The key at which its rows stand in dataset order. Inserted rows have none, and come last.
+    pub order_key: Option<String>,
+    pub file: IndexedFile,
+}
+
+impl Catalog {
+    /// Builds a table of only the written `files`.
+    pub async fn build_written_table(
+        &self,
+        directory: ObjectLocation,
+        files: Vec<IndexedFile>,
+        schema: &Schema,
+    ) -> Result<Arc<TableRecord>> {
+        // In a file, a `HUGEINT` looks like a `DECIMAL(38, 0)`.
+        let fields = schema.fields().iter().filter(|field| *field.data_type() == HUGEINT);
+        let declared_types = fields.map(|field| (field.name().clone(), HUGEINT)).collect();
+        let options = SchemaOptions { declared_types, ignores_partitions: true };
+        let mut record = TableBuilder::new(directory, files, &options)?.build_record(self.store.as_ref(), None).await?;
+        store_manifests(self, &mut record).await?;
+        Ok(Arc::new(record))
+    }
+
+    pub async fn load_files<'a>(&'a self, record: &'a TableRecord, column_indices: &[usize]) -> Result<TableFiles<'a>> {
+        let manifests = record.manifests.iter();
+        let reads =
+            manifests.map(|manifest| manifest.read_contents(self.store.as_ref(), Granularity::File, column_indices));
+        let contents = futures::stream::iter(reads.collect_vec()).buffered(CONCURRENT_MANIFEST_COUNT);
+        let (file_lists, statistics): (Vec<Vec<DataFile>>, Vec<_>) =
+            contents.map_ok(|contents| (contents.files, contents.containers)).try_collect().await?;
+        let directories =
+            file_lists.iter().flatten().filter_map(|file| self.find_write_directory(&file.key.parse().ok()?)).collect();
+        Ok(TableFiles {
+            catalog: self,
+            writes: self.read_write_records(directories).await?,
+            statistics: Containers::concatenate(&statistics)?,
+            table: PreviousTable { record, file_lists },
+        })
+    }
+}
+
+impl TableFiles<'_> {
+    /// Returns the files in dataset order.
+    pub fn iterate_files(&self) -> impl Iterator<Item = &DataFile> {
+        self.table.file_lists.iter().flatten()
+    }
+
+    /// Returns the record of the write that made `file`, unless it is one of the user's own.
+    pub fn find_write(&self, file: &DataFile) -> Option<&WriteRecord> {
+        self.writes.get(&self.catalog.find_write_directory(&file.key.parse().ok()?)?)
+    }
+
+    fn reuse_file(&self, file: &DataFile) -> IndexedFile {
+        let layout = self.table.record.layouts[file.layout_index as usize].clone();
+        IndexedFile { file: file.clone(), layout, encoded_index: None }
+    }
+
+    async fn build_record(&self, files: Vec<IndexedFile>) -> Result<TableRecord> {
+        let record = self.table.record;
+        record.check_is_writable()?;
+        let builder = TableBuilder::with_columns(record.url.clone(), files, &record.columns)?;
+        builder.build_record(self.catalog.store.as_ref(), Some(&self.table)).await
+    }
+
+    /// Returns a table of the files with `keys` and of all columns. Nothing is stored.
+    pub async fn select_files(&self, keys: &HashSet<String>) -> Result<TableRecord> {
+        let files =
+            self.iterate_files().filter(|file| keys.contains(&file.key)).map(|file| self.reuse_file(file)).collect();
+        self.build_record(files).await
+    }
+
+    /// Returns the table with `new_files` at the position of the first of `replaced_keys`, or else at its end.
+    pub async fn replace_files(
+        &self,
+        replaced_keys: &HashSet<String>,
+        new_files: &[IndexedFile],
+    ) -> Result<Arc<TableRecord>> {
+        let is_replaced = |file: &DataFile| replaced_keys.contains(&file.key);
+        let mut files =
+            self.iterate_files().filter(|file| !is_replaced(file)).map(|file| self.reuse_file(file)).collect_vec();
+        let index = self.iterate_files().position(is_replaced).unwrap_or(files.len());
+        files.splice(index..index, new_files.iter().cloned());
+        let mut record = self.build_record(files).await?;
+        store_manifests(self.catalog, &mut record).await?;
+        Ok(Arc::new(record))
+    }
+
+    /// Removes the objects that written files replace from a new listing, and returns those files.
+    ///
+    /// A copy outlives its originals. If one of them has changed, the copy is dropped and the originals return.
+    pub(crate) fn retain_written_files(&self, objects: &mut Vec<ObjectSummary>) -> Result<Vec<RetainedFile>> {
+        let etags: HashMap<&String, &String> = objects.iter().map(|object| (&object.key, &object.etag)).collect();
+        let (mut replaced_keys, mut valid_urls) = (HashSet::<&String>::new(), HashSet::<&String>::new());
+        for write in self.writes.values() {
+            let mut originals = write.replaced_files.iter();
+            match originals.find(|(key, etag)| etags.get(key).is_some_and(|listed_etag| listed_etag != etag)) {
+                None => {
+                    replaced_keys.extend(write.replaced_files.keys());
+                    valid_urls.extend(&write.file_urls);
+                }
+                Some(_)
+                    if !write.has_inserted_rows && write.replaced_files.keys().all(|key| etags.contains_key(key)) => {}
+                Some((key, _)) => {
+                    return Err(CatalogError::OriginalChanged(ObjectLocation::new(&self.table.record.url.bucket, key)));
+                }
+            }
+        }
+        objects.retain(|object| !replaced_keys.contains(&object.key));
+        let retain_file = |file: &DataFile| RetainedFile {
+            order_key: self.find_write(file).and_then(|write| write.replaced_files.keys().next().cloned()),
+            file: self.reuse_file(file),
+        };
+        Ok(self.iterate_files().filter(|file| valid_urls.contains(&file.key)).map(retain_file).collect())
+    }
+}
+
+impl TableRecord {
+    /// A manifest of format 1 lacks what a new manifest needs to know about the same files.
+    pub fn check_is_writable(&self) -> Result<()> {
+        match self.manifests[0].format {
+            ManifestFormat::Version1 { .. } => Err(CatalogError::RefreshRequired(self.url.clone())),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,31 @@
+//! The output of a statement that defines, drops or writes something.
+
+use crate::QueryResult;
+
+#[derive(Default)]
+pub struct Change {
+    /// Empty for a setting.
+    pub description: String,
+    /// The version that the statement committed.
+    pub dataset_version: Option<u64>,
+    /// The rows that it wrote.
+    pub row_count: Option<u64>,
+    /// The query that wrote them.
+    pub result: Option<QueryResult>,
+}
+
+impl Change {
+    pub(crate) fn new(description: String) -> Self {
+        Self { description, ..Self::default() }
+    }
+
+    pub(crate) fn with_dataset_version(self, number: u64) -> Self {
+        Self { dataset_version: Some(number), ..self }
+    }
+
+    pub fn describe_summary(&self) -> String {
+        let work = self.result.as_ref().map(|result| format!(" {}", result.report.describe_work()));
+        let version = self.dataset_version.map(|number| format!("; dataset version {number}"));
+        format!("{}{}{}", self.description, work.unwrap_or_default(), version.unwrap_or_default())
+    }
+}

@@ -1,0 +1,59 @@
+//! What a query that has ended did and cost, whether it succeeded or not.
+
+use std::time::Duration;
+
+use coldq_protocol::{Outcome, QueryRecord, QueryStatistics, ResultManifest};
+use serde_json::{Value, json};
+
+use crate::units::{format_bytes, format_count, format_dollars};
+
+#[derive(Debug, Clone)]
+pub struct QueryReport {
+    pub record: QueryRecord,
+    pub statistics: QueryStatistics,
+    /// From the start of planning to the commit of the outcome.
+    pub elapsed: Duration,
+    /// `None` after a failure.
+    pub row_count: Option<u64>,
+}
+
+impl QueryReport {
+    pub(crate) fn new(record: QueryRecord, outcome: &Outcome) -> Self {
+        let elapsed = Duration::from_millis(outcome.finished_unix_ms.saturating_sub(record.started_unix_ms));
+        let row_count = outcome.result.as_ref().ok().map(ResultManifest::count_rows);
+        Self { record, statistics: outcome.statistics.clone(), elapsed, row_count }
+    }
+
+    /// Returns the document of `--stats`.
+    pub fn get_statistics(&self) -> Value {
+        let mut document = json!({
+            "query_id": self.record.query_id,
+            "dataset_version": self.record.dataset_version,
+            "elapsed_seconds": self.elapsed.as_secs_f64(),
+            "row_count": self.row_count,
+        });
+        if let (Value::Object(fields), Value::Object(statistics)) = (&mut document, json!(self.statistics)) {
+            fields.extend(statistics);
+        }
+        document
+    }
+
+    pub fn describe_summary(&self) -> String {
+        format!(
+            "{} {}",
+            self.row_count.map_or("failed".into(), |count| format_count(count, "row")),
+            self.describe_work()
+        )
+    }
+
+    pub(crate) fn describe_work(&self) -> String {
+        format!(
+            "in {:.2} s, {}, {} scanned, {} exchanged, {}",
+            self.elapsed.as_secs_f64(),
+            format_count(self.statistics.worker_count.into(), "worker"),
+            format_bytes(self.statistics.bytes_scanned),
+            format_bytes(self.statistics.bytes_exchanged),
+            format_dollars(self.statistics.cost_dollars),
+        )
+    }
+}

@@ -1,0 +1,257 @@
+//! Recognizes the statements that define or write something. The queries inside them stay text.
+
+use coldq_aws::ObjectLocation;
+use coldq_sql::InsertColumns;
+use datafusion::sql::sqlparser::tokenizer::Token;
+
+use super::text::{LocatedToken, quote_name, tokenize_sql};
+use crate::{ClientError, Result};
+
+/// In the order in which temporary definitions precede a statement.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum ObjectKind {
+    Variable,
+    Macro,
+    Table,
+    View,
+}
+
+impl std::fmt::Display for ObjectKind {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&format!("{self:?}").to_lowercase())
+    }
+}
+
+/// What `CREATE` does if the name exists.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ConflictAction {
+    Fail,
+    Replace,
+    Skip,
+}
+
+#[derive(Debug, Clone)]
+pub(crate) struct Definition {
+    pub kind: ObjectKind,
+    pub name: String,
+    pub on_conflict: ConflictAction,
+    /// `None` without `TEMP` or `PERSISTENT`.
+    pub is_temporary: Option<bool>,
+    /// The query of a table. For other kinds, a statement that defines the name before a query.
+    pub sql: String,
+}
+
+#[derive(Debug)]
+pub(crate) struct Insert {
+    pub table_name: String,
+    pub columns: InsertColumns,
+    pub query: String,
+}
+
+#[derive(Debug)]
+pub(crate) struct CopyTo {
+    pub query: String,
+    pub url: ObjectLocation,
+    pub partition_columns: Vec<String>,
+    pub writes_partition_columns: bool,
+    pub may_append: bool,
+}
+
+#[derive(Debug)]
+pub(crate) enum Command {
+    /// Anything else, which the SQL front end runs or refuses.
+    Query,
+    Setting,
+    Create(Definition),
+    Drop {
+        kind: ObjectKind,
+        name: String,
+        may_be_missing: bool,
+    },
+    Insert(Insert),
+    CopyTo(CopyTo),
+}
+
+impl Command {
+    pub fn parse_statement(sql: &str) -> Result<Self> {
+        let tokens = tokenize_sql(sql).unwrap_or_default();
+        let mut parser = CommandParser { sql, tokens: &tokens };
+        if parser.accept_words("set variable") {
+            let (kind, name, on_conflict) = (ObjectKind::Variable, parser.parse_name()?, ConflictAction::Replace);
+            Ok(Self::Create(Definition { kind, name, on_conflict, is_temporary: Some(true), sql: sql.to_owned() }))
+        } else if ["set", "install", "load"].iter().any(|word| parser.accept_words(word)) {
+            Ok(Self::Setting)
+        } else if parser.accept_words("create") {
+            parser.parse_create().map(Self::Create)
+        } else if parser.accept_words("drop") {
+            let (kind, may_be_missing, name) =
+                (parser.parse_kind()?, parser.accept_words("if exists"), parser.parse_name()?);
+            parser.expect_end().map(|()| Self::Drop { kind, name, may_be_missing })
+        } else if parser.accept_words("insert") {
+            parser.parse_insert().map(Self::Insert)
+        } else if parser.accept_words("copy") {
+            parser.parse_copy().map(Self::CopyTo)
+        } else {
+            Ok(Self::Query)
+        }
+    }
+}
+
+struct CommandParser<'a> {
+    sql: &'a str,
+    /// Those that are not consumed yet.
+    tokens: &'a [LocatedToken],
+}
+
+impl CommandParser<'_> {
+    /// Consumes `words`, which are keywords or punctuation between spaces, if they all come next.
+    fn accept_words(&mut self, words: &str) -> bool {
+        let mut rest = self.tokens.iter();
+        let is_next = |word| rest.next().is_some_and(|next| next.token.to_string().eq_ignore_ascii_case(word));
+        let is_accepted = words.split(' ').all(is_next);
+        if is_accepted {
+            self.tokens = rest.as_slice();
+        }
+        is_accepted
+    }
+
+    fn create_error(&self, expected: &str) -> ClientError {
+        let found = self.tokens.first().map_or("the end of the statement".into(), |next| format!("`{}`", next.token));
+        ClientError::Planning(format!("syntax error: expected {expected}, found {found}"))
+    }
+
+    fn expect_words(&mut self, words: &str) -> Result<()> {
+        if self.accept_words(words) { Ok(()) } else { Err(self.create_error(&format!("`{}`", words.to_uppercase()))) }
+    }
+
+    fn expect_end(&self) -> Result<()> {
+        if self.tokens.is_empty() { Ok(()) } else { Err(self.create_error("the end of the statement")) }
+    }
+
+    fn get_byte_offset(&self) -> usize {
+        self.tokens.first().map_or(self.sql.len(), |next| next.byte_offset)
+    }
+
+    fn get_remaining_text(&self) -> String {
+        self.sql[self.get_byte_offset()..].to_owned()
+    }
+
+    /// Joins the parts of a qualified name with dots, without those of the default schema.
+    fn parse_name(&mut self) -> Result<String> {
+        while self.accept_words("memory .") || self.accept_words("main .") {}
+        let name = self.tokens.first().and_then(LocatedToken::get_name).filter(|name| !name.is_empty());
+        let name = name.ok_or_else(|| self.create_error("a name"))?;
+        self.tokens = &self.tokens[1..];
+        Ok(if self.accept_words(".") { format!("{name}.{}", self.parse_name()?) } else { name.to_owned() })
+    }
+
+    fn parse_names(&mut self) -> Result<Vec<String>> {
+        let is_list = self.accept_words("(");
+        let mut names = vec![self.parse_name()?];
+        while is_list && !self.accept_words(")") {
+            self.expect_words(",")?;
+            names.push(self.parse_name()?);
+        }
+        Ok(names)
+    }
+
+    fn parse_kind(&mut self) -> Result<ObjectKind> {
+        use ObjectKind::{Macro, Table, View};
+        let kinds = [("table", Table), ("view", View), ("macro table", Macro), ("macro", Macro), ("function", Macro)];
+        let kind = kinds.into_iter().find(|(words, _)| self.accept_words(words));
+        Ok(kind.ok_or_else(|| self.create_error("TABLE, VIEW or MACRO"))?.1)
+    }
+
+    fn parse_create(&mut self) -> Result<Definition> {
+        let mut on_conflict =
+            if self.accept_words("or replace") { ConflictAction::Replace } else { ConflictAction::Fail };
+        let lifetimes = [("temp", true), ("temporary", true), ("persistent", false)];
+        let is_temporary = lifetimes.into_iter().find_map(|(word, value)| self.accept_words(word).then_some(value));
+        let kind = self.parse_kind()?;
+        if on_conflict == ConflictAction::Fail && self.accept_words("if not exists") {
+            on_conflict = ConflictAction::Skip;
+        }
+        let name = self.parse_name()?;
+        let sql = match kind {
+            ObjectKind::Table if self.accept_words("as") => self.get_remaining_text(),
+            ObjectKind::Table => return Err(self.create_error("`AS` and the query that gives the table's columns")),
+            _ => format!("CREATE TEMP {kind} {} {}", quote_name(&name), self.get_remaining_text().trim_end()),
+        };
+        Ok(Definition { kind, name, on_conflict, is_temporary, sql })
+    }
+
+    fn parse_insert(&mut self) -> Result<Insert> {
+        self.expect_words("into")?;
+        let table_name = self.parse_name()?;
+        self.accept_words("by position");
+        let is_by_name = self.accept_words("by name");
+        // Parentheses hold the columns, or else the query.
+        let query_tokens = self.tokens;
+        let names =
+            query_tokens.first().filter(|next| next.token == Token::LParen).and_then(|_| self.parse_names().ok());
+        let columns = match names.filter(|_| !is_by_name) {
+            Some(names) => InsertColumns::Listed(names),
+            None => {
+                self.tokens = query_tokens;
+                if is_by_name { InsertColumns::ByName } else { InsertColumns::ByPosition }
+            }
+        };
+        Ok(Insert { table_name, columns, query: self.get_remaining_text() })
+    }
+
+    fn parse_copy_source(&mut self) -> Result<String> {
+        if !self.accept_words("(") {
+            return Ok(format!("FROM {}", quote_name(&self.parse_name()?)));
+        }
+        let mut depth = 1;
+        let closing_index = self.tokens.iter().position(|next| {
+            depth += i32::from(next.token == Token::LParen) - i32::from(next.token == Token::RParen);
+            depth == 0
+        });
+        let start = self.get_byte_offset();
+        self.tokens = &self.tokens[closing_index.unwrap_or(self.tokens.len())..];
+        let query = self.sql[start..self.get_byte_offset()].to_owned();
+        self.expect_words(")").map(|()| query)
+    }
+
+    fn parse_flag(&mut self) -> bool {
+        let values = [("true", true), ("1", true), ("false", false), ("0", false)];
+        values.into_iter().find(|(word, _)| self.accept_words(word)).is_none_or(|(_, value)| value)
+    }
+
+    fn parse_copy(&mut self) -> Result<CopyTo> {
+        let refuse = |message: String| ClientError::Planning(format!("cannot run COPY: {message}"));
+        let query = self.parse_copy_source()?;
+        self.expect_words("to")?;
+        let url = self.parse_name()?.parse::<ObjectLocation>();
+        let url = url.map_err(|cause| refuse(format!("{cause}; --output writes a local file")))?;
+        let mut format = url.key.rsplit_once('.').map(|(_, extension)| extension.to_lowercase());
+        format.take_if(|extension| !["csv", "tsv", "json", "jsonl", "ndjson", "gz"].contains(&extension.as_str()));
+        let mut copy =
+            CopyTo { query, url, partition_columns: Vec::new(), writes_partition_columns: false, may_append: false };
+        self.accept_words("with");
+        let has_options = self.accept_words("(");
+        while has_options && !self.accept_words(")") {
+            match self.parse_name()?.to_uppercase().as_str() {
+                "FORMAT" => format = Some(self.parse_name()?.to_lowercase()),
+                "PARTITION_BY" => copy.partition_columns = self.parse_names()?,
+                "WRITE_PARTITION_COLUMNS" => copy.writes_partition_columns = self.parse_flag(),
+                "APPEND" => copy.may_append = self.parse_flag(),
+                "COMPRESSION" if self.parse_name()?.eq_ignore_ascii_case("zstd") => {}
+                option => {
+                    return Err(refuse(format!(
+                        "this use of the option {option} is not supported; the options are FORMAT parquet, COMPRESSION \
+                         zstd, PARTITION_BY, WRITE_PARTITION_COLUMNS and APPEND. No file is ever overwritten"
+                    )));
+                }
+            }
+            self.accept_words(",");
+        }
+        match format.filter(|format| format != "parquet") {
+            Some(format) => {
+                Err(refuse(format!("workers write Parquet, not `{format}`; --output writes other formats")))
+            }
+            None => self.expect_end().map(|()| copy),
+        }
+    }
+}

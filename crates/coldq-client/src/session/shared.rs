@@ -1,0 +1,78 @@
+//! Creates and drops the views and macros of the dataset version, which all users share.
+
+use coldq_catalog::DatasetVersion;
+
+use super::StatementContext;
+use super::command::{Definition, ObjectKind};
+use crate::{Change, ClientError, QueryOptions, Result};
+
+impl ObjectKind {
+    /// Returns whether `version` has an object of this kind and name. Fails if a table has a view's name, or the reverse.
+    pub(crate) fn find_in(self, version: &DatasetVersion, name: &str) -> Result<bool> {
+        let key = name.to_lowercase();
+        let actual_kind = match self {
+            Self::Macro => return Ok(version.macros.contains_key(&key)),
+            _ if version.views.contains_key(&key) => Self::View,
+            _ if version.find_table(name).is_some() => Self::Table,
+            _ => return Ok(false),
+        };
+        if actual_kind != self {
+            return Err(ClientError::Planning(format!("`{name}` is a {actual_kind}, not a {self}")));
+        }
+        Ok(true)
+    }
+}
+
+impl StatementContext<'_> {
+    pub(super) async fn create_shared_definition(&self, definition: &Definition) -> Result<Change> {
+        let (catalog, Definition { kind, name, sql, .. }) = (self.connection.get_catalog(), definition);
+        definition.refuse_parameters()?;
+        loop {
+            let mut version = catalog.load_version(None).await?;
+            if let Some(change) = definition.resolve_conflict(kind.find_in(&version, name)?)? {
+                return Ok(change);
+            }
+            let statements = if *kind == ObjectKind::View { &mut version.views } else { &mut version.macros };
+            statements.insert(name.to_lowercase(), sql.clone());
+            // Other users have neither this session's definitions nor its local tables.
+            let options = QueryOptions { local_tables: Vec::new(), ..self.options.clone() };
+            let query = definition.create_check_query();
+            let query = if *kind == ObjectKind::Macro { format!("{sql}\n;{query}") } else { query };
+            self.connection.prepare_query(&query, &options, Some(&version), None, self.watcher).await?;
+            if let Some(number) = catalog.commit_next_version(version).await? {
+                return Ok(Change::new(format!("created {kind} `{name}`")).with_dataset_version(number));
+            }
+        }
+    }
+
+    pub(super) async fn drop_shared_object(
+        &self,
+        kind: ObjectKind,
+        name: &str,
+        may_be_missing: bool,
+    ) -> Result<Change> {
+        let catalog = self.connection.get_catalog();
+        loop {
+            let mut version = catalog.load_version(None).await?;
+            if !kind.find_in(&version, name)? {
+                let message = format!("{kind} `{name}` does not exist");
+                return if may_be_missing { Ok(Change::new(message)) } else { Err(ClientError::Planning(message)) };
+            }
+            match kind {
+                ObjectKind::View => drop(version.views.remove(&name.to_lowercase())),
+                ObjectKind::Macro => drop(version.macros.remove(&name.to_lowercase())),
+                _ if version.find_table(name).is_some_and(|table| catalog.is_written(&table.url)) => {
+                    version.remove_table(name)
+                }
+                // A script that drops its temporary table twice must not remove the archive for all users.
+                _ => {
+                    let message = format!("`{name}` was indexed by `coldq table add`; `coldq table remove` drops it");
+                    return Err(ClientError::Planning(message));
+                }
+            }
+            if let Some(number) = catalog.commit_next_version(version).await? {
+                return Ok(Change::new(format!("dropped {kind} `{name}`")).with_dataset_version(number));
+            }
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! `table optimize`: replaces a table's files by sorted and compacted copies.
+//!
+//! Each unit of files is one write and one dataset version. A write's record holds its order, so a later run skips the
+//! units that are done, whether an earlier run was interrupted or the table has grown.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use coldq_catalog::{CatalogError, DataFile, DatasetVersion, TableFiles, TableOrder, TableRecord, WriteRecord};
+use coldq_write::FileSink;
+use itertools::Itertools;
+
+use super::label_query;
+use super::optimize_units::divide_into_units;
+use super::table::list_column_types;
+use crate::session::text::quote_name;
+use crate::{Change, ClientError, Connection, PreparedStatement, QueryOptions, QueryWatcher, Result};
+
+pub struct TableOptimizer<'a> {
+    pub connection: &'a Connection,
+    pub table_name: &'a str,
+    pub order: TableOrder,
+    /// The timeout and the cost limit apply to each step.
+    pub options: QueryOptions,
+    pub watcher: &'a QueryWatcher,
+}
+
+/// The planned rewrite of one unit.
+pub struct OptimizeStep {
+    pub statement: PreparedStatement,
+    pub input_files: Vec<DataFile>,
+    sink: FileSink,
+    record: WriteRecord,
+    column_types: Vec<(String, DataType)>,
+}
+
+fn find_column(table: &TableRecord, name: &str) -> Result<usize> {
+    table.columns.iter().position(|column| column.name.eq_ignore_ascii_case(name.trim())).ok_or_else(|| {
+        let names = table.columns.iter().map(|column| &column.name).join(", ");
+        ClientError::Planning(format!("the table has no column `{name}`; its columns are: {names}"))
+    })
+}
+
+impl TableOptimizer<'_> {
+    /// Plans a step for each unit that is not in order yet, and passes it to `visit_step` with the number of steps.
+    pub async fn visit_steps<E: From<ClientError>>(
+        &self,
+        mut visit_step: impl AsyncFnMut(OptimizeStep, usize) -> std::result::Result<(), E>,
+    ) -> std::result::Result<(), E> {
+        let catalog = self.connection.get_catalog();
+        let version = catalog.load_version(None).await.map_err(ClientError::from)?;
+        let find_units = async {
+            let table = version.find_table(self.table_name);
+            let table = table.ok_or_else(|| CatalogError::TableNotFound(self.table_name.into()))?;
+            let find_columns =
+                |names: &[String]| names.iter().map(|name| find_column(table, name)).collect::<Result<Vec<_>>>();
+            let (partition_indices, sort_indices) =
+                (find_columns(&self.order.partition_columns)?, find_columns(&self.order.sort_columns)?);
+            let [partition_columns, sort_columns] = [&partition_indices, &sort_indices]
+                .map(|indices| indices.iter().map(|&index| table.columns[index].name.clone()).collect());
+            let order = TableOrder { partition_columns, sort_columns };
+            let files = catalog.load_files(table, &partition_indices[..partition_indices.len().min(1)]).await?;
+            let mut units = divide_into_units(&files)?;
+            units.retain(|unit| {
+                let write = files.find_write(&unit[0]).filter(|write| write.order.as_ref() == Some(&order));
+                !write.is_some_and(|write| unit.iter().all(|file| write.file_urls.contains(&file.key)))
+            });
+            Result::Ok((order, files, units))
+        };
+        let (order, files, units) = find_units.await?;
+        let step_count = units.len();
+        for unit in units {
+            visit_step(self.plan_step(version.clone(), &files, unit, &order).await?, step_count).await?;
+        }
+        Ok(())
+    }
+
+    async fn plan_step(
+        &self,
+        mut version: DatasetVersion,
+        files: &TableFiles<'_>,
+        input_files: Vec<DataFile>,
+        order: &TableOrder,
+    ) -> Result<OptimizeStep> {
+        let mut record = WriteRecord { order: Some(order.clone()), ..WriteRecord::default() };
+        let originals = input_files.iter().filter(|file| files.find_write(file).is_none());
+        record.replaced_files.extend(originals.map(|file| (file.key.clone(), file.etag.clone())));
+        for write in input_files
+            .iter()
+            .filter_map(|file| files.find_write(file))
+            .dedup_by(|left, right| std::ptr::eq(*left, *right))
+        {
+            record.replaced_files.extend(write.replaced_files.clone());
+            record.has_inserted_rows |= write.has_inserted_rows;
+        }
+        let table = files.select_files(&input_files.iter().map(|file| file.key.clone()).collect()).await?;
+        let (mut sink, mut select_list) = (self.connection.create_file_sink(), "*".to_owned());
+        for name in &order.partition_columns {
+            let mut key_name = name.clone();
+            if matches!(table.columns[find_column(&table, name)?].data_type, DataType::Timestamp(..)) {
+                key_name = format!("{name}#date");
+                select_list += &format!(", {}::DATE AS {}", quote_name(name), quote_name(&key_name));
+                sink.omitted_columns.push(key_name.clone());
+            }
+            sink.partition_columns.push(key_name);
+        }
+        let keys = sink.partition_columns.iter().chain(&order.sort_columns).map(|name| quote_name(name)).join(", ");
+        let query = format!("SELECT {select_list} FROM {} ORDER BY {keys}", quote_name(self.table_name));
+        let (sql, column_types) = (label_query("table optimize", &query), list_column_types(&table));
+        version.insert_table(self.table_name, Arc::new(table));
+        let statement =
+            self.connection.prepare_query(&sql, &self.options, Some(&version), Some(&sink), self.watcher).await?;
+        Ok(OptimizeStep { statement, input_files, sink, record, column_types })
+    }
+
+    /// Writes the copy, and commits it unless one of the step's files has left the table meanwhile.
+    pub async fn run_step(&self, step: OptimizeStep) -> Result<Change> {
+        let (catalog, name) = (self.connection.get_catalog(), self.table_name);
+        let write = self.connection.run_write(step.statement, step.sink, self.watcher).await?;
+        let expected_row_count: u64 = step.input_files.iter().map(|file| file.row_count).sum();
+        if write.count_rows() != expected_row_count {
+            return Err(ClientError::Internal(format!(
+                "the copy has row_count={}, expected {expected_row_count}",
+                write.count_rows()
+            )));
+        }
+        write.commit_files(self.connection, step.record).await?;
+        let inputs: HashSet<_> = step.input_files.iter().map(|file| (&file.key, &file.etag)).collect();
+        let keys = step.input_files.iter().map(|file| file.key.clone()).collect();
+        let mut version = catalog.load_version(None).await?;
+        while let Some(table) =
+            version.find_table_mut(name).filter(|table| list_column_types(table) == step.column_types)
+        {
+            let files = catalog.load_files(table, &[]).await?;
+            if files.iterate_files().filter(|file| inputs.contains(&(&file.key, &file.etag))).count() != inputs.len() {
+                break;
+            }
+            *table = files.replace_files(&keys, &write.indexed_files).await?;
+            if let Some(number) = catalog.commit_next_version(version).await? {
+                return Ok(write.into_change(&format!("table `{name}`")).with_dataset_version(number));
+            }
+            version = catalog.load_version(None).await?;
+        }
+        self.connection.discard_write(&write.directory).await;
+        Err(ClientError::TableChanged(name.into()))
+    }
+}

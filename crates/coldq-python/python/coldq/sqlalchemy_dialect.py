@@ -1,0 +1,140 @@
+"""The SQLAlchemy dialect of URLs such as `coldq://` and `coldq://BUCKET/PREFIX?timeout=120`."""
+
+import re
+from types import ModuleType
+from typing import Any
+
+from sqlalchemy import exc, types
+from sqlalchemy.dialects.postgresql.base import RESERVED_WORDS
+from sqlalchemy.engine import URL, Connection, default, reflection
+from sqlalchemy.engine.interfaces import ConnectArgsType, ReflectedColumn, ReflectedPrimaryKeyConstraint
+from sqlalchemy.sql import compiler
+
+import coldq
+
+DEFAULT_SCHEMA = "main"
+OPTION_PARSERS = {"dataset_version": int, "workers": int, "exchange_levels": int, "timeout": float, "max_cost": float}
+# The keywords that DuckDB's dialect reserves beyond PostgreSQL's.
+DIALECT_KEYWORDS = {
+    "anti",
+    "asof",
+    "at",
+    "describe",
+    "lambda",
+    "pivot",
+    "qualify",
+    "semi",
+    "show",
+    "summarize",
+    "unpivot",
+}
+COLUMN_TYPES: dict[str, types.TypeEngine[Any]] = {
+    "BOOLEAN": types.BOOLEAN(),
+    "U?TINYINT|SMALLINT": types.SMALLINT(),
+    "USMALLINT|INTEGER": types.INTEGER(),
+    "UINTEGER|U?BIGINT|HUGEINT": types.BIGINT(),
+    "FLOAT": types.REAL(),
+    "DOUBLE": types.DOUBLE(),
+    "VARCHAR": types.VARCHAR(),
+    "BLOB": types.BLOB(),
+    "DATE": types.DATE(),
+    "TIME": types.TIME(),
+    "TIMESTAMP(_[MN]?S)?": types.TIMESTAMP(),
+    r"TIMESTAMP[\w ]+": types.TIMESTAMP(timezone=True),
+}
+
+
+def parse_column_type(name: str) -> types.TypeEngine[Any]:
+    """A nested type or an interval is `NullType`, whose values pass unchanged."""
+    if match := re.fullmatch(r"DECIMAL\((\d+),(\d+)\)", name):
+        return types.DECIMAL(int(match[1]), int(match[2]))
+    return next((value for pattern, value in COLUMN_TYPES.items() if re.fullmatch(pattern, name)), types.NullType())
+
+
+class IdentifierPreparer(compiler.IdentifierPreparer):
+    reserved_words = RESERVED_WORDS | DIALECT_KEYWORDS
+
+
+class StatementCompiler(compiler.SQLCompiler):
+    def limit_clause(self, select: Any, **options: Any) -> str:
+        """The default writes `LIMIT -1` before an offset without a limit."""
+        clauses = {"LIMIT": select._limit_clause, "OFFSET": select._offset_clause}
+        return "".join(
+            f" {keyword} {self.process(value, **options)}" for keyword, value in clauses.items() if value is not None
+        )
+
+
+class TypeCompiler(compiler.GenericTypeCompiler):
+    def visit_float(self, type_: types.Float[Any], **options: Any) -> str:
+        """A Python float has 8 bytes, and `FLOAT` has 4."""
+        return "DOUBLE"
+
+    def visit_datetime(self, type_: types.DateTime, **options: Any) -> str:
+        return "TIMESTAMPTZ" if type_.timezone else "TIMESTAMP"
+
+    visit_TIMESTAMP = visit_datetime
+
+
+class ColdqDialect(default.DefaultDialect):
+    name = "coldq"
+    driver = "coldq"
+    preparer = IdentifierPreparer
+    statement_compiler = StatementCompiler
+    type_compiler_cls = TypeCompiler
+    supports_statement_cache = True
+    supports_native_boolean = True
+    supports_native_decimal = True
+    supports_multivalues_insert = True
+    supports_alter = False
+    postfetch_lastrowid = False
+    div_is_floordiv = False
+
+    @classmethod
+    def import_dbapi(cls) -> ModuleType:
+        return coldq
+
+    def create_connect_args(self, url: URL) -> ConnectArgsType:
+        options = {name: OPTION_PARSERS.get(name, str)(values[-1]) for name, values in url.normalized_query.items()}
+        return [f"s3://{url.host}/{url.database or ''}"] if url.host else [], options
+
+    def _get_default_schema_name(self, connection: Connection) -> str:
+        return DEFAULT_SCHEMA
+
+    def do_ping(self, dbapi_connection: Any) -> bool:
+        """There is no server that could have dropped the connection, and `SELECT 1` would launch a worker."""
+        return not dbapi_connection.is_closed
+
+    def _list_names(self, connection: Connection, schema: str | None, *table_types: str) -> list[str]:
+        names = connection.connection.list_tables() if schema in (None, DEFAULT_SCHEMA) else {}
+        return [name for name, table_type in names.items() if table_type in table_types]
+
+    def get_schema_names(self, connection: Connection, **options: Any) -> list[str]:
+        return [DEFAULT_SCHEMA]
+
+    def get_table_names(self, connection: Connection, schema: str | None = None, **options: Any) -> list[str]:
+        return self._list_names(connection, schema, "table")
+
+    def get_view_names(self, connection: Connection, schema: str | None = None, **options: Any) -> list[str]:
+        return self._list_names(connection, schema, "view")
+
+    def has_table(self, connection: Connection, table_name: str, schema: str | None = None, **options: Any) -> bool:
+        return table_name.lower() in map(str.lower, self._list_names(connection, schema, "table", "view", "temporary"))
+
+    @reflection.cache
+    def get_columns(
+        self, connection: Connection, table_name: str, schema: str | None = None, **options: Any
+    ) -> list[ReflectedColumn]:
+        if not self.has_table(connection, table_name, schema):
+            raise exc.NoSuchTableError(table_name)
+        rows = connection.exec_driver_sql(f"DESCRIBE {self.identifier_preparer.quote_identifier(table_name)}")
+        return [
+            ReflectedColumn(name=row[0], type=parse_column_type(row[1]), nullable=True, default=None) for row in rows
+        ]
+
+    def get_pk_constraint(self, *arguments: Any, **options: Any) -> ReflectedPrimaryKeyConstraint:
+        return ReflectedPrimaryKeyConstraint(name=None, constrained_columns=[])
+
+    def get_foreign_keys(self, *arguments: Any, **options: Any) -> list[Any]:
+        return []
+
+    get_indexes = get_foreign_keys

@@ -1,0 +1,44 @@
+//! Converts a query's columns to those of the table that gets its rows.
+
+use coldq_functions::types::normalize_type;
+use datafusion::common::{Result, plan_err};
+use itertools::Itertools;
+
+use super::{Binder, Relation, ScopeColumn, is_same_name, plan};
+use crate::overloads::Typed;
+use crate::{InsertColumns, InsertTarget};
+
+impl Binder<'_> {
+    /// A column of the table that gets no value is NULL.
+    pub(super) fn convert_to_target(&mut self, mut relation: Relation, target: &InsertTarget) -> Result<Relation> {
+        let (columns, mut definitions) = (std::mem::take(&mut relation.columns), Vec::new());
+        let table_names = target.column_types.iter().map(|(name, _)| name).collect_vec();
+        let names = match &target.columns {
+            InsertColumns::ByPosition => table_names.clone(),
+            InsertColumns::ByName => columns.iter().map(|column| &column.name).collect(),
+            InsertColumns::Listed(names) => names.iter().collect(),
+        };
+        if names.len() != columns.len() {
+            return plan_err!(
+                "INSERT expects {} columns ({}), but its query has {}",
+                names.len(),
+                names.iter().join(", "),
+                columns.len()
+            );
+        } else if let Some(name) = names.iter().find(|name| !table_names.iter().any(|known| is_same_name(known, name)))
+        {
+            return plan_err!("the table of the INSERT has no column `{name}`");
+        } else if let Some(name) = names.iter().duplicates_by(|name| name.to_ascii_lowercase()).next() {
+            return plan_err!("INSERT has two values for column `{name}`");
+        }
+        for (name, data_type) in &target.column_types {
+            let data_type = normalize_type(data_type);
+            let value = match names.iter().position(|other| is_same_name(other, name)) {
+                Some(index) => self.resolver.cast(&columns[index].value, &data_type)?,
+                None => Typed::create_null(&data_type)?,
+            };
+            relation.columns.push(ScopeColumn::new(name, self.define_column(&value, name, &mut definitions)));
+        }
+        Ok(Relation { plan: plan::extend(relation.plan, definitions)?, ..relation })
+    }
+}

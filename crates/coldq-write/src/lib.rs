@@ -1,0 +1,12 @@
+//! Writes Parquet files on workers, exactly once.
+//!
+//! A write is a query whose last operator is [`WriteFiles`]. Every attempt stores its files under unique names, and
+//! emits one row for each. So the query's result names each written row once, whatever attempts crashed or ran twice.
+//! `COPY` then [publishes](plan_publication) those files under names that other programs read.
+
+mod file_encoder;
+mod operator;
+mod publication;
+
+pub use operator::{FileSink, WriteFiles, WrittenFile};
+pub use publication::{MAX_JOINED_FILE_BYTES, Publication, plan_publication, run_publication_task};

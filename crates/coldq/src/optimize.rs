@@ -1,0 +1,70 @@
+//! `coldq table optimize`.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Args;
+use coldq_catalog::TableOrder;
+use coldq_client::{
+    Connection, DEFAULT_MAX_COST_DOLLARS, OptimizeStep, QueryOptions, TableOptimizer, format_bytes, format_count,
+};
+
+use crate::query::{parse_dollars, parse_timeout};
+use crate::terminal::{InterruptListener, create_watcher};
+
+#[derive(Args)]
+pub struct OptimizeArgs {
+    name: String,
+    /// Columns whose values get their own files. Each value of the first is one step. A timestamp stands for its UTC date
+    #[arg(long = "partition-by", value_name = "COLUMNS", value_delimiter = ',')]
+    partition_columns: Vec<String>,
+    /// The order within a partition. Rows that tie keep their order
+    #[arg(long = "sort-by", value_name = "COLUMNS", value_delimiter = ',', required = true)]
+    sort_columns: Vec<String>,
+    /// Print the estimate of each step, and launch nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Width of the scan, and the limit for every stage [default: sized from the work]
+    #[arg(long = "workers", value_name = "N")]
+    worker_count: Option<u32>,
+    /// The time allowed for each step
+    #[arg(long, default_value = "10m", value_parser = parse_timeout)]
+    timeout: Duration,
+    /// The cost limit of each step
+    #[arg(long = "max-cost", value_name = "DOLLARS", env = "COLDQ_MAX_COST")]
+    #[arg(default_value_t = DEFAULT_MAX_COST_DOLLARS, value_parser = parse_dollars)]
+    max_cost_dollars: f64,
+}
+
+pub async fn run_optimize_command(connection: &Connection, args: OptimizeArgs) -> Result<()> {
+    let listener = InterruptListener::start()?;
+    let watcher = create_watcher(listener.get_interrupt());
+    let mut options =
+        QueryOptions { timeout: args.timeout, max_cost_dollars: args.max_cost_dollars, ..QueryOptions::default() };
+    options.plan.worker_count = args.worker_count;
+    let order = TableOrder { partition_columns: args.partition_columns, sort_columns: args.sort_columns };
+    let optimizer = TableOptimizer { connection, table_name: &args.name, order, options, watcher: &watcher };
+    let (mut step_number, mut estimated_dollars) = (0, 0.0);
+    let visit_step = async |step: OptimizeStep, step_count: usize| -> Result<()> {
+        step_number += 1;
+        let byte_count = step.input_files.iter().map(|file| file.size).sum();
+        let files = format_count(step.input_files.len() as u64, "file");
+        let label = format!("step {step_number} of {step_count} ({files}, {})", format_bytes(byte_count));
+        if args.dry_run {
+            estimated_dollars += step.statement.estimate_cost_dollars();
+            println!("{label}: {}", step.statement.describe_estimate());
+        } else {
+            eprintln!("{label}: {}", optimizer.run_step(step).await?.describe_summary());
+        }
+        Ok(())
+    };
+    optimizer.visit_steps(visit_step).await?;
+    drop(watcher);
+    if args.dry_run {
+        println!("{}, ${estimated_dollars:.4}", format_count(step_number, "step"));
+    } else {
+        eprintln!("`{}` is in order after {}", args.name, format_count(step_number, "step"));
+        println!("{}", connection.get_catalog().load_version(None).await?.number);
+    }
+    Ok(())
+}

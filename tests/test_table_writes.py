@@ -1,0 +1,177 @@
+"""CREATE TABLE AS, INSERT INTO, COPY TO, and the upkeep of tables that have written files."""
+
+import io
+from concurrent.futures import ThreadPoolExecutor
+from uuid import uuid4
+
+import pyarrow as pa
+import pytest
+from pyarrow import parquet
+
+from harness.cloud import start_cloud
+from harness.dataset import load_dataset
+
+DAYS = ("2026-01-05", "2026-01-06")
+OPTIMIZE = ("table", "optimize", "ticks", "--partition-by", "date", "--sort-by", "symbol,ts")
+
+
+def run_sql(cloud, sql, *arguments):
+    return cloud.run_command("query", sql, *arguments).stdout.splitlines()[1:]
+
+
+def list_keys(cloud, prefix):
+    pages = cloud.create_client().get_paginator("list_objects_v2").paginate(Bucket=cloud.bucket, Prefix=prefix)
+    return [item["Key"] for page in pages for item in page.get("Contents", [])]
+
+
+class Archive:
+    """The files of the table `ticks`, in another bucket than the catalog. Many rows tie on symbol and time."""
+
+    def __init__(self, cloud, name):
+        self.cloud, self.client, self.name = cloud.with_catalog(name), cloud.create_client(), name
+        self.bucket = f"archive-{uuid4().hex}"
+        self.client.create_bucket(Bucket=self.bucket)
+
+    def put_file(self, day, venue, first_id, row_count=100):
+        ids = range(first_id, first_id + row_count)
+        table = pa.table({"id": ids, "symbol": ["BAC"[id % 3] for id in ids], "ts": [id % 100 // 20 for id in ids]})
+        body = io.BytesIO()
+        parquet.write_table(table, body)
+        self.client.put_object(Bucket=self.bucket, Key=self.get_key(day, venue), Body=body.getvalue())
+
+    def get_key(self, day, venue):
+        return f"archives/{self.name}/venue={venue}/date={day}/0.parquet"
+
+
+@pytest.fixture
+def archive(cloud, tmp_path):
+    archive = Archive(cloud, tmp_path.name)
+    for index, (venue, day) in enumerate((venue, day) for venue in "NQ" for day in DAYS):
+        archive.put_file(day, venue, 100 * index)
+    archive.cloud.add_tables({"ticks": f"s3://{archive.bucket}/archives/"})
+    return archive
+
+
+def test_created_table_keeps_types_and_order_and_old_versions(ticks):
+    cloud, query = ticks.cloud, "FROM trades ORDER BY ALL DESC"
+    version = cloud.run_command("query", f"CREATE TABLE copied AS {query}", "--workers", 5).stdout.strip()
+    cloud.run_command("query", "CREATE OR REPLACE TABLE copied AS FROM copied WHERE false")
+    expected = cloud.run_query(query).table
+    assert cloud.run_query("FROM copied").table.equals(expected.slice(0, 0))
+    cloud.run_command("query", "DROP TABLE copied")
+    assert cloud.run_query("FROM copied ORDER BY rowid", "--dataset-version", version).table.equals(expected)
+
+
+def test_insert_converts_values_and_survives_a_refresh(archive):
+    cloud = archive.cloud
+    cloud.run_command("query", "INSERT INTO ticks (date, id) VALUES ('2026-01-07', 1000.4)")
+    cloud.run_command(
+        "query", "INSERT INTO ticks BY NAME SELECT 'X' AS venue, 1001 AS id; INSERT INTO ticks FROM ticks LIMIT 0"
+    )
+    archive.put_file("2026-01-08", "N", 500, 1)
+    assert "added 1 file" in cloud.run_command("table", "refresh").stderr
+    assert run_sql(cloud, "SELECT id, venue, date FROM ticks WHERE id >= 500 ORDER BY rowid") == [
+        "500,N,2026-01-08",
+        "1000,,2026-01-07",
+        "1001,X,",
+    ]
+    assert run_sql(cloud, "SELECT id FROM ticks WHERE date = '2026-01-07'") == ["1000"]
+    assert archive.client.list_objects_v2(Bucket=archive.bucket)["KeyCount"] == 5
+
+
+def test_concurrent_inserts_lose_no_row(archive):
+    with ThreadPoolExecutor(6) as executor:
+        list(executor.map(lambda id: run_sql(archive.cloud, f"INSERT INTO ticks (id) VALUES ({id})"), range(-6, 0)))
+    assert run_sql(archive.cloud, "SELECT count(*), sum(id) FILTER (id < 0) FROM ticks") == ["406,-21"]
+
+
+@pytest.mark.parametrize(
+    ("sql", "message"),
+    [
+        ("INSERT INTO ticks VALUES (1)", "expects 5 columns"),
+        ("INSERT INTO ticks (size) VALUES (1)", "no column `size`"),
+        ("INSERT INTO ticks (id) SELECT symbol FROM ticks", "convert|cast"),
+        ("CREATE TEMP TABLE ticks AS SELECT 1 AS id; INSERT INTO ticks (id) VALUES (1)", "temporary"),
+        ("CREATE TABLE ticks AS SELECT 1", "exists already"),
+        ("CREATE OR REPLACE TABLE ticks AS SELECT symbol::INT FROM ticks", "convert|cast"),
+        ("CREATE TABLE t AS SELECT INTERVAL 1 DAY AS age", "`age` has an INTERVAL"),
+        ("COPY ticks TO 's3://coldq/out.csv'", "not `csv`"),
+        ("COPY ticks TO 's3://coldq/out' (OVERWRITE)", "No file is ever overwritten"),
+    ],
+)
+def test_failed_write_changes_nothing(archive, sql, message):
+    completed = archive.cloud.run_command("query", sql, check=False)
+    assert any(part in completed.stderr for part in message.split("|")), completed.stderr
+    assert len(archive.cloud.run_command("table", "versions").stdout.splitlines()) == 1
+    assert list_keys(archive.cloud, f"{archive.name}/catalog/data/") == []
+
+
+def test_copy_partitions_by_escaped_values_and_overwrites_nothing(archive):
+    cloud, url = archive.cloud, f"s3://{archive.cloud.bucket}/out-{archive.name}"
+    query = "SELECT id, ['BRK/B', '../a b=%', NULL][id % 3 + 1] AS s FROM ticks"
+    sql = f"COPY ({query}) TO '{url}' (FORMAT parquet, PARTITION_BY (s)"
+    cloud.run_command("query", f"{sql})", "--workers", 3)
+    directories = {key.split("/")[1] for key in list_keys(cloud, f"out-{archive.name}/")}
+    assert directories == {"s=BRK%2FB", "s=..%2Fa%20b%3D%25", "s=__HIVE_DEFAULT_PARTITION__"}
+    assert "not empty" in cloud.run_command("query", f"{sql})", check=False).stderr
+    cloud.run_command("query", f"{sql}, APPEND)")
+    table = cloud.run_query(f"SELECT s, count(*) AS n FROM '{url}/' GROUP BY s ORDER BY s").table
+    assert table.to_pydict() == {"s": ["../a b=%", "BRK/B", None], "n": [266, 268, 266]}
+
+
+def test_copy_to_a_file_joins_the_tasks_rows_in_order(ticks, tmp_path):
+    cloud, key, query = ticks.cloud, f"{tmp_path.name}.parquet", "FROM quotes ORDER BY ALL"
+    sql = f"COPY ({query}) TO 's3://{cloud.bucket}/{key}'"
+    cloud.run_command("query", sql, "--workers", 4)
+    body = cloud.create_client().get_object(Bucket=cloud.bucket, Key=key)["Body"].read()
+    assert parquet.read_table(io.BytesIO(body)).equals(cloud.run_query(query).table)
+    assert "exists already" in cloud.run_command("query", sql, check=False).stderr
+
+
+def test_optimize_keeps_the_order_of_ties_and_rewrites_only_new_days(archive):
+    cloud = archive.cloud
+    expected = run_sql(cloud, "FROM ticks ORDER BY date, symbol, ts, id")
+    assert "2 steps" in cloud.run_command(*OPTIMIZE, "--dry-run").stdout
+    assert cloud.run_command(*OPTIMIZE, "--workers", 2).stdout == "3\n"
+    assert run_sql(cloud, "FROM ticks ORDER BY rowid") == expected
+    assert "0 steps" in cloud.run_command(*OPTIMIZE, "--dry-run").stdout
+
+    archive.put_file(DAYS[1], "Z", 400)
+    cloud.run_command("table", "refresh", "ticks")
+    expected = run_sql(cloud, "FROM ticks ORDER BY date, symbol, ts, id")
+    assert cloud.run_command(*OPTIMIZE).stdout == "5\n"
+    assert len(expected) == 500 and run_sql(cloud, "FROM ticks ORDER BY rowid") == expected
+
+
+def test_refresh_follows_changed_originals_and_outlives_deleted_ones(archive):
+    cloud, sql = archive.cloud, "SELECT count(*) FROM ticks GROUP BY date ORDER BY date"
+    cloud.run_command(*OPTIMIZE)
+    archive.put_file(DAYS[0], "N", 0, 7)
+    archive.client.delete_object(Bucket=archive.bucket, Key=archive.get_key(DAYS[1], "N"))
+    cloud.run_command("table", "refresh")
+    assert run_sql(cloud, sql) == ["107", "200"]
+
+    archive.put_file(DAYS[1], "Q", 0, 7)
+    assert "changed after" in cloud.run_command("table", "refresh", check=False).stderr
+    assert run_sql(cloud, sql) == ["107", "200"]
+
+
+def test_optimize_by_a_timestamp_takes_one_step_for_each_day(cloud, tick_directories):
+    cloud = load_dataset(cloud, {"trades": tick_directories["arrival"]["trades"]}).cloud
+    expected = cloud.run_query("FROM trades ORDER BY ts::DATE, symbol, ts, rowid").table
+    assert cloud.run_command("table", "optimize", "trades", "--partition-by=ts", "--sort-by=symbol,ts").stdout == "4\n"
+    assert cloud.run_query("FROM trades ORDER BY rowid").table.equals(expected)
+
+
+def test_writes_are_exact_when_workers_crash_and_run_twice(tmp_path, tick_directories):
+    with start_cloud(tmp_path, profile="chaos", seed=5) as cloud:
+        cloud = load_dataset(cloud, {"quotes": tick_directories["arrival"]["quotes"]}).cloud
+        url, options = f"s3://{cloud.bucket}/exported/", ("--workers", 16, "--timeout", "5m")
+        cloud.run_command("query", "CREATE TABLE twice AS FROM quotes; INSERT INTO twice FROM quotes", *options)
+        cloud.run_command("query", f"COPY twice TO '{url}' (PARTITION_BY date)", *options)
+        cloud.run_command("gc")
+        sql = "SELECT count(*) * {0} AS n, sum(epoch_ns(ts)) * {0} AS total FROM {1}"
+        expected = run_sql(cloud, sql.format(2, "quotes"), *options)
+        assert run_sql(cloud, sql.format(1, "twice"), *options) == expected
+        assert run_sql(cloud, sql.format(1, f"'{url}'"), *options) == expected
+        assert cloud.get_status()["duplicate_count"] > 0
