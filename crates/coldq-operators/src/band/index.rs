@@ -11,6 +11,8 @@ use crate::key_interner::{KeyInterner, NULL_KEY_ID, mask_null_rows};
 use crate::time_encoding::EncodedTime;
 use crate::time_index::{TimeIndex, search_from};
 
+const BLOCK_BITS: usize = 5;
+
 /// The keys and closed intervals of a batch. A row that can match nothing has [`NULL_KEY_ID`].
 struct Intervals {
     key_ids: Vec<u32>,
@@ -47,6 +49,8 @@ struct Entry {
 pub(super) struct IntervalIndex {
     interner: KeyInterner,
     entries: Vec<Entry>,
+    /// Level `i` has the greatest upper bound in each block of `2^(BLOCK_BITS * (i + 1))` entries.
+    block_maximums: Vec<Vec<i64>>,
     key_offsets: Vec<u32>,
     /// For each key, the candidates of its previous probe row, relative to the key's first entry.
     hints: Vec<(u32, u32)>,
@@ -75,7 +79,20 @@ impl IntervalIndex {
                 Entry { lower_bound, upper_bound, running_upper_bound, row_index }
             }));
         }
-        Ok(Self { hints: vec![(0, 0); interner.get_key_count()], interner, entries, key_offsets: index.key_offsets })
+        let find_maximum = |block: &[Entry]| block.iter().map(|entry| entry.upper_bound).max();
+        let first_level: Vec<i64> = entries.chunks(1 << BLOCK_BITS).filter_map(find_maximum).collect();
+        let merge_blocks = |level: &Vec<i64>| {
+            (level.len() > 1)
+                .then(|| level.chunks(1 << BLOCK_BITS).filter_map(|block| block.iter().max().copied()).collect())
+        };
+        let block_maximums = std::iter::successors(Some(first_level), merge_blocks).collect();
+        Ok(Self {
+            block_maximums,
+            hints: vec![(0, 0); interner.get_key_count()],
+            interner,
+            entries,
+            key_offsets: index.key_offsets,
+        })
     }
 
     pub fn find_candidates(&mut self, side: &BandSide, batch: &RecordBatch) -> Result<Candidates> {
@@ -96,22 +113,32 @@ impl IntervalIndex {
         Ok(Candidates { rows })
     }
 
-    /// Removes up to `pair_limit` candidates, and returns the build and probe rows of those that overlap.
+    /// Removes candidates until about `pair_limit` of them overlap, and returns the build and probe rows of those.
     /// Returns `None` if there are no candidates.
     pub fn take_pairs(&self, candidates: &mut Candidates, pair_limit: usize) -> Option<(Vec<u32>, Vec<u32>)> {
         candidates.rows.last()?;
-        let (mut build_indices, mut probe_indices) = (Vec::with_capacity(pair_limit), Vec::with_capacity(pair_limit));
+        let [mut build_indices, mut probe_indices] =
+            [(); 2].map(|()| Vec::with_capacity(pair_limit + (1 << BLOCK_BITS)));
         while let Some((row_index, lower_bound, range)) = candidates.rows.last_mut() {
-            let entry_count = range.len().min(pair_limit - build_indices.len());
-            let entries = self.entries[range.start as usize..][..entry_count].iter();
-            build_indices
-                .extend(entries.filter(|entry| entry.upper_bound >= *lower_bound).map(|entry| entry.row_index));
-            probe_indices.resize(build_indices.len(), *row_index);
-            range.start += entry_count as u32;
-            if range.start < range.end {
+            let start = range.start as usize;
+            let is_excluded =
+                |&(level, maximums): &(usize, &Vec<i64>)| maximums[start >> (BLOCK_BITS * level)] < *lower_bound;
+            let excluded_level_count = (1..).zip(&self.block_maximums).take_while(is_excluded).count();
+            let end =
+                (start + 1).next_multiple_of(1 << (BLOCK_BITS * excluded_level_count.max(1))).min(range.end as usize);
+            if excluded_level_count == 0 {
+                let entries = self.entries[start..end].iter();
+                build_indices
+                    .extend(entries.filter(|entry| entry.upper_bound >= *lower_bound).map(|entry| entry.row_index));
+                probe_indices.resize(build_indices.len(), *row_index);
+            }
+            range.start = end as u32;
+            if range.start == range.end {
+                candidates.rows.pop();
+            }
+            if build_indices.len() >= pair_limit {
                 break;
             }
-            candidates.rows.pop();
         }
         Some((build_indices, probe_indices))
     }

@@ -112,10 +112,7 @@ pub(crate) fn detect_band_join(join: &Plan) -> Result<Option<BandJoin>> {
         conjuncts.iter().enumerate().flat_map(|(index, conjunct)| parse_inequalities(index, conjunct, filter));
     let (left_bounded, right_bounded): (Vec<_>, Vec<_>) =
         inequalities.partition(|inequality| inequality.upper_side == 0);
-    let pairs = left_bounded
-        .iter()
-        .cartesian_product(&right_bounded)
-        .filter(|(left, right)| count_short_intervals(left, right) > 0);
+    let pairs = left_bounded.iter().cartesian_product(&right_bounded);
     let Some((left, right)) = pairs.max_by_key(|(left, right)| count_short_intervals(left, right)) else {
         return Ok(None);
     };

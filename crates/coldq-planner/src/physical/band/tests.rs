@@ -22,7 +22,7 @@ fn create_context(seed: u64) -> Result<SessionContext> {
     config.options_mut().optimizer.enable_dynamic_filter_pushdown = false;
     let context = SessionContext::new_with_config(config);
     for table_name in ["t", "q"] {
-        let row_count = random.random_range(0..80);
+        let row_count = random.random_range(0..150);
         let mut generate_column = |(name, limit)| {
             let values: Int64Array =
                 (0..row_count).map(|_| random.random_bool(0.95).then(|| random.random_range(0..limit))).collect();
@@ -57,6 +57,8 @@ async fn band_join_matches_datafusion_for_every_join_type() -> Result<()> {
     let conditions = [
         "t.k = q.k AND q.ts BETWEEN t.ts - 3 AND t.ts + 5",
         "t.k = q.k AND q.ts > t.ts AND q.ts < t.ts + t.width AND q.width <> t.width",
+        "t.k = q.k AND t.ts > q.ts AND t.width < q.width",
+        "t.ts < q.width AND q.ts < t.width",
         "t.ts < q.ts + 4 AND q.ts - 2 <= t.ts",
         "t.k = q.k AND t.ts + 9 <= q.ts AND q.ts <= t.ts + t.width",
     ];
@@ -92,7 +94,7 @@ async fn joins_without_two_opposite_bounds_are_not_band_joins() -> Result<()> {
     let context = create_context(0)?;
     for condition in [
         "t.k = q.k AND t.ts > q.ts",
-        "t.k = q.k AND t.ts > q.ts AND t.width < q.width",
+        "t.k = q.k AND t.ts > q.ts AND t.width > q.width",
         "t.ts > q.ts OR t.ts < q.ts - 5",
     ] {
         let plan = context.sql(&format!("SELECT * FROM t JOIN q ON {condition}")).await?.create_physical_plan().await?;
