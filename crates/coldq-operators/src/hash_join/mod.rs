@@ -2,10 +2,12 @@
 //!
 //! DataFusion's hash join fails when its build side does not fit. Here the build side is buffered first. If it is too
 //! large, both inputs are partitioned to disk by a hash of their keys, and each pair of partitions is joined separately.
+//! A partition that is still too large, because of a frequent key, is joined in several passes. No order is kept.
 
 mod build_side;
 mod key_filter;
 mod key_set;
+mod passes;
 mod probe;
 mod runtime_filters;
 mod shared_input;
@@ -14,9 +16,12 @@ use std::sync::Arc;
 
 use coldq_fragment::{BatchStream, Plan, replace_children};
 use coldq_scan::TableScanExec;
+use datafusion::common::JoinType;
 use datafusion::error::Result;
 use datafusion::execution::TaskContext;
+use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode};
+use datafusion::physical_plan::limit::LocalLimitExec;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use self::key_filter::KeyFilter;
@@ -30,11 +35,19 @@ const HASH_TABLE_BYTES_PER_ROW: usize = 48;
 
 pub(crate) fn is_supported(node: &Plan) -> bool {
     // For NOT IN, one NULL key affects the rows of every partition.
-    node.downcast_ref::<HashJoinExec>().is_some_and(|join| !join.null_aware)
+    node.downcast_ref::<HashJoinExec>()
+        .is_some_and(|join| !join.null_aware && !matches!(join.join_type(), JoinType::LeftMark | JoinType::RightMark))
 }
 
 pub(crate) fn run_join(node: Plan, context: Arc<TaskContext>) -> BatchStream {
-    run_at_depth(node, 0, context)
+    let Some((fetch, unlimited)) = node.fetch().zip(node.with_fetch(None)) else {
+        return run_at_depth(node, 0, context);
+    };
+    let batches = run_at_depth(unlimited, 0, Arc::clone(&context));
+    let limit_rows = async move {
+        LocalLimitExec::new(StreamSource::create_plan(batches, node.schema())?, fetch).execute(0, context)
+    };
+    limit_rows.try_flatten_stream().boxed()
 }
 
 fn get_hash_join(node: &Plan) -> &HashJoinExec {
@@ -63,22 +76,16 @@ fn run_at_depth(node: Plan, depth: u64, context: Arc<TaskContext>) -> BatchStrea
         let (runtime_filters, probe) = RuntimeFilters::attach(get_hash_join(&node))?;
         let node = replace_children(&node, vec![Arc::clone(get_hash_join(&node).left()), probe])?;
         let (node, build_input) = read_build_side(&node, &context).await?;
-        let join = get_hash_join(&node);
-        let build_batches = match build_input {
-            BufferedInput::Complete(batches, budget) if probe::is_supported(join) => {
-                return probe::join_in_memory(
-                    join,
-                    BuildInput { batches, budget, has_probe_keys },
-                    &runtime_filters,
-                    context,
-                );
+        match build_input {
+            BufferedInput::Complete(batches, budget) => {
+                let input = BuildInput { batches, budget, has_probe_keys, pass: None };
+                probe::join_in_memory(get_hash_join(&node), input, &runtime_filters, context)
             }
-            BufferedInput::Complete(batches, _) => stream::iter(batches).map(Ok).boxed(),
-            BufferedInput::TooLarge(batches) if depth == MAX_SPILL_DEPTH => batches,
-            BufferedInput::TooLarge(batches) => return join_on_disk(node, batches, depth, context).await,
-        };
-        let children = vec![StreamSource::create_plan(build_batches, join.left().schema())?, Arc::clone(join.right())];
-        Ok(replace_children(&node, children)?.execute(0, context)?.boxed())
+            BufferedInput::TooLarge(batches) if depth == MAX_SPILL_DEPTH => {
+                passes::join_in_passes(node, batches, context).await
+            }
+            BufferedInput::TooLarge(batches) => join_on_disk(node, batches, depth, context).await,
+        }
     };
     batches.try_flatten_stream().boxed()
 }
@@ -98,6 +105,7 @@ async fn join_on_disk(
     let probe_partitions =
         spill_partitions(probe_batches, Arc::clone(&probe_schema), &probe_keys, depth, &context).await?;
 
+    let build_byte_count: usize = build_partitions.iter().map(|partition| partition.byte_count).sum();
     let join_partitions = move |(build, probe): (SpilledPartition, SpilledPartition)| -> Result<BatchStream> {
         let children = vec![
             StreamSource::create_plan(build.batches, Arc::clone(&build_schema))?,
@@ -105,15 +113,17 @@ async fn join_on_disk(
         ];
         // Without the reset, every copy of the join would share the hash table of the first partition.
         let mut plan = replace_children(&node, children)?.reset_state()?;
+        // Partitioning again would not divide the key that fills this partition.
+        let depth = if 2 * build.byte_count > build_byte_count { MAX_SPILL_DEPTH } else { depth + 1 };
         if probe.byte_count < build.byte_count {
             plan = get_hash_join(&plan).swap_inputs(PartitionMode::CollectLeft)?;
         }
         if plan.is::<HashJoinExec>() {
-            return Ok(run_at_depth(plan, depth + 1, Arc::clone(&context)));
+            return Ok(run_at_depth(plan, depth, Arc::clone(&context)));
         }
         // The swapped join is below a projection that restores the column order.
         let swapped_join = plan.children()[0];
-        let batches = run_at_depth(Arc::clone(swapped_join), depth + 1, Arc::clone(&context));
+        let batches = run_at_depth(Arc::clone(swapped_join), depth, Arc::clone(&context));
         let source = StreamSource::create_plan(batches, swapped_join.schema())?;
         Ok(replace_children(&plan, vec![source])?.execute(0, Arc::clone(&context))?.boxed())
     };

@@ -19,22 +19,18 @@ use datafusion::physical_plan::joins::utils::{ColumnIndex, JoinFilter, build_joi
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::build_side::{KeyIndex, NO_MATCH, RowsByKey};
+use super::passes::Pass;
 use super::runtime_filters::RuntimeFilters;
 use crate::batches::{coalesce_batches, concatenate_batches};
 use crate::spill::MemoryBudget;
-
-pub(super) fn is_supported(join: &HashJoinExec) -> bool {
-    let is_order_kept = join.properties().output_ordering().is_none()
-        || *join.join_type() != JoinType::Right
-        || join.filter().is_none();
-    join.fetch().is_none() && is_order_kept && !matches!(join.join_type(), JoinType::LeftMark | JoinType::RightMark)
-}
 
 pub(super) struct BuildInput {
     pub batches: Vec<RecordBatch>,
     pub budget: MemoryBudget,
     /// True if the probe side has the same keys in the same order, so that they need no look-up.
     pub has_probe_keys: bool,
+    /// Set if these are only some of the build rows.
+    pub pass: Option<Pass>,
 }
 
 pub(super) fn join_in_memory(
@@ -45,7 +41,10 @@ pub(super) fn join_in_memory(
 ) -> Result<BatchStream> {
     let join_type = *join.join_type();
     let build_rows = concatenate_batches(join.left().schema(), input.batches)?;
-    if build_rows.num_rows() == 0 && !matches!(join_type, JoinType::Right | JoinType::RightAnti | JoinType::Full) {
+    if build_rows.num_rows() == 0
+        && input.pass.is_none()
+        && !matches!(join_type, JoinType::Right | JoinType::RightAnti | JoinType::Full)
+    {
         return Ok(stream::empty().boxed());
     }
     let (build_keys, probe_keys): (Vec<_>, Vec<_>) = join.on().iter().cloned().unzip();
@@ -78,6 +77,7 @@ pub(super) fn join_in_memory(
         },
         schema: join.schema(),
         batch_size,
+        pass: input.pass,
         _budget: input.budget,
     };
     let probe_batches = join.right().execute(0, context)?;
@@ -203,6 +203,7 @@ struct Prober {
     output_columns: Vec<ColumnIndex>,
     schema: SchemaRef,
     batch_size: usize,
+    pass: Option<Pass>,
     _budget: MemoryBudget,
 }
 
@@ -213,7 +214,7 @@ impl Prober {
 
     /// Without a filter, an outer join pads its unmatched probe rows in place.
     fn pads_in_place(&self) -> bool {
-        matches!(self.join_type, JoinType::Right | JoinType::Full) && self.filter.is_none()
+        matches!(self.join_type, JoinType::Right | JoinType::Full) && self.filter.is_none() && self.pass.is_none()
     }
 
     fn emits_probe_rows(&self) -> bool {
@@ -329,6 +330,11 @@ impl Prober {
         let is_matched = match self.filter {
             Some(_) => BooleanBuffer::collect_bool(row_count, |index| cursor.are_rows_matched[index]),
             None => BooleanBuffer::collect_bool(row_count, |index| cursor.key_ids[index] != NO_MATCH),
+        };
+        let Some(is_matched) =
+            self.pass.iter().try_fold(is_matched, |is_matched, pass| pass.combine_matches(is_matched))
+        else {
+            return Pairs::default();
         };
         let is_selected = if self.join_type == JoinType::RightSemi { is_matched } else { !&is_matched };
         Pairs { row_count: is_selected.count_set_bits(), build: Rows::Null, probe: Rows::from_selection(&is_selected) }

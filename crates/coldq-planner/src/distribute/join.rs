@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use coldq_fragment::{Expression, Operator, Plan, replace_children};
+use coldq_fragment::{Expression, Operator, Plan, Relabel, replace_children};
 use coldq_operators::band::BandJoin;
 use datafusion::common::{JoinSide, JoinType};
 use datafusion::error::Result;
@@ -93,7 +93,12 @@ impl<'a> Join<'a> {
             band.build_side = choose_band_build_side(&band, &children, build_side);
             return band.into_plan(children);
         }
-        let plan = replace_children(self.node, children)?;
+        // DataFusion's join declares the order of its probe side, which ours loses.
+        let hide_order = |child: Plan| match child.properties().output_ordering() {
+            Some(_) => Relabel { schema: child.schema() }.into_plan(vec![child]),
+            None => Ok(child),
+        };
+        let plan = replace_children(self.node, children.into_iter().map(hide_order).collect::<Result<_>>()?)?;
         if build_side == LEFT || self.is_null_aware {
             Ok(plan)
         } else if let Some(join) = plan.downcast_ref::<HashJoinExec>() {

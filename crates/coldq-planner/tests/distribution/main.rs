@@ -6,6 +6,7 @@ mod cells;
 mod declared_orderings;
 mod dialect;
 mod graph_runner;
+mod hash_joins;
 mod join_inputs;
 mod operators;
 mod plan_shapes;
