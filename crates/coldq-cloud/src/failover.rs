@@ -1,9 +1,10 @@
 //! A public endpoint that forwards TCP connections to a live node.
 //!
 //! A client's bandwidth and invoke rate are token buckets on the node that it reaches, so its connections all go to
-//! one node until that node fails. The loader has no limits, and on one machine its connections rotate over the nodes.
+//! the first of the healthiest nodes. The loader has no limits, and on one machine its connections rotate.
 //! While no node accepts connections the endpoint does not listen, so that clients see an unreachable service.
 
+use std::cmp::Reverse;
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
@@ -11,15 +12,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use coldq_launcher::probe_node;
-use coldq_profile::{AccessKey, accept_connection, bind_listener, configure_transport};
+use coldq_profile::{AccessKey, NodeState, accept_connection, bind_listener, configure_transport, probe_node};
 use tokio::io::copy_bidirectional_with_sizes;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-/// A node is probed only while it has a connection open, so an idle endpoint sends nothing.
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const RECOVERY_INTERVAL: Duration = Duration::from_millis(100);
@@ -27,17 +26,16 @@ const BUFFER_BYTES: usize = 128 << 10;
 
 struct Backend {
     address: String,
-    /// False while the node fails its probes. Each open connection holds a receiver.
-    is_healthy: watch::Sender<bool>,
+    /// The result of the last probe. Each open connection holds a receiver.
+    state: watch::Sender<NodeState>,
 }
 
 pub(crate) struct FailoverProxy {
     backends: Vec<Backend>,
-    current_index: AtomicUsize,
     /// The number of leading backends that are on this machine.
     local_backend_count: usize,
     loader_connection_count: AtomicUsize,
-    /// How long open connections stay with a node that fails its probes. New connections avoid it at once.
+    /// How long open connections stay with a node that serves no requests. New connections avoid it at once.
     close_delay: Duration,
     all_nodes_unreachable: Notify,
 }
@@ -45,10 +43,9 @@ pub(crate) struct FailoverProxy {
 impl FailoverProxy {
     /// `addresses` are in order of preference.
     pub fn new(addresses: Vec<String>, local_backend_count: usize, close_delay: Duration) -> Arc<Self> {
-        let create_backend = |address| Backend { address, is_healthy: watch::Sender::new(true) };
+        let create_backend = |address| Backend { address, state: watch::Sender::new(NodeState::Ready) };
         Arc::new(Self {
             backends: addresses.into_iter().map(create_backend).collect(),
-            current_index: AtomicUsize::new(0),
             local_backend_count,
             loader_connection_count: AtomicUsize::new(0),
             close_delay,
@@ -84,7 +81,7 @@ impl FailoverProxy {
     async fn listen_when_reachable(&self, address: SocketAddr) -> TcpListener {
         loop {
             let probes = self.backends.iter().map(|backend| probe_node(&backend.address));
-            if futures::future::join_all(probes).await.contains(&true) {
+            if futures::future::join_all(probes).await.iter().any(|health| health.state != NodeState::Silent) {
                 match bind_listener(address) {
                     Ok(listener) => return listener,
                     Err(error) => tracing::warn!(%error, "cannot listen on {address}"),
@@ -101,21 +98,22 @@ impl FailoverProxy {
         let first_index = if is_loader && self.local_backend_count > 0 {
             self.loader_connection_count.fetch_add(1, Ordering::Relaxed) % self.local_backend_count
         } else {
-            self.current_index.load(Ordering::Relaxed)
+            0
         };
+        let first_backend = &self.backends[first_index];
+        if !first_backend.is_monitored() {
+            first_backend.update_state().await;
+        }
         let backend_count = self.backends.len();
         let mut indexes: Vec<_> = (0..backend_count).map(|offset| (first_index + offset) % backend_count).collect();
-        indexes.sort_by_key(|&index| !*self.backends[index].is_healthy.borrow());
+        indexes.sort_by_cached_key(|&index| Reverse(*self.backends[index].state.borrow()));
         for index in indexes {
             let backend = &self.backends[index];
             let Ok(Ok(mut server)) = timeout(CONNECT_TIMEOUT, TcpStream::connect(&backend.address)).await else {
-                backend.is_healthy.send_replace(false);
+                backend.state.send_replace(NodeState::Silent);
                 continue;
             };
             configure_transport(&server)?;
-            if !is_loader {
-                self.current_index.store(index, Ordering::Relaxed);
-            }
             return tokio::select! {
                 result = copy_bidirectional_with_sizes(&mut client, &mut server, BUFFER_BYTES, BUFFER_BYTES) => {
                     result.map(drop)
@@ -127,14 +125,20 @@ impl FailoverProxy {
         Err(io::Error::other("no node accepts connections"))
     }
 
-    /// Returns when `backend` is unhealthy and another is healthy. Closing the connection then makes its client retry.
+    /// Returns when `backend` serves no requests and another is in a better state. Closing the connection then makes its
+    /// client retry.
     async fn wait_for_failure(&self, backend: &Backend) {
-        let mut health = backend.is_healthy.subscribe();
+        let mut state = backend.state.subscribe();
         loop {
-            let _ = health.wait_for(|is_healthy| !is_healthy).await;
+            let _ = state.wait_for(|state| !state.is_serving()).await;
             sleep(self.close_delay).await;
-            for other in self.backends.iter().filter(|other| !std::ptr::eq(*other, backend)) {
-                if !*health.borrow() && *other.is_healthy.borrow() && probe_node(&other.address).await {
+            let is_better = |other_state: NodeState| {
+                let own_state = *state.borrow();
+                !own_state.is_serving() && other_state > own_state
+            };
+            for other in &self.backends {
+                let last_state = *other.state.borrow();
+                if is_better(last_state) && is_better(other.update_state().await) {
                     return;
                 }
             }
@@ -144,13 +148,23 @@ impl FailoverProxy {
 }
 
 impl Backend {
+    /// An idle endpoint with ready nodes sends nothing.
+    fn is_monitored(&self) -> bool {
+        self.state.receiver_count() > 0 || *self.state.borrow() != NodeState::Ready
+    }
+
     async fn monitor_health(&self) {
         loop {
             sleep(PROBE_INTERVAL).await;
-            if self.is_healthy.receiver_count() > 0 || !*self.is_healthy.borrow() {
-                let is_healthy = probe_node(&self.address).await;
-                self.is_healthy.send_if_modified(|state| std::mem::replace(state, is_healthy) != is_healthy);
+            if self.is_monitored() {
+                self.update_state().await;
             }
         }
+    }
+
+    async fn update_state(&self) -> NodeState {
+        let new_state = probe_node(&self.address).await.state;
+        self.state.send_if_modified(|state| std::mem::replace(state, new_state) != new_state);
+        new_state
     }
 }

@@ -10,6 +10,9 @@ use serde::Serialize;
 /// The location of the catalog and the results.
 pub(crate) const COLDQ_URL: &str = "s3://coldq/";
 
+/// The nodes that an endpoint, or a launcher node's workers, can fail over between.
+pub(crate) const MAX_BACKEND_COUNT: usize = 8;
+
 /// The options that `up` and `join` share.
 #[derive(Debug, Clone, clap::Args)]
 pub struct CloudOptions {
@@ -153,11 +156,11 @@ impl Layout {
         Ok(NodeDescription { role, endpoint, data_directory, log_file, command })
     }
 
-    /// Returns the endpoint of store node `node_index`, which is on this machine, and then the others in ring order.
+    /// Returns the endpoint of store node `node_index`, which is on this machine, and then its successors.
     fn list_store_endpoints(&self, node_index: usize) -> anyhow::Result<Vec<String>> {
         let other_peers = self.store_peers[node_index + 1..].iter().chain(&self.store_peers[..node_index]);
         let mut endpoints = vec![self.get_local_endpoint(&self.store_peers[node_index])?];
-        endpoints.extend(other_peers.map(|peer| format!("http://{peer}")));
+        endpoints.extend(other_peers.take(MAX_BACKEND_COUNT - 1).map(|peer| format!("http://{peer}")));
         Ok(endpoints)
     }
 

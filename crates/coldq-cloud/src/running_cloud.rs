@@ -8,21 +8,18 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use coldq_aws::{CloudConfig, ObjectLocation, ObjectStore, S3Client};
-use coldq_launcher::probe_node;
-use coldq_profile::{AccessKey, ClusterSecret, REGION, bind_listener, format_local_endpoint};
+use coldq_profile::{AccessKey, ClusterSecret, NodeState, REGION, bind_listener, format_local_endpoint, probe_node};
 use coldq_protocol::Deployment;
-use coldq_store::StoreAdmin;
+use coldq_store::{Redundancy, StoreAdmin};
 use serde::Serialize;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::directory::{CloudDirectory, ENVIRONMENT_FILE, LOADER_ENVIRONMENT_FILE, NODES_FILE};
 use crate::failover::FailoverProxy;
-use crate::layout::{COLDQ_URL, CloudOptions, Layout, NodeDescription, Role};
+use crate::layout::{COLDQ_URL, CloudOptions, Layout, MAX_BACKEND_COUNT, NodeDescription, Role};
 use crate::processes::NodeProcesses;
 
-/// The nodes that a public endpoint chooses from.
-const MAX_BACKEND_COUNT: usize = 8;
 /// A closed S3 connection costs a retry, but a closed Lambda connection loses the outcome of a running worker.
 const LAMBDA_CLOSE_DELAY: Duration = Duration::from_secs(2);
 /// Covers the start of the other machines of a large cluster.
@@ -152,32 +149,43 @@ async fn wait_until_ready(
     secret: &ClusterSecret,
     loader_config: &CloudConfig,
 ) -> anyhow::Result<()> {
-    for node in nodes.iter().filter(|node| node.role != Role::Index) {
-        let address = node.endpoint.trim_start_matches("http://");
-        retry_until_success(async || {
-            probe_node(address).await.then_some(()).context(format!("{address} does not answer"))
-        })
-        .await?;
-    }
+    wait_for_state(nodes, NodeState::Unavailable).await?;
     if layout.external_store_endpoint.is_some() {
         return Ok(());
     }
     let admin = StoreAdmin::new(&layout.index_peers, &layout.store_peers, secret);
     if layout.local_worker_nodes.len() == layout.store_peers.len() {
         retry_until_success(async || admin.wait_until_ready(PROGRESS_INTERVAL).await).await?;
+        wait_for_state(nodes, NodeState::Ready).await?;
     }
     // The first machine creates the last bucket after the others, so every machine needs to check only that one.
     let buckets = list_bucket_names()?;
-    let (other_buckets, last_bucket) = buckets.split_at(buckets.len() - 1);
+    let last_index = buckets.len() - 1;
     if layout.local_worker_nodes.contains(&0) {
-        for buckets in [other_buckets, last_bucket] {
-            retry_until_success(async || admin.create_buckets(buckets, false).await).await?;
+        for (buckets, redundancy) in [
+            (&buckets[..1], Redundancy::default()),
+            (&buckets[1..last_index], Redundancy::TwoCopies),
+            (&buckets[last_index..], Redundancy::TwoCopies),
+        ] {
+            retry_until_success(async || admin.create_buckets(buckets, redundancy).await).await?;
         }
     }
-    let (s3_client, last_bucket) = (S3Client::new(loader_config), ObjectLocation::new(&last_bucket[0], ""));
+    let (s3_client, last_bucket) = (S3Client::new(loader_config), ObjectLocation::new(&buckets[last_index], ""));
     retry_until_success(async || Ok(s3_client.list_page(&last_bucket, None, 1).await.map(drop)?)).await
 }
 
+async fn wait_for_state(nodes: &[NodeDescription], min_state: NodeState) -> anyhow::Result<()> {
+    for node in nodes.iter().filter(|node| node.role != Role::Index) {
+        retry_until_success(async || {
+            let state = probe_node(node.endpoint.trim_start_matches("http://")).await.state;
+            (state >= min_state).then_some(()).with_context(|| format!("{} is in the state {state:?}", node.endpoint))
+        })
+        .await?;
+    }
+    Ok(())
+}
+
+/// Returns the bucket of the catalog and the results, and then the scratch buckets.
 pub(crate) fn list_bucket_names() -> anyhow::Result<Vec<String>> {
     let deployment = Deployment::new(COLDQ_URL.parse().map_err(anyhow::Error::msg)?);
     let scratch_buckets =

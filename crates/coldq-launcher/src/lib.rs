@@ -6,6 +6,7 @@
 //! (`worker`). Nodes call each other over authenticated HTTP/2 connections (`peer`).
 
 mod front;
+mod health;
 mod http_server;
 mod invocation;
 mod node;
@@ -18,4 +19,3 @@ pub use front::{FUNCTION_COUNT, STATUS_PATH, format_function_name};
 pub use invocation::InvocationType;
 pub use node::{LauncherArgs, StoreStatusSource, run_launcher_node};
 pub use status::{ClusterStatus, Counters, ExitCause, InvocationRecord, LauncherStatus, NodeSummary};
-pub use worker::probe_node;

@@ -3,11 +3,14 @@
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use coldq_profile::{ClusterSecret, CommonNodeArgs, Profile, accept_connection, bind_listener, format_local_endpoint};
+use coldq_profile::{
+    ClusterSecret, CommonNodeArgs, NodeState, Profile, accept_connection, bind_listener, format_local_endpoint,
+};
 use futures::future::BoxFuture;
 use tokio::net::TcpStream;
 
 use crate::front::{Dispatcher, EventQueue, InvokeApi};
+use crate::health::HealthMonitor;
 use crate::http_server::serve_http;
 use crate::peer::{
     PEER_PREAMBLE, Peer, PeerRequest, Refusal, ReplyFuture, encode_reply, keep_connections_open, serve_peer,
@@ -26,7 +29,7 @@ pub struct LauncherArgs {
     /// The number of nodes at the end of --launcher-peers that accept calls but run no workers.
     #[arg(long, default_value_t = 0)]
     pub gateway_count: usize,
-    /// S3 endpoints, starting with the store node on this machine. A worker gets the first one that answers.
+    /// S3 endpoints, starting with the store node on this machine. A worker gets the first one that works.
     #[arg(long, value_delimiter = ',', required = true)]
     pub store_endpoints: Vec<String>,
     /// Give every worker the loader's key instead of its own, for a store that knows only that key.
@@ -53,6 +56,7 @@ pub(crate) struct NodeContext {
     pub profile: Profile,
     pub secret: ClusterSecret,
     pub peers: Arc<[Arc<Peer>]>,
+    pub health: Arc<HealthMonitor>,
     pub recorder: Recorder,
 }
 
@@ -74,12 +78,15 @@ pub async fn run_launcher_node(args: LauncherArgs, get_store_status: StoreStatus
     let listener = bind_listener(bind_address).with_context(|| format!("cannot listen on {bind_address}"))?;
 
     let secret = ClusterSecret::read_file(&common.secret_file)?;
+    let peers: Arc<[_]> =
+        args.launcher_peers.iter().map(|address| Peer::new(address.clone(), secret.clone())).collect();
     let context = Arc::new(NodeContext {
         node_index: common.node_index.into(),
         worker_node_count,
         incarnation: rand::random(),
         profile: Profile::load(&common.profile)?,
-        peers: args.launcher_peers.iter().map(|address| Peer::new(address.clone(), secret.clone())).collect(),
+        health: HealthMonitor::start(common.node_index, peers.clone(), &args.store_endpoints),
+        peers,
         secret,
         recorder: Recorder::default(),
     });
@@ -94,7 +101,7 @@ pub async fn run_launcher_node(args: LauncherArgs, get_store_status: StoreStatus
         invoke_api: InvokeApi::new(context.clone(), dispatcher, events.clone(), common.seed, get_store_status),
         events,
         scheduler: Scheduler::new(cell, &context.profile.launcher, context.peers.clone()),
-        load: LoadTracker::new(context.incarnation)?,
+        load: LoadTracker::new(context.incarnation, context.health.clone())?,
         executor,
         context,
     });
@@ -122,6 +129,12 @@ impl Node {
     fn handle_peer_request(&self, request: PeerRequest) -> Result<ReplyFuture, Refusal> {
         Ok(match request {
             PeerRequest::Ping => encode_reply(async {}),
+            // An impaired scheduler may see only a part of its cell.
+            PeerRequest::Place(request)
+                if !request.accepts_impaired_nodes && self.context.health.get_state() != NodeState::Ready =>
+            {
+                return Err(Refusal);
+            }
             PeerRequest::Place(request) => encode_reply(self.scheduler.clone().place_worker(request)),
             PeerRequest::GetCellLoad => encode_reply(self.scheduler.clone().get_cell_load()),
             PeerRequest::WatchLoad(known_version) => {

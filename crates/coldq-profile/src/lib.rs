@@ -7,6 +7,7 @@ mod durable_file;
 mod latency;
 mod listener;
 mod node_args;
+mod node_health;
 mod peer_authentication;
 mod profile;
 mod token_bucket;
@@ -17,6 +18,7 @@ pub use durable_file::{TEMPORARY_EXTENSION, sync_parent_directory, write_file_at
 pub use latency::{LatencyQuantiles, LogNormalLatency};
 pub use listener::{accept_connection, bind_listener, configure_transport, format_local_endpoint};
 pub use node_args::{CommonNodeArgs, PeerCycle};
+pub use node_health::{ImpairedNodes, Impairment, NodeHealth, NodeState, is_probe_request, probe_node};
 pub use peer_authentication::{authenticate_incoming_peer, authenticate_outgoing_peer};
 pub use profile::{
     BandwidthLimits, InvokeRateLimits, LauncherProfile, MIB, PROFILE_NAMES, Prices, Profile, ProfileError, RateLimit,

@@ -4,19 +4,22 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use coldq_profile::ClusterSecret;
+use coldq_profile::{ClusterSecret, ImpairedNodes, Impairment};
 use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::blocks::BlockRequest;
 use crate::counters::{BlockCounts, NodeCounts, RequestCounts, RequestCountsByClass};
-use crate::gateway::buckets::{DEFAULT_COPY_COUNT, create_bucket};
+use crate::gateway::buckets::create_bucket;
+use crate::health::HEALTH_GROUP;
 use crate::index::client::IndexClient;
 use crate::index::protocol::{BucketRecord, Query};
+use crate::object::Redundancy;
 use crate::rpc::Peer;
-use crate::topology::{Role, Topology};
+use crate::topology::{GroupIndex, Role, Topology};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 const CONCURRENT_CALL_COUNT: usize = 256;
@@ -29,7 +32,10 @@ pub struct StoreStatus {
     pub blocks: BlockCounts,
     /// By bucket.
     pub object_counts: BTreeMap<String, u64>,
+    /// These did not answer the status request.
     pub unreachable_store_nodes: Vec<String>,
+    /// By address, according to their peers.
+    pub impaired_store_nodes: BTreeMap<String, Impairment>,
     /// Unreachable, or still catching up.
     pub unready_index_nodes: BTreeSet<String>,
     /// Names the peers that each restarted replica waits for.
@@ -66,13 +72,11 @@ impl StoreAdmin {
         Ok(())
     }
 
-    /// Creates the buckets that do not exist. With `single_copy`, their blocks are not replicated, and are lost with
-    /// the disk that holds them.
-    pub async fn create_buckets(&self, buckets: &[String], single_copy: bool) -> anyhow::Result<()> {
-        let copy_count = if single_copy { 1 } else { DEFAULT_COPY_COUNT };
+    /// Creates the buckets that do not exist.
+    pub async fn create_buckets(&self, buckets: &[String], redundancy: Redundancy) -> anyhow::Result<()> {
         let create_checked_bucket = |bucket: String| async move {
             ensure!(s3s::path::check_bucket_name(&bucket), "`{bucket}` is not a valid bucket name");
-            let result = create_bucket(&self.index, &bucket, copy_count).await;
+            let result = create_bucket(&self.index, &bucket, redundancy).await;
             result.with_context(|| format!("cannot create bucket `{bucket}`"))
         };
         try_join_all(buckets.iter().cloned().map(create_checked_bucket)).await.map(drop)
@@ -100,18 +104,20 @@ impl StoreAdmin {
                     .await;
             reply.ok().and_then(Result::ok)
         };
-        let fetch_buckets = |group| async move {
-            let query = self.index.run_query::<Vec<(String, BucketRecord)>>(group, None, Query::ListBuckets);
-            tokio::time::timeout(STATUS_TIMEOUT, query).await.ok().and_then(Result::ok)
-        };
+        let fetch_buckets = |group| self.query_status::<Vec<(String, BucketRecord)>>(group, Query::ListBuckets);
         let node_counts = futures::stream::iter(0..self.store_peers.len()).map(fetch_counts);
         let groups = 0..self.index.topology.get_group_count();
-        let (node_counts, replica_statuses, group_buckets): (Vec<_>, _, _) = tokio::join!(
+        let (node_counts, replica_statuses, group_buckets, impaired_nodes): (Vec<_>, _, _, _) = tokio::join!(
             node_counts.buffered(CONCURRENT_CALL_COUNT).collect(),
             join_all(groups.clone().map(|group| self.index.fetch_replica_statuses(group))),
             join_all(groups.map(fetch_buckets)),
+            self.query_status::<ImpairedNodes>(HEALTH_GROUP, Query::AssessHealth(None)),
         );
         let mut status = StoreStatus::default();
+        for (node, impairment) in impaired_nodes.into_iter().flatten() {
+            let peer = self.store_peers.get(usize::from(node));
+            status.impaired_store_nodes.extend(peer.map(|peer| (peer.address.clone(), impairment)));
+        }
         for (node, replica) in replica_statuses.into_iter().flatten() {
             if !replica.as_ref().is_some_and(|replica| replica.is_voting) {
                 status
@@ -138,6 +144,10 @@ impl StoreAdmin {
             }
         }
         status
+    }
+
+    async fn query_status<T: DeserializeOwned>(&self, group: GroupIndex, query: Query) -> Option<T> {
+        tokio::time::timeout(STATUS_TIMEOUT, self.index.run_query(group, None, query)).await.ok()?.ok()
     }
 }
 

@@ -60,10 +60,16 @@ declare_counts! {
         /// Disk reads that failed their checksum.
         corrupt_read_count,
         repaired_block_count,
+        /// Files that running repairs have yet to restore or move.
+        pending_repair_count,
         scrubbed_block_count,
         /// Unreferenced blocks that a sweep deleted.
         swept_block_count,
         disk_bytes_read,
+        /// Computed from other shards.
+        reconstructed_bytes,
+        /// Read for a node that cannot reach their holder.
+        relayed_bytes,
     }
 }
 

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::error::{StoreError, StoreResult};
 use crate::rpc::Identity;
 
-const FORMAT_VERSION: u32 = 1;
+/// Version 2 added erasure-coded blocks, whose shards a node of version 1 would delete as garbage.
+const FORMAT_VERSION: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 struct DirectoryRecord<I> {
@@ -34,19 +35,22 @@ impl DataDirectory {
         let lock = File::open(path)?;
         lock.try_lock().context("another process uses it")?;
         let record_path = path.join("store-node.json");
+        let current_record = serde_json::to_vec(&DirectoryRecord { format_version: FORMAT_VERSION, identity })?;
         if !record_path.try_exists()? {
-            let record = DirectoryRecord { format_version: FORMAT_VERSION, identity };
-            write_file_atomically(&record_path, &serde_json::to_vec(&record)?)?;
+            write_file_atomically(&record_path, &current_record)?;
         }
         let record: DirectoryRecord<serde_json::Value> =
             serde_json::from_slice(&fs::read(&record_path)?).context("store-node.json cannot be parsed")?;
         ensure!(
-            record.format_version == FORMAT_VERSION,
-            "it has format_version={}, expected {FORMAT_VERSION}",
+            (1..=FORMAT_VERSION).contains(&record.format_version),
+            "it has format_version={}, expected 1 to {FORMAT_VERSION}",
             record.format_version
         );
         let stored_identity: Identity = serde_json::from_value(record.identity)?;
         ensure!(stored_identity == identity, "it belongs to {stored_identity}, expected {identity}");
+        if record.format_version < FORMAT_VERSION {
+            write_file_atomically(&record_path, &current_record)?;
+        }
         Ok(Self { path: path.to_owned(), min_free_bytes, _lock: lock })
     }
 

@@ -24,7 +24,7 @@ pub struct NodeArgs {
     /// Refuse new data when the disk has less free space
     #[arg(long, default_value_t = 256)]
     pub min_free_mib: u64,
-    /// Seconds that a store node may be unreachable before its blocks are copied to other nodes
+    /// Seconds that a store node may be impaired before its blocks are moved to other nodes
     #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..1_000_000))]
     pub repair_delay_seconds: u64,
     /// Seconds that one PUT may take. Blocks of an interrupted PUT are reclaimed within three times this

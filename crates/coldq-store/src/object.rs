@@ -11,12 +11,23 @@ use crate::topology::{GroupIndex, NodeIndex};
 
 /// A smaller body is stored in the index.
 pub const INLINE_SIZE_LIMIT: u64 = 64 << 10;
-pub const MAX_BLOCK_SIZE: usize = 4 << 20;
 /// As in S3, for one PUT or one part.
 pub const MAX_UPLOAD_SIZE: u64 = 5 << 30;
 /// Keeps the block list of an object, which every read decodes, near 1 MB.
 pub const MAX_OBJECT_SIZE: u64 = 256 << 30;
 pub const MIN_PART_SIZE: u64 = 5 << 20;
+
+/// How a bucket stores its blocks. The encoding of the last two variants is their number of copies.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Redundancy {
+    /// Survives any three lost store nodes. On a small cluster it means two copies.
+    #[default]
+    ErasureCoded,
+    /// For data that can be regenerated. A block stays on the node that received it, and is lost with its disk.
+    SingleCopy,
+    /// For short-lived data: one transfer per write.
+    TwoCopies,
+}
 
 /// Names an immutable block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -63,7 +74,7 @@ pub struct Block {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LocatedBlock {
     pub block: Block,
-    /// The store nodes that hold a copy, in the order in which readers try them.
+    /// The store nodes that hold its shards, or its copies in the order in which readers try them.
     pub nodes: Vec<NodeIndex>,
 }
 

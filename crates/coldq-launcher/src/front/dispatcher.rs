@@ -44,7 +44,10 @@ pub(crate) struct Dispatcher {
 impl Dispatcher {
     pub fn new(context: Arc<NodeContext>) -> Arc<Self> {
         let worker_nodes = context.peers[..context.worker_node_count].into();
-        Arc::new(Self { placement_client: PlacementClient::new(worker_nodes, context.node_index), context })
+        Arc::new(Self {
+            placement_client: PlacementClient::new(worker_nodes, context.health.clone(), context.node_index),
+            context,
+        })
     }
 
     /// Starts a worker whose cold start begins at `cold_start_time`.
@@ -66,9 +69,9 @@ impl Dispatcher {
         attempt: Attempt,
         cold_start_time: Instant,
     ) -> Result<Execution, ThrottleReason> {
-        let mut request = PlacementRequest { function_index: invocation.function_index, failed_placements: Vec::new() };
+        let mut request = PlacementRequest { function_index: invocation.function_index, ..Default::default() };
         while request.failed_placements.len() < MAX_PLACEMENT_COUNT {
-            let placement = self.placement_client.place_worker(&request).await?;
+            let placement = self.placement_client.place_worker(request.clone()).await?;
             let execution_request =
                 ExecutionRequest::new(invocation, attempt, placement.reservation_id, cold_start_time, &self.context);
             let peer = &self.context.peers[placement.node_index];

@@ -148,14 +148,15 @@ impl EventQueue {
     }
 
     async fn create_second_copy(&self, invocation: &Invocation) -> anyhow::Result<SecondCopy> {
-        let NodeContext { node_index, incarnation, peers, .. } = &*self.context;
+        let NodeContext { node_index, incarnation, peers, health, .. } = &*self.context;
         let event = HeldEvent {
             invocation: invocation.clone(),
             owner_node_index: *node_index,
             owner_incarnation: *incarnation,
         };
         let request = PeerRequest::HoldEvent(event);
-        let successors = peers[node_index + 1..].iter().chain(&peers[..*node_index]);
+        let successors = (node_index + 1..peers.len()).chain(0..*node_index);
+        let successors = successors.filter(|&index| !health.is_machine_impaired(index)).map(|index| &peers[index]);
         let candidates: Vec<_> =
             successors.filter(|peer| !peer.is_suspected()).take(MAX_BACKUP_CANDIDATE_COUNT).collect();
         for peer in candidates {

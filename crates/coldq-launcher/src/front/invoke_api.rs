@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use coldq_profile::{AccessKey, KeyClass, TokenBucket};
+use coldq_profile::{AccessKey, KeyClass, NodeHealth, TokenBucket, is_probe_request};
 use http::request::Parts;
 use http::{Method, Request, StatusCode};
 use http_body_util::BodyExt;
@@ -50,6 +50,9 @@ impl InvokeApi {
     }
 
     pub async fn handle_request(&self, request: Request<Incoming>) -> HttpResponse {
+        if is_probe_request(&request) {
+            return NodeHealth { state: self.context.health.get_state(), ..Default::default() }.create_response();
+        }
         let request_id = RequestId(rand::random());
         let mut response = self.route_request(request, request_id).await.unwrap_or_else(|error| error.build_response());
         set_header(&mut response, "x-amzn-requestid", &request_id.to_string());

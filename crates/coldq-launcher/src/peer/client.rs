@@ -73,6 +73,12 @@ impl Peer {
         self.is_suspected.load(Ordering::Relaxed)
     }
 
+    /// Updates `is_suspected` in the background.
+    pub fn start_ping(self: &Arc<Self>) {
+        let peer = self.clone();
+        tokio::spawn(async move { peer.call_peer::<()>(&PeerRequest::Ping).await });
+    }
+
     pub async fn call_peer<T: DeserializeOwned>(self: &Arc<Self>, request: &PeerRequest) -> Result<T, CallError> {
         self.start_call(request).await?.receive_reply().await
     }

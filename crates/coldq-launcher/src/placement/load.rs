@@ -4,12 +4,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use coldq_profile::NodeState;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::scheduler::RESERVATION_TIMEOUT;
+use crate::health::HealthMonitor;
 
 /// A machine accepts workers while it has this much memory available.
 const MEMORY_FLOOR_BYTES: u64 = 384 << 20;
@@ -22,6 +24,7 @@ pub(crate) struct LoadVersion {
     incarnation: u64,
     change_count: u64,
     has_capacity: bool,
+    is_impaired: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -30,6 +33,7 @@ pub(crate) struct LoadReport {
     pub worker_count: usize,
     pub core_count: usize,
     pub has_capacity: bool,
+    pub is_impaired: bool,
     /// Reservations that have become workers since the previous report.
     pub used_reservation_ids: Vec<u64>,
 }
@@ -50,6 +54,7 @@ struct UsedReservation {
 pub(crate) struct LoadTracker {
     incarnation: u64,
     core_count: usize,
+    health: Arc<HealthMonitor>,
     load: watch::Sender<Load>,
     /// The last check of the memory floor and its result.
     memory_check: Mutex<Option<(Instant, bool)>>,
@@ -68,9 +73,15 @@ impl Drop for WorkerSlot {
 }
 
 impl LoadTracker {
-    pub fn new(incarnation: u64) -> std::io::Result<Arc<Self>> {
+    pub fn new(incarnation: u64, health: Arc<HealthMonitor>) -> std::io::Result<Arc<Self>> {
         let core_count = std::thread::available_parallelism()?.get();
-        Ok(Arc::new(Self { incarnation, core_count, load: watch::Sender::default(), memory_check: Mutex::default() }))
+        Ok(Arc::new(Self {
+            incarnation,
+            core_count,
+            health,
+            load: watch::Sender::default(),
+            memory_check: Mutex::default(),
+        }))
     }
 
     /// Turns a reservation into a worker, unless the machine is out of memory.
@@ -101,21 +112,28 @@ impl LoadTracker {
             if known_version != Some(report.version) || Instant::now() >= deadline {
                 return report;
             }
-            // The timeout makes a change of the available memory visible.
+            // The timeout makes a change of the available memory or of the health visible.
             let _ = tokio::time::timeout(5 * MEMORY_POLL_INTERVAL, receiver.changed()).await;
         }
     }
 
     fn build_report(&self, known_change_count: u64) -> LoadReport {
         let has_capacity = self.has_capacity();
+        let is_impaired = self.health.get_state() != NodeState::Ready;
         let load = self.load.borrow();
         let new_reservations =
             load.used_reservations.iter().rev().take_while(|reservation| reservation.change_count > known_change_count);
         LoadReport {
-            version: LoadVersion { incarnation: self.incarnation, change_count: load.change_count, has_capacity },
+            version: LoadVersion {
+                incarnation: self.incarnation,
+                change_count: load.change_count,
+                has_capacity,
+                is_impaired,
+            },
             worker_count: load.worker_count,
             core_count: self.core_count,
             has_capacity,
+            is_impaired,
             used_reservation_ids: new_reservations.map(|reservation| reservation.reservation_id).collect(),
         }
     }

@@ -23,6 +23,7 @@ use tokio::time::timeout;
 pub(crate) use self::cell::Cell;
 pub(crate) use self::load::{LoadTracker, LoadVersion, WorkerSlot};
 pub(crate) use self::scheduler::Scheduler;
+use crate::health::HealthMonitor;
 use crate::peer::{Peer, PeerRequest};
 
 /// From this size on, a front compares the load of two cells before it places a worker. That triples the calls to the
@@ -32,11 +33,14 @@ const MIN_TWO_CHOICE_CLUSTER_SIZE: usize = 128;
 /// The comparison must hide under the cold start, also when one of the two schedulers is slow. That one loses.
 const COMPARISON_TIMEOUT: Duration = Duration::from_millis(100);
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct PlacementRequest {
     pub function_index: usize,
     /// Earlier placements of this execution that their machines did not accept.
     pub failed_placements: Vec<Placement>,
+    /// These count as impaired for this request only, so a front that cannot reach them takes them from no other.
+    pub avoided_nodes: Vec<usize>,
+    pub accepts_impaired_nodes: bool,
 }
 
 /// A reservation of one worker on a machine.
@@ -61,16 +65,29 @@ pub(crate) enum ThrottleReason {
 pub(crate) struct PlacementClient {
     /// The nodes that run workers.
     peers: Arc<[Arc<Peer>]>,
+    health: Arc<HealthMonitor>,
     /// Cycles over the nodes, so that each cell is used in proportion to its size.
     request_count: AtomicUsize,
 }
 
 impl PlacementClient {
-    pub fn new(peers: Arc<[Arc<Peer>]>, node_index: usize) -> Self {
-        Self { peers, request_count: AtomicUsize::new(node_index) }
+    pub fn new(peers: Arc<[Arc<Peer>]>, health: Arc<HealthMonitor>, node_index: usize) -> Self {
+        Self { peers, health, request_count: AtomicUsize::new(node_index) }
     }
 
-    pub async fn place_worker(&self, request: &PlacementRequest) -> Result<Placement, ThrottleReason> {
+    /// Uses an impaired machine only if no other has capacity.
+    pub async fn place_worker(&self, mut request: PlacementRequest) -> Result<Placement, ThrottleReason> {
+        let is_avoided = |&index: &usize| self.peers[index].is_suspected() || self.health.is_machine_impaired(index);
+        request.avoided_nodes = (0..self.peers.len()).filter(is_avoided).collect();
+        match self.try_cells(&request).await {
+            Err(ThrottleReason::NoCapacity) => {
+                self.try_cells(&PlacementRequest { accepts_impaired_nodes: true, ..request }).await
+            }
+            result => result,
+        }
+    }
+
+    async fn try_cells(&self, request: &PlacementRequest) -> Result<Placement, ThrottleReason> {
         // A repeated request returns to the cell of the failed placement, which then releases its reservation.
         let first_cell = match request.failed_placements.last() {
             Some(placement) => Cell::from_node_index(placement.node_index, self.peers.len()),
@@ -79,7 +96,8 @@ impl PlacementClient {
         let request = PeerRequest::Place(request.clone());
         let mut reason = ThrottleReason::NoCapacity;
         for cell in first_cell.list_all_from_self() {
-            match call_scheduler(&self.peers, cell, &request).await.unwrap_or(Err(ThrottleReason::NoCapacity)) {
+            match call_scheduler(self.list_schedulers(cell), &request).await.unwrap_or(Err(ThrottleReason::NoCapacity))
+            {
                 Ok(placement) => return Ok(placement),
                 Err(cell_reason) => reason = reason.max(cell_reason),
             }
@@ -97,19 +115,25 @@ impl PlacementClient {
         let other_cell = Cell::from_node_index(rand::random_range(0..node_count), node_count);
         // A task outlives the comparison, so that this node learns of a silent scheduler.
         let [next_load, other_load] = [next_cell, other_cell].map(|cell| {
-            let peers = self.peers.clone();
-            let call = tokio::spawn(async move { call_scheduler(&peers, cell, &PeerRequest::GetCellLoad).await });
+            let schedulers = self.list_schedulers(cell);
+            let call = tokio::spawn(async move { call_scheduler(schedulers, &PeerRequest::GetCellLoad).await });
             async { timeout(COMPARISON_TIMEOUT, call).await.ok().and_then(|load| load.ok()?).unwrap_or(f64::INFINITY) }
         });
         let (next_load, other_load) = join(next_load, other_load).await;
         if other_load < next_load { other_cell } else { next_cell }
     }
+
+    /// The highest index first, because clients tend to use the first nodes as their endpoint.
+    fn list_schedulers(&self, cell: Cell) -> Vec<Arc<Peer>> {
+        let mut node_indexes: Vec<_> = cell.list_members().rev().collect();
+        node_indexes.sort_by_cached_key(|&node_index| self.health.is_machine_impaired(node_index));
+        node_indexes.into_iter().map(|node_index| self.peers[node_index].clone()).collect()
+    }
 }
 
-/// Returns `None` if no member of the cell answers.
-async fn call_scheduler<T: DeserializeOwned>(peers: &[Arc<Peer>], cell: Cell, request: &PeerRequest) -> Option<T> {
-    // The highest index first, because clients tend to use the first nodes as their endpoint.
-    for peer in cell.list_members().rev().map(|node_index| &peers[node_index]) {
+/// Returns `None` if none of `schedulers` answers.
+async fn call_scheduler<T: DeserializeOwned>(schedulers: Vec<Arc<Peer>>, request: &PeerRequest) -> Option<T> {
+    for peer in schedulers {
         if !peer.is_suspected()
             && let Ok(reply) = peer.call_peer(request).await
         {

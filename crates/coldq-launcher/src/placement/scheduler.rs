@@ -134,7 +134,11 @@ impl CellState {
             let member_index = (self.next_member_index + offset) % member_count;
             let member = &self.members[member_index];
             let has_failed = request.failed_placements.iter().any(|failed| failed.node_index == member.node_index);
-            let core_count = member.get_core_count().filter(|_| !has_failed && member.exclusion_end_time <= now)?;
+            let is_impaired = matches!(&member.status, MemberStatus::Reported(report) if report.is_impaired)
+                || request.avoided_nodes.contains(&member.node_index);
+            let is_excluded =
+                has_failed || member.exclusion_end_time > now || (is_impaired && !request.accepts_impaired_nodes);
+            let core_count = member.get_core_count().filter(|_| !is_excluded)?;
             let is_overdue = member.unreported_time.is_some_and(|time| now - time > OVERDUE_REPORT_AGE);
             Some((is_overdue, (member.count_workers() + 1) as f64 / core_count as f64, member_index))
         });
@@ -250,6 +254,7 @@ mod tests {
             worker_count,
             core_count,
             has_capacity: true,
+            is_impaired: false,
             used_reservation_ids,
         }
     }
@@ -269,7 +274,7 @@ mod tests {
         function_index: usize,
         now: Instant,
     ) -> Vec<Placement> {
-        let request = PlacementRequest { function_index, failed_placements: Vec::new() };
+        let request = PlacementRequest { function_index, ..Default::default() };
         (0..request_count).filter_map(|_| state.place_worker(&request, now).ok()).collect()
     }
 
@@ -294,10 +299,25 @@ mod tests {
         let failed_placements = place_workers(&mut state, 1, 0, now);
         assert_eq!(failed_placements[0].node_index, 2);
 
-        let verdict = state.place_worker(&PlacementRequest { function_index: 0, failed_placements }, now);
+        let verdict = state.place_worker(&PlacementRequest { failed_placements, ..Default::default() }, now);
 
         assert_eq!((verdict.unwrap_err(), state.count_workers()), (ThrottleReason::NoCapacity, 0));
         assert_eq!(place_workers(&mut state, 1, 0, now + EXCLUSION_DURATION).len(), 1);
+    }
+
+    #[test]
+    fn impaired_and_avoided_machines_get_workers_only_if_the_front_accepts_them() {
+        let now = Instant::now();
+        let mut state = create_cell(Cell::from_node_index(0, 2), "standard", now);
+        state.apply_report(0, LoadReport { is_impaired: true, ..build_report(0, 1, Vec::new()) });
+        let request = PlacementRequest { avoided_nodes: vec![1], ..Default::default() };
+
+        assert_eq!(state.place_worker(&request, now).unwrap_err(), ThrottleReason::NoCapacity);
+
+        let other_placements = place_workers(&mut state, 3, 0, now);
+        assert_eq!(Vec::from_iter(other_placements.iter().map(|placement| placement.node_index)), [1; 3]);
+        let request = PlacementRequest { accepts_impaired_nodes: true, ..request };
+        assert_eq!(state.place_worker(&request, now).unwrap().node_index, 0);
     }
 
     #[test]

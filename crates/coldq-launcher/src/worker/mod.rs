@@ -29,7 +29,6 @@ use self::faults::{ExecutionFaults, draw_execution_faults};
 use self::runtime_api::{RuntimeAddresses, RuntimeServer};
 use self::spawner::Spawner;
 use self::store_endpoint::StoreEndpointSelector;
-pub use self::store_endpoint::probe_node;
 use self::supervisor::Supervisor;
 use crate::front::format_function_name;
 use crate::invocation::{Attempt, Invocation, Outcome};

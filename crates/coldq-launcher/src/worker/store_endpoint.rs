@@ -1,31 +1,19 @@
 //! Selects the store node that a new worker gets as its S3 endpoint.
 //!
-//! A worker has one endpoint for its whole life, as with S3, and connects to it without a proxy. Nodes are probed only
-//! while workers start, so an idle launcher sends nothing. Workers that start together share one search.
+//! A worker has one endpoint for its whole life, as with S3, and connects to it without a proxy. Workers that start
+//! together share one search.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use coldq_profile::probe_node;
 use parking_lot::Mutex;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long workers wait for a search. This is enough to skip a node that refuses connections, and is shorter than the
 /// median cold start.
 const MAX_SEARCH_WAIT: Duration = Duration::from_millis(200);
-
-/// Returns whether a store or launcher node answers an unsigned request. A paused node still accepts connections.
-pub async fn probe_node(address: &str) -> bool {
-    let probe = async {
-        let mut stream = TcpStream::connect(address).await?;
-        stream.write_all(b"OPTIONS / HTTP/1.1\r\nHost: probe\r\nConnection: close\r\n\r\n").await?;
-        stream.read_u8().await
-    };
-    matches!(timeout(PROBE_TIMEOUT, probe).await, Ok(Ok(_)))
-}
 
 pub(super) struct StoreEndpointSelector {
     /// In order of preference.
@@ -41,7 +29,7 @@ impl StoreEndpointSelector {
         Arc::new(Self { endpoints, selection: watch::Sender::new(0), search_start_time: Mutex::default() })
     }
 
-    /// Returns the first endpoint that answered the latest search, or the first of all if none did.
+    /// Returns the first endpoint that served requests in the latest search, or the first of all if none did.
     pub async fn select_endpoint(self: &Arc<Self>) -> &str {
         let mut selection = self.selection.subscribe();
         if self.endpoints.len() > 1 {
@@ -57,7 +45,7 @@ impl StoreEndpointSelector {
     async fn search_endpoints(self: Arc<Self>) {
         let mut endpoint_index = 0;
         for (index, endpoint) in self.endpoints.iter().enumerate() {
-            if probe_node(endpoint.trim_start_matches("http://")).await {
+            if probe_node(endpoint.trim_start_matches("http://")).await.state.is_serving() {
                 endpoint_index = index;
                 break;
             }
@@ -77,14 +65,16 @@ impl StoreEndpointSelector {
 
 #[cfg(test)]
 mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::TcpListener;
+    use tokio::time::timeout;
 
     use super::*;
 
     async fn answer_probes(listener: TcpListener) {
         while let Ok((mut stream, _)) = listener.accept().await {
             let _ = stream.read(&mut [0; 256]).await;
-            let _ = stream.write_all(b"HTTP/1.1 403 Forbidden\r\n\r\n").await;
+            let _ = stream.write_all(b"HTTP/1.0 200 OK\r\n\r\n{\"state\":\"ready\",\"impaired_nodes\":{}}").await;
         }
     }
 

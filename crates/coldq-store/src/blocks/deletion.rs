@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -33,7 +34,9 @@ impl DeletionQueue {
     fn add_blocks(&self, blocks: Vec<LocatedBlock>) {
         let mut ids_by_node = self.ids_by_node.lock();
         for located in blocks {
-            located.nodes.iter().for_each(|&node| ids_by_node.entry(node).or_default().push(located.block.id));
+            for (position, &node) in located.nodes.iter().enumerate() {
+                ids_by_node.entry(node).or_default().push(located.get_shard(position).id);
+            }
         }
         self.added_signal.notify_one();
     }
@@ -75,9 +78,8 @@ impl BlockNode {
             previous_node = node;
             let this = self.clone();
             tokio::spawn(async move {
-                if let Ok(peer) = this.get_peer(node) {
-                    let _ = timeout(DELETION_TIMEOUT, peer.call::<()>(&BlockRequest::Delete { ids }, 0)).await;
-                }
+                let _ = timeout(DELETION_TIMEOUT, this.call_peer(node, BlockRequest::Delete { ids }, Bytes::new(), 0))
+                    .await;
             });
             sleep(CALL_INTERVAL).await;
         }

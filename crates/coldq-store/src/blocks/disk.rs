@@ -17,6 +17,7 @@ use bytes::Bytes;
 use coldq_profile::sync_parent_directory;
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use super::BlockRange;
 use crate::data_directory::{DataDirectory, create_directory};
@@ -35,11 +36,11 @@ const DIRECT_ALIGNMENT: usize = 4096;
 /// Holds 1 MiB and the checksums of a block, so that those need no write of their own.
 const DIRECT_BUFFER_SIZE: usize = (1 << 20) + DIRECT_ALIGNMENT;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WriteMode {
     /// A new block that will be read from this node.
     Cached,
-    /// A second copy, or the only one of bulk data. It bypasses the page cache, which saves most of the CPU of a write.
+    /// A shard, a further copy, or bulk data. It bypasses the page cache, which saves most of the CPU of a write.
     Uncached,
     /// Atomically creates or replaces a copy of a block that the index refers to.
     Repair,

@@ -5,64 +5,49 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, timeout_at};
 
 use super::BlockNode;
 use crate::error::{StoreError, StoreResult};
+use crate::health::Route;
 use crate::topology::NodeIndex;
 
-const SUSPICION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
-const SUSPICION_PERIOD: Duration = Duration::from_secs(3);
-
-/// Remembers which nodes recently failed or were late, here or according to the index.
-pub struct PeerHealth {
-    origin: Instant,
-    suspect_until_ms: Vec<AtomicU64>,
-}
-
-impl PeerHealth {
-    pub fn new(node_count: usize) -> Self {
-        Self { origin: Instant::now(), suspect_until_ms: (0..node_count).map(|_| AtomicU64::new(0)).collect() }
-    }
-
-    pub fn mark_suspects(&self, nodes: &[NodeIndex]) {
-        for until_ms in nodes.iter().filter_map(|&node| self.suspect_until_ms.get(usize::from(node))) {
-            until_ms.store((self.origin.elapsed() + SUSPICION_PERIOD).as_millis() as u64, Ordering::Relaxed);
-        }
-    }
-
-    fn is_suspect(&self, node: NodeIndex, now: Instant) -> bool {
-        let now_ms = (now - self.origin).as_millis() as u64;
-        self.suspect_until_ms.get(usize::from(node)).is_none_or(|until_ms| until_ms.load(Ordering::Relaxed) > now_ms)
-    }
-}
-
-/// Decides when an attempt is late. The threshold follows the recent latency, because a fixed one would double the
+/// Decides when a request is late. The threshold follows the recent latency, because a fixed one would double the
 /// traffic of a node whose own link is saturated.
-pub struct HedgePolicy {
-    min_delay: Duration,
-    timeout: Duration,
+pub struct LatencyTracker {
+    min_threshold: Duration,
     mean_latency_us: AtomicU64,
+}
+
+impl LatencyTracker {
+    pub fn new(min_threshold: Duration) -> Self {
+        Self { min_threshold, mean_latency_us: 0.into() }
+    }
+
+    pub fn get_late_threshold(&self) -> Duration {
+        let mean_latency = Duration::from_micros(self.mean_latency_us.load(Ordering::Relaxed));
+        (3 * mean_latency).clamp(self.min_threshold, 8 * self.min_threshold)
+    }
+
+    pub fn record_latency(&self, latency: Duration) {
+        let mean_us = self.mean_latency_us.load(Ordering::Relaxed);
+        let latency_us = latency.min(2 * self.get_late_threshold()).as_micros() as u64;
+        self.mean_latency_us.store((15 * mean_us + latency_us) / 16, Ordering::Relaxed);
+    }
+}
+
+pub struct HedgePolicy {
+    pub latency: LatencyTracker,
+    timeout: Duration,
 }
 
 impl HedgePolicy {
     pub fn for_reads() -> Self {
-        Self { min_delay: Duration::from_millis(250), timeout: Duration::from_secs(15), mean_latency_us: 0.into() }
+        Self { latency: LatencyTracker::new(Duration::from_millis(250)), timeout: Duration::from_secs(15) }
     }
 
     pub fn for_writes() -> Self {
-        Self { min_delay: Duration::from_millis(750), timeout: Duration::from_secs(30), mean_latency_us: 0.into() }
-    }
-
-    fn get_delay(&self) -> Duration {
-        let mean_latency = Duration::from_micros(self.mean_latency_us.load(Ordering::Relaxed));
-        (3 * mean_latency).clamp(self.min_delay, 8 * self.min_delay)
-    }
-
-    fn record_latency(&self, latency: Duration) {
-        let mean_us = self.mean_latency_us.load(Ordering::Relaxed);
-        let latency_us = latency.min(2 * self.get_delay()).as_micros() as u64;
-        self.mean_latency_us.store((15 * mean_us + latency_us) / 16, Ordering::Relaxed);
+        Self { latency: LatencyTracker::new(Duration::from_millis(750)), timeout: Duration::from_secs(30) }
     }
 }
 
@@ -72,44 +57,46 @@ impl BlockNode {
     pub(super) async fn run_hedged<T, F: Future<Output = StoreResult<T>>>(
         &self,
         policy: &HedgePolicy,
-        mut candidates: Vec<NodeIndex>,
+        candidates: impl IntoIterator<Item = NodeIndex>,
         required_count: usize,
         attempt: impl Fn(NodeIndex) -> F,
     ) -> StoreResult<Vec<(NodeIndex, T)>> {
-        let start_time = Instant::now();
-        // The keys are cached, because other threads change them during the sort.
-        candidates.sort_by_cached_key(|&node| self.health.is_suspect(node, start_time));
         let mut candidates = candidates.into_iter();
-        let deadline = start_time + policy.timeout;
+        let deadline = Instant::now() + policy.timeout;
         let (mut attempts, mut pending_nodes, mut results) = (FuturesUnordered::new(), Vec::new(), Vec::new());
-        let mut last_error = StoreError::Unavailable("the block has no location".to_owned());
-        let mut start_count = required_count;
+        let mut last_error = StoreError::Unavailable("too few store nodes are available for the block".to_owned());
+        let (mut start_count, mut is_late) = (required_count, false);
         while results.len() < required_count {
             let now = Instant::now();
             for node in candidates.by_ref().take(start_count) {
                 let future = attempt(node);
                 attempts.push(async move { (node, now, future.await) });
                 pending_nodes.push(node);
+                if is_late {
+                    self.counters.blocks.lock().hedge_count += 1;
+                }
             }
             start_count = 1;
+            let late_time = deadline.min(now + policy.latency.get_late_threshold());
             let result = tokio::select! {
                 biased;
                 result = attempts.next() => Ok(result),
-                () = self.wait_until_late(&pending_nodes, now, deadline.min(now + policy.get_delay())) => Err(()),
+                _ = timeout_at(late_time, self.wait_for_new_failure(&pending_nodes)) => Err(()),
             };
+            is_late = result.is_err();
             match result {
                 Ok(None) => return Err(last_error),
                 Ok(Some((node, start_time, result))) => {
                     pending_nodes.retain(|&pending_node| pending_node != node);
                     match result {
                         Ok(output) => {
-                            policy.record_latency(start_time.elapsed());
+                            policy.latency.record_latency(start_time.elapsed());
                             results.push((node, output));
                             start_count = 0;
                         }
                         Err(error) => {
                             if matches!(error, StoreError::Unavailable(_)) {
-                                self.health.mark_suspects(&[node]);
+                                self.health.start_probing(node);
                             }
                             last_error = error;
                         }
@@ -119,22 +106,16 @@ impl BlockNode {
                     let message = format!("store nodes {pending_nodes:?} did not reply in {:?}", policy.timeout);
                     return Err(StoreError::Unavailable(message));
                 }
-                Err(()) => {
-                    self.health.mark_suspects(&pending_nodes);
-                    self.counters.blocks.lock().hedge_count += u64::from(candidates.len() > 0);
-                }
+                Err(()) => pending_nodes.iter().for_each(|&node| self.health.record_late_request(node)),
             }
         }
         Ok(results)
     }
 
-    /// Returns at `late_time`, or earlier if one of `nodes` becomes suspect.
-    async fn wait_until_late(&self, nodes: &[NodeIndex], start_time: Instant, late_time: Instant) {
-        let count_suspects = |now| nodes.iter().filter(|&&node| self.health.is_suspect(node, now)).count();
-        let (mut now, initial_count) = (start_time, count_suspects(start_time));
-        while now < late_time && count_suspects(now) <= initial_count {
-            sleep_until(late_time.min(now + SUSPICION_CHECK_INTERVAL)).await;
-            now = Instant::now();
-        }
+    /// Returns when more of `nodes` are down than at the call.
+    async fn wait_for_new_failure(&self, nodes: &[NodeIndex]) {
+        let count_failures = || nodes.iter().filter(|&&node| self.health.get_route(node) == Route::Down).count();
+        let initial_count = count_failures();
+        self.health.wait_for_routes(|| count_failures() > initial_count).await;
     }
 }

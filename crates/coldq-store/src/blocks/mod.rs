@@ -1,32 +1,40 @@
-//! Immutable blocks, replicated over the store nodes.
+//! Immutable blocks, replicated or erasure-coded over the store nodes.
 //!
 //! The index says which nodes hold a block. Reads and writes go to another node when one fails or is late, and each
 //! node repairs and sweeps its own disk by comparing it with the index.
 
 mod deletion;
 mod disk;
+mod erasure;
 mod hedging;
-pub mod liveness;
+mod placement;
 mod range_cache;
+mod read;
 pub mod repair;
 mod service;
-mod transfer;
+mod write;
 
+use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use coldq_profile::PeerCycle;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, RwLock, Semaphore};
 
 use self::deletion::DeletionQueue;
 use self::disk::BlockDisk;
-use self::hedging::{HedgePolicy, PeerHealth};
+use self::hedging::HedgePolicy;
+pub use self::hedging::LatencyTracker;
 use self::range_cache::RangeCache;
 pub use self::range_cache::attach_permit;
+pub use self::read::PIECE_SIZE;
+use self::read::ReconstructionLimits;
 pub use self::service::BlockRequest;
-pub use self::transfer::UncommittedBlock;
+pub use self::write::UncommittedBlock;
 use crate::counters::Counters;
 use crate::error::{StoreError, StoreResult};
+use crate::health::PeerHealth;
 use crate::index::client::IndexClient;
 use crate::node::NodeContext;
 use crate::object::Block;
@@ -36,11 +44,18 @@ use crate::topology::{NodeIndex, Role};
 /// For reads and for writes. Concurrent syncs share a commit of the file system's journal.
 const DISK_THREAD_COUNT: usize = 32;
 
+/// A range of one file, or of a cached block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockRange {
     pub block: Block,
     pub offset: u32,
     pub size: u32,
+}
+
+impl BlockRange {
+    pub fn new(block: Block, range: &Range<u32>) -> Self {
+        Self { block, offset: range.start, size: range.len() as u32 }
+    }
 }
 
 /// A store node's own blocks, and its access to those of its peers.
@@ -51,7 +66,8 @@ pub struct BlockNode {
     disk_write_slots: Arc<Semaphore>,
     peers: Vec<Peer>,
     index: Arc<IndexClient>,
-    pub health: PeerHealth,
+    pub health: Arc<PeerHealth>,
+    reconstruction_limits: ReconstructionLimits,
     read_policy: HedgePolicy,
     write_policy: HedgePolicy,
     deletions: DeletionQueue,
@@ -71,7 +87,8 @@ impl BlockNode {
             disk: Arc::new(BlockDisk::open(context.directory.clone(), context.topology.get_group_count())?),
             disk_read_slots: Arc::new(Semaphore::new(DISK_THREAD_COUNT)),
             disk_write_slots: Arc::new(Semaphore::new(DISK_THREAD_COUNT)),
-            health: PeerHealth::new(peers.len()),
+            health: PeerHealth::new(context.identity.node_index, context.topology.create_peers(Role::Store)),
+            reconstruction_limits: ReconstructionLimits::new(),
             peers,
             index,
             read_policy: HedgePolicy::for_reads(),
@@ -97,14 +114,18 @@ impl BlockNode {
         }
     }
 
-    fn get_peer(&self, node: NodeIndex) -> StoreResult<&Peer> {
+    /// Returns the payload of the reply.
+    async fn call_peer(
+        &self,
+        node: NodeIndex,
+        request: BlockRequest,
+        payload: Bytes,
+        memory_bytes: usize,
+    ) -> StoreResult<Bytes> {
         let create_error = || StoreError::Unavailable(format!("store node {node} is not in --store-peers"));
-        self.peers.get(usize::from(node)).ok_or_else(create_error)
-    }
-
-    /// Returns all store nodes in ring order, starting at position `start`.
-    fn iterate_nodes(&self, start: usize) -> impl Iterator<Item = NodeIndex> + use<> {
-        let node_count = self.peers.len();
-        (0..node_count).map(move |offset| ((start + offset) % node_count) as NodeIndex)
+        let peer = self.peers.get(usize::from(node)).ok_or_else(create_error)?;
+        let ((), payload) = peer.call_with_payload(&request, payload, memory_bytes).await?;
+        self.health.record_direct_reply(node);
+        Ok(payload)
     }
 }

@@ -1,31 +1,34 @@
 //! Restores lost copies and deletes unreferenced ones.
 //!
 //! Each node reconciles its disk with its inventory in the index: at start, periodically, and after a read or a
-//! scrub found damage. That covers an empty disk, an old disk, corruption and garbage. Each node also has the blocks of
-//! its successors copied to other nodes when they stay silent.
+//! scrub found damage. That covers an empty disk, an old disk, corruption and garbage. When a node stays impaired, its
+//! nearest healthy predecessor in the peer list has its files moved to other nodes.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use rand::seq::SliceRandom;
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::disk::WriteMode;
-use super::liveness::is_reachable;
-use super::{BlockNode, BlockRange, BlockRequest};
+use super::placement::rank_nodes;
+use super::{BlockNode, BlockRequest, PIECE_SIZE};
+use crate::counters::Counters;
 use crate::data_directory::run_blocking;
 use crate::error::{StoreError, StoreResult};
+use crate::health::Route;
 use crate::index::protocol::{BlockPage, Command, Query};
-use crate::object::{BlockId, LocatedBlock};
+use crate::object::{Block, BlockId, LocatedBlock};
 use crate::scrub::{SCRUB_PASS_INTERVAL, ScrubRate};
 use crate::topology::{GroupIndex, NodeIndex};
 
 const MIN_RECONCILE_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(60);
-const PING_TIMEOUT: Duration = Duration::from_secs(2);
+const IMPAIRMENT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const ADOPTION_TIMEOUT: Duration = Duration::from_secs(30);
 /// Few, so that repair leaves most of a small machine to the clients.
 const CONCURRENT_COPY_COUNT: usize = 4;
@@ -60,50 +63,57 @@ pub async fn scrub_periodically(node: Arc<BlockNode>, mib_per_second: u32) {
     }
 }
 
-pub async fn replace_silent_nodes(
-    node: Arc<BlockNode>,
-    silent_nodes: watch::Receiver<Vec<NodeIndex>>,
-    repair_delay: Duration,
-) {
-    let mut repair_times: HashMap<NodeIndex, Instant> = HashMap::new();
+pub async fn evacuate_impaired_nodes(node: Arc<BlockNode>, repair_delay: Duration) {
+    let node_count = node.peers.len();
+    let mut evacuations = HashMap::new();
     loop {
-        sleep(repair_delay / 6).await;
-        let unreachable_nodes = silent_nodes.borrow().clone();
-        repair_times.retain(|successor, _| unreachable_nodes.contains(successor));
-        for &successor in &unreachable_nodes {
-            let repair_time = repair_times.entry(successor).or_insert_with(|| Instant::now() + repair_delay);
-            if Instant::now() >= *repair_time {
-                if let Err(error) = node.replicate_node_blocks(successor, &unreachable_nodes).await {
-                    tracing::warn!("the blocks of unreachable store node {successor} are not all copied yet: {error}");
+        sleep(IMPAIRMENT_CHECK_INTERVAL).await;
+        let is_impaired = |&peer: &NodeIndex| node.health.get_impairment(peer).is_some();
+        let successors =
+            (1..node_count).map(|offset| ((usize::from(node.node_index) + offset) % node_count) as NodeIndex);
+        let old_nodes: Vec<_> =
+            successors.take_while(|peer| is_impaired(peer) && !is_impaired(&node.node_index)).collect();
+        evacuations.retain(|old_node, _| old_nodes.contains(old_node));
+        for old_node in old_nodes {
+            let node = node.clone();
+            let evacuate_repeatedly = async move {
+                loop {
+                    sleep(repair_delay).await;
+                    if let Err(error) = node.evacuate_node(old_node).await {
+                        tracing::warn!("the blocks of impaired store node {old_node} are not all moved yet: {error}");
+                    }
                 }
-                *repair_time = Instant::now() + repair_delay;
-            }
+            };
+            evacuations.entry(old_node).or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(evacuate_repeatedly)));
         }
     }
 }
 
-impl BlockNode {
-    async fn fetch_inventory_page(
-        &self,
-        group: GroupIndex,
-        node: NodeIndex,
-        previous_page: &[LocatedBlock],
-    ) -> StoreResult<BlockPage> {
-        let after = previous_page.last().map(|located| located.block.id);
-        self.index.run_query(group, None, Query::ListBlocks { node, after }).await
-    }
+/// Counts in `pending_repair_count` until it is dropped.
+struct PendingRepair<'a>(&'a Counters);
 
-    /// Returns all blocks that `group` assigns to this node.
-    async fn fetch_inventory(&self, group: GroupIndex) -> StoreResult<BlockPage> {
+impl Drop for PendingRepair<'_> {
+    fn drop(&mut self) {
+        self.0.blocks.lock().pending_repair_count -= 1;
+    }
+}
+
+impl BlockNode {
+    /// Returns all blocks that `group` assigns to `node`.
+    async fn fetch_inventory(&self, group: GroupIndex, node: NodeIndex) -> StoreResult<BlockPage> {
+        let fetch_page = |after| self.index.run_query::<BlockPage>(group, None, Query::ListBlocks { node, after });
         // Its epochs were closed before the first page was read, so the pages show every block of theirs.
-        let mut inventory = self.fetch_inventory_page(group, self.node_index, &[]).await?;
+        let mut inventory = fetch_page(None).await?;
         let mut previous_count = 0;
-        while inventory.blocks.len() > previous_count {
+        while let Some(last) = inventory.blocks[previous_count..].last() {
             previous_count = inventory.blocks.len();
-            let page = self.fetch_inventory_page(group, self.node_index, &inventory.blocks).await?;
-            inventory.blocks.extend(page.blocks);
+            inventory.blocks.extend(fetch_page(Some(last.block.id)).await?.blocks);
         }
         Ok(inventory)
+    }
+
+    fn find_own_shard(&self, located: &LocatedBlock) -> StoreResult<Block> {
+        Ok(located.get_shard(located.find_position(self.node_index)?))
     }
 
     async fn scrub_blocks(&self, mut rate: ScrubRate) -> StoreResult<()> {
@@ -111,7 +121,9 @@ impl BlockNode {
         for group in 0..self.index.topology.get_group_count() {
             let disk = self.disk.clone();
             if !run_blocking(move || disk.list_blocks(group)).await?.is_empty() {
-                blocks.extend(self.fetch_inventory(group).await?.blocks.iter().map(|located| located.block));
+                for located in self.fetch_inventory(group, self.node_index).await?.blocks {
+                    blocks.push(self.find_own_shard(&located)?);
+                }
             }
         }
         // In random order, so that a node that restarts often still verifies all its blocks.
@@ -130,19 +142,23 @@ impl BlockNode {
 
     async fn reconcile_group(&self, group: GroupIndex) -> StoreResult<()> {
         let damaged_blocks = self.sweep_group(group).await?;
-        run_copies(damaged_blocks.iter().map(|located| self.copy_block_here(located)).collect()).await
+        self.run_repairs(damaged_blocks.len(), |index| self.copy_shard_here(&damaged_blocks[index], self.node_index))
+            .await
     }
 
-    /// Deletes the unreferenced blocks of closed epochs, and returns the missing or corrupt blocks with another copy.
+    /// Deletes the unreferenced blocks of closed epochs, and returns the missing or corrupt blocks that have other nodes.
     async fn sweep_group(&self, group: GroupIndex) -> StoreResult<Vec<LocatedBlock>> {
         let _sweep = self.sweep_lock.write().await;
-        let BlockPage { blocks: mut damaged_blocks, closed_epochs } = self.fetch_inventory(group).await?;
+        let BlockPage { blocks, closed_epochs } = self.fetch_inventory(group, self.node_index).await?;
         let disk = self.disk.clone();
         let mut unreferenced_ids = run_blocking(move || disk.list_blocks(group)).await?;
-        damaged_blocks.retain(|located| {
-            let id = located.block.id;
-            (!unreferenced_ids.remove(&id) || self.disk.is_known_corrupt(id)) && located.nodes.len() > 1
-        });
+        let mut damaged_blocks = Vec::new();
+        for located in blocks {
+            let id = self.find_own_shard(&located)?.id;
+            if (!unreferenced_ids.remove(&id) || self.disk.is_known_corrupt(id)) && located.nodes.len() > 1 {
+                damaged_blocks.push(located);
+            }
+        }
         let garbage: Vec<BlockId> =
             unreferenced_ids.into_iter().filter(|id| closed_epochs.contains(&id.epoch)).collect();
         self.counters.blocks.lock().swept_block_count += garbage.len() as u64;
@@ -150,20 +166,24 @@ impl BlockNode {
         Ok(damaged_blocks)
     }
 
-    async fn copy_block_here(&self, located: &LocatedBlock) -> StoreResult<()> {
-        let holders: Vec<NodeIndex> = located.nodes.iter().copied().filter(|&node| node != self.node_index).collect();
-        let range = BlockRange { block: located.block, offset: 0, size: located.block.size };
-        let data = self.read_range(range, &holders).await?;
-        self.write_local_block(located.block.id, data, WriteMode::Repair).await?;
+    /// Stores the file that `holder` should have on this node.
+    async fn copy_shard_here(&self, located: &LocatedBlock, holder: NodeIndex) -> StoreResult<()> {
+        let position = located.find_position(holder)?;
+        let shard = located.get_shard(position);
+        let mut data = Vec::with_capacity(shard.size as usize);
+        for start in (0..shard.size).step_by(PIECE_SIZE as usize) {
+            data.extend_from_slice(
+                &self.read_shard(located, position, start..shard.size.min(start + PIECE_SIZE)).await?,
+            );
+        }
+        self.write_local_block(shard.id, data.into(), WriteMode::Repair).await?;
         self.counters.blocks.lock().repaired_block_count += 1;
         Ok(())
     }
 
     pub(super) async fn adopt_block(&self, located: &LocatedBlock, old_node: NodeIndex) -> StoreResult<()> {
         let _adoption = self.sweep_lock.read().await;
-        let mut sources = located.clone();
-        sources.nodes.retain(|&node| node != old_node);
-        self.copy_block_here(&sources).await?;
+        self.copy_shard_here(located, old_node).await?;
         let command = Command::MoveCopy { block_id: located.block.id, old_node, new_node: self.node_index };
         match self.index.run_command(located.block.id.group, None, command).await {
             // The block was deleted or moved meanwhile. A sweep decides about this copy.
@@ -172,47 +192,52 @@ impl BlockNode {
         }
     }
 
-    /// Stops early if `old_node` becomes reachable again.
-    async fn replicate_node_blocks(&self, old_node: NodeIndex, unreachable_nodes: &[NodeIndex]) -> StoreResult<()> {
-        let mut result = Ok(());
+    async fn evacuate_node(&self, old_node: NodeIndex) -> StoreResult<()> {
+        let mut blocks = Vec::new();
         for group in 0..self.index.topology.get_group_count() {
-            let mut blocks = Vec::new();
-            loop {
-                blocks = self.fetch_inventory_page(group, old_node, &blocks).await?.blocks;
-                if blocks.is_empty() {
-                    break;
-                }
-                if is_reachable(&self.peers[usize::from(old_node)], PING_TIMEOUT).await {
-                    return result;
-                }
-                let has_source =
-                    |located: &&LocatedBlock| located.nodes.iter().any(|node| !unreachable_nodes.contains(node));
-                let copies = blocks.iter().filter(has_source).map(|located| self.move_copy(located, old_node));
-                result = result.and(run_copies(copies.collect()).await);
-            }
+            blocks.extend(self.fetch_inventory(group, old_node).await?.blocks);
         }
-        result
+        let is_readable = |node: NodeIndex| self.health.get_route(node) != Route::Down;
+        let count_spare_files = |located: &LocatedBlock| {
+            located.nodes.iter().filter(|&&node| is_readable(node)).count().checked_sub(located.get_data_shard_count())
+        };
+        blocks.retain(|located| is_readable(old_node) || count_spare_files(located).is_some());
+        blocks.sort_by_cached_key(count_spare_files);
+        self.run_repairs(blocks.len(), |index| self.move_shard(&blocks[index], old_node)).await
     }
 
-    async fn move_copy(&self, located: &LocatedBlock, old_node: NodeIndex) -> StoreResult<()> {
-        let request = BlockRequest::Adopt { block: located.clone(), old_node };
-        let nodes = self.iterate_nodes(rand::random_range(0..self.peers.len()));
-        let mut result = Err(StoreError::Unavailable(format!("no node can take a copy of block {}", located.block.id)));
-        for node in nodes.filter(|node| !located.nodes.contains(node)).take(MAX_ADOPTION_ATTEMPTS) {
+    async fn move_shard(&self, located: &LocatedBlock, old_node: NodeIndex) -> StoreResult<()> {
+        let is_candidate = |node| self.health.is_healthy(node) && !located.nodes.contains(&node);
+        let mut nodes = rank_nodes(self.peers.len(), old_node, is_candidate);
+        nodes.truncate(MAX_ADOPTION_ATTEMPTS);
+        nodes.retain(|&node| is_candidate(node));
+        let mut error = StoreError::Unavailable(format!("no node can take a file of block {}", located.block.id));
+        for node in nodes {
+            let request = BlockRequest::Adopt { block: located.clone(), old_node };
             // The adopter needs its peers' memory budgets, so it must not hold its own. The concurrency bounds it.
-            if let Ok(reply) = timeout(ADOPTION_TIMEOUT, self.peers[usize::from(node)].call(&request, 0)).await {
-                result = reply.map_err(StoreError::from);
-            }
-            if result.is_ok() {
-                break;
+            match timeout(ADOPTION_TIMEOUT, self.call_peer(node, request, Bytes::new(), 0)).await {
+                Ok(Ok(_)) => return Ok(()),
+                Ok(Err(adoption_error)) => error = adoption_error,
+                Err(_) => self.health.start_probing(node),
             }
         }
-        result
+        Err(error)
     }
-}
 
-/// Runs all copies, and returns the first error.
-async fn run_copies(copies: Vec<impl Future<Output = StoreResult<()>>>) -> StoreResult<()> {
-    let results: Vec<_> = futures::stream::iter(copies).buffer_unordered(CONCURRENT_COPY_COUNT).collect().await;
-    results.into_iter().collect()
+    /// Runs `repair_file` for each index below `file_count`, and returns the first error.
+    async fn run_repairs<F: Future<Output = StoreResult<()>>>(
+        &self,
+        file_count: usize,
+        repair_file: impl Fn(usize) -> F,
+    ) -> StoreResult<()> {
+        self.counters.blocks.lock().pending_repair_count += file_count as u64;
+        let mut pending_repairs: Vec<_> = (0..file_count).map(|_| PendingRepair(&self.counters)).collect();
+        let mut results = futures::stream::iter(0..file_count).map(repair_file).buffer_unordered(CONCURRENT_COPY_COUNT);
+        let mut first_result = Ok(());
+        while let Some(result) = results.next().await {
+            pending_repairs.pop();
+            first_result = first_result.and(result);
+        }
+        first_result
+    }
 }

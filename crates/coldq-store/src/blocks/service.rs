@@ -1,18 +1,24 @@
 //! Serves this node's blocks to its peers.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 use super::disk::WriteMode;
 use super::{BlockNode, BlockRange};
 use crate::data_directory::run_blocking;
 use crate::error::{StoreError, StoreResult};
+use crate::health::Route;
 use crate::object::{BlockId, LocatedBlock};
 use crate::rpc::{Reply, Service};
 use crate::topology::NodeIndex;
+
+const RELAY_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum BlockRequest {
@@ -20,25 +26,35 @@ pub enum BlockRequest {
     Read {
         range: BlockRange,
     },
-    /// Replies with the bytes as payload, from the cache of hot ranges, which is filled from `sources` or `holders`.
-    ReadCached {
+    /// Like `Read`, from `node`, for a caller that cannot reach it.
+    RelayRead {
+        node: NodeIndex,
         range: BlockRange,
-        holders: Vec<NodeIndex>,
+    },
+    /// Replies with the bytes as payload, from the cache of hot ranges, which is filled from `sources` or the holders.
+    ReadCached {
+        block: LocatedBlock,
+        range: Range<u32>,
         sources: Vec<NodeIndex>,
     },
     /// Stores the payload durably.
     Write {
         id: BlockId,
+        mode: WriteMode,
     },
     Delete {
         ids: Vec<BlockId>,
     },
-    /// Copies the block to this node, and records in the index that this copy replaces that of `old_node`.
+    /// Copies or reconstructs the file that `old_node` holds of the block, and records in the index that it has moved.
     Adopt {
         block: LocatedBlock,
         old_node: NodeIndex,
     },
     Ping,
+    /// Succeeds if this node reaches `node` directly.
+    RelayPing {
+        node: NodeIndex,
+    },
     /// Replies with [`crate::counters::NodeCounts`].
     GetCounts,
 }
@@ -49,19 +65,37 @@ impl Service for BlockNode {
     async fn handle_request(self: Arc<Self>, request: BlockRequest, payload: Bytes, reply: Reply) {
         match request {
             BlockRequest::Read { range } => send_bytes(reply, self.read_local_range(range).await),
-            BlockRequest::ReadCached { range, holders, sources } => {
-                send_bytes(reply, Box::pin(self.read_hot_range(range, &holders, &sources)).await);
+            BlockRequest::RelayRead { node, range } => send_bytes(reply, Box::pin(self.relay_read(node, range)).await),
+            BlockRequest::ReadCached { block, range, sources } => {
+                send_bytes(reply, Box::pin(self.read_hot_range(&block, &range, &sources)).await);
             }
-            BlockRequest::Write { id } => reply.send(self.write_local_block(id, payload, WriteMode::Cached).await),
+            BlockRequest::Write { id, mode } => reply.send(self.write_local_block(id, payload, mode).await),
             BlockRequest::Delete { ids } => reply.send(self.delete_local_blocks(ids).await),
             BlockRequest::Adopt { block, old_node } => reply.send(Box::pin(self.adopt_block(&block, old_node)).await),
             BlockRequest::Ping => reply.send(Ok(())),
+            BlockRequest::RelayPing { node } => {
+                let is_reachable =
+                    self.health.get_route(node) == Route::Direct && Box::pin(self.health.ping_node(node)).await;
+                reply.send(is_reachable.then_some(()).ok_or_else(|| self.create_relay_error(node)));
+            }
             BlockRequest::GetCounts => reply.send(Ok(self.counters.get_counts())),
         }
     }
 }
 
 impl BlockNode {
+    async fn relay_read(&self, node: NodeIndex, range: BlockRange) -> StoreResult<Bytes> {
+        // The caller holds this node's memory budget, so waiting for the holder's could deadlock.
+        let result = timeout(RELAY_TIMEOUT, self.call_peer(node, BlockRequest::Read { range }, Bytes::new(), 0)).await;
+        let bytes = result.map_err(|_| self.create_relay_error(node))??;
+        self.counters.blocks.lock().relayed_bytes += bytes.len() as u64;
+        Ok(bytes)
+    }
+
+    fn create_relay_error(&self, node: NodeIndex) -> StoreError {
+        StoreError::Unavailable(format!("store node {node} cannot be reached through store node {}", self.node_index))
+    }
+
     pub(super) async fn read_local_range(&self, range: BlockRange) -> StoreResult<Bytes> {
         let disk = self.disk.clone();
         let result = match disk.try_read_cached_range(range) {

@@ -14,9 +14,9 @@ use super::{Gateway, RequestContext};
 use crate::error::{StoreError, StoreResult};
 use crate::index::client::IndexClient;
 use crate::index::protocol::{BucketRecord, BucketState, Command, Query};
+use crate::object::Redundancy;
 use crate::topology::GroupIndex;
 
-pub const DEFAULT_COPY_COUNT: u8 = 2;
 const COPY_COUNT_HEADER: &str = "x-coldq-copy-count";
 
 /// Returns the group of the bucket's root directory, and the other groups.
@@ -32,17 +32,17 @@ async fn find_bucket(index: &IndexClient, group: GroupIndex, bucket: &str) -> St
     }
 }
 
-/// Creates the bucket if it does not exist. An existing bucket keeps its copy count, and one with fewer copies than
-/// `copy_count` is an error.
-pub async fn create_bucket(index: &IndexClient, bucket: &str, copy_count: u8) -> StoreResult<()> {
+/// Creates the bucket if it does not exist. An existing bucket keeps its redundancy, which is an error if it has none
+/// and `redundancy` asks for some.
+pub async fn create_bucket(index: &IndexClient, bucket: &str, redundancy: Redundancy) -> StoreResult<()> {
     let (root_group, other_groups) = split_groups(index, bucket);
-    let existing_copy_count = find_bucket(index, root_group, bucket).await?.map(|record| record.copy_count);
-    if existing_copy_count.is_some_and(|existing_copy_count| existing_copy_count < copy_count) {
+    let existing_redundancy = find_bucket(index, root_group, bucket).await?.map(|record| record.redundancy);
+    if existing_redundancy == Some(Redundancy::SingleCopy) && redundancy != Redundancy::SingleCopy {
         return Err(StoreError::BucketHasSingleCopy(bucket.to_owned()));
     }
-    let copy_count = existing_copy_count.unwrap_or(copy_count);
+    let redundancy = existing_redundancy.unwrap_or(redundancy);
     let create_in_group =
-        |group| index.run_command(group, None, Command::CreateBucket { bucket: bucket.to_owned(), copy_count });
+        |group| index.run_command(group, None, Command::CreateBucket { bucket: bucket.to_owned(), redundancy });
     try_join_all(other_groups.into_iter().map(create_in_group)).await?;
     create_in_group(root_group).await.map(drop)
 }
@@ -59,12 +59,13 @@ impl Gateway {
         request: S3Request<CreateBucketInput>,
         _: RequestContext,
     ) -> S3Result<S3Response<CreateBucketOutput>> {
-        let copy_count = match request.headers.get(COPY_COUNT_HEADER).map(|value| value.as_bytes()) {
-            None | Some(b"2") => DEFAULT_COPY_COUNT,
-            Some(b"1") => 1,
+        let redundancy = match request.headers.get(COPY_COUNT_HEADER).map(|value| value.as_bytes()) {
+            None => Redundancy::default(),
+            Some(b"1") => Redundancy::SingleCopy,
+            Some(b"2") => Redundancy::TwoCopies,
             Some(_) => return Err(s3_error!(InvalidArgument, "{COPY_COUNT_HEADER} must be 1 or 2")),
         };
-        create_bucket(&self.index, &request.input.bucket, copy_count).await?;
+        create_bucket(&self.index, &request.input.bucket, redundancy).await?;
         Ok(S3Response::new(CreateBucketOutput { location: Some(format!("/{}", request.input.bucket)) }))
     }
 
@@ -87,7 +88,7 @@ impl Gateway {
         }
         if let Err(StoreError::BucketNotEmpty(_)) = result {
             // An object arrived after the check.
-            create_bucket(&self.index, bucket, record.copy_count).await?;
+            create_bucket(&self.index, bucket, record.redundancy).await?;
         }
         result?;
         Ok(S3Response::new(DeleteBucketOutput {}))

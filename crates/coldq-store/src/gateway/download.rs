@@ -1,6 +1,7 @@
 //! Streams the blocks of an object to a client, in pieces, within the gateway's memory budget.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,13 +14,12 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Gateway;
 use super::bandwidth::{Pacer, wait_until};
-use crate::blocks::{BlockNode, BlockRange, attach_permit};
+use crate::blocks::{BlockNode, BlockRange, PIECE_SIZE, attach_permit};
 use crate::error::{StoreError, StoreResult};
 use crate::index::protocol::ObjectSlice;
 use crate::object::{Content, LocatedBlock};
 use crate::topology::NodeIndex;
 
-const PIECE_SIZE: u32 = 1 << 20;
 /// A piece this small needs no permit. A download that gets no permit advances by such pieces, so clients that have
 /// stopped reading cannot halt the others.
 const SMALL_PIECE_SIZE: u32 = 32 << 10;
@@ -33,8 +33,8 @@ const FETCH_LEAD_TIME: Duration = Duration::from_millis(60);
 
 #[derive(Clone)]
 struct Piece {
-    range: BlockRange,
-    holders: Vec<NodeIndex>,
+    located: LocatedBlock,
+    range: Range<u32>,
     hot_sources: Option<Vec<NodeIndex>>,
     due_time: Instant,
 }
@@ -94,7 +94,6 @@ pub struct Download {
 
 impl Download {
     pub fn new(gateway: &Gateway, slice: ObjectSlice, pacer: Pacer) -> Self {
-        gateway.blocks.health.mark_suspects(&slice.silent_nodes);
         let (inline_bytes, blocks) = match slice.content {
             Content::Inline(bytes) => (Some(bytes), Vec::new()),
             Content::Blocks(blocks) => (None, blocks),
@@ -138,18 +137,17 @@ impl Download {
         let due_time = piece.due_time;
         wait_until(due_time - FETCH_LEAD_TIME).await;
         if piece.hot_sources.is_some()
-            && let Some(bytes) = self.node.cache.get_range(piece.range).await
+            && let Some(bytes) = self.node.cache.get_range(BlockRange::new(piece.located.block, &piece.range)).await
         {
             return Ok(Some((bytes, due_time)));
         }
         let mut permit = None;
-        if piece.range.size > SMALL_PIECE_SIZE {
-            permit = self.budget.acquire_permit(piece.range.size).await;
+        if piece.range.len() as u32 > SMALL_PIECE_SIZE {
+            permit = self.budget.acquire_permit(piece.range.len() as u32).await;
             if permit.is_none() {
-                let (offset, size) = (piece.range.offset + SMALL_PIECE_SIZE, piece.range.size - SMALL_PIECE_SIZE);
-                let range = BlockRange { offset, size, ..piece.range };
-                self.planned_piece = Some(Piece { range, ..piece.clone() });
-                piece.range.size = SMALL_PIECE_SIZE;
+                let split_offset = piece.range.start + SMALL_PIECE_SIZE;
+                self.planned_piece = Some(Piece { range: split_offset..piece.range.end, ..piece.clone() });
+                piece.range.end = split_offset;
             }
         }
         self.start_prefetches();
@@ -173,13 +171,15 @@ impl Download {
             return Some(piece);
         }
         let located = self.blocks.front().filter(|_| self.unplanned_size > 0)?;
-        let size = u64::from(PIECE_SIZE.min(located.block.size - self.block_offset)).min(self.unplanned_size) as u32;
-        let range = BlockRange { block: located.block, offset: self.block_offset, size };
+        let shard_size = located.get_shard(0).size;
+        let shard_end = located.block.size.min((self.block_offset + 1).next_multiple_of(shard_size));
+        let size = u64::from(PIECE_SIZE.min(shard_end - self.block_offset)).min(self.unplanned_size) as u32;
+        let range = self.block_offset..self.block_offset + size;
         let due_time = self.pacer.reserve_bytes(size as usize);
-        let piece = Piece { range, holders: located.nodes.clone(), hot_sources: self.hot_sources.clone(), due_time };
+        let piece = Piece { located: located.clone(), range, hot_sources: self.hot_sources.clone(), due_time };
         self.unplanned_size -= u64::from(size);
         self.block_offset += size;
-        if self.block_offset == range.block.size {
+        if self.block_offset == located.block.size {
             self.blocks.pop_front();
             self.block_offset = 0;
         }
@@ -191,7 +191,7 @@ impl Download {
             && let Some(piece) = self.take_piece()
         {
             let due_time = piece.due_time;
-            let permit = self.budget.try_acquire_spare_permit(piece.range.size);
+            let permit = self.budget.try_acquire_spare_permit(piece.range.len() as u32);
             if permit.is_none() || due_time > Instant::now() + FETCH_LEAD_TIME {
                 self.planned_piece = Some(piece);
                 return;
@@ -205,8 +205,8 @@ impl Download {
 /// The bytes hold `permit` until the socket has taken them.
 async fn fetch_piece(node: Arc<BlockNode>, piece: Piece, permit: Option<OwnedSemaphorePermit>) -> StoreResult<Bytes> {
     let bytes = match &piece.hot_sources {
-        Some(sources) => Box::pin(node.read_hot_range(piece.range, &piece.holders, sources)).await?,
-        None => node.read_range(piece.range, &piece.holders).await?,
+        Some(sources) => Box::pin(node.read_hot_range(&piece.located, &piece.range, sources)).await?,
+        None => node.read_range(&piece.located, piece.range).await?,
     };
     Ok(match permit {
         Some(permit) => attach_permit(bytes, permit),

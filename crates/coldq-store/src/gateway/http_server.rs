@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use coldq_profile::{AccessKey, ClusterSecret};
+use coldq_profile::{AccessKey, ClusterSecret, is_probe_request};
 use http::header::{CONNECTION, EXPECT};
 use http::{HeaderValue, Method, Request};
 use http_body_util::BodyExt;
@@ -37,6 +37,7 @@ const MAX_DRAIN_BYTES: u64 = 256 << 20;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct HttpServer {
+    gateway: Arc<Gateway>,
     service: S3Service,
     connection_slots: Semaphore,
 }
@@ -47,7 +48,7 @@ impl HttpServer {
         config.xml_max_body_size = MAX_XML_BYTES;
         // `s3s` would hold the file of a browser form upload in memory. Those uploads are not supported.
         config.post_object_max_file_size = 0;
-        let mut builder = S3ServiceBuilder::new(S3Api(gateway));
+        let mut builder = S3ServiceBuilder::new(S3Api(gateway.clone()));
         builder.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
         builder.set_auth(DerivedCredentials(context.topology.secret.clone()));
         // Peer connections and block files need descriptors also when clients have taken all that they can.
@@ -55,7 +56,7 @@ impl HttpServer {
         // A busy connection takes about 40 KB outside the budgets, so one per MiB keeps that to 4% of the machine.
         let memory_mib = nix::sys::sysinfo::sysinfo()?.ram_total() >> 20;
         let slot_count = context.descriptor_limit.saturating_sub(reserved_count).min(memory_mib).max(256);
-        Ok(Arc::new(Self { service: builder.build(), connection_slots: Semaphore::new(slot_count as usize) }))
+        Ok(Arc::new(Self { gateway, service: builder.build(), connection_slots: Semaphore::new(slot_count as usize) }))
     }
 
     pub async fn serve_connection(&self, stream: TcpStream) {
@@ -73,6 +74,9 @@ impl HttpServer {
     }
 
     async fn serve_request(&self, request: Request<Incoming>) -> io::Result<HttpResponse> {
+        if is_probe_request(&request) {
+            return Ok(self.gateway.get_health().create_response());
+        }
         let min_size = request.body().size_hint().lower();
         if request.method() == Method::POST && min_size > MAX_XML_BYTES as u64 {
             let error = S3Error::from(StoreError::TooLarge { size: min_size, max_size: MAX_XML_BYTES as u64 });

@@ -18,24 +18,24 @@ mod upload;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldq_profile::{AccessKey, RateLimitScope, accept_connection};
+use coldq_profile::{AccessKey, NodeHealth, NodeState, RateLimitScope, accept_connection};
 use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use self::bandwidth::BandwidthLimiter;
 use self::download::DownloadBudget;
 use self::fault_injection::FaultInjector;
 use self::http_server::HttpServer;
-use crate::blocks::{BlockNode, liveness, repair};
+use crate::blocks::{BlockNode, repair};
 use crate::counters::Counters;
 use crate::index::client::IndexClient;
 use crate::node::NodeContext;
 use crate::rpc::{PROTOCOL_MAGIC, Server};
 
-/// With the peer server's 64 MiB and the cache's 48 MiB, bodies take at most 288 MiB.
+/// With 64 MiB in the peer server, 48 MiB in the cache and 96 MiB in reconstructions, bodies take at most 416 MiB.
 const DOWNLOAD_BUDGET_BYTES: usize = 96 << 20;
-const BLOCK_UPLOAD_BUDGET_BYTES: usize = 64 << 20;
+const BLOCK_UPLOAD_BUDGET_BYTES: usize = 96 << 20;
 const INLINE_UPLOAD_BUDGET_BYTES: usize = 16 << 20;
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(3);
 const FIRST_BYTE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -52,6 +52,18 @@ struct Gateway {
     download_budget: Arc<DownloadBudget>,
     block_upload_budget: Arc<Semaphore>,
     inline_upload_budget: Semaphore,
+}
+
+impl Gateway {
+    fn get_health(&self) -> NodeHealth {
+        let impaired_nodes = self.blocks.health.get_impaired_nodes().filter(|_| !self.index.has_unreachable_group());
+        let state = match &impaired_nodes {
+            None => NodeState::Unavailable,
+            Some(nodes) if nodes.contains_key(&self.blocks.node_index) => NodeState::Impaired,
+            Some(_) => NodeState::Ready,
+        };
+        NodeHealth { state, impaired_nodes: impaired_nodes.unwrap_or_default() }
+    }
 }
 
 /// What the handlers need to know about the request beyond its S3 parameters.
@@ -75,10 +87,10 @@ pub async fn serve_store(context: NodeContext, listener: TcpListener) -> anyhow:
     tokio::spawn(repair::reconcile_periodically(blocks.clone(), upload_timeout));
     tokio::spawn(repair::scrub_periodically(blocks.clone(), args.scrub_mib_per_second));
     tokio::spawn(blocks.clone().send_deletions());
-    let (silent_node_sender, silent_nodes) = watch::channel(Vec::new());
-    tokio::spawn(liveness::watch_successors(blocks.clone(), silent_node_sender));
-    let repair_delay = Duration::from_secs(args.repair_delay_seconds);
-    tokio::spawn(repair::replace_silent_nodes(blocks.clone(), silent_nodes, repair_delay));
+    tokio::spawn(index.clone().refresh_routes());
+    tokio::spawn(blocks.health.clone().monitor_peers());
+    tokio::spawn(crate::health::report_periodically(blocks.health.clone(), index.clone()));
+    tokio::spawn(repair::evacuate_impaired_nodes(blocks.clone(), Duration::from_secs(args.repair_delay_seconds)));
     if args.common.keep_paths_active {
         tokio::spawn(blocks.clone().keep_connections_open());
     }

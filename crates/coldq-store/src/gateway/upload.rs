@@ -16,7 +16,7 @@ use super::{Gateway, RequestContext};
 use crate::blocks::UncommittedBlock;
 use crate::error::{StoreError, StoreResult};
 use crate::index::protocol::{BucketState, Command, Query, StoredBody};
-use crate::object::{BlockId, Content, EntityTag, INLINE_SIZE_LIMIT, MAX_BLOCK_SIZE, ObjectName};
+use crate::object::{BlockId, Content, EntityTag, INLINE_SIZE_LIMIT, ObjectName};
 
 const MAX_CONCURRENT_BLOCK_WRITES: usize = 3;
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -83,9 +83,7 @@ impl Gateway {
         blocks: &mut Vec<UncommittedBlock>,
     ) -> S3Result<Instant> {
         let query = Query::GetBucket { bucket: bucket.to_owned() };
-        let BucketState { record, epoch, silent_nodes } =
-            self.index.run_query(route.group, route.charge.take(), query).await?;
-        self.blocks.health.mark_suspects(&silent_nodes);
+        let BucketState { record, epoch } = self.index.run_query(route.group, route.charge.take(), query).await?;
         // Dropping a handle detaches its task, whose result then deletes the block.
         let mut writes: VecDeque<JoinHandle<StoreResult<UncommittedBlock>>> = VecDeque::new();
         let mut stripe_position = rand::random::<u32>() as usize;
@@ -98,14 +96,14 @@ impl Gateway {
             }
             wait_until(end_time).await;
             body.wait_for_data().await?;
-            let block_size = remaining_size.min(MAX_BLOCK_SIZE as u64) as usize;
-            let permit = self.block_upload_budget.clone().acquire_many_owned(block_size as u32).await;
+            let (block_size, memory_bytes) = self.blocks.plan_block(record.redundancy, remaining_size as usize);
+            let permit = self.block_upload_budget.clone().acquire_many_owned(memory_bytes as u32).await;
             let data = self.receive_block(body, block_size).await?;
             remaining_size -= data.len() as u64;
             end_time = pacer.reserve_bytes(data.len());
             stripe_position += 1;
             let id = BlockId::generate(route.group, epoch);
-            let write = self.blocks.clone().write_block(id, data, record.copy_count, stripe_position);
+            let write = self.blocks.clone().write_block(id, data, record.redundancy, stripe_position);
             writes.push_back(tokio::spawn(async move { (write.await, permit).0 }));
         }
         for write in writes {
@@ -122,7 +120,7 @@ impl Gateway {
             if let Ok(result) = timeout(STALL_CHECK_INTERVAL, body.fill_buffer(&mut buffer, block_size)).await {
                 return result.map(|()| buffer.into());
             }
-            let is_memory_scarce = self.block_upload_budget.available_permits() < MAX_BLOCK_SIZE;
+            let is_memory_scarce = self.block_upload_budget.available_permits() < block_size;
             if is_memory_scarce || start_time.elapsed() > MAX_BLOCK_FILL_TIME {
                 return Ok(buffer.into());
             }

@@ -2,7 +2,8 @@
 //!
 //! A request goes only to a node that has confirmed its leadership. While a reply is late, the client probes the
 //! group, and abandons the node once another one leads. A read is then repeated. A write is repeated only if it
-//! certainly had no effect, because applying it twice could undo another client's write.
+//! certainly had no effect, because applying it twice could undo another client's write. A client that
+//! cannot reach the leader sends its requests through a follower that can.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -27,7 +28,9 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// Shorter than the time after which S3 clients give up, so that they receive the cause.
 const LEADER_SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
 const LATE_REPLY_THRESHOLD: Duration = Duration::from_millis(400);
-const REPORT_TIMEOUT: Duration = Duration::from_millis(200);
+/// Longer than an election.
+const UNREACHABLE_GROUP_THRESHOLD: Duration = Duration::from_secs(2);
+const ROUTE_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 const REPLICA_TIMEOUT: Duration = Duration::from_secs(3);
 const PROBE_INTERVAL: Duration = Duration::from_millis(60);
 
@@ -39,9 +42,18 @@ pub struct IndexClient {
     groups: Vec<GroupState>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct LeaderRoute {
+    node: NodeIndex,
+    /// `node` is a follower that passes requests on.
+    is_relayed: bool,
+}
+
 #[derive(Default)]
 struct GroupState {
-    leader: Mutex<Option<NodeIndex>>,
+    leader: Mutex<Option<LeaderRoute>>,
+    /// The start of the first search since the leader was last found.
+    search_start_time: Mutex<Option<Instant>>,
     /// When a probe last found the leader. The lock lets concurrent requests share one probe.
     probe_time: tokio::sync::Mutex<Option<Instant>>,
     /// Why the last probe of each node failed, if that can explain an outage.
@@ -71,7 +83,7 @@ impl IndexClient {
             Query::GetObject { .. } => 16 << 10,
             _ => 64 << 10,
         };
-        self.call_leader(IndexRequest { group, charge, operation: Operation::Read(query) }, memory_bytes).await
+        self.call_leader(IndexRequest::new(group, charge, Operation::Read(query)), memory_bytes).await
     }
 
     pub async fn run_command(
@@ -88,14 +100,25 @@ impl IndexClient {
             _ => 64 << 10,
         };
         let operation = Operation::Write(Arc::new(command));
-        self.call_leader(IndexRequest { group, charge, operation }, memory_bytes).await
+        self.call_leader(IndexRequest::new(group, charge, operation), memory_bytes).await
     }
 
-    /// Tells every index node that answers within `REPORT_TIMEOUT`.
-    pub async fn report_silent_nodes(&self, nodes: Vec<NodeIndex>) {
-        let request = IndexRequest { group: 0, charge: None, operation: Operation::ReportSilentNodes(nodes) };
-        let calls = self.probe_peers.iter().map(|peer| peer.call::<()>(&request, 0));
-        let _ = timeout(REPORT_TIMEOUT, join_all(calls)).await;
+    pub fn has_unreachable_group(&self) -> bool {
+        let is_overdue = |start_time: Instant| start_time.elapsed() > UNREACHABLE_GROUP_THRESHOLD;
+        self.groups.iter().any(|state| state.search_start_time.lock().is_some_and(is_overdue))
+    }
+
+    /// Keeps searching for direct routes to the groups that lack one, also while no request needs them.
+    pub async fn refresh_routes(self: Arc<Self>) {
+        loop {
+            sleep(ROUTE_REFRESH_INTERVAL).await;
+            for (state, group) in self.groups.iter().zip(0..) {
+                let is_relayed = state.leader.lock().is_some_and(|route| route.is_relayed);
+                if is_relayed || state.search_start_time.lock().is_some() {
+                    let _ = timeout(LEADER_SEARCH_TIMEOUT, self.find_leader(group)).await;
+                }
+            }
+        }
     }
 
     /// Starts connecting to `node`, unless the connections are open.
@@ -110,7 +133,7 @@ impl IndexClient {
         node: NodeIndex,
         request: RaftRequest,
     ) -> anyhow::Result<T> {
-        let request = IndexRequest { group, charge: None, operation: Operation::Raft(request.into()) };
+        let request = IndexRequest::new(group, None, Operation::Raft(request.into()));
         let peer = &self.probe_peers[usize::from(node)];
         let reply = timeout(REPLICA_TIMEOUT, peer.call_idempotent(&request)).await;
         Ok(reply.with_context(|| format!("{} did not reply in {REPLICA_TIMEOUT:?}", peer.address))??)
@@ -123,7 +146,7 @@ impl IndexClient {
         join_all(self.topology.get_replicas(group).into_iter().map(fetch_status)).await
     }
 
-    async fn call_leader<T: DeserializeOwned>(&self, request: IndexRequest, memory_bytes: usize) -> StoreResult<T> {
+    async fn call_leader<T: DeserializeOwned>(&self, mut request: IndexRequest, memory_bytes: usize) -> StoreResult<T> {
         let group = request.group;
         let state = &self.groups[usize::from(group)];
         let start_time = Instant::now();
@@ -131,20 +154,21 @@ impl IndexClient {
         let mut has_leader = true;
         while has_leader && Instant::now() < deadline {
             let known_leader = *state.leader.lock();
-            let node = match known_leader {
-                Some(node) => node,
+            let route = match known_leader {
+                Some(route) => route,
                 None => match timeout(LEADER_SEARCH_TIMEOUT, Box::pin(self.find_leader(group))).await {
-                    Ok(node) => node,
+                    Ok(route) => route,
                     Err(_) => break,
                 },
             };
+            request.is_relayed = route.is_relayed;
             let wait_for_failover = async {
                 sleep(LATE_REPLY_THRESHOLD).await;
-                has_leader = timeout_at(deadline, Box::pin(self.wait_for_other_leader(group, node))).await == Ok(true);
+                has_leader = timeout_at(deadline, Box::pin(self.wait_for_other_leader(group, route))).await == Ok(true);
             };
             let error = tokio::select! {
                 biased;
-                result = self.peers[usize::from(node)].call(&request, memory_bytes) => match result {
+                result = self.peers[usize::from(route.node)].call(&request, memory_bytes) => match result {
                     Ok(reply) => return Ok(reply),
                     Err(error) => error,
                 },
@@ -155,7 +179,7 @@ impl IndexClient {
             {
                 return Err(error.clone());
             }
-            state.leader.lock().take_if(|leader| *leader == node);
+            state.leader.lock().take_if(|leader| *leader == route);
             if matches!((error, &request.operation), (CallError::NoReply(_), Operation::Write(_))) {
                 return Err(StoreError::OutcomeUnknown);
             }
@@ -169,17 +193,17 @@ impl IndexClient {
     }
 
     /// Returns false if no node leads.
-    async fn wait_for_other_leader(&self, group: GroupIndex, node: NodeIndex) -> bool {
+    async fn wait_for_other_leader(&self, group: GroupIndex, route: LeaderRoute) -> bool {
         loop {
             match timeout(LEADER_SEARCH_TIMEOUT, self.find_leader(group)).await {
-                Ok(leader) if leader == node => sleep(LATE_REPLY_THRESHOLD).await,
+                Ok(leader) if leader == route => sleep(LATE_REPLY_THRESHOLD).await,
                 result => return result.is_ok(),
             }
         }
     }
 
     /// Probes all replicas of `group` until one confirms that it leads.
-    async fn find_leader(&self, group: GroupIndex) -> NodeIndex {
+    async fn find_leader(&self, group: GroupIndex) -> LeaderRoute {
         let state = &self.groups[usize::from(group)];
         let mut probe_time = state.probe_time.lock().await;
         if let Some(leader) = *state.leader.lock()
@@ -187,33 +211,40 @@ impl IndexClient {
         {
             return leader;
         }
-        let replicas = self.topology.get_replicas(group).into_iter().zip(0..);
-        let mut probes: FuturesUnordered<_> =
-            replicas.map(|(node, rank)| self.probe_until_leading(group, node, rank > 0)).collect();
+        state.search_start_time.lock().get_or_insert_with(Instant::now);
+        let mut probes = FuturesUnordered::new();
+        for (node, rank) in self.topology.get_replicas(group).into_iter().zip(0..) {
+            // The preferred leader usually leads, which spares the other two a connection from every store node.
+            let direct_delay = if rank == 0 { Duration::ZERO } else { PROBE_INTERVAL / 2 };
+            probes.push(self.probe_until_leading(group, LeaderRoute { node, is_relayed: false }, direct_delay));
+            probes.push(self.probe_until_leading(group, LeaderRoute { node, is_relayed: true }, LATE_REPLY_THRESHOLD));
+        }
         let leader = probes.next().await.expect("a group has at least one replica");
         *state.leader.lock() = Some(leader);
+        *state.search_start_time.lock() = None;
         *probe_time = Some(Instant::now());
         leader
     }
 
-    async fn probe_until_leading(&self, group: GroupIndex, node: NodeIndex, is_delayed: bool) -> NodeIndex {
-        let request = IndexRequest { group, charge: None, operation: Operation::Read(Query::ConfirmLeader) };
+    async fn probe_until_leading(&self, group: GroupIndex, route: LeaderRoute, delay: Duration) -> LeaderRoute {
+        let LeaderRoute { node, is_relayed } = route;
+        let request =
+            IndexRequest { is_relayed, ..IndexRequest::new(group, None, Operation::Read(Query::ConfirmLeader)) };
         let probe_errors = &self.groups[usize::from(group)].probe_errors;
-        // The preferred leader usually leads, which spares the other two a connection from every store node.
-        if is_delayed {
-            sleep(PROBE_INTERVAL / 2).await;
+        if !delay.is_zero() {
+            sleep(delay).await;
         }
         loop {
             let reply = timeout(REQUEST_TIMEOUT / 4, self.probe_peers[usize::from(node)].call(&request, 0)).await;
             probe_errors.lock().remove(&node);
             match reply {
-                Ok(Ok(())) => return node,
+                Ok(Ok(())) => return route,
                 Ok(Err(CallError::NotSent(message) | CallError::Failed(StoreError::AwaitingPeers(message)))) => {
                     probe_errors.lock().insert(node, message);
                 }
                 _ => {}
             }
-            sleep(PROBE_INTERVAL).await;
+            sleep(PROBE_INTERVAL.max(delay)).await;
         }
     }
 }

@@ -9,7 +9,8 @@ use super::protocol::{BucketRecord, Command, Proposal, StoredBody, UploadId, Wri
 use super::rows::*;
 use crate::error::{StoreError, StoreResult};
 use crate::object::{
-    Block, BlockId, Content, EntityTag, MAX_OBJECT_SIZE, MIN_PART_SIZE, ObjectName, ObjectSummary, StoredHeaders,
+    Block, BlockId, Content, EntityTag, MAX_OBJECT_SIZE, MIN_PART_SIZE, ObjectName, ObjectSummary, Redundancy,
+    StoredHeaders,
 };
 use crate::topology::{GroupMask, NodeIndex};
 
@@ -32,7 +33,7 @@ struct Update<'a, 'transaction> {
 impl Update<'_, '_> {
     fn apply_command(&mut self, command: &Command) -> RowResult<()> {
         match command {
-            Command::CreateBucket { bucket, copy_count } => Ok(self.create_bucket(bucket, *copy_count)?),
+            Command::CreateBucket { bucket, redundancy } => Ok(self.create_bucket(bucket, *redundancy)?),
             Command::DeleteBucket { bucket } => self.delete_bucket(bucket),
             Command::AddNestedGroup { bucket, directory, group } => {
                 self.rows.read_bucket(bucket)?;
@@ -70,7 +71,7 @@ impl Update<'_, '_> {
         }
     }
 
-    fn create_bucket(&mut self, bucket: &str, copy_count: u8) -> io::Result<()> {
+    fn create_bucket(&mut self, bucket: &str, redundancy: Redundancy) -> io::Result<()> {
         if self.rows.read_epochs()?.current == 0 {
             self.advance_epoch()?;
         }
@@ -78,7 +79,7 @@ impl Update<'_, '_> {
         if self.rows.read_row::<BucketRecord>(&row_key)?.is_some() {
             return Ok(());
         }
-        self.rows.write_row(&row_key, &BucketRecord { copy_count, creation_time_ms: self.time_ms, object_count: 0 })
+        self.rows.write_row(&row_key, &BucketRecord { redundancy, creation_time_ms: self.time_ms, object_count: 0 })
     }
 
     /// Keeps the directory rows, because gateways cache them.

@@ -17,10 +17,10 @@ mod raft_log;
 mod raft_network;
 mod rate_limiter;
 mod recovery;
+mod relay;
 mod replica;
 mod replica_host;
 mod rows;
-mod silent_nodes;
 mod state_machine;
 #[cfg(test)]
 mod storage_tests;
@@ -40,8 +40,8 @@ use self::queries::{PlacementHints, answer_query};
 use self::replica_host::ReplicaHost;
 use crate::error::{StoreError, StoreResult};
 use crate::node::NodeContext;
-use crate::rpc::{Reply, Server, Service};
-use crate::topology::{GroupIndex, NodeIndex};
+use crate::rpc::{Peer, Reply, Server, Service};
+use crate::topology::{GroupIndex, NodeIndex, Role};
 
 openraft::declare_raft_types!(
     pub RaftTypes: D = Proposal, R = StoreResult<WriteOutcome>, Node = openraft::EmptyNode
@@ -62,26 +62,28 @@ fn get_node_index(raft_id: RaftId) -> NodeIndex {
 struct IndexService {
     replicas: HashMap<GroupIndex, Arc<ReplicaHost>>,
     hints: PlacementHints,
+    relay_peers: Vec<Peer>,
 }
 
 impl Service for IndexService {
     type Request = IndexRequest;
 
     async fn handle_request(self: Arc<Self>, request: IndexRequest, _: Bytes, reply: Reply) {
+        let Some(replica) = self.replicas.get(&request.group).map(|host| host.get_replica()) else {
+            return reply.send::<()>(Err(StoreError::NotLeader));
+        };
+        if request.is_relayed {
+            return Box::pin(relay::relay_request(&replica, &self.relay_peers, request, reply)).await;
+        }
         let charge = request.charge.as_ref();
-        match (request.operation, self.replicas.get(&request.group).map(|host| host.get_replica())) {
-            (Operation::ReportSilentNodes(nodes), _) => {
-                self.hints.silent_nodes.record_report(&nodes);
-                reply.send(Ok(()));
-            }
-            (_, None) => reply.send::<()>(Err(StoreError::NotLeader)),
-            (Operation::Read(query), Some(replica)) => match replica.prepare_read(charge).await {
+        match request.operation {
+            Operation::Read(query) => match replica.prepare_read(charge).await {
                 Ok(()) => answer_query(&replica, &self.hints, query, reply),
                 Err(error) => reply.send::<()>(Err(error)),
             },
-            (Operation::Write(command), Some(replica)) => reply.send(replica.propose_command(command, charge).await),
+            Operation::Write(command) => reply.send(replica.propose_command(command, charge).await),
             // Boxed, because its future is large and every request would pay for moving it.
-            (Operation::Raft(request), Some(replica)) => Box::pin(replica.handle_raft_request(*request, reply)).await,
+            Operation::Raft(request) => Box::pin(replica.handle_raft_request(*request, reply)).await,
         }
     }
 }
@@ -101,7 +103,8 @@ pub async fn serve_index(context: NodeContext, listener: TcpListener) -> anyhow:
                 .spawn(async move { host.run_replica(&context).await.context(format!("index group {group} failed")) });
         }
     }
-    let service = Arc::new(IndexService { replicas, hints: PlacementHints::default() });
+    let hints = PlacementHints::new(context.topology.get_addresses(Role::Store).len());
+    let service = Arc::new(IndexService { replicas, hints, relay_peers: context.topology.create_peers(Role::Index) });
     let server = Server::new(service, context.identity, context.topology.secret.clone());
     loop {
         tokio::select! {

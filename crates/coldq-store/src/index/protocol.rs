@@ -7,7 +7,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::raft_network::RaftRequest;
-use crate::object::{BlockId, ByteRange, Content, EntityTag, LocatedBlock, ObjectName, ObjectSummary, StoredHeaders};
+use crate::health::HealthReport;
+use crate::object::{
+    BlockId, ByteRange, Content, EntityTag, LocatedBlock, ObjectName, ObjectSummary, Redundancy, StoredHeaders,
+};
 use crate::topology::{GroupIndex, GroupMask, NodeIndex};
 
 pub type UploadId = [u8; 16];
@@ -18,6 +21,14 @@ pub struct IndexRequest {
     /// Taken from the rate limit before the operation runs.
     pub charge: Option<Charge>,
     pub operation: Operation,
+    /// The receiver passes the request on to the group's leader.
+    pub is_relayed: bool,
+}
+
+impl IndexRequest {
+    pub fn new(group: GroupIndex, charge: Option<Charge>, operation: Operation) -> Self {
+        Self { group, charge, operation, is_relayed: false }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -26,8 +37,6 @@ pub enum Operation {
     /// Replies with [`WriteOutcome`].
     Write(Arc<Command>),
     Raft(Box<RaftRequest>),
-    /// Replies with `()`. It concerns the receiving node, whatever the group.
-    ReportSilentNodes(Vec<NodeIndex>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -57,6 +66,8 @@ pub enum Query {
     ListUploads { bucket: String, prefix: String, after: (String, UploadId), max_count: usize },
     /// Replies with [`BlockPage`].
     ListBlocks { node: NodeIndex, after: Option<BlockId> },
+    /// Replies with [`coldq_profile::ImpairedNodes`].
+    AssessHealth(Option<HealthReport>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -64,7 +75,7 @@ pub enum Command {
     /// Does nothing if the bucket exists.
     CreateBucket {
         bucket: String,
-        copy_count: u8,
+        redundancy: Redundancy,
     },
     DeleteBucket {
         bucket: String,
@@ -173,7 +184,6 @@ pub struct ObjectSlice {
     pub first_block_offset: u32,
     /// If the range is hot, the gateways to fetch it from before its holders, nearest first.
     pub hot_sources: Option<Vec<NodeIndex>>,
-    pub silent_nodes: Vec<NodeIndex>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -198,7 +208,7 @@ pub struct ListPage {
 /// Every group has its own record of each bucket.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct BucketRecord {
-    pub copy_count: u8,
+    pub redundancy: Redundancy,
     pub creation_time_ms: u64,
     /// The objects in this group.
     pub object_count: u64,
@@ -209,7 +219,6 @@ pub struct BucketState {
     pub record: BucketRecord,
     /// The epoch that the IDs of new blocks must carry.
     pub epoch: u32,
-    pub silent_nodes: Vec<NodeIndex>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -4,7 +4,9 @@ use std::io;
 use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::Serialize;
+use tokio::time::Instant;
 
 use super::damage::DamageSignal;
 use super::hot_ranges::ReadTracker;
@@ -13,8 +15,8 @@ use super::protocol::{
 };
 use super::replica::Replica;
 use super::rows::*;
-use super::silent_nodes::SilentNodes;
 use crate::error::StoreError;
+use crate::health::HealthAssessment;
 use crate::object::{Block, BlockId, ByteRange, Content, ObjectName, ObjectSummary, get_directory};
 use crate::rpc::Reply;
 use crate::topology::{GroupMask, NodeIndex};
@@ -22,20 +24,25 @@ use crate::topology::{GroupMask, NodeIndex};
 const BLOCKS_PER_PAGE: usize = 2000;
 
 /// What a node remembers of recent requests, to tell gateways which store nodes to use. It is not replicated.
-#[derive(Default)]
 pub struct PlacementHints {
     read_tracker: ReadTracker,
-    pub silent_nodes: SilentNodes,
+    health: Mutex<HealthAssessment>,
 }
 
 impl PlacementHints {
+    pub fn new(store_node_count: usize) -> Self {
+        Self {
+            read_tracker: ReadTracker::default(),
+            health: Mutex::new(HealthAssessment::new(store_node_count, Instant::now())),
+        }
+    }
+
     fn add_to_object(&self, mut object: FoundObject, gateway: NodeIndex) -> FoundObject {
         if let Some(slice) = &mut object.slice
             && let Content::Blocks(blocks) = &slice.content
             && let Some(first_block) = blocks.first()
         {
             slice.hot_sources = self.read_tracker.record_read(first_block.block.id, slice.range.clone(), gateway);
-            slice.silent_nodes = self.silent_nodes.list_nodes();
         }
         object
     }
@@ -50,7 +57,7 @@ pub fn answer_query(replica: &Replica, hints: &PlacementHints, query: Query, rep
             reply.send_result(get_object(rows, name, range).map(|object| hints.add_to_object(object, gateway)));
         }
         Query::ListObjects(query) => reply.send_result(list_objects(rows, &query, replica.get_unrecorded_groups())),
-        Query::GetBucket { bucket } => reply.send_result(get_bucket(rows, hints, &bucket)),
+        Query::GetBucket { bucket } => reply.send_result(get_bucket(rows, &bucket)),
         Query::ListBuckets => reply.send_result(list_buckets(rows)),
         Query::GetNestedGroups { bucket, directory } => {
             reply.send_result(get_nested_groups(rows, &bucket, &directory));
@@ -59,6 +66,7 @@ pub fn answer_query(replica: &Replica, hints: &PlacementHints, query: Query, rep
         Query::ListUploads { bucket, prefix, after, max_count } => {
             reply.send_result(list_uploads(rows, bucket, &prefix, after, max_count));
         }
+        Query::AssessHealth(report) => reply.send_result(Ok(hints.health.lock().assess_health(report, Instant::now()))),
         Query::ListBlocks { node, after } => reply.send_result(list_blocks(rows, node, after)),
     }
 }
@@ -95,7 +103,6 @@ fn read_slice(rows: &impl ReadRows, name: &ObjectName, is_inline: bool, range: R
         content,
         first_block_offset,
         hot_sources: None,
-        silent_nodes: Vec::new(),
     };
     if range.is_empty() {
         return Ok(create_slice(Content::Inline(Bytes::new()), 0));
@@ -161,9 +168,8 @@ fn get_nested_groups(rows: &impl ReadRows, bucket: &str, directory: &str) -> Row
     Ok(rows.read_row(&encode_directory_key(bucket, directory))?.unwrap_or_default())
 }
 
-fn get_bucket(rows: &impl ReadRows, hints: &PlacementHints, bucket: &str) -> RowResult<BucketState> {
-    let silent_nodes = hints.silent_nodes.list_nodes();
-    Ok(BucketState { record: rows.read_bucket(bucket)?, epoch: rows.read_epochs()?.current, silent_nodes })
+fn get_bucket(rows: &impl ReadRows, bucket: &str) -> RowResult<BucketState> {
+    Ok(BucketState { record: rows.read_bucket(bucket)?, epoch: rows.read_epochs()?.current })
 }
 
 fn list_buckets(rows: &impl ReadRows) -> RowResult<Vec<(String, BucketRecord)>> {

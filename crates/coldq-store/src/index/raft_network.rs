@@ -123,7 +123,7 @@ impl RaftNetwork {
         request: RaftRequest,
         timeout: Duration,
     ) -> StoreResult<T> {
-        let request = IndexRequest { group: self.group, charge: None, operation: Operation::Raft(Box::new(request)) };
+        let request = IndexRequest::new(self.group, None, Operation::Raft(Box::new(request)));
         // Exempt from the memory budget, which may be held by writes that wait for this very message.
         let result = tokio::time::timeout(timeout, peer.call(&request, 0)).await;
         Ok(result.map_err(|_| StoreError::Unavailable(format!("{} did not reply in {timeout:?}", peer.address)))??)

@@ -180,7 +180,7 @@ fn block_from_a_closed_epoch_is_refused_even_if_the_clock_runs_backward() -> any
     let transaction = database.begin_write()?;
     let mut rows = transaction.open_table(ROWS)?;
     let bucket = "bucket".to_owned();
-    let command = Arc::new(Command::CreateBucket { bucket: bucket.clone(), copy_count: 2 });
+    let command = Arc::new(Command::CreateBucket { bucket: bucket.clone(), redundancy: Default::default() });
     apply_proposal(&mut rows, &Proposal { time_ms: 1_000_000, command })??;
     let epoch = rows.read_epochs()?.current;
     let mut results = Vec::new();

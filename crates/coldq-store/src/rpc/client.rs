@@ -86,6 +86,19 @@ impl Peer {
         payload: Bytes,
         memory_bytes: usize,
     ) -> Result<(T, Bytes), CallError> {
+        let (message, payload) = self.call_encoded(request, payload, memory_bytes).await?;
+        let reply: StoreResult<T> = postcard::from_bytes(&message)
+            .map_err(|error| CallError::NoReply(format!("the reply of {} is invalid: {error}", self.address)))?;
+        Ok((reply.map_err(CallError::Failed)?, payload))
+    }
+
+    /// Returns the encoded result and the payload.
+    pub async fn call_encoded(
+        &self,
+        request: &impl Serialize,
+        payload: Bytes,
+        memory_bytes: usize,
+    ) -> Result<(Bytes, Bytes), CallError> {
         let connection = self.get_connection();
         let call_id = connection.next_call_id.fetch_add(1, Ordering::Relaxed);
         // The queue holds a weak reference, so a cancelled call frees its payload at once and is not sent.
@@ -97,16 +110,13 @@ impl Peer {
         };
         let _registration = Registration { connection: &connection, call_id };
         let _ = connection.queue.send(Arc::downgrade(&frame));
-        let Ok((message, payload)) = reply_receiver.await else {
+        reply_receiver.await.map_err(|_| {
             let State::Closed(failure) = &*connection.state.lock() else {
                 unreachable!("only closing the connection drops the sender of a registered call");
             };
             let message = self.describe_failure(failure);
-            return Err(if failure.was_connected { CallError::NoReply(message) } else { CallError::NotSent(message) });
-        };
-        let reply: StoreResult<T> = postcard::from_bytes(&message)
-            .map_err(|error| CallError::NoReply(format!("the reply of {} is invalid: {error}", self.address)))?;
-        Ok((reply.map_err(CallError::Failed)?, payload))
+            if failure.was_connected { CallError::NoReply(message) } else { CallError::NotSent(message) }
+        })
     }
 
     /// Starts connecting, unless a connection is open.

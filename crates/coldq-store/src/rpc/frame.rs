@@ -30,6 +30,14 @@ impl Frame {
         let mut head = Vec::with_capacity(256);
         head.resize(HEADER_SIZE, 0);
         let head = postcard::to_io(message, head).expect("messages contain only serializable types");
+        Self::fill_header(call_id, memory_bytes, head, payload)
+    }
+
+    pub fn from_encoded_reply(call_id: u64, message: &[u8]) -> Self {
+        Self::fill_header(call_id, 0, [&[0; HEADER_SIZE], message].concat(), Bytes::new())
+    }
+
+    fn fill_header(call_id: u64, memory_bytes: u32, head: Vec<u8>, payload: Bytes) -> Self {
         let mut frame = Self { head, payload };
         let message_size = frame.head.len() - HEADER_SIZE;
         let checksum = compute_checksum(call_id, &frame.head[HEADER_SIZE..], &frame.payload);

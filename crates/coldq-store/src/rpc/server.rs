@@ -54,6 +54,16 @@ impl Reply {
 
     pub fn send_with_payload<T: Serialize>(self, result: StoreResult<T>, payload: Bytes) {
         let frame = Frame::new(self.call_id, 0, &result, payload);
+        self.send_frame(frame);
+    }
+
+    /// Sends a result that another node has encoded.
+    pub fn send_encoded(self, message: &[u8]) {
+        let frame = Frame::from_encoded_reply(self.call_id, message);
+        self.send_frame(frame);
+    }
+
+    fn send_frame(self, frame: Frame) {
         let _ = self.queue.send(QueuedReply { frame, _permits: self.permits });
     }
 }

@@ -6,6 +6,7 @@ use std::os::unix::process::CommandExt;
 
 use anyhow::Result;
 use coldq_aws::{CloudErrorKind, GetOptions, ObjectLocation, ObjectStore, PutMode};
+use coldq_store::Redundancy;
 use futures::{StreamExt, TryStreamExt};
 use nix::sys::resource::{Resource, setrlimit};
 use nix::sys::signal::{SigHandler, Signal, signal};
@@ -165,13 +166,13 @@ async fn single_copy_bucket_keeps_blocks_on_the_receiving_node_and_reports_its_c
     let cluster = Cluster::start(ClusterOptions::default()).await?;
     let (client, location) = (cluster.create_client(0), ObjectLocation::new("single", "key"));
     let buckets = [location.bucket.clone()];
-    retry_request(|| cluster.admin.create_buckets(&buckets, true)).await?;
+    retry_request(|| cluster.admin.create_buckets(&buckets, Redundancy::SingleCopy)).await?;
 
     write_object(&client, &location, 12 << 20).await?;
 
     assert_eq!([0, 1, 2].map(|index| cluster.count_block_files([index])), [3, 0, 0]);
     verify_object(&cluster.create_client(1), &location, 12 << 20).await?;
-    let error = cluster.admin.create_buckets(&buckets, false).await.unwrap_err();
+    let error = cluster.admin.create_buckets(&buckets, Redundancy::default()).await.unwrap_err();
     assert!(format!("{error:#}").contains("single copy"), "{error:#}");
     for path in cluster.list_block_files(0) {
         fs::File::options().write(true).open(path)?.write_all_at(&[0; 64], 0)?;

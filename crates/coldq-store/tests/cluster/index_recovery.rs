@@ -4,6 +4,7 @@ use std::fs;
 
 use anyhow::Result;
 use coldq_aws::{GetOptions, ObjectStore};
+use coldq_store::Redundancy;
 use nix::sys::signal::Signal;
 
 use crate::support::samples::*;
@@ -18,7 +19,7 @@ async fn start_with_one_current_replica([current_node, restored_node, lagging_no
     copy_directory(&cluster.get_data_directory(restored_node), backup_directory.path())?;
     // A write to every group brings `lagging_node` up to date.
     let buckets = ["other".to_owned()];
-    retry_request(|| cluster.admin.create_buckets(&buckets, false)).await?;
+    retry_request(|| cluster.admin.create_buckets(&buckets, Redundancy::default())).await?;
     cluster.start_node(restored_node)?;
     cluster.wait_until_healthy().await?;
     cluster.kill_node(lagging_node)?;

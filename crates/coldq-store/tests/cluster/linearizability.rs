@@ -17,6 +17,8 @@ enum Fault {
     Kill,
     Pause,
     Partition,
+    /// The first node reaches only the other index nodes and one store node.
+    PartialPartition,
     EmptyDisk,
     KillAll,
 }
@@ -40,6 +42,10 @@ async fn inject_fault(cluster: &mut Cluster, fault: Fault, nodes: &[Node], rng: 
             Fault::EmptyDisk => cluster.destroy_node(node)?,
             Fault::Pause => cluster.signal_node(node, Signal::SIGSTOP)?,
             Fault::Partition => cluster.network.isolate_nodes(&nodes),
+            Fault::PartialPartition => {
+                let index_node = nodes[0];
+                cluster.network.cut_links(move |sender, receiver| sender == index_node && receiver > Node::Store(0));
+            }
         }
     }
     sleep(Duration::from_millis(rng.random_range(0..2000))).await;
@@ -50,7 +56,7 @@ async fn inject_fault(cluster: &mut Cluster, fault: Fault, nodes: &[Node], rng: 
         match fault {
             Fault::Kill | Fault::KillAll | Fault::EmptyDisk => cluster.start_node(node)?,
             Fault::Pause => cluster.signal_node(node, Signal::SIGCONT)?,
-            Fault::Partition => cluster.network.isolate_nodes(&[]),
+            Fault::Partition | Fault::PartialPartition => cluster.network.isolate_nodes(&[]),
         }
     }
     cluster.wait_until_healthy().await?;
@@ -59,7 +65,7 @@ async fn inject_fault(cluster: &mut Cluster, fault: Fault, nodes: &[Node], rng: 
 
 /// Injects `fault` into an index node and a store node together, and then into the next index node alone.
 async fn check_under_fault(fault: Fault, seed: u64) -> Result<Report> {
-    let supports_partitions = matches!(fault, Fault::Partition);
+    let supports_partitions = matches!(fault, Fault::Partition | Fault::PartialPartition);
     let mut cluster = Cluster::start(ClusterOptions { supports_partitions, ..Default::default() }).await?;
     let endpoints: Vec<_> = (0..3).map(|store_index| cluster.create_client(store_index)).collect();
     let options = RecorderOptions { prefix: locate_key("history/"), client_count: 16, seed };
@@ -101,6 +107,11 @@ async fn history_is_linearizable_when_nodes_are_paused() -> Result<()> {
 #[tokio::test]
 async fn history_is_linearizable_when_nodes_are_partitioned() -> Result<()> {
     assert_linearizable(Fault::Partition).await
+}
+
+#[tokio::test]
+async fn history_is_linearizable_when_gateways_cannot_reach_a_leader() -> Result<()> {
+    assert_linearizable(Fault::PartialPartition).await
 }
 
 #[tokio::test]

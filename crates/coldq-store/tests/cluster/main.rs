@@ -1,8 +1,10 @@
 //! Tests of clusters of real node processes.
 
 mod durability;
+mod erasure_coding;
 mod format_upgrade;
 mod index_recovery;
 mod limits;
 mod linearizability;
+mod partial_failures;
 mod support;

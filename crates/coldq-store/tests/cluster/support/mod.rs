@@ -16,8 +16,8 @@ use aws_sigv4::http_request::{PayloadChecksumKind, SignableBody, SignableRequest
 use aws_sigv4::sign::v4::SigningParams;
 use bytes::Bytes;
 use coldq_aws::{CloudConfig, CloudError, GetOptions, ObjectLocation, ObjectStore, PutMode, S3Client};
-use coldq_profile::{AccessKey, ClusterSecret, KeyClass, REGION};
-use coldq_store::StoreAdmin;
+use coldq_profile::{AccessKey, ClusterSecret, Impairment, KeyClass, REGION, probe_node};
+use coldq_store::{Redundancy, StoreAdmin};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use rand::rngs::SmallRng;
@@ -104,7 +104,7 @@ impl Cluster {
         }
         cluster.wait_until_healthy().await?;
         let buckets = [BUCKET.to_owned()];
-        retry_request(|| cluster.admin.create_buckets(&buckets, false)).await?;
+        retry_request(|| cluster.admin.create_buckets(&buckets, Redundancy::default())).await?;
         Ok(cluster)
     }
 
@@ -199,11 +199,31 @@ impl Cluster {
         Ok(kill(Pid::from_raw(self.get_process_id(node) as i32), signal)?)
     }
 
-    /// Waits until every node answers and every index node votes.
+    /// Waits until every index node votes, and every store node knows that none is impaired.
     pub async fn wait_until_healthy(&self) -> Result<()> {
         self.admin.wait_until_ready(TIMEOUT).await?;
         wait_until("all index nodes vote", async || Ok(self.admin.get_status().await.unready_index_nodes.is_empty()))
-            .await
+            .await?;
+        for node in self.list_nodes().into_iter().filter(|node| matches!(node, Node::Store(_))) {
+            wait_until("no store node is impaired", async || {
+                let health = probe_node(self.get_address(node)).await;
+                Ok(health.state.is_serving() && health.impaired_nodes.is_empty())
+            })
+            .await?;
+        }
+        Ok(())
+    }
+
+    /// Waits until the status names exactly `nodes`, and returns their impairments.
+    pub async fn wait_for_impaired_nodes(&self, nodes: &[Node]) -> Result<Vec<Impairment>> {
+        let mut impairments = Vec::new();
+        wait_until(&format!("the impaired nodes are {nodes:?}"), async || {
+            let named_nodes = self.admin.get_status().await.impaired_store_nodes;
+            impairments = nodes.iter().filter_map(|&node| named_nodes.get(self.get_address(node)).copied()).collect();
+            Ok(impairments.len() == nodes.len() && named_nodes.len() == nodes.len())
+        })
+        .await?;
+        Ok(impairments)
     }
 
     pub fn create_client(&self, store_index: usize) -> S3Client {

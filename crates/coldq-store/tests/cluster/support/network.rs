@@ -1,7 +1,7 @@
 //! A TCP proxy between every pair of nodes, so that a test can partition them.
 
-use std::collections::HashSet;
 use std::io;
+use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
@@ -11,10 +11,12 @@ use tokio::task::JoinSet;
 
 use super::Node;
 
+/// Returns the delay of the bytes from a sender to a receiver, or `None` if they cannot pass.
+type LinkRule = Box<dyn Fn(Node, Node) -> Option<Duration> + Send + Sync>;
+
 #[derive(Default)]
 pub struct Network {
-    /// These nodes reach one another and no other node.
-    isolated_nodes: watch::Sender<HashSet<Node>>,
+    rule: watch::Sender<Option<LinkRule>>,
     proxies: JoinSet<io::Result<()>>,
 }
 
@@ -23,7 +25,7 @@ impl Network {
     pub async fn add_link(&mut self, source: Node, target: Node, target_address: &str) -> io::Result<String> {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
         let address = listener.local_addr()?.to_string();
-        let link = Link { ends: [source, target], isolated_nodes: self.isolated_nodes.subscribe() };
+        let link = Link { ends: [source, target], rule: self.rule.subscribe() };
         let target_address = target_address.to_owned();
         self.proxies.spawn(async move {
             loop {
@@ -34,16 +36,26 @@ impl Network {
         Ok(address)
     }
 
-    /// Replaces the partition. Bytes that cannot cross it are delivered when it ends, as TCP would retransmit them.
+    /// Replaces the conditions. Bytes that cannot pass are delivered when they can, as TCP would retransmit them.
+    pub fn delay_links(&self, get_delay: impl Fn(Node, Node) -> Option<Duration> + Send + Sync + 'static) {
+        self.rule.send_replace(Some(Box::new(get_delay)));
+    }
+
+    pub fn cut_links(&self, is_cut: impl Fn(Node, Node) -> bool + Send + Sync + 'static) {
+        self.delay_links(move |sender, receiver| (!is_cut(sender, receiver)).then_some(Duration::ZERO));
+    }
+
+    /// Lets `nodes` reach one another and no other node.
     pub fn isolate_nodes(&self, nodes: &[Node]) {
-        self.isolated_nodes.send_replace(nodes.iter().copied().collect());
+        let nodes = nodes.to_vec();
+        self.cut_links(move |sender, receiver| nodes.contains(&sender) != nodes.contains(&receiver));
     }
 }
 
 #[derive(Clone)]
 struct Link {
     ends: [Node; 2],
-    isolated_nodes: watch::Receiver<HashSet<Node>>,
+    rule: watch::Receiver<Option<LinkRule>>,
 }
 
 impl Link {
@@ -52,9 +64,10 @@ impl Link {
         source.set_nodelay(true)?;
         target.set_nodelay(true)?;
         let ((source_reader, source_writer), (target_reader, target_writer)) = (source.split(), target.split());
+        let reverse_link = Self { ends: [self.ends[1], self.ends[0]], ..self.clone() };
         tokio::select! {
-            result = self.clone().forward_bytes(source_reader, target_writer) => result,
-            result = self.forward_bytes(target_reader, source_writer) => result,
+            result = self.forward_bytes(source_reader, target_writer) => result,
+            result = reverse_link.forward_bytes(target_reader, source_writer) => result,
         }
     }
 
@@ -62,8 +75,15 @@ impl Link {
         let mut buffer = vec![0; 64 << 10];
         loop {
             let byte_count = reader.read(&mut buffer).await?;
-            let is_open = |nodes: &HashSet<Node>| nodes.contains(&self.ends[0]) == nodes.contains(&self.ends[1]);
-            self.isolated_nodes.wait_for(is_open).await.map(drop).map_err(io::Error::other)?;
+            let mut delay = None;
+            let is_open = |rule: &Option<LinkRule>| {
+                delay = rule.as_ref().map_or(Some(Duration::ZERO), |get_delay| get_delay(self.ends[0], self.ends[1]));
+                delay.is_some()
+            };
+            self.rule.wait_for(is_open).await.map(drop).map_err(io::Error::other)?;
+            if let Some(delay) = delay.filter(|delay| !delay.is_zero()) {
+                tokio::time::sleep(delay).await;
+            }
             if byte_count == 0 {
                 return Ok(());
             }

@@ -1,0 +1,175 @@
+//! Reads blocks wherever they are in the cluster.
+
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use bytes::Bytes;
+use coldq_profile::Impairment;
+use futures::future::{Either, select, select_ok};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use super::erasure::align_range;
+use super::{BlockNode, BlockRange, BlockRequest};
+use crate::data_directory::run_blocking;
+use crate::error::{StoreError, StoreResult};
+use crate::health::Route;
+use crate::object::LocatedBlock;
+use crate::topology::NodeIndex;
+
+/// The largest range that is read at once.
+pub const PIECE_SIZE: u32 = 1 << 20;
+/// For the shards that reconstructions fetch. The decoder takes twice as much again while it runs.
+const RECONSTRUCTION_BUDGET_BYTES: usize = 32 << 20;
+const MAX_HEDGE_CREDIT_BYTES: usize = 64 << 20;
+const DIRECT_BYTES_PER_HEDGE_BYTE: usize = 8;
+/// A read from a node that is known to be slow is hedged this many times sooner.
+const SLOW_NODE_HEDGE_DIVISOR: u32 = 3;
+
+pub struct ReconstructionLimits {
+    memory: Semaphore,
+    /// A reconstruction moves up to eight times the bytes of the read that it hedges, and would make more reads late on
+    /// a saturated network. So those for healthy nodes may add only a fraction to the traffic.
+    hedge_credit_bytes: AtomicUsize,
+}
+
+impl ReconstructionLimits {
+    pub fn new() -> Self {
+        Self { memory: Semaphore::new(RECONSTRUCTION_BUDGET_BYTES), hedge_credit_bytes: MAX_HEDGE_CREDIT_BYTES.into() }
+    }
+
+    /// Returns false if `update` returns `None`.
+    fn update_credit(&self, update: impl FnMut(usize) -> Option<usize>) -> bool {
+        self.hedge_credit_bytes.try_update(Ordering::Relaxed, Ordering::Relaxed, update).is_ok()
+    }
+}
+
+impl BlockNode {
+    /// Reads a range of the block's data that lies within one shard.
+    pub async fn read_range(&self, located: &LocatedBlock, range: Range<u32>) -> StoreResult<Bytes> {
+        let shard_size = located.get_shard(0).size;
+        let (position, start) = (range.start / shard_size, range.start % shard_size);
+        self.read_shard(located, position as usize, start..start + range.len() as u32).await
+    }
+
+    /// Reads a range of the file at `position`, from its node or from the block's other files.
+    pub(super) async fn read_shard(
+        &self,
+        located: &LocatedBlock,
+        position: usize,
+        range: Range<u32>,
+    ) -> StoreResult<Bytes> {
+        let shard_range = BlockRange::new(located.get_shard(position), &range);
+        let read_copy = async |mut holders: Vec<NodeIndex>| {
+            self.health.sort_read_sources(&mut holders);
+            let read_from_holder = |node| self.read_from_holder(node, shard_range);
+            Ok(self.run_hedged(&self.read_policy, holders, 1, read_from_holder).await?.swap_remove(0).1)
+        };
+        if located.get_data_shard_count() == 1 {
+            return read_copy(located.nodes.clone()).await;
+        }
+        let (node, size) = (located.nodes[position], range.len());
+        let add_credit = |credit| Some(MAX_HEDGE_CREDIT_BYTES.min(credit + size / DIRECT_BYTES_PER_HEDGE_BYTE));
+        self.reconstruction_limits.update_credit(add_credit);
+        let direct_read = pin!(read_copy(vec![node]));
+        let hedge_time = pin!(self.wait_before_reconstruction(node, size * located.get_data_shard_count()));
+        let reconstruct = || Box::pin(self.reconstruct_range(located, position, range));
+        match select(direct_read, hedge_time).await {
+            Either::Left((Ok(bytes), _)) => Ok(bytes),
+            Either::Left((Err(_), _)) => reconstruct().await,
+            Either::Right(((), direct_read)) => {
+                Ok(select_ok([Either::Left(direct_read), Either::Right(reconstruct())]).await?.0)
+            }
+        }
+    }
+
+    async fn wait_before_reconstruction(&self, node: NodeIndex, cost_bytes: usize) {
+        let is_slow = self.health.get_impairment(node) == Some(Impairment::Slow);
+        let delay = self.read_policy.latency.get_late_threshold() / if is_slow { SLOW_NODE_HEDGE_DIVISOR } else { 1 };
+        while timeout(delay, self.health.wait_for_routes(|| self.health.get_route(node) == Route::Down)).await.is_err()
+        {
+            if self.health.get_impairment(node).is_some()
+                || self.reconstruction_limits.update_credit(|credit| credit.checked_sub(cost_bytes))
+            {
+                self.counters.blocks.lock().hedge_count += 1;
+                return;
+            }
+        }
+    }
+
+    async fn reconstruct_range(
+        &self,
+        located: &LocatedBlock,
+        position: usize,
+        range: Range<u32>,
+    ) -> StoreResult<Bytes> {
+        let (aligned_range, required_count) = (&align_range(&range), located.get_data_shard_count());
+        let _permit =
+            self.reconstruction_limits.memory.acquire_many((required_count * aligned_range.len()) as u32).await;
+        let mut holders = located.nodes.clone();
+        let node = holders.remove(position);
+        self.health.sort_read_sources(&mut holders);
+        let read_other_shard = |node| async move {
+            let position = located.find_position(node)?;
+            Ok((
+                position,
+                self.read_from_holder(node, BlockRange::new(located.get_shard(position), aligned_range)).await?,
+            ))
+        };
+        let replies = self.run_hedged(&self.read_policy, holders, required_count, read_other_shard).await;
+        let replies = replies.map_err(|error| {
+            let id = located.block.id;
+            StoreError::Storage(format!("store node {node} and three other holders of block {id} have failed: {error}"))
+        })?;
+        let (located, shards) = (located.clone(), Vec::from_iter(replies.into_iter().map(|(_, shard)| shard)));
+        let bytes = run_blocking(move || located.reconstruct_shard(position, &shards)).await?;
+        self.counters.blocks.lock().reconstructed_bytes += range.len() as u64;
+        Ok(bytes.slice((range.start - aligned_range.start) as usize..).slice(..range.len()))
+    }
+
+    /// Starts again when another route to the node is found.
+    async fn read_from_holder(&self, node: NodeIndex, range: BlockRange) -> StoreResult<Bytes> {
+        if node == self.node_index {
+            return self.read_local_range(range).await;
+        }
+        let get_relay = || if let Route::Relayed(relay) = self.health.get_route(node) { Some(relay) } else { None };
+        loop {
+            let relay = get_relay();
+            let request =
+                if relay.is_some() { BlockRequest::RelayRead { node, range } } else { BlockRequest::Read { range } };
+            // The holder reads whole checksum chunks.
+            let memory_bytes = range.size as usize + (32 << 10);
+            tokio::select! {
+                biased;
+                result = self.call_peer(relay.unwrap_or(node), request, Bytes::new(), memory_bytes) => return result,
+                () = self.health.wait_for_routes(|| get_relay() != relay) => {}
+            }
+        }
+    }
+
+    /// Reads through this node's cache, from the caches of the gateways in `sources`, and then from the holders.
+    pub async fn read_hot_range(
+        &self,
+        located: &LocatedBlock,
+        range: &Range<u32>,
+        sources: &[NodeIndex],
+    ) -> StoreResult<Bytes> {
+        let read_from_source = |node| async move {
+            let Some(position) = sources.iter().position(|&source| source == node) else {
+                return self.read_range(located, range.clone()).await;
+            };
+            let sources = sources[position + 1..].to_vec();
+            let request = BlockRequest::ReadCached { block: located.clone(), range: range.clone(), sources };
+            // The reply shares the cache's memory. Holding a budget while waiting for a parent could deadlock.
+            self.call_peer(node, request, Bytes::new(), 0).await
+        };
+        let fetch = async {
+            let mut candidates = sources.to_vec();
+            candidates.retain(|&source| self.health.is_healthy(source));
+            candidates.push(self.node_index);
+            Ok(self.run_hedged(&self.read_policy, candidates, 1, read_from_source).await?.swap_remove(0).1)
+        };
+        self.cache.get_or_fetch_range(BlockRange::new(located.block, range), fetch).await
+    }
+}

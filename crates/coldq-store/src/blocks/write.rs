@@ -1,0 +1,143 @@
+//! Writes new blocks, as copies or as erasure-coded shards.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+
+use super::deletion::MIN_DELETION_GRACE;
+use super::disk::WriteMode;
+use super::erasure::{MAX_DATA_SHARD_COUNT, PARITY_SHARD_COUNT};
+use super::placement::rank_nodes;
+use super::{BlockNode, BlockRequest};
+use crate::data_directory::run_blocking;
+use crate::error::{StoreError, StoreResult};
+use crate::object::{Block, BlockId, LocatedBlock, Redundancy};
+use crate::topology::NodeIndex;
+
+const MAX_COPIED_BLOCK_SIZE: usize = 4 << 20;
+/// Gives shards of 2 MiB, so that most ranged reads touch one.
+const MAX_CODED_BLOCK_SIZE: usize = 16 << 20;
+/// A smaller shard would cost more for its request than for its bytes, so a block under 2 MiB has fewer.
+const MIN_SHARD_SIZE: usize = 256 << 10;
+/// One node more than a block has, so that a lost shard can be rebuilt. Smaller clusters keep two copies.
+const MIN_CODING_NODE_COUNT: usize = MAX_DATA_SHARD_COUNT + PARITY_SHARD_COUNT + 1;
+
+/// A stored block that is deleted on drop, unless the index may refer to it.
+pub struct UncommittedBlock {
+    node: Arc<BlockNode>,
+    located: Option<LocatedBlock>,
+}
+
+impl UncommittedBlock {
+    /// Releases the responsibility for deleting the block.
+    pub fn release_block(mut self) -> LocatedBlock {
+        self.located.take().expect("only this method takes the block")
+    }
+}
+
+impl Drop for UncommittedBlock {
+    fn drop(&mut self) {
+        self.node.delete_blocks(self.located.take().into_iter().collect(), Duration::ZERO);
+    }
+}
+
+impl BlockNode {
+    fn uses_coding(&self, redundancy: Redundancy) -> bool {
+        redundancy == Redundancy::ErasureCoded && self.peers.len() >= MIN_CODING_NODE_COUNT
+    }
+
+    /// Returns the size of the next block of a body that has `remaining_size` bytes left, and the memory to write it.
+    pub fn plan_block(&self, redundancy: Redundancy, remaining_size: usize) -> (usize, usize) {
+        if !self.uses_coding(redundancy) {
+            let size = remaining_size.min(MAX_COPIED_BLOCK_SIZE);
+            return (size, size);
+        }
+        // Equal sizes avoid a small last block, which would have more parity per byte.
+        let size = remaining_size.div_ceil(remaining_size.div_ceil(MAX_CODED_BLOCK_SIZE));
+        (size, size + PARITY_SHARD_COUNT * size / count_data_shards(size))
+    }
+
+    /// Returns all nodes in order of preference, and the number of them that get a file.
+    fn place_block(&self, size: usize, redundancy: Redundancy, stripe_position: usize) -> (Vec<NodeIndex>, usize) {
+        let (node_count, is_healthy) = (self.peers.len(), |node| self.health.is_healthy(node));
+        if self.uses_coding(redundancy) {
+            let nodes = rank_nodes(node_count, (stripe_position % node_count) as NodeIndex, is_healthy);
+            let file_count = count_data_shards(size) + PARITY_SHARD_COUNT;
+            let healthy_count = nodes[..file_count].iter().filter(|&&node| is_healthy(node)).count();
+            return (nodes, healthy_count.max(1 + PARITY_SHARD_COUNT));
+        }
+        // One copy stays on this node, which saves a transfer. The other is striped, and takes the reads.
+        let copy_count = if redundancy == Redundancy::SingleCopy { 1 } else { node_count.min(2) };
+        let mut nodes: Vec<NodeIndex> = (0..node_count as NodeIndex).filter(|&node| node != self.node_index).collect();
+        nodes.rotate_left(stripe_position.checked_rem(node_count - 1).unwrap_or_default());
+        nodes.insert(copy_count - 1, self.node_index);
+        nodes.sort_by_cached_key(|&node| !is_healthy(node));
+        (nodes, copy_count)
+    }
+
+    /// Stores all files of the block durably, each on another node. Consecutive blocks of a body should have
+    /// consecutive values of `stripe_position`.
+    pub async fn write_block(
+        self: Arc<Self>,
+        id: BlockId,
+        data: Bytes,
+        redundancy: Redundancy,
+        stripe_position: usize,
+    ) -> StoreResult<UncommittedBlock> {
+        let (mut nodes, file_count) = self.place_block(data.len(), redundancy, stripe_position);
+        let spare_nodes = Mutex::new(VecDeque::from(nodes.split_off(file_count)));
+        let planned = LocatedBlock { block: Block { id, size: data.len() as u32 }, nodes };
+        let shards = if planned.get_data_shard_count() == 1 {
+            vec![data; file_count]
+        } else {
+            let planned = planned.clone();
+            run_blocking(move || planned.encode_shards(&data)).await?
+        };
+        let attempts = Mutex::new(Vec::new());
+        let write_shard = async |position: usize| {
+            let write_to_node = |node| {
+                attempts.lock().push((position, node));
+                self.write_file(node, &planned, position, shards[position].clone())
+            };
+            let take_spare_node = || spare_nodes.lock().pop_front();
+            let candidates = std::iter::once(planned.nodes[position]).chain(std::iter::from_fn(take_spare_node));
+            let (holder, ()) = self.run_hedged(&self.write_policy, candidates, 1, write_to_node).await?[0];
+            let attempts = attempts.lock();
+            let abandoned_attempts = attempts.iter().filter(|attempt| attempt.0 == position && attempt.1 != holder);
+            spare_nodes.lock().extend(abandoned_attempts.map(|&(_, node)| node));
+            Ok::<_, StoreError>(holder)
+        };
+        let result = try_join_all((0..file_count).map(&write_shard)).await;
+        let mut excess_files = attempts.into_inner();
+        excess_files.retain(|&(position, node)| !result.as_ref().is_ok_and(|holders| holders[position] == node));
+        let locate_file = |(position, node)| LocatedBlock { block: planned.get_shard(position), nodes: vec![node] };
+        // The delay lets a late write finish first.
+        self.delete_blocks(excess_files.into_iter().map(locate_file).collect(), MIN_DELETION_GRACE);
+        Ok(UncommittedBlock { located: Some(LocatedBlock { block: planned.block, nodes: result? }), node: self })
+    }
+
+    async fn write_file(
+        &self,
+        node: NodeIndex,
+        located: &LocatedBlock,
+        position: usize,
+        data: Bytes,
+    ) -> StoreResult<()> {
+        let (id, is_local) = (located.get_shard(position).id, node == self.node_index);
+        let is_read_soon = located.get_data_shard_count() == 1 && position == 0 && (!is_local || self.peers.len() == 1);
+        let mode = if is_read_soon { WriteMode::Cached } else { WriteMode::Uncached };
+        if is_local {
+            return self.write_local_block(id, data, mode).await;
+        }
+        let memory_bytes = data.len();
+        self.call_peer(node, BlockRequest::Write { id, mode }, data, memory_bytes).await.map(drop)
+    }
+}
+
+fn count_data_shards(block_size: usize) -> usize {
+    (block_size / MIN_SHARD_SIZE).clamp(1, MAX_DATA_SHARD_COUNT)
+}

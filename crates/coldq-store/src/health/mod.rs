@@ -1,0 +1,52 @@
+//! Finds store nodes that are down, partly cut off or slow.
+//!
+//! Each store node keeps its own route to every peer (`peers`), which decides how it reads. It reports what it observes
+//! to the leader of one index group, which combines the reports (`assessment`) and replies with the impaired nodes.
+//! Those get no new blocks and no workers, and their blocks are moved. All of this is soft state that only affects
+//! speed and placement: a wrong assessment loses no data.
+
+mod assessment;
+mod peers;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+pub use self::assessment::HealthAssessment;
+pub use self::peers::{PeerHealth, Route};
+use crate::index::client::IndexClient;
+use crate::index::protocol::Query;
+use crate::topology::{GroupIndex, NodeIndex};
+
+/// The index group whose leader assesses the reports.
+pub const HEALTH_GROUP: GroupIndex = 0;
+const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(500);
+/// Limits the periodic reports to 333 a second at any cluster size.
+const REPORT_INTERVAL_PER_NODE: Duration = Duration::from_millis(3);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct HealthReport {
+    pub observer: NodeIndex,
+    /// The peers that the observer cannot reach directly.
+    pub unreachable_nodes: Vec<NodeIndex>,
+    /// The peers with a late reply since the previous report.
+    pub late_nodes: Vec<NodeIndex>,
+}
+
+fn get_report_interval(node_count: usize) -> Duration {
+    MIN_REPORT_INTERVAL.max(REPORT_INTERVAL_PER_NODE * node_count as u32)
+}
+
+/// Reports periodically, and sooner after a route has changed.
+pub async fn report_periodically(health: Arc<PeerHealth>, index: Arc<IndexClient>) {
+    loop {
+        let route_change = health.route_change.notified();
+        let result = index.run_query(HEALTH_GROUP, None, Query::AssessHealth(Some(health.take_report()))).await;
+        health.set_impaired_nodes(result.ok());
+        let delay = MIN_REPORT_INTERVAL / 2;
+        sleep(delay).await;
+        let _ = timeout(get_report_interval(health.get_node_count()) - delay, route_change).await;
+    }
+}

@@ -1,0 +1,90 @@
+//! On a large cluster, objects survive any three lost store nodes within 1.4 times their size.
+
+use std::fs;
+
+use anyhow::Result;
+use coldq_aws::GetOptions;
+use coldq_aws::ObjectStore;
+use nix::sys::signal::Signal;
+
+use crate::support::samples::*;
+use crate::support::*;
+
+const SIZE: usize = 40_000_003;
+
+#[tokio::test]
+async fn objects_survive_three_lost_nodes_and_a_fourth_gives_an_error() -> Result<()> {
+    let mut cluster = Cluster::start(ClusterOptions { store_count: 12, ..Default::default() }).await?;
+    let (client, location) = (cluster.create_client(0), locate_key("large"));
+    write_object(&client, &location, SIZE).await?;
+    let paths = (0..12).flat_map(|store_index| cluster.list_block_files(store_index));
+    let stored_bytes = paths.map(|path| Ok(fs::metadata(path)?.len())).sum::<Result<u64>>()?;
+    assert!(stored_bytes as f64 <= 1.4 * SIZE as f64, "stored_bytes={stored_bytes}");
+    // These nodes hold a shard of each of the three blocks.
+    let holders: Vec<_> = (1..12).filter(|&index| cluster.count_block_files([index]) == 3).map(Node::Store).collect();
+    write_samples(&cluster, 0, "before").await?;
+
+    holders[..3].iter().try_for_each(|&node| cluster.destroy_node(node))?;
+
+    verify_object(&client, &location, SIZE).await?;
+    verify_samples(&cluster, 0, "before").await?;
+    cluster.wait_for_impaired_nodes(&holders[..3]).await?;
+    write_samples(&cluster, 0, "after").await?;
+    holders[3..6].iter().try_for_each(|&node| cluster.destroy_node(node))?;
+    verify_samples(&cluster, 0, "after").await?;
+    assert!(client.get_object(&location, GetOptions::default()).await.is_err());
+    Ok(())
+}
+
+#[tokio::test]
+async fn ranged_read_touches_only_its_own_bytes_unless_a_node_is_paused() -> Result<()> {
+    let cluster = Cluster::start(ClusterOptions { store_count: 12, ..Default::default() }).await?;
+    let (client, location, body) = (cluster.create_client(0), locate_key("large"), create_body(SIZE));
+    write_object(&client, &location, SIZE).await?;
+    let read_in_ranges = async || {
+        for range in (0..SIZE).step_by(700_001).map(|start| start..SIZE.min(start + 700_001)) {
+            let options = GetOptions::from_range(range.start as u64..range.end as u64);
+            assert!(client.get_object(&location, options).await?.body == body[range.clone()], "range={range:?}");
+        }
+        anyhow::Ok(cluster.admin.get_status().await.blocks)
+    };
+
+    let counts = read_in_ranges().await?;
+
+    // A busy machine can make a read late, and each hedge reads at most the same range of ten other shards.
+    assert!(counts.disk_bytes_read <= SIZE as u64 + counts.hedge_count * 7_010_000, "{counts:?}");
+    assert!(counts.reconstructed_bytes <= counts.hedge_count * 700_001, "{counts:?}");
+    (1..4).try_for_each(|store_index| cluster.signal_node(Node::Store(store_index), Signal::SIGSTOP))?;
+    assert!(read_in_ranges().await?.reconstructed_bytes > counts.reconstructed_bytes);
+    Ok(())
+}
+
+#[tokio::test]
+async fn lost_and_corrupt_shards_are_rebuilt_and_deleted_with_their_object() -> Result<()> {
+    let arguments = &["--repair-delay-seconds=2", "--upload-timeout-seconds=10"];
+    let mut cluster = Cluster::start(ClusterOptions { store_count: 13, arguments, ..Default::default() }).await?;
+    write_samples(&cluster, 0, "samples").await?;
+    // Each of four directories has a block in four copies and one in eleven shards.
+    let file_count = 4 * (4 + 11);
+    let intact_files: Vec<_> =
+        cluster.list_block_files(1).into_iter().map(|path| (fs::read(&path).unwrap(), path)).collect();
+
+    intact_files.iter().try_for_each(|(_, path)| flip_bit(path, 50_000))?;
+    cluster.destroy_node(Node::Store(2))?;
+    cluster.start_node(Node::Store(2))?;
+    cluster.destroy_node(Node::Store(12))?;
+
+    wait_until("all files are rebuilt", async || {
+        let is_intact =
+            |(content, path): &(Vec<u8>, _)| fs::read(path).is_ok_and(|file| file[50_000] == content[50_000]);
+        Ok(intact_files.iter().all(is_intact)
+            && cluster.count_block_files(0..12) == file_count
+            && cluster.admin.get_status().await.blocks.pending_repair_count == 0)
+    })
+    .await?;
+    (9..12).try_for_each(|store_index| cluster.destroy_node(Node::Store(store_index)))?;
+    verify_samples(&cluster, 0, "samples").await?;
+    let keys: Vec<_> = list_samples("samples").into_iter().map(|(location, _)| location.key).collect();
+    cluster.create_client(0).delete_objects(BUCKET, &keys).await?;
+    wait_until("all files are deleted", async || Ok(cluster.count_block_files(0..9) == 0)).await
+}
