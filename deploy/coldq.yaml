@@ -16,11 +16,29 @@ Parameters:
   PackageKey:
     Type: String
     Description: The key of that package. A new key updates the functions.
+  ExportArns:
+    Type: CommaDelimitedList
+    Description: The buckets and objects that COPY may write, in the form of ArchiveArns, besides exports/ in the main bucket.
+    Default: ""
+  RequestPayer:
+    Type: String
+    Description: With `requester`, workers accept the charges of Requester Pays buckets.
+    AllowedValues: [owner, requester]
+    Default: owner
+  FunctionConcurrency:
+    Type: Number
+    Description: The concurrency to reserve for each of the 16 functions, which is also its limit. 0 sets none.
+    MinValue: 0
+    Default: 0
+
+Conditions:
+  HasExportArns: !Not [!Equals [!Join ["", !Ref ExportArns], ""]]
+  HasConcurrencyLimit: !Not [!Equals [!Ref FunctionConcurrency, 0]]
 
 Resources:
   MainBucket:
     Type: AWS::S3::Bucket
-    DeletionPolicy: Retain
+    DeletionPolicy: RetainExceptOnCreate
     UpdateReplacePolicy: Retain
     Properties:
       BucketName: !Ref BucketName
@@ -115,8 +133,21 @@ Resources:
             Statement:
               - Sid: ReadArchive
                 Effect: Allow
-                Action: [s3:GetObject, s3:ListBucket]
+                Action: [s3:GetObject, s3:GetObjectVersion, s3:ListBucket, s3:ListBucketVersions]
                 Resource: !Ref ArchiveArns
+              - Sid: WriteTableFiles
+                Effect: Allow
+                Action: [s3:GetObject, s3:PutObject]
+                Resource:
+                  - !Sub ${MainBucket.Arn}/catalog/data/*
+                  - !Sub ${MainBucket.Arn}/exports/*
+              - !If
+                - HasExportArns
+                - Sid: WriteExports
+                  Effect: Allow
+                  Action: [s3:GetObject, s3:PutObject, s3:ListBucket]
+                  Resource: !Ref ExportArns
+                - !Ref AWS::NoValue
               - Sid: WriteLogs
                 Effect: Allow
                 Action: [logs:CreateLogStream, logs:PutLogEvents]
@@ -140,6 +171,10 @@ Resources:
           # The size that has one vCPU.
           MemorySize: 1769
           Timeout: 900
+          ReservedConcurrentExecutions: !If [HasConcurrencyLimit, !Ref FunctionConcurrency, !Ref AWS::NoValue]
+          Environment:
+            Variables:
+              AWS_REQUEST_PAYER: !Ref RequestPayer
           EphemeralStorage:
             Size: 2048
           LoggingConfig:
@@ -162,7 +197,7 @@ Resources:
           # The client lists the files of `coldq table add`, and reads the footers of those that a query names by URL.
           - Sid: ReadArchive
             Effect: Allow
-            Action: [s3:GetObject, s3:ListBucket]
+            Action: [s3:GetObject, s3:GetObjectVersion, s3:ListBucket, s3:ListBucketVersions]
             Resource: !Ref ArchiveArns
 
   CatalogWriterPolicy:

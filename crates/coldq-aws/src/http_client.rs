@@ -9,6 +9,9 @@ use aws_sigv4::http_request::{
     sign,
 };
 use aws_sigv4::sign::v4::SigningParams;
+use aws_credential_types::Credentials;
+use hyper_util::client::legacy::connect::proxy::Tunnel;
+use rustls::{ClientConfig, RootCertStore};
 use bytes::Bytes;
 use http::{HeaderMap, Method, Request, StatusCode};
 use http_body_util::{BodyExt, StreamBody};
@@ -57,6 +60,7 @@ pub enum Service {
 enum Transport {
     Http(Client<HttpConnector<CachingResolver>, RequestBody>),
     Https(Client<HttpsConnector<HttpConnector<CachingResolver>>, RequestBody>),
+    ProxiedHttps(Client<HttpsConnector<Tunnel<HttpConnector<CachingResolver>>>, RequestBody>),
 }
 
 #[derive(Debug)]
@@ -113,13 +117,21 @@ impl HttpClient {
         builder.http1_max_buf_size(MAX_READ_BUFFER_BYTES);
         builder.pool_idle_timeout(IDLE_TIMEOUT).pool_max_idle_per_host(MAX_CONNECTION_COUNT);
         let transport = if endpoint.to_ascii_lowercase().starts_with("https:") {
-            #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds without CMake")]
-            let tls = HttpsConnectorBuilder::new()
-                .with_provider_and_webpki_roots(rustls::crypto::ring::default_provider())
-                .expect("ring supports the default TLS versions")
-                .https_only()
-                .enable_http1();
-            Transport::Https(builder.build(tls.wrap_connector(connector)))
+            let mut roots = RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.to_vec() };
+            roots.add_parsable_certificates(config.private_roots.iter().cloned());
+            // ring lacks post-quantum key exchange, but builds without CMake.
+            let tls = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()));
+            let tls = tls.with_safe_default_protocol_versions().expect("ring supports the default TLS versions");
+            let tls = HttpsConnectorBuilder::new().with_tls_config(tls.with_root_certificates(roots).with_no_client_auth());
+            let tls = tls.https_only().enable_http1();
+            match endpoint.parse().ok().and_then(|uri| config.https_proxy.intercept(&uri)) {
+                None => Transport::Https(builder.build(tls.wrap_connector(connector))),
+                Some(proxy) => {
+                    let tunnel = Tunnel::new(proxy.uri().clone(), connector);
+                    let tunnel = proxy.basic_auth().cloned().into_iter().fold(tunnel, Tunnel::with_auth);
+                    Transport::ProxiedHttps(builder.build(tls.wrap_connector(tunnel)))
+                }
+            }
         } else {
             Transport::Http(builder.build(connector))
         };
@@ -142,12 +154,13 @@ impl HttpClient {
     ) -> Result<HttpResponse, CloudError> {
         let _permit = self.connection_permits.acquire().await;
         let request = self
-            .sign_request(request)
+            .sign_request(request, self.config.credentials.get_credentials().await?)
             .map_err(|error| CloudError::new(CloudErrorKind::Rejected, format!("invalid request: {error}")))?;
         let sent_unix_ms = convert_to_unix_ms(SystemTime::now());
         let pending_response = match &self.transport {
             Transport::Http(client) => client.request(request),
             Transport::Https(client) => client.request(request),
+            Transport::ProxiedHttps(client) => client.request(request),
         };
         let endpoint = &self.endpoint;
         let create_error = |cause: String| CloudError::new(CloudErrorKind::Transient, format!("{endpoint}: {cause}"));
@@ -177,7 +190,7 @@ impl HttpClient {
         Ok(HttpResponse { status: head.status, headers: head.headers, body: bytes.into() })
     }
 
-    fn sign_request(&self, request: HttpRequest) -> Result<Request<RequestBody>, Box<dyn std::error::Error>> {
+    fn sign_request(&self, request: HttpRequest, credentials: Credentials) -> Result<Request<RequestBody>, Box<dyn std::error::Error>> {
         let url = format!("{}{}", self.endpoint, request.path_and_query);
         let mut settings = SigningSettings::default();
         let payload;
@@ -195,7 +208,7 @@ impl HttpClient {
             }
             Service::Sts => ("sts", SignableBody::Bytes(&[])),
         };
-        let identity = self.config.credentials.clone().into();
+        let identity = credentials.into();
         let parameters = SigningParams::builder()
             .identity(&identity)
             .region(&self.config.region)

@@ -41,7 +41,7 @@ pub fn run_worker() -> anyhow::Result<()> {
 
     reset_spill_directory()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let cloud = Cloud::from_environment()?;
+    let cloud = Cloud::new(&CloudConfig::from_function_environment()?);
     let store = Arc::new(MainThreadStore::new(cloud.store.clone(), runtime.handle().clone()));
     let executor = Arc::new(ComputeThread::start(PlanExecutor::new(store.clone(), memory_limit_bytes)?)?);
     let platform = Platform::new(&Cloud { store, ..cloud })
