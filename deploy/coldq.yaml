@@ -99,6 +99,7 @@ Resources:
             Resource:
               - !Sub arn:${AWS::Partition}:s3:::${BucketName}-scratch-??/scratch/*
               - !Sub ${MainBucket.Arn}/results/*
+              - !Sub ${MainBucket.Arn}/exports/*
             Condition:
               StringEquals:
                 s3:ResourceAccount: !Ref AWS::AccountId
@@ -106,6 +107,13 @@ Resources:
             Effect: Allow
             Action: [s3:GetObject, s3:PutObject]
             Resource: !Sub ${MainBucket.Arn}/outcomes/*
+          - !If
+            - HasExportArns
+            - Sid: WriteExports
+              Effect: Allow
+              Action: [s3:GetObject, s3:PutObject, s3:DeleteObject, s3:ListBucket]
+              Resource: !Ref ExportArns
+            - !Ref AWS::NoValue
 
   WorkerLogGroup:
     Type: AWS::Logs::LogGroup
@@ -138,16 +146,7 @@ Resources:
               - Sid: WriteTableFiles
                 Effect: Allow
                 Action: [s3:GetObject, s3:PutObject]
-                Resource:
-                  - !Sub ${MainBucket.Arn}/catalog/data/*
-                  - !Sub ${MainBucket.Arn}/exports/*
-              - !If
-                - HasExportArns
-                - Sid: WriteExports
-                  Effect: Allow
-                  Action: [s3:GetObject, s3:PutObject, s3:ListBucket]
-                  Resource: !Ref ExportArns
-                - !Ref AWS::NoValue
+                Resource: !Sub ${MainBucket.Arn}/catalog/data/*
               - Sid: WriteLogs
                 Effect: Allow
                 Action: [logs:CreateLogStream, logs:PutLogEvents]
@@ -210,6 +209,10 @@ Resources:
             Effect: Allow
             Action: s3:PutObject
             Resource: !Sub ${MainBucket.Arn}/catalog/*
+          - Sid: DeleteUncommittedTableFiles
+            Effect: Allow
+            Action: s3:DeleteObject
+            Resource: !Sub ${MainBucket.Arn}/catalog/data/*
 
 Outputs:
   ColdqUrl:
@@ -219,5 +222,5 @@ Outputs:
     Description: Attach both to whoever runs queries.
     Value: !Sub ${QueryPolicy},${AnalystPolicy}
   CatalogWriterPolicyArn:
-    Description: Attach it in addition to whoever runs `coldq table add`.
+    Description: Attach it in addition to whoever changes tables or shared definitions, or runs `coldq gc`.
     Value: !Ref CatalogWriterPolicy

@@ -86,7 +86,10 @@ def test_sso_token_is_exchanged_for_keys(run_with_profile, tmp_path):
 
 
 def test_keys_of_a_credential_process_are_renewed_during_a_query(run_with_profile, tables, endless_sql, tmp_path):
-    keys = {"AccessKeyId": tables.variables["AWS_ACCESS_KEY_ID"], "SecretAccessKey": tables.variables["AWS_SECRET_ACCESS_KEY"]}
+    keys = {
+        "AccessKeyId": tables.variables["AWS_ACCESS_KEY_ID"],
+        "SecretAccessKey": tables.variables["AWS_SECRET_ACCESS_KEY"],
+    }
     (tmp_path / "keys.py").write_text(f"""
 import json, time
 open({str(tmp_path / "calls")!r}, "a").write("x")

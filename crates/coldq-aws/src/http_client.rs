@@ -4,14 +4,12 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use aws_credential_types::Credentials;
 use aws_sigv4::http_request::{
     PayloadChecksumKind, PercentEncodingMode, SignableBody, SignableRequest, SigningSettings, UriPathNormalizationMode,
     sign,
 };
 use aws_sigv4::sign::v4::SigningParams;
-use aws_credential_types::Credentials;
-use hyper_util::client::legacy::connect::proxy::Tunnel;
-use rustls::{ClientConfig, RootCertStore};
 use bytes::Bytes;
 use http::{HeaderMap, Method, Request, StatusCode};
 use http_body_util::{BodyExt, StreamBody};
@@ -19,8 +17,10 @@ use hyper::body::{Body, Frame};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::connect::proxy::Tunnel;
 use hyper_util::rt::TokioExecutor;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC};
+use rustls::{ClientConfig, RootCertStore};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -119,10 +119,11 @@ impl HttpClient {
         let transport = if endpoint.to_ascii_lowercase().starts_with("https:") {
             let mut roots = RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.to_vec() };
             roots.add_parsable_certificates(config.private_roots.iter().cloned());
-            // ring lacks post-quantum key exchange, but builds without CMake.
+            #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds without CMake")]
             let tls = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()));
             let tls = tls.with_safe_default_protocol_versions().expect("ring supports the default TLS versions");
-            let tls = HttpsConnectorBuilder::new().with_tls_config(tls.with_root_certificates(roots).with_no_client_auth());
+            let tls =
+                HttpsConnectorBuilder::new().with_tls_config(tls.with_root_certificates(roots).with_no_client_auth());
             let tls = tls.https_only().enable_http1();
             match endpoint.parse().ok().and_then(|uri| config.https_proxy.intercept(&uri)) {
                 None => Transport::Https(builder.build(tls.wrap_connector(connector))),
@@ -190,7 +191,11 @@ impl HttpClient {
         Ok(HttpResponse { status: head.status, headers: head.headers, body: bytes.into() })
     }
 
-    fn sign_request(&self, request: HttpRequest, credentials: Credentials) -> Result<Request<RequestBody>, Box<dyn std::error::Error>> {
+    fn sign_request(
+        &self,
+        mut request: HttpRequest,
+        credentials: Credentials,
+    ) -> Result<Request<RequestBody>, Box<dyn std::error::Error>> {
         let url = format!("{}{}", self.endpoint, request.path_and_query);
         let mut settings = SigningSettings::default();
         let payload;
@@ -200,6 +205,9 @@ impl HttpClient {
                 settings.percent_encoding_mode = PercentEncodingMode::Single;
                 settings.payload_checksum_kind = PayloadChecksumKind::XAmzSha256;
                 settings.uri_path_normalization_mode = UriPathNormalizationMode::Disabled;
+                request
+                    .headers
+                    .extend(self.config.pays_for_requests.then(|| ("x-amz-request-payer", "requester".into())));
                 ("s3", SignableBody::UnsignedPayload)
             }
             Service::Lambda => {

@@ -86,7 +86,18 @@ impl Connection {
     }
 
     pub async fn collect_garbage(&self) -> Result<GarbageReport> {
-        Ok(self.queries.collect_garbage().await?)
+        let mut report = self.queries.collect_garbage().await?;
+        report.add_deleted_objects(&self.get_catalog().collect_garbage().await?);
+        Ok(report)
+    }
+
+    /// The query stays in the history. Returns false if it has no result.
+    pub async fn delete_result(&self, query_id: QueryId) -> Result<bool> {
+        Ok(self.queries.delete_result(query_id).await?)
+    }
+
+    pub async fn delete_old_results(&self, retention: Duration) -> Result<u64> {
+        Ok(self.queries.delete_old_results(retention).await?)
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Float64Array, RecordBatch, StringArray, TimestampMillisecondArray, UInt64Array};
 use coldq_protocol::FailureKind;
-use coldq_runtime::HistoryEntry;
+use coldq_runtime::{HistoryEntry, HistoryFilter};
 
 use crate::{Connection, Result};
 
@@ -17,6 +17,7 @@ fn get_status(entry: &HistoryEntry) -> &'static str {
         Some(Err(FailureKind::Timeout)) => "timed out",
         Some(Err(FailureKind::CostLimit)) => "over cost limit",
         Some(Err(FailureKind::Cancelled)) => "cancelled",
+        Some(Err(FailureKind::Deleted)) => "deleted",
     }
 }
 
@@ -28,9 +29,9 @@ fn collect_column<'a, A: arrow::array::Array + FromIterator<Option<T>> + 'static
 }
 
 impl Connection {
-    /// Returns the latest `max_query_count` queries of all users, newest first.
-    pub async fn read_history(&self, max_query_count: usize) -> Result<RecordBatch> {
-        let entries = &self.queries.list_history(max_query_count).await?;
+    /// Returns the latest queries that pass `filter`, newest first.
+    pub async fn read_history(&self, filter: HistoryFilter) -> Result<RecordBatch> {
+        let entries = &self.queries.list_history(filter).await?;
         let start_times = entries.iter().map(|entry| entry.record.started_unix_ms as i64);
         let get_elapsed_seconds = |entry: &HistoryEntry| {
             Some(entry.outcome.as_ref()?.finished_unix_ms.saturating_sub(entry.record.started_unix_ms) as f64 / 1000.0)

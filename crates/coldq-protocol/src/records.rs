@@ -66,6 +66,8 @@ pub enum FailureKind {
     Timeout,
     CostLimit,
     Cancelled,
+    /// The query succeeded, and a user has deleted its result.
+    Deleted,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

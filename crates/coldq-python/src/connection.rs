@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use coldq_client::{
-    DEFAULT_MAX_COST_DOLLARS, DEFAULT_TIMEOUT, LocalTable, QueryId, QueryOptions, QueryWatcher, Session,
+    DEFAULT_MAX_COST_DOLLARS, DEFAULT_TIMEOUT, HistoryFilter, LocalTable, QueryId, QueryOptions, QueryWatcher, Session,
     StatementOutput,
 };
 use datafusion::common::ScalarValue;
@@ -177,7 +177,19 @@ impl Connection {
         Ok(outcome.result.is_err_and(|failure| failure.kind == coldq_client::FailureKind::Cancelled))
     }
 
-    fn read_history(&self, py: Python, max_query_count: usize) -> PyResult<ArrowStream> {
-        Ok(self.runtime.wait_for(py, self.session.get_connection().read_history(max_query_count))?.into())
+    fn delete_result(&self, py: Python, query_id: &str) -> PyResult<bool> {
+        self.runtime.wait_for(py, self.session.get_connection().delete_result(parse_query_id(query_id)?))
+    }
+
+    fn read_history(
+        &self,
+        py: Python,
+        max_query_count: usize,
+        user: Option<String>,
+        since_unix_ms: u64,
+        before_unix_ms: u64,
+    ) -> PyResult<ArrowStream> {
+        let filter = HistoryFilter { max_query_count, user, start_unix_ms: since_unix_ms..before_unix_ms };
+        Ok(self.runtime.wait_for(py, self.session.get_connection().read_history(filter))?.into())
     }
 }

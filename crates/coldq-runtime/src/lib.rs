@@ -24,7 +24,8 @@ mod worker;
 mod worker_census;
 
 pub use client::{
-    GarbageReport, HistoryEntry, QueryClient, QueryHandle, QueryProgress, QueryRequest, ResultStream, StageProgress,
+    GarbageReport, HistoryEntry, HistoryFilter, QueryClient, QueryHandle, QueryProgress, QueryRequest, ResultStream,
+    StageProgress,
 };
 pub use error::RuntimeError;
 pub use platform::Platform;

@@ -1,7 +1,8 @@
 //! Reads and commits a query's outcome.
 //!
 //! Invariant: the outcome key is created once, with `If-None-Match: *`, and never deleted. A process reports only an
-//! outcome that it has read from the key or is known to have written, so all processes report the same one.
+//! outcome that it has read from the key or is known to have written, so all processes report the same one. Only a
+//! user's deletion of the result replaces it.
 
 use std::ops::Range;
 use std::time::Duration;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
-use coldq_aws::Cloud;
+use coldq_aws::{Cloud, CloudConfig};
 use coldq_runtime::{Platform, run_invocation};
 pub use executor::PlanExecutor;
 use futures::TryFutureExt;

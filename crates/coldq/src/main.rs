@@ -41,7 +41,11 @@ enum Command {
     /// Stop a running query.
     Cancel { query_id: coldq_client::QueryId },
     /// Delete what crashed workers and clients left behind. It is safe while queries run.
-    Gc,
+    Gc {
+        /// Also delete all users' results that are older than this, such as 30d
+        #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration)]
+        result_retention: Option<std::time::Duration>,
+    },
     /// Run, inspect or measure the stand-ins for S3 and Lambda.
     Cloud(coldq_cloud::CloudArgs),
     /// Start a local cloud, generate ticks, run example queries, and stop everything.
@@ -64,7 +68,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Result(args) => run_client_command(query::run_result_command(args)),
         Command::History(args) => run_client_command(maintenance::run_history_command(args)),
         Command::Cancel { query_id } => run_client_command(maintenance::run_cancel_command(query_id)),
-        Command::Gc => run_client_command(maintenance::run_gc_command()),
+        Command::Gc { result_retention } => run_client_command(maintenance::run_gc_command(result_retention)),
         Command::Cloud(args) => coldq_cloud::run_cloud_command(args),
         Command::Generate(args) => coldq_generate::run_generate_command(args),
         Command::Table(args) => run_client_command(table::run_table_command(args)),

@@ -1,25 +1,54 @@
 //! `coldq history`, `coldq cancel` and `coldq gc`.
 
+use std::time::Duration;
+
 use anyhow::{Result, bail};
+use arrow::array::AsArray;
+use arrow::compute::kernels::cast_utils::string_to_timestamp_nanos;
+use arrow::datatypes::Float64Type;
 use clap::Args;
-use coldq_client::{Connection, QueryId, format_bytes, format_count};
+use coldq_client::{Connection, HistoryFilter, QueryId, format_bytes, format_count};
 use coldq_protocol::FailureKind;
 
 use crate::output::OutputArgs;
 
+pub const DEFAULT_HISTORY_LENGTH: usize = 20;
+
 #[derive(Debug, Args)]
 pub struct HistoryArgs {
-    /// Number of queries to list
-    #[arg(long, default_value_t = 20, value_name = "N")]
-    limit: usize,
+    /// Number of queries to list [default: 20, or all with --since]
+    #[arg(long, value_name = "N")]
+    limit: Option<usize>,
+    /// List only this user's queries
+    #[arg(long, value_name = "NAME")]
+    user: Option<String>,
+    /// List the queries from this date or time on, which is UTC unless it has an offset
+    #[arg(long = "since", value_name = "TIME", value_parser = parse_unix_ms)]
+    since_unix_ms: Option<u64>,
+    /// List the queries before this date or time
+    #[arg(long = "before", value_name = "TIME", value_parser = parse_unix_ms)]
+    before_unix_ms: Option<u64>,
     #[command(flatten)]
     output: OutputArgs,
+}
+
+fn parse_unix_ms(text: &str) -> Result<u64> {
+    Ok(string_to_timestamp_nanos(text)?.max(0) as u64 / 1_000_000)
 }
 
 pub async fn run_history_command(mut args: HistoryArgs) -> Result<()> {
     args.output.max_row_count.get_or_insert(u64::MAX);
     args.output.check_output()?;
-    args.output.write_batch(Connection::from_environment()?.read_history(args.limit).await?).await
+    let filter = HistoryFilter {
+        max_query_count: args.limit.unwrap_or(args.since_unix_ms.map_or(DEFAULT_HISTORY_LENGTH, |_| usize::MAX)),
+        user: args.user,
+        start_unix_ms: args.since_unix_ms.unwrap_or(0)..args.before_unix_ms.unwrap_or(u64::MAX),
+    };
+    let history = Connection::from_environment()?.read_history(filter).await?;
+    let total_dollars = arrow::compute::sum(history["cost_dollars"].as_primitive::<Float64Type>()).unwrap_or(0.0);
+    args.output.write_batch(history.clone()).await?;
+    eprintln!("{} listed, ${total_dollars:.4} in total", history.num_rows());
+    Ok(())
 }
 
 pub async fn run_cancel_command(query_id: QueryId) -> Result<()> {
@@ -31,8 +60,12 @@ pub async fn run_cancel_command(query_id: QueryId) -> Result<()> {
     Ok(())
 }
 
-pub async fn run_gc_command() -> Result<()> {
-    let report = Connection::from_environment()?.collect_garbage().await?;
+pub async fn run_gc_command(result_retention: Option<Duration>) -> Result<()> {
+    let connection = Connection::from_environment()?;
+    if let Some(retention) = result_retention {
+        eprintln!("deleted {}", format_count(connection.delete_old_results(retention).await?, "result"));
+    }
+    let report = connection.collect_garbage().await?;
     report.read_errors.iter().for_each(|error| eprintln!("warning: skipped a query: {error}"));
     eprintln!(
         "deleted {} ({}) and committed {}",

@@ -89,6 +89,9 @@ pub struct ResultArgs {
     /// Print the URLs of the result's Parquet files in row order, instead of the rows
     #[arg(long, conflicts_with_all = ["output", "format"])]
     urls: bool,
+    /// Delete the result instead. The query stays in the history
+    #[arg(long, conflicts_with_all = ["output", "format", "stats", "timeline", "urls"])]
+    delete: bool,
 }
 
 /// Indents SQL that starts with a `--` comment, which the argument parser would read as an option. Such SQL has a line
@@ -272,6 +275,11 @@ pub fn print_change(change: &Change) {
 pub async fn run_result_command(args: ResultArgs) -> Result<()> {
     args.reports.check_files()?;
     let connection = Connection::from_environment()?;
+    if args.delete {
+        ensure!(connection.delete_result(args.query_id).await?, "query {} has no result", args.query_id);
+        eprintln!("deleted the result of query {}", args.query_id);
+        return Ok(());
+    }
     let listener = InterruptListener::start()?;
     let wait_for_result = async {
         let query = connection.open_query(args.query_id).await?;

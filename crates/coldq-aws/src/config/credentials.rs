@@ -31,15 +31,20 @@ impl CredentialSource {
             return Ok(credentials.clone());
         }
         let credentials = provider.provide_credentials().await.map_err(describe_error)?;
-        let renewal_time = credentials.expiry().map(|expiry| expiry - EXPIRY_MARGIN.min(expiry.duration_since(SystemTime::now()).unwrap_or_default() / 2));
+        let renewal_time = credentials
+            .expiry()
+            .map(|expiry| expiry - EXPIRY_MARGIN.min(expiry.duration_since(SystemTime::now()).unwrap_or_default() / 2));
         Ok(cached.insert((credentials, renewal_time)).0.clone())
     }
 }
 
 fn describe_error(error: CredentialsError) -> CloudError {
     let message = match error {
-        CredentialsError::CredentialsNotLoaded(_) => "no AWS credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or \
-            AWS_PROFILE. For a local cloud, export the variables in its `env` file".to_owned(),
+        CredentialsError::CredentialsNotLoaded(_) => {
+            "no AWS credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or \
+            AWS_PROFILE. For a local cloud, export the variables in its `env` file"
+                .to_owned()
+        }
         _ => format!("cannot get AWS credentials: {}", super::describe_causes(&error)),
     };
     CloudError::new(CloudErrorKind::Rejected, message)

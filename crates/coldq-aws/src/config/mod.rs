@@ -23,7 +23,9 @@ pub enum ConfigError {
     #[error("incomplete AWS credentials: {missing_name} is not set")]
     IncompleteCredentials { missing_name: &'static str },
 
-    #[error("no AWS region: set AWS_REGION, or give the AWS profile a region. For a local cloud, export the variables in its `env` file")]
+    #[error(
+        "no AWS region: set AWS_REGION, or give the AWS profile a region. For a local cloud, export the variables in its `env` file"
+    )]
     MissingRegion,
 
     #[error("COLDQ_URL is not set: it is the s3:// location of the catalog and the results")]
@@ -64,7 +66,8 @@ impl CloudConfig {
     /// A function gets its keys and region as variables. This leaves the credential chain out of its executable.
     pub fn from_function_environment() -> Result<Self, ConfigError> {
         let get_variable = &|name: &str| std::env::var(name).ok().filter(|value| !value.is_empty());
-        let credentials = read_credentials(get_variable)?.ok_or(ConfigError::IncompleteCredentials { missing_name: "AWS_ACCESS_KEY_ID" })?;
+        let credentials = read_credentials(get_variable)?
+            .ok_or(ConfigError::IncompleteCredentials { missing_name: "AWS_ACCESS_KEY_ID" })?;
         let region = get_variable("AWS_REGION").ok_or(ConfigError::MissingRegion)?;
         Self::new(get_variable, &|_| None, CredentialSource::Static(credentials), region)
     }
@@ -77,27 +80,42 @@ impl CloudConfig {
         let (keys, profile) = (read_credentials(get_variable)?, Profile::read_files(get_variable)?);
         let region = get_variable("AWS_REGION").or_else(|| get_variable("AWS_DEFAULT_REGION"));
         let region = region.or_else(|| profile.get_setting("region")).ok_or(ConfigError::MissingRegion)?;
-        let bundle_path = get_variable("AWS_CA_BUNDLE").or_else(|| profile.get_setting("ca_bundle")).or_else(|| get_variable("SSL_CERT_FILE"));
-        let read_bundle = |path: String| std::fs::read(&path).map_err(|cause| ConfigError::UnreadableFile { path: path.into(), cause });
+        let bundle_path = get_variable("AWS_CA_BUNDLE")
+            .or_else(|| profile.get_setting("ca_bundle"))
+            .or_else(|| get_variable("SSL_CERT_FILE"));
+        let read_bundle = |path: String| {
+            std::fs::read(&path).map_err(|cause| ConfigError::UnreadableFile { path: path.into(), cause })
+        };
         let ca_bundle = bundle_path.map(read_bundle).transpose()?;
         let private_roots = ca_bundle.as_deref().map_or(Ok(Vec::new()), parse_certificates)?;
         let credentials = match keys {
             Some(keys) => CredentialSource::Static(keys),
             None => CredentialSource::Provider(profile.create_credential_chain(&region, ca_bundle), Default::default()),
         };
-        Ok(Self { private_roots, ..Self::new(get_variable, &|service| profile.find_endpoint(service), credentials, region)? })
+        Ok(Self {
+            private_roots,
+            ..Self::new(get_variable, &|service| profile.find_endpoint(service), credentials, region)?
+        })
     }
 
-    fn new(get_variable: VariableLookup, find_endpoint: VariableLookup, credentials: CredentialSource, region: String) -> Result<Self, ConfigError> {
-        let (_, dns_suffix) = DNS_SUFFIXES.into_iter().find(|(prefix, _)| region.starts_with(prefix)).expect("one prefix is empty");
+    fn new(
+        get_variable: VariableLookup,
+        find_endpoint: VariableLookup,
+        credentials: CredentialSource,
+        region: String,
+    ) -> Result<Self, ConfigError> {
+        let (_, dns_suffix) =
+            DNS_SUFFIXES.into_iter().find(|(prefix, _)| region.starts_with(prefix)).expect("one prefix is empty");
         let resolve_endpoint = |service: &str| {
             let name = format!("AWS_ENDPOINT_URL_{}", service.to_ascii_uppercase());
-            let url = get_variable(&name).or_else(|| get_variable("AWS_ENDPOINT_URL")).or_else(|| find_endpoint(service));
+            let url =
+                get_variable(&name).or_else(|| get_variable("AWS_ENDPOINT_URL")).or_else(|| find_endpoint(service));
             validate_endpoint(name, &url.unwrap_or_else(|| format!("https://{service}.{region}.{dns_suffix}")))
         };
         let s3_endpoint = resolve_endpoint("s3")?;
         let has_sts = s3_endpoint.contains(".amazonaws.") || get_variable("AWS_ENDPOINT_URL_STS").is_some();
-        let [proxy_url, direct_hosts] = ["HTTPS_PROXY", "NO_PROXY"].map(|name| get_variable(name).or_else(|| get_variable(&name.to_lowercase())).unwrap_or_default());
+        let [proxy_url, direct_hosts] = ["HTTPS_PROXY", "NO_PROXY"]
+            .map(|name| get_variable(name).or_else(|| get_variable(&name.to_lowercase())).unwrap_or_default());
         let https_proxy = Matcher::builder().https(proxy_url).no(direct_hosts).build_strict();
         Ok(Self {
             credentials: Arc::new(credentials),
@@ -107,7 +125,12 @@ impl CloudConfig {
             lambda_endpoint: resolve_endpoint("lambda")?,
             region,
             pays_for_requests: get_variable("AWS_REQUEST_PAYER").is_some_and(|payer| payer == "requester"),
-            https_proxy: Arc::new(https_proxy.map_err(|error| ConfigError::InvalidValue { name: "HTTPS_PROXY".into(), cause: error.to_string() })?),
+            https_proxy: Arc::new(
+                https_proxy.map_err(|error| ConfigError::InvalidValue {
+                    name: "HTTPS_PROXY".into(),
+                    cause: error.to_string(),
+                })?,
+            ),
             private_roots: Vec::new(),
         })
     }
@@ -115,7 +138,10 @@ impl CloudConfig {
 
 fn parse_certificates(bundle: &[u8]) -> Result<Vec<CertificateDer<'static>>, ConfigError> {
     let certificates = CertificateDer::pem_slice_iter(bundle).collect::<Result<Vec<_>, _>>().ok();
-    certificates.filter(|certificates| !certificates.is_empty()).ok_or_else(|| ConfigError::InvalidValue { name: "CA bundle".into(), cause: "it is not a list of PEM certificates".into() })
+    certificates.filter(|certificates| !certificates.is_empty()).ok_or_else(|| ConfigError::InvalidValue {
+        name: "CA bundle".into(),
+        cause: "it is not a list of PEM certificates".into(),
+    })
 }
 
 fn describe_causes(error: &dyn std::error::Error) -> String {
@@ -163,10 +189,14 @@ mod tests {
         std::fs::write(home.path().join(".aws/config"), "[profile research]\nregion = eu-west-1\n")?;
 
         let variables = [("HOME", home.path().to_str().unwrap()), ("AWS_PROFILE", "research")];
-let config = load_config(&variables)?;
+        let config = load_config(&variables)?;
 
-        let profile = Profile::read_files(&|name| variables.iter().find(|pair| pair.0 == name).map(|pair| pair.1.into()))?;
-        assert_eq!(["aws_access_key_id", "aws_secret_access_key"].map(|name| profile.get_setting(name).unwrap()), ["KEY", "a/b="]);
+        let profile =
+            Profile::read_files(&|name| variables.iter().find(|pair| pair.0 == name).map(|pair| pair.1.into()))?;
+        assert_eq!(
+            ["aws_access_key_id", "aws_secret_access_key"].map(|name| profile.get_setting(name).unwrap()),
+            ["KEY", "a/b="]
+        );
         assert_eq!(config.s3_endpoint, "https://s3.eu-west-1.amazonaws.com");
         assert!(!format!("{config:?}").contains("a/b="));
         Ok(())

@@ -33,15 +33,25 @@ impl Profile {
             let default_path = || Some(PathBuf::from(get_variable("HOME")?).join(".aws").join(file_name));
             let path = get_variable(variable_name).map(PathBuf::from).or_else(default_path).unwrap_or_default();
             let text = match std::fs::read_to_string(&path) {
-                Err(cause) if cause.kind() != std::io::ErrorKind::NotFound => return Err(ConfigError::UnreadableFile { path, cause }),
+                Err(cause) if cause.kind() != std::io::ErrorKind::NotFound => {
+                    return Err(ConfigError::UnreadableFile { path, cause });
+                }
                 text => text.unwrap_or_default(),
             };
             // The SDK's parser rejects the byte order mark of a file that was saved on Windows.
             files = files.with_contents(kind, text.trim_start_matches('\u{feff}'));
         }
         let (files, no_files, no_variables) = (files.build(), Fs::from_slice(&[]), Env::from_slice(&[]));
-        let sections = futures::executor::block_on(aws_config::profile::load(&no_files, &no_variables, &files, Some(name.clone().into())));
-        let sections = sections.map_err(|error| ConfigError::InvalidValue { name: "AWS profile file".into(), cause: super::describe_causes(&error) })?;
+        let sections = futures::executor::block_on(aws_config::profile::load(
+            &no_files,
+            &no_variables,
+            &files,
+            Some(name.clone().into()),
+        ));
+        let sections = sections.map_err(|error| ConfigError::InvalidValue {
+            name: "AWS profile file".into(),
+            cause: super::describe_causes(&error),
+        })?;
         Ok(Self { name, files, sections })
     }
 
@@ -53,14 +63,23 @@ impl Profile {
     pub fn find_endpoint(&self, service: &str) -> Option<String> {
         let find_in_services = || {
             let key = PropertiesKey::builder().section_key("services").section_name(self.sections.get("services")?);
-            self.sections.other_sections().get(&key.property_name(service).sub_property_name("endpoint_url").build().ok()?).cloned()
+            self.sections
+                .other_sections()
+                .get(&key.property_name(service).sub_property_name("endpoint_url").build().ok()?)
+                .cloned()
         };
         find_in_services().or_else(|| self.get_setting("endpoint_url"))
     }
 
     pub fn create_credential_chain(&self, region: &str, ca_bundle: Option<Vec<u8>>) -> SharedCredentialsProvider {
         let (profile_name, files, region) = (self.name.clone(), self.files.clone(), Region::new(region.to_owned()));
-        SharedCredentialsProvider::new(CredentialChain { profile_name, files, region, ca_bundle, provider: OnceCell::new() })
+        SharedCredentialsProvider::new(CredentialChain {
+            profile_name,
+            files,
+            region,
+            ca_bundle,
+            provider: OnceCell::new(),
+        })
     }
 }
 
@@ -77,13 +96,17 @@ struct CredentialChain {
 impl CredentialChain {
     async fn build_provider(&self) -> SharedCredentialsProvider {
         let trust_store = self.ca_bundle.iter().cloned().fold(TrustStore::default(), TrustStore::with_pem_certificate);
-        let tls_context = TlsContext::builder().with_trust_store(trust_store).build().expect("any trust store is valid");
+        let tls_context =
+            TlsContext::builder().with_trust_store(trust_store).build().expect("any trust store is valid");
         let http_client = Builder::new().build_with_connector_fn(move |settings, components| {
             let mut builder = Connector::builder().proxy_config(ProxyConfig::from_env());
-            builder.set_connector_settings(settings.cloned()).set_sleep_impl(components.and_then(|components| components.sleep_impl()));
+            builder
+                .set_connector_settings(settings.cloned())
+                .set_sleep_impl(components.and_then(|components| components.sleep_impl()));
             builder.tls_provider(Provider::Rustls(CryptoMode::Ring)).tls_context(tls_context.clone()).build()
         });
-        let loader = aws_config::defaults(BehaviorVersion::latest()).http_client(http_client).region(self.region.clone());
+        let loader =
+            aws_config::defaults(BehaviorVersion::latest()).http_client(http_client).region(self.region.clone());
         let config = loader.profile_files(self.files.clone()).profile_name(&self.profile_name).load().await;
         config.credentials_provider().expect("the loader sets the default chain")
     }
@@ -94,6 +117,8 @@ impl ProvideCredentials for CredentialChain {
     where
         Self: 'a,
     {
-        future::ProvideCredentials::new(async { self.provider.get_or_init(|| self.build_provider()).await.provide_credentials().await })
+        future::ProvideCredentials::new(async {
+            self.provider.get_or_init(|| self.build_provider()).await.provide_credentials().await
+        })
     }
 }

@@ -2,16 +2,18 @@
 
 import json
 import os
+import sys
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import ExitStack
 from dataclasses import replace
+from datetime import date
 from pathlib import Path
 from typing import Any, Self, Unpack
 
 import pyarrow as pa
 
 from coldq import _native
-from coldq.conversion import convert_parameter, convert_table
+from coldq.conversion import convert_parameter, convert_table, convert_to_unix_ms
 from coldq.cursor import Cursor
 from coldq.errors import InterfaceError
 from coldq.options import QueryOptions, Settings
@@ -123,9 +125,23 @@ class Connection:
         """Returns false if the query had already succeeded or failed."""
         return self._native.cancel_query(query_id)
 
-    def read_history(self, limit: int = 20) -> pa.Table:
-        """Returns the latest queries of all users, newest first."""
-        return pa.table(self._native.read_history(limit))
+    def delete_result(self, query_id: str) -> bool:
+        """The query stays in the history. Returns false if it has no result."""
+        return self._native.delete_result(query_id)
+
+    def read_history(
+        self,
+        limit: int | None = None,
+        *,
+        user: str | None = None,
+        since: date | str | None = None,
+        before: date | str | None = None,
+    ) -> pa.Table:
+        """Returns the latest queries, newest first: 20 by default, or all with `since`. A naive time is in UTC."""
+        if limit is None:
+            limit = 20 if since is None else sys.maxsize
+        time_range = convert_to_unix_ms(since) if since else 0, convert_to_unix_ms(before) if before else 2**64 - 1
+        return pa.table(self._native.read_history(limit, user, *time_range))
 
     def register_table(self, name: str, table: Any) -> None:
         """Makes a local data frame a table. Each statement that names it uploads it to scratch."""

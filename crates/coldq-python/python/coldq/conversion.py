@@ -3,7 +3,7 @@
 import sys
 from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
-from datetime import datetime, timedelta
+from datetime import UTC, date, datetime, timedelta
 from itertools import chain
 from typing import TYPE_CHECKING, Any
 
@@ -24,6 +24,11 @@ def convert_parameter(name: str, value: Any) -> pa.Table:
         return pa.table([convert_values([value])], ["value"])
     except (pa.ArrowException, OverflowError, TypeError) as error:
         raise TypeError(f"cannot bind parameter {name} of type {type(value).__name__}: {error}") from error
+
+
+def convert_to_unix_ms(value: date | str) -> int:
+    time = datetime.fromisoformat(str(value))
+    return max(0, int(time.replace(tzinfo=time.tzinfo or UTC).timestamp() * 1000))
 
 
 def convert_values(values: Iterable[Any]) -> pa.Array:

@@ -1,4 +1,4 @@
-//! Lists past queries, and removes what crashed processes left behind.
+//! Removes what crashed processes left behind, and the results that a user gives up.
 //!
 //! Garbage collection is safe while queries run: it deletes an object only if its query has an outcome that does not
 //! name it, or never got a record.
@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use coldq_aws::{ObjectLocation, ObjectSummary};
-use coldq_protocol::{Outcome, QueryId, QueryRecord};
+use coldq_protocol::{FailureKind, QueryFailure, QueryId, encode_record};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -16,19 +16,9 @@ use crate::RuntimeError;
 use crate::outcome::read_outcome;
 use crate::result_files::delete_unnamed_files;
 
-const MAX_CONCURRENT_QUERY_COUNT: usize = 32;
-const MAX_PAGE_KEY_COUNT: usize = 1000;
+pub(super) const MAX_CONCURRENT_QUERY_COUNT: usize = 32;
 /// A client writes the record within seconds of the launch, unless it was killed.
 const UNRECORDED_QUERY_TIMEOUT: Duration = Duration::from_secs(3600);
-
-#[derive(Debug, Clone)]
-pub struct HistoryEntry {
-    pub record: QueryRecord,
-    /// `None` while the query runs, or if `read_error` is set.
-    pub outcome: Option<Outcome>,
-    /// Why the record or the outcome cannot be decoded.
-    pub read_error: Option<String>,
-}
 
 #[derive(Debug, Clone, Default)]
 pub struct GarbageReport {
@@ -40,65 +30,25 @@ pub struct GarbageReport {
 }
 
 impl GarbageReport {
-    fn add_deleted_objects(&mut self, objects: &[ObjectSummary]) {
+    pub fn add_deleted_objects(&mut self, objects: &[ObjectSummary]) {
         self.deleted_object_count += objects.len() as u64;
         self.deleted_byte_count += objects.iter().map(|object| object.size).sum::<u64>();
     }
 }
 
-fn parse_query_id(prefix: &ObjectLocation, object: &ObjectSummary) -> Option<QueryId> {
+pub(super) fn parse_query_id(prefix: &ObjectLocation, object: &ObjectSummary) -> Option<QueryId> {
     QueryId::parse_prefix(object.key.strip_prefix(&prefix.key)?)
 }
 
 /// Separates the error of an object that cannot be decoded, which concerns one query, from those that end a command.
-fn separate_read_error<T>(result: Result<T, RuntimeError>) -> Result<Result<T, String>, RuntimeError> {
+pub(super) fn separate_read_error<T>(result: Result<T, RuntimeError>) -> Result<Result<T, String>, RuntimeError> {
     match result {
         Err(error @ RuntimeError::Unreadable { .. }) => Ok(Err(error.to_string())),
         result => result.map(Ok),
     }
 }
 
-/// Returns what the ID tells of a query whose record cannot be decoded.
-fn create_blank_record(query_id: QueryId) -> QueryRecord {
-    let (sql, user, unix_ms) = (String::new(), String::new(), query_id.get_created_unix_ms());
-    QueryRecord {
-        query_id,
-        sql,
-        user,
-        dataset_version: None,
-        started_unix_ms: unix_ms,
-        deadline_unix_ms: unix_ms,
-        cost_limit_dollars: None,
-    }
-}
-
 impl QueryClient {
-    /// Returns the latest `max_query_count` queries, newest first.
-    pub async fn list_history(&self, max_query_count: usize) -> Result<Vec<HistoryEntry>, RuntimeError> {
-        let prefix = self.deployment.locate_record_prefix();
-        let mut objects: Vec<ObjectSummary> = Vec::new();
-        while objects.len() < max_query_count {
-            let key_count = (max_query_count - objects.len()).min(MAX_PAGE_KEY_COUNT);
-            let last_key = objects.last().map(|object| object.key.as_str());
-            let page =
-                self.platform.retry_request(|| self.platform.store.list_page(&prefix, last_key, key_count)).await?;
-            objects.extend(page.objects);
-            if !page.is_truncated {
-                break;
-            }
-        }
-        let query_ids: Vec<QueryId> = objects.iter().filter_map(|object| parse_query_id(&prefix, object)).collect();
-        let entries = stream::iter(query_ids).map(async |query_id| {
-            let outcome = read_outcome(&self.platform, &self.deployment, query_id);
-            let (stored, outcome) = futures::join!(self.read_stored_query(query_id), outcome);
-            let (stored, outcome) = (separate_read_error(stored)?, separate_read_error(outcome)?);
-            let read_error = outcome.as_ref().err().or(stored.as_ref().err()).cloned();
-            let record = stored.map_or_else(|_| create_blank_record(query_id), |stored| stored.record);
-            Ok(HistoryEntry { record, outcome: outcome.ok().flatten().filter(|_| read_error.is_none()), read_error })
-        });
-        entries.buffered(MAX_CONCURRENT_QUERY_COUNT).try_collect().await
-    }
-
     /// Commits overdue timeouts, and deletes the scratch and the unused result files of queries that have ended.
     pub async fn collect_garbage(&self) -> Result<GarbageReport, RuntimeError> {
         let mut report = GarbageReport::default();
@@ -131,6 +81,31 @@ impl QueryClient {
         report.add_deleted_objects(&try_join_all(deletions).await?.concat());
         self.delete_unused_result_files(&mut report).await?;
         Ok(report)
+    }
+
+    /// Replaces the manifest in a query's outcome by a note of its deletion, and then deletes the files. Returns false if
+    /// the query has no result.
+    pub async fn delete_result(&self, query_id: QueryId) -> Result<bool, RuntimeError> {
+        let outcome = read_outcome(&self.platform, &self.deployment, query_id).await?;
+        let Some(mut outcome) = outcome.filter(|outcome| outcome.result.is_ok()) else { return Ok(false) };
+        outcome.result = Err(QueryFailure::new(FailureKind::Deleted, "its result has expired or was deleted"));
+        self.platform.write_object(&self.deployment.locate_outcome(query_id), &[encode_record(&outcome)]).await?;
+        let files = self.platform.list_objects(&self.deployment.locate_result_file(query_id, "")).await?;
+        delete_unnamed_files(&self.platform, &self.deployment, query_id, &outcome, files).await?;
+        Ok(true)
+    }
+
+    /// Deletes the results of the queries that started more than `retention` ago, and returns their number.
+    pub async fn delete_old_results(&self, retention: Duration) -> Result<u64, RuntimeError> {
+        let mut query_ids = self.list_query_ids(self.deployment.locate_outcome_prefix()).await?;
+        let clock = self.platform.synchronize_clock();
+        query_ids.retain(|query_id| clock.get_time_since(query_id.get_created_unix_ms()) >= retention);
+        let deletions =
+            stream::iter(query_ids).map(async |query_id| separate_read_error(self.delete_result(query_id).await));
+        deletions
+            .buffer_unordered(MAX_CONCURRENT_QUERY_COUNT)
+            .try_fold(0, async |count, deletion| Ok(count + u64::from(deletion == Ok(true))))
+            .await
     }
 
     async fn list_query_ids(&self, prefix: ObjectLocation) -> Result<BTreeSet<QueryId>, RuntimeError> {

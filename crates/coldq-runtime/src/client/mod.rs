@@ -1,6 +1,7 @@
 //! The client side: launches queries, and reads what they leave in the store.
 
 mod handle;
+mod history;
 mod maintenance;
 mod progress;
 mod result;
@@ -20,7 +21,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::handle::QueryHandle;
 use self::handle::{HandleState, create_cancellation};
-pub use self::maintenance::{GarbageReport, HistoryEntry};
+pub use self::history::{HistoryEntry, HistoryFilter};
+pub use self::maintenance::GarbageReport;
 pub use self::progress::{QueryProgress, StageProgress};
 pub use self::result::ResultStream;
 use self::supervision::SupervisedQuery;

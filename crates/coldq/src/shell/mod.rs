@@ -14,6 +14,7 @@ use rustyline::history::DefaultHistory;
 use rustyline::{Behavior, CompletionType, Config, Editor};
 
 use self::editing::{SqlHelper, find_command, is_complete_input};
+use crate::maintenance::DEFAULT_HISTORY_LENGTH;
 use crate::output::{OutputArgs, OutputFormat};
 use crate::query::{QuerySettings, ReportArgs, run_statement};
 use crate::terminal::InterruptListener;
@@ -149,7 +150,9 @@ impl Shell {
             Command::Read { file } => return Box::pin(self.run_script(&read_sql_file(&file)?)).await,
             Command::Reset => self.session.clear_definitions(),
             Command::History => {
-                self.stdout_rows.write_batch(self.session.get_connection().read_history(20).await?).await?
+                self.stdout_rows
+                    .write_batch(self.session.get_connection().read_history(DEFAULT_HISTORY_LENGTH.into()).await?)
+                    .await?
             }
             Command::Quit => return Ok(ControlFlow::Break(())),
         }

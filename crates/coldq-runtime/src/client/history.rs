@@ -1,0 +1,90 @@
+//! Lists past and running queries.
+
+use std::ops::Range;
+
+use coldq_protocol::{Outcome, QueryId, QueryRecord};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::QueryClient;
+use super::maintenance::{MAX_CONCURRENT_QUERY_COUNT, parse_query_id, separate_read_error};
+use crate::RuntimeError;
+use crate::outcome::read_outcome;
+
+const MAX_PAGE_KEY_COUNT: usize = 1000;
+
+#[derive(Debug, Clone)]
+pub struct HistoryFilter {
+    pub max_query_count: usize,
+    pub user: Option<String>,
+    pub start_unix_ms: Range<u64>,
+}
+
+impl From<usize> for HistoryFilter {
+    fn from(max_query_count: usize) -> Self {
+        Self { max_query_count, user: None, start_unix_ms: 0..u64::MAX }
+    }
+}
+
+#[derive(Debug, Clone)]
+pub struct HistoryEntry {
+    pub record: QueryRecord,
+    /// `None` while the query runs, or if `read_error` is set.
+    pub outcome: Option<Outcome>,
+    /// Why the record or the outcome cannot be decoded.
+    pub read_error: Option<String>,
+}
+
+/// Returns what the ID tells of a query whose record cannot be decoded.
+fn create_blank_record(query_id: QueryId) -> QueryRecord {
+    let (sql, user, unix_ms) = (String::new(), String::new(), query_id.get_created_unix_ms());
+    QueryRecord {
+        query_id,
+        sql,
+        user,
+        dataset_version: None,
+        started_unix_ms: unix_ms,
+        deadline_unix_ms: unix_ms,
+        cost_limit_dollars: None,
+    }
+}
+
+impl QueryClient {
+    /// Returns the latest queries that pass `filter`, newest first.
+    pub async fn list_history(&self, filter: impl Into<HistoryFilter>) -> Result<Vec<HistoryEntry>, RuntimeError> {
+        let HistoryFilter { max_query_count, user, start_unix_ms } = filter.into();
+        let (prefix, mut entries, mut last_key) = (self.deployment.locate_record_prefix(), Vec::new(), None);
+        let skips_queries = user.is_some() || start_unix_ms.end < u64::MAX;
+        let key_count = if skips_queries { MAX_PAGE_KEY_COUNT } else { max_query_count.min(MAX_PAGE_KEY_COUNT) };
+        while entries.len() < max_query_count {
+            let page = self
+                .platform
+                .retry_request(|| self.platform.store.list_page(&prefix, last_key.as_deref(), key_count))
+                .await?;
+            let query_ids = page.objects.iter().filter_map(|object| parse_query_id(&prefix, object));
+            let is_last_page =
+                !page.is_truncated || query_ids.clone().any(|id| id.get_created_unix_ms() < start_unix_ms.start);
+            let query_ids = query_ids.filter(|query_id| start_unix_ms.contains(&query_id.get_created_unix_ms()));
+            let reads: Vec<_> = query_ids.map(|query_id| self.read_history_entry(query_id)).collect();
+            let mut reads = stream::iter(reads).buffered(MAX_CONCURRENT_QUERY_COUNT);
+            while entries.len() < max_query_count
+                && let Some(entry) = reads.try_next().await?
+            {
+                entries.extend(user.as_ref().is_none_or(|user| *user == entry.record.user).then_some(entry));
+            }
+            if is_last_page {
+                break;
+            }
+            last_key = page.objects.last().map(|object| object.key.clone());
+        }
+        Ok(entries)
+    }
+
+    async fn read_history_entry(&self, query_id: QueryId) -> Result<HistoryEntry, RuntimeError> {
+        let outcome = read_outcome(&self.platform, &self.deployment, query_id);
+        let (stored, outcome) = futures::join!(self.read_stored_query(query_id), outcome);
+        let (stored, outcome) = (separate_read_error(stored)?, separate_read_error(outcome)?);
+        let read_error = outcome.as_ref().err().or(stored.as_ref().err()).cloned();
+        let record = stored.map_or_else(|_| create_blank_record(query_id), |stored| stored.record);
+        Ok(HistoryEntry { record, outcome: outcome.ok().flatten().filter(|_| read_error.is_none()), read_error })
+    }
+}
