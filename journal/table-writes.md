@@ -1,0 +1,31 @@
+# Writing tables exactly once
+
+**Problem.** Analysts could not keep a derived table, and a data engineer could not sort an arrival-order archive. Workers
+crash and run twice, so a writer must not let a second attempt's files count.
+
+| Option | Result |
+|---|---|
+| Adopt a query's result files as the table | Rejected before building. They have 8 MiB and no page index, and a lifecycle rule or a deletion of results would destroy the table |
+| A second kind of result stage in the runtime | Rejected before building. The commit object would need file descriptions, and the runtime would learn about partitions |
+| An operator that stores files under random names and emits one row for each | **Chosen.** The existing commit protocol selects one attempt's rows, and so its files. The runtime did not change. The row carries the file's index, so the client reads no footer |
+
+The client commits the dataset version. A worker could, which would let a write be detached, but workers would then need
+the right to change the catalog.
+
+**Garbage.** Each write has a directory and a record that is created once. Without that record, `gc` would have to read every
+manifest of every version to learn which files are in use. `gc` creates an empty record for a directory that is a day old,
+so a client that was paused for that long fails instead of committing deleted files.
+
+**`COPY`.** Other programs list the user's directory, so a loser's file there is a duplicate, and deleting losers afterwards
+misses a paused attempt that wakes later. Files are therefore written like a table's, and a second query copies the committed
+ones to fixed names with `If-None-Match`. That moves the bytes twice. S3's `CopyObject` would avoid it, but the stand-in lacks it.
+
+**`table optimize`.** One unit is the set of files whose bounds on the first partition column overlap. My first idea for
+timestamps was to merge files whose UTC dates overlap. US sessions end after midnight UTC, which would chain all days into one
+unit, so files merge if their time ranges overlap or start on one date. A write's record lists the originals with their
+ETags. `table refresh` needs that list to leave those out, and to notice a vendor's correction.
+
+A deleted original is ambiguous: the user may have freed space or removed data. Keeping the rows loses nothing.
+
+**`CREATE MACRO`.** In DuckDB it is persistent. Released shell scripts use it for one run, and would fail at their second run
+and change the team's catalog. So it stays temporary wherever that has an effect, and `PERSISTENT` shares it.
