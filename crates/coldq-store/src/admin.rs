@@ -38,6 +38,8 @@ pub struct StoreStatus {
     pub impaired_store_nodes: BTreeMap<String, Impairment>,
     /// Unreachable, or still catching up.
     pub unready_index_nodes: BTreeSet<String>,
+    /// These leave their groups to other leaders.
+    pub slow_index_nodes: BTreeSet<String>,
     /// Names the peers that each restarted replica waits for.
     pub index_recovery_waits: Vec<String>,
     /// Their objects are missing from `object_counts`.
@@ -119,10 +121,12 @@ impl StoreAdmin {
             status.impaired_store_nodes.extend(peer.map(|peer| (peer.address.clone(), impairment)));
         }
         for (node, replica) in replica_statuses.into_iter().flatten() {
+            let address = &self.index.topology.get_addresses(Role::Index)[usize::from(node)];
             if !replica.as_ref().is_some_and(|replica| replica.is_voting) {
-                status
-                    .unready_index_nodes
-                    .insert(self.index.topology.get_addresses(Role::Index)[usize::from(node)].clone());
+                status.unready_index_nodes.insert(address.clone());
+            }
+            if replica.as_ref().is_some_and(|replica| replica.is_slow) {
+                status.slow_index_nodes.insert(address.clone());
             }
             status.index_recovery_waits.extend(replica.and_then(|replica| replica.wait_description));
         }

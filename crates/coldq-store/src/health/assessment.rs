@@ -9,7 +9,7 @@ use std::time::Duration;
 use coldq_profile::{ImpairedNodes, Impairment};
 use tokio::time::Instant;
 
-use super::{HealthReport, get_report_interval};
+use super::{HealthReport, MIN_SLOW_SCORE, SlownessTracker, get_report_interval};
 use crate::topology::NodeIndex;
 
 const ASSESSMENT_INTERVAL: Duration = Duration::from_millis(100);
@@ -19,47 +19,14 @@ const MIN_BROKEN_LINK_COUNT: usize = 2;
 const NODES_PER_CUT_OFF_NODE: usize = 4;
 /// Reconstructing all reads from one in 32 nodes adds 22% to the traffic.
 const NODES_PER_SLOW_NODE: usize = 32;
-/// A node's score rises by at most one per interval, so that a single stall does not make it slow.
-const LATE_SCORE_INTERVAL: Duration = Duration::from_millis(400);
-const LATE_SCORE_DECAY_SECONDS: f64 = 15.0;
-const MIN_SLOW_SCORE: f64 = 5.0;
 /// When all nodes are overloaded, none is slow.
 const MIN_SLOW_RATIO_TO_MEDIAN: f64 = 3.0;
-/// A slow node looks healthy while it gets no work, so it is taken back after a period that doubles with each relapse.
-const MIN_EXCLUSION_PERIOD: Duration = Duration::from_secs(10);
-const MAX_EXCLUSION_PERIOD: Duration = Duration::from_secs(320);
 
 #[derive(Clone)]
 struct NodeRecord {
     report_time: Instant,
     unreachable_nodes: Vec<NodeIndex>,
-    /// As of `late_time`.
-    late_score: f64,
-    late_time: Instant,
-    last_late_observer: Option<NodeIndex>,
-    exclusion_end_time: Instant,
-    exclusion_period: Duration,
-}
-
-impl NodeRecord {
-    fn get_late_score(&self, now: Instant) -> f64 {
-        self.late_score * (-(now - self.late_time).as_secs_f64() / LATE_SCORE_DECAY_SECONDS).exp()
-    }
-
-    /// An observer does not count twice in a row, so it cannot raise the score alone.
-    fn record_late_reply(&mut self, observer: NodeIndex, now: Instant) {
-        if self.last_late_observer != Some(observer) && now - self.late_time >= LATE_SCORE_INTERVAL {
-            self.late_score = self.get_late_score(now) + 1.0;
-            (self.late_time, self.last_late_observer) = (now, Some(observer));
-        }
-    }
-
-    fn start_exclusion(&mut self, now: Instant) {
-        let is_relapse = now - self.exclusion_end_time < MAX_EXCLUSION_PERIOD;
-        let period = if is_relapse { 2 * self.exclusion_period } else { Duration::ZERO };
-        self.exclusion_period = period.clamp(MIN_EXCLUSION_PERIOD, MAX_EXCLUSION_PERIOD);
-        self.exclusion_end_time = now + self.exclusion_period;
-    }
+    slowness: SlownessTracker,
 }
 
 pub struct HealthAssessment {
@@ -70,15 +37,8 @@ pub struct HealthAssessment {
 
 impl HealthAssessment {
     pub fn new(node_count: usize, now: Instant) -> Self {
-        let record = NodeRecord {
-            report_time: now,
-            unreachable_nodes: Vec::new(),
-            late_score: 0.0,
-            late_time: now,
-            last_late_observer: None,
-            exclusion_end_time: now,
-            exclusion_period: Duration::ZERO,
-        };
+        let record =
+            NodeRecord { report_time: now, unreachable_nodes: Vec::new(), slowness: SlownessTracker::new(now) };
         Self { records: vec![record; node_count], impaired_nodes: ImpairedNodes::new(), assessment_time: now }
     }
 
@@ -95,14 +55,15 @@ impl HealthAssessment {
             record.report_time = now;
             record.unreachable_nodes = report.unreachable_nodes.into_iter().filter(is_known).collect();
             for node in report.late_nodes.into_iter().filter(is_known) {
-                self.records[usize::from(node)].record_late_reply(report.observer, now);
+                self.records[usize::from(node)].slowness.record_delay(Some(report.observer), now);
             }
         }
         if now - self.assessment_time >= ASSESSMENT_INTERVAL {
             let mut impaired_nodes = self.find_disconnected_nodes(now);
             self.add_slow_nodes(&mut impaired_nodes, now);
-            if impaired_nodes != self.impaired_nodes {
-                tracing::warn!("the impaired store nodes are now {impaired_nodes:?}");
+            let nodes: BTreeSet<_> = impaired_nodes.keys().chain(self.impaired_nodes.keys()).collect();
+            for node in nodes.into_iter().filter(|node| impaired_nodes.get(node) != self.impaired_nodes.get(node)) {
+                tracing::warn!(impairment = ?impaired_nodes.get(node), "the health of store node {node} has changed");
             }
             (self.impaired_nodes, self.assessment_time) = (impaired_nodes, now);
         }
@@ -139,16 +100,18 @@ impl HealthAssessment {
     }
 
     fn add_slow_nodes(&mut self, impaired_nodes: &mut ImpairedNodes, now: Instant) {
-        impaired_nodes.keys().for_each(|&node| self.records[usize::from(node)].late_score = 0.0);
+        impaired_nodes.keys().for_each(|&node| self.records[usize::from(node)].slowness.reset_score());
         let mut scores: Vec<(f64, usize)> =
-            self.records.iter().map(|record| record.get_late_score(now)).zip(0..).collect();
+            self.records.iter().map(|record| record.slowness.get_score(now)).zip(0..).collect();
         scores.sort_by(|left, right| right.0.total_cmp(&left.0));
         let min_score = MIN_SLOW_SCORE.max(MIN_SLOW_RATIO_TO_MEDIAN * scores[scores.len() / 2].0);
-        let is_excluded = |record: &NodeRecord| record.exclusion_end_time > now;
-        let excluded_count = self.records.iter().filter(|record| is_excluded(record)).count();
-        scores.retain(|&(score, index)| score >= min_score && !is_excluded(&self.records[index]));
-        scores.truncate(self.records.len().div_ceil(NODES_PER_SLOW_NODE) - excluded_count);
-        scores.into_iter().for_each(|(_, index)| self.records[index].start_exclusion(now));
+        let is_excluded = |record: &NodeRecord| record.slowness.is_excluded(now);
+        let mut excluded_count = self.records.iter().filter(|record| is_excluded(record)).count();
+        for (_, index) in scores {
+            if excluded_count < self.records.len().div_ceil(NODES_PER_SLOW_NODE) {
+                excluded_count += usize::from(self.records[index].slowness.try_start_exclusion(min_score, now));
+            }
+        }
         for (_, node) in self.records.iter().zip(0..).filter(|(record, _)| is_excluded(record)) {
             impaired_nodes.entry(node).or_insert(Impairment::Slow);
         }

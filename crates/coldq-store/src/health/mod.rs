@@ -7,6 +7,7 @@
 
 mod assessment;
 mod peers;
+mod slowness;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use tokio::time::{sleep, timeout};
 
 pub use self::assessment::HealthAssessment;
 pub use self::peers::{PeerHealth, Route};
+pub use self::slowness::{MIN_SLOW_SCORE, SlownessTracker};
 use crate::index::client::IndexClient;
 use crate::index::protocol::Query;
 use crate::topology::{GroupIndex, NodeIndex};

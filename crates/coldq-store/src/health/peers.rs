@@ -22,10 +22,12 @@ use crate::topology::NodeIndex;
 
 const MONITORED_PEER_COUNT: usize = 8;
 const PING_INTERVAL: Duration = Duration::from_millis(250);
-/// Below TCP's shortest retransmission timeout of 200 ms, so that a lost packet makes a ping late.
+/// Below TCP's shortest retransmission timeout of 200 ms, so that a lost packet makes a small request late.
 const MIN_LATE_PING_THRESHOLD: Duration = Duration::from_millis(160);
 /// A ping times out after this many times the threshold for a late one.
 const PING_TIMEOUT_FACTOR: u32 = 3;
+/// With more impaired nodes, as while a large cluster starts, probing them all would saturate a small machine.
+const MAX_ADVANCE_PROBE_COUNT: usize = 32;
 const RELAY_CANDIDATE_COUNT: usize = 3;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -161,7 +163,7 @@ impl PeerHealth {
 
     /// Probes the newly impaired nodes, so that no request has to find them by a timeout.
     pub(super) fn set_impaired_nodes(self: &Arc<Self>, nodes: Option<ImpairedNodes>) {
-        for (&node, &impairment) in nodes.iter().flatten() {
+        for (&node, &impairment) in nodes.iter().filter(|nodes| nodes.len() <= MAX_ADVANCE_PROBE_COUNT).flatten() {
             if self.get_impairment(node) != Some(impairment) {
                 self.start_probing(node);
             }

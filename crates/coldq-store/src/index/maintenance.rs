@@ -20,6 +20,7 @@ use crate::scrub::{SCRUB_PASS_INTERVAL, ScrubRate};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
+const LATE_SYNC_THRESHOLD: Duration = Duration::from_millis(150);
 const LEADER_TASK_TIMEOUT: Duration = Duration::from_secs(5);
 /// An incomplete multipart upload is aborted after this many upload timeouts: a day, by default.
 const MULTIPART_LIFETIME_IN_TIMEOUTS: u64 = 96;
@@ -70,6 +71,9 @@ async fn maintain_storage(replica: &Replica) -> anyhow::Result<()> {
         metrics.running_state?;
         replica.rate_limiter.drop_idle_buckets();
         replica.is_disk_full.store(replica.data_directory.check_free_space().is_err(), Ordering::Relaxed);
+        if replica.log.take_max_sync_duration() > LATE_SYNC_THRESHOLD {
+            replica.network.slowness.lock().record_delay(None, Instant::now());
+        }
         let purge_index = replica.log.find_purge_index();
         let blocks_purge = purge_index > metrics.snapshot.map(|log_id| log_id.index);
         if metrics.last_applied > metrics.snapshot && (blocks_purge || checkpoint_time.elapsed() > CHECKPOINT_INTERVAL)
@@ -136,13 +140,24 @@ async fn is_caught_up(replica: &Replica, follower: RaftId) -> bool {
         && replica.raft.wait(Some(STATUS_TIMEOUT)).metrics(has_replicated, "follower catches up").await.is_ok()
 }
 
-/// Hands the group back to its first node, so that every node leads one group.
-async fn transfer_to_preferred_leader(replica: &Replica) -> anyhow::Result<()> {
-    let preferred_id = replica.raft.voter_ids().find(|&id| get_node_index(id) == replica.nodes[0]);
-    let Some(preferred_id) = preferred_id.filter(|id| id != replica.raft.node_id()) else { return Ok(()) };
-    if !is_caught_up(replica, preferred_id).await {
-        return Ok(());
+/// Returns a follower that should lead instead. The group's first node is preferred, so that every node leads one
+/// group, and any node is preferred to a slow one.
+async fn find_better_leader(replica: &Replica) -> Option<RaftId> {
+    for &node in if replica.is_slow() { &replica.nodes[..] } else { &replica.nodes[..1] } {
+        if node != get_node_index(*replica.raft.node_id())
+            && let Ok(status) = replica.network.fetch_status(node, STATUS_TIMEOUT).await
+            && status.is_voting
+            && !status.is_slow
+            && is_caught_up(replica, status.raft_id).await
+        {
+            return Some(status.raft_id);
+        }
     }
+    None
+}
+
+async fn transfer_to_preferred_leader(replica: &Replica) -> anyhow::Result<()> {
+    let Some(preferred_id) = find_better_leader(replica).await else { return Ok(()) };
     let _gate = timeout(STATUS_TIMEOUT, replica.proposal_gate.write()).await?;
     if is_caught_up(replica, preferred_id).await {
         replica.raft.trigger().transfer_leader(preferred_id).await?;

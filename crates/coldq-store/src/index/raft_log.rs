@@ -15,6 +15,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
 
 use coldq_profile::sync_parent_directory;
 use openraft::storage::{IOFlushed, RaftLogStorage};
@@ -83,6 +84,7 @@ struct State {
     cached_bytes: usize,
     unwritten_bytes: usize,
     synced_position: Position,
+    max_sync_duration: Duration,
 }
 
 struct PendingWrite {
@@ -195,6 +197,11 @@ impl RaftLog {
             rate.wait_after_read(size as usize).await;
         }
         Ok(())
+    }
+
+    /// Returns the duration of the longest write since the previous call.
+    pub fn take_max_sync_duration(&self) -> Duration {
+        std::mem::take(&mut self.state.lock().max_sync_duration)
     }
 
     pub fn get_purged_log_id(&self) -> Option<LogId> {
@@ -405,6 +412,7 @@ fn write_records(
 ) {
     while let Ok(first_write) = receiver.recv() {
         let writes: Vec<PendingWrite> = std::iter::once(first_write).chain(receiver.try_iter()).collect();
+        let start_time = Instant::now();
         let result = writes.chunk_by(|left, right| Arc::ptr_eq(&left.file, &right.file)).try_for_each(|writes| {
             writes.iter().try_for_each(|write| write.file.write_all_at(&write.bytes, write.offset))?;
             writes[0].file.sync_data()?;
@@ -424,6 +432,7 @@ fn write_records(
             let mut state = state.lock();
             state.unwritten_bytes -= byte_count;
             state.synced_position = synced_position;
+            state.max_sync_duration = state.max_sync_duration.max(start_time.elapsed());
             state.evict_entries();
             let needs_next = state.next_segment.is_none() && state.get_last_segment().size > SEGMENT_BYTES / 4;
             needs_next.then(|| state.get_next_number())

@@ -18,6 +18,7 @@ use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::protocol::{IndexRequest, Operation};
 use super::rows::ReadRows;
@@ -25,11 +26,14 @@ use super::state_machine::{RowView, SnapshotData, encode_snapshot_row};
 use super::{RaftId, RaftTypes, get_node_index};
 use crate::data_directory::run_blocking;
 use crate::error::{StoreError, StoreResult};
+use crate::health::SlownessTracker;
 use crate::rpc::Peer;
 use crate::topology::{GroupIndex, NodeIndex, Role, Topology};
 
 pub const STATUS_TIMEOUT: Duration = Duration::from_millis(300);
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(1);
+/// Shorter than a retransmission by TCP, and than the interval after which Raft abandons a heartbeat.
+const LATE_HEARTBEAT_THRESHOLD: Duration = Duration::from_millis(120);
 const APPEND_TIMEOUT: Duration = Duration::from_secs(5);
 pub const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(600);
 const SNAPSHOT_CHUNK_BYTES: usize = 1 << 20;
@@ -90,6 +94,8 @@ pub struct ReplicaStatus {
     pub is_learner: bool,
     /// The node has replaced a damaged replica of the group, so an empty log does not mean that the group is new.
     pub has_discarded_files: bool,
+    /// The replica should not lead, because of its network or its disk.
+    pub is_slow: bool,
     /// Names the peers that the replica waits for.
     pub wait_description: Option<String>,
     pub last_log_id: Option<LogIdOf<RaftTypes>>,
@@ -105,12 +111,21 @@ pub struct RaftNetwork {
     data_peers: Arc<Vec<Peer>>,
     /// The nodes that refused a message because they have another Raft ID than the one given here.
     pub obsolete_ids: Arc<Mutex<HashMap<NodeIndex, RaftId>>>,
+    /// Concerns this node: if the replies of both peers are late, its own network is the likely cause.
+    pub slowness: Arc<Mutex<SlownessTracker>>,
 }
 
 impl RaftNetwork {
     pub fn new(topology: &Topology, group: GroupIndex) -> Self {
         let create_peers = || Arc::new(topology.create_peers(Role::Index));
-        Self { group, control_peers: create_peers(), data_peers: create_peers(), obsolete_ids: Arc::default() }
+        let slowness = Arc::new(Mutex::new(SlownessTracker::new(Instant::now())));
+        Self {
+            group,
+            control_peers: create_peers(),
+            data_peers: create_peers(),
+            obsolete_ids: Arc::default(),
+            slowness,
+        }
     }
 
     pub async fn fetch_status(&self, node: NodeIndex, timeout: Duration) -> StoreResult<ReplicaStatus> {
@@ -154,7 +169,17 @@ impl ReplicaClient {
         };
         let node = get_node_index(self.target);
         let request = RaftRequest::Deliver { target: self.target, message };
-        network.call_replica(&peers[usize::from(node)], request, timeout).await.map_err(|error| {
+        let mut call = std::pin::pin!(network.call_replica(&peers[usize::from(node)], request, timeout));
+        let result = match tokio::time::timeout(LATE_HEARTBEAT_THRESHOLD, &mut call).await {
+            Ok(result) => result,
+            Err(_) => {
+                if timeout == CONTROL_TIMEOUT {
+                    network.slowness.lock().record_delay(Some(node), Instant::now());
+                }
+                call.await
+            }
+        };
+        result.map_err(|error| {
             if error == StoreError::PreconditionFailed {
                 network.obsolete_ids.lock().insert(node, self.target);
             }

@@ -19,6 +19,7 @@ use openraft::{Config, LinearizerOption, Raft, Snapshot, SnapshotPolicy};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use super::damage::DamageSignal;
 use super::proposals::ProposalQueue;
@@ -31,6 +32,7 @@ use super::state_machine::{SnapshotData, StateMachine};
 use super::{RaftId, RaftTypes, generate_raft_id, get_node_index};
 use crate::data_directory::{DataDirectory, create_directory, run_blocking};
 use crate::error::{StoreError, StoreResult};
+use crate::health::MIN_SLOW_SCORE;
 use crate::node::NodeContext;
 use crate::rpc::Reply;
 use crate::topology::{GroupIndex, NodeIndex, Topology};
@@ -126,6 +128,11 @@ impl Replica {
         self.proposals.submit_proposal(Proposal { time_ms: get_unix_ms(), command }).await
     }
 
+    pub fn is_slow(&self) -> bool {
+        let (mut slowness, now) = (self.network.slowness.lock(), Instant::now());
+        slowness.try_start_exclusion(MIN_SLOW_SCORE, now) || slowness.is_excluded(now)
+    }
+
     pub fn get_status(&self) -> ReplicaStatus {
         let raft_id = *self.raft.node_id();
         let membership = self.raft.metrics().borrow_watched().membership_config.clone();
@@ -136,6 +143,7 @@ impl Replica {
             raft_id,
             is_voting,
             is_learner,
+            is_slow: self.is_slow(),
             has_discarded_files: self.has_discarded_files,
             wait_description: self.describe_wait(),
             last_log_id: self.log.get_last_log_id(),

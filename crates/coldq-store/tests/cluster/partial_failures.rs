@@ -99,3 +99,29 @@ async fn gateway_reaches_index_leaders_through_a_follower_and_is_unavailable_wit
     cluster.network.isolate_nodes(&[]);
     wait_for_state(&cluster, Node::Store(0), NodeState::Ready).await
 }
+
+#[tokio::test]
+async fn slow_index_node_is_named_and_gives_up_its_group_until_it_recovers() -> Result<()> {
+    let cluster = start_cluster(1, &[]).await?;
+    let node = Node::Index(0);
+    let has_role = |is_leader: bool| {
+        let log = cluster.read_log(node);
+        Ok(log
+            .lines()
+            .rfind(|line| line.contains("nodes=[0, 1, 2]"))
+            .is_some_and(|line| line.ends_with(&is_leader.to_string())))
+    };
+    wait_until("the node leads", async || has_role(true)).await?;
+
+    cluster.network.delay_links(move |sender, _| {
+        let is_retransmitted = sender == node && rand::random_bool(0.2);
+        Some(Duration::from_millis(if is_retransmitted { 200 } else { 0 }))
+    });
+
+    wait_until("the node is named and does not lead", async || {
+        Ok(cluster.admin.get_status().await.slow_index_nodes.contains(cluster.get_address(node)) && has_role(false)?)
+    })
+    .await?;
+    cluster.network.isolate_nodes(&[]);
+    wait_until("the node leads again", async || has_role(true)).await
+}
