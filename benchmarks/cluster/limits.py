@@ -12,8 +12,6 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
-from dataclasses import dataclass
-from functools import partial
 from pathlib import Path
 from socketserver import BaseRequestHandler, ThreadingTCPServer
 from statistics import median
@@ -24,21 +22,16 @@ from benchmarks.cluster.machine import ClusterMachine
 from benchmarks.report import Row, format_table, write_json
 from benchmarks.roofline import MIB, MachineLimits
 from harness.cloud import create_boto3_client
+from harness.dataset import LAYOUTS as GENERATOR_LAYOUTS
 
 # After the stand-ins' five ports and Trino's.
 NETWORK_PORT_OFFSET = 6
 NETWORK_TRANSFER_BYTES = 16 * MIB
 REQUEST_TIMEOUT_SECONDS = 10
-TRANSFER_THREAD_COUNT = 16
-# At 35 ms a request, this many threads in the whole cluster ask for 1.3 times a prefix's rate.
-SMALL_REQUEST_THREAD_COUNT = 250
+THREAD_COUNT = 16
 
-
-@dataclass(frozen=True)
-class Probe:
-    read_once: Callable[[], int]
-    """Returns the number of bytes."""
-    thread_count: int = TRANSFER_THREAD_COUNT
+Probe = Callable[[], int]
+"""Makes one read, and returns its number of bytes."""
 
 
 class PayloadHandler(BaseRequestHandler):
@@ -71,7 +64,7 @@ def open_network_probe(machine: ClusterMachine) -> Iterator[Probe]:
     with PayloadServer((options.host, port), PayloadHandler) as server:
         threading.Thread(target=server.serve_forever).start()
         try:
-            yield Probe(download_payload)
+            yield download_payload
         finally:
             server.shutdown()
 
@@ -84,16 +77,12 @@ def open_disk_probe(machine: ClusterMachine) -> Iterator[Probe]:
         file.writelines(os.urandom(MIB) for _ in range(block_count))
         os.fsync(file)
         with os.fdopen(os.open(file.name, os.O_RDONLY | os.O_DIRECT), "rb", buffering=0) as direct_file:
-            yield Probe(lambda: os.preadv(direct_file.fileno(), [buffer], random.randrange(block_count) * MIB))
+            yield lambda: os.preadv(direct_file.fileno(), [buffer], random.randrange(block_count) * MIB)
 
 
-@contextmanager
-def open_store_probe(machine: ClusterMachine, range_size: int) -> Iterator[Probe]:
-    """Reads random ranges of the quotes in one prefix, with the profile's latencies but no bandwidth limit."""
+def create_range_reader(machine: ClusterMachine, objects: list[Row], range_size: int) -> Callable[[], int]:
+    """Reads a random range of one of `objects`, with the profile's latencies but no bandwidth limit."""
     cloud = machine.cloud
-    url = machine.workload.get_url(cloud.bucket, machine.options.layouts[0])
-    objects = machine.list_objects(url.removeprefix(f"s3://{cloud.bucket}/") + "/quotes/")
-    objects = [item for item in objects if Path(item["Key"]).parent == Path(objects[-1]["Key"]).parent]
     settings = {"retries": {"total_max_attempts": 1}, "read_timeout": REQUEST_TIMEOUT_SECONDS}
     client = create_boto3_client("s3", cloud.loader_variables, **settings)
 
@@ -105,15 +94,42 @@ def open_store_probe(machine: ClusterMachine, range_size: int) -> Iterator[Probe
         )
         return sum(map(len, response["Body"].iter_chunks(MIB // 4)))
 
-    small_thread_count = math.ceil(SMALL_REQUEST_THREAD_COUNT / machine.worker_machine_count)
-    yield Probe(read_range, TRANSFER_THREAD_COUNT if range_size >= MIB else small_thread_count)
+    return read_range
+
+
+def list_quote_objects(machine: ClusterMachine) -> list[Row]:
+    url = machine.workload.get_url(machine.cloud.bucket, machine.options.layouts[0])
+    key_prefix = url.removeprefix(f"s3://{machine.cloud.bucket}/") + "/quotes/"
+    if machine.options.layouts[0] in GENERATOR_LAYOUTS:
+        days = machine.workload.list_days()
+        key_prefix += f"date={days[(machine.worker_index or 0) % len(days)]}/"
+    return machine.list_objects(key_prefix)
+
+
+@contextmanager
+def open_large_request_probe(machine: ClusterMachine) -> Iterator[Probe]:
+    """Machines read different days' directories, so that one prefix's rate does not limit a large cluster."""
+    yield create_range_reader(machine, list_quote_objects(machine), 4 * MIB)
+
+
+@contextmanager
+def open_small_request_probe(machine: ClusterMachine) -> Iterator[Probe]:
+    """Each machine writes one object under a prefix of its own, so that no request is throttled."""
+    objects = {
+        host: {"Key": f"limits/objects/{host}/payload", "Size": len(PayloadHandler.payload)}
+        for host in machine.worker_hosts
+    }
+    machine.s3_client.put_object(
+        Bucket=machine.cloud.bucket, Key=objects[machine.options.host]["Key"], Body=PayloadHandler.payload
+    )
+    yield create_range_reader(machine, list(objects.values()), 4096)
 
 
 PROBES: dict[str, Callable[[ClusterMachine], AbstractContextManager[Probe]]] = {
     "network": open_network_probe,
     "disk": open_disk_probe,
-    "store_4_mib": partial(open_store_probe, range_size=4 * MIB),
-    "store_4_kib": partial(open_store_probe, range_size=4096),
+    "store_4_mib": open_large_request_probe,
+    "store_4_kib": open_small_request_probe,
 }
 
 
@@ -129,13 +145,13 @@ def run_probe(probe: Probe, duration_seconds: float) -> Row:
         sizes: list[int | None] = []
         while not sizes or time.monotonic() < start + duration_seconds:
             try:
-                sizes.append(probe.read_once())
+                sizes.append(probe())
             except (BotoCoreError, ClientError, OSError):
                 sizes.append(None)
         return sizes
 
-    with ThreadPoolExecutor(probe.thread_count) as executor:
-        sizes = [size for sizes in executor.map(read_until_deadline, range(probe.thread_count)) for size in sizes]
+    with ThreadPoolExecutor(THREAD_COUNT) as executor:
+        sizes = [size for sizes in executor.map(read_until_deadline, range(THREAD_COUNT)) for size in sizes]
     return {
         "seconds": time.monotonic() - start,
         "byte_count": sum(filter(None, sizes)),
@@ -173,7 +189,7 @@ def measure_limits(machine: ClusterMachine) -> None:
             probe = None
             try:
                 probe = None if machine.worker_index is None else stack.enter_context(open_probe(machine))
-            except (BotoCoreError, ClientError, OSError) as error:
+            except Exception as error:  # Leaving the phase would skip barriers at which the others wait.
                 print(f"this machine skips the probe `{name}`: {error}", flush=True)
             machine.wait_at_barrier(f"{name}-ready", is_release_synchronized=True)
             if probe is not None:

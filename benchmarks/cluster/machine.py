@@ -135,6 +135,15 @@ class ClusterMachine:
                 print(f"cannot list {prefix}/{suffix}, retrying: {error}", flush=True)
                 return set()
 
+        def write_marker(suffix: str) -> bool:
+            """The marker holds a time by which every machine has seen it."""
+            try:
+                self.write_json_object(f"{prefix}/{suffix}", time.time() + 2 * interval_seconds)
+            except (BotoCoreError, ClientError) as error:
+                print(f"cannot write {prefix}/{suffix}, retrying: {error}", flush=True)
+                return False
+            return True
+
         if self.is_client:
             try:
                 description = f"all machines have finished {name}"
@@ -148,9 +157,10 @@ class ClusterMachine:
                 print(f"{error}; continuing without {sorted(self._awaited_hosts - list_names('arrived/'))}", flush=True)
             # A lost machine delays one barrier. A late one is awaited again once it has caught up.
             self._awaited_hosts = list_names("arrived/") or self._awaited_hosts
-            self.write_json_object(f"{prefix}/released", time.time() + 2 * interval_seconds)
+            wait_until(lambda: write_marker("released"), f"{name} is released", self.options.phase_timeout, 1)
         else:
-            self.write_json_object(f"{prefix}/arrived/{self.options.host}", None)
+            suffix = f"arrived/{self.options.host}"
+            wait_until(lambda: write_marker(suffix), f"{suffix} is written", self.options.phase_timeout, 1)
             # The client waits one timeout for missing machines, and its own phases may take as long again.
             timeout_seconds = 2 * self.options.phase_timeout
             wait_until(lambda: list_names("released"), f"{name} has ended", timeout_seconds, interval_seconds)
