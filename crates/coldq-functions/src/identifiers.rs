@@ -52,8 +52,32 @@ define_identifiers!(
     AggregateId,
     AggregateUDF,
     get_aggregate,
-    [CoMoment = "co_moment", Collect = "collect", Count = "count", Max = "max", Min = "min", Sum = "sum",]
+    [
+        CoMoment = "co_moment",
+        Collect = "collect",
+        Count = "count",
+        CountDistinct = "count_distinct",
+        Histogram = "histogram",
+        Mad = "mad",
+        Mode = "mode",
+        Quantiles = "quantiles",
+        Max = "max",
+        Min = "min",
+        Sum = "sum",
+    ]
 );
+
+impl AggregateId {
+    /// Whether the state has an entry for each distinct value of the first argument.
+    pub fn counts_values(self) -> bool {
+        matches!(self, Self::CountDistinct | Self::Histogram | Self::Mad | Self::Mode | Self::Quantiles)
+    }
+
+    /// Whether the state may grow with the rows of its group.
+    pub fn holds_values(self) -> bool {
+        self == Self::Collect || self.counts_values()
+    }
+}
 
 /// Returns the kernel that `expression` calls, and the arguments without the literal that carries the return type.
 pub fn parse_call(expression: &Arc<dyn PhysicalExpr>) -> Option<(KernelId, &[Arc<dyn PhysicalExpr>])> {

@@ -2,6 +2,7 @@
 
 pub mod aggregates;
 mod co_moment;
+mod counting_sort;
 mod distinct_rows;
 mod identifiers;
 pub mod kernels;
@@ -12,6 +13,7 @@ mod vectorized;
 
 pub use aggregates::get_aggregate;
 pub use co_moment::CoMomentState;
+pub use counting_sort::sort_by_group;
 pub use distinct_rows::DistinctRows;
 pub use identifiers::{AggregateId, KernelId, parse_call};
 pub use kernels::get_kernel;

@@ -9,7 +9,7 @@ mod batches;
 pub mod capture;
 pub mod cells;
 mod expressions;
-mod hash_aggregate;
+pub mod hash_aggregate;
 mod hash_join;
 mod key_interner;
 mod key_table;
@@ -40,6 +40,8 @@ pub const NODE_CODECS: &[&dyn NodeCodec] = &[
     OperatorCodec::<capture::CaptureColumns>::INSTANCE,
     OperatorCodec::<capture::ReadCapturedColumns>::INSTANCE,
     OperatorCodec::<cells::RouteToCells>::INSTANCE,
+    OperatorCodec::<hash_aggregate::CountSets>::INSTANCE,
+    OperatorCodec::<hash_aggregate::SplitSets>::INSTANCE,
     OperatorCodec::<recursive_union::RecursionInput>::INSTANCE,
     OperatorCodec::<recursive_union::RecursiveUnion>::INSTANCE,
     OperatorCodec::<window::AppendTaskIndex>::INSTANCE,

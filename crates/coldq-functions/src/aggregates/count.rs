@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array};
 use datafusion::arrow::datatypes::{DataType, FieldRef, Int64Type};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::functions_aggregate::count;
@@ -84,10 +84,11 @@ impl GroupsAccumulator for GroupedCount {
 
     fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], group_count: usize) -> Result<()> {
         self.counts.resize(group_count, 0);
-        groups
-            .iter()
-            .zip(states[0].as_primitive::<Int64Type>().values())
-            .for_each(|(&group, count)| self.counts[group] += count);
+        let counts = states[0].as_primitive::<Int64Type>();
+        match counts.nulls() {
+            Some(nulls) => nulls.valid_indices().for_each(|row| self.counts[groups[row]] += counts.value(row)),
+            None => groups.iter().zip(counts.values()).for_each(|(&group, count)| self.counts[group] += count),
+        }
         Ok(())
     }
 

@@ -80,8 +80,13 @@ impl Reducer for CoMomentReducer {
 #[derive(Debug)]
 pub(super) struct MomentReducer<const ORDER: usize>;
 
-/// The count, the mean, and the sums of the second, third and fourth powers of the deviations from it.
-type Moments = [f64; 5];
+/// The sums of the powers 0 to 4 of the deviations from `center`. That is one of the values or a mean of some, so the
+/// sums exceed the central moments by at most a factor of the count.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct PowerSums {
+    center: f64,
+    sums: [f64; 5],
+}
 
 /// Given the sums of the powers 0 to 4 of some values, returns those of the values plus `shift`.
 #[inline]
@@ -95,41 +100,47 @@ fn shift_power_sums([count, first, second, third, fourth]: [f64; 5], shift: f64)
     ]
 }
 
-/// Combines `parts` through their deviations from `center`, which must be near their mean.
-#[inline]
-fn combine_moments(parts: impl Iterator<Item = Moments>, center: f64) -> Moments {
-    let sums = parts.fold([0.0; 5], |sums, [count, mean, second, third, fourth]| {
-        let terms = shift_power_sums([count, 0.0, second, third, fourth], mean - center);
-        std::array::from_fn(|index| sums[index] + terms[index])
-    });
-    let shift = sums[1] / sums[0];
-    let [count, _, second, third, fourth] = shift_power_sums(sums, -shift);
-    [count, center + shift, second, third, fourth]
-}
-
 impl<const ORDER: usize> Reducer for MomentReducer<ORDER> {
-    type State = Moments;
+    type State = PowerSums;
 
     fn read_inputs(arrays: &[ArrayRef]) -> impl Fn(usize) -> Self::State {
         let values = get_values::<Float64Type>(&arrays[0]);
-        move |row| [1.0, values[row], 0.0, 0.0, 0.0]
+        move |row| PowerSums { center: values[row], sums: [1.0, 0.0, 0.0, 0.0, 0.0] }
     }
 
     fn read_states(arrays: &[ArrayRef]) -> impl Fn(usize) -> Self::State {
         let fields: Vec<_> = arrays.iter().map(get_values::<Float64Type>).collect();
-        move |row| std::array::from_fn(|index| fields.get(index).map_or(0.0, |values| values[row]))
+        move |row| {
+            let mut sums = std::array::from_fn(|index| fields.get(index).map_or(0.0, |values| values[row]));
+            PowerSums { center: std::mem::take(&mut sums[1]), sums }
+        }
     }
 
     #[inline]
     fn merge(left: Self::State, right: Self::State) -> Self::State {
-        if left[0] == 0.0 || right[0] == 0.0 {
-            return if left[0] == 0.0 { right } else { left };
+        if left.sums[0] == 0.0 || right.sums[0] == 0.0 {
+            return if left.sums[0] == 0.0 { right } else { left };
         }
-        combine_moments([left, right].into_iter(), if left[0] < right[0] { right[1] } else { left[1] })
+        Self::reduce_rows([left, right].into_iter())
     }
 
+    #[inline(always)]
+    fn reduce_rows(mut rows: impl Iterator<Item = Self::State>) -> Self::State {
+        let PowerSums { center, mut sums } = rows.next().unwrap_or_default();
+        for row in rows {
+            let terms = shift_power_sums(row.sums, row.center - center);
+            (0..=ORDER).for_each(|index| sums[index] += terms[index]);
+        }
+        PowerSums { center, sums }
+    }
+
+    /// Writes the count, the mean, and the central moments up to `ORDER`.
     fn write_states(states: &[Self::State], _return_type: &DataType) -> Result<Vec<ArrayRef>> {
-        Ok(write_fields(states, ORDER + 1, |state| (state[0] > 0.0).then_some(*state)))
+        Ok(write_fields(states, ORDER + 1, |&PowerSums { center, sums }| {
+            let shift = sums[1] / sums[0];
+            let [count, _, second, third, fourth] = shift_power_sums(sums, -shift);
+            (count > 0.0).then_some([count, center + shift, second, third, fourth])
+        }))
     }
 }
 

@@ -14,6 +14,7 @@ mod min_max;
 mod reduce;
 mod reducers;
 mod top_values;
+mod value_counts;
 mod value_lists;
 mod word_states;
 
@@ -22,7 +23,7 @@ use std::hash::{Hash, Hasher};
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, new_empty_array};
 use datafusion::arrow::buffer::NullBuffer;
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
@@ -33,6 +34,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::Literal;
+use parking_lot::Mutex;
 
 pub use arg_extreme::ArgExtreme;
 pub use reducers::get_sum_type;
@@ -52,6 +54,11 @@ static AGGREGATES: LazyLock<Vec<Arc<AggregateUDF>>> = LazyLock::new(|| {
         Aggregate::create("fourth_moment", reducers::FourthMoment),
         Aggregate::create("fsum", reducers::CompensatedSum),
         Aggregate::create("collect", collect::Collect),
+        Aggregate::create("count_distinct", value_counts::Statistic::DistinctCount),
+        Aggregate::create("histogram", value_counts::Statistic::Histogram),
+        Aggregate::create("mad", value_counts::Statistic::MedianAbsoluteDeviation),
+        Aggregate::create("mode", value_counts::mode::Mode),
+        Aggregate::create("quantiles", value_counts::Statistic::Quantiles),
         Aggregate::create("top_values", top_values::TopValues),
     ];
     aggregates.extend(ArgExtreme::VARIANTS.iter().map(|&(name, variant)| Aggregate::create(name, variant)));
@@ -73,6 +80,11 @@ trait Definition: Debug + Send + Sync + 'static {
     fn get_return_type(&self, argument_types: &[DataType]) -> DataType;
 
     fn get_state_types(&self, argument_types: &[DataType]) -> Vec<DataType>;
+
+    /// Returns the result for no rows, unless that is NULL.
+    fn get_empty_result(&self) -> Option<ScalarValue> {
+        None
+    }
 
     /// Creates the accumulator of a `GROUP BY`.
     fn create_grouped(&self, call: &AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>>;
@@ -122,6 +134,10 @@ impl AggregateUDFImpl for Aggregate {
         Ok(self.definition.get_return_type(argument_types))
     }
 
+    fn default_value(&self, data_type: &DataType) -> Result<ScalarValue> {
+        self.definition.get_empty_result().map_or_else(|| data_type.try_into(), Ok)
+    }
+
     fn state_fields(&self, call: StateFieldsArgs) -> Result<Vec<FieldRef>> {
         let state_types = self.definition.get_state_types(&get_types(call.input_fields)).into_iter().enumerate();
         let create_field =
@@ -147,6 +163,45 @@ impl AggregateUDFImpl for Aggregate {
 
     fn order_sensitivity(&self) -> AggregateOrderSensitivity {
         AggregateOrderSensitivity::Insensitive
+    }
+}
+
+/// A grouped accumulator with one group. It can be evaluated only once, and so cannot serve a window.
+struct OneGroup(Mutex<Box<dyn GroupsAccumulator>>);
+
+impl OneGroup {
+    fn create(mut accumulator: Box<dyn GroupsAccumulator>, call: &AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        let no_rows: Vec<_> = call.expr_fields.iter().map(|field| new_empty_array(field.data_type())).collect();
+        accumulator.update_batch(&no_rows, &[], None, 1)?;
+        Ok(Box::new(Self(Mutex::new(accumulator))))
+    }
+}
+
+impl Debug for OneGroup {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("OneGroup")
+    }
+}
+
+impl Accumulator for OneGroup {
+    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        self.0.get_mut().update_batch(values, &vec![0; values[0].len()], None, 1)
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        self.0.get_mut().merge_batch(states, &vec![0; states[0].len()], 1)
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        convert_to_scalars(&self.0.get_mut().state(EmitTo::All)?)
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        ScalarValue::try_from_array(&self.0.get_mut().evaluate(EmitTo::All)?, 0)
+    }
+
+    fn size(&self) -> usize {
+        self.0.lock().size()
     }
 }
 

@@ -68,6 +68,10 @@ fn create_integer_keys(arguments: &Arguments) -> Result<ArrayRef> {
     let values = arguments.get_array(0)?;
     let keys: Int64Array = match values.data_type() {
         DataType::Decimal128(..) => values.as_primitive::<Decimal128Type>().unary(|value| value as i64),
+        // Intervals above 292 years tie.
+        DataType::Interval(_) => values
+            .as_primitive::<IntervalMonthDayNanoType>()
+            .unary(|value| get_total_nanoseconds(value).clamp(i64::MIN.into(), i64::MAX.into()) as i64),
         DataType::Float32 | DataType::Float64 => {
             cast(&values, &DataType::Float64)?.as_primitive::<Float64Type>().unary(|value| {
                 let magnitude = value.abs().to_bits() as i64;

@@ -104,7 +104,7 @@ pub(super) fn resolve_slice(length: i64, first: i64, last: i64) -> Range<i64> {
     start..if last < 0 { length + last + 1 } else { last }.clamp(start, length)
 }
 
-pub fn iterate_ranges(lists: &ListArray) -> impl Iterator<Item = Range<usize>> {
+pub fn iterate_ranges(lists: &ListArray) -> impl Iterator<Item = Range<usize>> + Clone {
     let get_range = |(row, bounds): (usize, &[i32])| match lists.is_valid(row) {
         true => bounds[0] as usize..bounds[1] as usize,
         false => 0..0,
@@ -118,6 +118,13 @@ pub fn build_lists(values: ArrayRef, lengths: Vec<usize>, nulls: Option<NullBuff
     }
     let field = Arc::new(Field::new_list_field(values.data_type().clone(), true));
     Ok(Arc::new(ListArray::try_new(field, OffsetBuffer::from_lengths(lengths), values, nulls)?))
+}
+
+/// Drops the elements that a slice of a list array does not use.
+pub fn trim_lists(lists: &ArrayRef) -> Result<ArrayRef> {
+    let (lists, offsets) = (lists.as_list::<i32>(), lists.as_list::<i32>().offsets());
+    let elements = lists.values().slice(offsets[0] as usize, (offsets[lists.len()] - offsets[0]) as usize);
+    build_lists(elements, offsets.lengths().collect(), lists.nulls().cloned())
 }
 
 /// Builds each list from the elements that `select` picks, given the row and the range of its elements.

@@ -14,6 +14,7 @@ use datafusion::arrow::buffer::{NullBuffer, OffsetBuffer};
 use datafusion::arrow::compute::{SortOptions, take};
 use datafusion::arrow::datatypes::{
     ArrowNativeTypeOp, ArrowPrimitiveType, DataType, Decimal128Type, Float32Type, Float64Type, Int32Type, Int64Type,
+    UInt64Type,
 };
 use datafusion::common::{HashMap, Result, ScalarValue, exec_datafusion_err, internal_err};
 
@@ -28,7 +29,7 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
     ("list_mad", |arguments| match_element_type(arguments, Statistic::MedianAbsoluteDeviation)),
     ("list_histogram", count_elements),
     ("list_mode", select_modes),
-    ("list_entropy", compute_entropies),
+    ("histogram_entropy", compute_entropies),
     ("list_count", |arguments| {
         let lists = arguments.get_list(0)?;
         let counts = iterate_ranges(&lists).map(|range| get_valid_indices(&lists, range).count() as i64);
@@ -85,12 +86,12 @@ impl Fractions {
     }
 
     /// Returns the type of one quantile.
-    pub fn get_result_type(&self, arguments: &Arguments) -> Result<DataType> {
+    fn get_result_type(&self, arguments: &Arguments) -> Result<DataType> {
         if self.is_list { get_element_type(arguments.return_type) } else { Ok(arguments.return_type.clone()) }
     }
 
     /// Shapes `results`, which has one value for each fraction of each list, as the call's result.
-    pub fn shape_results(&self, results: ArrayRef, list_count: usize) -> Result<ArrayRef> {
+    fn shape_results(&self, results: ArrayRef, list_count: usize) -> Result<ArrayRef> {
         if !self.is_list {
             return Ok(results);
         }
@@ -195,7 +196,7 @@ fn select_primitives<T: ArrowPrimitiveType, N: ArrowNativeTypeOp + Into<T::Nativ
 }
 
 /// Returns the index of the first of `count` sorted values at which their share reaches `fraction`.
-pub(super) fn get_discrete_rank(count: usize, fraction: f64) -> Option<usize> {
+pub(crate) fn get_discrete_rank(count: usize, fraction: f64) -> Option<usize> {
     // The double may be just above the fraction that it stands for: 0.07 * 100 must be 7, not 7.000000000000001.
     let rank = (count as f64 * (fraction - 2.0 * f64::EPSILON)).ceil() as usize;
     (count > 0).then(|| rank.clamp(1, count) - 1)
@@ -237,21 +238,21 @@ fn select_modes(arguments: &Arguments) -> Result<ArrayRef> {
     Ok(take(lists.values(), &UInt32Array::from(indices), None)?)
 }
 
+/// Takes histograms. That of no values is NULL, and has the entropy 0.
 fn compute_entropies(arguments: &Arguments) -> Result<ArrayRef> {
-    let entropies = summarize_frequencies(&arguments.get_list(0)?, |mut counts| {
-        counts.sort_unstable();
-        let total = counts.iter().map(|&(_, count)| count as f64).sum::<f64>();
-        counts.iter().fold(0.0, |sum, &(_, count)| sum + count as f64 / total * (total / count as f64).log2())
-    })?;
-    Ok(Arc::new(Float64Array::from(entropies)))
+    let histograms = arguments.get_array(0)?;
+    let counts = histograms.as_map().values().as_primitive::<UInt64Type>().values();
+    let compute_entropy = |offsets: &[i32]| {
+        let counts = counts[offsets[0] as usize..offsets[1] as usize].iter().map(|&count| count as f64);
+        let total: f64 = counts.clone().sum();
+        counts.fold(0.0, |sum, count| sum + count / total * (total / count).log2())
+    };
+    Ok(Arc::new(Float64Array::from_iter_values(histograms.as_map().value_offsets().windows(2).map(compute_entropy))))
 }
 
 /// Maps each distinct element, in ascending order, to its count.
 fn count_elements(arguments: &Arguments) -> Result<ArrayRef> {
-    let (lists, DataType::Map(entry_field, _)) = (arguments.get_list(0)?, arguments.return_type) else {
-        return internal_err!("expected a map type, found {}", arguments.return_type);
-    };
-    let DataType::Struct(fields) = entry_field.data_type() else { unreachable!("the entries of a map are structs") };
+    let lists = arguments.get_list(0)?;
     let compare = create_comparator(lists.values(), lists.values())?;
     let histograms = summarize_frequencies(&lists, |mut counts| {
         counts.sort_unstable_by(|left, right| compare(left.0, right.0));
@@ -259,9 +260,26 @@ fn count_elements(arguments: &Arguments) -> Result<ArrayRef> {
     })?;
     let indices = UInt32Array::from_iter_values(histograms.iter().flatten().map(|&(index, _)| index as u32));
     let counts = UInt64Array::from_iter_values(histograms.iter().flatten().map(|&(_, count)| count as u64));
-    let entries =
-        StructArray::try_new(fields.clone(), vec![take(lists.values(), &indices, None)?, Arc::new(counts)], None)?;
-    let offsets = OffsetBuffer::from_lengths(histograms.iter().map(Vec::len));
-    let validity = histograms.iter().map(|histogram| !histogram.is_empty()).collect();
-    Ok(Arc::new(MapArray::try_new(Arc::clone(entry_field), offsets, entries, Some(validity), false)?))
+    let lengths = histograms.iter().map(Vec::len).collect();
+    build_histograms(take(lists.values(), &indices, None)?, counts, lengths, arguments.return_type)
+}
+
+/// A histogram without entries is NULL.
+pub(super) fn build_histograms(
+    values: ArrayRef,
+    counts: UInt64Array,
+    lengths: Vec<usize>,
+    map_type: &DataType,
+) -> Result<ArrayRef> {
+    let DataType::Map(entry_field, _) = map_type else { return internal_err!("expected a map type, found {map_type}") };
+    let DataType::Struct(fields) = entry_field.data_type() else { unreachable!("the entries of a map are structs") };
+    let entries = StructArray::try_new(fields.clone(), vec![values, Arc::new(counts)], None)?;
+    let validity = lengths.iter().map(|&length| length > 0).collect();
+    Ok(Arc::new(MapArray::try_new(
+        Arc::clone(entry_field),
+        OffsetBuffer::from_lengths(lengths),
+        entries,
+        Some(validity),
+        false,
+    )?))
 }

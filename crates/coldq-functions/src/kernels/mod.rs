@@ -20,18 +20,18 @@ pub mod infinity;
 mod interval;
 mod lambda;
 pub mod list;
-mod list_statistics;
+pub(crate) mod list_statistics;
 mod map;
 mod math;
 pub mod parsing;
 mod pattern;
 mod printf;
-mod quantile_runs;
 mod strftime;
 mod string;
 mod string_writer;
 mod strptime;
 mod timestamp;
+pub(crate) mod value_runs;
 
 use std::collections::HashMap;
 use std::hash::{Hash, Hasher};
@@ -106,11 +106,11 @@ static KERNELS: LazyLock<HashMap<&'static str, Arc<ScalarUDF>>> = LazyLock::new(
         math::KERNELS,
         pattern::KERNELS,
         printf::KERNELS,
-        quantile_runs::KERNELS,
         strftime::KERNELS,
         string::KERNELS,
         strptime::KERNELS,
         timestamp::KERNELS,
+        value_runs::KERNELS,
     ];
     let create_entry = |&(name, evaluate): &(&'static str, Evaluate)| {
         let volatility = if VOLATILE_KERNELS.contains(&name) { Volatility::Volatile } else { Volatility::Immutable };

@@ -17,10 +17,11 @@ use datafusion::physical_expr::expressions::{Column, Literal};
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateInputMode, aggregate_expressions};
 use parking_lot::Mutex;
 
+use super::equality_filters::EqualityFilters;
 use crate::key_table::{KeyTable, MAX_DECODED_BYTES};
 
 pub(super) fn collects_values(function: &AggregateFunctionExpr) -> bool {
-    AggregateId::identify_function(function.fun()) == Some(AggregateId::Collect)
+    AggregateId::identify_function(function.fun()).is_some_and(AggregateId::holds_values)
 }
 
 #[derive(Clone)]
@@ -66,7 +67,6 @@ impl Function {
 }
 
 /// What to compute from rows, or from the states of partial aggregates.
-#[derive(Clone)]
 pub(super) struct Aggregation {
     pub keys: Vec<Expression>,
     key_types: Vec<DataType>,
@@ -74,6 +74,10 @@ pub(super) struct Aggregation {
     is_input_raw: bool,
     /// The keys, then the states.
     pub state_schema: SchemaRef,
+    /// The columns of `state_schema` that list the values of a distinct count.
+    pub set_columns: Vec<usize>,
+    pub can_split_sets: bool,
+    equality_filters: Option<EqualityFilters>,
 }
 
 impl Aggregation {
@@ -89,7 +93,10 @@ impl Aggregation {
                 Function::new(definition, arguments, filter.clone().filter(|_| is_input_raw))
             },
         );
-        Self::from_parts(keys, key_types, functions.collect(), is_input_raw)
+        let functions: Vec<Function> = functions.collect();
+        let filters = functions.iter().map(|function| (&function.arguments, function.filter.as_ref()));
+        let equality_filters = EqualityFilters::detect(filters, aggregate.input().schema())?;
+        Ok(Self { equality_filters, ..Self::from_parts(keys, key_types, functions, is_input_raw)? })
     }
 
     fn from_parts(
@@ -100,20 +107,37 @@ impl Aggregation {
     ) -> Result<Self> {
         let mut fields: Vec<_> =
             key_types.iter().map(|data_type| Arc::new(Field::new("key", data_type.clone(), true))).collect();
-        for function in &functions {
-            fields.extend(function.definition.state_fields()?);
+        let mut set_columns = Vec::new();
+        for Function { definition, .. } in &functions {
+            let has_set = AggregateId::identify_function(definition.fun()) == Some(AggregateId::CountDistinct);
+            set_columns.extend(has_set.then_some(fields.len()));
+            fields
+                .extend(definition.state_fields()?.iter().map(|field| Arc::new((**field).clone().with_nullable(true))));
         }
-        Ok(Self { keys, key_types, functions, is_input_raw, state_schema: Arc::new(Schema::new(fields)) })
+        let state_schema = Arc::new(Schema::new(fields));
+        Ok(Self {
+            keys,
+            key_types,
+            functions,
+            is_input_raw,
+            state_schema,
+            can_split_sets: !set_columns.is_empty(),
+            set_columns,
+            equality_filters: None,
+        })
     }
 
-    /// Returns true if a state holds every value of its group, so that merging states makes them no smaller.
+    /// Returns true if a state may hold every value of its group, so that merging states makes them no smaller.
     pub fn collects_values(&self) -> bool {
         self.functions.iter().any(|function| collects_values(&function.definition))
     }
 
-    /// Returns the aggregation that merges the states of this one, which have `added_key_type` after their keys.
-    pub fn create_merge(&self, added_key_type: Option<&DataType>) -> Result<Self> {
-        let key_types: Vec<_> = self.key_types.iter().chain(added_key_type).cloned().collect();
+    /// Returns the aggregation that merges the states of this one. They may have a further key, at some index.
+    pub fn create_merge(&self, added_key: Option<(usize, &DataType)>) -> Result<Self> {
+        let mut key_types = self.key_types.clone();
+        if let Some((index, data_type)) = added_key {
+            key_types.insert(index, data_type.clone());
+        }
         let mut columns = (0..).map(|index| Arc::new(Column::new("state", index)) as Expression);
         let keys = columns.by_ref().take(key_types.len()).collect();
         let mut functions = Vec::new();
@@ -121,7 +145,7 @@ impl Aggregation {
             let arguments = columns.by_ref().take(definition.state_fields()?.len()).collect();
             functions.push(Function::new(definition, arguments, None));
         }
-        Self::from_parts(keys, key_types, functions, false)
+        Ok(Self { can_split_sets: self.can_split_sets, ..Self::from_parts(keys, key_types, functions, false)? })
     }
 }
 
@@ -168,6 +192,8 @@ impl Groups {
     pub fn get_memory_size(&self) -> usize {
         let state_bytes: usize =
             self.accumulators.iter().chain(&self.row_counter).map(|accumulator| accumulator.size()).sum();
+        let group_bytes = self.aggregation.equality_filters.as_ref().map_or(0, EqualityFilters::estimate_group_bytes);
+        let state_bytes = state_bytes.max(group_bytes * self.get_group_count());
         match self.table.as_ref().map_or(0, KeyTable::get_memory_size) {
             table_bytes if table_bytes > MAX_DECODED_BYTES => usize::MAX,
             table_bytes => table_bytes + 2 * state_bytes,
@@ -186,7 +212,15 @@ impl Groups {
         if let Some(row_counter) = &mut self.row_counter {
             row_counter.update_batch(&all_rows, &self.group_indices, None, group_count)?;
         }
-        for (function, accumulator) in std::iter::zip(&self.aggregation.functions, &mut self.accumulators) {
+        let equality_filters = self.aggregation.equality_filters.as_ref();
+        if let Some(filters) = equality_filters {
+            filters.update_accumulators(&mut self.accumulators, batch, &self.group_indices, group_count)?;
+        }
+        for (index, function, accumulator) in itertools::izip!(0.., &self.aggregation.functions, &mut self.accumulators)
+        {
+            if equality_filters.is_some_and(|filters| filters.has_function(index)) {
+                continue;
+            }
             let arguments = function.evaluate_arguments(batch)?;
             if self.row_counter.is_some() && function.is_plain_count() {
                 match arguments[0].logical_null_count() {
@@ -222,8 +256,11 @@ impl Groups {
     }
 
     /// Returns the groups in the order of their first rows.
-    pub fn into_batches(self, output: &Output) -> Result<impl Iterator<Item = Result<RecordBatch>> + use<>> {
+    pub fn into_batches(mut self, output: &Output) -> Result<impl Iterator<Item = Result<RecordBatch>> + use<>> {
         let group_count = self.get_group_count();
+        if let Some(filters) = &self.aggregation.equality_filters {
+            filters.resize_accumulators(&mut self.accumulators, group_count)?;
+        }
         let keys = self.table.map(KeyTable::into_keys);
         let mut value_columns: Vec<ArrayRef> = Vec::new();
         let row_counts = self.row_counter.map(|mut counter| counter.evaluate(EmitTo::All)).transpose()?;

@@ -4,6 +4,8 @@
 //! and starts a new table, or passes rows through for a while if grouping did not reduce them. A final aggregate
 //! partitions those states by key, in memory or else on disk, and merges each partition separately.
 
+mod distinct_sets;
+mod equality_filters;
 mod grouping_sets;
 mod groups;
 mod growth;
@@ -23,6 +25,7 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateInputMode, A
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
 
+pub use self::distinct_sets::{CountSets, SplitSets};
 use self::groups::{Aggregation, Groups, Output, collects_values};
 use self::growth::GrowthMonitor;
 use self::partitions::PartitionBuffer;
@@ -34,8 +37,8 @@ const BYPASS_GROUP_FRACTION: f64 = 0.8;
 const BYPASS_ROW_FACTOR: usize = 30;
 /// States that collect values are emitted at this size, so that the next ones reuse their memory.
 const MAX_LIST_BYTES: usize = 24 << 20;
-/// With shorter lists, repeating the keys would cost more.
-const MIN_BYTES_PER_LIST: usize = 1024;
+/// With shorter lists, repeating the keys and the counted values would cost more.
+const MIN_BYTES_PER_LIST: usize = 32 << 10;
 /// A larger partition has many states of one key, so its size says nothing about its groups.
 const MAX_RESERVED_GROUP_COUNT: usize = 1 << 17;
 
@@ -74,7 +77,8 @@ pub(crate) fn run_aggregate(node: Plan, context: Arc<TaskContext>) -> BatchStrea
         let mut aggregation = Aggregation::try_new(aggregate)?;
         let (group_by, batch_size) = (aggregate.group_expr(), context.session_config().batch_size());
         if group_by.has_grouping_set() {
-            let merge = aggregation.create_merge(Some(node.schema().field(group_by.expr().len()).data_type()))?;
+            let key_count = group_by.expr().len();
+            let merge = aggregation.create_merge(Some((key_count, node.schema().field(key_count).data_type())))?;
             let output = describe_states(&aggregation, batch_size);
             let states = Aggregator::try_new(Arc::new(aggregation), input, &context)?.into_state_stream(output, None);
             input = grouping_sets::expand_states(states, group_by, &merge.keys, Arc::clone(&merge.state_schema));
@@ -102,6 +106,7 @@ fn finish_groups(mut aggregator: Aggregator, output: Output, depth: u64, context
         if progress == Progress::Finished {
             return aggregator.into_group_stream(&output);
         }
+        let has_long_lists = aggregator.has_long_lists();
         let merge = Arc::new(aggregator.aggregation.create_merge(None)?);
         let state_output = describe_states(&merge, output.batch_size);
         let mut states = aggregator.into_state_stream(state_output.clone(), Some(progress));
@@ -113,6 +118,11 @@ fn finish_groups(mut aggregator: Aggregator, output: Output, depth: u64, context
                 return Ok(stream::iter(groups).boxed());
             }
             states = stream::iter(buffer.into_batches(output.batch_size)).map(Ok).chain(states).boxed();
+        }
+        // Few groups that exceed the memory, or a spilled partition that does, suggest a large set.
+        if merge.can_split_sets && (has_long_lists || depth > 0) && depth < MAX_SPILL_DEPTH {
+            let counts = distinct_sets::count_sets_in_buckets(&merge, states, Arc::clone(&context))?;
+            return Ok(finish_groups(Aggregator::try_new(merge, counts, &context)?, output, depth + 1, context));
         }
         if depth == MAX_SPILL_DEPTH || merge.keys.is_empty() {
             return resources_err!("the aggregate state of one group exceeds a worker's memory");
@@ -223,8 +233,7 @@ impl Aggregator {
             if !self.budget.try_resize(byte_count) {
                 return Ok(Progress::OutOfMemory);
             }
-            let has_long_lists = byte_count > MAX_LIST_BYTES.max(MIN_BYTES_PER_LIST * self.groups.get_group_count());
-            if emits_states && has_long_lists && self.aggregation.collects_values() {
+            if emits_states && byte_count > MAX_LIST_BYTES && self.has_long_lists() {
                 return Ok(Progress::Outgrown);
             }
             if !monitor.should_keep_table(self.groups.get_group_indices(), self.groups.get_group_count()) {
@@ -232,6 +241,11 @@ impl Aggregator {
             }
         }
         Ok(Progress::Finished)
+    }
+
+    fn has_long_lists(&self) -> bool {
+        self.groups.get_memory_size() > MIN_BYTES_PER_LIST * self.groups.get_group_count()
+            && self.aggregation.collects_values()
     }
 
     fn into_group_stream(self, output: &Output) -> Result<BatchStream> {

@@ -2,27 +2,49 @@
 
 use std::sync::Arc;
 
-use coldq_fragment::{Expression, Plan, replace_children};
+use coldq_fragment::{Expression, Operator, Plan, replace_children};
 use coldq_functions::AggregateId;
-use datafusion::arrow::datatypes::DataType;
+use coldq_operators::hash_aggregate::{CountSets, SplitSets};
 use datafusion::error::Result;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::Literal;
-use datafusion::physical_plan::aggregates::{AggregateExec, AggregateInputMode, AggregateMode, AggregateOutputMode};
+use datafusion::physical_plan::aggregates::{
+    AggregateExec, AggregateInputMode, AggregateMode, AggregateOutputMode, PhysicalGroupBy,
+};
 
 use crate::columns::get_column_index;
-use crate::cost::{AGGREGATE_SECONDS_PER_ROW, MERGE_SECONDS_PER_ROW, estimate_row_bytes, estimate_transfer_seconds};
-use crate::distribute::quantile::QuantileAggregate;
+use crate::cost::{
+    AGGREGATE_SECONDS_PER_ROW, MAX_TASK_INPUT_BYTES, MERGE_SECONDS_PER_ROW, estimate_row_bytes,
+    estimate_transfer_seconds,
+};
+use crate::distribute::exchange::KEEP_ROWS;
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::sort::add_required_sorts;
 use crate::distribute::top_rows::answer_aggregate_from_statistics;
 use crate::distribute::{Demand, Distributor};
+use crate::row_pipeline::list_columns;
 
 /// The estimates from which the stages of an aggregate get their widths.
 pub(crate) struct AggregateSize {
     pub group_count: f64,
     set_count: f64,
     seconds_per_row: f64,
+    /// For each function whose state holds values, the most that one state holds.
+    value_counts: Vec<(AggregateId, f64)>,
+}
+
+/// The size of a value in a state.
+pub(crate) const VALUE_BYTES: f64 = 8.0;
+pub(crate) const SORT_SECONDS_PER_VALUE: f64 = 20e-9;
+
+impl AggregateSize {
+    /// Returns the number of values of `function` that the tasks of `input` hold for their largest group.
+    pub fn count_largest_group(&self, function: AggregateId, input: &Relation) -> f64 {
+        // Statistics do not show skew. By Zipf's law the largest of 8,000 groups has 10% of the rows.
+        let row_count = input.get_row_count() / (1.0 + self.group_count.ln());
+        let limits = self.value_counts.iter().filter(|(other, _)| *other == function);
+        limits.map(|(_, value_count)| row_count.min(value_count * f64::from(input.get_task_count()))).sum()
+    }
 }
 
 impl Distributor {
@@ -35,7 +57,10 @@ impl Distributor {
         let input_row_count = self.estimator.estimate_row_count(aggregate.input())?.max(1.0);
         let group_count = self.estimator.estimate_row_count(node)?.max(1.0);
         let set_count = group_by.groups().len().max(1) as f64;
-        let seconds_per_row = set_count * AGGREGATE_SECONDS_PER_ROW * (1.0 + aggregate.aggr_expr().len() as f64 / 4.0);
+        // Many filters, as in a `PIVOT`, each select few rows.
+        let filter_count = aggregate.filter_expr().iter().flatten().count() as f64;
+        let function_count = aggregate.aggr_expr().len() as f64 - filter_count + filter_count.sqrt();
+        let seconds_per_row = set_count * AGGREGATE_SECONDS_PER_ROW * (1.0 + function_count / 4.0);
         let group_seconds = MERGE_SECONDS_PER_ROW + estimate_transfer_seconds(estimate_row_bytes(&node.schema()));
         let child_demand = Demand::unordered(seconds_per_row + group_seconds * group_count / input_row_count);
         let source_columns = list_key_sources(aggregate);
@@ -43,43 +68,104 @@ impl Distributor {
         let is_in_cells = cells.is_some();
         let relation =
             cells.map_or_else(|| self.distribute(aggregate.input(), child_demand), |cells| Ok(cells.into()))?;
-        if is_in_cells || relation.is_partitioned_by(&source_columns.iter().copied().flatten().collect::<Vec<_>>()) {
+        let size = AggregateSize {
+            group_count,
+            set_count,
+            seconds_per_row,
+            value_counts: self.count_state_values(aggregate)?,
+        };
+        let has_large_quantiles = !relation.is_single_task()
+            && VALUE_BYTES * size.count_largest_group(AggregateId::Quantiles, &relation) > MAX_TASK_INPUT_BYTES;
+        let should_bracket = self.should_bracket_quantiles(&relation, &size);
+        let is_partitioned = relation.is_partitioned_by(&source_columns.iter().copied().flatten().collect::<Vec<_>>());
+        if is_in_cells || (is_partitioned && !(has_large_quantiles && should_bracket)) {
             return relation.map_fragments(|fragment| {
                 let plan = create_aggregate(aggregate, AggregateMode::Single, &fragment.plan)?;
                 let fragment = fragment.extend(plan, group_count / input_row_count, seconds_per_row, &source_columns);
                 Ok(Fragment { is_splittable: false, ..fragment })
             });
         }
-        let size = AggregateSize { group_count, set_count, seconds_per_row };
-        if let Some(quantiles) = QuantileAggregate::detect(aggregate)
-            && self.should_bracket_quantiles(&quantiles, &relation, &size)
-        {
-            return Ok(self.bracket_quantiles(&quantiles, relation, &size, demand)?.into());
+        let (row_count, set_size) =
+            (relation.get_row_count(), size.count_largest_group(AggregateId::CountDistinct, &relation));
+        let mut states = self.compute_partial_states(aggregate, relation, &size)?;
+        if should_bracket {
+            states = self.collapse_runs(aggregate, states, row_count, &size)?;
         }
-        let partial_states = self.compute_partial_states(aggregate, relation, &size)?;
-        Ok(self.merge_partial_states(aggregate, partial_states, &size, demand)?.into())
+        let bucket_count =
+            self.cost_model.choose_consumer_count(VALUE_BYTES * set_size, SORT_SECONDS_PER_VALUE * set_size);
+        if bucket_count > 1 {
+            states = self.count_sets(aggregate, states, bucket_count, &size)?.into();
+        }
+        Ok(self.merge_partial_states(aggregate, states, &size, demand)?.into())
     }
 
-    pub fn compute_partial_states(
+    fn count_state_values(&mut self, aggregate: &AggregateExec) -> Result<Vec<(AggregateId, f64)>> {
+        let mut value_counts = Vec::new();
+        for function in aggregate.aggr_expr() {
+            let Some(identifier) = AggregateId::identify_function(function.fun()) else { continue };
+            if identifier.counts_values() {
+                value_counts.push((
+                    identifier,
+                    self.estimator.estimate_distinct_count(&function.expressions()[..1], aggregate.input())?,
+                ));
+            } else if identifier.holds_values() {
+                value_counts.push((identifier, f64::MAX));
+            }
+        }
+        Ok(value_counts)
+    }
+
+    /// Partitions the sets of distinct values in `states` by group and by bucket, and replaces them by their sizes.
+    fn count_sets(
+        &mut self,
+        aggregate: &AggregateExec,
+        states: Relation,
+        bucket_count: u32,
+        size: &AggregateSize,
+    ) -> Result<Fragment> {
+        let merge = create_aggregate(aggregate, AggregateMode::Final, &states.fragments[0].plan)?;
+        let splitter = SplitSets::try_new(merge.downcast_ref().expect("`merge` is an aggregate"), bucket_count)?;
+        let states = states.map_fragments(|fragment| {
+            let (plan, byte_count) =
+                (splitter.clone().into_plan(vec![Arc::clone(&fragment.plan)])?, fragment.byte_count);
+            Ok(Fragment { byte_count, ..fragment.extend(plan, 1.0, MERGE_SECONDS_PER_ROW, &[]) })
+        })?;
+        let (schema, byte_count) = (states.get_schema(), states.get_byte_count());
+        let keys = &list_columns(&schema)[..=aggregate.group_expr().num_group_exprs()];
+        let task_count =
+            self.cost_model.choose_consumer_count(byte_count, byte_count / VALUE_BYTES * SORT_SECONDS_PER_VALUE);
+        let buckets = self.partition_by_hash(states, keys, task_count, KEEP_ROWS)?;
+        let names = schema.fields().iter().map(|field| field.name().clone());
+        let merge = AggregateExec::try_new(
+            AggregateMode::PartialReduce,
+            PhysicalGroupBy::new_single(keys.iter().cloned().zip(names).collect()),
+            aggregate.aggr_expr().to_vec(),
+            vec![None; aggregate.aggr_expr().len()],
+            Arc::clone(&buckets.plan),
+            aggregate.input_schema(),
+        )?;
+        let row_fraction = (size.group_count * f64::from(bucket_count) / buckets.row_count.max(1.0)).min(1.0);
+        Ok(buckets.extend(CountSets.into_plan(vec![Arc::new(merge)])?, row_fraction, MERGE_SECONDS_PER_ROW, &[]))
+    }
+
+    fn compute_partial_states(
         &self,
         aggregate: &AggregateExec,
         relation: Relation,
-        &AggregateSize { group_count, set_count, seconds_per_row }: &AggregateSize,
+        &AggregateSize { group_count, set_count, seconds_per_row, ref value_counts }: &AggregateSize,
     ) -> Result<Relation> {
-        let (group_by, key_columns) = (aggregate.group_expr(), list_key_sources(aggregate));
+        let key_columns = list_key_sources(aggregate);
         relation.map_fragments(|fragment| {
             let plan = create_aggregate(aggregate, AggregateMode::Partial, &fragment.plan)?;
-            // The state of a quantile or a distinct count grows with the rows.
-            let is_growing = |data_type: &DataType| data_type.is_nested() || data_type.is_binary();
-            let state_fields = plan.schema().fields()[group_by.num_group_exprs()..].to_vec();
-            let growing_state_count = state_fields.iter().filter(|field| is_growing(field.data_type())).count();
-            let growing_byte_count = 8.0 * growing_state_count as f64 * fragment.row_count;
             let task_count = f64::from(fragment.task_count);
             let state_count =
                 match fragment.clustering.filter(|clustering| key_columns.contains(&Some(clustering.column_index))) {
                     Some(clustering) => group_count * task_count.min(clustering.run_count as f64) + task_count,
                     None => group_count * task_count,
                 };
+            let count_values =
+                |(_, value_count): &(AggregateId, f64)| (set_count * fragment.row_count).min(state_count * value_count);
+            let growing_byte_count = VALUE_BYTES * value_counts.iter().map(count_values).sum::<f64>();
             let row_fraction = (state_count / fragment.row_count.max(1.0)).min(set_count);
             let fragment = fragment.extend(plan, row_fraction, seconds_per_row, &[]);
             Ok(Fragment { byte_count: fragment.byte_count + growing_byte_count, ..fragment })

@@ -47,7 +47,7 @@ impl Distributor {
         let collects_values = aggregate
             .aggr_expr()
             .iter()
-            .any(|function| AggregateId::identify_function(function.fun()) == Some(AggregateId::Collect));
+            .any(|function| AggregateId::identify_function(function.fun()).is_some_and(AggregateId::holds_values));
         let has_small_groups = group_count * MAX_ROWS_PER_GROUP >= row_count;
         if !(collects_values || has_small_groups) || aggregate.group_expr().has_grouping_set() {
             return Ok(None);
@@ -71,8 +71,8 @@ impl Distributor {
         candidates.extend(choose_key(&keys).map(|key| (CellColumns { key: Some(key), time: lit(0_i64) }, false)));
         let has_known_sizes = source.scan.get_splits().len() >= MIN_SPLITS_PER_CELL * task_count as usize;
         for (columns, has_time) in candidates {
-            let is_divisible = has_time && has_small_groups;
-            let Some(scan) = CellScan::detect(input, &columns)? else { continue };
+            let is_divisible = has_time && (has_small_groups || columns.time.data_type(&input.schema())?.is_temporal());
+            let Some(scan) = CellScan::detect_computed_time(input, &columns)? else { continue };
             if !(is_divisible || has_known_sizes) || !(has_time || scan.extents.is_sorted_by_key) {
                 continue;
             }

@@ -75,3 +75,16 @@ async fn shortcuts_equal_the_sorted_lists_of_all_values() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn equality_filters_select_the_rows_of_their_comparisons() -> Result<()> {
+    let mut database = TestDatabase::new();
+    database.add_random_table("large", 30_000, 12).await?;
+    for pivot in [
+        "PIVOT large ON key IN (0, 1, 2, 3, 5, 7, 99, NULL) USING avg(value), arg_max(name, id) GROUP BY name",
+        "PIVOT large ON key IN (1, 2, 3), name IN ('', 'namenamenamename') USING count(DISTINCT value) GROUP BY id // 9",
+    ] {
+        database.check_query(pivot).await?;
+    }
+    Ok(())
+}

@@ -1,14 +1,11 @@
 //! `GROUP BY`, grouping sets and the aggregate node.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 
-use coldq_functions::aggregates::get_aggregate;
-use coldq_functions::types::{BIGINT, DOUBLE, HUGEINT, has_interval};
-use datafusion::common::{Column, JoinType, Result, ScalarValue, not_impl_err, plan_datafusion_err, plan_err};
+use coldq_functions::types::{BIGINT, DOUBLE, has_interval};
+use datafusion::common::{Column, JoinType, Result, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion::logical_expr::expr::AggregateFunction;
-use datafusion::logical_expr::utils::conjunction;
-use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, GroupingSet, LogicalPlan, lit, when};
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, GroupingSet, LogicalPlan, lit};
 use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 
@@ -50,7 +47,7 @@ impl KeyColumns {
     }
 }
 
-fn create_call((column, call): (Column, PrimitiveCall)) -> Expr {
+pub(super) fn create_call((column, call): (Column, PrimitiveCall)) -> Expr {
     let filter = call.filter.map(Box::new);
     let function = AggregateFunction::new_udf(call.function, call.arguments, call.is_distinct, filter, vec![], None);
     Expr::AggregateFunction(function).alias(column.name)
@@ -168,7 +165,7 @@ impl Scope<'_, '_> {
             input = self.prepare_input(input, argument, "an aggregate")?;
         }
         let input = plan::extend(input, length_definitions)?;
-        let (calls, quantile_definitions) = self.share_quantiles(calls)?;
+        let (calls, call_definitions) = self.count_values(calls, input.schema())?;
         let mut output = if grouping.sets.len() > 1 && !keys.is_empty() {
             let sets = grouping.sets.iter().map(|set| set.iter().map(|&index| keys[index].clone()).collect());
             let sets = Expr::GroupingSet(GroupingSet::GroupingSets(sets.collect()));
@@ -182,7 +179,7 @@ impl Scope<'_, '_> {
             let sets = plan::create_numbers(&self.binder.create_column("set"), grouping.sets.len())?;
             output = plan::join(output, sets, JoinType::Inner, [])?;
         }
-        let output = plan::extend(output, [interval_definitions, quantile_definitions].concat())?;
+        let output = plan::extend(output, [interval_definitions, call_definitions].concat())?;
         let mut output = self.plan_groupings(output, &key_columns)?;
         if !signed_keys.is_empty() {
             let columns = plan::list_columns(&output).into_iter();
@@ -207,67 +204,6 @@ impl Scope<'_, '_> {
             definitions.insert(column.clone(), signed_key.expr.alias_qualified(relation, name));
         }
         Ok(definitions)
-    }
-
-    /// Groups by the arguments of `count(DISTINCT ..)` first. Workers then share the distinct values of even a single
-    /// group. With several such calls, each gets its own copy of the rows, in which the other arguments are constant.
-    fn aggregate_groups(
-        &mut self,
-        mut input: LogicalPlan,
-        keys: Vec<Expr>,
-        calls: Vec<(Column, PrimitiveCall)>,
-    ) -> Result<LogicalPlan> {
-        let (distinct_calls, plain_calls): (Vec<_>, Vec<_>) = calls.iter().partition(|(_, call)| call.is_distinct);
-        let is_regroupable =
-            plain_calls.iter().all(|(_, call)| ["count", "sum", "min", "max"].contains(&call.function.name()));
-        if distinct_calls.is_empty() || !is_regroupable {
-            return plan::aggregate(input, keys, calls.into_iter().map(create_call).collect());
-        }
-        let mut copy_column = None;
-        if distinct_calls.len() > 1 {
-            let column = self.binder.create_column("copy");
-            input = plan::join(input, plan::create_numbers(&column, distinct_calls.len())?, JoinType::Inner, [])?;
-            copy_column = Some(Expr::Column(column));
-        }
-        let restrict_to_copy = |filter: &Option<Expr>, copy_index: usize| {
-            let is_in_copy = copy_column.clone().map(|column| column.eq(lit(copy_index as i32)));
-            conjunction(is_in_copy.into_iter().chain(filter.clone()))
-        };
-        let (mut definitions, mut inner_keys) = (Vec::new(), keys.iter().chain(&copy_column).cloned().collect_vec());
-        let (mut inner_calls, mut outer_calls, mut counts) = (Vec::new(), Vec::new(), Vec::new());
-        for (copy_index, (column, count)) in distinct_calls.into_iter().enumerate() {
-            let mut value = Typed::new(count.arguments[0].clone(), count.arguments[0].get_type(input.schema())?);
-            if let Some(filter) = &count.filter {
-                value = self.resolver.keep_if(filter.clone(), value)?;
-            }
-            let is_in_copy = restrict_to_copy(&None, copy_index);
-            if let Some(is_in_copy) = is_in_copy.clone() {
-                // A NULL would add a word to every key.
-                let constant = ScalarValue::new_zero(&value.data_type).or_else(|_| (&value.data_type).try_into())?;
-                value.expr = when(is_in_copy, value.expr).otherwise(lit(constant))?;
-            }
-            let value = self.binder.define_column(&value, "distinct", &mut definitions).expr;
-            inner_keys.push(value.clone());
-            let count =
-                PrimitiveCall { arguments: vec![value], is_distinct: false, filter: is_in_copy, ..count.clone() };
-            outer_calls.push((column.clone(), count));
-        }
-        for (column, call) in plain_calls {
-            let partial = self.binder.create_column(call.function.name());
-            let inner_call = PrimitiveCall { filter: restrict_to_copy(&call.filter, 0), ..call.clone() };
-            inner_calls.push(create_call((partial.clone(), inner_call)));
-            let mut outer_call = PrimitiveCall { arguments: vec![Expr::Column(partial)], filter: None, ..call.clone() };
-            let mut output_column = column.clone();
-            if call.function.name() == "count" {
-                (outer_call.function, output_column) =
-                    (Arc::clone(get_aggregate("sum")?), self.binder.create_column("sum"));
-                let total = self.resolver.cast(&Typed::from_column(output_column.clone(), HUGEINT), &BIGINT)?;
-                counts.push(self.resolver.coalesce(&[total, Typed::from_value(0_i64)])?.expr.alias(&column.name));
-            }
-            outer_calls.push((output_column, outer_call));
-        }
-        let inner = plan::aggregate(plan::extend(input, definitions)?, inner_keys, inner_calls)?;
-        plan::extend(plan::aggregate(inner, keys, outer_calls.into_iter().map(create_call).collect())?, counts)
     }
 
     /// Computes each `grouping(..)` call from DataFusion's grouping ID, and drops that column.

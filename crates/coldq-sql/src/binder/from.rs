@@ -255,18 +255,26 @@ impl Binder<'_> {
             "range" | "generate_series" => scope.resolver.call_function(&function.name, &arguments)?,
             name => return plan_err!("table function `{name}` is not supported; coldq reads only Parquet files"),
         };
-        let mut columns = vec![ScopeColumn::new(&function.name, scope.register_unnest(&list)?)];
-        if function.has_ordinality {
-            let position = scope.call_scalar_function("generate_subscripts", &[list, Typed::from_value(1)])?;
-            columns.push(ScopeColumn::new("ordinality", position));
-        }
+        let is_alone = input.columns.is_empty() && !function.has_ordinality;
+        let series = is_alone.then(|| scope.binder.generate_long_series(&function.name, &list)).transpose()?.flatten();
+        let mut output = match series {
+            Some(series) => series,
+            None => {
+                let mut columns = vec![ScopeColumn::new(&function.name, scope.register_unnest(&list)?)];
+                if function.has_ordinality {
+                    let position = scope.call_scalar_function("generate_subscripts", &[list, Typed::from_value(1)])?;
+                    columns.push(ScopeColumn::new("ordinality", position));
+                }
+                let plan = scope.plan_unnesting(input.plan)?;
+                Relation { plan, columns, order: input.order.break_ties(scope.input_order) }
+            }
+        };
         if let Some(alias) = function.alias.filter(|alias| alias.columns.is_empty()) {
-            columns[0].second_name = Some(std::mem::replace(&mut columns[0].name, alias.name.value.clone()));
+            let column = &mut output.columns[0];
+            column.second_name = Some(std::mem::replace(&mut column.name, alias.name.value.clone()));
         }
-        columns.iter_mut().for_each(|column| column.table_name = Some(function.name.clone()));
-        let plan = scope.plan_unnesting(input.plan)?;
-        let mut output =
-            Relation { plan, columns, order: input.order.break_ties(scope.input_order) }.apply_alias(function.alias)?;
+        output.columns.iter_mut().for_each(|column| column.table_name = Some(function.name.clone()));
+        let mut output = output.apply_alias(function.alias)?;
         input.columns.append(&mut output.columns);
         Ok(Relation { columns: input.columns, ..output })
     }

@@ -207,7 +207,6 @@ impl Resolver {
                 vec![],
                 create_map_type(element_type.clone(), DataType::UInt64),
             ),
-            ("entropy", [], _) => describe("list_entropy", element_type, vec![], DOUBLE),
             ("count", [], _) => describe("list_count", element_type, vec![], BIGINT),
             ("sum", [], _) if element_type.is_numeric() => {
                 describe("list_sum", &get_sum_type(element_type), vec![], get_sum_type(element_type))
@@ -334,8 +333,7 @@ impl Composer<'_> {
             (_, [y, x]) if name == "corr" || name.starts_with("covar_") || name.starts_with("regr_") => {
                 self.compute_regression(name, &resolver.coerce_to_double(y)?, &resolver.coerce_to_double(x)?)
             }
-            // A correlated subquery has no group for an outer row without matches.
-            ("entropy", [value]) => resolver.coalesce(&[self.collect(name, value, &[])?, Typed::from_value(0.0)]),
+            ("entropy", [value]) => self.collect("histogram", value, &[])?.apply("histogram_entropy", [], DOUBLE),
             ("histogram", [value, bounds]) => self.count_in_bins(value, bounds),
             (_, [value, parameters @ ..]) => self.collect(name, value, parameters),
             _ => Err(create_mismatch_error(name, arguments)),
@@ -506,14 +504,14 @@ impl Composer<'_> {
     /// Selects the value of the first row in the order of `keys`, or with `is_max` of the last.
     fn select_by_keys(&mut self, variant: ArgExtreme, value: &Typed, keys: &[SortKey]) -> Result<Typed> {
         let (integer_key, tie_breakers) = match keys {
-            [first, rest @ ..] if has_integer_key(&first.value.data_type) => {
+            [first, rest @ ..] if has_integer_key(&first.value.data_type) || first.value.data_type == INTERVAL => {
                 let key = first.value.apply(
                     "integer_key",
                     [Typed::from_value(encode_sort_options(first.options))],
                     BIGINT,
                 )?;
-                // Only a BIGINT can have the extreme key that stands for NULL.
-                (key, if first.value.data_type == BIGINT { keys } else { rest })
+                // Only these types can have the extreme key that stands for NULL.
+                (key, if [BIGINT, INTERVAL].contains(&first.value.data_type) { keys } else { rest })
             }
             _ => (Typed::from_value(0_i64), keys),
         };

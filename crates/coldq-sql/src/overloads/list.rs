@@ -128,7 +128,10 @@ impl Resolver {
             ("min" | "max", []) => {
                 extract(&sort_list(list, SortOptions { descending: function == "max", nulls_first: false })?, 1)
             }
-            ("entropy", []) => self.keep_if(list.expr.clone().is_not_null(), list.apply("list_entropy", [], DOUBLE)?),
+            ("entropy", []) => self.keep_if(
+                list.expr.clone().is_not_null(),
+                self.aggregate_list("histogram", list, &[])?.apply("histogram_entropy", [], DOUBLE)?,
+            ),
             ("avg" | "mean", []) => {
                 let sum = self.cast(&self.aggregate_list("sum", list, &[])?, &DOUBLE)?;
                 self.calculate(&sum, Arithmetic::Divide, &self.aggregate_list("count", list, &[])?)
