@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use coldq_functions::row_order::VirtualColumn;
-use coldq_functions::types::{has_interval, normalize_type};
+use coldq_functions::types::{HUGEINT, has_interval, normalize_type};
 use datafusion::catalog::TableProvider;
 use datafusion::common::{JoinType, Result, TableReference, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion::datasource::provider_as_source;
@@ -191,19 +191,23 @@ impl Binder<'_> {
     }
 
     fn bind_table(&mut self, name: &ast::ObjectName) -> Result<Relation> {
-        let (table_name, path) = split_function_name(name);
+        let (last_name, path) = split_function_name(name);
+        let is_default_schema = |part: &&str| ["main", "memory"].iter().any(|known| is_same_name(known, part));
+        let table_name =
+            path.iter().map(|part| &*part.value).skip_while(is_default_schema).chain([&*last_name]).join(".");
+        let mut common_tables = self.common_tables.iter().filter(|(candidate, _)| is_same_name(candidate, &table_name));
+        // Only a shared view can be qualified. It precedes the common table expressions of its name.
+        let is_view = self.options.shared.view_names.iter().any(|view| is_same_name(view, &table_name));
         let common_table =
-            self.common_tables.iter().rfind(|(candidate, _)| path.is_empty() && is_same_name(candidate, &table_name));
+            if path.is_empty() { common_tables.next_back() } else { common_tables.next().filter(|_| is_view) };
         if let Some((_, relation)) = common_table.cloned() {
             self.charge_expansion(&relation.plan)?;
             return self.rename_columns(relation);
         }
         if path.last().is_some_and(|schema| is_same_name(&schema.value, "information_schema")) {
-            return self.bind_information_schema(&table_name);
+            return self.bind_information_schema(&last_name);
         }
-        let is_in_default_schema =
-            path.iter().all(|part| ["main", "memory"].iter().any(|known| is_same_name(known, &part.value)));
-        match self.tables.iter().find(|(candidate, _)| is_in_default_schema && is_same_name(candidate, &table_name)) {
+        match self.tables.iter().find(|(candidate, _)| is_same_name(candidate, &table_name)) {
             Some((table_name, provider)) => self.scan_table(table_name, provider),
             None => {
                 plan_err!(
@@ -233,7 +237,10 @@ impl Binder<'_> {
             let data_type = normalize_type(field.data_type());
             let expr = if data_type == *field.data_type() { column } else { cast(column, data_type.clone()) };
             let mut value = Typed::new(expr, data_type);
-            if let Some(original) = original_fields.next().filter(|original| has_interval(original.data_type())) {
+            if let Some(original) = original_fields
+                .next()
+                .filter(|original| has_interval(original.data_type()) || *original.data_type() == HUGEINT)
+            {
                 value = self.resolver.cast(&value, &normalize_type(original.data_type()))?;
             }
             let value = self.define_column(&value, field.name(), &mut definitions);
