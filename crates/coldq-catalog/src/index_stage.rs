@@ -6,7 +6,9 @@ use arrow::array::{BinaryArray, RecordBatch};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use bytes::Bytes;
 use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary};
-use coldq_protocol::{ProgramKind, Stage, StageGraph, StageOutput, TaskError, TaskIo, TaskMetrics, TaskRequest};
+use coldq_protocol::{
+    DataSize, ProgramKind, Stage, StageGraph, StageOutput, TaskError, TaskIo, TaskMetrics, TaskRequest,
+};
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
@@ -58,18 +60,17 @@ pub fn plan_object_stage<T: Serialize>(
     let files_per_task = objects.len().div_ceil(task_count);
     let encode_task = |objects| Ok(Bytes::from(postcard::to_stdvec(objects)?));
     let task_parameters = objects.chunks(files_per_task).map(encode_task).collect::<Result<Vec<_>>>()?;
+    let estimated_size = DataSize { row_count: objects.len() as u64, byte_count: estimated_bytes };
     let stage = Stage {
         label: label.to_owned(),
         task_count: task_parameters.len() as u32,
         program_kind,
-        program: Bytes::new(),
         task_parameters,
-        inputs: Vec::new(),
-        outputs: vec![StageOutput { schema, slice_count: 1, estimated_bytes }],
-        is_splittable: false,
+        outputs: vec![StageOutput { schema, partition_count: 1, estimated_size, relay_program: None }],
         estimated_task_seconds: 0.2 + files_per_task as f64 * object_seconds,
+        ..Stage::default()
     };
-    Ok(StageGraph { stages: vec![stage] })
+    Ok(StageGraph { stages: vec![stage], ..StageGraph::default() })
 }
 
 /// Returns `None` for an object that is not a Parquet file, by its name and by its content.

@@ -234,7 +234,7 @@ impl PreparedStatement {
 
     pub fn check_cost_limit(&self) -> Result<()> {
         match self.request.cost_limit_dollars {
-            Some(limit_dollars) if self.estimate_cost_dollars() > limit_dollars => {
+            Some(limit_dollars) if self.plan.estimate.min_cost_dollars > limit_dollars => {
                 Err(ClientError::CostLimit { estimate: self.describe_estimate(), limit_dollars })
             }
             _ => Ok(()),

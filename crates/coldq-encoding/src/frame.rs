@@ -3,8 +3,11 @@
 //! A frame is a header of four little-endian fields (CRC-32 of the rest of the frame: 4 bytes, payload length: 4,
 //! row count: 4, format version: 1), followed by its columns. Frames are independent, so slices concatenate.
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
-use arrow::datatypes::SchemaRef;
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{AsArray, RecordBatch, RecordBatchOptions};
+use arrow::datatypes::{DataType, Field, SchemaBuilder, SchemaRef, UInt32Type};
 use arrow::error::ArrowError;
 use bytes::{Buf, Bytes, BytesMut};
 
@@ -42,17 +45,31 @@ pub fn encode_frames(batch: &RecordBatch, output: &mut Vec<u8>) -> Result<()> {
     Ok(())
 }
 
+/// Returns the schema of shared frames, whose rows ascend by their last column.
+pub(crate) fn append_slice_field(schema: &SchemaRef) -> SchemaRef {
+    let mut builder = SchemaBuilder::from(schema.as_ref());
+    builder.push(Field::new("slice_index", DataType::UInt32, false));
+    Arc::new(builder.finish())
+}
+
 /// Decodes a slice from chunks that may be cut anywhere. A batch is returned only after its checksum matched.
 #[derive(Debug)]
 pub struct SliceDecoder {
     schema: SchemaRef,
+    /// Set for shared frames: the slices whose rows are kept.
+    slices: Option<Range<u32>>,
     unread_bytes: Bytes,
     decoded_row_count: u64,
 }
 
 impl SliceDecoder {
     pub fn new(schema: SchemaRef) -> Self {
-        Self { schema, unread_bytes: Bytes::new(), decoded_row_count: 0 }
+        Self { schema, slices: None, unread_bytes: Bytes::new(), decoded_row_count: 0 }
+    }
+
+    /// Decodes the rows of `slices` from frames that all slices of an output share.
+    pub fn new_shared(schema: SchemaRef, slices: Range<u32>) -> Self {
+        Self { slices: Some(slices), ..Self::new(schema) }
     }
 
     pub fn push_chunk(&mut self, chunk: Bytes) {
@@ -87,14 +104,22 @@ impl SliceDecoder {
         let mut reader = WireReader { remaining: &frame[HEADER_LENGTH..] };
         let columns = self.schema.fields().iter().map(|field| decode_column(&mut reader, field.data_type(), row_count));
         let columns = columns.collect::<Result<_>>()?;
+        let mut rows = 0..row_count;
+        if let Some(slices) = &self.slices {
+            let slice_indices = decode_column(&mut reader, &DataType::UInt32, row_count)?;
+            let slice_indices = slice_indices.as_primitive::<UInt32Type>().values();
+            let find_start = |slice_index| slice_indices.partition_point(|&index| index < slice_index);
+            rows = find_start(slices.start)..find_start(slices.end);
+        }
         if !reader.remaining.is_empty() {
             let message = format!("a frame has {} bytes after its last column", reader.remaining.len());
             return Err(ExchangeError::Corrupt(message));
         }
         self.unread_bytes.advance(HEADER_LENGTH + payload_length);
-        self.decoded_row_count += row_count as u64;
+        self.decoded_row_count += rows.len() as u64;
         let options = RecordBatchOptions::new().with_row_count(Some(row_count));
-        Ok(Some(RecordBatch::try_new_with_options(self.schema.clone(), columns, &options)?))
+        let batch = RecordBatch::try_new_with_options(self.schema.clone(), columns, &options)?;
+        Ok(Some(if rows.len() == row_count { batch } else { batch.slice(rows.start, rows.len()) }))
     }
 
     pub fn get_decoded_row_count(&self) -> u64 {

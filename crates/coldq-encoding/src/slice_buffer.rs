@@ -3,6 +3,8 @@
 //! Rows are encoded as soon as each slice has about one frame of them, while they are still in the CPU cache. The
 //! buffer therefore holds little more than the encoded size. Within a slice, rows keep the order of `append`.
 
+use std::sync::Arc;
+
 use arrow::array::{RecordBatch, RecordBatchOptions, UInt32Array};
 use arrow::compute::{concat, take};
 use arrow::datatypes::SchemaRef;
@@ -10,7 +12,7 @@ use arrow::error::ArrowError;
 use bytes::Bytes;
 
 use crate::error::Result;
-use crate::frame::encode_frames;
+use crate::frame::{append_slice_field, encode_frames};
 
 const TARGET_FRAME_ROW_COUNT: usize = 4096;
 /// Pending rows beyond this count leave the CPU cache and take fresh pages, which costs more than shorter frames do.
@@ -22,6 +24,8 @@ const MAX_PENDING_BYTES: usize = 24 << 20;
 /// A few long lists fill a frame, so their batches are not worth joining.
 const MIN_WIDE_VALUE_BYTES: usize = 256;
 const MAX_PENDING_WIDE_BYTES: usize = 2 << 20;
+/// Every reader of a slice downloads all shared frames.
+const MAX_SHARED_BYTES: usize = 128 << 10;
 
 #[derive(Debug, Clone, Default)]
 pub struct EncodedSlice {
@@ -103,6 +107,35 @@ impl SliceBuffer {
         self.encoded_bytes = 0;
         let slices = self.slices.iter_mut().map(std::mem::take);
         Ok(slices.map(|slice| EncodedSlice { bytes: slice.bytes.into(), row_count: slice.row_count }).collect())
+    }
+
+    /// Encodes the rows of all slices together, for [`crate::SliceDecoder::new_shared`], and empties the buffer. Returns
+    /// the frames and the row count of each slice, or `None` if the rows are too many or too large for that.
+    pub fn encode_shared_frames(&mut self, max_row_count: usize) -> Result<Option<(Bytes, Vec<u64>)>> {
+        let is_small = self.encoded_bytes == 0 && self.pending_bytes <= MAX_SHARED_BYTES;
+        if !is_small || !(1..=max_row_count).contains(&self.pending_slice_indices.len()) {
+            return Ok(None);
+        }
+        let Ok((rows, _)) = self.group_rows_by_slice(&self.pending_batches, &self.pending_slice_indices) else {
+            return Ok(None);
+        };
+        let mut slice_indices = self.pending_slice_indices.clone();
+        slice_indices.sort_unstable();
+        let mut row_counts = vec![0; self.slices.len()];
+        slice_indices.iter().for_each(|&slice_index| row_counts[slice_index as usize] += 1);
+        let columns = [rows.columns(), &[Arc::new(UInt32Array::from(slice_indices))]].concat();
+        let mut bytes = Vec::new();
+        let options = RecordBatchOptions::new().with_match_field_names(false);
+        encode_frames(
+            &RecordBatch::try_new_with_options(append_slice_field(&self.schema), columns, &options)?,
+            &mut bytes,
+        )?;
+        // The memory size of a batch leaves out the values of its string views.
+        if bytes.len() > MAX_SHARED_BYTES {
+            return Ok(None);
+        }
+        *self = Self::new(self.schema.clone(), self.slices.len() as u32);
+        Ok(Some((bytes.into(), row_counts)))
     }
 
     /// Frames carry no schema, so a type that differs from the declared one would be decoded as wrong values.

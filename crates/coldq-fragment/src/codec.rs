@@ -60,7 +60,6 @@ impl ScanCounters {
 /// What the nodes of one attempt may use on a worker.
 #[derive(Clone)]
 pub struct TaskEnvironment {
-    pub task_index: u32,
     pub piece: Piece,
     pub store: Arc<dyn ObjectStore>,
     pub io: Arc<dyn TaskIo>,

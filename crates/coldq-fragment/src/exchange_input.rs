@@ -15,29 +15,16 @@ use crate::{BatchStream, DecodeContext, EncodeContext, Operator, Plan, decode_re
 /// Emits the rows of all `sources`, which have the same column types, in no particular order.
 #[derive(Clone)]
 pub struct ExchangeInput {
-    sources: Vec<ExchangeSource>,
+    sources: Vec<StageInput>,
     /// Replaces `sources` once the stages are numbered. Rebuilding the plans would separate the nodes that they share.
-    numbered_sources: OnceLock<Vec<ExchangeSource>>,
+    numbered_sources: OnceLock<Vec<StageInput>>,
     schema: SchemaRef,
     /// Set on a worker: the exchange, and the indices there of the inputs that this task reads.
     reader: Option<(Arc<dyn TaskIo>, Vec<u32>)>,
 }
 
-#[derive(Debug, Clone, Copy)]
-pub struct ExchangeSource {
-    pub input: StageInput,
-    /// Tasks with this index or a higher one skip the source: an aligned producer may be narrower than its consumer.
-    pub reader_count: u32,
-}
-
-impl From<StageInput> for ExchangeSource {
-    fn from(input: StageInput) -> Self {
-        Self { input, reader_count: u32::MAX }
-    }
-}
-
 impl ExchangeInput {
-    pub fn new(sources: Vec<ExchangeSource>, schema: SchemaRef) -> Self {
+    pub fn new(sources: Vec<StageInput>, schema: SchemaRef) -> Self {
         Self { sources, numbered_sources: OnceLock::new(), schema, reader: None }
     }
 
@@ -45,13 +32,13 @@ impl ExchangeInput {
     pub fn number_stages(&self, mut get_final_index: impl FnMut(u32) -> Result<u32>) -> Result<()> {
         let mut sources = self.sources.clone();
         for source in &mut sources {
-            source.input.stage_index = get_final_index(source.input.stage_index)?;
+            source.stage_index = get_final_index(source.stage_index)?;
         }
         self.numbered_sources.get_or_init(|| sources);
         Ok(())
     }
 
-    fn get_sources(&self) -> &[ExchangeSource] {
+    fn get_sources(&self) -> &[StageInput] {
         self.numbered_sources.get().unwrap_or(&self.sources)
     }
 }
@@ -70,9 +57,9 @@ impl Operator for ExchangeInput {
     }
 
     fn describe_parameters(&self) -> String {
-        let describe_source = |source: &ExchangeSource| match source.input.output_index {
-            0 => format!("stage {}", source.input.stage_index),
-            output_index => format!("stage {} output {output_index}", source.input.stage_index),
+        let describe_source = |source: &StageInput| match source.output_index {
+            0 => format!("stage {}", source.stage_index),
+            output_index => format!("stage {} output {output_index}", source.stage_index),
         };
         self.get_sources().iter().map(describe_source).collect::<Vec<_>>().join(", ")
     }
@@ -85,17 +72,13 @@ impl Operator for ExchangeInput {
     }
 
     fn encode(&self, context: &EncodeContext<'_>) -> Result<Vec<u8>> {
-        let sources: Vec<(u32, u32)> =
-            self.get_sources().iter().map(|source| (context.add_input(source.input), source.reader_count)).collect();
+        let sources: Vec<u32> = self.get_sources().iter().map(|&source| context.add_input(source)).collect();
         encode_record(&(sources, context.encode_schema(&self.schema)?))
     }
 
     fn decode(bytes: &[u8], _: &[Plan], context: &DecodeContext<'_>) -> Result<Self> {
-        let (sources, schema): (Vec<(u32, u32)>, Vec<u8>) = decode_record(bytes)?;
-        let task_index = context.environment.task_index;
-        let input_indices =
-            sources.iter().filter(|(_, reader_count)| task_index < *reader_count).map(|source| source.0);
-        let reader = Some((Arc::clone(&context.environment.io), input_indices.collect()));
+        let (input_indices, schema): (Vec<u32>, Vec<u8>) = decode_record(bytes)?;
+        let reader = Some((Arc::clone(&context.environment.io), input_indices));
         Ok(Self { reader, ..Self::new(Vec::new(), context.decode_schema(&schema)?) })
     }
 }

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use datafusion::physical_plan::{ExecutionPlan, PhysicalExpr};
 
 pub use codec::{DecodeContext, EncodeContext, NodeCodec, ScanCounters, TaskEnvironment, decode_record, encode_record};
-pub use exchange_input::{ExchangeInput, ExchangeSource};
+pub use exchange_input::ExchangeInput;
 pub use key_prefix::compute_key_prefixes;
 pub use node::{
     classify_error, create_plan_properties, evaluate_expressions, evaluate_to_array, relabel_batch, replace_children,
@@ -31,7 +31,7 @@ pub use range_partition::{
     AssignRanges, EncodedSortKeys, ReadSamples, SampleKeys, SelectBoundaries, decode_sort_keys, encode_sort_keys,
 };
 pub use relabel::Relabel;
-pub use routing::{Partitioner, Router, Routing};
+pub use routing::{Partitioner, Routing};
 
 pub type Plan = Arc<dyn ExecutionPlan>;
 pub type Expression = Arc<dyn PhysicalExpr>;

@@ -165,15 +165,19 @@ impl Program {
                 }
             });
         }
-        let decode_output = |output: &OutputRecord| {
+        let decode_output = |(output_index, output): (u32, &OutputRecord)| {
             let plan = Arc::clone(&nodes[output.root_index]);
             Ok(OutputPlan {
-                routing: output.routing.decode(&plan.schema(), &context)?,
+                routing: output.routing.decode(
+                    &plan.schema(),
+                    environment.io.count_partitions(output_index),
+                    &context,
+                )?,
                 plan,
                 is_side_output: output.is_side_output,
             })
         };
-        self.outputs.iter().map(decode_output).collect()
+        (0..).zip(&self.outputs).map(decode_output).collect()
     }
 }
 

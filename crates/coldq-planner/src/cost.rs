@@ -5,9 +5,6 @@ pub(crate) use coldq_protocol::cost::{
 };
 use datafusion::arrow::datatypes::{DataType, Schema};
 
-/// What one slice read costs its consumer when many are in flight.
-pub(crate) const SLICE_READ_SECONDS: f64 = 0.001;
-
 pub(crate) const DECODE_SECONDS_PER_VALUE: f64 = 3e-9;
 pub(crate) const EXPRESSION_SECONDS_PER_ROW: f64 = 4e-9;
 pub(crate) const AGGREGATE_SECONDS_PER_ROW: f64 = 20e-9;

@@ -2,9 +2,10 @@
 //!
 //! It assumes a free core for each worker. The constants are fitted in `journal/cost-accounting.md`.
 
-use coldq_protocol::{Stage, StageGraph, Usage};
+use coldq_protocol::cost::SLICE_READ_SECONDS;
+use coldq_protocol::schedule::{MAX_NARROW_TASK_COUNT, ScheduledStage, StageKind, schedule_from_estimates};
+use coldq_protocol::{Distribution, Stage, StageGraph, Usage};
 
-use crate::cost::SLICE_READ_SECONDS;
 use crate::distribute::scan::ScanSummary;
 
 /// Planning, the first cold start, the first read and the commit of the outcome.
@@ -42,13 +43,16 @@ pub struct QueryEstimate {
     pub exchange_level_count: u32,
     pub seconds: f64,
     pub usage: Usage,
+    /// The cost of the stages that scan. All other stages get their widths from measured sizes, and may cost nothing.
+    pub min_cost_dollars: f64,
 }
 
-pub(crate) fn estimate_query(graph: &StageGraph, scans: &ScanSummary, exchange_level_count: u32) -> QueryEstimate {
+pub(crate) fn estimate_query(graph: &StageGraph, scans: &ScanSummary) -> QueryEstimate {
     let bytes_scanned = scans.byte_count;
-    let worker_count = graph.stages.iter().map(|stage| stage.task_count).max().unwrap_or(1);
+    let stages = &schedule_from_estimates(graph);
+    let worker_count = stages.iter().map(|stage| stage.task_count).max().unwrap_or(1);
     let mut finish_seconds: Vec<f64> = Vec::new();
-    for stage in &graph.stages {
+    for stage in stages {
         let arrivals = stage.inputs.iter().map(|input| finish_seconds[input.stage_index as usize] + HANDOFF_SECONDS);
         let read_seconds = f64::from(count_slice_reads(stage)) * SLICE_READ_SECONDS;
         finish_seconds.push(arrivals.fold(0.0, f64::max) + read_seconds + stage.estimated_task_seconds);
@@ -57,23 +61,47 @@ pub(crate) fn estimate_query(graph: &StageGraph, scans: &ScanSummary, exchange_l
     let straggler_seconds = STRAGGLER_SECONDS * f64::from(worker_count).ln().powi(2);
     let mut usage = match worker_count {
         1 => estimate_lone_worker_usage(work_seconds, bytes_scanned),
-        _ => estimate_parallel_usage(graph, worker_count, &finish_seconds, straggler_seconds, bytes_scanned),
+        _ => estimate_parallel_usage(stages, worker_count, &finish_seconds, straggler_seconds, bytes_scanned),
     };
     usage.retrieval_dollars = scans.retrieval_dollars * usage.invocation_count as f64 / f64::from(worker_count);
-    let exchange_outputs = graph.stages.iter().rev().skip(1).flat_map(|stage| &stage.outputs);
+    let exchange_outputs =
+        stages.iter().filter(|stage| !graph.is_result_stage(&stage.kind)).flat_map(|stage| &stage.outputs);
     QueryEstimate {
         bytes_scanned,
-        bytes_exchanged: exchange_outputs.fold(0, |sum, output| output.estimated_bytes.saturating_add(sum)),
+        bytes_exchanged: exchange_outputs.fold(0, |sum, output| output.estimated_size.byte_count.saturating_add(sum)),
         worker_count,
-        exchange_level_count,
+        exchange_level_count: count_exchange_levels(graph, stages),
         seconds: QUERY_SECONDS + straggler_seconds + work_seconds,
         usage,
+        min_cost_dollars: (estimate_scan_dollars(graph, bytes_scanned) + usage.retrieval_dollars)
+            .min(usage.compute_cost_dollars()),
     }
 }
 
+fn count_exchange_levels(graph: &StageGraph, stages: &[ScheduledStage]) -> u32 {
+    let has_exchange = graph.stages.iter().any(|stage| stage.list_inputs(Distribution::Partitioned).next().is_some());
+    let chains = stages.chunk_by(|left, right| left.kind == right.kind);
+    let relay_counts = chains.filter(|chain| matches!(chain[0].kind, StageKind::Relay { .. })).map(<[_]>::len);
+    u32::from(has_exchange) + relay_counts.max().unwrap_or(0) as u32
+}
+
+fn estimate_scan_dollars(graph: &StageGraph, bytes_scanned: u64) -> f64 {
+    let create_stage = |(graph_index, stage): (u32, &Stage)| {
+        (
+            ScheduledStage::new(StageKind::Program { graph_index }, stage.task_count, Vec::new()),
+            stage.estimated_task_seconds,
+        )
+    };
+    let scans =
+        (0..).zip(&graph.stages).filter(|(_, stage)| stage.inputs.is_empty() || !stage.task_parameters.is_empty());
+    let (stages, seconds): (Vec<_>, Vec<_>) = scans.map(create_stage).unzip();
+    let worker_count = stages.iter().map(|stage| stage.task_count).max().unwrap_or(1);
+    estimate_parallel_usage(&stages, worker_count, &seconds, 0.0, bytes_scanned).compute_cost_dollars()
+}
+
 /// Returns the reads of one task.
-fn count_slice_reads(stage: &Stage) -> u32 {
-    stage.inputs.iter().map(|input| input.group_size).sum()
+fn count_slice_reads(stage: &ScheduledStage) -> u32 {
+    stage.inputs.iter().map(|input| input.get_read(0).producers.len() as u32).sum()
 }
 
 /// Such a query has no scratch, and no heartbeats in its first second.
@@ -92,7 +120,7 @@ fn estimate_lone_worker_usage(work_seconds: f64, bytes_scanned: u64) -> Usage {
 }
 
 fn estimate_parallel_usage(
-    graph: &StageGraph,
+    stages: &[ScheduledStage],
     worker_count: u32,
     finish_seconds: &[f64],
     straggler_seconds: f64,
@@ -100,18 +128,24 @@ fn estimate_parallel_usage(
 ) -> Usage {
     let query_seconds = finish_seconds.iter().copied().fold(0.0, f64::max) + straggler_seconds + WORKER_SECONDS;
     // Worker `i` lives until the end of the last stage that has a task `i`. Only a consumer waits for stragglers.
+    let get_wait_seconds = |stage: &ScheduledStage| if stage.inputs.is_empty() { 0.0 } else { straggler_seconds / 2.0 };
     let get_lifetime_seconds = |worker_index: u32| {
         if worker_index < FINISHER_COUNT {
             return query_seconds + CLEANUP_SECONDS;
         }
-        let stages = std::iter::zip(&graph.stages, finish_seconds).filter(|(stage, _)| worker_index < stage.task_count);
-        let ends = stages
-            .map(|(stage, seconds)| seconds + if stage.inputs.is_empty() { 0.0 } else { straggler_seconds / 2.0 });
-        ends.fold(0.0, f64::max) + WORKER_SECONDS
+        let stages = std::iter::zip(stages, finish_seconds).filter(|(stage, _)| worker_index < stage.task_count);
+        // Beyond the resident workers, each stage gets new ones unless its inputs are near.
+        let launched_seconds: f64 = stages
+            .clone()
+            .map(|(stage, _)| stage.estimated_task_seconds + WORKER_SECONDS + get_wait_seconds(stage))
+            .sum();
+        let ends = stages.map(|(stage, seconds)| seconds + get_wait_seconds(stage));
+        let resident_seconds = ends.fold(0.0, f64::max) + WORKER_SECONDS;
+        if worker_index < MAX_NARROW_TASK_COUNT { resident_seconds } else { resident_seconds.min(launched_seconds) }
     };
     let worker_seconds: f64 = (0..worker_count).map(get_lifetime_seconds).sum();
-    let sum_over_tasks = |get_value: fn(&Stage) -> f64| -> f64 {
-        graph.stages.iter().map(|stage| f64::from(stage.task_count) * get_value(stage)).sum()
+    let sum_over_tasks = |get_value: fn(&ScheduledStage) -> f64| -> f64 {
+        stages.iter().map(|stage| f64::from(stage.task_count) * get_value(stage)).sum()
     };
     let read_count = sum_over_tasks(|stage| READS_PER_TASK + f64::from(count_slice_reads(stage)))
         + bytes_scanned as f64 / SCAN_BYTES_PER_READ

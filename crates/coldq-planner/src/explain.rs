@@ -40,7 +40,11 @@ pub(crate) fn describe_stages(stages: &FinishedStages) -> Result<String> {
     let mut text = String::new();
     for (stage_index, (stage, draft)) in std::iter::zip(&stages.graph.stages, &stages.drafts).enumerate() {
         let (label, task_count, seconds) = (&stage.label, stage.task_count, stage.estimated_task_seconds);
-        writeln!(text, "Stage {stage_index} ({label}): task_count={task_count}, estimated_task_seconds={seconds:.2}")?;
+        let sizing = if stage.is_elastic { ", elastic" } else { "" };
+        writeln!(
+            text,
+            "Stage {stage_index} ({label}): task_count={task_count}, estimated_task_seconds={seconds:.2}{sizing}"
+        )?;
         for (output_index, output) in draft.outputs.iter().enumerate() {
             let is_result = stage_index + 1 == stages.drafts.len();
             let destination = if is_result { "result".to_owned() } else { describe_routing(&output.routing) };
@@ -66,9 +70,9 @@ fn write_tree(text: &mut String, node: &Plan, depth: usize, includes_children: b
 
 fn describe_routing(routing: &Routing) -> String {
     let method = match &routing.partitioner {
-        _ if routing.partition_count == 1 => return "one slice".to_owned(),
+        _ if routing.partition_count == 1 => return "one partition".to_owned(),
         Partitioner::Hash(keys) => format!("hash of {}", keys.iter().map(format_expression).join(", ")),
-        Partitioner::Column(_) => "range".to_owned(),
+        Partitioner::Column(_) | Partitioner::Range(_) => "range".to_owned(),
     };
-    format!("{} slices for {} partitions by {method}", routing.slice_count, routing.partition_count)
+    format!("{} partitions by {method}", routing.partition_count)
 }

@@ -3,6 +3,7 @@
 mod columns;
 mod cost;
 mod distribute;
+mod elasticity;
 mod estimate;
 mod explain;
 mod logical;
@@ -15,6 +16,6 @@ mod statistics;
 mod time_bounds;
 
 pub use coldq_protocol::cost::{CostModel, MAX_WORKER_COUNT};
-pub use distribute::exchange_levels::MAX_EXCHANGE_LEVEL_COUNT;
+pub use coldq_protocol::schedule::MAX_EXCHANGE_LEVEL_COUNT;
 pub use estimate::QueryEstimate;
 pub use query::{DistributedPlan, PlanOptions, plan_query, plan_query_into, plan_single_partition};

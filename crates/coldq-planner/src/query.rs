@@ -5,6 +5,7 @@ use std::sync::Arc;
 use coldq_fragment::{Operator, Plan, Routing};
 use coldq_protocol::StageGraph;
 use coldq_protocol::cost::{CostModel, MAX_WORKER_COUNT};
+use coldq_protocol::schedule::MAX_EXCHANGE_LEVEL_COUNT;
 use coldq_sql::PlannedQuery;
 use coldq_write::{FileSink, WriteFiles};
 use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
@@ -13,7 +14,6 @@ use datafusion::error::Result;
 
 use crate::cost::{estimate_row_bytes, estimate_transfer_seconds};
 use crate::distribute::exchange::KEEP_ROWS;
-use crate::distribute::exchange_levels::MAX_EXCHANGE_LEVEL_COUNT;
 use crate::distribute::scan::summarize_scans;
 use crate::distribute::union::relabel_fragment;
 use crate::distribute::window::rewrite_rank_filters;
@@ -84,7 +84,7 @@ pub async fn plan_query_into(
         ..options.cost_model
     };
     let widest_scan_seconds = options.worker_count.map(|_| scans.largest_scan_seconds).filter(|&seconds| seconds > 0.0);
-    let mut distributor = Distributor::new(cost_model, widest_scan_seconds, options.exchange_levels);
+    let mut distributor = Distributor::new(cost_model, widest_scan_seconds);
 
     let schema = plan.schema();
     let seconds_per_row = estimate_transfer_seconds(estimate_row_bytes(&schema));
@@ -108,10 +108,7 @@ pub async fn plan_query_into(
     }
     let result = distributor.stages.add_output(fragment, Routing::SINGLE_SLICE);
 
-    let stages = distributor.stages.finish(result.stage_index, &query.time_zone)?;
-    Ok(DistributedPlan {
-        row_schema,
-        estimate: estimate_query(&stages.graph, &scans, distributor.max_level_count),
-        stages,
-    })
+    let mut stages = distributor.stages.finish(result.stage_index, &query.time_zone)?;
+    (stages.graph.cost_model, stages.graph.exchange_level_count) = (cost_model, options.exchange_levels);
+    Ok(DistributedPlan { row_schema, estimate: estimate_query(&stages.graph, &scans), stages })
 }

@@ -1,14 +1,16 @@
 //! Collects fragments into stages, and encodes them as a stage graph.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use coldq_fragment::{ExchangeInput, Operator, OutputPlan, Plan, Routing, encode_program};
-use coldq_protocol::{ProgramKind, Stage, StageGraph, StageInput, StageOutput};
+use coldq_protocol::{DataSize, Distribution, ProgramKind, Stage, StageGraph, StageInput, StageOutput};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::error::Result;
 
 use crate::cost::{EXCHANGE_COMPRESSION_RATIO, estimate_transfer_seconds};
 use crate::distribute::relation::Fragment;
+use crate::elasticity::mark_elastic_stages;
 
 /// A stage before encoding.
 ///
@@ -17,7 +19,9 @@ use crate::distribute::relation::Fragment;
 pub(crate) struct StageDraft {
     pub task_count: u32,
     pub outputs: Vec<OutputPlan>,
-    output_byte_counts: Vec<f64>,
+    output_sizes: Vec<DataSize>,
+    /// By output index.
+    relay_plans: BTreeMap<usize, Plan>,
     is_splittable: bool,
     work_seconds: f64,
 }
@@ -31,15 +35,20 @@ pub(crate) struct CommittedOutput {
 }
 
 impl CommittedOutput {
-    pub fn create_input(&self, group_size: u32, interleave: u32) -> StageInput {
-        StageInput { stage_index: self.stage_index, output_index: self.output_index, group_size, interleave }
+    pub fn create_input(&self, distribution: Distribution) -> StageInput {
+        StageInput::new(self.stage_index, self.output_index, distribution)
     }
 
-    /// Returns a fragment whose task `i` reads the rows of task `i` of this output, which must have one slice.
+    /// Returns a fragment whose task `i` reads the rows of task `i` of this output.
     pub fn read_aligned(&self) -> Result<Fragment> {
-        let Fragment { plan, task_count, row_count, byte_count, partitioning, .. } = self.fragment.clone();
-        let plan = ExchangeInput::new(vec![self.create_input(1, 1).into()], plan.schema()).into_plan(Vec::new())?;
-        Ok(Fragment { byte_count, partitioning, ..Fragment::new(plan, task_count, row_count) })
+        Ok(Fragment { partitioning: self.fragment.partitioning.clone(), ..self.read_rows(Distribution::Aligned)? })
+    }
+
+    /// Returns a fragment with the task count of this output, and no known partitioning.
+    pub fn read_rows(&self, distribution: Distribution) -> Result<Fragment> {
+        let Fragment { ref plan, task_count, row_count, byte_count, .. } = self.fragment;
+        let plan = ExchangeInput::new(vec![self.create_input(distribution)], plan.schema()).into_plan(Vec::new())?;
+        Ok(Fragment { byte_count, ..Fragment::new(plan, task_count, row_count) })
     }
 }
 
@@ -54,7 +63,8 @@ impl StageBuilder {
             self.drafts.push(StageDraft {
                 task_count: fragment.task_count,
                 outputs: Vec::new(),
-                output_byte_counts: Vec::new(),
+                output_sizes: Vec::new(),
+                relay_plans: BTreeMap::new(),
                 is_splittable: true,
                 work_seconds: 0.0,
             });
@@ -79,7 +89,8 @@ impl StageBuilder {
         let draft = &mut self.drafts[stage_index as usize];
         draft.is_splittable &= fragment.is_splittable;
         draft.work_seconds += fragment.work_seconds + estimate_transfer_seconds(fragment.byte_count);
-        draft.output_byte_counts.push(fragment.byte_count);
+        let byte_count = (fragment.byte_count * EXCHANGE_COMPRESSION_RATIO) as u64;
+        draft.output_sizes.push(DataSize { row_count: fragment.row_count.ceil() as u64, byte_count });
         draft.outputs.push(OutputPlan {
             plan: Arc::clone(&fragment.plan),
             routing,
@@ -88,13 +99,23 @@ impl StageBuilder {
         CommittedOutput { stage_index, output_index: draft.outputs.len() as u32 - 1, fragment }
     }
 
+    /// Sets the plan that an intermediate level of the exchange of `output` runs.
+    pub fn set_relay_plan(&mut self, output: &CommittedOutput, plan: Plan) {
+        self.drafts[output.stage_index as usize].relay_plans.insert(output.output_index as usize, plan);
+    }
+
+    pub fn get_max_task_count(&self) -> u32 {
+        self.drafts.iter().map(|draft| draft.task_count).max().unwrap_or(0)
+    }
+
     /// Encodes the stages that `result_stage_index` depends on, producers first.
     pub fn finish(self, result_stage_index: u32, time_zone: &str) -> Result<FinishedStages> {
         let mut draft_indices = Vec::new();
         self.order_drafts(result_stage_index, &mut draft_indices)?;
         let drafts: Vec<_> = draft_indices.into_iter().map(|index| self.drafts[index as usize].clone()).collect();
-        let stages = drafts.iter().map(|draft| draft.encode(time_zone)).collect::<Result<_>>()?;
-        Ok(FinishedStages { graph: StageGraph { stages }, drafts })
+        let mut stages: Vec<Stage> = drafts.iter().map(|draft| draft.encode(time_zone)).collect::<Result<_>>()?;
+        mark_elastic_stages(&mut stages, &drafts);
+        Ok(FinishedStages { graph: StageGraph { stages, ..StageGraph::default() }, drafts })
     }
 
     /// Appends a draft to `ordered_indices` after its producers, and returns its position there.
@@ -125,19 +146,29 @@ pub(crate) struct FinishedStages {
 impl StageDraft {
     fn encode(&self, time_zone: &str) -> Result<Stage> {
         let encoded = encode_program(&self.outputs, self.task_count, time_zone, coldq_operators::NODE_CODECS)?;
-        let describe_output = |(output, byte_count): (&OutputPlan, &f64)| StageOutput {
-            schema: output.plan.schema(),
-            slice_count: output.routing.slice_count,
-            estimated_bytes: (byte_count * EXCHANGE_COMPRESSION_RATIO) as u64,
+        let describe_output = |(output_index, output): (usize, &OutputPlan)| {
+            let encode_relay = |plan: &Plan| {
+                let outputs =
+                    [OutputPlan { plan: Arc::clone(plan), routing: output.routing.clone(), is_side_output: false }];
+                encode_program(&outputs, 1, time_zone, coldq_operators::NODE_CODECS).map(|encoded| encoded.program)
+            };
+            Ok(StageOutput {
+                schema: output.plan.schema(),
+                partition_count: output.routing.partition_count,
+                estimated_size: self.output_sizes[output_index],
+                relay_program: self.relay_plans.get(&output_index).map(encode_relay).transpose()?,
+            })
         };
         Ok(Stage {
             label: crate::explain::create_stage_label(&self.outputs),
             task_count: self.task_count,
+            is_elastic: false,
+            condition: None,
             program_kind: ProgramKind::Fragment,
             program: encoded.program,
             task_parameters: encoded.task_parameters,
             inputs: encoded.inputs,
-            outputs: std::iter::zip(&self.outputs, &self.output_byte_counts).map(describe_output).collect(),
+            outputs: self.outputs.iter().enumerate().map(describe_output).collect::<Result<_>>()?,
             is_splittable: self.is_splittable,
             estimated_task_seconds: self.work_seconds / f64::from(self.task_count),
         })

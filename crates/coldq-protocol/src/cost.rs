@@ -8,6 +8,8 @@ pub const MAX_WORKER_COUNT: u32 = 2000;
 pub const LINK_BYTES_PER_SECOND: f64 = 75.0 * 1024.0 * 1024.0;
 /// The GETs and LISTs that S3 serves for one prefix.
 pub const PREFIX_READS_PER_SECOND: f64 = 5500.0;
+/// What one slice read costs its consumer when many are in flight.
+pub const SLICE_READ_SECONDS: f64 = 0.001;
 /// Encoded bytes in an exchange for each byte in memory.
 pub const EXCHANGE_COMPRESSION_RATIO: f64 = 0.4;
 /// The bytes in memory that one task should receive at most, well below its memory limit.

@@ -3,8 +3,10 @@
 pub mod base64_bytes;
 pub mod cost;
 mod deployment;
+pub mod ipc_schema;
 mod query_id;
 mod records;
+pub mod schedule;
 mod stage_graph;
 mod statistics;
 mod task;
@@ -15,6 +17,6 @@ pub use records::{
     FORMAT_VERSION, FailureKind, FormatError, INVOCATION_FORMAT_VERSION, Outcome, QueryFailure, QueryRecord,
     ResultManifest, ResultPart, decode_invocation, decode_record, encode_invocation, encode_record,
 };
-pub use stage_graph::{ProgramKind, Stage, StageGraph, StageInput, StageOutput};
+pub use stage_graph::{DataSize, Distribution, ProgramKind, SizeCondition, Stage, StageGraph, StageInput, StageOutput};
 pub use statistics::{AttemptKind, AttemptRecord, QueryStatistics, StageStatistics, Usage};
 pub use task::{Piece, ProgressMeter, TaskError, TaskExecutor, TaskIo, TaskMetrics, TaskRequest};

@@ -57,12 +57,14 @@ pub trait TaskIo: Send + Sync {
     /// An input may be read any number of times, or dropped before its end.
     fn read_input(&self, input_index: u32) -> BoxStream<'static, Result<RecordBatch, TaskError>>;
 
-    /// Appends rows to an output. `slice_indices` has one entry for each row; `None` sends all rows to slice 0.
+    fn count_partitions(&self, output_index: u32) -> u32;
+
+    /// Appends rows to an output. `partitions` has one entry for each row; `None` sends all rows to partition 0.
     async fn write_output(
         &self,
         output_index: u32,
         batch: RecordBatch,
-        slice_indices: Option<&[u32]>,
+        partitions: Option<&[u32]>,
     ) -> Result<(), TaskError>;
 
     /// Lets the runtime predict the attempt's end, and launch a backup if that would be sooner.

@@ -1,21 +1,23 @@
-//! The object at a task's commit key. A consumer that knows only its size reads a slice with one ranged GET.
+//! The object at a task's commit key. A consumer that knows only its size reads adjacent slices with one ranged GET.
 //!
 //! ```text
-//! committer | slots of each secondary output | slots of the primary output | overflow | padding
+//! committer | summaries | slots of each secondary output | slots of the primary output | overflow | padding
 //! ```
 //!
 //! Each slice has one slot. The slots of a secondary output have a stride that follows from the plan. The producer
 //! picks the primary output's stride to fit its slices, and pads the object until `size % 256` is that stride's code. A
 //! LIST therefore tells consumers both which tasks have committed and where their slices are. A slot holds the slice's
-//! record, or the position in the overflow area of a record that is longer than the stride.
+//! record, or the position in the overflow area of a record that is longer than the stride. An output with several
+//! slices has one more slot, for frames that they share. The summaries hold the size of each slice, for decisions.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
-use coldq_protocol::ResultPart;
+use coldq_protocol::schedule::{OutputSummary, ScheduledOutput, ScheduledStage};
+use coldq_protocol::{DataSize, ResultPart};
 use serde::{Deserialize, Serialize};
 
-use crate::plan::{StagePlan, TaskId};
 use crate::report::Report;
 
 pub const COMMITTER_LENGTH: u64 = 20;
@@ -24,7 +26,9 @@ const SLOT_PREFIX_LENGTH: u64 = 24;
 const CODE_COUNT: u64 = 256;
 /// The bytes that one more GET is worth, besides half of the mean slice.
 const REQUEST_COST_BYTES: u64 = 64 << 10;
-const SECONDARY_STRIDES: Range<u64> = 256..64 << 10;
+const MIN_SECONDARY_STRIDE: u64 = 256;
+/// Bounds the padding of a secondary output whose size was overestimated.
+const MAX_SECONDARY_SLOT_BYTES: u64 = 16 << 10;
 static ZEROS: [u8; 64 << 10] = [0; _];
 
 /// The attempt that created a commit.
@@ -49,24 +53,19 @@ pub struct Extent {
     pub row_count: u64,
 }
 
-/// A task's statistics, addressed to one input of one consumer.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct AddressedReport {
-    pub consumer: TaskId,
-    pub input_index: u32,
-    pub report: Report,
-}
-
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct SliceHeader {
     /// Rows in [`SliceRecord::data`].
     pub row_count: u64,
+    /// Rows of this slice in the output's shared record.
+    pub shared_row_count: u64,
     pub extents: Vec<Extent>,
     /// The result stage writes these instead of frames.
     pub result_parts: Vec<ResultPart>,
     /// How long the attempt ran. Consumers compare its peers with it.
     pub task_ms: u32,
-    pub report: Option<Box<AddressedReport>>,
+    /// One slice of a commit carries it.
+    pub report: Option<Box<Report>>,
 }
 
 /// Everything that one task sends to one slice.
@@ -75,11 +74,92 @@ pub struct SliceRecord {
     pub header: SliceHeader,
     /// Concatenated, these are whole frames.
     pub data: Vec<Bytes>,
+    /// The partition with the most rows, and their count. A commit stores only the largest of each output.
+    pub largest_partition: (u32, u64),
+}
+
+impl SliceRecord {
+    /// Appends the rows that a later piece of the same task has for this slice.
+    pub fn append_record(&mut self, Self { header, data, largest_partition: (partition, row_count) }: Self) {
+        self.header.row_count += header.row_count;
+        self.header.shared_row_count += header.shared_row_count;
+        self.header.extents.extend(header.extents);
+        self.header.result_parts.extend(header.result_parts);
+        self.data.extend(data);
+        if partition == self.largest_partition.0 {
+            self.largest_partition.1 += row_count;
+        } else if row_count > self.largest_partition.1 {
+            self.largest_partition = (partition, row_count);
+        }
+    }
+}
+
+/// Returns the number of an output's records: one for each slice, and then the shared one.
+pub fn count_records(output: &ScheduledOutput) -> u32 {
+    output.slice_count + u32::from(output.slice_count > 1)
+}
+
+pub fn summarize_output(output: &ScheduledOutput, records: &[SliceRecord]) -> OutputSummary {
+    let (records, shared_records) = records.split_at(output.slice_count as usize);
+    let count_bytes = |record: &SliceRecord| record.data.iter().map(|chunk| chunk.len() as u64).sum::<u64>();
+    let shared_bytes: u64 = shared_records.iter().map(count_bytes).sum();
+    let shared_row_count = records.iter().map(|record| record.header.shared_row_count).sum::<u64>().max(1);
+    let measure_slice = |record: &SliceRecord| {
+        let header = &record.header;
+        let byte_count = count_bytes(record) + shared_bytes * header.shared_row_count / shared_row_count;
+        let extent_sizes = header.extents.iter().map(|Extent { range, row_count, .. }| DataSize {
+            row_count: *row_count,
+            byte_count: range.end - range.start,
+        });
+        extent_sizes.chain([DataSize { row_count: header.row_count + header.shared_row_count, byte_count }]).sum()
+    };
+    let largest_partition = records.iter().map(|record| record.largest_partition).max_by_key(|partition| partition.1);
+    OutputSummary {
+        slice_sizes: records.iter().map(measure_slice).collect(),
+        largest_partition: largest_partition.unwrap_or_default(),
+    }
+}
+
+/// Returns the offset of the first slot. A summary has a pair of 32-bit counts for its largest partition and for each
+/// slice, and a checksum follows the last one.
+pub fn get_summaries_end(stage: &ScheduledStage) -> u64 {
+    COMMITTER_LENGTH + stage.outputs.iter().map(|output| 8 * (1 + u64::from(output.slice_count))).sum::<u64>() + 4
+}
+
+fn encode_summaries(stage: &ScheduledStage, outputs: &[Vec<SliceRecord>]) -> Bytes {
+    let mut bytes = Vec::new();
+    for (output, records) in stage.outputs.iter().zip(outputs) {
+        let OutputSummary { slice_sizes, largest_partition: (partition, row_count) } =
+            summarize_output(output, records);
+        let slice_counts = slice_sizes.iter().flat_map(|size| [size.row_count, size.byte_count]);
+        for count in [partition.into(), row_count].into_iter().chain(slice_counts) {
+            bytes.put_u32_le(count.try_into().unwrap_or(u32::MAX));
+        }
+    }
+    bytes.put_u32_le(crc32fast::hash(&bytes));
+    bytes.into()
+}
+
+/// `head` is the start of the object.
+pub fn decode_summaries(stage: &ScheduledStage, head: &[u8]) -> Result<Vec<OutputSummary>, CorruptCommit> {
+    let bytes = head.get(COMMITTER_LENGTH as usize..get_summaries_end(stage) as usize);
+    let (mut counts, &checksum) =
+        bytes.and_then(<[u8]>::split_last_chunk).ok_or(CorruptCommit("the summaries are truncated"))?;
+    if crc32fast::hash(counts) != u32::from_le_bytes(checksum) {
+        return Err(CorruptCommit("the summaries have a wrong checksum"));
+    }
+    let decode_summary = |output: &ScheduledOutput| {
+        let largest_partition = (counts.get_u32_le(), counts.get_u32_le().into());
+        let decode_size =
+            |_| DataSize { row_count: counts.get_u32_le().into(), byte_count: counts.get_u32_le().into() };
+        OutputSummary { largest_partition, slice_sizes: (0..output.slice_count).map(decode_size).collect() }
+    };
+    Ok(stage.outputs.iter().map(decode_summary).collect())
 }
 
 /// The first bytes of a slot.
 #[derive(Debug, Clone, Copy)]
-pub struct SlotPrefix {
+struct SlotPrefix {
     checksum: u32,
     overflow_offset: u64,
     header_length: u32,
@@ -96,22 +176,25 @@ fn decode_stride(code: u64) -> u64 {
 }
 
 /// Returns the output indices in the order of their slots. The last is the primary output.
-fn order_outputs(stage: &StagePlan) -> Vec<usize> {
+fn order_outputs(stage: &ScheduledStage) -> Vec<usize> {
     let mut indices: Vec<usize> = (0..stage.outputs.len()).collect();
-    indices.sort_by_key(|&index| (stage.outputs[index].estimated_bytes, stage.outputs[index].slice_count));
+    indices.sort_by_key(|&index| (stage.outputs[index].estimated_size.byte_count, stage.outputs[index].slice_count));
     indices
 }
 
-fn get_secondary_stride(stage: &StagePlan, output_index: usize) -> u64 {
+fn get_secondary_stride(stage: &ScheduledStage, output_index: usize) -> u64 {
     let output = &stage.outputs[output_index];
-    let slice_bytes = output.estimated_bytes / u64::from(stage.task_count) / u64::from(output.slice_count);
-    slice_bytes.saturating_mul(2).clamp(SECONDARY_STRIDES.start, SECONDARY_STRIDES.end)
+    let slice_bytes = output.estimated_size.byte_count / u64::from(stage.task_count) / u64::from(output.slice_count);
+    let max_stride = MAX_SECONDARY_SLOT_BYTES / u64::from(output.slice_count);
+    slice_bytes.saturating_mul(2).max(MIN_SECONDARY_STRIDE).min(max_stride).max(decode_stride(0))
 }
 
-/// Returns the code of the stride that wastes the least in padding and in second requests.
+/// Returns the code of the stride that wastes the least in padding and in second requests. Padding at most doubles the
+/// slots, because a consumer of several slices reads it too.
 fn choose_stride_code(slot_lengths: &[u64]) -> u64 {
-    let request_cost = REQUEST_COST_BYTES + slot_lengths.iter().sum::<u64>() / slot_lengths.len() as u64 / 2;
-    let max_length = slot_lengths.iter().copied().max().unwrap_or(0);
+    let mean_length = slot_lengths.iter().sum::<u64>() / slot_lengths.len() as u64;
+    let request_cost = REQUEST_COST_BYTES + mean_length / 2;
+    let max_length = slot_lengths.iter().copied().max().unwrap_or(0).min(2 * mean_length);
     let compute_waste = |stride: u64| -> u64 {
         slot_lengths.iter().map(|&length| stride.checked_sub(length).unwrap_or(stride + request_cost)).sum()
     };
@@ -119,19 +202,79 @@ fn choose_stride_code(slot_lengths: &[u64]) -> u64 {
     codes.min_by_key(|&code| compute_waste(decode_stride(code))).unwrap_or(0)
 }
 
-/// Returns the bytes to read for a slice, in an object of `object_size` bytes.
-pub fn locate_slot(stage: &StagePlan, object_size: u64, output_index: u32, slice_index: u32) -> Range<u64> {
-    let order = order_outputs(stage);
-    let position = order.iter().position(|&index| index == output_index as usize).expect("the plan was validated");
-    let get_length = |&index: &usize| get_secondary_stride(stage, index) * u64::from(stage.outputs[index].slice_count);
-    let stride = if position + 1 == order.len() {
-        decode_stride(object_size % CODE_COUNT)
-    } else {
-        get_secondary_stride(stage, output_index as usize)
-    };
-    let start =
-        COMMITTER_LENGTH + order[..position].iter().map(get_length).sum::<u64>() + stride * u64::from(slice_index);
-    start..object_size.min(start + stride)
+/// Adjacent slots of one output.
+pub struct Slots {
+    /// The bytes to read.
+    pub range: Range<u64>,
+    record_indices: Range<u32>,
+    stride: u64,
+    object_size: u64,
+}
+
+/// Records with their indices.
+pub type IndexedRecords = Vec<(u32, SliceRecord)>;
+
+/// The records of some slots that are in the overflow area, where they are adjacent too.
+#[derive(Default)]
+pub struct Overflow {
+    /// The bytes to read. Empty if every record is in its slot.
+    pub range: Range<u64>,
+    prefixes: Vec<(u32, SlotPrefix)>,
+}
+
+impl Slots {
+    pub fn locate(stage: &ScheduledStage, object_size: u64, output_index: u32, record_indices: Range<u32>) -> Self {
+        let order = order_outputs(stage);
+        let position = order.iter().position(|&index| index == output_index as usize).expect("the plan was validated");
+        let get_length =
+            |&index: &usize| get_secondary_stride(stage, index) * u64::from(count_records(&stage.outputs[index]));
+        let stride = if position + 1 == order.len() {
+            decode_stride(object_size % CODE_COUNT)
+        } else {
+            get_secondary_stride(stage, output_index as usize)
+        };
+        let start = get_summaries_end(stage) + order[..position].iter().map(get_length).sum::<u64>();
+        let get_offset = |record_index: u32| object_size.min(start + stride * u64::from(record_index));
+        Self {
+            range: get_offset(record_indices.start)..get_offset(record_indices.end),
+            record_indices,
+            stride,
+            object_size,
+        }
+    }
+
+    /// `chunks` are the bytes of `range`.
+    pub fn decode_records(&self, chunks: Vec<Bytes>) -> Result<(IndexedRecords, Overflow), CorruptCommit> {
+        let (mut chunks, mut records, mut overflow) = (VecDeque::from(chunks), Vec::new(), Overflow::default());
+        let mut padding_length = 0;
+        for record_index in self.record_indices.clone() {
+            split_front(&mut chunks, padding_length)?;
+            let prefix = SlotPrefix::take_from(&mut chunks)?;
+            padding_length = self.stride - SLOT_PREFIX_LENGTH;
+            if prefix.overflow_offset == 0 {
+                records.push((record_index, prefix.take_record(&mut chunks)?));
+                padding_length = padding_length.saturating_sub(prefix.get_record_length());
+                continue;
+            }
+            if overflow.prefixes.is_empty() {
+                overflow.range = prefix.overflow_offset..prefix.overflow_offset;
+            }
+            overflow.range.end = overflow.range.end.saturating_add(prefix.get_record_length());
+            overflow.prefixes.push((record_index, prefix));
+        }
+        if overflow.range.end > self.object_size {
+            return Err(CorruptCommit("a record ends after the object"));
+        }
+        Ok((records, overflow))
+    }
+}
+
+impl Overflow {
+    /// `chunks` are the bytes of `range`.
+    pub fn decode_records(&self, chunks: Vec<Bytes>) -> Result<IndexedRecords, CorruptCommit> {
+        let mut chunks = VecDeque::from(chunks);
+        self.prefixes.iter().map(|(index, prefix)| Ok((*index, prefix.take_record(&mut chunks)?))).collect()
+    }
 }
 
 #[derive(Default)]
@@ -153,8 +296,8 @@ impl ChunkList {
     }
 }
 
-/// Returns the object's chunks. `outputs` has one record for each slice of each output. Slice data is not copied.
-pub fn encode_commit(stage: &StagePlan, committer: Committer, outputs: &[Vec<SliceRecord>]) -> Vec<Bytes> {
+/// Returns the object's chunks. `outputs` has the records of each output. Slice data is not copied.
+pub fn encode_commit(stage: &ScheduledStage, committer: Committer, outputs: &[Vec<SliceRecord>]) -> Vec<Bytes> {
     let encode_slots = |output_index: usize| -> Vec<(SlotPrefix, Bytes, &SliceRecord)> {
         let slots = outputs[output_index].iter().map(|record| {
             let header = Bytes::from(postcard::to_stdvec(&record.header).expect("a header is serializable"));
@@ -172,14 +315,15 @@ pub fn encode_commit(stage: &StagePlan, committer: Committer, outputs: &[Vec<Sli
     let (&primary_index, secondary_indices) = order.split_last().expect("a committed stage has an output");
     let primary_slots = encode_slots(primary_index);
     let lengths: Vec<u64> = primary_slots.iter().map(|slot| SLOT_PREFIX_LENGTH + slot.0.get_record_length()).collect();
-    let code = choose_stride_code(&lengths);
+    let code = choose_stride_code(&lengths[..stage.outputs[primary_index].slice_count as usize]);
     let regions = secondary_indices.iter().map(|&index| (get_secondary_stride(stage, index), encode_slots(index)));
     let regions: Vec<_> = regions.chain([(decode_stride(code), primary_slots)]).collect();
     let overflow_start =
-        COMMITTER_LENGTH + regions.iter().map(|(stride, slots)| stride * slots.len() as u64).sum::<u64>();
+        get_summaries_end(stage) + regions.iter().map(|(stride, slots)| stride * slots.len() as u64).sum::<u64>();
 
     let (mut object, mut overflow) = (ChunkList::default(), ChunkList::default());
     object.push_chunk(committer.encode());
+    object.push_chunk(encode_summaries(stage, outputs));
     let mut slot_start = object.length;
     for (stride, slots) in regions {
         for (mut prefix, header, record) in slots {
@@ -200,17 +344,17 @@ pub fn encode_commit(stage: &StagePlan, committer: Committer, outputs: &[Vec<Sli
     object.chunks
 }
 
-/// Returns one record for each slice of each output of a whole object. Slice data is not copied.
-pub fn decode_commit(stage: &StagePlan, object: &Bytes) -> Result<Vec<Vec<SliceRecord>>, CorruptCommit> {
-    let size = object.len() as u64;
-    let read_range = |range: Range<u64>| vec![object.slice(range.start.min(range.end) as usize..range.end as usize)];
-    let decode_slice = |output_index, slice_index| {
-        let mut slot = read_range(locate_slot(stage, size, output_index, slice_index));
-        let prefix = SlotPrefix::take_from(&mut slot)?;
-        prefix.decode_record(prefix.locate_overflow(size)?.map_or(slot, read_range))
+/// Returns the records of each output of a whole object. Slice data is not copied.
+pub fn decode_commit(stage: &ScheduledStage, object: &Bytes) -> Result<Vec<Vec<SliceRecord>>, CorruptCommit> {
+    let read_range = |range: &Range<u64>| vec![object.slice(range.start as usize..range.end as usize)];
+    let decode_output = |(output_index, output)| {
+        let slots = Slots::locate(stage, object.len() as u64, output_index, 0..count_records(output));
+        let (mut records, overflow) = slots.decode_records(read_range(&slots.range))?;
+        records.extend(overflow.decode_records(read_range(&overflow.range))?);
+        records.sort_by_key(|(record_index, _)| *record_index);
+        Ok(records.into_iter().map(|(_, record)| record).collect())
     };
-    let outputs = (0..).zip(&stage.outputs);
-    outputs.map(|(index, output)| (0..output.slice_count).map(|slice| decode_slice(index, slice)).collect()).collect()
+    (0..).zip(&stage.outputs).map(decode_output).collect()
 }
 
 /// Frames have checksums of their own.
@@ -262,7 +406,7 @@ impl SlotPrefix {
     }
 
     /// Removes the prefix from the front of a slot.
-    pub fn take_from(slot: &mut [Bytes]) -> Result<Self, CorruptCommit> {
+    fn take_from(slot: &mut VecDeque<Bytes>) -> Result<Self, CorruptCommit> {
         let mut bytes = take_front(slot, SLOT_PREFIX_LENGTH)?;
         Ok(Self {
             checksum: bytes.get_u32_le(),
@@ -272,78 +416,83 @@ impl SlotPrefix {
         })
     }
 
-    /// Returns the record's byte range if it is not in the slot.
-    pub fn locate_overflow(&self, object_size: u64) -> Result<Option<Range<u64>>, CorruptCommit> {
-        let range = self.overflow_offset..self.overflow_offset.saturating_add(self.get_record_length());
-        if range.end > object_size {
-            return Err(CorruptCommit("a record ends after the object"));
-        }
-        Ok((self.overflow_offset > 0).then_some(range))
-    }
-
-    /// Decodes the record at the front of `chunks`.
-    pub fn decode_record(&self, mut chunks: Vec<Bytes>) -> Result<SliceRecord, CorruptCommit> {
-        let header = take_front(&mut chunks, self.header_length.into())?;
+    /// Removes the record from the front of `chunks`.
+    fn take_record(&self, chunks: &mut VecDeque<Bytes>) -> Result<SliceRecord, CorruptCommit> {
+        let header = take_front(chunks, self.header_length.into())?;
         if compute_checksum(&header, self.data_length) != self.checksum {
             return Err(CorruptCommit("a slice header has a wrong checksum"));
         }
         let header = postcard::from_bytes(&header).map_err(|_| CorruptCommit("a slice header is invalid"))?;
-        Ok(SliceRecord { header, data: split_front(&mut chunks, self.data_length)? })
+        Ok(SliceRecord { header, data: split_front(chunks, self.data_length)?, ..SliceRecord::default() })
     }
 }
 
-fn split_front(chunks: &mut [Bytes], length: u64) -> Result<Vec<Bytes>, CorruptCommit> {
-    let mut remaining_length = length as usize;
-    let mut front = Vec::new();
-    for chunk in chunks.iter_mut() {
+fn split_front(chunks: &mut VecDeque<Bytes>, length: u64) -> Result<Vec<Bytes>, CorruptCommit> {
+    let (mut front, mut remaining_length) = (Vec::new(), length as usize);
+    while remaining_length > 0 {
+        let chunk = chunks.front_mut().ok_or(CorruptCommit("a slot is truncated"))?;
         let part = chunk.split_to(remaining_length.min(chunk.len()));
         remaining_length -= part.len();
-        front.extend((!part.is_empty()).then_some(part));
+        front.push(part);
+        if chunk.is_empty() {
+            chunks.pop_front();
+        }
     }
-    if remaining_length == 0 { Ok(front) } else { Err(CorruptCommit("a slot is truncated")) }
+    Ok(front)
 }
 
-fn take_front(chunks: &mut [Bytes], length: u64) -> Result<Bytes, CorruptCommit> {
+fn take_front(chunks: &mut VecDeque<Bytes>, length: u64) -> Result<Bytes, CorruptCommit> {
     let mut front = split_front(chunks, length)?;
     Ok(if front.len() == 1 { front.remove(0) } else { front.concat().into() })
 }
 
 #[cfg(test)]
 mod tests {
+    use coldq_protocol::schedule::StageKind;
     use rand::rngs::SmallRng;
     use rand::{RngExt, SeedableRng};
 
     use super::*;
-    use crate::plan::create_test_stage;
 
     const COMMITTER: Committer = Committer { attempt_id: 7, worker_index: 3, generation: 1 };
 
     /// Encodes slices of the given lengths, and checks that each is read back. Returns the object's size and the number
     /// of slices that needed a second read.
     fn round_trip_slices(lengths: &[Vec<usize>]) -> (u64, usize) {
-        let stage = create_test_stage(1, &[], &Vec::from_iter(lengths.iter().map(|lengths| lengths.len() as u32)));
+        let mut stage = ScheduledStage::new(StageKind::Program { graph_index: 0 }, 1, Vec::new());
+        stage
+            .outputs
+            .extend(lengths.iter().map(|lengths| ScheduledOutput::new(lengths.len() as u32, DataSize::default())));
         let create_record = |(index, &length): (usize, &usize)| SliceRecord {
             header: SliceHeader { row_count: length as u64, ..SliceHeader::default() },
             data: vec![vec![index as u8 ^ length as u8; length].into()],
+            ..SliceRecord::default()
         };
-        let outputs: Vec<Vec<_>> =
+        let mut outputs: Vec<Vec<_>> =
             lengths.iter().map(|lengths| lengths.iter().enumerate().map(create_record).collect()).collect();
+        for (records, output) in outputs.iter_mut().zip(&stage.outputs) {
+            records.resize(count_records(output) as usize, SliceRecord::default());
+        }
         let object = Bytes::from(encode_commit(&stage, COMMITTER, &outputs).concat());
         assert_eq!(Committer::decode(&object).unwrap(), COMMITTER);
         let (size, mut overflow_count) = (object.len() as u64, 0);
-        let read_range = |range: Range<u64>| vec![object.slice(range.start as usize..range.end as usize)];
-        for (output_index, records) in (0..).zip(&outputs) {
-            for (slice_index, expected) in (0..).zip(records) {
-                let mut chunks = read_range(locate_slot(&stage, size, output_index, slice_index));
-                let prefix = SlotPrefix::take_from(&mut chunks).unwrap();
-                if let Some(range) = prefix.locate_overflow(size).unwrap() {
-                    (chunks, overflow_count) = (read_range(range), overflow_count + 1);
+        let read_range = |range: &Range<u64>| vec![object.slice(range.start as usize..range.end as usize)];
+        let summaries = decode_summaries(&stage, &object).unwrap();
+        for (output_index, (lengths, summary)) in lengths.iter().zip(summaries).enumerate() {
+            assert!(summary.slice_sizes.iter().map(|size| size.byte_count as usize).eq(lengths.iter().copied()));
+            let slice_count = lengths.len() as u32;
+            let suffixes = (2..=slice_count).map(|count| slice_count - count..slice_count);
+            for slices in (0..slice_count).map(|index| index..index + 1).chain(suffixes) {
+                let slots = Slots::locate(&stage, size, output_index as u32, slices.clone());
+                let (mut records, overflow) = slots.decode_records(read_range(&slots.range)).unwrap();
+                overflow_count += usize::from(slices.len() == 1 && records.is_empty());
+                records.extend(overflow.decode_records(read_range(&overflow.range)).unwrap());
+                assert_eq!(records.len(), slices.len());
+                for (slice_index, actual) in records {
+                    let expected = &outputs[output_index][slice_index as usize];
+                    assert_eq!(actual.header.row_count, expected.header.row_count);
+                    assert!(actual.data.concat() == expected.data.concat(), "slices={slices:?}");
                 }
-                let actual = prefix.decode_record(chunks).unwrap();
-                assert_eq!(
-                    (actual.header.row_count, actual.data.concat()),
-                    (expected.header.row_count, expected.data.concat())
-                );
             }
         }
         (size, overflow_count)

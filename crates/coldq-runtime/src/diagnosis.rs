@@ -1,6 +1,6 @@
 //! What a query had done when it failed, from its commits and its workers' heartbeats.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use coldq_aws::CloudError;
@@ -8,11 +8,12 @@ use coldq_protocol::{AttemptKind, AttemptRecord, QueryStatistics, Usage};
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
+use itertools::Itertools;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::commit_object::{SlotPrefix, locate_slot};
+use crate::commit_object::{Slots, decode_summaries, get_summaries_end};
 use crate::heartbeat::{Heartbeat, HeartbeatBody};
-use crate::plan::{InputSource, TaskId};
+use crate::plan::{StagePlan, TaskId};
 use crate::query::Query;
 use crate::report::Report;
 use crate::worker_census::{WorkerCensus, take_census};
@@ -37,7 +38,10 @@ type Commits = BTreeMap<TaskId, u64>;
 pub async fn diagnose_query(query: &Query, timeout: Duration) -> Diagnosis {
     let (plan, deadline) = (&query.plan, Instant::now() + timeout);
     let read_commits = async {
-        let commits = timeout_at(deadline, list_commits(query)).await.ok()?.ok()?;
+        let (commits, _) =
+            futures::join!(timeout_at(deadline, list_commits(query)), timeout_at(deadline, query.update_plan()));
+        let (mut commits, stage_count) = (commits.ok()?.ok()?, plan.list_stages().count() as u32);
+        commits.retain(|task, _| task.stage_index < stage_count);
         Some((read_reports(query, &commits, deadline).await, commits))
     };
     let (census, committed) = futures::join!(timeout_at(deadline, take_census(query)), read_commits);
@@ -70,13 +74,16 @@ async fn list_commits(query: &Query) -> Result<Commits, CloudError> {
 
 /// Merges the reports that no committed consumer has taken over, those of the latest stages first.
 async fn read_reports(query: &Query, commits: &Commits, deadline: Instant) -> Report {
-    let (reads, mut byte_count) = (FuturesUnordered::new(), 0);
-    for (&task, &size) in commits.iter().rev() {
-        let reader = query.plan.find_report_reader(task);
-        let Some(reader) = reader.filter(|reader| !commits.contains_key(&reader.consumer)) else { continue };
-        byte_count +=
-            size / u64::from(query.plan.get_stage(task.stage_index).outputs[reader.output_index as usize].slice_count);
-        reads.push(read_report(query, task, size, reader));
+    let (plan, reads, mut byte_count) = (&query.plan, FuturesUnordered::new(), 0);
+    let commit_counts = commits.keys().counts_by(|task| task.stage_index);
+    let is_complete =
+        |(index, stage): &(u32, &StagePlan)| commit_counts.get(index) == Some(&(stage.task_count as usize));
+    let complete_inputs = plan.list_stages().filter(is_complete).flat_map(|(_, stage)| &stage.inputs);
+    let consumed_indices: BTreeSet<u32> = complete_inputs.map(|input| input.stage_index).collect();
+    for (&task, &size) in commits.iter().rev().sorted_by_key(|(task, _)| consumed_indices.contains(&task.stage_index)) {
+        let output_index = plan.choose_report_output(task.stage_index);
+        byte_count += size / u64::from(plan.get_stage(task.stage_index).outputs[output_index as usize].slice_count);
+        reads.push(read_report(query, commits, task, output_index));
         if reads.len() == MAX_REPORT_COUNT || byte_count > MAX_SLOT_BYTES {
             break;
         }
@@ -87,15 +94,23 @@ async fn read_reports(query: &Query, commits: &Commits, deadline: Instant) -> Re
     total
 }
 
-async fn read_report(query: &Query, task: TaskId, size: u64, reader: InputSource) -> Option<Report> {
-    let location = query.plan.locate_commit(task);
-    let slot = locate_slot(query.plan.get_stage(task.stage_index), size, reader.output_index, reader.slice_index);
-    let mut chunks = vec![query.platform.read_object(&location, Some(slot)).await.ok()?.body];
-    let prefix = SlotPrefix::take_from(&mut chunks).ok()?;
-    if let Some(overflow) = prefix.locate_overflow(size).ok()? {
-        chunks = vec![query.platform.read_object(&location, Some(overflow)).await.ok()?.body];
+/// Returns `None` if a committed consumer has the report.
+async fn read_report(query: &Query, commits: &Commits, task: TaskId, output_index: u32) -> Option<Report> {
+    let (location, stage) = (query.plan.locate_commit(task), query.plan.get_stage(task.stage_index));
+    let read_range =
+        async |range| query.platform.read_object(&location, Some(range)).await.ok().map(|object| object.body);
+    let summaries = decode_summaries(stage, &read_range(0..get_summaries_end(stage)).await?).ok()?;
+    let slice_index = summaries[output_index as usize].choose_report_slice(task.task_index);
+    let reader = query.plan.find_report_reader(task, output_index, slice_index);
+    if reader.is_some_and(|(consumer, _)| commits.contains_key(&consumer)) {
+        return None;
     }
-    Some(prefix.decode_record(chunks).ok()?.header.report?.report)
+    let slots = Slots::locate(stage, commits[&task], output_index, slice_index..slice_index + 1);
+    let (mut records, overflow) = slots.decode_records(vec![read_range(slots.range.clone()).await?]).ok()?;
+    if records.is_empty() {
+        records = overflow.decode_records(vec![read_range(overflow.range.clone()).await?]).ok()?;
+    }
+    Some(*records.pop()?.1.header.report?)
 }
 
 fn create_unfinished_record(
@@ -124,9 +139,9 @@ fn create_unfinished_record(
 }
 
 fn describe_open_stage(query: &Query, commits: &Commits) -> Option<String> {
-    query.plan.list_stages().find_map(|(stage_index, stage)| {
+    query.plan.list_stages().filter(|(_, stage)| !stage.is_decision()).find_map(|(stage_index, stage)| {
         let committed_count = commits.keys().filter(|task| task.stage_index == stage_index).count() as u32;
-        let (label, task_count) = (&stage.label, stage.task_count);
+        let (label, task_count) = (query.plan.graph.get_label(&stage.kind), stage.task_count);
         (committed_count < task_count)
             .then(|| format!("stage {stage_index} ({label}) had committed {committed_count} of {task_count} tasks"))
     })

@@ -119,7 +119,7 @@ impl Query {
     }
 
     pub fn compute_heartbeat_interval(&self, query_age: Duration) -> Duration {
-        let is_wide = self.plan.worker_count > MAX_NARROW_WORKER_COUNT;
+        let is_wide = self.plan.peak_worker_count > MAX_NARROW_WORKER_COUNT;
         let (divisor, min_interval) = if is_wide { (4, FIRST_INTERVAL * 2) } else { (6, FIRST_INTERVAL) };
         (query_age / divisor).clamp(min_interval, MAX_INTERVAL)
     }

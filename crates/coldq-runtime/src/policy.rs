@@ -3,6 +3,7 @@
 //! The defaults are the fastest under the `standard` profile. The switches exist to measure each mechanism's own gain:
 //! see `journal/stragglers.md` and `journal/launch.md`.
 
+use coldq_protocol::cost::MAX_WORKER_COUNT;
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,10 +18,19 @@ pub struct Policy {
     /// All finishers run a cheap final task, and the first commit wins. Each worker of a narrow query is invoked twice,
     /// and so waits for the shorter of two cold starts.
     pub races_final_task: bool,
+    /// The most workers that stay for the stages that decisions schedule. With fewer, a wide stage gets new workers when
+    /// its inputs are nearly committed. See `journal/adaptive-execution.md`.
+    pub max_resident_count: u32,
 }
 
 impl Default for Policy {
     fn default() -> Self {
-        Self { replaces_stragglers: true, max_piece_count: 8, steals_overdue_tasks: true, races_final_task: true }
+        Self {
+            replaces_stragglers: true,
+            max_piece_count: 8,
+            steals_overdue_tasks: true,
+            races_final_task: true,
+            max_resident_count: MAX_WORKER_COUNT,
+        }
     }
 }

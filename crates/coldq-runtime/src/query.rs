@@ -3,15 +3,17 @@
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use coldq_aws::{CloudError, InvocationType, InvokeOutput, ObjectLocation};
-use coldq_protocol::{Deployment, encode_invocation};
+use coldq_protocol::{Deployment, TaskError, encode_invocation};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use crate::Platform;
 use crate::diagnosis::Diagnosis;
+use crate::error::classify_cloud_error;
 use crate::heartbeat::WorkerProgress;
-use crate::plan::{Invocation, Plan, Role, SharedPayload};
+use crate::plan::{Invocation, Plan, Role, SharedPayload, TaskId, decode_blob, encode_blob};
 use crate::scratch::ScratchWriter;
 
 /// One check in this many reads the outcome key, in case no process was left to delete the running signal.
@@ -32,6 +34,8 @@ pub struct Query {
     /// What this process's latest heartbeat says.
     pub progress: Mutex<WorkerProgress>,
     pub diagnosis: tokio::sync::OnceCell<Diagnosis>,
+    /// The number of phases in the latest encoding of the plan, and that encoding.
+    encoded_plan: Mutex<(usize, Bytes)>,
     running_signal: Option<ObjectLocation>,
     has_seen_running_signal: AtomicBool,
     check_count: AtomicU32,
@@ -47,6 +51,7 @@ impl Query {
         Self {
             scratch: ScratchWriter::new(platform.clone()),
             running_signal: running_signal.map(|index| signals[index].clone()),
+            encoded_plan: Mutex::new((plan.phases.list_phases().count(), payload.plan.clone())),
             platform,
             plan,
             payload,
@@ -71,7 +76,7 @@ impl Query {
 
     /// Returns how often a worker other than a finisher checks for the outcome. A wide query has a request budget.
     pub fn get_outcome_poll_interval(&self) -> Duration {
-        (OUTCOME_POLL_INTERVAL_PER_WORKER * self.plan.worker_count)
+        (OUTCOME_POLL_INTERVAL_PER_WORKER * self.plan.peak_worker_count)
             .clamp(MIN_OUTCOME_POLL_INTERVAL, MAX_OUTCOME_POLL_INTERVAL)
     }
 
@@ -108,6 +113,36 @@ impl Query {
         Ok(self.platform.find_object(&outcome_location, Some(0..1)).await?.is_some())
     }
 
+    /// Appends the phase that the key of a decision holds.
+    pub fn insert_decision(&self, location: &ObjectLocation, stored: &[u8]) -> Result<(), TaskError> {
+        let phase =
+            decode_blob(stored).map_err(|error| TaskError::Transient(format!("{location} is corrupt: {error}")))?;
+        self.plan.phases.insert_phase(phase);
+        Ok(())
+    }
+
+    /// Returns false if `decision` is not committed.
+    pub async fn read_decision(&self, decision: TaskId) -> Result<bool, TaskError> {
+        let location = self.plan.locate_commit(decision);
+        let stored = self.platform.find_object(&location, None).await.map_err(classify_cloud_error)?;
+        Ok(stored.map(|stored| self.insert_decision(&location, &stored.body)).transpose()?.is_some())
+    }
+
+    /// Reads the decisions that this process does not know yet, up to the first that it cannot read.
+    pub async fn update_plan(&self) {
+        while self.plan.get_final_task().is_none()
+            && matches!(self.read_decision(self.plan.phases.get_last_phase().get_last_task()).await, Ok(true))
+        {}
+    }
+
+    fn encode_plan(&self) -> Bytes {
+        let (phase_count, mut encoded_plan) = (self.plan.phases.list_phases().count(), self.encoded_plan.lock());
+        if encoded_plan.0 < phase_count {
+            *encoded_plan = (phase_count, encode_blob(&self.plan));
+        }
+        encoded_plan.1.clone()
+    }
+
     /// It never uses `Event`, which the launcher retries for minutes after a refusal, also once the query has ended.
     pub async fn invoke_worker(
         &self,
@@ -116,7 +151,7 @@ impl Query {
         role: Role,
     ) -> Result<InvokeOutput, CloudError> {
         let blobs = self.plan.select_blobs(&self.payload.blobs, worker_index);
-        let shared = SharedPayload { plan: self.payload.plan.clone(), blobs };
+        let shared = SharedPayload { plan: self.encode_plan(), blobs };
         let issued_unix_ms = self.platform.get_unix_ms();
         let payload = encode_invocation(&Invocation { worker_index, generation, role, issued_unix_ms, shared });
         let piece_index = if let Role::Piece { piece_index, .. } = role { piece_index } else { 0 };

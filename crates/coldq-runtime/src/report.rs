@@ -70,6 +70,16 @@ impl Report {
     }
 
     pub fn convert_to_statistics(mut self, plan: &Plan, worker_usage: Usage) -> QueryStatistics {
+        for phase in plan.phases.list_phases().skip(1) {
+            let time_ms = phase.scheduled_unix_ms.saturating_sub(plan.started_unix_ms) as u32;
+            let decision = StageStatistics {
+                reported_task_count: 1,
+                first_start_ms: time_ms,
+                last_finish_ms: time_ms,
+                ..Default::default()
+            };
+            self.stages.insert(phase.first_stage_index - 1, decision);
+        }
         let mut statistics = create_statistics(plan, worker_usage);
         for (stage_index, stage) in (0..).zip(&mut statistics.stages) {
             let reported = self.stages.remove(&stage_index).unwrap_or_default();
@@ -77,7 +87,7 @@ impl Report {
                 StageStatistics { label: std::mem::take(&mut stage.label), task_count: stage.task_count, ..reported };
             statistics.backup_count += stage.backup_count;
             statistics.bytes_scanned += stage.bytes_scanned;
-            if stage_index < plan.result_stage_index {
+            if !plan.graph.is_result_stage(&plan.get_stage(stage_index).kind) {
                 statistics.bytes_exchanged += stage.output_byte_count;
             }
         }
@@ -89,13 +99,13 @@ impl Report {
 /// Returns the statistics of a query of which only the workers' usage is known.
 pub fn create_statistics(plan: &Plan, worker_usage: Usage) -> QueryStatistics {
     let usage = worker_usage.add_scaled(&plan.planning_usage, 1.0);
-    let stages = plan.get_submitted_stages().iter().map(|stage| StageStatistics {
-        label: stage.label.clone(),
+    let stages = plan.list_visible_stages().map(|(label, stage)| StageStatistics {
+        label: label.to_owned(),
         task_count: stage.task_count,
         ..StageStatistics::default()
     });
     QueryStatistics {
-        worker_count: plan.worker_count,
+        worker_count: plan.count_workers(),
         cost_dollars: usage.compute_cost_dollars(),
         usage,
         stages: stages.collect(),

@@ -9,9 +9,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use coldq_protocol::Usage;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::client::{FIRST_POLL_AGE, compute_poll_interval};
+use crate::plan::Phase;
 use crate::platform::find_median;
 use crate::query::Query;
 use crate::supervisor::{LISTS_PER_HEARTBEAT, get_first_list_delay};
@@ -192,6 +194,18 @@ impl Projection<'_> {
         done_samples.map(|(_, sample)| sample.time_ms).min().unwrap_or(self.outcome_ms)
     }
 
+    /// Returns the time until which a resident worker follows decisions and supervises their workers, or else 0.
+    fn find_residence_end_ms(&self, key: &InvocationKey) -> u32 {
+        let plan = &self.query.plan;
+        let is_resident =
+            |(previous, _): &(&Phase, &Phase)| previous.is_resident(key.worker_index) && key.piece_index.is_none();
+        let ends = plan.phases.list_phases().tuple_windows().filter(is_resident).flat_map(|(_, phase)| {
+            let child_ends = phase.list_launched_roots(key.worker_index).map(|index| self.find_end_ms(index));
+            child_ends.chain([phase.scheduled_unix_ms.saturating_sub(plan.started_unix_ms) as u32])
+        });
+        ends.max().unwrap_or(0)
+    }
+
     fn list_samples(&self, worker_index: u32) -> impl Iterator<Item = (&InvocationKey, &UsageSample)> {
         let first_key = InvocationKey { worker_index, generation: 0, piece_index: None, start_ms: 0 };
         self.ledger.samples.range(first_key..).take_while(move |(key, _)| key.worker_index == worker_index)
@@ -209,9 +223,10 @@ impl Projection<'_> {
             }
             NextActivity::Exit => 0,
         };
-        let end_ms = end_ms.max(sample.time_ms);
+        let end_ms = end_ms.max(sample.time_ms).max(self.find_residence_end_ms(key));
         let seconds = f64::from(end_ms - sample.time_ms) / 1e3;
-        if sample.next_activity == NextActivity::Task || is_finisher && plan.is_final_task_raced {
+        if sample.next_activity == NextActivity::Task || is_finisher && plan.phases.get_last_phase().is_last_task_raced
+        {
             parts.push((self.waited_usage, seconds / self.waited_usage.worker_seconds));
         } else {
             // Its own heartbeats, and its LISTs of those of its children or of the roots.
@@ -236,7 +251,7 @@ impl Projection<'_> {
         let usages = self.ledger.samples.values().map(|sample| sample.usage).chain([own_usage]);
         let total_usage = usages.fold(Usage::default(), |sum, usage| sum.add_scaled(&usage, 1.0));
         let total_usage = Usage { invocation_count: 0, ..total_usage };
-        for worker_index in 0..self.query.plan.worker_count {
+        for worker_index in 0..self.query.plan.count_workers() {
             let is_planned = |key: &InvocationKey| key.worker_index == worker_index && key.generation == 0;
             if is_planned(&self.own_key) || self.list_samples(worker_index).any(|(key, _)| is_planned(key)) {
                 continue;

@@ -29,9 +29,11 @@ pub struct WorkerCensus {
 
 pub async fn take_census(query: &Query) -> Result<WorkerCensus, CloudError> {
     let prefixes: Vec<_> = query.plan.list_heartbeat_prefixes().collect();
-    let mut heartbeats =
-        try_join_all(prefixes.iter().map(|prefix| query.list_heartbeats_under(prefix))).await?.concat();
-    heartbeats.retain(|heartbeat| heartbeat.state != WorkerState::Claimed);
+    let lists = try_join_all(prefixes.iter().map(|prefix| query.list_heartbeats_under(prefix)));
+    let mut heartbeats = futures::join!(lists, query.update_plan()).0?.concat();
+    heartbeats.retain(|heartbeat| {
+        heartbeat.state != WorkerState::Claimed && heartbeat.worker_index < query.plan.count_workers()
+    });
     let classify_heartbeat = |heartbeat: &Heartbeat| match heartbeat.state {
         WorkerState::Running(progress) if query.is_heartbeat_recent(heartbeat.modified_unix_ms) => {
             if progress.is_stalled { WorkerClass::Stalled } else { WorkerClass::Running }

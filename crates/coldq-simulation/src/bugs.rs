@@ -14,6 +14,10 @@ pub enum InjectedBug {
     UnconditionalCommit,
     /// Takes a 412 for the echo of its own write, and reuses output that was not committed.
     LostCommitTakenAsWon,
+    /// Commits a decision without `If-None-Match`, so that workers follow different phases.
+    UnconditionalDecision,
+    /// Continues with its own proposal after a 412 for a decision.
+    LostDecisionTakenAsWon,
     /// Takes a 409 for success, without reading the key.
     ConflictTakenAsWon,
     /// Derives attempt IDs from the payload, so that duplicates overwrite each other's objects.
@@ -40,16 +44,17 @@ impl ObjectStore for BugInjector {
         chunks: Vec<Bytes>,
         mode: PutMode,
     ) -> Result<String, CloudError> {
-        let is_unconditional = self.bug == InjectedBug::UnconditionalCommit && location.key.contains(".commit.");
+        use InjectedBug::*;
+        let is_decision_bug = matches!(self.bug, UnconditionalDecision | LostDecisionTakenAsWon);
+        let is_affected = location.key.contains(if is_decision_bug { ".decision." } else { ".commit." });
+        let is_unconditional = matches!(self.bug, UnconditionalCommit | UnconditionalDecision) && is_affected;
         let result =
             self.store.put_object(location, chunks, if is_unconditional { PutMode::Overwrite } else { mode }).await;
         match (self.bug, result.as_ref().map_err(|error| error.kind)) {
-            (InjectedBug::LostCommitTakenAsWon, Err(CloudErrorKind::PreconditionFailed))
-                if location.key.contains(".commit.") =>
-            {
+            (LostCommitTakenAsWon | LostDecisionTakenAsWon, Err(CloudErrorKind::PreconditionFailed)) if is_affected => {
                 Ok(String::new())
             }
-            (InjectedBug::ConflictTakenAsWon, Err(CloudErrorKind::Conflict)) => Ok(String::new()),
+            (ConflictTakenAsWon, Err(CloudErrorKind::Conflict)) => Ok(String::new()),
             _ => result,
         }
     }

@@ -1,6 +1,6 @@
 //! A mock executor, in which every attempt of a task produces different bytes.
 //!
-//! Scan tasks create rows with distinct IDs. Every attempt sends each row to a slice that it draws at random, so a
+//! Scan tasks create rows with distinct IDs. Every attempt sends each row to a partition that it draws at random, so a
 //! result that mixes two attempts of one task loses or repeats IDs. A broadcast stage draws random tokens, which its
 //! consumers add to every row, so a result whose rows differ in their tokens has seen two attempts of one broadcast
 //! task.
@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-use arrow::array::{ArrayRef, AsArray, BinaryArray, RecordBatch, UInt64Array};
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt64Type};
+use arrow::array::{ArrayRef, AsArray, BinaryArray, RecordBatch, UInt32Array, UInt64Array};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt32Type, UInt64Type};
 use async_trait::async_trait;
 use coldq_protocol::{TaskError, TaskExecutor, TaskIo, TaskMetrics, TaskRequest};
 use futures::{StreamExt, TryStreamExt};
@@ -44,11 +44,15 @@ pub enum TaskFailure {
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Program {
     pub input_roles: Vec<InputRole>,
-    pub slice_counts: Vec<u32>,
+    pub output_count: usize,
+    /// True for a relay, which writes each row to the partition that it came from.
+    pub keeps_partitions: bool,
     pub creates_tokens: bool,
     /// Each task takes this CPU time, times a factor within `duration_spread` of 1 that depends on its index.
     pub cpu_seconds: f64,
     pub duration_spread: f64,
+    /// CPU time for each row that a task writes.
+    pub seconds_per_row: f64,
     /// Task 0 takes this much more.
     pub skew_seconds: f64,
     /// Random bytes in each row.
@@ -63,18 +67,24 @@ pub struct Parameters {
     pub padding: Vec<u8>,
 }
 
-/// An ID and a token.
-pub type Row = (u64, u64);
+/// An ID, a token, and the partition to which the row was last written.
+pub type Row = (u64, u64, u32);
 
 pub fn create_schema() -> SchemaRef {
-    let fields = [("id", DataType::UInt64), ("token", DataType::UInt64), ("padding", DataType::Binary)];
+    let fields = [
+        ("id", DataType::UInt64),
+        ("token", DataType::UInt64),
+        ("partition", DataType::UInt32),
+        ("padding", DataType::Binary),
+    ];
     Arc::new(Schema::new(Vec::from(fields.map(|(name, data_type)| Field::new(name, data_type, false)))))
 }
 
 pub fn convert_to_rows(batches: &[RecordBatch]) -> Vec<Row> {
     let rows = batches.iter().flat_map(|batch| {
         let [ids, tokens] = [0, 1].map(|index| batch.column(index).as_primitive::<UInt64Type>().values());
-        ids.iter().copied().zip(tokens.iter().copied())
+        let partitions = batch.column(2).as_primitive::<UInt32Type>().values();
+        (0..batch.num_rows()).map(|index| (ids[index], tokens[index], partitions[index]))
     });
     rows.collect()
 }
@@ -96,25 +106,30 @@ async fn read_rows(io: &dyn TaskIo, input_index: u32) -> Result<Vec<Row>, TaskEr
 }
 
 async fn write_rows(io: &dyn TaskIo, program: &Program, rows: &[Row], rng: &mut SmallRng) -> Result<(), TaskError> {
-    let mut outputs = vec![Vec::new(); program.slice_counts.len()];
-    rows.iter().for_each(|&row| outputs[rng.random_range(0..program.slice_counts.len())].push(row));
-    for ((output_index, rows), &slice_count) in (0..).zip(outputs).zip(&program.slice_counts) {
+    let mut outputs = vec![Vec::new(); program.output_count];
+    rows.iter().for_each(|&row| outputs[rng.random_range(0..program.output_count)].push(row));
+    for (output_index, rows) in (0..).zip(outputs) {
+        let partition_count = io.count_partitions(output_index);
         for rows in rows.chunks(BATCH_ROW_COUNT) {
             let mut padding = vec![0; rows.len() * program.padding_length];
             rng.fill_bytes(&mut padding);
             let paddings =
                 (0..rows.len()).map(|index| &padding[index * program.padding_length..][..program.padding_length]);
+            // With many bytes, half of the rows go to partition 0, which then overflows its slot.
+            let choose_partition = |row: &Row| match program.keeps_partitions {
+                true => row.2,
+                false if program.padding_length > 0 && rng.random() => 0,
+                false => rng.random_range(0..partition_count),
+            };
+            let partitions: Vec<u32> = rows.iter().map(choose_partition).collect();
             let columns: Vec<ArrayRef> = vec![
                 Arc::new(UInt64Array::from_iter_values(rows.iter().map(|row| row.0))),
                 Arc::new(UInt64Array::from_iter_values(rows.iter().map(|row| row.1))),
+                Arc::new(UInt32Array::from(partitions.clone())),
                 Arc::new(BinaryArray::from_iter_values(paddings)),
             ];
             let batch = RecordBatch::try_new(create_schema(), columns).expect("the columns match the schema");
-            // With many bytes, half of the rows go to slice 0, which then overflows its slot.
-            let mut draw_slice =
-                || if program.padding_length > 0 && rng.random() { 0 } else { rng.random_range(0..slice_count) };
-            let slice_indices: Vec<u32> = rows.iter().map(|_| draw_slice()).collect();
-            io.write_output(output_index, batch, Some(&slice_indices)).await?;
+            io.write_output(output_index, batch, Some(&partitions)).await?;
         }
     }
     Ok(())
@@ -134,7 +149,7 @@ impl TaskExecutor for ToyExecutor {
         let piece = request.piece;
         let row_ids = parameters.row_ids.filter(|id| id % u64::from(piece.count) == u64::from(piece.index));
         let mut rows: Vec<Row> =
-            row_ids.map(|id| (id, if program.creates_tokens { rng.random() } else { 0 })).collect();
+            row_ids.map(|id| (id, if program.creates_tokens { rng.random() } else { 0 }, 0)).collect();
         let rows_scanned = rows.len() as u64;
         let mut token: u64 = 0;
         for (input_index, &role) in (0..).zip(&program.input_roles) {
@@ -154,7 +169,8 @@ impl TaskExecutor for ToyExecutor {
         let skew_seconds = if request.task_index == 0 { program.skew_seconds } else { 0.0 };
         let spread =
             SmallRng::seed_from_u64(request.task_index.into()).random_range(-1.0..1.0) * program.duration_spread;
-        let cpu_seconds = (program.cpu_seconds * (1.0 + spread) + skew_seconds) / f64::from(piece.count);
+        let cpu_seconds = (program.cpu_seconds * (1.0 + spread) + skew_seconds) / f64::from(piece.count)
+            + program.seconds_per_row * rows.len() as f64;
         let finished_step_count = Arc::new(AtomicU32::new(0));
         let metered_count = finished_step_count.clone();
         io.set_progress_meter(Box::new(move || {

@@ -1,12 +1,17 @@
 //! Builds stage graphs for the mock executor. Every created row reaches the result exactly once.
 
-use coldq_protocol::{ProgramKind, Stage, StageGraph, StageInput, StageOutput};
+use bytes::Bytes;
+use coldq_protocol::cost::CostModel;
+use coldq_protocol::{DataSize, Distribution, SizeCondition, Stage, StageGraph, StageInput, StageOutput};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt, SeedableRng};
 
 use crate::TaskFailure;
 use crate::executor::{InputRole, Parameters, Program, create_schema};
+
+/// The partitions of an elastic stage for each of its estimated tasks.
+const PARTITIONS_PER_TASK: u32 = 8;
 
 pub struct Workload {
     pub graph: StageGraph,
@@ -25,6 +30,8 @@ pub enum Shape {
     Broadcast,
     /// Scan, an exchange, then one task that gathers.
     Shuffle,
+    /// The same with an elastic consumer, whose work is proportional to its rows.
+    ElasticShuffle,
 }
 
 /// Adds stages one after another. Each consumes all outputs that are still open.
@@ -34,6 +41,10 @@ pub struct GraphBuilder {
     /// Stage indices and output indices.
     open_outputs: Vec<(u32, u32)>,
     row_count: u64,
+    cost_model: CostModel,
+    exchange_level_count: Option<u32>,
+    /// The estimates of rows and bytes are 10 to this power times the true ones.
+    pub size_error_exponent: i32,
     /// These apply to the stages that are added next.
     pub cpu_seconds: f64,
     pub duration_spread: f64,
@@ -50,24 +61,13 @@ impl GraphBuilder {
         let stage = Stage {
             label: format!("stage {}", self.stages.len()),
             task_count,
-            program_kind: ProgramKind::Fragment,
-            program: Default::default(),
-            task_parameters: Vec::new(),
-            inputs: Vec::new(),
-            outputs: Vec::new(),
-            is_splittable: false,
+            outputs: vec![create_output()],
             estimated_task_seconds: self.cpu_seconds / self.underestimate_factor.max(1.0),
+            ..Stage::default()
         };
         let Self { cpu_seconds, duration_spread, skew_seconds, padding_length, failure, .. } = *self;
-        let program = Program {
-            slice_counts: vec![1],
-            cpu_seconds,
-            duration_spread,
-            skew_seconds,
-            padding_length,
-            failure,
-            ..Default::default()
-        };
+        let program =
+            Program { cpu_seconds, duration_spread, skew_seconds, padding_length, failure, ..Default::default() };
         self.stages.push((stage, program));
         self.stages.len() as u32 - 1
     }
@@ -105,8 +105,7 @@ impl GraphBuilder {
     }
 
     fn add_broadcast_input(&mut self, token_stage_index: u32, role: InputRole) {
-        let group_size = self.get_task_count(token_stage_index);
-        let input = StageInput { stage_index: token_stage_index, output_index: 0, group_size, interleave: 1 };
+        let input = StageInput::new(token_stage_index, 0, Distribution::Broadcast);
         self.add_input(self.stages.len() as u32 - 1, input, role);
     }
 
@@ -117,41 +116,73 @@ impl GraphBuilder {
         self.open_outputs.push((stage_index, 0));
     }
 
-    /// `describe_edge` maps a producer stage's task count to `group_size`, `slice_count` and `interleave`.
-    fn add_consumer(&mut self, task_count: u32, role: InputRole, describe_edge: impl Fn(u32) -> (u32, u32, u32)) {
+    /// Returns the index of the stage.
+    fn add_consumer(&mut self, task_count: u32, role: InputRole, distribution: Distribution) -> usize {
         let consumer_index = self.push_stage(task_count);
         for (stage_index, output_index) in std::mem::replace(&mut self.open_outputs, vec![(consumer_index, 0)]) {
-            let (group_size, slice_count, interleave) = describe_edge(self.get_task_count(stage_index));
-            self.stages[stage_index as usize].1.slice_counts[output_index as usize] = slice_count;
-            self.add_input(consumer_index, StageInput { stage_index, output_index, group_size, interleave }, role);
+            self.add_input(consumer_index, StageInput::new(stage_index, output_index, distribution), role);
+        }
+        consumer_index as usize
+    }
+
+    fn partition_open_outputs(&mut self, partition_count: u32, relay_program: Option<Bytes>) {
+        for &(stage_index, output_index) in &self.open_outputs {
+            let output = &mut self.stages[stage_index as usize].0.outputs[output_index as usize];
+            (output.partition_count, output.relay_program) = (partition_count, relay_program.clone());
         }
     }
 
     pub fn add_direct_exchange(&mut self, task_count: u32) {
-        self.add_consumer(task_count, InputRole::Rows, |producer_count| (producer_count, task_count, 1));
+        self.partition_open_outputs(task_count, None);
+        self.add_consumer(task_count, InputRole::Rows, Distribution::Partitioned);
     }
 
-    /// Adds one stage for each level of a grid with `side_lengths`. The one open output has that many tasks.
-    pub fn add_grid_exchange(&mut self, side_lengths: &[u32]) {
-        let (task_count, cpu_seconds) = (side_lengths.iter().product(), self.cpu_seconds);
-        for (level_index, &side_length) in side_lengths.iter().enumerate() {
-            // An intermediate level only copies rows.
-            self.cpu_seconds = if level_index + 1 < side_lengths.len() { cpu_seconds / 4.0 } else { cpu_seconds };
-            let interleave = side_lengths[level_index + 1..].iter().product();
-            self.add_consumer(task_count, InputRole::Rows, |_| (side_length, side_length, interleave));
+    /// Adds an exchange that may have several levels. An elastic consumer has the work of `task_count` tasks.
+    fn add_exchange(&mut self, task_count: u32, is_elastic: bool, role: InputRole) {
+        let relay_program = Program {
+            input_roles: vec![InputRole::Rows],
+            output_count: 1,
+            keeps_partitions: true,
+            cpu_seconds: self.cpu_seconds / 4.0,
+            duration_spread: self.duration_spread,
+            padding_length: self.padding_length,
+            failure: self.failure,
+            ..Program::default()
+        };
+        let (work_seconds, error_factor) = (self.cpu_seconds * f64::from(task_count), self.get_size_error_factor());
+        let estimated_count = self.cost_model.choose_task_count(work_seconds * error_factor).max(2);
+        let partition_count = match is_elastic {
+            true => estimated_count * (task_count.div_ceil(estimated_count) * PARTITIONS_PER_TASK).next_power_of_two(),
+            false => task_count,
+        };
+        self.partition_open_outputs(partition_count, Some(encode_program(&relay_program)));
+        let stage_index = self.add_consumer(task_count, role, Distribution::Partitioned);
+        let (stage, program) = &mut self.stages[stage_index];
+        if is_elastic {
+            (stage.is_elastic, stage.task_count) = (true, estimated_count);
+            stage.estimated_task_seconds = work_seconds * error_factor / f64::from(estimated_count);
+            (program.cpu_seconds, program.seconds_per_row) = (0.0, work_seconds / self.row_count.max(1) as f64);
         }
     }
 
+    /// Adds an elastic consumer with the work of `task_count` tasks.
+    pub fn add_elastic_exchange(&mut self, task_count: u32) {
+        self.add_exchange(task_count, true, InputRole::Rows);
+    }
+
+    fn get_size_error_factor(&self) -> f64 {
+        10f64.powi(self.size_error_exponent)
+    }
+
     pub fn build_workload(self) -> Workload {
-        let row_count = self.row_count;
-        let stages = self.stages.into_iter().map(|(stage, program)| {
-            let estimated_bytes = row_count * (program.padding_length as u64 + 4);
-            let create_output =
-                |&slice_count: &u32| StageOutput { schema: create_schema(), slice_count, estimated_bytes };
-            let outputs = program.slice_counts.iter().map(create_output).collect();
-            Stage { outputs, program: postcard::to_stdvec(&program).expect("it is serializable").into(), ..stage }
+        let (row_count, error_factor) = (self.row_count, self.get_size_error_factor());
+        let stages = self.stages.into_iter().map(|(mut stage, program)| {
+            let size = DataSize { row_count, byte_count: row_count * (program.padding_length as u64 + 4) };
+            stage.outputs.iter_mut().for_each(|output| output.estimated_size = size.scale_by(error_factor));
+            Stage { program: encode_program(&Program { output_count: stage.outputs.len(), ..program }), ..stage }
         });
-        Workload { graph: StageGraph { stages: stages.collect() }, row_count }
+        let (cost_model, exchange_level_count) = (self.cost_model, self.exchange_level_count);
+        Workload { graph: StageGraph { stages: stages.collect(), cost_model, exchange_level_count }, row_count }
     }
 
     /// Scan tasks and an exchange's last level take `cpu_seconds`. `level_count` applies to [`Shape::Shuffle`].
@@ -159,11 +190,13 @@ impl GraphBuilder {
         let cpu_seconds = std::mem::replace(&mut self.cpu_seconds, 0.1);
         let token_stage_index = (shape == Shape::Broadcast).then(|| self.add_token_stage(1));
         self.cpu_seconds = cpu_seconds;
-        let side_lengths = factor_evenly(worker_count, level_count);
-        self.add_scan(worker_count, 8);
+        self.add_scan(worker_count, if shape == Shape::ElasticShuffle { 200 } else { 8 });
         token_stage_index.into_iter().for_each(|index| self.add_broadcast_input(index, InputRole::Tokens));
         if shape == Shape::Shuffle {
-            self.add_grid_exchange(&side_lengths);
+            self.exchange_level_count = Some(level_count);
+            self.add_exchange(worker_count, false, InputRole::Rows);
+        } else if shape == Shape::ElasticShuffle {
+            self.add_exchange(worker_count, true, InputRole::Rows);
         }
         if shape != Shape::Scan {
             self.cpu_seconds = 0.02;
@@ -187,6 +220,9 @@ impl GraphBuilder {
             padding_length: if is_heavy { 1200 } else { 0 },
             parameter_length: if rng.random_bool(0.05) { 200_000 } else { 0 },
             failure: rng.random_bool(0.1).then_some(TaskFailure::Transient(0.1)),
+            size_error_exponent: *[-3, 0, 0, 6].choose(rng).expect("it is not empty"),
+            exchange_level_count: rng.random_bool(0.4).then(|| rng.random_range(2..=3)),
+            cost_model: CostModel { max_task_count: max_task_count.max(20), ..CostModel::DEFAULT },
             ..Self::default()
         };
         let token_stage_index = rng.random_bool(0.5).then(|| builder.add_token_stage(draw_task_count(rng).min(3)));
@@ -202,11 +238,16 @@ impl GraphBuilder {
         for _ in 0..rng.random_range(scan_count - 1..4) {
             if rng.random_bool(0.25) {
                 let stage_index = builder.stages.len() - 1;
-                builder.stages[stage_index].1.slice_counts.push(1);
+                builder.stages[stage_index].0.outputs.push(create_output());
                 builder.open_outputs.push((stage_index as u32, 1));
             }
             builder.cpu_seconds = draw_seconds(rng);
-            builder.add_random_consumer(draw_task_count(rng), rng);
+            if rng.random_bool(0.1) {
+                builder.add_alternatives([draw_task_count(rng), draw_task_count(rng)], rng);
+                builder.add_direct_exchange(draw_task_count(rng));
+            } else {
+                builder.add_random_consumer(draw_task_count(rng), rng);
+            }
             let role = if rng.random() { InputRole::Tokens } else { InputRole::Dropped };
             token_stage_index.filter(|_| rng.random()).inspect(|&index| builder.add_broadcast_input(index, role));
         }
@@ -214,25 +255,52 @@ impl GraphBuilder {
     }
 
     fn add_random_consumer(&mut self, task_count: u32, rng: &mut SmallRng) {
-        let producer_count = self.get_task_count(self.open_outputs[0].0);
-        let has_equal_producers =
-            self.open_outputs.iter().all(|&(index, _)| self.get_task_count(index) == producer_count);
-        match rng.random_range(0..4) {
-            0 if has_equal_producers => self.add_consumer(producer_count, InputRole::Rows, |_| (1, 1, 1)),
-            1 if has_equal_producers => self.add_grid_exchange(&factor_evenly(producer_count, 2)),
-            2 => self
-                .add_consumer(task_count, InputRole::RowsReadTwice, |producer_count| (producer_count, task_count, 1)),
-            _ => self.add_direct_exchange(task_count),
+        let (producer_index, is_only_output) = (self.open_outputs[0].0, self.open_outputs.len() == 1);
+        let has_one_producer = self.open_outputs.iter().all(|&(index, _)| index == producer_index);
+        match rng.random_range(0..8) {
+            0 if has_one_producer => {
+                let index =
+                    self.add_consumer(self.get_task_count(producer_index), InputRole::Rows, Distribution::Aligned);
+                self.stages[index].0.is_elastic = self.stages[producer_index as usize].0.is_elastic;
+            }
+            1 => {
+                let index = self.add_consumer(task_count, InputRole::Rows, Distribution::Unpartitioned);
+                self.stages[index].0.is_elastic = rng.random();
+            }
+            2 => self.add_direct_exchange(task_count),
+            3 => self.add_exchange(task_count, rng.random(), InputRole::RowsReadTwice),
+            _ => self.add_exchange(task_count, rng.random_bool(0.7), InputRole::Rows),
         }
+        let input = &mut self.stages.last_mut().expect("a stage was added").0.inputs[0];
+        input.is_required = is_only_output && rng.random_bool(0.4);
+        input.is_divisible = is_only_output && rng.random();
+    }
+
+    /// Adds two stages that read the open outputs, and of which the size of the first such output selects one.
+    fn add_alternatives(&mut self, task_counts: [u32; 2], rng: &mut SmallRng) {
+        let (inputs, max_bytes) = (self.open_outputs.clone(), rng.random_range(0..1000));
+        let (stage_index, output_index) = inputs[0];
+        self.partition_open_outputs(rng.random_range(1..100), None);
+        let outputs = [false, true].map(|is_within| {
+            self.open_outputs.clone_from(&inputs);
+            let index =
+                self.add_consumer(task_counts[usize::from(is_within)], InputRole::Rows, Distribution::Partitioned);
+            self.stages[index].0.condition = Some(SizeCondition { stage_index, output_index, max_bytes, is_within });
+            (index as u32, 0)
+        });
+        self.open_outputs = outputs.into();
     }
 }
 
-/// Returns `factor_count` factors of `product` that are close to each other.
-fn factor_evenly(product: u32, factor_count: u32) -> Vec<u32> {
-    if factor_count <= 1 {
-        return vec![product];
+fn create_output() -> StageOutput {
+    StageOutput {
+        schema: create_schema(),
+        partition_count: 1,
+        estimated_size: DataSize::default(),
+        relay_program: None,
     }
-    let root = f64::from(product).powf(1.0 / f64::from(factor_count)).round() as u32;
-    let factor = (1..=root).rev().find(|factor| product.is_multiple_of(*factor)).unwrap_or(1);
-    [vec![factor], factor_evenly(product / factor, factor_count - 1)].concat()
+}
+
+fn encode_program(program: &Program) -> Bytes {
+    postcard::to_stdvec(program).expect("it is serializable").into()
 }

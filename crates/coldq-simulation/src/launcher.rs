@@ -11,7 +11,7 @@ use coldq_aws::{CloudError, CloudErrorKind, FunctionInvoker, InvocationType, Inv
 use coldq_profile::TokenBucket;
 use coldq_runtime::run_invocation;
 use serde::Deserialize;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::executor::ToyExecutor;
 use crate::process::Process;
@@ -172,9 +172,13 @@ impl Call {
             sleep(world.draw_duration(faults.pause_min_seconds, faults.pause_max_seconds)).await;
             invocation.await
         };
+        let wait_for_kill = async {
+            let mut signal = world.kill_signal.subscribe();
+            while signal.changed().await.is_ok() && !signal.borrow().contains(&worker_index) {}
+        };
         let response = tokio::select! {
             biased;
-            () = sleep(crash_delay.unwrap_or(time_limit)) => {
+            _ = timeout(crash_delay.unwrap_or(time_limit), wait_for_kill) => {
                 world.lock_state().counters.crash_count += 1;
                 Err("the worker was killed".to_owned())
             }

@@ -60,6 +60,9 @@ struct MeasureArgs {
     /// CPU time of a scan task and of an exchange's last level. An intermediate level takes a quarter of it.
     #[arg(long, default_value_t = 2.0)]
     task_seconds: f64,
+    /// The estimates of rows and bytes are 10 to this power times the true ones.
+    #[arg(long, default_value_t = 0, allow_negative_numbers = true)]
+    size_error_exponent: i32,
     #[arg(long, default_value = "standard")]
     profile: String,
     /// JSON with the fields of `coldq_runtime::Policy` to change.
@@ -116,6 +119,7 @@ fn measure_shape(arguments: &MeasureArgs) -> Result<()> {
     let (profile, policy) = (Profile::load(&arguments.profile)?, serde_json::from_str::<Policy>(&arguments.policy)?);
     let mut builder = GraphBuilder::default();
     (builder.cpu_seconds, builder.duration_spread) = (arguments.task_seconds, 0.1);
+    builder.size_error_exponent = arguments.size_error_exponent;
     let workload = builder.build_shape(arguments.shape, arguments.workers, arguments.levels);
     let measurements = run_seeds(arguments.seeds.get_range(), |seed| {
         run_simulation(profile.clone(), seed, async |mut world| {
@@ -131,6 +135,7 @@ fn measure_shape(arguments: &MeasureArgs) -> Result<()> {
     print_metric("launch_seconds", |run| run.launch_time.as_secs_f64());
     print_metric("max_exit_delay_seconds", |run| run.max_exit_delay.as_secs_f64());
     print_metric("invocation_count", |run| run.counters.usage.invocation_count as f64);
+    print_metric("billed_time_over_cpu", |run| run.counters.usage.worker_seconds / run.counters.usage.cpu_seconds);
     print_metric("attempt_count", |run| run.counters.attempt_count as f64);
     print_metric("request_count", |run| run.counters.request_counts.values().sum::<u64>() as f64);
     print_metric("throttled_request_count", |run| run.counters.usage.throttled_request_count as f64);

@@ -1,6 +1,7 @@
 //! The state that all simulated processes share: the clock, the random numbers, the store and the counters.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -11,6 +12,7 @@ use coldq_runtime::{QueryClient, QueryRequest};
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::InjectedBug;
@@ -79,6 +81,8 @@ pub struct World {
     pub deployment: Deployment,
     pub objects: InMemoryStore,
     pub started_at: Instant,
+    /// Sends the indices of workers whose running invocations must crash.
+    pub(crate) kill_signal: watch::Sender<Range<u64>>,
     state: Mutex<State>,
 }
 
@@ -96,7 +100,15 @@ pub fn run_simulation<T>(profile: Profile, seed: u64, simulate: impl AsyncFnOnce
         };
         let deployment = Deployment::new(ObjectLocation::new("coldq", "simulation"));
         let (objects, started_at, state) = (InMemoryStore::new(), Instant::now(), Mutex::new(state));
-        simulate(Arc::new(World { profile, deployment, objects, started_at, state })).await
+        simulate(Arc::new(World {
+            profile,
+            deployment,
+            objects,
+            started_at,
+            kill_signal: watch::Sender::new(0..0),
+            state,
+        }))
+        .await
     })
 }
 
@@ -123,6 +135,10 @@ impl World {
 
     pub fn change_faults(&self, change: impl FnOnce(&mut Faults)) {
         change(&mut self.lock_state().faults);
+    }
+
+    pub fn kill_workers(&self, worker_indices: Range<u64>) {
+        self.kill_signal.send_replace(worker_indices);
     }
 
     pub fn get_counters(&self) -> Counters {

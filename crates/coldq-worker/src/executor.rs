@@ -47,7 +47,6 @@ impl PlanExecutor {
         let config = SessionConfig::new().with_spill_compression(SpillCompression::Lz4Frame);
         let context = coldq_functions::create_task_context(config, Arc::clone(&self.runtime), &program.time_zone);
         let environment = TaskEnvironment {
-            task_index: request.task_index,
             piece: request.piece,
             store: Arc::clone(&self.store),
             io,
@@ -75,12 +74,11 @@ async fn write_output(
     io: &dyn TaskIo,
     context: &Arc<TaskContext>,
 ) -> Result<()> {
-    let router = output.routing.create_router();
     let mut batches = output.plan.execute(0, Arc::clone(context))?;
     while let Some(batch) = batches.try_next().await? {
         if batch.num_rows() > 0 {
-            let slice_indices = router.compute_slice_indices(&batch)?;
-            io.write_output(output_index, batch, slice_indices.as_deref()).await.map_err(wrap_task_error)?;
+            let partitions = output.routing.compute_partitions(&batch)?;
+            io.write_output(output_index, batch, partitions.as_deref()).await.map_err(wrap_task_error)?;
         }
         // An attempt can be cancelled only where it yields.
         tokio::task::consume_budget().await;

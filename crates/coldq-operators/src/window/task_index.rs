@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use coldq_fragment::{BatchStream, DecodeContext, EncodeContext, Operator, Plan};
+use coldq_fragment::{BatchStream, DecodeContext, EncodeContext, Operator, Plan, decode_record, encode_record};
 use datafusion::arrow::array::{RecordBatch, UInt32Array};
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::error::Result;
@@ -34,11 +34,12 @@ impl Operator for AppendTaskIndex {
         Ok(children[0].execute(0, context)?.map(append_column).boxed())
     }
 
-    fn encode(&self, _: &EncodeContext<'_>) -> Result<Vec<u8>> {
-        Ok(Vec::new())
+    fn encode(&self, context: &EncodeContext<'_>) -> Result<Vec<u8>> {
+        let task_indices = (0..context.get_task_count()).map(|task_index| Ok(encode_record(&task_index)?.into()));
+        encode_record(&context.add_task_parameters(task_indices.collect::<Result<_>>()?)?)
     }
 
-    fn decode(_: &[u8], _: &[Plan], context: &DecodeContext<'_>) -> Result<Self> {
-        Ok(Self { task_index: context.environment.task_index })
+    fn decode(bytes: &[u8], _: &[Plan], context: &DecodeContext<'_>) -> Result<Self> {
+        Ok(Self { task_index: decode_record(context.get_task_parameter(decode_record(bytes)?)?)? })
     }
 }

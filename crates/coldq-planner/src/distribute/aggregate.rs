@@ -187,6 +187,7 @@ impl Distributor {
             false => self.cost_model.choose_consumer_count(partial_states.get_byte_count(), compute_seconds),
         };
         let task_count = task_count.min(group_count.ceil() as u32);
+        let task_count = if keys.is_empty() { 1 } else { self.choose_elastic_width(task_count, &[&partial_states]) };
         let merge_states = |mode: AggregateMode, row_count: f64, fragment: Fragment| -> Result<Fragment> {
             let plan = create_aggregate(aggregate, mode, &fragment.plan)?;
             let row_fraction = row_count / fragment.row_count.max(1.0);

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use coldq_fragment::{
-    AssignRanges, ExchangeInput, ExchangeSource, Expression, Operator, Partitioner, Plan, ReadSamples, Routing,
-    SampleKeys, SelectBoundaries,
+    AssignRanges, ExchangeInput, Expression, Operator, Partitioner, Plan, ReadSamples, Routing, SampleKeys,
+    SelectBoundaries,
 };
-use coldq_protocol::StageInput;
+use coldq_protocol::Distribution;
+use coldq_protocol::schedule::MAX_UNMEASURED_TASK_COUNT;
 use datafusion::error::Result;
 use datafusion::physical_expr::PhysicalSortExpr;
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
@@ -16,7 +17,6 @@ use datafusion::physical_plan::union::UnionExec;
 use crate::columns::{create_column, get_column_index};
 use crate::cost::{EXPRESSION_SECONDS_PER_ROW, estimate_transfer_seconds};
 use crate::distribute::Distributor;
-use crate::distribute::exchange_levels::choose_levels;
 use crate::distribute::join_inputs::scan_keys;
 use crate::distribute::partitioning::Partitioning;
 use crate::distribute::relation::{Fragment, Relation};
@@ -33,6 +33,8 @@ pub(crate) const KEEP_ROWS: Combiner<'static> = &Ok;
 const MAX_DIRECT_BROADCAST_READS: u32 = 4096;
 /// The size of a range then deviates from the mean by about 10%.
 const SAMPLES_PER_RANGE: u32 = 100;
+/// Lets a decision give each of 2,000 tasks a similar number of partitions.
+const MIN_HASH_PARTITION_COUNT: u32 = 8192;
 
 impl Distributor {
     /// Sends each row of `relation` to the one of `task_count` tasks that `partitioner` selects.
@@ -43,36 +45,45 @@ impl Distributor {
         task_count: u32,
         combiner: Combiner<'_>,
     ) -> Result<Fragment> {
+        let partition_count = match partitioner {
+            Partitioner::Hash(_) if task_count > 1 => refine_partition_count(task_count, MIN_HASH_PARTITION_COUNT),
+            _ => task_count,
+        };
+        self.route_rows(relation, &Routing { partitioner: partitioner.clone(), partition_count }, task_count, combiner)
+    }
+
+    /// Sends each row of `relation` to the task that reads its partition, of an estimated `task_count`.
+    pub fn route_rows(
+        &mut self,
+        relation: Relation,
+        routing: &Routing,
+        task_count: u32,
+        combiner: Combiner<'_>,
+    ) -> Result<Fragment> {
+        let (schema, row_count, byte_count) =
+            (relation.get_schema(), relation.get_row_count(), relation.get_byte_count());
         let mut sources = Vec::new();
-        let (mut row_count, mut byte_count) = (0.0, 0.0);
-        let schema = relation.get_schema();
-        for mut fragment in relation.fragments {
-            let is_one_to_one = fragment.task_count == 1 && task_count == 1;
-            let level_count = if is_one_to_one { Some(1) } else { self.exchange_level_count };
-            let levels = choose_levels(fragment.task_count, task_count, fragment.byte_count, level_count);
-            self.max_level_count = self.max_level_count.max(levels.len() as u32);
-            for (level_index, level) in levels.iter().enumerate() {
-                let routing = Routing {
-                    partitioner: partitioner.clone(),
-                    partition_count: task_count,
-                    partitions_per_slice: level.partitions_per_slice,
-                    slice_count: level.slice_count,
-                };
-                let output = self.stages.add_output(fragment, routing);
-                let source = ExchangeSource::from(output.create_input(level.group_size, level.source_count));
-                fragment = output.fragment;
-                if level_index + 1 == levels.len() {
-                    sources.push(source);
-                } else {
-                    let input = ExchangeInput::new(vec![source], fragment.plan.schema());
-                    fragment =
-                        combiner(create_reader(input, level.reader_count, fragment.row_count, fragment.byte_count)?)?;
-                }
+        for fragment in relation.fragments {
+            let output = self.stages.add_output(fragment, routing.clone());
+            let (source, fragment) = (output.create_input(Distribution::Partitioned), &output.fragment);
+            let relay_count = fragment.task_count.max(task_count);
+            if relay_count > 1 {
+                let input = ExchangeInput::new(vec![source], fragment.plan.schema());
+                let relay = combiner(create_reader(input, relay_count, fragment.row_count, fragment.byte_count)?)?;
+                self.stages.set_relay_plan(&output, relay.plan);
             }
-            row_count += fragment.row_count;
-            byte_count += fragment.byte_count;
+            sources.push(source);
         }
         create_reader(ExchangeInput::new(sources, schema), task_count, row_count, byte_count)
+    }
+
+    /// Returns `estimated_task_count`, or 2 if that is 1 and a wide stage precedes `inputs`. The consumer is then elastic,
+    /// and gets its width from their committed sizes.
+    pub fn choose_elastic_width(&self, estimated_task_count: u32, inputs: &[&Relation]) -> u32 {
+        let producer_count = inputs.iter().map(|relation| relation.get_task_count()).max().unwrap_or(0);
+        let may_be_large =
+            producer_count > 1 && producer_count.max(self.stages.get_max_task_count()) > MAX_UNMEASURED_TASK_COUNT;
+        estimated_task_count.max(self.cost_model.max_task_count.min(1 + u32::from(may_be_large)))
     }
 
     /// Puts rows with equal `keys`, which must not be volatile, into the same one of `task_count` tasks.
@@ -118,23 +129,20 @@ impl Distributor {
             relation = self.gather(relation, KEEP_ROWS)?.into();
         }
         let schema = relation.get_schema();
-        let create_source = |fragment: Fragment| {
-            let producer_count = fragment.task_count;
-            self.stages.add_output(fragment, Routing::SINGLE_SLICE).create_input(producer_count, 1).into()
-        };
+        let create_source =
+            |fragment| self.stages.add_output(fragment, Routing::SINGLE_SLICE).create_input(Distribution::Broadcast);
         ExchangeInput::new(relation.fragments.into_iter().map(create_source).collect(), schema).into_plan(Vec::new())
     }
 
-    /// Turns `relation` into one fragment that has no stage yet. Task `i` gets the rows of each fragment's task `i`.
+    /// Turns `relation` into one fragment that has no stage yet. The rows of an only fragment keep their task index.
     pub fn merge_fragments(&mut self, relation: Relation) -> Result<Fragment> {
         let task_count = relation.fragments.iter().map(|fragment| fragment.task_count).max().unwrap_or(1);
         let (schema, row_count, byte_count) =
             (relation.get_schema(), relation.get_row_count(), relation.get_byte_count());
-        let create_source = |fragment: Fragment| {
-            let reader_count = fragment.task_count;
-            let input: StageInput = self.stages.add_output(fragment, Routing::SINGLE_SLICE).create_input(1, 1);
-            ExchangeSource { input, reader_count }
-        };
+        let distribution =
+            if relation.fragments.len() == 1 { Distribution::Aligned } else { Distribution::Unpartitioned };
+        let create_source =
+            |fragment| self.stages.add_output(fragment, Routing::SINGLE_SLICE).create_input(distribution);
         let input = ExchangeInput::new(relation.fragments.into_iter().map(create_source).collect(), schema);
         create_reader(input, task_count, row_count, byte_count)
     }
@@ -148,8 +156,10 @@ impl Distributor {
         should_spread_ties: bool,
     ) -> Result<Vec<Fragment>> {
         let producer_count: u32 = inputs.iter().map(|(relation, _)| relation.get_task_count()).sum();
+        // Consuming the rows needs about as many tasks as producing them did, at most.
+        let range_count = refine_partition_count(task_count, producer_count.max(self.stages.get_max_task_count()));
         let sample_count = (SAMPLES_PER_RANGE * task_count).div_ceil(producer_count).max(SAMPLES_PER_RANGE);
-        let selector = SelectBoundaries::new(&inputs[0].1, task_count);
+        let selector = SelectBoundaries::new(&inputs[0].1, range_count);
 
         let mut samples = Vec::new();
         let mut sampled_inputs = Vec::new();
@@ -168,7 +178,7 @@ impl Distributor {
                     ReadSamples { is_side_output: true }.into_plan(vec![sampler])?,
                     sample_row_count,
                 ));
-                self.stages.add_output(fragment, Routing::SINGLE_SLICE).read_aligned()
+                self.stages.add_output(fragment, Routing::SINGLE_SLICE).read_rows(Distribution::Unpartitioned)
             })?;
             sampled_inputs.push((sampled_relation, keys));
         }
@@ -179,7 +189,7 @@ impl Distributor {
         } else {
             let samples = self.gather(samples, KEEP_ROWS)?;
             let plan = selector.into_plan(vec![Arc::clone(&samples.plan)])?;
-            let row_fraction = f64::from(task_count) / samples.row_count;
+            let row_fraction = f64::from(range_count) / samples.row_count;
             let boundaries = samples.extend_in_place(plan, row_fraction, crate::cost::SORT_SECONDS_PER_ROW);
             self.broadcast(boundaries.into(), producer_count)?
         };
@@ -190,16 +200,28 @@ impl Distributor {
                 let plan = assigner.clone().into_plan(vec![Arc::clone(&fragment.plan), Arc::clone(&boundaries)])?;
                 Ok(fragment.extend_in_place(plan, 1.0, 10.0 * EXPRESSION_SECONDS_PER_ROW))
             })?;
-            self.partition_by_last_column(labelled_relation, task_count)
+            self.route_by_last_column(labelled_relation, Partitioner::Range, range_count, task_count)
         };
         sampled_inputs.into_iter().map(partition_input).collect()
     }
 
     /// Sends each row to the task that its last column, a `UInt32`, names, and drops that column.
     pub fn partition_by_last_column(&mut self, relation: Relation, task_count: u32) -> Result<Fragment> {
+        self.route_by_last_column(relation, Partitioner::Column, task_count, task_count)
+    }
+
+    /// Sends each row to the partition that its last column names, and drops that column.
+    pub fn route_by_last_column(
+        &mut self,
+        relation: Relation,
+        create_partitioner: fn(usize) -> Partitioner,
+        partition_count: u32,
+        task_count: u32,
+    ) -> Result<Fragment> {
         let schema = relation.get_schema();
         let column_count = schema.fields().len() - 1;
-        let fragment = self.exchange(relation, &Partitioner::Column(column_count), task_count, KEEP_ROWS)?;
+        let routing = Routing { partitioner: create_partitioner(column_count), partition_count };
+        let fragment = self.route_rows(relation, &routing, task_count, KEEP_ROWS)?;
         let columns =
             (0..column_count).map(|index| (create_column(&schema, index), schema.field(index).name().clone()));
         let plan = Arc::new(ProjectionExec::try_new(columns, Arc::clone(&fragment.plan))?);
@@ -222,6 +244,11 @@ fn sample_from_scan(fragment: &Fragment, keys: &[PhysicalSortExpr], sample_count
     let plan = ReadSamples { is_side_output: false }.into_plan(vec![sampler])?;
     let samples = Fragment::new(plan, fragment.task_count, f64::from(sample_count * fragment.task_count));
     Ok(Some(Fragment { work_seconds, is_splittable: fragment.is_splittable, ..samples }))
+}
+
+/// Returns the least product of `task_count` and a power of 2 that is at least `min_partition_count`.
+fn refine_partition_count(task_count: u32, min_partition_count: u32) -> u32 {
+    task_count * min_partition_count.div_ceil(task_count).next_power_of_two()
 }
 
 fn create_reader(input: ExchangeInput, task_count: u32, row_count: f64, byte_count: f64) -> Result<Fragment> {

@@ -174,6 +174,8 @@ impl Distributor {
             let inputs = self.partition_self_join(&self_join, task_count)?;
             return self.join_partitioned_inputs(&join, inputs, join.keys[LEFT].len(), small_side);
         }
+        let task_count =
+            if join.keys[LEFT].is_empty() { 1 } else { self.choose_elastic_width(task_count, &relations.each_ref()) };
         self.partition_join(&join, relations, task_count, small_side)
     }
 

@@ -9,7 +9,6 @@ mod cell_aggregate;
 mod cell_join;
 pub(crate) mod cells;
 pub(crate) mod exchange;
-pub(crate) mod exchange_levels;
 mod join;
 mod join_inputs;
 pub(crate) mod partitioning;
@@ -87,10 +86,6 @@ pub(crate) struct Distributor {
     pub cost_model: CostModel,
     /// If the user has chosen a width, the time of the scan that gets `max_task_count` tasks.
     widest_scan_seconds: Option<f64>,
-    /// The user's choice of levels for every exchange.
-    pub exchange_level_count: Option<u32>,
-    /// The most levels of any exchange so far.
-    pub max_level_count: u32,
     pub stages: StageBuilder,
     pub estimator: CardinalityEstimator,
     /// The rows of each materialized common table expression, by ID.
@@ -98,12 +93,10 @@ pub(crate) struct Distributor {
 }
 
 impl Distributor {
-    pub fn new(cost_model: CostModel, widest_scan_seconds: Option<f64>, exchange_level_count: Option<u32>) -> Self {
+    pub fn new(cost_model: CostModel, widest_scan_seconds: Option<f64>) -> Self {
         Self {
             cost_model,
             widest_scan_seconds,
-            exchange_level_count,
-            max_level_count: 0,
             stages: StageBuilder::default(),
             estimator: CardinalityEstimator::default(),
             materialized_outputs: HashMap::new(),

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use coldq_fragment::Plan;
 use coldq_operators::window::get_window_expressions;
+use coldq_protocol::schedule::MAX_UNMEASURED_TASK_COUNT;
 use datafusion::error::Result;
 use datafusion::physical_expr::LexOrdering;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
@@ -45,8 +46,12 @@ impl Distributor {
         let relation = self.distribute(sort.input(), Demand::unordered(transfer_seconds))?;
         let sort_seconds = relation.get_row_count() * (SORT_SECONDS_PER_ROW + demand.seconds_per_row);
         let task_count = self.cost_model.choose_consumer_count(relation.get_byte_count(), sort_seconds);
-        // Range partitioning takes two more stages than a sort in one task.
-        let is_worth_partitioning = task_count > 1 && sort_seconds > 2.0 * self.cost_model.stage_latency_seconds;
+        // Range partitioning takes two more stages than a sort in one task. After a wide stage, a decision merges
+        // them if the rows are few.
+        let may_be_large = relation.get_task_count() > MAX_UNMEASURED_TASK_COUNT;
+        let task_count = if may_be_large { self.choose_elastic_width(task_count, &[&relation]) } else { task_count };
+        let is_worth_partitioning =
+            task_count > 1 && (may_be_large || sort_seconds > 2.0 * self.cost_model.stage_latency_seconds);
         let fragment =
             if demand.order == OrderDemand::AcrossTasks && is_worth_partitioning && !has_volatile_key(ordering) {
                 self.partition_by_range(vec![(relation, ordering.to_vec())], task_count, true)?.remove(0)

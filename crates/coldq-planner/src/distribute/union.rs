@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use coldq_fragment::{Operator, Plan, Relabel, Routing};
+use coldq_protocol::Distribution;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::internal_datafusion_err;
 use datafusion::error::Result;
@@ -13,6 +14,7 @@ use crate::cost::EXPRESSION_SECONDS_PER_ROW;
 use crate::distribute::partitioning::Partitioning;
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::{Demand, Distributor};
+use crate::stages::CommittedOutput;
 
 impl Distributor {
     pub fn distribute_union(&mut self, node: &Plan, demand: Demand) -> Result<Relation> {
@@ -48,7 +50,11 @@ impl Distributor {
             .materialized_outputs
             .get(&scan.id())
             .ok_or_else(|| internal_datafusion_err!("common table expression id={} is not materialized", scan.id()))?;
-        let fragments = outputs.iter().map(|output| relabel_fragment(output.read_aligned()?, scan.schema()));
+        let read_output = |output: &CommittedOutput| match output.fragment.partitioning {
+            Partitioning::Unknown => output.read_rows(Distribution::Unpartitioned),
+            _ => output.read_aligned(),
+        };
+        let fragments = outputs.iter().map(|output| relabel_fragment(read_output(output)?, scan.schema()));
         Ok(Relation { fragments: fragments.collect::<Result<_>>()? })
     }
 }

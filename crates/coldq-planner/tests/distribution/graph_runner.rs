@@ -1,21 +1,26 @@
-//! Runs every task of a stage graph in order, with the workers' executor and an exchange in memory.
+//! Runs every task of a stage graph in order, with the workers' scheduler and executor, and an exchange in memory.
 
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use coldq_protocol::{Piece, StageGraph, TaskError, TaskExecutor, TaskIo, TaskRequest};
-use datafusion::arrow::array::{BooleanArray, RecordBatch};
-use datafusion::arrow::compute::filter_record_batch;
+use coldq_encoding::{EncodedSlice, SliceBuffer, decode_slice};
+use coldq_protocol::schedule::{Observations, OutputSummary, ScheduledStage, StageKind, schedule_phase};
+use coldq_protocol::{DataSize, Piece, ProgramKind, StageGraph, TaskError, TaskExecutor, TaskIo, TaskRequest};
+use datafusion::arrow::array::RecordBatch;
 use futures::StreamExt;
 use futures::stream::BoxStream;
+use itertools::Itertools;
 use parking_lot::Mutex;
 
 /// Indexed by output, then by slice.
-type TaskOutputs = Vec<Vec<Vec<RecordBatch>>>;
+type TaskOutputs = Vec<Vec<EncodedSlice>>;
 
 struct MemoryIo {
+    stage: ScheduledStage,
+    task_index: u32,
     inputs: Vec<Vec<RecordBatch>>,
-    outputs: Mutex<TaskOutputs>,
+    /// Each output's slices, and the row count of each of its partitions.
+    outputs: Mutex<Vec<(SliceBuffer, Vec<u64>)>>,
 }
 
 #[async_trait]
@@ -25,31 +30,54 @@ impl TaskIo for MemoryIo {
         futures::stream::iter(self.inputs[input_index as usize].clone().into_iter().rev().map(Ok)).boxed()
     }
 
+    fn count_partitions(&self, output_index: u32) -> u32 {
+        self.outputs.lock()[output_index as usize].1.len() as u32
+    }
+
     async fn write_output(
         &self,
         output_index: u32,
         batch: RecordBatch,
-        slice_indices: Option<&[u32]>,
+        partitions: Option<&[u32]>,
     ) -> Result<(), TaskError> {
-        let slices = &mut self.outputs.lock()[output_index as usize];
-        let Some(slice_indices) = slice_indices else {
-            slices[0].push(batch);
-            return Ok(());
+        let (buffer, row_counts) = &mut self.outputs.lock()[output_index as usize];
+        let route_row = |&partition: &u32| {
+            row_counts[partition as usize] += 1;
+            self.stage.outputs[output_index as usize].find_slice(self.task_index, partition).unwrap()
         };
-        assert!(slice_indices.iter().all(|&slice_index| (slice_index as usize) < slices.len()));
-        for (slice_index, slice) in (0..).zip(slices) {
-            let mask: BooleanArray = slice_indices.iter().map(|&index| Some(index == slice_index)).collect();
-            slice.push(filter_record_batch(&batch, &mask).unwrap());
-        }
+        let slice_indices = partitions.map(|partitions| partitions.iter().map(route_row).collect_vec());
+        buffer.append(batch, slice_indices.as_deref()).unwrap();
         Ok(())
+    }
+}
+
+impl MemoryIo {
+    fn finish_outputs(&self) -> (TaskOutputs, Vec<OutputSummary>) {
+        let finish_output = |(buffer, row_counts): &mut (SliceBuffer, Vec<u64>)| {
+            let slices = buffer.encode_slices().unwrap();
+            let measure_slice =
+                |slice: &EncodedSlice| DataSize { row_count: slice.row_count, byte_count: slice.bytes.len() as u64 };
+            let largest_partition = (0..).zip(row_counts.iter().copied()).max_by_key(|partition| partition.1).unwrap();
+            let slice_sizes = slices.iter().map(measure_slice).collect();
+            (slices, OutputSummary { slice_sizes, largest_partition })
+        };
+        self.outputs.lock().iter_mut().map(finish_output).unzip()
     }
 }
 
 #[derive(Debug, Default)]
 pub struct RowCounts {
     pub scanned: u64,
-    /// The rows that all stages but the last have written.
+    /// The rows that all stages but the result stage have written.
     pub exchanged: u64,
+    /// Of the stages of the graph, as they ran.
+    pub task_counts: Vec<u32>,
+}
+
+struct FinishedStage {
+    stage: ScheduledStage,
+    /// By task.
+    commits: Vec<(TaskOutputs, Vec<OutputSummary>)>,
 }
 
 /// Returns the result rows. Each task of a splittable stage runs as `piece_count` pieces.
@@ -58,41 +86,87 @@ pub async fn run_graph(
     executor: &dyn TaskExecutor,
     piece_count: u32,
 ) -> Result<(Vec<RecordBatch>, RowCounts), TaskError> {
-    let mut counts = RowCounts::default();
-    let mut stage_outputs: Vec<Vec<TaskOutputs>> = Vec::new();
-    for stage in &graph.stages {
-        let mut task_outputs = Vec::new();
-        for task_index in 0..stage.task_count {
-            let inputs = stage.inputs.iter().map(|input| {
-                let producer = &graph.stages[input.stage_index as usize];
-                let slice_count = producer.outputs[input.output_index as usize].slice_count;
-                let (producers, slice_index) = input.locate_slices(task_index, producer.task_count, slice_count);
-                let outputs =
-                    &stage_outputs[input.stage_index as usize][producers.start as usize..producers.end as usize];
-                outputs
-                    .iter()
-                    .flat_map(|outputs| outputs[input.output_index as usize][slice_index as usize].clone())
-                    .collect()
-            });
-            let outputs = stage.outputs.iter().map(|output| vec![Vec::new(); output.slice_count as usize]).collect();
-            let io = Arc::new(MemoryIo { inputs: inputs.collect(), outputs: Mutex::new(outputs) });
-            let count = if stage.is_splittable { piece_count } else { 1 };
-            for index in 0..count {
-                let request = TaskRequest {
-                    task_index,
-                    piece: Piece { index, count },
-                    program_kind: stage.program_kind,
-                    program: stage.program.clone(),
-                    parameters: stage.task_parameters.get(task_index as usize).cloned().unwrap_or_default(),
-                };
-                counts.scanned += executor.execute_task(request, io.clone()).await?.rows_scanned;
+    graph.validate_stages().unwrap();
+    let mut counts = RowCounts { task_counts: vec![0; graph.stages.len()], ..RowCounts::default() };
+    let mut finished_stages: Vec<FinishedStage> = Vec::new();
+    loop {
+        for stage in decide_phase(graph, &finished_stages) {
+            let mut commits = Vec::new();
+            for task_index in (0..stage.task_count).filter(|_| !stage.is_decision()) {
+                let io = Arc::new(create_io(graph, &finished_stages, &stage, task_index));
+                let count = if stage.is_splittable { piece_count } else { 1 };
+                for index in 0..count {
+                    let request = create_request(graph, &stage, task_index, Piece { index, count });
+                    counts.scanned += executor.execute_task(request, io.clone()).await?.rows_scanned;
+                }
+                commits.push(io.finish_outputs());
             }
-            task_outputs.push(std::mem::take(&mut *io.outputs.lock()));
+            if let StageKind::Program { graph_index } = stage.kind {
+                counts.task_counts[graph_index as usize] = stage.task_count;
+            }
+            let slices = commits.iter().flat_map(|(outputs, _)| outputs).flatten();
+            if graph.is_result_stage(&stage.kind) {
+                let schema = &graph.describe_outputs(&stage.kind)[0].schema;
+                return Ok((
+                    slices.flat_map(|slice| decode_slice(schema.clone(), slice.bytes.clone()).unwrap()).collect(),
+                    counts,
+                ));
+            }
+            counts.exchanged += slices.map(|slice| slice.row_count).sum::<u64>();
+            finished_stages.push(FinishedStage { stage, commits });
         }
-        stage_outputs.push(task_outputs);
     }
-    let result = stage_outputs.pop().unwrap().into_iter().flatten().flatten().flatten().collect();
-    counts.exchanged =
-        stage_outputs.iter().flatten().flatten().flatten().flatten().map(|batch| batch.num_rows() as u64).sum();
-    Ok((result, counts))
+}
+
+/// Decides from as few commits as the scheduler accepts.
+fn decide_phase(graph: &StageGraph, finished_stages: &[FinishedStage]) -> Vec<ScheduledStage> {
+    let (stages, mut observations) =
+        (finished_stages.iter().map(|finished| &finished.stage).collect_vec(), Observations::default());
+    let mut commits = (0..).zip(finished_stages).flat_map(|(stage_index, finished)| {
+        (0..).zip(&finished.commits).map(move |(task_index, (_, summaries))| (stage_index, task_index, summaries))
+    });
+    loop {
+        if let Some(phase) = schedule_phase(graph, &stages, &observations) {
+            return phase;
+        }
+        let (stage_index, task_index, summaries) = commits.next().expect("all commits together allow a decision");
+        observations.record_commit(stage_index, task_index, summaries);
+    }
+}
+
+fn create_io(
+    graph: &StageGraph,
+    finished_stages: &[FinishedStage],
+    stage: &ScheduledStage,
+    task_index: u32,
+) -> MemoryIo {
+    let inputs = stage.inputs.iter().map(|input| {
+        let (producer, output_index) = (&finished_stages[input.stage_index as usize], input.output_index as usize);
+        let schema = &graph.describe_outputs(&producer.stage.kind)[output_index].schema;
+        let slice_indices = producer.stage.outputs[output_index].locate_slices(input.get_read(task_index));
+        let read_slice = |(producer_index, slice_index): (u32, u32)| {
+            let slice = &producer.commits[producer_index as usize].0[output_index][slice_index as usize];
+            decode_slice(schema.clone(), slice.bytes.clone()).unwrap()
+        };
+        input.list_producers(task_index).cartesian_product(slice_indices).flat_map(read_slice).collect()
+    });
+    let outputs = std::iter::zip(&stage.outputs, graph.describe_outputs(&stage.kind)).map(|(output, description)| {
+        (
+            SliceBuffer::new(description.schema.clone(), output.slice_count),
+            vec![0; description.partition_count as usize],
+        )
+    });
+    MemoryIo { stage: stage.clone(), task_index, inputs: inputs.collect(), outputs: Mutex::new(outputs.collect()) }
+}
+
+fn create_request(graph: &StageGraph, stage: &ScheduledStage, task_index: u32, piece: Piece) -> TaskRequest {
+    let (program, parameters) = match stage.kind {
+        StageKind::Program { graph_index } => {
+            let definition = graph.get_stage(graph_index);
+            (definition.program.clone(), definition.task_parameters.get(stage.get_range_index(task_index) as usize))
+        }
+        _ => (graph.describe_outputs(&stage.kind)[0].relay_program.clone().unwrap(), None),
+    };
+    let parameters = parameters.cloned().unwrap_or_default();
+    TaskRequest { task_index, piece, program_kind: ProgramKind::Fragment, program, parameters }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use coldq_planner::PlanOptions;
+use coldq_protocol::schedule::{StageKind, schedule_from_estimates};
 use datafusion::arrow::array::{ArrayRef, Int64Array, RecordBatch};
 
 use crate::operators::create_database;
@@ -11,7 +12,8 @@ use crate::test_database::{TestDatabase, create_options};
 
 async fn list_task_counts(sql: &str, worker_count: Option<u32>, exchange_levels: Option<u32>) -> Result<Vec<u32>> {
     let plan = create_database().await?.plan_stages(sql, create_options(worker_count, exchange_levels)).await?;
-    Ok(plan.get_graph().stages.iter().map(|stage| stage.task_count).collect())
+    let stages = schedule_from_estimates(plan.get_graph());
+    Ok(stages.iter().filter(|stage| stage.kind != StageKind::Manifest).map(|stage| stage.task_count).collect())
 }
 
 #[tokio::test]

@@ -40,17 +40,21 @@ impl CommitCounts {
 impl SupervisedQuery {
     /// Takes a census of the workers, and sends one LIST for each unfinished shard of the stages that can be running.
     pub async fn read_progress(&self) -> Result<QueryProgress, RuntimeError> {
+        self.query.update_plan().await;
+        let decisions = self.query.plan.phases.list_phases().skip(1).map(|phase| phase.first_stage_index - 1);
+        self.commit_counts.lock().0.extend(decisions.map(|stage_index| (TaskId { stage_index, task_index: 0 }, 1)));
         let lists = try_join_all(self.list_open_shards().into_iter().map(|first_task| self.count_shard(first_task)));
         let (estimate, _) = futures::try_join!(take_census(&self.query), lists)?;
         let counts = self.commit_counts.lock();
-        let stages = (0..).zip(self.query.plan.get_submitted_stages()).map(|(stage_index, stage)| StageProgress {
-            label: stage.label.clone(),
-            task_count: stage.task_count,
-            committed_count: counts.count_commits(stage_index),
-        });
+        let stages =
+            (0..).zip(self.query.plan.list_visible_stages()).map(|(stage_index, (label, stage))| StageProgress {
+                label: label.to_owned(),
+                task_count: stage.task_count,
+                committed_count: counts.count_commits(stage_index),
+            });
         Ok(QueryProgress {
             stages: stages.collect(),
-            worker_count: self.query.plan.worker_count,
+            worker_count: self.query.plan.count_workers(),
             running_worker_count: estimate.running_worker_count,
             usage: estimate.usage,
         })
@@ -58,9 +62,12 @@ impl SupervisedQuery {
 
     fn list_open_shards(&self) -> Vec<TaskId> {
         let (plan, counts) = (&self.query.plan, self.commit_counts.lock());
+        let has_started = |index| counts.count_commits(index) > 0 || plan.get_stage(index).task_count == 0;
         let mut shards = Vec::new();
-        for (stage_index, stage) in (0..plan.get_final_task().stage_index).zip(&plan.stages) {
-            if stage.inputs.iter().all(|input| counts.count_commits(input.stage_index) > 0) {
+        for (stage_index, stage) in
+            plan.list_stages().take(plan.phases.get_last_phase().get_last_task().stage_index as usize)
+        {
+            if stage.inputs.iter().all(|input| has_started(input.stage_index)) {
                 let first_tasks = (0..stage.task_count).step_by(stage.shard_size as usize);
                 shards.extend(first_tasks.map(|task_index| TaskId { stage_index, task_index }).filter(|task| {
                     counts.0.get(task).copied().unwrap_or(0) < stage.shard_size.min(stage.task_count - task.task_index)

@@ -7,13 +7,13 @@ use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use coldq_aws::ObjectLocation;
 use coldq_encoding::{ResultFileReader, ResultFileWriter};
+use coldq_protocol::ipc_schema::decode_schema;
 use coldq_protocol::{QueryId, ResultManifest, ResultPart};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::QueryClient;
-use crate::plan::decode_schema;
 use crate::result_files::EMPTY_FILE_NAME;
 use crate::{Platform, RuntimeError};
 

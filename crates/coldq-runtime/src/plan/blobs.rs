@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// Parts upload in parallel, and spread the workers' reads over several prefixes.
@@ -64,6 +65,14 @@ impl BlobCompressor {
     pub fn compress_blob(&mut self, bytes: &[u8]) -> Bytes {
         self.0.compress(bytes).expect("the output has capacity for the worst case").into()
     }
+}
+
+pub fn encode_blob(value: &impl Serialize) -> Bytes {
+    BlobCompressor::new().compress_blob(&postcard::to_stdvec(value).expect("plans are serializable"))
+}
+
+pub fn decode_blob<T: DeserializeOwned>(blob: &[u8]) -> std::io::Result<T> {
+    postcard::from_bytes(&decompress_blob(blob)?).map_err(std::io::Error::other)
 }
 
 pub fn decompress_blob(blob: &[u8]) -> std::io::Result<Bytes> {

@@ -1,30 +1,19 @@
-//! Turns a stage graph into a plan: validates it, assigns workers and scratch buckets, and packs its blobs.
+//! Turns a stage graph into a plan: validates it, packs its blobs and schedules its first phase.
 
 use bytes::Bytes;
-use coldq_protocol::{Deployment, QueryRecord, Stage, StageGraph, StageInput};
+use coldq_protocol::schedule::{Observations, schedule_from_estimates};
+use coldq_protocol::{Deployment, QueryRecord, StageGraph};
 
-use super::assignment::assign_workers;
 use super::blobs::BlobCompressor;
-use super::{BlobLayout, Blobs, LaunchTree, OutputPlan, Plan, SharedPayload, StagePlan, encode_schema, list_edges};
+use super::buckets::count_buckets;
+use super::phase::MAX_RACED_TASK_SECONDS;
+use super::{BlobLayout, Blobs, PhaseLog, Plan, SharedPayload, StagePlan, encode_blob};
 use crate::{Policy, QueryRequest, RuntimeError};
 
-/// A prefix serves a burst of 5,500 reads. The rest is left for polling and for other queries.
-const MAX_SHARD_READ_COUNT: u32 = 2600;
-/// One LIST returns at most 1,000 keys, and a long page is slow to parse.
-const MAX_SHARD_SIZE: u32 = 256;
-/// A query uses one bucket for this many slice reads or this many tasks. Deleting scratch takes one LIST a bucket.
-const READ_COUNT_PER_BUCKET: u64 = 500;
-const TASK_COUNT_PER_BUCKET: u64 = 32;
-/// A read of a large slice is split into ranges of about this size.
-const BYTES_PER_READ: u64 = 4 << 20;
 /// Uploading this much takes the client 40 ms, about as long as the GET that it saves the workers.
 const MAX_CLIENT_PAYLOAD_BYTES: usize = 2 << 20;
 /// A third of the limit for an `Event`, which leaves a margin for base64.
 const MAX_PAYLOAD_BYTES: usize = 320 << 10;
-/// A race triples the final task's work, so it is limited to tasks below these figures.
-const MAX_RACED_TASK_SECONDS: f64 = 0.3;
-const MAX_RACED_PRODUCER_COUNT: u32 = 500;
-const MAX_RACED_INPUT_BYTES: u64 = 32 << 20;
 /// A worker's second call follows its first after 4 ms for each worker. Beyond this count it would rarely win.
 const MAX_RACED_WORKER_COUNT: u32 = 32;
 
@@ -43,34 +32,9 @@ pub fn compile_plan(
     deployment: &Deployment,
     policy: &Policy,
 ) -> Result<CompiledPlan, RuntimeError> {
-    validate_graph(graph).map_err(RuntimeError::InvalidGraph)?;
-    let mut compressor = BlobCompressor::new();
-    let mut blobs = Blobs::default();
-    let mut stages = Vec::new();
-    for stage in &graph.stages {
-        stages.push(convert_stage(stage, blobs.0.len() as u32)?);
-        for blob in std::iter::once(&stage.program).chain(&stage.task_parameters) {
-            blobs.0.insert(blobs.0.len() as u32, compressor.compress_blob(blob));
-        }
-    }
-    let result_stage_index = stages.len() as u32 - 1;
-    append_manifest_stage(&mut stages);
-    // Without a client to supervise them, the finishers replace each other.
-    let worker_count = assign_workers(&mut stages).max(if request.is_detached { super::MAX_FINISHER_COUNT } else { 1 });
-    let bucket_count = assign_buckets(&mut stages).min(deployment.scratch_bucket_count);
-    let final_stage = &stages[stages.len() - 1];
-    let producers = final_stage.inputs.iter().map(|input| &stages[input.stage_index as usize]);
-    let producer_count: u32 = producers.clone().map(|producer| producer.task_count).sum();
-    // Commits of the result stage name its files, and do not hold them.
-    let outputs = producers.filter(|_| !final_stage.outputs.is_empty()).flat_map(|producer| &producer.outputs);
-    let input_bytes = outputs.map(|output| output.estimated_bytes).fold(0, u64::saturating_add);
-    let is_final_task_cheap = !final_stage.has_parameters
-        && (1..=MAX_RACED_PRODUCER_COUNT).contains(&producer_count)
-        && input_bytes <= MAX_RACED_INPUT_BYTES
-        && final_stage.estimated_task_seconds <= MAX_RACED_TASK_SECONDS;
-    let is_query_cheap =
-        worker_count == 1 && stages.len() == 1 && final_stage.estimated_task_seconds <= MAX_RACED_TASK_SECONDS;
-    let is_query_narrow = (2..=MAX_RACED_WORKER_COUNT).contains(&worker_count) && !request.is_detached;
+    graph.validate_stages().map_err(RuntimeError::InvalidGraph)?;
+    let mut graph = graph.clone();
+    let mut blobs = extract_blobs(&mut graph);
     let mut plan = Plan {
         query_id: record.query_id,
         deployment: deployment.clone(),
@@ -81,119 +45,46 @@ pub fn compile_plan(
         cost_limit_dollars: record.cost_limit_dollars,
         records_timeline: request.records_timeline,
         planning_usage: request.planning_usage,
-        worker_count,
-        tree: LaunchTree::new(worker_count),
-        bucket_count,
-        stages,
-        result_stage_index,
-        is_final_task_raced: policy.races_final_task && is_final_task_cheap,
-        is_launch_raced: policy.races_final_task && (is_query_cheap || is_query_narrow),
+        is_detached: request.is_detached,
+        worker_count: 0,
+        peak_worker_count: 0,
+        bucket_count: 0,
+        // At least every second phase schedules a stage of the graph.
+        phases: PhaseLog::with_capacity(2 * graph.stages.len()),
+        graph,
+        is_launch_raced: false,
         blob_layout: BlobLayout::default(),
     };
+    add_first_phase(&mut plan);
     let blob_parts = select_inline_blobs(&mut plan, &mut blobs);
-    let encoded_plan = compressor.compress_blob(&postcard::to_stdvec(&plan).expect("a plan is serializable"));
-    Ok(CompiledPlan { plan, payload: SharedPayload { plan: encoded_plan, blobs }, blob_parts })
+    Ok(CompiledPlan { payload: SharedPayload { plan: encode_blob(&plan), blobs }, plan, blob_parts })
 }
 
-fn validate_graph(graph: &StageGraph) -> Result<(), String> {
-    let result_stage = graph.stages.last().ok_or("it has no stage")?;
-    if !matches!(&result_stage.outputs[..], [output] if output.slice_count == 1) {
-        return Err("the last stage must have one output with slice_count=1".into());
-    }
-    for (stage_index, stage) in graph.stages.iter().enumerate() {
-        let (task_count, parameter_count) = (stage.task_count as usize, stage.task_parameters.len());
-        if task_count == 0 || ![0, task_count].contains(&parameter_count) {
-            return Err(format!("stage {stage_index} has task_count={task_count} and {parameter_count} parameters"));
-        }
-        if stage.outputs.is_empty() || stage.outputs.iter().any(|output| output.slice_count == 0) {
-            return Err(format!("stage {stage_index} has no output, or one with slice_count=0"));
-        }
-        let is_valid = |input: &&StageInput| {
-            let producer = graph.stages[..stage_index].get(input.stage_index as usize);
-            producer.is_some_and(|producer| (input.output_index as usize) < producer.outputs.len())
-                && input.group_size > 0
-                && input.interleave > 0
-        };
-        if let Some(input) = stage.inputs.iter().find(|input| !is_valid(input)) {
-            return Err(format!("stage {stage_index} has the input {input:?}"));
-        }
-    }
-    Ok(())
-}
-
-fn convert_stage(stage: &Stage, program_blob_index: u32) -> Result<StagePlan, RuntimeError> {
-    let outputs = stage.outputs.iter().map(|output| {
-        let schema = encode_schema(&output.schema).map_err(|error| RuntimeError::InvalidGraph(error.to_string()))?;
-        Ok(OutputPlan { schema, slice_count: output.slice_count, estimated_bytes: output.estimated_bytes })
+/// Empties the programs and the task parameters of `graph`.
+fn extract_blobs(graph: &mut StageGraph) -> Blobs {
+    let mut compressor = BlobCompressor::new();
+    let blobs = graph.stages.iter_mut().flat_map(|stage| {
+        let relay_programs = stage.outputs.iter_mut().map(|output| output.relay_program.as_mut());
+        [Some(&mut stage.program)].into_iter().chain(relay_programs).chain(stage.task_parameters.iter_mut().map(Some))
     });
-    let estimated_seconds = stage.estimated_task_seconds;
-    Ok(StagePlan {
-        label: stage.label.clone(),
-        task_count: stage.task_count,
-        first_worker_index: 0,
-        program_kind: stage.program_kind,
-        program_blob_index,
-        has_parameters: !stage.task_parameters.is_empty(),
-        inputs: stage.inputs.clone(),
-        outputs: outputs.collect::<Result<_, RuntimeError>>()?,
-        is_splittable: stage.is_splittable,
-        estimated_task_seconds: if estimated_seconds.is_nan() { 1.0 } else { estimated_seconds.clamp(0.0, 900.0) },
-        shard_size: 1,
-        first_bucket_index: 0,
-    })
+    let blobs = blobs.map(|blob| blob.map_or_else(Bytes::new, |blob| compressor.compress_blob(&std::mem::take(blob))));
+    Blobs((0..).zip(blobs).collect())
 }
 
-fn append_manifest_stage(stages: &mut Vec<StagePlan>) {
-    let stage_index = stages.len() as u32 - 1;
-    let result_stage = &stages[stage_index as usize];
-    if result_stage.task_count > 1 {
-        stages.push(StagePlan {
-            label: "manifest".into(),
-            task_count: 1,
-            has_parameters: false,
-            inputs: vec![StageInput {
-                stage_index,
-                output_index: 0,
-                group_size: result_stage.task_count,
-                interleave: 1,
-            }],
-            outputs: Vec::new(),
-            is_splittable: false,
-            estimated_task_seconds: 0.0,
-            ..result_stage.clone()
-        });
-    }
-}
-
-/// Sets `shard_size` and `first_bucket_index` of every stage, and returns how many buckets the query could use.
-fn assign_buckets(stages: &mut [StagePlan]) -> u32 {
-    let (mut shard_count, mut read_count, mut task_count) = (0, 0, 0);
-    for stage_index in 0..stages.len() {
-        let stage = &stages[stage_index];
-        let (mut reader_count, mut widest_group_size) = (0, 1);
-        for (consumer_stage_index, _, input) in list_edges(stages, stage_index as u32) {
-            let group_size = input.group_size.min(stage.task_count);
-            let consumer_count = stages[consumer_stage_index as usize].task_count;
-            let edge_reader_count = consumer_count.div_ceil(stage.task_count.div_ceil(group_size));
-            let output = &stage.outputs[input.output_index as usize];
-            let bytes_read =
-                (output.estimated_bytes / u64::from(output.slice_count)).saturating_mul(edge_reader_count.into());
-            read_count += u64::from(edge_reader_count) * u64::from(stage.task_count) + bytes_read / BYTES_PER_READ;
-            reader_count += edge_reader_count;
-            widest_group_size = widest_group_size.max(group_size);
-        }
-        let max_shard_size = (MAX_SHARD_READ_COUNT / reader_count.max(1)).clamp(1, MAX_SHARD_SIZE);
-        let shard_size = match widest_group_size {
-            1 => max_shard_size,
-            group_size => group_size.div_ceil(group_size.div_ceil(max_shard_size)),
-        };
-        let stage = &mut stages[stage_index];
-        (stage.shard_size, stage.first_bucket_index) = (shard_size, shard_count);
-        shard_count += stage.task_count.div_ceil(shard_size);
-        task_count += u64::from(stage.task_count);
-    }
-    let bucket_count = 1 + read_count / READ_COUNT_PER_BUCKET + task_count / TASK_COUNT_PER_BUCKET;
-    u32::try_from(bucket_count).unwrap_or(u32::MAX)
+/// Also sets the fields that follow from the width of the query.
+fn add_first_phase(plan: &mut Plan) {
+    let phase = plan.propose_phase(0, &Observations::default(), plan.launched_unix_ms);
+    let phase = phase.expect("the first stage of a valid graph waits for nothing");
+    let estimated_stages = if phase.has_decision() { schedule_from_estimates(&plan.graph) } else { Vec::new() };
+    let estimated_stages: Vec<StagePlan> = estimated_stages.into_iter().map(StagePlan::from).collect();
+    plan.worker_count = phase.workers.end;
+    plan.peak_worker_count = estimated_stages.iter().map(|stage| stage.task_count).fold(plan.worker_count, u32::max);
+    let bucket_count = count_buckets(&phase.stages).max(count_buckets(&estimated_stages));
+    plan.bucket_count = bucket_count.min(plan.deployment.scratch_bucket_count.into()) as u32;
+    let is_cheap = matches!(&phase.stages[..], [stage] if stage.estimated_task_seconds <= MAX_RACED_TASK_SECONDS);
+    let is_narrow = (2..=MAX_RACED_WORKER_COUNT).contains(&plan.worker_count);
+    plan.is_launch_raced = plan.policy.races_final_task && !plan.is_detached && (is_cheap || is_narrow);
+    plan.phases.insert_phase(phase);
 }
 
 /// Keeps in `blobs` those that payloads can carry, and returns the parts to store if any worker may lack a blob.

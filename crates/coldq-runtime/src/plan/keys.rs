@@ -6,6 +6,7 @@
 //! | `blobs.N` | | Programs and task parameters |
 //! | `commit.STAGE.SHARD.TASK` | `If-None-Match` | A task's output |
 //! | `piece.STAGE.TASK.N` | `If-None-Match` | One piece of a split backup |
+//! | `decision.STAGE` | `If-None-Match` | A decision task's output: the next phase |
 //! | `segment.ATTEMPT.N` | | Output that a commit or a piece refers to |
 //! | `claim.STAGE.TASK.N` | `If-None-Match` | A consumer is running the task |
 //! | `heartbeat.GROUP.WORKER.GENERATION` | | A worker's state |
@@ -56,8 +57,8 @@ impl Plan {
     }
 
     pub fn list_running_signals(&self) -> Vec<ObjectLocation> {
-        let is_wide = self.worker_count > MAX_DIRECT_POLLER_COUNT;
-        let signal_count = if is_wide { self.worker_count.div_ceil(WORKER_COUNT_PER_SIGNAL) } else { 0 };
+        let is_wide = self.peak_worker_count > MAX_DIRECT_POLLER_COUNT;
+        let signal_count = if is_wide { self.peak_worker_count.div_ceil(WORKER_COUNT_PER_SIGNAL) } else { 0 };
         // The last buckets of the query's range hold the fewest commits.
         let get_bucket_index = |index: u32| self.bucket_count - 1 - index % self.bucket_count;
         let locate_signal = |index| self.locate_scratch(get_bucket_index(index), format_args!("running.{index}"));
@@ -83,6 +84,9 @@ impl Plan {
     }
 
     pub fn locate_commit(&self, task: TaskId) -> ObjectLocation {
+        if self.get_stage(task.stage_index).is_decision() {
+            return self.locate_scratch(self.get_bucket_index(task), format_args!("decision.{}", task.stage_index));
+        }
         let mut location = self.locate_shard(task);
         location.key.push_str(&task.task_index.to_string());
         location

@@ -1,12 +1,14 @@
 //! The request and the response of a worker function.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use bytes::Bytes;
-use coldq_protocol::{Outcome, base64_bytes};
+use coldq_protocol::schedule::StageKind;
+use coldq_protocol::{Outcome, Stage, base64_bytes};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Blobs, LaunchTree, Plan, TaskId, decompress_blob};
+use super::{Blobs, Plan, TaskId, decode_blob};
 use crate::RuntimeError;
 
 /// The plan, and those blobs that the holder has in memory.
@@ -20,10 +22,7 @@ pub struct SharedPayload {
 
 impl SharedPayload {
     pub fn decode_plan(&self) -> Result<Plan, RuntimeError> {
-        let bytes = decompress_blob(&self.plan).map_err(|error| RuntimeError::InvalidPayload(error.to_string()))?;
-        let plan: Plan =
-            postcard::from_bytes(&bytes).map_err(|error| RuntimeError::InvalidPayload(error.to_string()))?;
-        Ok(Plan { tree: LaunchTree::new(plan.worker_count), ..plan })
+        decode_blob(&self.plan).map_err(|error| RuntimeError::InvalidPayload(error.to_string()))
     }
 }
 
@@ -65,11 +64,28 @@ pub struct Reply {
 }
 
 impl Plan {
+    /// Returns the blobs of the program of a stage of the graph, and of one relay program for each of its outputs. Those
+    /// of its task parameters follow them.
+    fn list_program_blobs(&self, graph_index: u32) -> Range<u32> {
+        let count_blobs = |stage: &Stage| (1 + stage.outputs.len() + stage.task_parameters.len()) as u32;
+        let start = self.graph.stages[..graph_index as usize].iter().map(count_blobs).sum();
+        start..start + 1 + self.graph.get_stage(graph_index).outputs.len() as u32
+    }
+
     /// Returns the blobs of a task: its program, then its parameters.
-    pub fn list_blob_indices(&self, task: TaskId) -> impl Iterator<Item = u32> + use<> {
+    pub fn list_blob_indices(&self, task: TaskId) -> Vec<u32> {
         let stage = self.get_stage(task.stage_index);
-        let parameter_index = stage.has_parameters.then_some(stage.program_blob_index + 1 + task.task_index);
-        std::iter::once(stage.program_blob_index).chain(parameter_index)
+        match stage.kind {
+            StageKind::Program { graph_index } => {
+                let programs = self.list_program_blobs(graph_index);
+                let parameter_index = programs.end + stage.get_range_index(task.task_index);
+                std::iter::once(programs.start).chain(self.has_parameters(stage).then_some(parameter_index)).collect()
+            }
+            StageKind::Relay { graph_index, output_index } => {
+                vec![self.list_program_blobs(graph_index).start + 1 + output_index]
+            }
+            StageKind::Decision { .. } | StageKind::Manifest => Vec::new(),
+        }
     }
 
     /// Returns those of `blobs` that the payload of `worker_index` carries.
@@ -79,7 +95,10 @@ impl Plan {
         }
         let workers = self.list_children(Some(worker_index)).chain([worker_index]);
         let tasks = workers.flat_map(|worker_index| self.list_tasks(worker_index));
-        let indices: BTreeSet<u32> = tasks.flat_map(|task| self.list_blob_indices(task)).collect();
+        let mut indices: BTreeSet<u32> = tasks.flat_map(|task| self.list_blob_indices(task)).collect();
+        if self.phases.get_last_phase().is_next_launcher(worker_index) {
+            indices.extend((0..self.graph.stages.len() as u32).flat_map(|index| self.list_program_blobs(index)));
+        }
         Blobs(indices.into_iter().filter_map(|index| Some((index, blobs.0.get(&index)?.clone()))).collect())
     }
 }

@@ -134,7 +134,7 @@ impl Supervisor {
         let child_count = self.state.lock().children.len();
         if self.mode == LaunchMode::LaunchAll {
             events.extend((0..child_count).map(|child_index| self.invoke_child(child_index, 0, None)));
-            if self.query.plan.is_launch_raced {
+            if self.query.plan.is_launch_raced && self.parent_index.is_none() {
                 events.extend((0..child_count).map(|child_index| self.invoke_twin(child_index)));
             }
         }

@@ -7,7 +7,10 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use bytes::Bytes;
-use coldq_protocol::{AttemptKind, AttemptRecord, Piece, ProgressMeter, TaskError, TaskIo, TaskMetrics, TaskRequest};
+use coldq_protocol::schedule::StageKind;
+use coldq_protocol::{
+    AttemptKind, AttemptRecord, Piece, ProgramKind, ProgressMeter, TaskError, TaskIo, TaskMetrics, TaskRequest,
+};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use futures::stream::BoxStream;
@@ -19,7 +22,7 @@ use super::forecast::Forecast;
 use super::input::AttemptInputs;
 use super::local_completion::LocalOutputs;
 use super::output::AttemptOutputs;
-use crate::commit_object::{AddressedReport, SliceRecord};
+use crate::commit_object::{SliceRecord, summarize_output};
 use crate::error::{classify_cloud_error, convert_to_failure};
 use crate::plan::{Plan, TaskId, decompress_blob};
 use crate::report::Report;
@@ -43,7 +46,7 @@ pub enum TaskMode {
 /// What an attempt or a piece computed. All objects that it refers to have been written.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct AttemptOutput {
-    /// One record for each slice of each output.
+    /// The records of each output.
     pub outputs: Vec<Vec<SliceRecord>>,
     pub report: Report,
     pub task_ms: u32,
@@ -54,10 +57,10 @@ impl AttemptOutput {
     pub fn into_records(self, plan: &Plan, task: TaskId) -> Vec<Vec<SliceRecord>> {
         let Self { mut outputs, report, task_ms } = self;
         outputs.iter_mut().flatten().for_each(|record| record.header.task_ms = task_ms);
-        if let Some(reader) = plan.find_report_reader(task) {
-            let report = AddressedReport { consumer: reader.consumer, input_index: reader.input_index, report };
-            outputs[reader.output_index as usize][reader.slice_index as usize].header.report = Some(Box::new(report));
-        }
+        let output_index = plan.choose_report_output(task.stage_index) as usize;
+        let summary = summarize_output(&plan.get_stage(task.stage_index).outputs[output_index], &outputs[output_index]);
+        outputs[output_index][summary.choose_report_slice(task.task_index) as usize].header.report =
+            Some(Box::new(report));
         outputs
     }
 }
@@ -83,13 +86,17 @@ impl TaskIo for AttemptIo {
         self.inputs.read_input(input_index)
     }
 
+    fn count_partitions(&self, output_index: u32) -> u32 {
+        self.outputs.count_partitions(output_index)
+    }
+
     async fn write_output(
         &self,
         output_index: u32,
         batch: RecordBatch,
-        slice_indices: Option<&[u32]>,
+        partitions: Option<&[u32]>,
     ) -> Result<(), TaskError> {
-        self.outputs.write_output(output_index, batch, slice_indices).await
+        self.outputs.write_output(output_index, batch, partitions).await
     }
 
     fn set_progress_meter(&self, meter: ProgressMeter) {
@@ -149,6 +156,9 @@ impl Worker {
     }
 
     async fn attempt_whole_task(self: &Arc<Self>, task: TaskId, kind: AttemptKind) -> Result<(), TaskError> {
+        if let StageKind::Decision { measured_stage_indices, .. } = &self.query.plan.get_stage(task.stage_index).kind {
+            return self.attempt_decision(task, measured_stage_indices).await;
+        }
         let output = self.compute_attempt(task, Piece::WHOLE_TASK, kind, None).await?;
         self.commit_task(task, output).await
     }
@@ -168,18 +178,23 @@ impl Worker {
             && plan.count_pieces(task.stage_index) > 1;
         let io = Arc::new(AttemptIo {
             forecasting_worker: is_forecast.then(|| self.clone()),
-            inputs: AttemptInputs::new(self, task, local_outputs)?,
+            inputs: AttemptInputs::new(self, task, local_outputs),
             outputs: AttemptOutputs::new(self, task, piece)?,
         });
-        let is_manifest = task.stage_index > plan.result_stage_index;
+        let stage = plan.get_stage(task.stage_index);
+        let is_manifest = stage.kind == StageKind::Manifest;
         let metrics = if is_manifest {
             io.read_input(0).try_collect::<Vec<_>>().await?;
             TaskMetrics::default()
         } else {
-            let mut blobs =
-                try_join_all(plan.list_blob_indices(task).map(|index| self.load_blob(index))).await?.into_iter();
+            let mut blobs = try_join_all(plan.list_blob_indices(task).into_iter().map(|index| self.load_blob(index)))
+                .await?
+                .into_iter();
             let (program, parameters) = (blobs.next().unwrap_or_default(), blobs.next().unwrap_or_default());
-            let program_kind = plan.get_stage(task.stage_index).program_kind;
+            let program_kind = match stage.kind {
+                StageKind::Program { graph_index } => plan.graph.get_stage(graph_index).program_kind,
+                _ => ProgramKind::Fragment,
+            };
             let request = TaskRequest { task_index: task.task_index, piece, program_kind, program, parameters };
             let _execution = self.execution_time.start_interval();
             self.executor.execute_task(request, io.clone()).await?

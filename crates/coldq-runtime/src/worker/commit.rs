@@ -4,11 +4,11 @@
 //! to, under names that no other attempt uses, and then creates the task's commit key with `If-None-Match: *`. Attempts
 //! may differ in their bytes, so a worker reuses output from memory only if the key holds its own attempt.
 
-use std::future::pending;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use coldq_protocol::ipc_schema::encode_schema;
 use coldq_protocol::{Outcome, ResultManifest, TaskError};
 use tokio::time::{Instant, sleep};
 
@@ -40,6 +40,7 @@ impl Worker {
         let next_activity = match self.role {
             Role::Piece { .. } => NextActivity::Exit,
             _ if self.query.plan.list_tasks(self.index).last() != Some(&task) => NextActivity::Task,
+            _ if self.is_resident(self.query.plan.phases.get_last_phase()) => NextActivity::Supervision,
             _ if self.children.is_done() => NextActivity::Exit,
             _ => NextActivity::Supervision,
         };
@@ -50,7 +51,7 @@ impl Worker {
 
     pub async fn commit_task(&self, task: TaskId, mut output: AttemptOutput) -> Result<(), TaskError> {
         let plan = &self.query.plan;
-        if task == plan.get_final_task() {
+        if Some(task) == plan.get_final_task() {
             return self.commit_result(output.outputs, output.report).await;
         }
         self.add_usage_to_report(task, &mut output.report);
@@ -106,8 +107,13 @@ impl Worker {
             source.stage_index == task.stage_index && source.producers.contains(&task.task_index)
         };
         for source in sources.filter(is_of_task) {
-            let record = outputs[source.output_index as usize][source.slice_index as usize].clone();
-            self.own_slices.lock().insert((task, source.output_index, source.slice_index), (source.consumer, record));
+            let records = &outputs[source.output_index as usize];
+            let is_read = |index: u32| source.slices.contains(&index) || index as usize + 1 == records.len();
+            let select_record = |(index, record): (u32, &SliceRecord)| {
+                if is_read(index) { record.clone() } else { SliceRecord::default() }
+            };
+            let records = (0..).zip(records).map(select_record).collect();
+            self.own_slices.lock().insert((source.consumer, source.input_index, task), records);
         }
     }
 
@@ -117,7 +123,9 @@ impl Worker {
         let (mut ledger, (key, sample)) = (std::mem::take(&mut report.ledger), self.sample_usage(NextActivity::Exit));
         ledger.is_launch_throttled |= self.query.is_launch_throttled.load(Ordering::Relaxed);
         let parts = outputs.into_iter().flatten().flat_map(|record| record.header.result_parts).collect();
-        let schema = plan.get_stage(plan.result_stage_index).outputs[0].schema.clone();
+        let result_stage = &plan.graph.stages[plan.graph.stages.len() - 1];
+        let schema = encode_schema(&result_stage.outputs[0].schema)
+            .map_err(|error| TaskError::Deterministic(error.to_string()))?;
         let outcome = Outcome {
             finished_unix_ms: self.query.platform.get_unix_ms(),
             result: Ok(ResultManifest { schema, parts }),
@@ -136,8 +144,9 @@ impl Worker {
     /// Returns if another attempt commits the task. It looks at once if `may_be_committed`, and again whenever the own
     /// attempt has taken twice as long.
     pub async fn wait_for_other_commit(&self, task: TaskId, may_be_committed: bool) {
-        if task == self.query.plan.get_final_task() {
-            return pending().await;
+        // Other polls find the outcome and the decisions.
+        if self.query.plan.phases.list_phases().any(|phase| phase.get_last_task() == task) {
+            return self.commits.wait_for_commit(task).await;
         }
         let poll_commit = async {
             let started_at = Instant::now();

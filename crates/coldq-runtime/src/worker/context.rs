@@ -18,7 +18,7 @@ use super::readiness::KnownCommits;
 use super::scope::Scope;
 use super::stopwatch::Stopwatch;
 use crate::commit_object::SliceRecord;
-use crate::plan::{Invocation, Role, TaskId};
+use crate::plan::{Invocation, Phase, Role, TaskId};
 use crate::platform::find_median;
 use crate::query::Query;
 use crate::supervisor::{LaunchMode, Supervisor};
@@ -42,8 +42,8 @@ pub enum WorkerEnd {
     Expired,
 }
 
-/// A producer, an output index and a slice index.
-pub type SliceId = (TaskId, u32, u32);
+/// A consumer, one of its input indices and a producer.
+pub type ReadId = (TaskId, u32, TaskId);
 
 pub struct Worker {
     pub query: Arc<Query>,
@@ -61,8 +61,8 @@ pub struct Worker {
     /// The latest own task whose commit was sent. Each change notifies `commit_notify`.
     pub committing_task: Mutex<Option<TaskId>>,
     pub commit_notify: Notify,
-    /// Slices of commits that this invocation won, each with the last of its own tasks that reads it.
-    pub own_slices: Mutex<BTreeMap<SliceId, (TaskId, SliceRecord)>>,
+    /// Slices of commits that this invocation won, for those of its own tasks that read them.
+    pub own_slices: Mutex<BTreeMap<ReadId, Vec<SliceRecord>>>,
     /// Of the latest own task that a split backup could shorten.
     pub forecast: Mutex<Forecast>,
     pub running_attempts: RunningAttempts,
@@ -139,6 +139,11 @@ impl Worker {
     pub fn has_twin(&self) -> bool {
         let plan = &self.query.plan;
         plan.is_launch_raced && plan.worker_count > 1 && self.generation == 0 && !self.is_payload_stale
+    }
+
+    /// Returns true if this invocation waits for the decision of `phase`.
+    pub fn is_resident(&self, phase: &Phase) -> bool {
+        phase.is_resident(self.index) && (self.roots.is_some() || !self.is_superseded())
     }
 
     pub fn is_superseded(&self) -> bool {

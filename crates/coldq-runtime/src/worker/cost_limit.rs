@@ -29,7 +29,7 @@ impl Worker {
             sleep(MIN_CHECK_INTERVAL).await;
             let (own_usage, age) = (self.measure_usage(), self.query.get_age());
             let own_dollars = own_usage.compute_cost_dollars();
-            let rate = (own_dollars / own_usage.worker_seconds * f64::from(plan.worker_count)).max(measured_rate);
+            let rate = (own_dollars / own_usage.worker_seconds * f64::from(plan.count_workers())).max(measured_rate);
             let seconds = age.saturating_sub(census_age).max(MIN_CHECK_INTERVAL).as_secs_f64();
             if dollars + rate * RATE_MARGIN_FACTOR * seconds > limit_dollars
                 || age > FIRST_CENSUS_AGE.max(census_age * 3 / 2)

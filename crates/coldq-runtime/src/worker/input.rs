@@ -21,6 +21,7 @@ use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use futures::future::{BoxFuture, try_join_all};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -28,14 +29,16 @@ use super::context::Worker;
 use super::local_completion::LocalOutputs;
 use super::readiness::FoundCommit;
 use super::stopwatch::{Stopwatch, StopwatchGuard};
-use crate::commit_object::{CorruptCommit, Extent, SliceHeader, SliceRecord, SlotPrefix, locate_slot};
+use crate::commit_object::{CorruptCommit, Extent, IndexedRecords, SliceHeader, SliceRecord, Slots};
 use crate::error::{classify_cloud_error, classify_exchange_error};
-use crate::plan::{InputSource, TaskId, decode_schema};
+use crate::plan::{InputSource, TaskId};
 use crate::report::Report;
 
 /// Requests in flight, over all inputs of an attempt. A worker has 1,024 file descriptors.
 const MAX_REQUEST_COUNT: usize = 128;
 const RANGE_BYTES: u64 = 4 << 20;
+/// A commit is read whole if that adds at most this many bytes. Its overflow and its shared frames then cost no request.
+const MAX_EXTRA_READ_BYTES: u64 = 32 << 10;
 
 /// What the producers' records hold besides rows.
 #[derive(Default)]
@@ -44,7 +47,7 @@ pub struct Received {
     /// By producer.
     pub result_parts: BTreeMap<u32, Vec<ResultPart>>,
     pub last_commit_ms: u32,
-    /// Input indices and producers. An input that is read again must not add to the fields above.
+    /// The input indices and producers of the reports. An input that is read again must not add them again.
     seen_producers: BTreeSet<(u32, u32)>,
 }
 
@@ -64,16 +67,12 @@ pub struct AttemptInputs {
 }
 
 impl AttemptInputs {
-    pub fn new(
-        worker: &Arc<Worker>,
-        task: TaskId,
-        local_outputs: Option<Arc<LocalOutputs>>,
-    ) -> Result<Self, TaskError> {
+    pub fn new(worker: &Arc<Worker>, task: TaskId, local_outputs: Option<Arc<LocalOutputs>>) -> Self {
         let plan = &worker.query.plan;
         let inputs = plan.list_inputs(task).into_iter().map(|source| {
-            let schema =
-                decode_schema(&plan.get_stage(source.stage_index).outputs[source.output_index as usize].schema);
-            Ok((source, schema.map_err(|error| TaskError::Deterministic(error.to_string()))?))
+            let outputs = plan.graph.describe_outputs(&plan.get_stage(source.stage_index).kind);
+            let schema = outputs[source.output_index as usize].schema.clone();
+            (source, schema)
         });
         let shared = SharedState {
             worker: worker.clone(),
@@ -82,10 +81,9 @@ impl AttemptInputs {
             wait_time: Stopwatch::default(),
             request_permits: Semaphore::new(MAX_REQUEST_COUNT),
         };
-        let inputs = inputs.collect::<Result<_, TaskError>>()?;
-        let this = Self { shared: Arc::new(shared), inputs, prefetched_streams: Mutex::default() };
+        let this = Self { shared: Arc::new(shared), inputs: inputs.collect(), prefetched_streams: Mutex::default() };
         *this.prefetched_streams.lock() = (0..this.inputs.len()).map(|index| Some(this.open_stream(index))).collect();
-        Ok(this)
+        this
     }
 
     pub fn read_input(&self, input_index: u32) -> BoxStream<'static, Result<RecordBatch, TaskError>> {
@@ -132,11 +130,13 @@ impl AttemptInputs {
     }
 }
 
-/// Whole frames of one slice.
+/// Whole frames of one producer.
 struct Frames {
     location: ObjectLocation,
     chunks: std::vec::IntoIter<Bytes>,
     row_count: u64,
+    /// Set if other slices share the frames: the slices to keep.
+    slices: Option<Range<u32>>,
     _memory: Option<OwnedSemaphorePermit>,
 }
 
@@ -163,7 +163,7 @@ impl Fetcher {
                 self.shared.received.lock().last_commit_ms = worker.query.get_timeline_ms();
                 Ok(())
             };
-            let fetch_slices = commit_receiver.map(|(producer, commit)| self.fetch_slice(producer, commit));
+            let fetch_slices = commit_receiver.map(|(producer, commit)| self.fetch_slices(producer, commit));
             let fetch_slices = fetch_slices.buffer_unordered(MAX_REQUEST_COUNT).try_collect::<()>();
             futures::try_join!(watch_commits, fetch_slices).map(drop)
         })
@@ -171,59 +171,126 @@ impl Fetcher {
 
     async fn send_local_slices(&self, outputs: &LocalOutputs) -> Result<(), TaskError> {
         self.are_producers_committed.store(true, Ordering::Relaxed);
-        for producer in self.source.producers.clone().map(|task_index| self.source.get_producer(task_index)) {
-            let record = &outputs[&producer][self.source.output_index as usize][self.source.slice_index as usize];
-            self.send_record(producer, record.clone(), None).await?;
+        for producer in self.source.producers.iter().map(|&task_index| self.source.get_producer(task_index)) {
+            self.send_from_memory(producer, &outputs[&producer][self.source.output_index as usize]).await?;
         }
         Ok(())
     }
 
-    /// Holds memory only while it reads or while the executor has the frames, so that slices cannot block each other.
-    async fn fetch_slice(&self, producer: TaskId, commit: FoundCommit) -> Result<(), TaskError> {
-        let worker = &self.shared.worker;
-        let slice_id = (producer, self.source.output_index, self.source.slice_index);
-        let own_record = worker.own_slices.lock().get(&slice_id).map(|(_, record)| record.clone());
-        let (record, memory) = match own_record {
-            Some(record) => (record, None),
-            None => self.fetch_record(&worker.query.plan.locate_commit(producer), &commit).await?,
-        };
-        self.send_record(producer, record, memory).await
+    /// `records` are those of one output. Only the input's slices and the shared record need be complete.
+    async fn send_from_memory(&self, producer: TaskId, records: &[SliceRecord]) -> Result<(), TaskError> {
+        let own_records = self.source.slices.clone().map(|index| (index, records[index as usize].clone()));
+        let mut remainder = SliceHeader::default();
+        self.send_records(producer, own_records.collect(), None, &mut remainder);
+        if let Some(shared_record) = records.last().filter(|_| remainder.shared_row_count > 0) {
+            self.send_shared_frames(producer, shared_record.data.clone(), remainder.shared_row_count);
+        }
+        self.fetch_extents(remainder.extents).await
     }
 
-    async fn send_record(
+    async fn fetch_slices(&self, producer: TaskId, mut commit: FoundCommit) -> Result<(), TaskError> {
+        let (worker, source) = (&self.shared.worker, &self.source);
+        let own_records = worker.own_slices.lock().get(&(source.consumer, source.input_index, producer)).cloned();
+        if let Some(records) = own_records {
+            return self.send_from_memory(producer, &records).await;
+        }
+        let (plan, stage) = (&worker.query.plan, worker.query.plan.get_stage(source.stage_index));
+        let slots = Slots::locate(stage, commit.size, source.output_index, source.slices.clone());
+        let is_small = commit.size <= RANGE_BYTES.min(slots.range.end - slots.range.start + MAX_EXTRA_READ_BYTES);
+        let mut memory = None;
+        if is_small && !commit.is_head_complete() {
+            let chunks;
+            (chunks, memory) = self.fetch_range(&plan.locate_commit(producer), 0..commit.size, &Bytes::new()).await?;
+            commit.head = chunks.into_iter().next().unwrap_or_default();
+        }
+        let mut remainder = SliceHeader::default();
+        self.fetch_records(producer, &commit, slots, |records, own_memory| {
+            self.send_records(producer, records, own_memory.or(memory.take()), &mut remainder);
+        })
+        .await?;
+        if remainder.shared_row_count > 0 {
+            let record_index = stage.outputs[source.output_index as usize].slice_count;
+            let slots = Slots::locate(stage, commit.size, source.output_index, record_index..record_index + 1);
+            self.fetch_records(producer, &commit, slots, |records, _| {
+                for (_, record) in records {
+                    self.send_shared_frames(producer, record.data, remainder.shared_row_count);
+                }
+            })
+            .await?;
+        }
+        self.fetch_extents(remainder.extents).await
+    }
+
+    /// Passes on the records in `slots`, and then those in the overflow area. It holds no memory while it waits for
+    /// more, so that producers cannot block each other.
+    async fn fetch_records(
         &self,
         producer: TaskId,
-        SliceRecord { mut header, data }: SliceRecord,
-        memory: Option<OwnedSemaphorePermit>,
+        commit: &FoundCommit,
+        slots: Slots,
+        mut receive_records: impl FnMut(IndexedRecords, Option<OwnedSemaphorePermit>),
     ) -> Result<(), TaskError> {
-        self.record_header(producer, &mut header);
-        self.send_frames(self.shared.worker.query.plan.locate_commit(producer), data, header.row_count, memory);
-        let extents = stream::iter(header.extents).map(|extent| self.fetch_extent(extent));
-        extents.buffer_unordered(MAX_REQUEST_COUNT).try_collect().await
-    }
-
-    async fn fetch_extent(&self, extent: Extent) -> Result<(), TaskError> {
-        let location = self.shared.worker.query.plan.locate_segment(extent.segment);
-        let (chunks, memory) = self.fetch_range(&location, extent.range, &Bytes::new()).await?;
-        self.send_frames(location, chunks, extent.row_count, memory);
+        let location = self.shared.worker.query.plan.locate_commit(producer);
+        let describe = |error: CorruptCommit| TaskError::Transient(format!("{location} is corrupt: {error}"));
+        let (chunks, memory) = self.fetch_range(&location, slots.range.clone(), &commit.head).await?;
+        let (records, overflow) = slots.decode_records(chunks).map_err(describe)?;
+        receive_records(records, memory);
+        let (chunks, memory) = self.fetch_range(&location, overflow.range.clone(), &commit.head).await?;
+        receive_records(overflow.decode_records(chunks).map_err(describe)?, memory);
         Ok(())
     }
 
-    async fn fetch_record(
+    /// Sends the frames that `records` hold, and adds those that they only refer to to `remainder`.
+    fn send_records(
         &self,
-        location: &ObjectLocation,
-        commit: &FoundCommit,
-    ) -> Result<(SliceRecord, Option<OwnedSemaphorePermit>), TaskError> {
-        let describe = |error: CorruptCommit| TaskError::Transient(format!("{location} is corrupt: {error}"));
-        let stage = self.shared.worker.query.plan.get_stage(self.source.stage_index);
-        let slot_range = locate_slot(stage, commit.size, self.source.output_index, self.source.slice_index);
-        let (mut chunks, mut memory) = self.fetch_range(location, slot_range, &commit.head).await?;
-        let prefix = SlotPrefix::take_from(&mut chunks).map_err(describe)?;
-        if let Some(range) = prefix.locate_overflow(commit.size).map_err(describe)? {
-            drop((chunks, memory));
-            (chunks, memory) = self.fetch_range(location, range, &commit.head).await?;
+        producer: TaskId,
+        records: IndexedRecords,
+        memory: Option<OwnedSemaphorePermit>,
+        remainder: &mut SliceHeader,
+    ) {
+        let (mut chunks, mut row_count) = (Vec::new(), 0);
+        for (slice_index, SliceRecord { mut header, data, .. }) in records {
+            self.record_header(producer, slice_index, &mut header);
+            chunks.extend(data);
+            row_count += header.row_count;
+            remainder.shared_row_count += header.shared_row_count;
+            remainder.extents.extend(header.extents);
         }
-        Ok((prefix.decode_record(chunks).map_err(describe)?, memory))
+        if row_count > 0 {
+            let location = self.shared.worker.query.plan.locate_commit(producer);
+            self.send_frames(Frames { location, chunks: chunks.into_iter(), row_count, slices: None, _memory: memory });
+        }
+    }
+
+    fn send_shared_frames(&self, producer: TaskId, chunks: Vec<Bytes>, row_count: u64) {
+        let (location, slices) = (self.shared.worker.query.plan.locate_commit(producer), self.source.slices.clone());
+        self.send_frames(Frames {
+            location,
+            chunks: chunks.into_iter(),
+            row_count,
+            slices: Some(slices),
+            _memory: None,
+        });
+    }
+
+    /// Reads the extents of adjacent slices with one request.
+    async fn fetch_extents(&self, mut extents: Vec<Extent>) -> Result<(), TaskError> {
+        extents.sort_by_key(|extent| (extent.segment.attempt_id, extent.segment.index, extent.range.start));
+        let merge_adjacent = |left: Extent, right: Extent| {
+            if (left.segment, left.range.end) != (right.segment, right.range.start) {
+                return Err((left, right));
+            }
+            Ok(Extent { range: left.range.start..right.range.end, row_count: left.row_count + right.row_count, ..left })
+        };
+        let reads = stream::iter(extents.into_iter().coalesce(merge_adjacent).collect_vec());
+        reads.map(|extent| self.fetch_extent(extent)).buffer_unordered(MAX_REQUEST_COUNT).try_collect().await
+    }
+
+    async fn fetch_extent(&self, Extent { segment, range, row_count }: Extent) -> Result<(), TaskError> {
+        let location = self.shared.worker.query.plan.locate_segment(segment);
+        let (chunks, memory) = self.fetch_range(&location, range, &Bytes::new()).await?;
+        self.send_frames(Frames { location, chunks: chunks.into_iter(), row_count, slices: None, _memory: memory });
+        Ok(())
     }
 
     /// `head` is the part of the object's start that was already read.
@@ -233,6 +300,9 @@ impl Fetcher {
         range: Range<u64>,
         head: &Bytes,
     ) -> Result<(Vec<Bytes>, Option<OwnedSemaphorePermit>), TaskError> {
+        if range.end <= head.len() as u64 {
+            return Ok((vec![head.slice(range.start as usize..range.end as usize)], None));
+        }
         let permit_count = range.end.saturating_sub(range.start).min(self.max_buffered_bytes) as u32;
         let memory = self.memory_permits.clone().acquire_many_owned(permit_count).await.ok();
         let head_end = range.end.min(head.len() as u64);
@@ -247,30 +317,31 @@ impl Fetcher {
         Ok((head_chunk.into_iter().chain(chunks.await?).collect(), memory))
     }
 
-    fn record_header(&self, producer: TaskId, header: &mut SliceHeader) {
-        let mut received = self.shared.received.lock();
-        if !received.seen_producers.insert((self.source.input_index, producer.task_index)) {
-            return;
+    fn record_header(&self, producer: TaskId, slice_index: u32, header: &mut SliceHeader) {
+        let worker = &self.shared.worker;
+        if slice_index == self.source.slices.start {
+            worker.record_task_duration(producer.stage_index, header.task_ms);
         }
-        self.shared.worker.record_task_duration(producer.stage_index, header.task_ms);
-        if let Some(addressed) = header.report.take()
-            && (addressed.consumer, addressed.input_index) == (self.source.consumer, self.source.input_index)
-        {
-            received.report.merge_report(addressed.report);
+        if let Some(report) = header.report.take() {
+            let reader = worker.query.plan.find_report_reader(producer, self.source.output_index, slice_index);
+            let mut received = self.shared.received.lock();
+            if reader == Some((self.source.consumer, self.source.input_index))
+                && received.seen_producers.insert((self.source.input_index, producer.task_index))
+            {
+                received.report.merge_report(*report);
+            }
         }
         if !header.result_parts.is_empty() {
-            received.result_parts.insert(producer.task_index, std::mem::take(&mut header.result_parts));
+            self.shared
+                .received
+                .lock()
+                .result_parts
+                .insert(producer.task_index, std::mem::take(&mut header.result_parts));
         }
     }
 
-    fn send_frames(
-        &self,
-        location: ObjectLocation,
-        chunks: Vec<Bytes>,
-        row_count: u64,
-        memory: Option<OwnedSemaphorePermit>,
-    ) {
-        self.sender.unbounded_send(Frames { location, chunks: chunks.into_iter(), row_count, _memory: memory }).ok();
+    fn send_frames(&self, frames: Frames) {
+        self.sender.unbounded_send(frames).ok();
     }
 }
 
@@ -318,7 +389,11 @@ impl InputStream {
                 }
             }
             if let Some(frames) = ready!(self.receiver.poll_next_unpin(context)) {
-                self.current = Some((frames, SliceDecoder::new(self.schema.clone())));
+                let decoder = match frames.slices.clone() {
+                    Some(slices) => SliceDecoder::new_shared(self.schema.clone(), slices),
+                    None => SliceDecoder::new(self.schema.clone()),
+                };
+                self.current = Some((frames, decoder));
                 continue;
             }
             // The channel also closes if the fetcher failed or was dropped. Only its result says that nothing is

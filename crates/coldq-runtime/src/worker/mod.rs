@@ -8,6 +8,7 @@ mod background;
 mod commit;
 mod context;
 mod cost_limit;
+mod decision;
 mod forecast;
 mod input;
 mod local_completion;
@@ -20,14 +21,15 @@ mod steal_schedule;
 mod stealing;
 mod stopwatch;
 
-use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use coldq_protocol::{TaskExecutor, decode_invocation, encode_record};
-use futures::stream::FuturesUnordered;
+use futures::channel::mpsc::{UnboundedSender, unbounded};
+use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
@@ -35,9 +37,10 @@ use tracing::Instrument;
 use self::attempt::TaskMode;
 use self::context::{Worker, WorkerEnd};
 use self::scope::Scope;
+use crate::error::convert_to_failure;
 use crate::heartbeat::WorkerState;
-use crate::plan::{Invocation, Role, TaskId};
-use crate::supervisor::{SupervisionEnd, Supervisor};
+use crate::plan::{Invocation, Phase, Role, TaskId};
+use crate::supervisor::{LaunchMode, SupervisionEnd, Supervisor};
 use crate::{Platform, RuntimeError};
 
 /// How often a parent without further tasks looks for a child that the launcher refuses.
@@ -126,34 +129,72 @@ async fn run_role(worker: &Arc<Worker>) -> WorkerEnd {
             return WorkerEnd::WorkDone;
         }
     };
-    let supervise_children = supervise_workers(worker, &worker.children);
+    let (phase_sender, mut phase_receiver) = unbounded();
+    let supervisors = Mutex::new(Vec::new());
+    let children_done = CancellationToken::new();
+    let supervise_children = async {
+        let later_supervisors =
+            follow_phases(worker, phase_sender).inspect(|supervisor| supervisors.lock().push(supervisor.clone()));
+        let supervise_later_children = later_supervisors
+            .for_each_concurrent(None, async |supervisor| supervise_workers(worker, &supervisor).await);
+        futures::join!(supervise_workers(worker, &worker.children), supervise_later_children.boxed());
+        children_done.cancel();
+    };
+    let run_phases = async {
+        while let Some(phase) = phase_receiver.next().await {
+            run_own_tasks(worker, phase, split_task).await;
+            if worker.is_resident(phase) && worker.roots.is_none() {
+                worker.back_up_decision(phase.get_last_task()).await;
+            }
+        }
+    };
     if let Some(roots) = &worker.roots {
+        let plan = &worker.query.plan;
         let run_finisher = async {
-            run_own_tasks(worker, split_task).await;
-            worker.watch_final_task().await
+            run_phases.await;
+            worker.watch_final_task(plan.phases.get_last_phase().get_last_task()).await
         };
         let supervise_roots = supervise_workers(worker, roots);
         let (_, _, _, never) =
             futures::join!(supervise_children, supervise_roots, worker.complete_query_locally(), run_finisher);
         match never {}
     }
-    let children_done = CancellationToken::new();
     let run_tasks = async {
-        run_own_tasks(worker, split_task).await;
+        run_phases.await;
         // A parent that only waited would hold one of the few concurrency slots for which its children wait.
-        while !worker.children.is_done() {
-            match worker.children.release_refused_child() {
+        while !children_done.is_cancelled() {
+            let release_later_child = || supervisors.lock().iter().find_map(|later| later.release_refused_child());
+            match worker.children.release_refused_child().or_else(release_later_child) {
                 Some(child_index) => worker.take_over_worker(child_index).await,
                 None => timeout(TAKEOVER_CHECK_INTERVAL, children_done.cancelled()).await.unwrap_or(()),
             }
         }
     };
-    tokio::select! {
-        biased;
-        () = supervise_children.map(|()| children_done.cancel()).then(|()| pending()) => {}
-        () = run_tasks => {}
-    }
+    futures::join!(supervise_children, run_tasks);
     WorkerEnd::WorkDone
+}
+
+/// Sends each phase in which the worker may have tasks as soon as it is known, and yields the supervisors of the workers
+/// that a resident worker launches for it.
+fn follow_phases<'a>(worker: &'a Worker, sender: UnboundedSender<&'a Phase>) -> BoxStream<'a, Arc<Supervisor>> {
+    let plan = &worker.query.plan;
+    let first_phase = plan.get_launch_phase(worker.index);
+    sender.unbounded_send(first_phase).ok();
+    let mut is_catching_up = worker.generation > 0 || worker.is_payload_stale;
+    let phases =
+        stream::unfold(first_phase, async |previous_phase| match worker.wait_for_next_phase(previous_phase).await {
+            Ok(phase) => phase.zip(phase),
+            Err(error) => match worker.terminate_worker(WorkerEnd::Failed(convert_to_failure(error))).await {},
+        });
+    let supervisors = phases.map(move |phase| {
+        sender.unbounded_send(phase).ok();
+        // An earlier invocation of this worker may have launched the children of a phase that it has seen.
+        is_catching_up &= phase.scheduled_unix_ms < plan.started_unix_ms + u64::from(worker.start_timeline_ms);
+        let mode = if is_catching_up { LaunchMode::LaunchMissing } else { LaunchMode::LaunchAll };
+        let children = phase.list_launched_roots(worker.index);
+        Arc::new(Supervisor::new(worker.query.clone(), Some(worker.index), children, mode))
+    });
+    supervisors.boxed()
 }
 
 async fn supervise_workers(worker: &Worker, supervisor: &Supervisor) {
@@ -165,14 +206,14 @@ async fn supervise_workers(worker: &Worker, supervisor: &Supervisor) {
 }
 
 /// Each task starts when the previous one sends its commit, which hides that PUT.
-async fn run_own_tasks(worker: &Arc<Worker>, split_task: Option<TaskId>) {
+async fn run_own_tasks(worker: &Arc<Worker>, phase: &Phase, split_task: Option<TaskId>) {
     let run_task = |task: TaskId| async move {
         let mode = if split_task == Some(task) { TaskMode::Split { piece_index: 0 } } else { TaskMode::Own };
         worker.run_task(task, mode).await;
-        worker.own_slices.lock().retain(|_, (consumer, _)| *consumer != task);
+        worker.own_slices.lock().retain(|(consumer, ..), _| *consumer != task);
     };
     let mut running_tasks = FuturesUnordered::new();
-    let mut tasks = worker.query.plan.list_tasks(worker.index).into_iter();
+    let mut tasks = phase.list_tasks(worker.index);
     let mut latest_task = None;
     // Of two invocations of one worker, the one that loses a commit leaves the later tasks to the other.
     while !worker.is_superseded() || worker.roots.is_some() {

@@ -10,15 +10,16 @@ use arrow::array::RecordBatch;
 use bytes::Bytes;
 use coldq_aws::CloudError;
 use coldq_encoding::{EncodedSlice, ResultFile, ResultFileWriter, SliceBuffer};
+use coldq_protocol::schedule::{MAX_SHARED_ROWS_PER_SLICE, ScheduledOutput};
 use coldq_protocol::{Piece, ResultPart, TaskError};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, try_join_all};
 use parking_lot::Mutex;
 
 use super::context::Worker;
-use crate::commit_object::{Extent, SegmentId, SliceRecord};
+use crate::commit_object::{Extent, SegmentId, SliceRecord, count_records};
 use crate::error::{classify_cloud_error, classify_exchange_error};
-use crate::plan::{OutputPlan, StagePlan, TaskId, decode_schema};
+use crate::plan::{StagePlan, TaskId};
 
 /// Segments of this size upload in parallel. One connection carries 55 MiB/s.
 const TARGET_SEGMENT_BYTES: usize = 4 << 20;
@@ -33,8 +34,44 @@ const MAX_INLINE_FILE_BYTES: usize = 512 << 10;
 const MAX_INLINE_RESULT_BYTES: usize = 2 << 20;
 
 enum Encoder {
-    Slices { buffer: SliceBuffer, limits: FlushLimits },
+    Slices { buffer: SliceBuffer, limits: FlushLimits, router: SliceRouter },
     Result(Box<ResultFileWriter>),
+}
+
+/// Maps partitions to slices, and counts their rows.
+struct SliceRouter {
+    /// For each partition, its slice and its rows so far.
+    partitions: Vec<(u32, u32)>,
+}
+
+impl SliceRouter {
+    /// The slice of a partition that the task cannot have. The buffer refuses it.
+    const INVALID_SLICE_INDEX: u32 = u32::MAX;
+
+    fn new(output: &ScheduledOutput, task_index: u32, partition_count: u32) -> Self {
+        let create_entry =
+            |partition| (output.find_slice(task_index, partition).unwrap_or(Self::INVALID_SLICE_INDEX), 0);
+        Self { partitions: (0..partition_count).map(create_entry).collect() }
+    }
+
+    fn route_rows(&mut self, partitions: &[u32]) -> Vec<u32> {
+        let route_row = |&partition: &u32| {
+            self.partitions.get_mut(partition as usize).map_or(Self::INVALID_SLICE_INDEX, |(slice_index, row_count)| {
+                *row_count = row_count.saturating_add(1);
+                *slice_index
+            })
+        };
+        partitions.iter().map(route_row).collect()
+    }
+
+    fn record_largest_partitions(&self, records: &mut [SliceRecord]) {
+        for (partition, &(slice_index, row_count)) in (0..).zip(&self.partitions) {
+            let record = records.get_mut(slice_index as usize);
+            if let Some(record) = record.filter(|record| u64::from(row_count) > record.largest_partition.1) {
+                record.largest_partition = (partition, row_count.into());
+            }
+        }
+    }
 }
 
 struct Upload {
@@ -44,7 +81,7 @@ struct Upload {
 
 #[derive(Default)]
 pub struct WrittenOutput {
-    /// One record for each slice of each output.
+    /// The records of each output.
     pub outputs: Vec<Vec<SliceRecord>>,
     pub row_count: u64,
     pub byte_count: u64,
@@ -61,6 +98,7 @@ struct State {
 
 pub struct AttemptOutputs {
     worker: Arc<Worker>,
+    stage_index: u32,
     attempt_id: u64,
     max_inline_file_bytes: usize,
 
@@ -75,7 +113,7 @@ struct FlushLimits {
 
 fn compute_flush_limits(
     stage: &StagePlan,
-    output: &OutputPlan,
+    output: &ScheduledOutput,
     piece: Piece,
     max_buffered_bytes: usize,
 ) -> FlushLimits {
@@ -88,7 +126,7 @@ fn compute_flush_limits(
         0 => (max_bytes, max_bytes),
         1 => (max_bytes, min_bytes),
         _ => {
-            let task_bytes = output.estimated_bytes / u64::from(stage.task_count);
+            let task_bytes = output.estimated_size.byte_count / u64::from(stage.task_count);
             (((task_bytes / max_flush_count) as usize).max(min_bytes).min(max_bytes), min_bytes)
         }
     };
@@ -103,19 +141,21 @@ impl AttemptOutputs {
         let plan = &worker.query.plan;
         let stage = plan.get_stage(task.stage_index);
         let mut state = State::default();
-        for output in &stage.outputs {
-            let schema = decode_schema(&output.schema).map_err(|error| TaskError::Deterministic(error.to_string()))?;
-            state.encoders.push(if task.stage_index == plan.result_stage_index {
+        for (output, description) in stage.outputs.iter().zip(plan.graph.describe_outputs(&stage.kind)) {
+            let schema = description.schema.clone();
+            state.encoders.push(if plan.graph.is_result_stage(&stage.kind) {
                 Encoder::Result(Box::new(ResultFileWriter::new(schema)))
             } else {
                 let limits = compute_flush_limits(stage, output, piece, worker.query.platform.max_buffered_bytes / 2);
-                Encoder::Slices { buffer: SliceBuffer::new(schema, output.slice_count), limits }
+                let router = SliceRouter::new(output, task.task_index, description.partition_count);
+                Encoder::Slices { buffer: SliceBuffer::new(schema, output.slice_count), limits, router }
             });
-            state.written.outputs.push(vec![SliceRecord::default(); output.slice_count as usize]);
+            state.written.outputs.push(vec![SliceRecord::default(); count_records(output) as usize]);
         }
         let inline_share = MAX_INLINE_RESULT_BYTES / stage.task_count as usize / piece.count as usize;
         Ok(Self {
             worker: worker.clone(),
+            stage_index: task.stage_index,
             attempt_id: worker.query.platform.draw_random_bits(),
             max_inline_file_bytes: inline_share.min(MAX_INLINE_FILE_BYTES),
 
@@ -123,13 +163,18 @@ impl AttemptOutputs {
         })
     }
 
+    pub fn count_partitions(&self, output_index: u32) -> u32 {
+        let plan = &self.worker.query.plan;
+        plan.graph.describe_outputs(&plan.get_stage(self.stage_index).kind)[output_index as usize].partition_count
+    }
+
     pub async fn write_output(
         &self,
         output_index: u32,
         batch: RecordBatch,
-        slice_indices: Option<&[u32]>,
+        partitions: Option<&[u32]>,
     ) -> Result<(), TaskError> {
-        self.append_batch(output_index as usize, batch, slice_indices)?;
+        self.append_batch(output_index as usize, batch, partitions)?;
         let max_uploading_bytes = self.worker.query.platform.max_buffered_bytes / 2;
         loop {
             let oldest_upload = {
@@ -149,7 +194,7 @@ impl AttemptOutputs {
         &self,
         output_index: usize,
         batch: RecordBatch,
-        slice_indices: Option<&[u32]>,
+        partitions: Option<&[u32]>,
     ) -> Result<(), TaskError> {
         let state = &mut *self.state.lock();
         state.written.row_count += batch.num_rows() as u64;
@@ -160,8 +205,9 @@ impl AttemptOutputs {
                 files.into_iter().for_each(|file| self.store_result_file(state, file, 0));
                 Ok(())
             }
-            Some(Encoder::Slices { buffer, limits }) => {
-                buffer.append(batch, slice_indices).map_err(classify_exchange_error)?;
+            Some(Encoder::Slices { buffer, limits, router }) => {
+                let slice_indices = partitions.map(|partitions| router.route_rows(partitions));
+                buffer.append(batch, slice_indices.as_deref()).map_err(classify_exchange_error)?;
                 if buffer.get_encoded_bytes() >= limits.while_running_bytes {
                     let slices = buffer.encode_slices().map_err(classify_exchange_error)?;
                     self.store_segments(state, output_index, slices);
@@ -195,7 +241,20 @@ impl AttemptOutputs {
                     self.store_result_file(state, file, self.max_inline_file_bytes);
                 }
             }
-            Encoder::Slices { mut buffer, limits } => {
+            Encoder::Slices { mut buffer, limits, router } => {
+                let records = &mut state.written.outputs[output_index];
+                router.record_largest_partitions(records);
+                let (shared_record, slice_records) = records.split_last_mut().expect("an output has a slice");
+                let shared_frames =
+                    buffer.encode_shared_frames(slice_records.len() * MAX_SHARED_ROWS_PER_SLICE as usize);
+                if let Some((bytes, row_counts)) = shared_frames.map_err(classify_exchange_error)? {
+                    state.written.byte_count += bytes.len() as u64;
+                    shared_record.data = vec![bytes];
+                    for (record, row_count) in slice_records.iter_mut().zip(row_counts) {
+                        record.header.shared_row_count = row_count;
+                    }
+                    return Ok(());
+                }
                 let slices = buffer.encode_slices().map_err(classify_exchange_error)?;
                 let byte_count: usize = slices.iter().map(|slice| slice.bytes.len()).sum();
                 if byte_count > limits.at_finish_bytes {

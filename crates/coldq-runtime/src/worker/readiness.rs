@@ -4,7 +4,6 @@
 //! a small commit's data with them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use coldq_aws::CloudError;
 use coldq_protocol::TaskError;
+use coldq_protocol::schedule::MAX_PREFETCHED_BYTES;
 use futures::StreamExt;
 use futures::channel::mpsc::UnboundedSender;
 use futures::future::BoxFuture;
@@ -28,11 +28,15 @@ use crate::plan::{InputSource, TaskId};
 /// How much of a commit a polling GET asks for: 2 ms of transfer, or 20 ms if most of it is for this consumer.
 const PROBE_BYTES: u64 = 128 << 10;
 const WHOLE_COMMIT_PROBE_BYTES: u64 = 1 << 20;
-const MAX_HEAD_BYTES: usize = 8 << 20;
-/// The poll interval is this times the square root of the stage's pollers, which balances its cost against its delay.
+const MAX_HEAD_BYTES: usize = 2 * MAX_PREFETCHED_BYTES as usize;
+/// The poll interval is `POLL_INTERVAL_UNIT` times the square root of the stage's pollers, which balances its cost against its delay.
 const POLL_INTERVAL_UNIT: Duration = Duration::from_millis(9);
-/// What a GET counts for in that number, where a LIST counts for 1.
+/// Weight of a GET in the poller count; a LIST has weight 1.
 const PROBE_WEIGHT: f64 = 0.6;
+/// Random producers that are polled with GETs until the stage has a commit.
+const IDLE_PROBE_COUNT: u32 = 2;
+/// LISTs of a shard in the duration of a task while all producers are missing. They get more frequent as fewer are.
+const LIST_COUNT_PER_TASK_DURATION: f64 = 32.0;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The limit for a query of up to 20 s. After that it is a tenth of the query's age.
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -102,6 +106,13 @@ impl KnownCommits {
         Some(commit)
     }
 
+    pub fn replace_head(&self, task: TaskId, head: Bytes) {
+        let mut commits = self.commits.lock();
+        if commits.values().map(|commit| commit.head.len()).sum::<usize>() + head.len() <= MAX_HEAD_BYTES {
+            commits.entry(task).and_modify(|commit| commit.head = head);
+        }
+    }
+
     /// Makes the next attempt read the commits again, since a head may have been damaged in transit.
     pub fn discard_heads(&self) {
         self.commits.lock().values_mut().for_each(|commit| commit.head = Bytes::new());
@@ -109,19 +120,23 @@ impl KnownCommits {
 
     /// Sends no request.
     pub async fn wait_for_commit(&self, task: TaskId) {
-        self.wait_for_commit_in(task..=task).await;
+        self.wait_until(|| self.commits.lock().contains_key(&task)).await;
     }
 
     /// Sends no request.
     pub async fn wait_for_any_commit(&self, stage_index: u32) {
-        let [first, last] = [0, u32::MAX].map(|task_index| TaskId { stage_index, task_index });
-        self.wait_for_commit_in(first..=last).await;
+        self.wait_until(|| self.has_any_commit(stage_index)).await;
     }
 
-    async fn wait_for_commit_in(&self, tasks: RangeInclusive<TaskId>) {
+    fn has_any_commit(&self, stage_index: u32) -> bool {
+        let [first, last] = [0, u32::MAX].map(|task_index| TaskId { stage_index, task_index });
+        self.commits.lock().range(first..=last).next().is_some()
+    }
+
+    async fn wait_until(&self, is_done: impl Fn() -> bool) {
         loop {
             let notified = self.notify.notified();
-            if self.commits.lock().range(tasks.clone()).next().is_some() {
+            if is_done() {
                 return;
             }
             notified.await;
@@ -139,7 +154,11 @@ pub struct GroupProgress {
 
 impl GroupProgress {
     fn new(source: &InputSource) -> Self {
-        Self { started_at: Instant::now(), missing: source.producers.clone().collect(), found_times: Vec::new() }
+        Self {
+            started_at: Instant::now(),
+            missing: source.producers.iter().copied().collect(),
+            found_times: Vec::new(),
+        }
     }
 
     pub fn get_last_change(&self) -> Instant {
@@ -152,6 +171,12 @@ enum PollTarget {
     /// The shard that starts with this task.
     Shard(TaskId),
     Commit(TaskId),
+}
+
+impl PollTarget {
+    fn is_shard(&self) -> bool {
+        matches!(self, Self::Shard(_))
+    }
 }
 
 /// Returns the interval at which each of a stage's tasks lists one shard.
@@ -190,12 +215,12 @@ impl Worker {
     /// Sends the commit of each task of a stage once, and returns after the last.
     pub async fn poll_stage_commits(
         &self,
+        consumer: TaskId,
         stage_index: u32,
         sender: UnboundedSender<(TaskId, FoundCommit)>,
     ) -> Result<(), CloudError> {
-        let (consumer, producers) =
-            (self.query.plan.get_final_task(), 0..self.query.plan.get_stage(stage_index).task_count);
-        let source = InputSource { consumer, input_index: 0, stage_index, output_index: 0, producers, slice_index: 0 };
+        let producers = (0..self.query.plan.get_stage(stage_index).task_count).collect();
+        let source = InputSource { consumer, input_index: 0, stage_index, output_index: 0, producers, slices: 0..1 };
         self.poll_until_committed(&source, &Mutex::new(GroupProgress::new(&source)), sender).await
     }
 
@@ -208,7 +233,7 @@ impl Worker {
         let mut polls = FuturesUnordered::new();
         let mut poll_counts: BTreeMap<PollTarget, u32> = BTreeMap::new();
         let mut next_poll_at = Instant::now();
-        let mut poll_latency = Duration::ZERO;
+        let (mut poll_latency, mut has_polled) = (Duration::ZERO, false);
         loop {
             let notified = pin!(self.commits.notify.notified());
             if self.forward_known_commits(source, &mut progress.lock(), &sender) {
@@ -216,7 +241,15 @@ impl Worker {
             }
             if Instant::now() >= next_poll_at {
                 let progress = progress.lock();
-                let targets = self.choose_poll_targets(source, &progress.missing);
+                let mut targets = self.choose_poll_targets(source, &progress.missing);
+                // A stage without any commit may be seconds from its first.
+                if has_polled
+                    && targets.iter().any(PollTarget::is_shard)
+                    && !self.commits.has_any_commit(source.stage_index)
+                {
+                    targets = (0..IDLE_PROBE_COUNT).map(|_| PollTarget::Commit(self.draw_producer(source))).collect();
+                }
+                has_polled = true;
                 let interval = self.compute_poll_interval(source, &targets, &progress).max(poll_latency / 2);
                 next_poll_at = Instant::now() + self.query.platform.add_jitter(interval);
                 for target in targets {
@@ -261,13 +294,17 @@ impl Worker {
         progress.missing.is_empty()
     }
 
+    fn draw_producer(&self, source: &InputSource) -> TaskId {
+        source.get_producer(source.producers[self.query.platform.draw_random_bits() as usize % source.producers.len()])
+    }
+
     fn choose_poll_targets(&self, source: &InputSource, missing: &BTreeSet<u32>) -> Vec<PollTarget> {
         let shard_size = self.query.plan.get_stage(source.stage_index).shard_size;
         let missing: Vec<u32> = missing.iter().copied().collect();
         let max_probed_count = get_max_probed_count(self.query.plan.get_stage(source.consumer.stage_index).task_count);
         let mut targets = Vec::new();
         for shard in missing.chunk_by(|left, right| left / shard_size == right / shard_size) {
-            if shard.len() == 1 || missing.len() <= max_probed_count {
+            if shard.len() <= max_probed_count / 3 || missing.len() <= max_probed_count {
                 targets.extend(shard.iter().map(|&task_index| PollTarget::Commit(source.get_producer(task_index))));
             } else {
                 targets.push(PollTarget::Shard(source.get_producer(shard[0] / shard_size * shard_size)));
@@ -285,15 +322,23 @@ impl Worker {
         let plan = &self.query.plan;
         let consumer_count = plan.get_stage(source.consumer.stage_index).task_count;
         let group_count = plan.get_stage(source.stage_index).task_count.div_ceil(source.producers.len() as u32);
-        let weight: f64 =
-            targets.iter().map(|target| if matches!(target, PollTarget::Shard(_)) { 1.0 } else { PROBE_WEIGHT }).sum();
+        let weight: f64 = targets.iter().map(|target| if target.is_shard() { 1.0 } else { PROBE_WEIGHT }).sum();
         let interval = compute_list_interval(consumer_count).mul_f64(weight.sqrt());
         let prefix_interval = Duration::from_secs(1) * consumer_count.div_ceil(group_count) / MAX_PREFIX_POLL_RATE;
         // The longer the query has run, or nothing has committed, the less a further delay matters.
         let age = self.query.get_age();
         let backoff =
             (1.0 + progress.get_last_change().elapsed().as_secs_f64() / 2.0).max(age.div_duration_f64(BACKOFF_AGE));
-        interval.max(prefix_interval).max(MIN_POLL_INTERVAL).mul_f64(backoff).min(MAX_POLL_INTERVAL.max(age / 10))
+        let duration = self.get_typical_duration(source.stage_index).max(progress.started_at.elapsed()).min(age);
+        let listed_count = if targets.iter().any(PollTarget::is_shard) { progress.missing.len() } else { 0 };
+        let progress_interval =
+            duration.mul_f64(listed_count as f64 / source.producers.len() as f64 / LIST_COUNT_PER_TASK_DURATION);
+        interval
+            .max(prefix_interval)
+            .max(MIN_POLL_INTERVAL)
+            .mul_f64(backoff)
+            .max(progress_interval)
+            .min(MAX_POLL_INTERVAL.max(age / 10))
     }
 
     async fn poll_target(&self, source: &InputSource, target: PollTarget) -> Result<(), CloudError> {
@@ -312,9 +357,11 @@ impl Worker {
                 self.commits.insert_commits(commits);
             }
             PollTarget::Commit(task) => {
-                let is_read_whole = plan.get_stage(source.consumer.stage_index).task_count == 1
+                let consumer = plan.get_stage(source.consumer.stage_index);
+                let is_read_whole = consumer.task_count == 1
                     || matches!(&plan.get_stage(task.stage_index).outputs[..], [output] if output.slice_count == 1);
-                let probe_bytes = if is_read_whole { WHOLE_COMMIT_PROBE_BYTES } else { PROBE_BYTES };
+                let probe_bytes =
+                    if is_read_whole && !consumer.is_decision() { WHOLE_COMMIT_PROBE_BYTES } else { PROBE_BYTES };
                 if let Some(object) = platform.find_object(&plan.locate_commit(task), Some(0..probe_bytes)).await? {
                     let commit = FoundCommit {
                         size: object.object_size,
@@ -333,13 +380,13 @@ impl Worker {
         let sources = self.query.plan.list_inputs(task);
         let get_commit_time = |source: &InputSource, index| self.commits.get_commit_time(source.get_producer(index));
         let polls = sources.iter().flat_map(|source| {
-            let missing = source.producers.clone().filter(|&index| get_commit_time(source, index).is_none());
+            let missing = source.producers.iter().copied().filter(|&index| get_commit_time(source, index).is_none());
             let targets = self.choose_poll_targets(source, &missing.collect());
             targets.into_iter().map(move |target| self.poll_target(source, target))
         });
         futures::future::try_join_all(polls.collect::<Vec<_>>()).await?;
         let times =
-            sources.iter().flat_map(|source| source.producers.clone().map(|index| get_commit_time(source, index)));
+            sources.iter().flat_map(|source| source.producers.iter().map(|&index| get_commit_time(source, index)));
         Ok(times.collect::<Option<Vec<u64>>>().map(|times| times.into_iter().max().unwrap_or(0)))
     }
 }

@@ -101,10 +101,7 @@ fn decode_piece(mut bytes: Bytes) -> Option<AttemptOutput> {
 fn merge_pieces(task: TaskId, pieces: impl Iterator<Item = AttemptOutput>) -> AttemptOutput {
     let merged = pieces.reduce(|mut merged, piece| {
         for (target, record) in merged.outputs.iter_mut().flatten().zip(piece.outputs.into_iter().flatten()) {
-            target.header.row_count += record.header.row_count;
-            target.header.extents.extend(record.header.extents);
-            target.header.result_parts.extend(record.header.result_parts);
-            target.data.extend(record.data);
+            target.append_record(record);
         }
         merged.report.merge_report(piece.report);
         merged.task_ms += piece.task_ms;

@@ -152,7 +152,7 @@ impl Worker {
         let claim = self.query.scratch.create_claim(&location, Bytes::new()).shared();
         // The backup of a straggler starts while its claim is in flight.
         let is_eager =
-            self.query.plan.worker_count <= MAX_EAGER_WORKER_COUNT && self.healthy_owner_count.lock().is_none();
+            self.query.plan.count_workers() <= MAX_EAGER_WORKER_COUNT && self.healthy_owner_count.lock().is_none();
         let run_task = async {
             if !is_eager && !claim.clone().await {
                 return pending().await;
@@ -180,8 +180,7 @@ impl Worker {
     }
 
     /// Runs the final task if its worker is lost. The outcome ends the invocation.
-    pub async fn watch_final_task(self: &Arc<Self>) -> Infallible {
-        let task = self.query.plan.get_final_task();
+    pub async fn watch_final_task(self: &Arc<Self>, task: TaskId) -> Infallible {
         let mut state = StealState::default();
         loop {
             sleep(HEARTBEAT_CHECK_DELAY * self.index.max(1)).await;

@@ -26,6 +26,10 @@ pub struct CollectingIo(Mutex<Vec<RecordBatch>>);
 
 #[async_trait]
 impl TaskIo for CollectingIo {
+    fn count_partitions(&self, _: u32) -> u32 {
+        1
+    }
+
     fn read_input(&self, _: u32) -> BoxStream<'static, Result<RecordBatch, TaskError>> {
         Box::pin(futures::stream::empty())
     }

@@ -45,7 +45,6 @@ async fn run_tasks(
     let mut results = Vec::new();
     for (task_index, index) in itertools::iproduct!(task_indices, 0..piece_count) {
         let environment = TaskEnvironment {
-            task_index,
             piece: Piece { index, count: piece_count },
             store: Arc::clone(&fixture.store),
             io: Arc::new(CollectingIo::default()),

@@ -29,8 +29,7 @@ fn timeout_names_the_stage_the_object_and_the_error_and_keeps_the_statistics() {
         let request = QueryRequest { records_timeline: true, ..world.create_request(Duration::from_secs(15)) };
         let outcome = world.start_client().submit_query(request, &workload.graph).await?.wait_for_outcome().await?;
         let message = outcome.result.err().context("the query succeeded")?.message;
-        for expected_text in ["stage 1 (stage 1) had committed 0 of 16 tasks", "for GET s3://", "no response within 8s"]
-        {
+        for expected_text in ["stage 1 (relay) had committed 0 of 16 tasks", "for GET s3://", "no response within 8s"] {
             ensure!(message.contains(expected_text), "message={message}");
         }
         let statistics = outcome.statistics;

@@ -57,8 +57,13 @@ fn query_finishes_without_any_client() {
 #[test]
 fn query_finishes_with_every_speed_mechanism_off() {
     let workload = build_workload(Shape::Shuffle, 16, 1.0);
-    let policy =
-        Policy { replaces_stragglers: false, max_piece_count: 1, steals_overdue_tasks: false, races_final_task: false };
+    let policy = Policy {
+        replaces_stragglers: false,
+        max_piece_count: 1,
+        steals_overdue_tasks: false,
+        races_final_task: false,
+        max_resident_count: 0,
+    };
     let measurements =
         run_with_seeds("chaos", 40, async |world| measure_query(&world, &workload, policy.clone(), false).await);
     assert!(measurements.iter().any(|run| run.statistics.backup_count > 0));

@@ -137,7 +137,7 @@ fn statistics_count_each_task_once_under_chaos() {
         let statistics =
             world.start_client().submit_query(request, &workload.graph).await?.wait_for_outcome().await?.statistics;
         ensure!(statistics.bytes_scanned == workload.row_count * 16, "bytes_scanned={}", statistics.bytes_scanned);
-        for stage in &statistics.stages {
+        for stage in statistics.stages.iter().filter(|stage| stage.label != "decision") {
             ensure!(
                 stage.reported_task_count == stage.task_count && stage.output_row_count == workload.row_count,
                 "{stage:?}"
@@ -159,7 +159,7 @@ fn progress_shows_commits_workers_and_cost() {
         handle.read_progress().await?;
         let progress = handle.read_progress().await?;
         let committed_counts: Vec<u32> = progress.stages.iter().map(|stage| stage.committed_count).collect();
-        ensure!(committed_counts == [64, 64, 0, 0] && progress.running_worker_count == 64, "progress={progress:?}");
+        ensure!(committed_counts == [64, 1, 64, 0, 0] && progress.running_worker_count == 64, "progress={progress:?}");
         ensure!((400.0..520.0).contains(&progress.usage.worker_seconds), "progress={progress:?}");
         Ok(())
     });

@@ -1,6 +1,7 @@
 //! Random fault schedules, and evidence that they notice protocol bugs.
 
-use coldq_simulation::{Counters, InjectedBug, run_schedule, run_seeds};
+use coldq_runtime::Policy;
+use coldq_simulation::{Counters, InjectedBug, measure_query, run_schedule, run_seeds};
 
 #[test]
 fn random_schedules_keep_every_promise() {
@@ -14,6 +15,7 @@ fn random_schedules_keep_every_promise() {
     assert!(count_schedules(|counters| counters.store_error_count > 0) > 1000);
     assert!(count_schedules(|counters| counters.refused_invocation_count > 0) > 300);
     assert!(count_schedules(|counters| counters.request_counts.contains_key("PUT piece")) > 100);
+    assert!(count_schedules(|counters| counters.request_counts.contains_key("PUT decision")) > 600);
     assert!(count_schedules(|counters| counters.request_counts.contains_key("PUT segment")) > 30);
     assert!(count_schedules(|counters| counters.request_counts.contains_key("GET blobs")) > 30);
     assert!(count_schedules(|counters| counters.request_counts.contains_key("GET running")) > 0);
@@ -40,6 +42,31 @@ fn unconditional_commit_is_caught() {
 #[test]
 fn reuse_of_uncommitted_output_is_caught() {
     assert_bug_is_caught(InjectedBug::LostCommitTakenAsWon, "wrong answer");
+}
+
+#[test]
+fn unconditional_decision_is_caught() {
+    assert_decision_bug_is_caught(InjectedBug::UnconditionalDecision);
+}
+
+#[test]
+fn following_a_lost_decision_is_caught() {
+    assert_decision_bug_is_caught(InjectedBug::LostDecisionTakenAsWon);
+}
+
+/// Finishers that have seen different commits divide the partitions differently.
+fn assert_decision_bug_is_caught(bug: InjectedBug) {
+    let mut builder = crate::create_builder(1.0);
+    builder.duration_spread = 0.9;
+    builder.add_scan(100, 4);
+    builder.add_elastic_exchange(10);
+    builder.add_direct_exchange(1);
+    let workload = builder.build_workload();
+    let messages = crate::run_with_seeds("fault-free", 24, async |world| {
+        world.change_faults(|faults| faults.injected_bug = Some(bug));
+        Ok(measure_query(&world, &workload, Policy::default(), false).await.err().map(|error| error.to_string()))
+    });
+    assert!(messages.iter().flatten().any(|message| message.contains("wrong answer")), "messages={messages:?}");
 }
 
 #[test]

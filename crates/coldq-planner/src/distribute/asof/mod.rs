@@ -350,7 +350,7 @@ impl Distributor {
         let seconds =
             rows.left.get_row_count() * join.seconds_per_left_row + rows.right.get_row_count() * SECONDS_PER_CANDIDATE;
         let task_count = self.cost_model.choose_consumer_count(byte_count, seconds);
-        task_count.min(join.key_count as u32).max(1)
+        self.choose_elastic_width(task_count.min(join.key_count as u32), &[&rows.left, &rows.right])
     }
 
     /// Joins `rows` in `task_count` partitions by key, or more if the join has a history.

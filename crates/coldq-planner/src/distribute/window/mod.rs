@@ -85,6 +85,7 @@ impl Distributor {
             relation.fragments.remove(0)
         } else {
             let task_count = task_count.min(self.estimator.estimate_useful_task_count(&keys, child)?);
+            let task_count = if keys.is_empty() { 1 } else { self.choose_elastic_width(task_count, &[&relation]) };
             self.partition_by_hash(relation, &keys, task_count, KEEP_ROWS)?
         };
         let partitioning = input.partitioning.clone();

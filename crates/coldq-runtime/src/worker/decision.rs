@@ -1,0 +1,182 @@
+//! Runs a decision task, and follows the decisions that other workers commit.
+//!
+//! Attempts observe different commits, and so propose different phases. The first to create the decision's key wins, and
+//! every worker continues with the stored phase.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coldq_protocol::TaskError;
+use coldq_protocol::schedule::{MAX_PREFETCHED_BYTES, Observations, OutputSummary};
+use futures::channel::mpsc::unbounded;
+use futures::future::try_join_all;
+use futures::{StreamExt, TryFutureExt};
+use itertools::Itertools;
+use tokio::time::{sleep, timeout};
+
+use super::attempt::TaskMode;
+use super::context::Worker;
+use super::readiness::FoundCommit;
+use crate::commit_object::{decode_summaries, get_summaries_end};
+use crate::error::classify_cloud_error;
+use crate::heartbeat::{Heartbeat, WorkerState};
+use crate::plan::{Phase, TaskId, encode_blob};
+
+const MAX_CONCURRENT_READ_COUNT: usize = 128;
+/// Scheduling takes up to a few ms, and is repeated for each batch of commits.
+const MAX_BATCH_COMMIT_COUNT: usize = 4096;
+/// A resident worker polls for a decision at this interval, plus a hundredth of the query's age.
+const DECISION_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Keeps the polls of one decision below 2,500 a second.
+const POLL_INTERVAL_PER_RESIDENT: Duration = Duration::from_micros(400);
+/// An idle launcher checks the finishers' heartbeats at this interval, or at a quarter of the query's age. Other resident
+/// workers do so a quarter as often.
+const FINISHER_CHECK_INTERVAL: Duration = Duration::from_millis(1500);
+
+impl Worker {
+    /// Reads the summaries of the stages in `measured_stage_indices`.
+    pub async fn attempt_decision(
+        self: &Arc<Self>,
+        task: TaskId,
+        measured_stage_indices: &[u32],
+    ) -> Result<(), TaskError> {
+        let (plan, (sender, receiver)) = (&self.query.plan, unbounded());
+        let sources = plan.list_inputs(task);
+        let watches = sources.iter().map(|source| (source, sender.clone())).map(async |(source, sender)| {
+            // No task of a stage commits before its inputs have.
+            for input in &plan.get_stage(source.stage_index).inputs {
+                if plan.get_stage(input.stage_index).task_count > 0 {
+                    self.commits.wait_for_any_commit(input.stage_index).await;
+                }
+            }
+            self.watch_commits(source, None, sender).await
+        });
+        let watches = try_join_all(watches.collect_vec());
+        drop(sender);
+        let reads = receiver.map(async |(producer, commit): (TaskId, FoundCommit)| {
+            let is_measured = measured_stage_indices.contains(&producer.stage_index);
+            Ok((producer, if is_measured { self.read_summaries(producer, commit).await? } else { Vec::new() }))
+        });
+        let mut batches =
+            reads.buffer_unordered(MAX_CONCURRENT_READ_COUNT).ready_chunks(MAX_BATCH_COMMIT_COUNT).boxed();
+        let propose_phase = async {
+            let mut observations = Observations::default();
+            let phases_with_tasks = plan.phases.list_phases().filter(|phase| phase.stages.len() > 1);
+            let scheduled_unix_ms = phases_with_tasks.map(|phase| phase.scheduled_unix_ms).fold(0, u64::max);
+            while let Some(batch) = batches.next().await {
+                for result in batch {
+                    let (producer, summaries) = result?;
+                    observations.record_commit(producer.stage_index, producer.task_index, &summaries);
+                }
+                observations.elapsed_seconds = self.query.platform.get_time_since(scheduled_unix_ms).as_secs_f64();
+                let now_unix_ms = self.query.platform.get_unix_ms();
+                if let Some(phase) = plan.propose_phase(task.stage_index + 1, &observations, now_unix_ms) {
+                    return Ok(phase);
+                }
+            }
+            Err(TaskError::Deterministic(format!("internal error: stage {} has nothing to decide", task.stage_index)))
+        };
+        // A failed watch closes the channel too, so it must be seen first.
+        let phase = tokio::select! {
+            biased;
+            Err(error) = watches => return Err(error),
+            phase = propose_phase => phase?,
+        };
+        self.commit_decision(task, phase).await
+    }
+
+    /// Reads a small commit whole, and keeps it for the tasks that the decision may give to this worker.
+    async fn read_summaries(&self, producer: TaskId, mut commit: FoundCommit) -> Result<Vec<OutputSummary>, TaskError> {
+        let (stage, location) =
+            (self.query.plan.get_stage(producer.stage_index), self.query.plan.locate_commit(producer));
+        let is_small = commit.size * u64::from(stage.task_count) <= MAX_PREFETCHED_BYTES;
+        let length = if is_small { commit.size } else { get_summaries_end(stage) };
+        if (commit.head.len() as u64) < length {
+            commit.head =
+                self.query.platform.read_object(&location, Some(0..length)).map_err(classify_cloud_error).await?.body;
+            self.commits.replace_head(producer, commit.head.clone());
+        }
+        decode_summaries(stage, &commit.head)
+            .map_err(|error| TaskError::Transient(format!("{location} is corrupt: {error}")))
+    }
+
+    async fn commit_decision(&self, task: TaskId, phase: Phase) -> Result<(), TaskError> {
+        tracing::debug!(task_counts = ?phase.stages.iter().map(|stage| stage.task_count).collect_vec(), "proposing a phase");
+        let location = self.query.plan.locate_commit(task);
+        let stored = self.query.scratch.create_object(&location, vec![encode_blob(&phase)], None).await;
+        match stored.map_err(classify_cloud_error)? {
+            Some(stored) => self.query.insert_decision(&location, &stored.body)?,
+            None => self.query.plan.phases.insert_phase(phase),
+        }
+        self.record_decision(task);
+        Ok(())
+    }
+
+    fn record_decision(&self, task: TaskId) {
+        let commit = FoundCommit { size: 0, modified_unix_ms: self.query.platform.get_unix_ms(), head: Bytes::new() };
+        self.commits.insert_commits([(task, commit)]);
+    }
+
+    /// Returns the output of the decision of `phase`, or `None` if this invocation does not stay for it.
+    pub async fn wait_for_next_phase(&self, phase: &Phase) -> Result<Option<&Phase>, TaskError> {
+        let (decision, is_launcher) = (phase.get_last_task(), phase.is_next_launcher(self.index));
+        while self.is_resident(phase) {
+            if let Some(next_phase) = self.query.plan.phases.find_next_phase(decision) {
+                self.record_decision(decision);
+                return Ok(Some(next_phase));
+            }
+            let poll_decision = async {
+                // Only a launcher has anything to do with the next phase before its current task ends.
+                while !is_launcher && self.execution_time.is_running() {
+                    sleep(DECISION_POLL_INTERVAL * 2).await;
+                }
+                let result = self.query.read_decision(decision).await;
+                if !matches!(result, Ok(true)) {
+                    let poller_count = if is_launcher { 0 } else { phase.resident_count };
+                    let interval =
+                        DECISION_POLL_INTERVAL + self.query.get_age() / 100 + POLL_INTERVAL_PER_RESIDENT * poller_count;
+                    sleep(self.query.platform.add_jitter(interval)).await;
+                }
+                result
+            };
+            tokio::select! {
+                biased;
+                () = self.commits.wait_for_commit(decision) => {}
+                result = poll_decision => if let Err(error @ TaskError::Deterministic(_)) = result {
+                    return Err(error);
+                },
+            }
+        }
+        Ok(None)
+    }
+
+    /// Lets a resident worker that is no finisher attempt `decision` if the finishers are lost or workers are scarce.
+    /// It then runs missing producers, where it would otherwise hold a concurrency slot for which they wait.
+    pub async fn back_up_decision(self: &Arc<Self>, decision: TaskId) {
+        let phase = self.query.plan.get_phase(decision.stage_index);
+        let factor = if phase.is_next_launcher(self.index) { 1 } else { 4 };
+        while self.is_resident(phase) {
+            let interval =
+                self.query.platform.add_jitter(FINISHER_CHECK_INTERVAL.max(self.query.get_age() / 4) * factor);
+            if timeout(interval, self.commits.wait_for_commit(decision)).await.is_ok() {
+                return;
+            }
+            let (query, heartbeats) = (&self.query, self.query.list_heartbeats(None, None).await.unwrap_or_default());
+            let is_running_finisher = |heartbeat: &Heartbeat| {
+                heartbeat.worker_index < query.plan.count_finishers()
+                    && matches!(heartbeat.state, WorkerState::Running(_))
+                    && query.is_heartbeat_recent(heartbeat.modified_unix_ms)
+            };
+            let started_workers = heartbeats.iter().filter(|heartbeat| heartbeat.state != WorkerState::Claimed);
+            let started_count = started_workers.map(|heartbeat| heartbeat.worker_index).unique().count();
+            if !heartbeats.iter().any(is_running_finisher)
+                || started_count < query.plan.list_children(None).len()
+                || query.is_launch_throttled.load(Ordering::Relaxed)
+            {
+                return self.run_task(decision, TaskMode::Stolen).await;
+            }
+        }
+    }
+}
