@@ -74,7 +74,8 @@ fn workers_of_a_wide_stage_start_only_when_its_input_is_nearly_committed() {
 #[test]
 fn statistics_count_each_task_of_every_phase_once_under_chaos() {
     let workload = build_shuffle(1.0, 0);
-    for run in measure_workload("chaos", 6, &workload) {
+    let policy = Policy { max_resident_count: 32, ..Policy::default() };
+    for run in run_with_seeds("chaos", 6, async |world| measure_query(&world, &workload, policy.clone(), false).await) {
         assert!(run.counters.crash_count > 0 && run.statistics.worker_count > 150, "run={run:?}");
         assert_eq!(run.statistics.bytes_scanned, workload.row_count * 16);
         assert!(run.statistics.stages.iter().all(|stage| stage.reported_task_count == stage.task_count), "run={run:?}");
