@@ -13,7 +13,6 @@ from harness.launcher import list_records
 from harness.process import wait_until
 
 SHUFFLE_SQL = "SELECT n % 1000 AS k, count(*) AS row_count, sum(n) AS total FROM numbers GROUP BY k"
-NODE_COUNT = 4
 
 
 @pytest.fixture
@@ -26,7 +25,7 @@ def silent_address():
 @pytest.fixture
 def cluster(tmp_path):
     directories = write_tables(tmp_path / "tables", {"numbers": pa.table({"n": range(2_400_000)})}, file_count=24)
-    with start_cloud(tmp_path / "cloud", node_count=NODE_COUNT) as cloud, control_nodes(cloud) as controller:
+    with start_cloud(tmp_path / "cloud", node_count=4) as cloud, control_nodes(cloud) as controller:
         yield load_dataset(cloud, directories), controller
 
 

@@ -3,6 +3,7 @@
 //! Store node `i` shares its machine with launcher node `i`, and its peers observe that machine's network on every
 //! read. So the launcher takes the store's assessment instead of probing all links a second time.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -49,6 +50,7 @@ impl HealthMonitor {
     }
 
     async fn probe_store_periodically(self: Arc<Self>, endpoints: Vec<String>) {
+        let mut pinged_nodes = HashSet::new();
         loop {
             let mut health = NodeHealth::default();
             for endpoint in &endpoints {
@@ -57,15 +59,16 @@ impl HealthMonitor {
                     break;
                 }
             }
-            let old_health = std::mem::replace(&mut *self.store_health.lock(), health.clone());
-            for (node_index, impairment) in health.impaired_nodes {
-                // An unreachable store node may be a dead process on a working machine.
-                if old_health.impaired_nodes.get(&node_index) != Some(&impairment)
-                    && let Some(peer) = self.peers.get(usize::from(node_index))
-                {
-                    peer.start_ping();
-                }
+            // An unreachable store node may be a dead process on a working machine. One ping per interval finds out.
+            let is_unreachable = |node: &u16| health.impaired_nodes.get(node) == Some(&Impairment::Unreachable);
+            pinged_nodes.retain(is_unreachable);
+            if let Some(node) =
+                health.impaired_nodes.keys().copied().filter(is_unreachable).find(|&node| pinged_nodes.insert(node))
+                && let Some(peer) = self.peers.get(usize::from(node))
+            {
+                peer.start_ping();
             }
+            *self.store_health.lock() = health;
             tokio::time::sleep(PROBE_INTERVAL).await;
         }
     }

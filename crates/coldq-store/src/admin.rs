@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use coldq_profile::{ClusterSecret, ImpairedNodes, Impairment};
-use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, TryFutureExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -62,7 +62,7 @@ impl StoreAdmin {
         self.index.topology.validate()?;
         let deadline = Instant::now() + timeout;
         for peer in &self.store_peers {
-            let ping = || peer.call::<()>(&BlockRequest::Ping, 0);
+            let ping = || peer.call::<bool>(&BlockRequest::Ping, 0).map_ok(drop);
             let result = retry_until(deadline, ping).await;
             result.with_context(|| format!("store node {} is not ready after {timeout:?}", peer.address))?;
         }

@@ -106,7 +106,7 @@ impl BlockNode {
                     let message = format!("store nodes {pending_nodes:?} did not reply in {:?}", policy.timeout);
                     return Err(StoreError::Unavailable(message));
                 }
-                Err(()) => pending_nodes.iter().for_each(|&node| self.health.record_late_request(node)),
+                Err(()) => pending_nodes.iter().for_each(|&node| self.health.start_probing(node)),
             }
         }
         Ok(results)

@@ -64,7 +64,7 @@ pub struct BlockNode {
     disk: Arc<BlockDisk>,
     disk_read_slots: Arc<Semaphore>,
     disk_write_slots: Arc<Semaphore>,
-    peers: Vec<Peer>,
+    peers: Arc<[Peer]>,
     index: Arc<IndexClient>,
     pub health: Arc<PeerHealth>,
     reconstruction_limits: ReconstructionLimits,
@@ -81,13 +81,13 @@ pub struct BlockNode {
 
 impl BlockNode {
     pub fn open(context: &NodeContext, index: Arc<IndexClient>, counters: Arc<Counters>) -> std::io::Result<Arc<Self>> {
-        let peers = context.topology.create_peers(Role::Store);
+        let peers: Arc<[Peer]> = context.topology.create_peers(Role::Store).into();
         Ok(Arc::new(Self {
             node_index: context.identity.node_index,
             disk: Arc::new(BlockDisk::open(context.directory.clone(), context.topology.get_group_count())?),
             disk_read_slots: Arc::new(Semaphore::new(DISK_THREAD_COUNT)),
             disk_write_slots: Arc::new(Semaphore::new(DISK_THREAD_COUNT)),
-            health: PeerHealth::new(context.identity.node_index, context.topology.create_peers(Role::Store)),
+            health: PeerHealth::new(context.identity.node_index, &context.topology, peers.clone()),
             reconstruction_limits: ReconstructionLimits::new(),
             peers,
             index,
@@ -124,7 +124,9 @@ impl BlockNode {
     ) -> StoreResult<Bytes> {
         let create_error = || StoreError::Unavailable(format!("store node {node} is not in --store-peers"));
         let peer = self.peers.get(usize::from(node)).ok_or_else(create_error)?;
+        let request_size = payload.len();
         let ((), payload) = peer.call_with_payload(&request, payload, memory_bytes).await?;
+        self.health.record_transfer(request_size + payload.len());
         self.health.record_direct_reply(node);
         Ok(payload)
     }

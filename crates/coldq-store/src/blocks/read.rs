@@ -5,7 +5,6 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
-use coldq_profile::Impairment;
 use futures::future::{Either, select, select_ok};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -23,9 +22,10 @@ pub const PIECE_SIZE: u32 = 1 << 20;
 /// For the shards that reconstructions fetch. The decoder takes twice as much again while it runs.
 const RECONSTRUCTION_BUDGET_BYTES: usize = 32 << 20;
 const MAX_HEDGE_CREDIT_BYTES: usize = 64 << 20;
-const DIRECT_BYTES_PER_HEDGE_BYTE: usize = 8;
-/// A read from a node that is known to be slow is hedged this many times sooner.
-const SLOW_NODE_HEDGE_DIVISOR: u32 = 3;
+const DIRECT_BYTES_PER_HEDGE_BYTE: usize = 16;
+/// A reconstruction starts this many times sooner if the holder is likely to be late, and otherwise this many times
+/// later if this node's network is busy, where it would seldom finish first.
+const HEDGE_DELAY_FACTOR: u32 = 3;
 
 pub struct ReconstructionLimits {
     memory: Semaphore,
@@ -85,11 +85,16 @@ impl BlockNode {
     }
 
     async fn wait_before_reconstruction(&self, node: NodeIndex, cost_bytes: usize) {
-        let is_slow = self.health.get_impairment(node) == Some(Impairment::Slow);
-        let delay = self.read_policy.latency.get_late_threshold() / if is_slow { SLOW_NODE_HEDGE_DIVISOR } else { 1 };
+        let mut delay = self.read_policy.latency.get_late_threshold();
+        if self.health.is_likely_late(node) {
+            self.health.start_probing(node);
+            delay /= HEDGE_DELAY_FACTOR;
+        } else if self.health.is_network_busy() {
+            delay *= HEDGE_DELAY_FACTOR;
+        }
         while timeout(delay, self.health.wait_for_routes(|| self.health.get_route(node) == Route::Down)).await.is_err()
         {
-            if self.health.get_impairment(node).is_some()
+            if self.health.is_likely_late(node)
                 || self.reconstruction_limits.update_credit(|credit| credit.checked_sub(cost_bytes))
             {
                 self.counters.blocks.lock().hedge_count += 1;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::disk::WriteMode;
 use super::{BlockNode, BlockRange};
@@ -50,6 +50,7 @@ pub enum BlockRequest {
         block: LocatedBlock,
         old_node: NodeIndex,
     },
+    /// Replies with a `bool`: whether the node's network is busy.
     Ping,
     /// Succeeds if this node reaches `node` directly.
     RelayPing {
@@ -63,16 +64,19 @@ impl Service for BlockNode {
     type Request = BlockRequest;
 
     async fn handle_request(self: Arc<Self>, request: BlockRequest, payload: Bytes, reply: Reply) {
+        self.health.record_transfer(payload.len());
         match request {
-            BlockRequest::Read { range } => send_bytes(reply, self.read_local_range(range).await),
-            BlockRequest::RelayRead { node, range } => send_bytes(reply, Box::pin(self.relay_read(node, range)).await),
+            BlockRequest::Read { range } => self.send_bytes(reply, self.read_local_range(range).await),
+            BlockRequest::RelayRead { node, range } => {
+                self.send_bytes(reply, Box::pin(self.relay_read(node, range)).await)
+            }
             BlockRequest::ReadCached { block, range, sources } => {
-                send_bytes(reply, Box::pin(self.read_hot_range(&block, &range, &sources)).await);
+                self.send_bytes(reply, Box::pin(self.read_hot_range(&block, &range, &sources)).await);
             }
             BlockRequest::Write { id, mode } => reply.send(self.write_local_block(id, payload, mode).await),
             BlockRequest::Delete { ids } => reply.send(self.delete_local_blocks(ids).await),
             BlockRequest::Adopt { block, old_node } => reply.send(Box::pin(self.adopt_block(&block, old_node)).await),
-            BlockRequest::Ping => reply.send(Ok(())),
+            BlockRequest::Ping => reply.send(Ok(self.health.is_network_busy())),
             BlockRequest::RelayPing { node } => {
                 let is_reachable =
                     self.health.get_route(node) == Route::Direct && Box::pin(self.health.ping_node(node)).await;
@@ -84,6 +88,32 @@ impl Service for BlockNode {
 }
 
 impl BlockNode {
+    fn send_bytes(&self, reply: Reply, result: StoreResult<Bytes>) {
+        match result {
+            Ok(bytes) => {
+                self.health.record_transfer(bytes.len());
+                reply.send_with_payload(Ok(()), bytes);
+            }
+            Err(error) => reply.send::<()>(Err(error)),
+        }
+    }
+
+    /// Like `run_limited`, and reports the duration also if the caller has given up.
+    async fn run_disk_transfer<T: Send + 'static>(
+        &self,
+        slots: &Arc<Semaphore>,
+        byte_count: usize,
+        operation: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let health = self.health.clone();
+        run_limited(slots, move || {
+            let (start_time, output) = (Instant::now(), operation());
+            health.record_disk_operation(byte_count, start_time.elapsed());
+            output
+        })
+        .await
+    }
+
     async fn relay_read(&self, node: NodeIndex, range: BlockRange) -> StoreResult<Bytes> {
         // The caller holds this node's memory budget, so waiting for the holder's could deadlock.
         let result = timeout(RELAY_TIMEOUT, self.call_peer(node, BlockRequest::Read { range }, Bytes::new(), 0)).await;
@@ -100,7 +130,9 @@ impl BlockNode {
         let disk = self.disk.clone();
         let result = match disk.try_read_cached_range(range) {
             Some(bytes) => Ok(bytes),
-            None => run_limited(&self.disk_read_slots, move || disk.read_range(range)).await,
+            None => {
+                self.run_disk_transfer(&self.disk_read_slots, range.size as usize, move || disk.read_range(range)).await
+            }
         };
         match &result {
             Ok(bytes) => self.counters.blocks.lock().disk_bytes_read += bytes.len() as u64,
@@ -116,7 +148,7 @@ impl BlockNode {
 
     pub(super) async fn write_local_block(&self, id: BlockId, data: Bytes, mode: WriteMode) -> StoreResult<()> {
         let disk = self.disk.clone();
-        run_limited(&self.disk_write_slots, move || disk.write_block(id, &data, mode)).await
+        self.run_disk_transfer(&self.disk_write_slots, data.len(), move || disk.write_block(id, &data, mode)).await
     }
 
     pub(super) async fn delete_local_blocks(&self, ids: Vec<BlockId>) -> StoreResult<()> {
@@ -130,11 +162,4 @@ impl BlockNode {
 async fn run_limited<T: Send + 'static>(slots: &Arc<Semaphore>, operation: impl FnOnce() -> T + Send + 'static) -> T {
     let slot = slots.clone().acquire_owned().await;
     run_blocking(move || (operation(), slot).0).await
-}
-
-fn send_bytes(reply: Reply, result: StoreResult<Bytes>) {
-    match result {
-        Ok(bytes) => reply.send_with_payload(Ok(()), bytes),
-        Err(error) => reply.send::<()>(Err(error)),
-    }
 }

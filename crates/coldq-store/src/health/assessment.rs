@@ -54,7 +54,11 @@ impl HealthAssessment {
             let record = &mut self.records[usize::from(report.observer)];
             record.report_time = now;
             record.unreachable_nodes = report.unreachable_nodes.into_iter().filter(is_known).collect();
+            if report.is_disk_late {
+                record.slowness.record_delay(None, now);
+            }
             for node in report.late_nodes.into_iter().filter(is_known) {
+                self.records[usize::from(report.observer)].slowness.record_delay(Some(node), now);
                 self.records[usize::from(node)].slowness.record_delay(Some(report.observer), now);
             }
         }
@@ -163,7 +167,12 @@ mod tests {
                         .collect()
                 };
                 let unreachable_nodes = [list_nodes(Observation::Unreachable), self.dead_nodes.clone()].concat();
-                let report = HealthReport { observer, unreachable_nodes, late_nodes: list_nodes(Observation::Late) };
+                let report = HealthReport {
+                    observer,
+                    unreachable_nodes,
+                    late_nodes: list_nodes(Observation::Late),
+                    is_disk_late: false,
+                };
                 self.assessment.assess_health(Some(report).filter(|_| !self.dead_nodes.contains(&observer)), self.now);
             }
             self.assessment.assess_health(None, self.now).into_iter().collect()
@@ -188,10 +197,11 @@ mod tests {
             let mut simulation = Simulation::new(node_count);
             let is_single_link = |observer, node| (observer, node) == (1, 2);
             assert_eq!(simulation.run_reports(60, Observation::Late, is_single_link), []);
-            assert_eq!(simulation.run_reports(60, Observation::Late, |observer, _| observer == 1), []);
             assert_eq!(simulation.run_reports(60, Observation::Unreachable, is_single_link), []);
             let nodes = simulation.run_reports(60, Observation::Unreachable, |observer, _| observer == 1);
             assert_eq!(nodes, [(1, Impairment::PartlyCutOff)]);
+            let nodes = simulation.run_reports(60, Observation::Late, |observer, _| observer == 1);
+            assert_eq!(nodes, [(1, Impairment::Slow)]);
         }
     }
 

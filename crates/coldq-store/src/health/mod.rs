@@ -8,6 +8,7 @@
 mod assessment;
 mod peers;
 mod slowness;
+mod throughput;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,22 +34,23 @@ pub struct HealthReport {
     pub observer: NodeIndex,
     /// The peers that the observer cannot reach directly.
     pub unreachable_nodes: Vec<NodeIndex>,
-    /// The peers with a late reply since the previous report.
+    /// The peers with a late ping since the previous report.
     pub late_nodes: Vec<NodeIndex>,
+    /// An operation on the observer's own disk was late since the previous report.
+    pub is_disk_late: bool,
 }
 
 fn get_report_interval(node_count: usize) -> Duration {
     MIN_REPORT_INTERVAL.max(REPORT_INTERVAL_PER_NODE * node_count as u32)
 }
 
-/// Reports periodically, and sooner after a route has changed.
+/// Reports periodically, and sooner after a route has changed or the disk was late.
 pub async fn report_periodically(health: Arc<PeerHealth>, index: Arc<IndexClient>) {
     loop {
-        let route_change = health.route_change.notified();
         let result = index.run_query(HEALTH_GROUP, None, Query::AssessHealth(Some(health.take_report()))).await;
         health.set_impaired_nodes(result.ok());
         let delay = MIN_REPORT_INTERVAL / 2;
         sleep(delay).await;
-        let _ = timeout(get_report_interval(health.get_node_count()) - delay, route_change).await;
+        let _ = timeout(get_report_interval(health.get_node_count()) - delay, health.report_signal.notified()).await;
     }
 }

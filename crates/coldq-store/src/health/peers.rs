@@ -1,33 +1,40 @@
 //! A store node's own observations of its peers.
 //!
 //! A node pings a fixed set of peers in turn, so idle traffic does not grow with the cluster. It also probes any peer
-//! that fails a request, is late, or is named by the assessment. If a peer does not answer, the node looks for another
-//! one that can reach it, and reads through that relay.
+//! that fails a request or is late. If a peer does not answer, the node looks for another one that can reach it, and
+//! reads through that relay. Probes are rate-limited and use open connections, because overload triggers them too.
 
+use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use coldq_profile::{ImpairedNodes, Impairment};
+use coldq_profile::{ImpairedNodes, Impairment, TokenBucket};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
+use serde::de::DeserializeOwned;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::throughput::ThroughputMeter;
 use super::{HealthReport, get_report_interval};
 use crate::blocks::{BlockRequest, LatencyTracker};
 use crate::rpc::Peer;
-use crate::topology::NodeIndex;
+use crate::topology::{NodeIndex, Role, Topology};
 
 const MONITORED_PEER_COUNT: usize = 8;
 const PING_INTERVAL: Duration = Duration::from_millis(250);
 /// Below TCP's shortest retransmission timeout of 200 ms, so that a lost packet makes a small request late.
 const MIN_LATE_PING_THRESHOLD: Duration = Duration::from_millis(160);
 /// A ping times out after this many times the threshold for a late one.
-const PING_TIMEOUT_FACTOR: u32 = 3;
-/// With more impaired nodes, as while a large cluster starts, probing them all would saturate a small machine.
-const MAX_ADVANCE_PROBE_COUNT: usize = 32;
+const PING_TIMEOUT_FACTOR: u32 = 4;
+const BUSY_PING_TIMEOUT: Duration = Duration::from_secs(1);
+const PROBES_PER_SECOND: f64 = 16.0;
+const LATE_DISK_THRESHOLD: Duration = Duration::from_millis(250);
+/// A route to an impaired node is trusted for this long after a reply.
+const ROUTE_LIFETIME: Duration = Duration::from_secs(10);
 const RELAY_CANDIDATE_COUNT: usize = 3;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -48,24 +55,40 @@ struct Link {
 
 pub struct PeerHealth {
     node_index: NodeIndex,
-    /// Pings have their own connections, so that they never wait behind blocks.
-    peers: Vec<Peer>,
+    peers: Arc<[Peer]>,
+    /// These have their own connections, so that a ping's latency includes no wait behind blocks.
+    monitored_peers: HashMap<NodeIndex, Peer>,
+    probe_budget: Mutex<TokenBucket>,
+    network_throughput: ThroughputMeter,
+    disk_throughput: ThroughputMeter,
+    is_disk_late: AtomicBool,
     links: Mutex<Vec<Link>>,
     /// `None` unless the last report was answered.
     impaired_nodes: Mutex<Option<ImpairedNodes>>,
     ping_latency: LatencyTracker,
-    pub(super) route_change: Notify,
+    route_change: Notify,
+    /// Requests a report before the periodic one.
+    pub(super) report_signal: Notify,
 }
 
 impl PeerHealth {
-    pub fn new(node_index: NodeIndex, peers: Vec<Peer>) -> Arc<Self> {
+    pub fn new(node_index: NodeIndex, topology: &Topology, peers: Arc<[Peer]>) -> Arc<Self> {
+        let monitored_nodes = list_monitored_nodes(node_index, peers.len());
+        let monitored_peers =
+            (0..).zip(topology.create_peers(Role::Store)).filter(|(node, _)| monitored_nodes.contains(node));
         Arc::new(Self {
             node_index,
             links: Mutex::new(vec![Link::default(); peers.len()]),
             peers,
+            monitored_peers: monitored_peers.collect(),
+            probe_budget: Mutex::new(TokenBucket::new(PROBES_PER_SECOND, PROBES_PER_SECOND, Instant::now())),
+            network_throughput: ThroughputMeter::new(),
+            disk_throughput: ThroughputMeter::new(),
+            is_disk_late: false.into(),
             impaired_nodes: Mutex::default(),
             ping_latency: LatencyTracker::new(MIN_LATE_PING_THRESHOLD),
             route_change: Notify::new(),
+            report_signal: Notify::new(),
         })
     }
 
@@ -101,12 +124,22 @@ impl PeerHealth {
         self.get_route(node) == Route::Direct && self.get_impairment(node).is_none()
     }
 
+    /// Returns whether `node` is slow, or is impaired and this node has not checked its own route to it.
+    pub fn is_likely_late(&self, node: NodeIndex) -> bool {
+        let is_checked = |link: &mut Link| {
+            link.route != Route::Direct || link.reply_time.is_some_and(|time| time.elapsed() < ROUTE_LIFETIME)
+        };
+        self.get_impairment(node).is_some_and(|impairment| {
+            impairment == Impairment::Slow || self.update_link(node, is_checked) != Some(true)
+        })
+    }
+
     /// Moves the nodes that are costly to read from to the end.
     pub fn sort_read_sources(&self, nodes: &mut [NodeIndex]) {
         // The keys are cached, because other threads change them during the sort.
         nodes.sort_by_cached_key(|&node| {
             let route = self.get_route(node);
-            (route == Route::Down, self.get_impairment(node) == Some(Impairment::Slow), route != Route::Direct)
+            (route == Route::Down, self.is_likely_late(node), route != Route::Direct)
         });
     }
 
@@ -114,9 +147,20 @@ impl PeerHealth {
         self.update_link(node, |link| link.reply_time = Some(Instant::now()));
     }
 
-    pub fn record_late_request(self: &Arc<Self>, node: NodeIndex) {
-        self.update_link(node, |link| link.was_late = true);
-        self.start_probing(node);
+    pub fn record_transfer(&self, byte_count: usize) {
+        self.network_throughput.add_bytes(byte_count);
+    }
+
+    pub fn is_network_busy(&self) -> bool {
+        self.network_throughput.is_busy()
+    }
+
+    pub fn record_disk_operation(&self, byte_count: usize, duration: Duration) {
+        self.disk_throughput.add_bytes(byte_count);
+        if duration > LATE_DISK_THRESHOLD && !self.disk_throughput.is_busy() {
+            self.is_disk_late.store(true, Ordering::Relaxed);
+            self.report_signal.notify_one();
+        }
     }
 
     /// Probes `node` in the background until it answers directly.
@@ -127,27 +171,31 @@ impl PeerHealth {
         }
     }
 
-    /// The monitored peers are spread over the list, since machines that fail together are often adjacent in it.
     pub async fn monitor_peers(self: Arc<Self>) {
-        let peer_count = self.peers.len() - 1;
-        let monitored_count = peer_count.min(MONITORED_PEER_COUNT);
-        for offset in (0..monitored_count).map(|index| 1 + index * peer_count / monitored_count).cycle() {
+        for node in list_monitored_nodes(self.node_index, self.peers.len()).into_iter().cycle() {
             sleep(PING_INTERVAL).await;
-            self.start_probing(((usize::from(self.node_index) + offset) % self.peers.len()) as NodeIndex);
+            self.start_probing(node);
         }
     }
 
     /// A reply to any request counts, because a saturated link can delay a ping for long.
     pub async fn ping_node(&self, node: NodeIndex) -> bool {
         let (start_time, threshold) = (Instant::now(), self.ping_latency.get_late_threshold());
-        if self.call_peer(node, BlockRequest::Ping, PING_TIMEOUT_FACTOR * threshold).await {
+        if let Some(is_peer_busy) = self.call_peer::<bool>(node, BlockRequest::Ping, self.get_ping_timeout()).await {
             let latency = start_time.elapsed();
-            self.ping_latency.record_latency(latency);
-            // The first ping includes the handshake.
-            self.update_link(node, |link| link.was_late |= latency > threshold && link.reply_time.is_some());
+            if self.monitored_peers.contains_key(&node) && !is_peer_busy && !self.is_network_busy() {
+                self.ping_latency.record_latency(latency);
+                // The first ping includes the handshake.
+                self.update_link(node, |link| link.was_late |= latency > threshold && link.reply_time.is_some());
+            }
             self.record_direct_reply(node);
         }
         self.update_link(node, |link| link.reply_time >= Some(start_time)) == Some(true)
+    }
+
+    fn get_ping_timeout(&self) -> Duration {
+        let ping_timeout = PING_TIMEOUT_FACTOR * self.ping_latency.get_late_threshold();
+        if self.is_network_busy() { ping_timeout.max(BUSY_PING_TIMEOUT) } else { ping_timeout }
     }
 
     pub(super) fn take_report(&self) -> HealthReport {
@@ -158,16 +206,11 @@ impl PeerHealth {
                 _ => unreachable_nodes.push(node),
             }
         }
-        HealthReport { observer: self.node_index, unreachable_nodes, late_nodes }
+        let is_disk_late = self.is_disk_late.swap(false, Ordering::Relaxed);
+        HealthReport { observer: self.node_index, unreachable_nodes, late_nodes, is_disk_late }
     }
 
-    /// Probes the newly impaired nodes, so that no request has to find them by a timeout.
-    pub(super) fn set_impaired_nodes(self: &Arc<Self>, nodes: Option<ImpairedNodes>) {
-        for (&node, &impairment) in nodes.iter().filter(|nodes| nodes.len() <= MAX_ADVANCE_PROBE_COUNT).flatten() {
-            if self.get_impairment(node) != Some(impairment) {
-                self.start_probing(node);
-            }
-        }
+    pub(super) fn set_impaired_nodes(&self, nodes: Option<ImpairedNodes>) {
         *self.impaired_nodes.lock() = nodes;
     }
 
@@ -179,6 +222,9 @@ impl PeerHealth {
     async fn probe_until_direct(self: Arc<Self>, node: NodeIndex) {
         let mut interval = PING_INTERVAL;
         loop {
+            while !self.probe_budget.lock().try_take(1.0, Instant::now()) {
+                sleep(PING_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
+            }
             let route = self.find_route(node).await;
             let old_route = self.update_link(node, |link| {
                 link.is_being_probed = route != Route::Direct;
@@ -187,6 +233,7 @@ impl PeerHealth {
             if old_route != Some(route) {
                 tracing::info!("the route to store node {node} is now {route:?}");
                 self.route_change.notify_waiters();
+                self.report_signal.notify_one();
             }
             if route == Route::Direct {
                 return;
@@ -210,26 +257,33 @@ impl PeerHealth {
                 peers.filter(|&peer| self.is_healthy(peer)).sample(&mut rand::rng(), RELAY_CANDIDATE_COUNT);
             self.find_relay(node, candidates).await
         };
-        match tokio::join!(self.ping_node(node), relay) {
-            (true, _) => {
-                self.update_link(node, |link| link.was_late = true);
-                Route::Direct
-            }
-            (false, relay) => relay.map_or(Route::Down, Route::Relayed),
-        }
+        let (is_direct, relay) = tokio::join!(self.ping_node(node), relay);
+        if is_direct { Route::Direct } else { relay.map_or(Route::Down, Route::Relayed) }
     }
 
     async fn find_relay(&self, node: NodeIndex, candidates: impl IntoIterator<Item = NodeIndex>) -> Option<NodeIndex> {
-        let call_timeout = (PING_TIMEOUT_FACTOR + 1) * self.ping_latency.get_late_threshold();
+        let call_timeout = self.get_ping_timeout();
         let try_relay = |relay| async move {
-            self.call_peer(relay, BlockRequest::RelayPing { node }, call_timeout).await.then_some(relay)
+            self.call_peer(relay, BlockRequest::RelayPing { node }, call_timeout).await.map(|()| relay)
         };
         let attempts: FuturesUnordered<_> = candidates.into_iter().map(try_relay).collect();
         attempts.filter_map(std::future::ready).next().await
     }
 
-    async fn call_peer(&self, node: NodeIndex, request: BlockRequest, call_timeout: Duration) -> bool {
-        let Some(peer) = self.peers.get(usize::from(node)) else { return false };
-        matches!(timeout(call_timeout, peer.call::<()>(&request, 0)).await, Ok(Ok(())))
+    async fn call_peer<T: DeserializeOwned>(
+        &self,
+        node: NodeIndex,
+        request: BlockRequest,
+        call_timeout: Duration,
+    ) -> Option<T> {
+        let peer = self.monitored_peers.get(&node).or(self.peers.get(usize::from(node)))?;
+        timeout(call_timeout, peer.call(&request, 0)).await.ok()?.ok()
     }
+}
+
+/// They are spread over the peer list, since machines that fail together are often adjacent in it.
+fn list_monitored_nodes(observer: NodeIndex, node_count: usize) -> Vec<NodeIndex> {
+    let monitored_count = MONITORED_PEER_COUNT.min(node_count - 1);
+    let offsets = (0..monitored_count).map(|index| 1 + index * (node_count - 1) / monitored_count);
+    offsets.map(|offset| ((usize::from(observer) + offset) % node_count) as NodeIndex).collect()
 }
