@@ -40,6 +40,10 @@ The pruning knows nothing of direction, strictness or ties, which stay with Duck
 every pruned answer with the unpruned one. The price is that DuckDB's CPU time is unknown for ASOF joins at full size. Measure it at 0.2
 of the size or less.
 
+At full size the 64 open queries then took 14 minutes, after 8 minutes of the first attempt. Five still had no answer on the top symbol's
+shard, probably for lack of space: `markouts`, `markout_curve`, `latency_quantiles`, `closing_quotes` and `top_symbol_order_imbalance`.
+`merge-reference` retries those on the client, which has more memory.
+
 Machines first claimed shards through conditional writes. That is a request per machine and shard, and after a failure the few missing
 parts of the large shard went to as few machines as before. Now the client lists the missing pairs of shard and query, and cuts them
 into ranges of equal estimated rows.
@@ -52,7 +56,8 @@ The engine's statistics do not exist for a query that times out, and those cost 
 A query that runs alone is therefore metered by the stand-ins' counters, which also lets two builds be compared by one meter.
 
 DuckDB's time has outliers of its own. On 2.9 million quotes with integer IDs it took 67 CPU seconds for `top_symbol_next_quote`, and
-under 30 on twenty times the data. Read the worst ratio and the single queries beside the geometric mean.
+under 30 on twenty times the data. It joins the WITH table of `overlapping_blocks` in quadratic time: 2.7 s for 30,000
+intervals, against 0.02 s from a plain table. Read the worst ratio and the single queries beside the geometric mean.
 
 ## Limits
 
