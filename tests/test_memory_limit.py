@@ -44,6 +44,27 @@ QUERIES = {
         SELECT a.symbol, count(*) AS n, sum(b.id) AS ids, count(*) FILTER (a.payload < b.payload) AS rise_count
         FROM events a ASOF JOIN events b ON a.symbol = b.symbol AND a.ts > b.ts GROUP BY a.symbol
     """,
+    "asof_join_with_wide_matches": """
+        SELECT count(*) AS n, max(b.wide) AS wide, sum(b.id) AS ids
+        FROM (SELECT id % 1000 AS k, id FROM events WHERE id < 500000) a
+        ASOF JOIN (SELECT id % 1000 AS k, id, max(repeat(payload, 5)) AS wide FROM events WHERE id < 600000 GROUP BY ALL) b
+        USING (k, id)
+    """,
+    "offsets_past_nulls": """
+        SELECT sum(earlier) AS earlier, sum(later) AS later FROM (
+            SELECT lag(if(id % 9 = 0, id, NULL) IGNORE NULLS) OVER w AS earlier,
+                   lead(if(id % 999999 = 0, id, NULL), 2 IGNORE NULLS) OVER w AS later
+            FROM events WINDOW w AS (ORDER BY ts)
+        )
+    """,
+    "ntile": "SELECT n, sum(id) AS ids FROM (SELECT id, ntile(7) OVER (ORDER BY ts) AS n FROM events) GROUP BY n",
+    "whole_partition_edges": """
+        SELECT count(*) FILTER (payload BETWEEN a AND b) AS n, min(a) AS a, max(b) AS b, max(round(deviation)) AS deviation
+        FROM (
+            SELECT payload, first_value(payload) OVER w AS a, last_value(payload) OVER w AS b, stddev(id) OVER w AS deviation
+            FROM events WINDOW w AS (ORDER BY ts ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)
+        )
+    """,
     "large_result": "SELECT * FROM events",
 }
 

@@ -38,6 +38,8 @@ define_identifiers!(
         DateDiff = "date_diff",
         Divide = "divide",
         FloorDivide = "floor_divide",
+        FiniteTicks = "finite_ticks",
+        InstantSeconds = "instant_seconds",
         IntervalNanoseconds = "interval_nanoseconds",
         IntervalSeconds = "interval_seconds",
         MonotonicCast = "monotonic_cast",

@@ -35,6 +35,7 @@ pub const NODE_CODECS: &[&dyn NodeCodec] = &[
     OperatorCodec::<coldq_write::WriteFiles>::INSTANCE,
     &asof::AsofJoinCodec,
     &asof::AsofSideOutputCodec,
+    &cells::SelectPieceCodec,
     OperatorCodec::<asof::HistoryScan>::INSTANCE,
     OperatorCodec::<band::BandJoin>::INSTANCE,
     OperatorCodec::<capture::CaptureColumns>::INSTANCE,

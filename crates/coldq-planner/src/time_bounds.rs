@@ -48,7 +48,7 @@ fn try_split_shift(expression: &Expression, schema: &Schema) -> Option<(Expressi
     let time_type = get_time_type(expression)?;
     let (operator, left, right) = match (expression.downcast_ref::<BinaryExpr>(), parse_call(expression)) {
         (Some(binary), _) => (*binary.op(), binary.left(), binary.right()),
-        (_, Some((KernelId::Relabel, [operand]))) => {
+        (_, Some((KernelId::Relabel | KernelId::FiniteTicks, [operand]))) => {
             return get_time_type(operand).map(|_| split_shift(operand, schema));
         }
         (_, Some((KernelId::Add, [left, right]))) => (Operator::Plus, left, right),

@@ -26,6 +26,7 @@ mod math;
 pub mod parsing;
 mod pattern;
 mod printf;
+pub mod sliding_quantiles;
 mod strftime;
 mod string;
 mod string_writer;

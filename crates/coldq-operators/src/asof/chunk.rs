@@ -92,8 +92,6 @@ pub(super) struct JoinedChunk {
     pub right_columns: Option<Vec<ArrayRef>>,
     /// Right rows of a cell whose keys have no left rows and did not fit in the index. All are candidates.
     pub unindexed_rows: Option<BatchBuffer>,
-    /// True if the right rows were only a part of the cell's, so that no match is final.
-    pub is_partial: bool,
     pub _reservation: Arc<MemoryReservation>,
 }
 
@@ -160,9 +158,6 @@ impl JoinedChunk {
 
     /// A row is resolved if it belongs to this cell, and each probe has a match here or has a null and matches nowhere.
     fn find_resolved_rows(&self, batch: &LeftBatch) -> BooleanBuffer {
-        if self.is_partial {
-            return BooleanBuffer::new_unset(batch.rows.num_rows());
-        }
         let probes = batch.valid_rows.iter().enumerate();
         probes.fold(batch.local_rows[0].clone(), |resolved_rows, (probe_index, valid_rows)| {
             &resolved_rows & &(&self.find_matched_rows(batch, probe_index) | &!valid_rows)

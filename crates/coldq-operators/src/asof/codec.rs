@@ -3,14 +3,16 @@
 use std::sync::Arc;
 
 use coldq_fragment::{
-    DecodeContext, EncodeContext, EncodedSortKeys, NodeCodec, Plan, decode_record, decode_sort_keys, encode_record,
-    encode_sort_keys,
+    DecodeContext, EncodeContext, EncodedSortKeys, NodeCodec, Operator, Plan, decode_record, decode_sort_keys,
+    encode_record, encode_sort_keys,
 };
 use datafusion::error::Result;
+use datafusion::physical_expr::conjunction;
 use datafusion::physical_plan::ExecutionPlan;
 use serde::{Deserialize, Serialize};
 
 use super::{AsofJoinExec, AsofSideOutputExec, AsofSpecification, Direction, JoinMode, OutputColumn, Probe};
+use crate::cells::PieceSelection;
 
 #[derive(Serialize, Deserialize)]
 struct JoinRecord {
@@ -33,7 +35,7 @@ struct JoinRecord {
 #[derive(Serialize, Deserialize)]
 enum ModeRecord {
     Complete,
-    Cell { probe_filter_slot: Option<u32> },
+    Cell { probe_filter_slot: Option<u32>, pieces: Option<Vec<u8>> },
     Reduce,
 }
 
@@ -51,14 +53,15 @@ impl NodeCodec for AsofJoinCodec {
         let mode = match join.get_mode() {
             JoinMode::Complete => ModeRecord::Complete,
             JoinMode::Reduce => ModeRecord::Reduce,
-            JoinMode::Cell { probe_filters } if probe_filters.is_empty() => {
-                ModeRecord::Cell { probe_filter_slot: None }
+            JoinMode::Cell { probe_filters, .. } if probe_filters.is_empty() => {
+                ModeRecord::Cell { probe_filter_slot: None, pieces: None }
             }
-            JoinMode::Cell { probe_filters } => {
+            JoinMode::Cell { probe_filters, pieces } => {
                 let encode_filters =
                     |filters: &Vec<_>| Ok(encode_record(&context.encode_expressions(filters)?)?.into());
                 let parameters = probe_filters.iter().map(encode_filters).collect::<Result<_>>()?;
-                ModeRecord::Cell { probe_filter_slot: Some(context.add_task_parameters(parameters)?) }
+                let pieces = pieces.as_ref().map(|pieces| pieces.encode(context)).transpose()?;
+                ModeRecord::Cell { probe_filter_slot: Some(context.add_task_parameters(parameters)?), pieces }
             }
         };
         let encode_probe = |probe: &Probe| Ok((context.encode_expression(&probe.left_time)?, probe.is_strict));
@@ -85,10 +88,20 @@ impl NodeCodec for AsofJoinCodec {
         let mode = match record.mode {
             ModeRecord::Complete => JoinMode::Complete,
             ModeRecord::Reduce => JoinMode::Reduce,
-            ModeRecord::Cell { probe_filter_slot: None } => JoinMode::Cell { probe_filters: Arc::default() },
-            ModeRecord::Cell { probe_filter_slot: Some(slot) } => {
+            ModeRecord::Cell { probe_filter_slot: None, .. } => {
+                JoinMode::Cell { probe_filters: Arc::default(), pieces: None }
+            }
+            ModeRecord::Cell { probe_filter_slot: Some(slot), pieces } => {
                 let filters: Vec<Vec<u8>> = decode_record(context.get_task_parameter(slot)?)?;
-                JoinMode::Cell { probe_filters: Arc::new([context.decode_expressions(&filters, &left_schema)?]) }
+                let mut filters = context.decode_expressions(&filters, &left_schema)?;
+                if let Some(pieces) = pieces
+                    && let Some(piece) = PieceSelection::decode(&pieces, &left_schema, context)?
+                {
+                    filters = std::iter::zip(filters, piece.predicates)
+                        .map(|(cell, piece)| conjunction([cell, piece]))
+                        .collect();
+                }
+                JoinMode::Cell { probe_filters: Arc::new([filters]), pieces: None }
             }
         };
         let decode_probe = |(left_time, is_strict): (Vec<u8>, bool)| {
@@ -109,7 +122,7 @@ impl NodeCodec for AsofJoinCodec {
             output_schema: context.decode_schema(&record.output_schema)?,
         };
         let join = AsofJoinExec::new(Arc::clone(&children[0]), Arc::clone(&children[1]), Arc::new(specification), mode);
-        Ok(Arc::new(join.with_history(children.get(2).cloned()).with_piece(context.environment.piece)))
+        Ok(Arc::new(join.with_history(children.get(2).cloned())))
     }
 }
 

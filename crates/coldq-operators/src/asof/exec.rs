@@ -4,7 +4,6 @@ use std::fmt;
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, Plan, create_plan_properties};
-use coldq_protocol::Piece;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Statistics, internal_err};
 use datafusion::error::Result;
@@ -21,6 +20,7 @@ use super::chunk::JoinedChunk;
 use super::reader::{JoinInputs, join_inputs};
 use super::side_output::SharedRun;
 use super::{AsofSpecification, OutputColumn};
+use crate::cells::SelectPiece;
 use crate::time_encoding::{WideTime, fits_in_i64};
 
 #[derive(Debug, Clone)]
@@ -34,6 +34,8 @@ pub enum JoinMode {
         /// A row belongs to the cell of its first probe, whose predicate must also accept the rows that are in no cell.
         /// The list is empty if all predicates are true. A decoded node has only its own task's entry.
         probe_filters: Arc<[Vec<Expression>]>,
+        /// Narrows `probe_filters` to the running piece, if the inputs are divided among pieces. It has a shift for each probe.
+        pieces: Option<SelectPiece>,
     },
     /// The node emits the right rows that some left row matches, not joined rows.
     Reduce,
@@ -46,7 +48,6 @@ pub struct AsofJoinExec {
     history: Option<Plan>,
     specification: Arc<AsofSpecification>,
     mode: JoinMode,
-    pub(super) piece: Piece,
     properties: Arc<PlanProperties>,
     pub(super) shared_run: SharedRun,
 }
@@ -65,7 +66,6 @@ impl AsofJoinExec {
             history: None,
             specification,
             mode,
-            piece: Piece::WHOLE_TASK,
             properties: create_plan_properties(schema),
             shared_run: SharedRun::default(),
         }
@@ -74,12 +74,6 @@ impl AsofJoinExec {
     /// Adds more right rows, which are all farther in time than every left row and every row of the right input.
     pub fn with_history(self, history: Option<Plan>) -> Self {
         Self { history, ..self }
-    }
-
-    /// Tells a cell that its right input is only a piece of the cell's rows, while its left input is whole. It then
-    /// resolves no row, and only the first piece defers them. If the left input is the larger one, pieces divide that.
-    pub(super) fn with_piece(self, piece: Piece) -> Self {
-        Self { piece: if self.specification.is_left_larger { Piece::WHOLE_TASK } else { piece }, ..self }
     }
 
     pub fn get_history(&self) -> Option<&Plan> {
@@ -105,10 +99,10 @@ impl AsofJoinExec {
     /// Joins the left input in chunks that fit in memory.
     pub(super) fn join_chunks(&self, context: Arc<TaskContext>) -> Result<ChunkStream> {
         let probe_filters = match &self.mode {
-            JoinMode::Cell { probe_filters } if probe_filters.len() > 1 => {
+            JoinMode::Cell { probe_filters, .. } if probe_filters.len() > 1 => {
                 return internal_err!("an ASOF join has the cells of {} tasks, expected one", probe_filters.len());
             }
-            JoinMode::Cell { probe_filters } => probe_filters.first().cloned().unwrap_or_default(),
+            JoinMode::Cell { probe_filters, .. } => probe_filters.first().cloned().unwrap_or_default(),
             _ => Vec::new(),
         };
         let inputs = JoinInputs {
@@ -164,7 +158,7 @@ impl ExecutionPlan for AsofJoinExec {
     fn with_new_children(self: Arc<Self>, children: Vec<Plan>) -> Result<Plan> {
         let (left, right) = (Arc::clone(&children[0]), Arc::clone(&children[1]));
         let join = Self::new(left, right, Arc::clone(&self.specification), self.mode.clone());
-        Ok(Arc::new(join.with_history(children.get(2).cloned()).with_piece(self.piece)))
+        Ok(Arc::new(join.with_history(children.get(2).cloned())))
     }
 
     fn try_swapping_with_projection(&self, projection: &ProjectionExec) -> Result<Option<Plan>> {

@@ -1,7 +1,7 @@
 //! Chooses which parts of a history to read for the keys that lack a match, nearest first.
 //!
 //! The search opens splits in growing groups. Each becomes units, which list the keys that they may have: by key bounds,
-//! or exactly by their dictionaries. Waves then read each key's nearest units. Invariant: a unit is dropped for a key
+//! or exactly by their dictionaries. Rounds then read each key's nearest units. Invariant: a unit is dropped for a key
 //! only once it is read, or the key has a row that is nearer than all of the unit's.
 
 use std::cmp::Reverse;
@@ -22,11 +22,11 @@ use crate::cells::convert_keys;
 use crate::key_table::KeyTable;
 use crate::time_encoding::EncodedTime;
 
-/// The units that the first wave reads for each key. A frequent key's last row is in one of two row groups.
+/// The units that the first round reads for each key. A frequent key's last row is in one of two row groups.
 const FIRST_UNIT_QUOTA: usize = 2;
 /// The splits whose dictionaries are read first: the last of each of several files that are written at the same time.
 const FIRST_PROBED_SPLIT_COUNT: usize = 16;
-/// Each wave and each group of splits takes two round trips, so both grow quickly.
+/// Each round and each group of splits takes two round trips, so both grow quickly.
 const GROWTH_FACTOR: usize = 4;
 const MAX_PROBED_SPLIT_COUNT: usize = 1024;
 /// Bounds the memory for the keys of open units.
@@ -35,7 +35,7 @@ const MAX_OPEN_PAIR_COUNT: usize = 4 << 20;
 const TAIL_DIVISOR: u64 = 8;
 
 /// Rows to read for some keys.
-pub(super) struct Unit {
+pub(super) struct HistoryRead {
     pub split: Split,
     pub key_indices: Vec<u32>,
     /// No row is nearer.
@@ -53,7 +53,7 @@ pub(super) struct HistorySearch<'a> {
     key_count: usize,
     /// Nearest first, like `units`.
     unopened_splits: VecDeque<(&'a Split, &'a SplitBounds)>,
-    units: Vec<Unit>,
+    units: Vec<HistoryRead>,
     split_quota: usize,
     unit_quota: usize,
 }
@@ -119,25 +119,29 @@ impl<'a> HistorySearch<'a> {
 
     /// Returns the units to read next, or none if the search is complete. `best_times` has the time of each key's best
     /// row so far.
-    pub async fn plan_wave(&mut self, best_times: &[Option<i64>], context: &TaskContext) -> Result<Vec<Unit>> {
+    pub async fn plan_next_reads(
+        &mut self,
+        best_times: &[Option<i64>],
+        context: &TaskContext,
+    ) -> Result<Vec<HistoryRead>> {
         loop {
-            let wave = self.take_nearest_units(best_times);
-            if !wave.is_empty() || self.unopened_splits.is_empty() {
-                return Ok(wave);
+            let round = self.take_nearest_units(best_times);
+            if !round.is_empty() || self.unopened_splits.is_empty() {
+                return Ok(round);
             }
             self.open_splits(best_times, context).await?;
         }
     }
 
-    fn take_nearest_units(&mut self, best_times: &[Option<i64>]) -> Vec<Unit> {
-        let (mut wave, mut unit_counts) = (Vec::new(), vec![0; self.key_count]);
+    fn take_nearest_units(&mut self, best_times: &[Option<i64>]) -> Vec<HistoryRead> {
+        let (mut round, mut unit_counts) = (Vec::new(), vec![0; self.key_count]);
         for unit in &mut self.units {
             // A row with an equal time can still win by its position.
             unit.key_indices.retain(|&key_index| best_times[key_index as usize] <= Some(unit.nearest_time));
             // A unit is read once, for all its keys.
             if unit.key_indices.iter().any(|&key_index| unit_counts[key_index as usize] < self.unit_quota) {
                 unit.key_indices.iter().for_each(|&key_index| unit_counts[key_index as usize] += 1);
-                wave.push(Unit {
+                round.push(HistoryRead {
                     split: unit.split.clone(),
                     key_indices: std::mem::take(&mut unit.key_indices),
                     ..*unit
@@ -146,7 +150,7 @@ impl<'a> HistorySearch<'a> {
         }
         self.units.retain(|unit| !unit.key_indices.is_empty());
         self.unit_quota = self.unit_quota.saturating_mul(GROWTH_FACTOR);
-        wave
+        round
     }
 
     /// Replaces the units, which must all be read or dropped, by those of the next splits that some key needs.
@@ -166,7 +170,12 @@ impl<'a> HistorySearch<'a> {
             pair_count += range.len();
             let (key_indices, nearest_time) = (open_keys[range].to_vec(), bounds.nearest_time);
             if key_indices.iter().any(|&key_index| best_times[key_index as usize] <= Some(nearest_time)) {
-                self.units.push(Unit { split: split.clone(), key_indices, nearest_time, expected_time: nearest_time });
+                self.units.push(HistoryRead {
+                    split: split.clone(),
+                    key_indices,
+                    nearest_time,
+                    expected_time: nearest_time,
+                });
             }
         }
         self.unit_quota = FIRST_UNIT_QUOTA;
@@ -217,7 +226,7 @@ impl<'a> HistorySearch<'a> {
             {
                 if !rows.is_empty() && !key_indices.is_empty() {
                     let (split, key_indices) = (split.slice_rows(rows), key_indices.clone());
-                    self.units.push(Unit { split, key_indices, nearest_time, expected_time });
+                    self.units.push(HistoryRead { split, key_indices, nearest_time, expected_time });
                 }
             }
         }

@@ -18,7 +18,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::chunk::{JoinedChunk, LeftBatch, LeftEntries};
-use super::history_search::{HistorySearch, Unit};
+use super::history_search::{HistoryRead, HistorySearch};
 use super::matcher::Matcher;
 use super::row_store::RowStore;
 use super::{AsofSpecification, Direction, HistoryScan};
@@ -35,6 +35,14 @@ const PENDING_MEMORY_DIVISOR: usize = 8;
 /// The parts of a history that are read at the same time.
 const CONCURRENT_UNIT_COUNT: usize = 16;
 
+/// The matched right rows are copied once more when the chunk is finished.
+const MATCH_MEMORY_DIVISOR: usize = 3;
+/// A filter with more keys takes much memory, and rejects few pages.
+const MAX_FILTER_KEY_COUNT: usize = 16 * 1024;
+
+/// Says that the matches of a chunk exceed memory. It has the right rows that the chunk's left rows can still match.
+pub(super) type Overflow = Option<BatchStream>;
+
 pub(super) struct ChunkJoiner<T> {
     specification: Arc<AsofSpecification>,
     left_batches: Vec<LeftBatch>,
@@ -42,6 +50,7 @@ pub(super) struct ChunkJoiner<T> {
     matcher: Matcher<T>,
     /// Set in a cell, which also needs the right rows of keys that have no left rows.
     unindexed_rows: Option<BatchBuffer>,
+    left_key_count: usize,
     left_byte_count: usize,
     reservation: MemoryReservation,
     context: Arc<TaskContext>,
@@ -74,6 +83,7 @@ impl<T: EncodedTime> ChunkJoiner<T> {
         Ok(Self {
             specification,
             left_batches,
+            left_key_count: interner.get_key_count(),
             interner,
             matcher,
             unindexed_rows: None,
@@ -84,23 +94,28 @@ impl<T: EncodedTime> ChunkJoiner<T> {
     }
 
     /// Adds all rows of a cell, also those of keys that have no left rows.
-    pub async fn add_cell_rows(&mut self, plan: &Plan) -> Result<()> {
+    pub async fn add_cell_rows(&mut self, plan: &Plan) -> Result<Overflow> {
         self.unindexed_rows = Some(BatchBuffer::new(plan.schema(), &self.context));
         self.add_right_rows(plan.as_ref()).await
     }
 
-    async fn add_right_rows(&mut self, plan: &dyn ExecutionPlan) -> Result<()> {
+    async fn add_right_rows(&mut self, plan: &dyn ExecutionPlan) -> Result<Overflow> {
         let batches = plan.execute(0, Arc::clone(&self.context))?;
         self.add_right_batches(batches.boxed()).await
     }
 
-    async fn add_right_batches(&mut self, mut batches: BatchStream) -> Result<()> {
+    async fn add_right_batches(&mut self, mut batches: BatchStream) -> Result<Overflow> {
         let key_limit = get_memory_share(&self.context, MEMORY_BYTES_PER_KEY);
+        let max_match_bytes = get_memory_share(&self.context, MATCH_MEMORY_DIVISOR);
         let specification = &self.specification;
         let is_reversed = specification.direction == Direction::Forward;
         while let Some(batch) = batches.try_next().await? {
             let time_array = evaluate_to_array(&specification.right_time, &batch)?;
-            let should_add_keys = self.unindexed_rows.is_some() && self.interner.get_key_count() < key_limit;
+            let key_count = self.interner.get_key_count();
+            let should_add_keys = self.unindexed_rows.is_some()
+                && key_count < key_limit
+                && (key_count - self.left_key_count) * self.matcher.get_store().compute_mean_row_bytes()
+                    < max_match_bytes / 4;
             let mut key_ids = match should_add_keys {
                 true => self.interner.intern_keys(&specification.right_keys, &batch)?,
                 false => self.interner.find_keys(&specification.right_keys, &batch)?,
@@ -114,17 +129,26 @@ impl<T: EncodedTime> ChunkJoiner<T> {
             let times = T::encode_array(&time_array, is_reversed)?;
             self.matcher.add_right_batch(batch, key_ids, times, self.interner.get_key_count())?;
             let index_byte_count = self.matcher.get_memory_size() + self.interner.get_memory_size();
-            self.reservation.try_resize(self.left_byte_count + index_byte_count)?;
+            let result = self.reservation.try_resize(self.left_byte_count + index_byte_count);
+            let store = self.matcher.get_store();
+            if self.left_batches.len() > 1 && (result.is_err() || store.measure_batches_from(0).1 > max_match_bytes) {
+                let unindexed_batches =
+                    stream::iter(self.unindexed_rows.as_ref().map(BatchBuffer::read_batches)).flatten();
+                return Ok(Some(
+                    stream::iter(store.get_batches().to_vec()).map(Ok).chain(unindexed_batches).chain(batches).boxed(),
+                ));
+            }
+            result?;
         }
         self.matcher.offer_interleaved_rows();
-        Ok(())
+        Ok(None)
     }
 
     /// Adds the right rows that a left row can match. If few keys have left rows, a scan reads only those.
-    pub async fn add_rows_of_left_keys(&mut self, plan: &Plan) -> Result<()> {
+    pub async fn add_rows_of_left_keys(&mut self, plan: &Plan) -> Result<Overflow> {
         let keys = self.matcher.list_unmatched_keys();
         if keys.is_empty() {
-            return Ok(());
+            return Ok(None);
         }
         if let Some(scan) =
             plan.downcast_ref::<TableScanExec>().filter(|_| keys.len() <= self.specification.key_filter_limit)
@@ -136,10 +160,10 @@ impl<T: EncodedTime> ChunkJoiner<T> {
     }
 
     /// Adds the rows of `history` that a left row without a match so far can match.
-    pub async fn add_history_rows(&mut self, history: &Plan) -> Result<()> {
+    pub async fn add_history_rows(&mut self, history: &Plan) -> Result<Overflow> {
         let keys = self.matcher.list_unmatched_keys();
         if keys.is_empty() {
-            return Ok(());
+            return Ok(None);
         }
         let scan = history.children().first().and_then(|&child| child.downcast_ref::<TableScanExec>());
         let (Some(bounds), Some(scan)) = (HistoryScan::find_in(history), scan) else {
@@ -152,11 +176,11 @@ impl<T: EncodedTime> ChunkJoiner<T> {
         loop {
             let get_best_time = |&(key_id, _): &(u32, u32)| self.matcher.get_first_match_time(key_id)?.to_i64();
             let best_times: Vec<Option<i64>> = keys.iter().map(get_best_time).collect();
-            let units = search.plan_wave(&best_times, &context).await?;
+            let units = search.plan_next_reads(&best_times, &context).await?;
             if units.is_empty() {
-                return Ok(());
+                return Ok(None);
             }
-            let create_assignment = |unit: Unit| {
+            let create_assignment = |unit: HistoryRead| {
                 let farthest_time = unit.key_indices.iter().map(|&index| best_times[index as usize]).min().flatten();
                 let key_indices = UInt32Array::from(unit.key_indices);
                 let values = key_values.as_ref().map(|values| take(values, &key_indices, None)).transpose()?;
@@ -166,10 +190,10 @@ impl<T: EncodedTime> ChunkJoiner<T> {
             let assignments = units.into_iter().map(create_assignment).collect::<Result<Vec<_>>>()?;
             let (scan, context) = (scan.clone(), Arc::clone(&context));
             let read_unit = move |assignment| scan.select_assignment(&assignment)?.execute(0, Arc::clone(&context));
-            self.add_right_batches(
-                stream::iter(assignments).map(read_unit).try_flatten_unordered(CONCURRENT_UNIT_COUNT).boxed(),
-            )
-            .await?;
+            let batches = stream::iter(assignments).map(read_unit).try_flatten_unordered(CONCURRENT_UNIT_COUNT);
+            if let Some(rows) = self.add_right_batches(batches.boxed()).await? {
+                return Ok(Some(rows));
+            }
         }
     }
 
@@ -200,9 +224,17 @@ impl<T: EncodedTime> ChunkJoiner<T> {
     }
 
     fn build_key_filter(&self, values: Option<ArrayRef>, scan: &TableScanExec) -> Result<Option<Expression>> {
-        let Some((key_index, values)) = self.specification.scan_key_index.zip(values) else { return Ok(None) };
+        let Some((key_index, values)) =
+            self.specification.scan_key_index.zip(values.filter(|values| values.len() <= MAX_FILTER_KEY_COUNT))
+        else {
+            return Ok(None);
+        };
         let key = Arc::clone(&self.specification.right_keys[key_index]);
         Ok(Some(Arc::new(InListExpr::try_new_from_array(key, values, false, &scan.schema())?)))
+    }
+
+    pub fn into_left_batches(self) -> Vec<RecordBatch> {
+        self.left_batches.into_iter().map(|batch| batch.rows).collect()
     }
 
     pub fn finish_chunk(self) -> Result<JoinedChunk> {
@@ -217,7 +249,6 @@ impl<T: EncodedTime> ChunkJoiner<T> {
             matches,
             unindexed_rows,
             right_columns: None,
-            is_partial: false,
             _reservation: Arc::new(reservation),
         })
     }

@@ -134,6 +134,10 @@ impl<T: EncodedTime> Matcher<T> {
         }
     }
 
+    pub fn get_store(&self) -> &RowStore {
+        &self.store
+    }
+
     pub fn get_memory_size(&self) -> usize {
         size_of_val(self.keys.as_slice())
             + self.slots.capacity() * size_of::<Slot<T>>()
@@ -168,7 +172,7 @@ impl<T: EncodedTime> Matcher<T> {
             self.keys.push(KeySlots { first: slot_index, last: slot_index, cursor: slot_index });
             self.slots.push(Slot::new(T::get_maximum()));
         }
-        let batch_index = self.store.get_batch_count() as u32;
+        let batch_index = self.store.get_batches().len() as u32;
         let run_count = 1 + key_ids.windows(2).filter(|pair| pair[0] != pair[1]).count();
         self.store.push_batch(batch)?;
         let rows = RightRows { key_ids, times, priorities: self.store.compute_priorities(batch_index as usize) };

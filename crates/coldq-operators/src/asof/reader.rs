@@ -5,6 +5,7 @@
 //! | The left one fits | index it, and stream the right one |
 //! | The right one fits, and the left one is larger | index it, and stream the left one |
 //! | Neither fits | one pass over the right input for each chunk of the left one |
+//! | The matches of a chunk do not fit | start again with smaller chunks |
 //! | That would take many passes | divide both on disk by the hash of their keys, and join each pair of parts |
 
 use std::sync::Arc;
@@ -62,7 +63,8 @@ pub(super) struct JoinInputs {
 }
 
 pub(super) fn join_inputs<T: EncodedTime>(inputs: JoinInputs) -> ChunkStream {
-    let reader = ChunkReader { inputs, right_rows: None, is_left_finished: false, pass_count: 0.0 };
+    let max_chunk_bytes = get_memory_share(&inputs.context, CHUNK_MEMORY_DIVISOR).min(MAXIMUM_CHUNK_BYTES);
+    let reader = ChunkReader { inputs, max_chunk_bytes, right_rows: None, is_left_finished: false, pass_count: 0.0 };
     stream::try_unfold(Some(reader), |reader| async move {
         match reader {
             Some(reader) => reader.join_next_rows::<T>().await.map(Some),
@@ -95,6 +97,7 @@ struct ChunkReader {
     /// Set if the right input is read several times, and executing it again might give other rows.
     right_rows: Option<BatchBuffer>,
     is_left_finished: bool,
+    max_chunk_bytes: usize,
     /// A pass whose scan skips rows counts in part.
     pass_count: f64,
 }
@@ -121,13 +124,12 @@ impl ChunkReader {
             return Ok((stream::empty().boxed(), None));
         }
         let chunk = self.join_chunk::<T>(batches, reservation).await?;
-        Ok((stream::iter([Ok(chunk)]).boxed(), (!self.is_left_finished).then_some(self)))
+        Ok((stream::iter(chunk.map(Ok)).boxed(), (!self.is_left_finished).then_some(self)))
     }
 
     async fn read_left_chunk(&mut self, reservation: &MemoryReservation) -> Result<Vec<RecordBatch>> {
-        let byte_limit = get_memory_share(&self.inputs.context, CHUNK_MEMORY_DIVISOR).min(MAXIMUM_CHUNK_BYTES);
         let (mut batches, mut index_byte_count) = (Vec::new(), 0);
-        while !self.is_left_finished && reservation.size() < byte_limit {
+        while !self.is_left_finished && reservation.size() < self.max_chunk_bytes {
             match self.inputs.left_batches.try_next().await? {
                 Some(batch) if batch.num_rows() == 0 => {}
                 Some(batch) => {
@@ -140,6 +142,7 @@ impl ChunkReader {
                 None => self.is_left_finished = true,
             }
         }
+        self.max_chunk_bytes = self.max_chunk_bytes.min(reservation.size()).max(1);
         reservation.shrink(index_byte_count);
         Ok(batches)
     }
@@ -164,11 +167,12 @@ impl ChunkReader {
         Ok(())
     }
 
+    /// Returns `None` if the matches exceed memory. The next chunks then have the rows of `batches` again.
     async fn join_chunk<T: EncodedTime>(
         &mut self,
         batches: Vec<RecordBatch>,
         reservation: MemoryReservation,
-    ) -> Result<JoinedChunk> {
+    ) -> Result<Option<JoinedChunk>> {
         if !self.is_left_finished {
             self.keep_right_rows(None).await?;
         }
@@ -185,17 +189,28 @@ impl ChunkReader {
         let scan = right.downcast_ref::<TableScanExec>();
         let count_scanned_rows = |scan: &TableScanExec| scan.get_counters().rows_scanned.load(Ordering::Relaxed);
         let earlier_count = scan.map_or(0, count_scanned_rows);
-        match std::mem::take(&mut inputs.needs_latest_rows) {
+        let mut overflow = match inputs.needs_latest_rows {
             true => joiner.add_cell_rows(&right).await?,
             false => joiner.add_rows_of_left_keys(&right).await?,
-        }
+        };
         let get_scanned_share =
             |scan| (count_scanned_rows(scan) - earlier_count) as f64 / (1 + scan.get_row_count()) as f64;
-        self.pass_count += scan.map_or(1.0, get_scanned_share);
-        if let Some(history) = &inputs.history {
-            joiner.add_history_rows(history).await?;
+        let scanned_share = scan.map_or(1.0, get_scanned_share);
+        if let (Some(history), None) = (&inputs.history, &mut overflow) {
+            overflow = joiner.add_history_rows(history).await?;
         }
-        joiner.finish_chunk()
+        if overflow.is_none() {
+            self.pass_count += scanned_share;
+            inputs.needs_latest_rows = false;
+            return joiner.finish_chunk().map(Some);
+        }
+        let later_batches = std::mem::replace(&mut inputs.left_batches, stream::empty().boxed());
+        let later_batches = stream::iter((!self.is_left_finished).then_some(later_batches)).flatten();
+        inputs.left_batches = stream::iter(joiner.into_left_batches()).map(Ok).chain(later_batches).boxed();
+        inputs.may_index_right = false;
+        (self.is_left_finished, self.max_chunk_bytes) = (false, self.max_chunk_bytes.div_ceil(2));
+        self.keep_right_rows(overflow).await?;
+        Ok(None)
     }
 
     /// Returns `None` if the right input exceeds memory.

@@ -111,7 +111,6 @@ impl<T: EncodedTime> RightIndex<T> {
             matches: Matches { right_rows: self.rows.clone(), entry_matches, latest_rows: Vec::new() },
             right_columns: Some(self.output_columns.clone()),
             unindexed_rows: None,
-            is_partial: false,
             _reservation: Arc::clone(&self.reservation),
         }
     }

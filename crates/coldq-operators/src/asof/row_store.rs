@@ -49,8 +49,13 @@ impl RowStore {
         }
     }
 
-    pub fn get_batch_count(&self) -> usize {
-        self.batches.len()
+    pub fn get_batches(&self) -> &[RecordBatch] {
+        &self.batches
+    }
+
+    pub fn compute_mean_row_bytes(&self) -> usize {
+        let (row_count, byte_count) = self.measure_batches_from(0);
+        byte_count / row_count.max(1)
     }
 
     /// Returns the number of rows and of bytes in the batches from `first_batch_index` on.

@@ -8,7 +8,6 @@ use std::fmt;
 use std::sync::{Arc, OnceLock};
 
 use coldq_fragment::{Expression, Plan, create_plan_properties};
-use coldq_protocol::Piece;
 use datafusion::common::internal_err;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::error::Result;
@@ -46,16 +45,12 @@ struct Run {
     deferred_rows: BatchBuffer,
     /// The latest rows and matches of each chunk, and the rows that a chunk did not index.
     candidate_rows: Vec<BatchBuffer>,
-    piece: Piece,
 }
 
 impl Run {
     async fn join_next_chunk(&mut self) -> Result<Option<JoinedChunk>> {
         let Some(mut chunk) = self.chunks.try_next().await? else { return Ok(None) };
-        chunk.is_partial = self.piece.count > 1;
-        if self.piece.index == 0 {
-            chunk.collect_deferred_rows()?.into_iter().try_for_each(|batch| self.deferred_rows.push_batch(batch))?;
-        }
+        chunk.collect_deferred_rows()?.into_iter().try_for_each(|batch| self.deferred_rows.push_batch(batch))?;
         self.candidate_rows[0].push_batch(chunk.collect_candidate_rows()?)?;
         self.candidate_rows.extend(chunk.unindexed_rows.take());
         Ok(Some(chunk))
@@ -72,7 +67,6 @@ impl SharedRun {
             candidate_rows: vec![BatchBuffer::new(join.get_right().schema(), &context)],
             chunks: join.join_chunks(context)?.fuse(),
             unread_chunks: VecDeque::new(),
-            piece: join.piece,
         };
         Ok(Arc::clone(self.run.get_or_init(|| Arc::new(Mutex::new(run)))))
     }

@@ -268,7 +268,8 @@ async fn time_cells_and_their_side_outputs_match_nested_loop() {
                 let is_null = Arc::new(IsNullExpr::new(get_column(INTEGER_TIME_COLUMN)));
                 Arc::new(BinaryExpr::new(Arc::new(BinaryExpr::new(lower, Operator::And, upper)), Operator::Or, is_null))
             };
-            let mode = JoinMode::Cell { probe_filters: Arc::new([horizons.iter().map(build_filter).collect()]) };
+            let mode =
+                JoinMode::Cell { probe_filters: Arc::new([horizons.iter().map(build_filter).collect()]), pieces: None };
             let join = case.build_join(case.build_input(&left), case.build_input(&right), mode);
             let build_side =
                 |output| -> Plan { Arc::new(AsofSideOutputExec::try_new(Arc::clone(&join), output).unwrap()) };
@@ -340,7 +341,7 @@ async fn cell_with_more_keys_than_memory_passes_them_all_on() -> Result<()> {
     let cell = case.build_join(
         case.build_input(&[]),
         case.build_input(&right),
-        JoinMode::Cell { probe_filters: Arc::default() },
+        JoinMode::Cell { probe_filters: Arc::default(), pieces: None },
     );
 
     let candidates = Arc::new(AsofSideOutputExec::try_new(cell, SideOutput::CandidateRows)?);
@@ -358,7 +359,7 @@ async fn cell_with_more_keys_than_memory_passes_them_all_on() -> Result<()> {
 #[tokio::test]
 async fn side_output_is_complete_after_the_consumer_stops_early() -> Result<()> {
     let (case, left, _) = generate_large_left_input();
-    let mode = JoinMode::Cell { probe_filters: Arc::default() };
+    let mode = JoinMode::Cell { probe_filters: Arc::default(), pieces: None };
     let join = case.build_join(case.build_input(&left), case.build_input(&[]), mode);
     let context = create_limited_context(8 << 20);
     futures::StreamExt::next(&mut join.execute(0, Arc::clone(&context))?).await.unwrap()?;

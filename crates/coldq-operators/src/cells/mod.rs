@@ -3,10 +3,13 @@
 //! For any one key, the cells that it meets hold consecutive intervals of time. So the rows of a key that precede a
 //! cell's rows are all in other cells, and all precede the cell's interval. Joins and windows rely on that.
 
+mod pieces;
 mod predicate;
 mod router;
 mod tree;
 
+pub(crate) use pieces::{PieceSelection, SelectPieceCodec};
+pub use pieces::{SUBCELL_COUNT, SelectPiece, Subcells};
 pub use predicate::{CellColumns, create_time_literal};
 pub use router::RouteToCells;
 pub use tree::{

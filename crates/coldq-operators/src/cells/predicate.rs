@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use coldq_fragment::Expression;
+use coldq_fragment::{DecodeContext, EncodeContext, Expression};
 use datafusion::arrow::datatypes::{DataType, Schema};
 use datafusion::common::{ScalarValue, internal_datafusion_err};
 use datafusion::error::Result;
@@ -27,8 +27,21 @@ impl CellColumns {
         let is_value =
             |column: &&Expression| column.downcast_ref().is_some_and(|value: &Literal| !value.value().is_null());
         let tests = [&self.time].into_iter().chain(&self.key).filter(|column| !is_value(column)).map(test_null);
-        tests.reduce(|left, right| combine(left, Operator::Or, right)).unwrap_or_else(|| lit(false))
+        unite_predicates(tests)
     }
+
+    pub(super) fn encode_columns(&self, context: &EncodeContext<'_>) -> Result<Vec<Vec<u8>>> {
+        [&self.time].into_iter().chain(&self.key).map(|column| context.encode_expression(column)).collect()
+    }
+
+    pub(super) fn decode_columns(encoded: &[Vec<u8>], schema: &Schema, context: &DecodeContext<'_>) -> Result<Self> {
+        let mut columns = context.decode_expressions(encoded, schema)?;
+        Ok(Self { time: columns.remove(0), key: columns.pop() })
+    }
+}
+
+pub(super) fn unite_predicates(predicates: impl IntoIterator<Item = Expression>) -> Expression {
+    predicates.into_iter().reduce(|left, right| combine(left, Operator::Or, right)).unwrap_or_else(|| lit(false))
 }
 
 /// The tightest cuts around a cell. Lower bounds are inclusive and upper bounds exclusive.
@@ -89,10 +102,7 @@ impl CellTree {
         let build_predicate = |bounds: CellBounds| {
             let predicates =
                 shifts.iter().map(|&shift| builder.build_predicate(&bounds, shift)).collect::<Result<Vec<_>>>()?;
-            Ok(predicates
-                .into_iter()
-                .reduce(|left, right| combine(left, Operator::Or, right))
-                .unwrap_or_else(|| lit(false)))
+            Ok(unite_predicates(predicates))
         };
         self.list_cell_bounds().into_iter().map(build_predicate).collect()
     }

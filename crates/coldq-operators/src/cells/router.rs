@@ -78,14 +78,11 @@ impl Operator for RouteToCells {
     }
 
     fn encode(&self, context: &EncodeContext<'_>) -> Result<Vec<u8>> {
-        let key = self.columns.key.as_ref().map(|key| context.encode_expression(key)).transpose()?;
-        encode_record(&(&self.tree, key, context.encode_expression(&self.columns.time)?, &self.shifts))
+        encode_record(&(&self.tree, self.columns.encode_columns(context)?, &self.shifts))
     }
 
     fn decode(bytes: &[u8], children: &[Plan], context: &DecodeContext<'_>) -> Result<Self> {
-        let (tree, key, time, shifts): (_, Option<Vec<u8>>, Vec<u8>, _) = decode_record(bytes)?;
-        let decode_expression = |bytes: Vec<u8>| context.decode_expression(&bytes, &children[0].schema());
-        let columns = CellColumns { key: key.map(decode_expression).transpose()?, time: decode_expression(time)? };
-        Ok(Self { tree, columns, shifts })
+        let (tree, columns, shifts): (_, Vec<Vec<u8>>, _) = decode_record(bytes)?;
+        Ok(Self { tree, columns: CellColumns::decode_columns(&columns, &children[0].schema(), context)?, shifts })
     }
 }

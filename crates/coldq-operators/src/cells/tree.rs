@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use datafusion::arrow::array::ArrayRef;
+use datafusion::arrow::array::{ArrayRef, UInt32Array};
+use datafusion::arrow::compute::take;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::arrow::row::{RowConverter, Rows, SortField};
 use datafusion::error::Result;
@@ -131,6 +132,19 @@ pub struct Extents {
 }
 
 impl Extents {
+    pub fn take_extents(&self, indices: &[usize]) -> Result<Self> {
+        let index_array = UInt32Array::from_iter_values(indices.iter().map(|&index| index as u32));
+        let take_bounds = |(minimums, maximums): &(ArrayRef, ArrayRef)| {
+            Result::<_>::Ok((take(minimums, &index_array, None)?, take(maximums, &index_array, None)?))
+        };
+        Ok(Self {
+            key_bounds: self.key_bounds.as_ref().map(take_bounds).transpose()?,
+            time_bounds: indices.iter().map(|&index| self.time_bounds[index]).collect(),
+            row_counts: indices.iter().map(|&index| self.row_counts[index]).collect(),
+            is_sorted_by_key: self.is_sorted_by_key,
+        })
+    }
+
     pub fn compute_regions(&self, keys: &SortedKeys) -> Result<Vec<Region>> {
         let compute_positions =
             |bounds: Option<&ArrayRef>, unknown_position: KeyPosition| -> Result<Vec<KeyPosition>> {

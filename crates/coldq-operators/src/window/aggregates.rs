@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, evaluate_expressions, evaluate_to_array};
+use coldq_functions::kernels::sliding_quantiles::compute_sliding_quantiles;
 use coldq_functions::{AggregateId, CoMomentState, canonicalize_nan};
 use datafusion::arrow::array::{
     Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, Int64Array, UInt32Array,
@@ -52,7 +53,7 @@ pub(super) fn compute_aggregate(
     }
 }
 
-/// Takes constant time for each frame. Returns `None` for other aggregates than those named here.
+/// Takes constant or logarithmic time for each frame. Returns `None` for other aggregates than those named here.
 fn reduce_incrementally(
     aggregate: &AggregateFunctionExpr,
     arguments: &[ArrayRef],
@@ -62,7 +63,9 @@ fn reduce_incrementally(
     let Some(values) = arguments.first() else { return Ok(None) };
     let filtered_rows =
         filter.and_then(|filter| NullBuffer::union(Some(&filter.values().clone().into()), filter.nulls()));
-    let nulls = (arguments.iter())
+    let Some(function) = AggregateId::identify_function(aggregate.fun()) else { return Ok(None) };
+    // The last argument of `collect` is a NULL that gives its type.
+    let nulls = (arguments.iter().take(if function == AggregateId::Collect { 1 } else { arguments.len() }))
         .fold(filtered_rows, |nulls, values| NullBuffer::union(nulls.as_ref(), values.logical_nulls().as_ref()))
         .filter(|nulls| nulls.null_count() > 0);
     let is_valid = |row_index: usize| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row_index));
@@ -77,8 +80,8 @@ fn reduce_incrementally(
             .filter(|nulls| nulls.null_count() > 0)
     };
     let result_type = aggregate.field().data_type().clone();
-    let Some(function) = AggregateId::identify_function(aggregate.fun()) else { return Ok(None) };
     Ok(Some(match (function, &result_type) {
+        (AggregateId::Collect, _) => return compute_sliding_quantiles(arguments, is_valid, frames.iterate_ranges()),
         (AggregateId::Count, DataType::Int64) => Arc::new(Int64Array::from_iter_values(count_rows())),
         (AggregateId::Sum, DataType::Decimal128(..)) => {
             let Some(prefix_sums) = sum_prefixes_exactly(values, is_valid)? else { return Ok(None) };

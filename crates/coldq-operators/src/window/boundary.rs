@@ -37,18 +37,18 @@ use crate::spill::get_memory_share;
 /// The sort and the window operator below hold the same rows.
 const PART_MEMORY_DIVISOR: usize = 8;
 const MAX_SHORT_ROW_COUNT: u64 = 10_000;
-/// Each cut defers rows, so a part has this many rows for each row of the reach.
+/// Each cut defers rows, so a part has this many rows for each row of the extent.
 const PART_ROWS_PER_REACH_ROW: usize = 1000;
 
 /// How far the frames of a row extend before it and after it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reach {
+pub struct FrameExtent {
     pub row_counts: [u64; 2],
     /// In units of the first order key, which is then a 64-bit integer.
     pub distances: [u64; 2],
 }
 
-impl Reach {
+impl FrameExtent {
     /// Returns `None` if `window` may read a row at any distance.
     pub fn find(window: &dyn WindowExpr, input_schema: &Schema) -> Option<Self> {
         let get_extents = |first: i64, last: i64| [first.min(0).unsigned_abs(), last.max(0).unsigned_abs()];
@@ -73,18 +73,18 @@ impl Reach {
         }
     }
 
-    /// Returns `row_counts`, if the reach has no distance and few rows.
+    /// Returns `row_counts`, if the extent has no distance and few rows.
     pub(super) fn get_short_row_counts(&self) -> Option<[usize; 2]> {
         let is_short =
             self.distances == [0, 0] && self.row_counts.iter().all(|&row_count| row_count <= MAX_SHORT_ROW_COUNT);
         is_short.then(|| self.row_counts.map(|row_count| row_count as usize))
     }
 
-    pub fn unite(self, other: Self) -> Self {
-        let unite_pairs = |left: [u64; 2], right: [u64; 2]| [left[0].max(right[0]), left[1].max(right[1])];
+    pub fn merge_extents(self, other: Self) -> Self {
+        let merge_pairs = |left: [u64; 2], right: [u64; 2]| [left[0].max(right[0]), left[1].max(right[1])];
         Self {
-            row_counts: unite_pairs(self.row_counts, other.row_counts),
-            distances: unite_pairs(self.distances, other.distances),
+            row_counts: merge_pairs(self.row_counts, other.row_counts),
+            distances: merge_pairs(self.distances, other.distances),
         }
     }
 }
@@ -92,7 +92,7 @@ impl Reach {
 /// The rows of one partition, for measuring distances in both units.
 struct PartitionRows<'a> {
     row_count: usize,
-    /// The first order key, if the reach has a distance, and the rows in which it is not null.
+    /// The first order key, if the extent has a distance, and the rows in which it is not null.
     times: &'a [i64],
     valid_rows: Range<usize>,
 }
@@ -123,10 +123,10 @@ impl PartitionRows<'_> {
     }
 
     /// Returns the number of deferred rows and of side output rows at the start (`side` 0) or the end.
-    fn measure_edge(&self, side: usize, reach: &Reach) -> (usize, usize) {
-        let deferred_count = self.extend_edge(side, 0, reach.row_counts[side], reach.distances[side]);
+    fn measure_edge(&self, side: usize, extent: &FrameExtent) -> (usize, usize) {
+        let deferred_count = self.extend_edge(side, 0, extent.row_counts[side], extent.distances[side]);
         let covered_count =
-            self.extend_edge(side, deferred_count, reach.row_counts[1 - side], reach.distances[1 - side]);
+            self.extend_edge(side, deferred_count, extent.row_counts[1 - side], extent.distances[1 - side]);
         (deferred_count, covered_count)
     }
 }
@@ -136,7 +136,7 @@ impl PartitionRows<'_> {
 pub struct SplitBoundaryRows {
     keys: Vec<Expression>,
     time: Expression,
-    reach: Reach,
+    extent: FrameExtent,
     run: Arc<Mutex<Run>>,
 }
 
@@ -165,8 +165,8 @@ fn create_side_schema(input_schema: &Schema) -> SchemaRef {
 
 impl SplitBoundaryRows {
     /// `time` is the first order key.
-    pub fn new(keys: Vec<Expression>, time: Expression, reach: Reach) -> Self {
-        Self { keys, time, reach, run: Arc::default() }
+    pub fn new(keys: Vec<Expression>, time: Expression, extent: FrameExtent) -> Self {
+        Self { keys, time, extent, run: Arc::default() }
     }
 
     /// Returns the rows that are not deferred, and the side output's rows.
@@ -175,7 +175,7 @@ impl SplitBoundaryRows {
         Partitions { rows, ranges, .. }: &Partitions,
         first_row_number: u64,
     ) -> Result<(RecordBatch, RecordBatch)> {
-        let times = (self.reach.distances != [0, 0]).then(|| evaluate_to_array(&self.time, rows)).transpose()?;
+        let times = (self.extent.distances != [0, 0]).then(|| evaluate_to_array(&self.time, rows)).transpose()?;
         let mut is_final = BooleanBufferBuilder::new(rows.num_rows());
         let (mut side_rows, mut is_deferred) = (Vec::new(), Vec::new());
         for range in ranges {
@@ -187,7 +187,7 @@ impl SplitBoundaryRows {
                 partition.times = &times.as_primitive::<Int64Type>().values()[range.clone()];
             }
             let [(head_deferred, head_covered), (tail_deferred, tail_covered)] =
-                [0, 1].map(|side| partition.measure_edge(side, &self.reach));
+                [0, 1].map(|side| partition.measure_edge(side, &self.extent));
             let final_rows = range.start + head_deferred..(range.end - tail_deferred).max(range.start + head_deferred);
             is_final.append_n(head_deferred, false);
             is_final.append_n(final_rows.len(), true);
@@ -211,7 +211,7 @@ impl SplitBoundaryRows {
         let (chunks, side_rows) = run.state.get_or_insert_with(|| {
             let count_part_rows =
                 |[before, after]: [usize; 2]| PART_ROW_COUNT + PART_ROWS_PER_REACH_ROW * (before + after);
-            let row_count = self.reach.get_short_row_counts().map_or(usize::MAX, count_part_rows);
+            let row_count = self.extent.get_short_row_counts().map_or(usize::MAX, count_part_rows);
             let division =
                 Division { row_count, byte_count: get_memory_share(context, PART_MEMORY_DIVISOR), overlap: [0, 0] };
             let batches = read_keyed_batches(input, &self.keys, Arc::clone(context));
@@ -238,7 +238,7 @@ impl Operator for SplitBoundaryRows {
     }
 
     fn describe_parameters(&self) -> String {
-        format!("row_counts={:?}, distances={:?}", self.reach.row_counts, self.reach.distances)
+        format!("row_counts={:?}, distances={:?}", self.extent.row_counts, self.extent.distances)
     }
 
     fn execute(&self, children: &[Plan], _: SchemaRef, context: Arc<TaskContext>) -> Result<BatchStream> {
@@ -250,13 +250,13 @@ impl Operator for SplitBoundaryRows {
     }
 
     fn encode(&self, context: &EncodeContext<'_>) -> Result<Vec<u8>> {
-        encode_record(&(context.encode_expressions(&self.keys)?, context.encode_expression(&self.time)?, self.reach))
+        encode_record(&(context.encode_expressions(&self.keys)?, context.encode_expression(&self.time)?, self.extent))
     }
 
     fn decode(bytes: &[u8], children: &[Plan], context: &DecodeContext<'_>) -> Result<Self> {
-        let (keys, time, reach): (Vec<Vec<u8>>, Vec<u8>, Reach) = decode_record(bytes)?;
+        let (keys, time, extent): (Vec<Vec<u8>>, Vec<u8>, FrameExtent) = decode_record(bytes)?;
         let schema = children[0].schema();
-        Ok(Self::new(context.decode_expressions(&keys, &schema)?, context.decode_expression(&time, &schema)?, reach))
+        Ok(Self::new(context.decode_expressions(&keys, &schema)?, context.decode_expression(&time, &schema)?, extent))
     }
 }
 

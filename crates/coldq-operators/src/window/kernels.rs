@@ -157,7 +157,7 @@ fn shift_indices_past_nulls(partitions: &[Range<usize>], nulls: NullBuffer, offs
     build_indices(row_indices)
 }
 
-fn shift_values(
+pub(super) fn shift_values(
     values: &ArrayRef,
     partitions: &[Range<usize>],
     offset: i64,

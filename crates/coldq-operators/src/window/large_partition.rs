@@ -5,21 +5,27 @@
 
 use std::sync::Arc;
 
-use coldq_fragment::{BatchStream, Expression, Plan, evaluate_expressions, evaluate_to_array};
-use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
-use datafusion::arrow::compute::{concat_batches, filter};
-use datafusion::common::ScalarValue;
+use coldq_fragment::{BatchStream, Plan};
+use datafusion::arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, new_empty_array};
+use datafusion::arrow::compute::{concat, concat_batches};
+use datafusion::common::{ScalarValue, resources_err};
 use datafusion::error::Result;
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::window_state::{PartitionBatchState, WindowAggState};
 use datafusion::physical_expr::window::{PartitionBatches, PartitionWindowAggStates, WindowEvalContext};
-use datafusion::physical_plan::{Accumulator, WindowExpr};
+use datafusion::physical_plan::WindowExpr;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::partitions::Partitions;
-use super::{WindowCall, compute_windows, get_window_expressions};
+use super::first_pass::{FirstPass, OffsetPastNulls};
+use super::partitions::{Partitions, WORKING_BYTES_PER_ROW};
+use super::{compute_windows, get_window_expressions};
 use crate::batch_buffer::BatchBuffer;
 use crate::batches::{concatenate_batches, release_unused_buffers, split_into_batches};
+use crate::get_slice_memory_size;
+use crate::spill::get_memory_share;
+
+/// What even the smallest worker has outside its memory pool.
+const MIN_COLLECTED_BYTES: usize = 16 << 20;
 
 /// Returns the output of the window node `node` for `batches`, which are the rows of one partition.
 pub(super) async fn compute_large_partition(
@@ -28,9 +34,10 @@ pub(super) async fn compute_large_partition(
     context: Arc<TaskContext>,
 ) -> Result<BatchStream> {
     let (windows, schema) = (get_windows(&node), node.children()[0].schema());
-    let mut totals = windows.iter().map(|window| Total::try_new(window.as_ref())).collect::<Result<Vec<_>>>()?;
-    if std::iter::zip(windows, &totals).any(|(window, total)| total.is_none() && !window.uses_bounded_memory()) {
-        let rows = concatenate_batches(schema, batches.try_collect::<Vec<_>>().await?)?;
+    let mut first_passes =
+        windows.iter().map(|window| FirstPass::try_new(window.as_ref())).collect::<Result<Vec<_>>>()?;
+    if std::iter::zip(windows, &first_passes).any(|(window, pass)| pass.is_none() && !window.uses_bounded_memory()) {
+        let rows = concatenate_batches(schema, collect_partition(batches, &context).await?)?;
         let own_rows = 0..rows.num_rows();
         let partition = Partitions {
             rows,
@@ -43,60 +50,60 @@ pub(super) async fn compute_large_partition(
         let output = compute_windows(&node, &partition)?;
         return Ok(split_into_batches(output, context.session_config().batch_size()));
     }
-    if totals.iter().any(Option::is_some) {
+    if first_passes.iter().any(Option::is_some) {
         let mut buffer = BatchBuffer::new(Arc::clone(&schema), &context);
         while let Some(batch) = batches.try_next().await? {
-            totals.iter_mut().flatten().try_for_each(|total| total.add_rows(&batch))?;
+            if batch.num_rows() == 0 {
+                continue;
+            }
+            first_passes.iter_mut().flatten().try_for_each(|pass| pass.add_rows(&batch))?;
             buffer.push_batch(batch)?;
         }
         batches = buffer.read_batches();
     }
-    let create_state = |total: Option<Total<'_>>| match total {
-        Some(mut total) => total.accumulator.evaluate().map(FunctionState::Constant),
-        None => Ok(FunctionState::Incremental(PartitionWindowAggStates::default())),
+    let create_state = |(window, pass): (&Arc<dyn WindowExpr>, Option<FirstPass<'_>>)| {
+        let field = window.field()?;
+        Ok(match pass {
+            Some(FirstPass::Total { mut accumulator, .. }) => FunctionState::Constant(accumulator.evaluate()?),
+            Some(FirstPass::Edge { result, .. }) => {
+                FunctionState::Constant(result.unwrap_or(field.data_type().try_into()?))
+            }
+            Some(FirstPass::Offset(mut function)) => {
+                function.finish_first_pass()?;
+                FunctionState::Offset(function, new_empty_array(field.data_type()))
+            }
+            None => FunctionState::Incremental(PartitionWindowAggStates::default()),
+        })
     };
-    let states = totals.into_iter().map(create_state).collect::<Result<_>>()?;
+    let states = std::iter::zip(windows, first_passes).map(create_state).collect::<Result<_>>()?;
     let mut evaluator = Evaluator { node, states, rows: RecordBatch::new_empty(schema), emitted_row_count: 0 };
     let outputs = batches.map_ok(Some).chain(stream::iter([Ok(None)])).map(move |batch| evaluator.add_rows(batch?));
     Ok(outputs.try_filter(|output| std::future::ready(output.num_rows() > 0)).boxed())
+}
+
+/// The pool may be full, so this uses the worker's memory outside it, and fails before that is exhausted too.
+async fn collect_partition(mut batches: BatchStream, context: &TaskContext) -> Result<Vec<RecordBatch>> {
+    let (mut partition, mut byte_count) = (Vec::new(), 0);
+    let max_bytes = get_memory_share(context, 1).max(MIN_COLLECTED_BYTES);
+    while let Some(batch) = batches.try_next().await? {
+        byte_count += get_slice_memory_size(&batch)? + WORKING_BYTES_PER_ROW * batch.num_rows();
+        if byte_count > max_bytes {
+            return resources_err!(
+                "a window function needs its whole partition in memory, but one exceeds {max_bytes} bytes"
+            );
+        }
+        partition.push(batch);
+    }
+    Ok(partition)
 }
 
 fn get_windows(node: &Plan) -> &[Arc<dyn WindowExpr>] {
     get_window_expressions(node).expect("is_supported checked the type")
 }
 
-/// An aggregate whose frame is the whole partition.
-struct Total<'a> {
-    accumulator: Box<dyn Accumulator>,
-    arguments: Vec<Expression>,
-    filter: Option<&'a Expression>,
-}
-
-impl<'a> Total<'a> {
-    /// Returns `None` for any other function or frame.
-    fn try_new(window: &'a dyn WindowExpr) -> Result<Option<Self>> {
-        let frame = window.get_window_frame();
-        Ok(match WindowCall::parse(window) {
-            Some(WindowCall::Aggregate { aggregate, filter })
-                if frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded() =>
-            {
-                Some(Self { accumulator: aggregate.create_accumulator()?, arguments: aggregate.expressions(), filter })
-            }
-            _ => None,
-        })
-    }
-
-    fn add_rows(&mut self, batch: &RecordBatch) -> Result<()> {
-        let mut arguments = evaluate_expressions(&self.arguments, batch)?;
-        if let Some(predicate) = self.filter {
-            let mask = evaluate_to_array(predicate, batch)?;
-            arguments = arguments.iter().map(|values| filter(values, mask.as_boolean())).collect::<Result<_, _>>()?;
-        }
-        self.accumulator.update_batch(&arguments)
-    }
-}
-
 enum FunctionState {
+    /// The function, and its results that were not returned yet.
+    Offset(OffsetPastNulls, ArrayRef),
     Constant(ScalarValue),
     /// DataFusion's state for the one partition.
     Incremental(PartitionWindowAggStates),
@@ -114,7 +121,7 @@ struct Evaluator {
 impl Evaluator {
     fn iterate_incremental_states(&mut self) -> impl Iterator<Item = &mut WindowAggState> {
         let states = self.states.iter_mut().filter_map(|state| match state {
-            FunctionState::Constant(_) => None,
+            FunctionState::Constant(_) | FunctionState::Offset(..) => None,
             FunctionState::Incremental(states) => states.values_mut().next(),
         });
         states.map(|state| &mut state.state)
@@ -129,6 +136,8 @@ impl Evaluator {
         for (window, state) in std::iter::zip(get_windows(&self.node), &mut self.states) {
             if let FunctionState::Incremental(states) = state {
                 window.evaluate_stateful(&partitions, states, &WindowEvalContext::default())?;
+            } else if let (FunctionState::Offset(function, results), Some(batch)) = (state, &batch) {
+                *results = concat(&[results, &function.evaluate_batch(batch)?])?;
             }
         }
 
@@ -136,8 +145,11 @@ impl Evaluator {
         let row_count =
             self.iterate_incremental_states().map(|state| state.out_col.len()).fold(pending_count, Ord::min);
         let mut columns = rows.slice(self.emitted_row_count, row_count).columns().to_vec();
-        for state in &self.states {
+        for state in &mut self.states {
             columns.push(match state {
+                FunctionState::Offset(_, results) => {
+                    std::mem::replace(results, copy_suffix(results, row_count)).slice(0, row_count)
+                }
                 FunctionState::Constant(value) => value.to_array_of_size(row_count)?,
                 FunctionState::Incremental(states) => states[0].state.out_col.slice(0, row_count),
             });

@@ -6,6 +6,7 @@
 mod aggregates;
 mod boundary;
 mod call;
+mod first_pass;
 mod frames;
 mod kernels;
 mod large_partition;
@@ -18,7 +19,7 @@ mod top_rows;
 
 use std::sync::Arc;
 
-pub use boundary::{Reach, ReadBoundaryRows, SplitBoundaryRows};
+pub use boundary::{FrameExtent, ReadBoundaryRows, SplitBoundaryRows};
 pub use call::{WindowCall, get_window_expressions};
 use coldq_fragment::{BatchStream, Expression, Plan};
 use datafusion::arrow::array::RecordBatch;
@@ -49,12 +50,14 @@ pub(crate) fn is_supported(node: &Plan) -> bool {
 /// Short `ROWS` frames, offsets and row numbers need no whole partition, so a frequent key's rows are processed in the cache too.
 fn find_division(node: &Plan) -> Option<Division> {
     let input_schema = node.children()[0].schema();
-    let find_reach = |window: &Arc<dyn WindowExpr>| match WindowCall::parse(window.as_ref())? {
-        WindowCall::RowNumber => Some(Reach::default()),
-        _ => Reach::find(window.as_ref(), &input_schema),
+    let find_extent = |window: &Arc<dyn WindowExpr>| match WindowCall::parse(window.as_ref())? {
+        WindowCall::RowNumber => Some(FrameExtent::default()),
+        _ => FrameExtent::find(window.as_ref(), &input_schema),
     };
-    let mut reaches = get_window_expressions(node)?.iter().map(find_reach);
-    let overlap = reaches.try_fold(Reach::default(), |all, reach| Some(all.unite(reach?)))?.get_short_row_counts()?;
+    let mut extents = get_window_expressions(node)?.iter().map(find_extent);
+    let overlap = extents
+        .try_fold(FrameExtent::default(), |all, extent| Some(all.merge_extents(extent?)))?
+        .get_short_row_counts()?;
     Some(Division { row_count: PART_ROW_COUNT + 16 * (overlap[0] + overlap[1]), byte_count: usize::MAX, overlap })
 }
 

@@ -18,7 +18,7 @@ use crate::get_slice_memory_size;
 use crate::spill::MemoryBudget;
 
 /// The memory for a row's frames and intermediate results.
-const WORKING_BYTES_PER_ROW: usize = 48;
+pub(super) const WORKING_BYTES_PER_ROW: usize = 48;
 
 /// A part that ends with the batch that takes it past this many rows stays in the cache.
 pub(super) const PART_ROW_COUNT: usize = 6 * 1024;

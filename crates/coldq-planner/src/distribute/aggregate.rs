@@ -66,8 +66,10 @@ impl Distributor {
         let source_columns = list_key_sources(aggregate);
         let cells = self.scan_groups_in_cells(aggregate, group_count, child_demand)?;
         let is_in_cells = cells.is_some();
-        let relation =
-            cells.map_or_else(|| self.distribute(aggregate.input(), child_demand), |cells| Ok(cells.into()))?;
+        let relation = cells.map_or_else(
+            || self.distribute_aggregate_input(aggregate, group_count, child_demand),
+            |cells| Ok(cells.into()),
+        )?;
         let size = AggregateSize {
             group_count,
             set_count,

@@ -10,19 +10,26 @@ use datafusion::physical_expr::expressions::lit;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::AggregateExec;
 
-use crate::cost::{MAX_TASK_INPUT_BYTES, estimate_row_bytes};
+use crate::columns::{create_column, get_column_indices};
+use crate::cost::{MAX_TASK_INPUT_BYTES, MERGE_SECONDS_PER_ROW, estimate_row_bytes, estimate_transfer_seconds};
 use crate::distribute::cell_join::MIN_TIMES_PER_CELL;
-use crate::distribute::cells::{CellScan, PieceRows, build_cell_tree, choose_cell_key};
-use crate::distribute::relation::Fragment;
+use crate::distribute::cells::{CellScan, CellSource, MAX_ROWS_PER_GROUP, PieceRows, build_cell_tree, choose_cell_key};
+use crate::distribute::relation::{Clustering, Fragment, Relation};
+use crate::distribute::scan::estimate_scan_seconds;
 use crate::distribute::{Demand, Distributor};
-use crate::row_pipeline::ScanSource;
+use crate::row_pipeline::{ScanSource, project_columns};
+use crate::time_bounds::list_computed_bounds;
 
-/// With more rows in a group, partial states of a fixed size are so few that exchanging them costs little.
-const MAX_ROWS_PER_GROUP: f64 = 8.0;
 /// Cells cannot divide a large group, or without a time a frequent key. The largest may have this many times the mean number of rows.
 const MAX_CELL_IMBALANCE: f64 = 1.5;
 /// Statistics show the sizes of cells only if they span several splits.
 const MIN_SPLITS_PER_CELL: usize = 2;
+/// Time slices are considered if exchanging one state for each group takes this share of the scan's time.
+const MIN_STATE_TIME_SHARE: f64 = 0.005;
+/// Splits that cover one time may still have different keys, as in sorted files. Their periods are then long.
+const MAX_WASTED_SCAN_SHARE: f64 = 0.3;
+/// With fewer files for each period, runs of row groups are time slices already.
+const MIN_STREAM_COUNT: f64 = 2.0;
 
 /// Returns the largest share of the rows in one cell, if each split's rows are divided evenly among its cells.
 fn estimate_largest_share(scan: &CellScan, tree: &CellTree) -> Result<f64> {
@@ -34,6 +41,66 @@ fn estimate_largest_share(scan: &CellScan, tree: &CellTree) -> Result<f64> {
 }
 
 impl Distributor {
+    /// Distributes the input of `aggregate`. If a key is a time bucket, and several files cover each period, each task
+    /// reads one period of all of them. Only the buckets at its ends then have a partial state in another task too.
+    pub fn distribute_aggregate_input(
+        &mut self,
+        aggregate: &AggregateExec,
+        group_count: f64,
+        demand: Demand,
+    ) -> Result<Relation> {
+        match self.scan_time_slices(aggregate, group_count, demand)? {
+            Some(relation) => Ok(relation),
+            None => self.distribute(aggregate.input(), demand),
+        }
+    }
+
+    fn scan_time_slices(
+        &mut self,
+        aggregate: &AggregateExec,
+        group_count: f64,
+        demand: Demand,
+    ) -> Result<Option<Relation>> {
+        let input = aggregate.input();
+        let Some(ScanSource { scan, columns }) = ScanSource::detect(input)? else { return Ok(None) };
+        let row_count = self.estimator.estimate_row_count(input)?;
+        let task_count = self.choose_scan_task_count(&[&scan], row_count * demand.seconds_per_row);
+        let state_seconds =
+            MERGE_SECONDS_PER_ROW + 2.0 * estimate_transfer_seconds(estimate_row_bytes(&aggregate.schema()));
+        if task_count == 1 || group_count * state_seconds < MIN_STATE_TIME_SHARE * estimate_scan_seconds(&scan) {
+            return Ok(None);
+        }
+        for (key_index, key) in columns
+            .iter()
+            .enumerate()
+            .filter(|(index, _)| get_column_indices(&aggregate.group_expr().input_exprs()).contains(index))
+        {
+            let Some((column_index, _)) = list_computed_bounds(&scan, key)? else { continue };
+            let time = CellColumns { key: None, time: create_column(&scan.schema(), column_index) };
+            let Some(table) = CellScan::detect(&(Arc::new(scan.clone()) as _), &time)? else { continue };
+            let stream_count = table.count_overlapping_splits();
+            if !(MIN_STREAM_COUNT..=scan.get_splits().len() as f64 / 4.0).contains(&stream_count) {
+                continue;
+            }
+            let (tree, shifts) = (build_cell_tree(&[&table.extents], task_count)?, [ShiftRange::NONE]);
+            let saved_seconds = ((group_count * stream_count).min(row_count) - group_count) * state_seconds;
+            if table.estimate_wasted_seconds(&tree, &shifts)? * f64::from(task_count)
+                < saved_seconds.min(MAX_WASTED_SCAN_SHARE * estimate_scan_seconds(&scan))
+            {
+                let rows = self.scan_cells(&table, &tree, &shifts, PieceRows::Divided)?;
+                let fragments =
+                    [Fragment { is_splittable: true, ..rows }].into_iter().chain(self.scan_rows_outside_cells(&table)?);
+                let project_rows = |rows: Fragment| {
+                    let plan = project_columns(Arc::clone(&rows.plan), &columns, &input.schema())?;
+                    let clustering = Some(Clustering { column_index: key_index, run_count: 1 });
+                    Ok(Fragment { clustering, ..rows.extend(plan, 1.0, 0.0, &[]) })
+                };
+                return Relation { fragments: fragments.collect() }.map_fragments(project_rows).map(Some);
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns the input of `aggregate` in cells, if its states would be about as large as its rows and the files let
     /// each task read its cell in place.
     pub fn scan_groups_in_cells(
@@ -52,14 +119,15 @@ impl Distributor {
         if !(collects_values || has_small_groups) || aggregate.group_expr().has_grouping_set() {
             return Ok(None);
         }
-        let Some(source) = ScanSource::detect(input)? else { return Ok(None) };
-        let task_count = self.choose_scan_task_count(&[&source.scan], row_count * demand.seconds_per_row);
+        let Some(source) = CellSource::detect(input)? else { return Ok(None) };
+        let task_count = self.choose_cell_count(&[&source], row_count * demand.seconds_per_row);
         let byte_count = row_count * estimate_row_bytes(&aggregate.schema());
         if task_count == 1 || byte_count > 2.0 * MAX_TASK_INPUT_BYTES * f64::from(task_count) {
             return Ok(None);
         }
 
-        let choose_key = |keys: &[Expression]| choose_cell_key(&source, keys).map(|index| Arc::clone(&keys[index]));
+        let choose_key =
+            |keys: &[Expression]| choose_cell_key(&source.table, keys).map(|index| Arc::clone(&keys[index]));
         let mut candidates = Vec::new();
         for (index, time) in keys.iter().enumerate() {
             let time_count = self.estimator.estimate_distinct_count(&keys[index..=index], input)?;
@@ -69,7 +137,7 @@ impl Distributor {
             }
         }
         candidates.extend(choose_key(&keys).map(|key| (CellColumns { key: Some(key), time: lit(0_i64) }, false)));
-        let has_known_sizes = source.scan.get_splits().len() >= MIN_SPLITS_PER_CELL * task_count as usize;
+        let has_known_sizes = source.table.scan.get_splits().len() >= MIN_SPLITS_PER_CELL * task_count as usize;
         for (columns, has_time) in candidates {
             let is_divisible = has_time && (has_small_groups || columns.time.data_type(&input.schema())?.is_temporal());
             let Some(scan) = CellScan::detect_computed_time(input, &columns)? else { continue };

@@ -15,17 +15,18 @@ use datafusion::physical_plan::joins::HashJoinExec;
 
 use crate::cost::{JOIN_BUILD_SECONDS_PER_ROW, MAX_TASK_INPUT_BYTES, estimate_row_bytes};
 use crate::distribute::Distributor;
-use crate::distribute::cells::{CellScan, PieceRows, SAMPLING_STAGE_COUNT, build_cell_tree, choose_cell_key};
+use crate::distribute::cells::{
+    CellScan, CellSource, PieceRows, SAMPLING_STAGE_COUNT, build_cell_tree, choose_cell_key,
+};
 use crate::distribute::join::Join;
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::self_join::SelfJoin;
-use crate::row_pipeline::ScanSource;
 use crate::time_bounds::split_shift;
 
 /// A smaller input is cheap to broadcast, unless the other input is hardly larger.
 const MIN_CELL_JOIN_BYTES: f64 = 2e6;
 /// Cells cannot divide the rows of one time, so an equality needs many distinct times for each cell.
-pub(crate) const MIN_TIMES_PER_CELL: f64 = 100.0;
+pub(crate) const MIN_TIMES_PER_CELL: f64 = 10.0;
 /// A band that reaches more cells than this copies more rows than hash partitioning moves.
 const MAX_CELLS_PER_BAND: f64 = 4.0;
 
@@ -71,15 +72,15 @@ impl Distributor {
         match_seconds: f64,
     ) -> Result<Option<Relation>> {
         let (children, large_side) = (join.node.children(), 1 - small_side);
-        let Some(source) = ScanSource::detect(children[large_side])? else { return Ok(None) };
+        let Some(source) = CellSource::detect(children[large_side])? else { return Ok(None) };
         let row_counts =
             [self.estimator.estimate_row_count(children[0])?, self.estimator.estimate_row_count(children[1])?];
         let [small_bytes, large_bytes] =
             [small_side, large_side].map(|side| row_counts[side] * estimate_row_bytes(&children[side].schema()));
         // A selective filter can make the input with the costlier scan the smaller one.
-        let small_source = ScanSource::detect(children[small_side])?;
-        let task_count = self.choose_scan_task_count(
-            &Vec::from_iter(small_source.iter().chain([&source]).map(|source| &source.scan)),
+        let small_source = CellSource::detect(children[small_side])?;
+        let task_count = self.choose_cell_count(
+            &Vec::from_iter(small_source.iter().chain([&source])),
             match_seconds + row_counts[small_side] * JOIN_BUILD_SECONDS_PER_ROW,
         );
         let is_broadcast_within = |byte_limit: f64| join.can_broadcast(small_side) && small_bytes <= byte_limit;
@@ -113,7 +114,7 @@ impl Distributor {
                 .collect();
             let key_candidates: Vec<Expression> =
                 other_keys.iter().map(|&index| Arc::clone(&join.keys[large_side][index])).collect();
-            let key_index = choose_cell_key(&source, &key_candidates).map(|index| other_keys[index]);
+            let key_index = choose_cell_key(&source.table, &key_candidates).map(|index| other_keys[index]);
             let get_columns = |side: usize| CellColumns {
                 key: key_index.map(|index| Arc::clone(&join.keys[side][index])),
                 time: Arc::clone(&condition.times[side]),
@@ -170,7 +171,7 @@ impl Distributor {
                 self.place_scan_in_cells(children[side], scan, &routers[side], piece_rows, stage_count)?;
             work_seconds += rows.work_seconds;
             plans.push(rows.plan);
-            is_splittable &= side == build_side || scan.is_some();
+            is_splittable &= side == build_side || scan.as_ref().is_some_and(|scan| scan.source.is_row_pipeline());
             let preserved_scan = scan.filter(|_| !join.can_broadcast(side));
             if let Some(rows) = preserved_scan.map(|scan| self.scan_rows_outside_cells(&scan)).transpose()?.flatten() {
                 let mut inputs: Vec<Plan> = vec![Arc::new(EmptyExec::new(children[1 - side].schema()))];

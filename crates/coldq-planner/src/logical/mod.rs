@@ -40,7 +40,7 @@ use join_order::order_joins;
 use key_reduction::reduce_aggregation_inputs;
 use local_time_bounds::AddLocalTimeBounds;
 use materialized_tables::{filter_bodies, prune_bodies};
-use row_order::{add_window_sorts, limit_scans, remove_unused_element_indices};
+use row_order::{add_window_sorts, limit_scans, remove_unobservable_tie_breakers, remove_unused_element_indices};
 
 pub(crate) fn optimize_logical_plan(plan: LogicalPlan, session: &SessionState) -> Result<LogicalPlan> {
     let filter_rules: Vec<Arc<dyn OptimizerRule + Send + Sync>> = vec![
@@ -69,7 +69,8 @@ pub(crate) fn optimize_logical_plan(plan: LogicalPlan, session: &SessionState) -
     let plan = filter_bodies(push_down_filters(plan)?, push_down_filters)?;
     let plan = order_joins(reduce_aggregation_inputs(plan)?)?;
     let prune_plan = |plan| prune_bodies(prune_columns(plan)?, prune_columns);
-    let plan = remove_unused_element_indices(prune_plan(limit_scans(plan)?)?)?;
+    let plan = remove_unused_element_indices(prune_plan(limit_scans(plan)?)?)?
+        .transform_data(remove_unobservable_tie_breakers)?;
     let plan = if plan.transformed { prune_plan(plan.data)? } else { plan.data };
     lower_asof_joins(add_window_sorts(plan)?)
 }

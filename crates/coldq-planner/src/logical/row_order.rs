@@ -91,25 +91,66 @@ pub(super) fn remove_unused_element_indices(plan: LogicalPlan) -> Result<Transfo
     })
 }
 
+/// Drops the tie breakers of a window if the tied rows are equal in every column that is read.
+pub(super) fn remove_unobservable_tie_breakers(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let read_columns = plan.schema().columns().into_iter().collect();
+    remove_tie_breakers(plan, read_columns)
+}
+
+/// `read_columns` has the output columns of `plan` that its consumers read.
+#[recursive::recursive]
+fn remove_tie_breakers(mut plan: LogicalPlan, mut read_columns: HashSet<Column>) -> Result<Transformed<LogicalPlan>> {
+    let mut is_changed = false;
+    if let LogicalPlan::Window(window) = &mut plan {
+        let (calls, keys, tie_breakers) = separate_window_keys(&window.window_expr)?;
+        let is_key = |column: &Column| keys.iter().any(|key| key.expr.try_as_col() == Some(column));
+        let mut observed_columns = read_columns.iter().chain(calls.iter().flat_map(Expr::column_refs));
+        is_changed = !tie_breakers.is_empty()
+            && observed_columns.all(|column| is_key(column) || !window.input.schema().has_column(column));
+        if is_changed {
+            window.window_expr = calls;
+        }
+    }
+    if matches!(plan, LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_)) {
+        read_columns.clear();
+    } else if !matches!(
+        plan,
+        LogicalPlan::Window(_) | LogicalPlan::Filter(_) | LogicalPlan::Sort(_) | LogicalPlan::Limit(_)
+    ) {
+        read_columns.extend(plan.inputs().iter().flat_map(|input| input.schema().columns()));
+    }
+    read_columns.extend(plan.expressions().iter().flat_map(Expr::column_refs).cloned());
+    let mut result = plan.map_children(|input| remove_tie_breakers(input, read_columns.clone()))?;
+    result.transformed |= is_changed;
+    Ok(result)
+}
+
+/// Returns the `calls` of a window node without their tie breakers, their partition and order keys, and the tie breakers.
+fn separate_window_keys(calls: &[Expr]) -> Result<(Vec<Expr>, Vec<SortExpr>, Vec<SortExpr>)> {
+    let (mut keys, mut tie_breakers) = (Vec::new(), Vec::new());
+    let mut move_keys = |expr: Expr| {
+        let Expr::WindowFunction(mut call) = expr else { return Ok(Transformed::no(expr)) };
+        keys.extend(call.params.partition_by.iter().map(|key| key.clone().sort(true, false)));
+        for key in &mut call.params.order_by {
+            let (expr, own_tie_breakers) = detach_tie_breakers(&key.expr);
+            key.expr = expr.clone();
+            keys.push(key.clone());
+            tie_breakers.extend(own_tie_breakers);
+        }
+        Ok(Transformed::yes(Expr::WindowFunction(call)))
+    };
+    let calls = calls.iter().map(|call| call.clone().transform_down(&mut move_keys).data()).try_collect()?;
+    Ok((calls, keys, tie_breakers))
+}
+
 /// Puts a sort directly below each window. Only the sort has the tie breakers, so rows that differ in them stay peers.
 pub(super) fn add_window_sorts(plan: LogicalPlan) -> Result<LogicalPlan> {
     let add_sort = |node: LogicalPlan| {
         let LogicalPlan::Window(mut window) = node else { return Ok(Transformed::no(node)) };
-        let mut keys: Vec<SortExpr> = Vec::new();
-        let mut move_keys = |expr: Expr| {
-            let Expr::WindowFunction(mut call) = expr else { return Ok(Transformed::no(expr)) };
-            keys.extend(call.params.partition_by.iter().map(|key| key.clone().sort(true, false)));
-            for key in &mut call.params.order_by {
-                let (expr, tie_breakers) = detach_tie_breakers(&key.expr);
-                key.expr = expr.clone();
-                keys.extend([key.clone()].into_iter().chain(tie_breakers));
-            }
-            Ok(Transformed::yes(Expr::WindowFunction(call)))
-        };
-        window.window_expr =
-            window.window_expr.into_iter().map(|call| call.transform_down(&mut move_keys).data()).try_collect()?;
+        let (calls, keys, tie_breakers) = separate_window_keys(&window.window_expr)?;
+        window.window_expr = calls;
         if !keys.is_empty() {
-            let expr = keys.into_iter().unique_by(|key| key.expr.clone()).collect();
+            let expr = keys.into_iter().chain(tie_breakers).unique_by(|key| key.expr.clone()).collect();
             window.input = Arc::new(LogicalPlan::Sort(Sort { expr, input: window.input, fetch: None }));
         }
         Ok(Transformed::yes(LogicalPlan::Window(window)))

@@ -312,3 +312,35 @@ async fn joins_feed_limits_other_joins_and_windows() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_tolerance_may_be_any_bound_on_a_monotonic_distance() -> Result<()> {
+    let database = create_tick_database(Layout::Sorted, 3000, 0.02).await?;
+    let run_join = async |condition: &str| {
+        let sql = format!(
+            "SELECT t.id, q.id FROM trades t ASOF JOIN quotes q ON t.symbol = q.symbol AND t.ts >= q.ts {condition} ORDER BY 1"
+        );
+        database.run_stages(&sql, Default::default(), 1).await
+    };
+    let expected_rows = run_join("WHERE t.second - q.second <= 5").await?;
+    for tolerance in [
+        "date_diff('second', q.ts, t.ts) <= 5",
+        "epoch(t.ts - q.ts) < 5.5",
+        "epoch(t.ts) - epoch(q.ts) <= 5",
+        "abs(epoch_ns(q.ts) - epoch_ns(t.ts)) / 1e9 <= 5",
+        "t.ts - q.ts BETWEEN INTERVAL 0 SECOND AND INTERVAL 5 SECOND",
+        "q.ts BETWEEN t.ts - INTERVAL 5 SECOND AND t.ts",
+    ] {
+        assert_eq!(
+            run_join(&format!("AND {tolerance}")).await.map_err(|error| error.context(tolerance))?,
+            expected_rows,
+            "{tolerance}"
+        );
+    }
+    for condition in
+        ["epoch(t.ts - q.ts) > 0", "abs(epoch(t.ts - q.ts) - 3) < 1", "date_diff('second', t.ts, q.ts) < -1"]
+    {
+        assert!(run_join(&format!("AND {condition}")).await.unwrap_err().to_string().contains("reads both inputs"));
+    }
+    Ok(())
+}

@@ -2,9 +2,11 @@
 
 use anyhow::Result;
 use coldq_planner::PlanOptions;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
 use crate::test_database::{TestDatabase, create_options};
-use crate::ticks::{Layout, create_tick_database};
+use crate::ticks::{Layout, TickTable, create_tick_database};
 
 const SEVEN_WORKERS: PlanOptions = create_options(Some(7), None);
 
@@ -234,6 +236,92 @@ async fn ordered_files_are_read_in_cells_without_an_exchange_of_their_rows() -> 
                 "{layout:?}, {sql}\n{stages}"
             );
         }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn aggregates_and_windows_by_key_and_time_stay_in_the_cells_above_them() -> Result<()> {
+    let bars = "WITH bars AS (SELECT symbol, time_bucket(INTERVAL 2 SECOND, ts) AS ts, sum(id) AS id FROM quotes GROUP BY ALL)";
+    let queries = [
+        "SELECT t.id, b.id FROM trades t ASOF LEFT JOIN bars b USING (symbol, ts)",
+        "SELECT t.id, b.id FROM bars b ASOF LEFT JOIN trades t USING (symbol, ts)",
+        "SELECT t.id, q.id FROM trades t ASOF JOIN \
+         (FROM quotes QUALIFY row_number() OVER (PARTITION BY symbol, ts ORDER BY venue) = 1) q USING (symbol, ts)",
+        "SELECT id, lag(id) OVER (PARTITION BY symbol ORDER BY ts) FROM bars",
+        "SELECT id, sum(id) OVER (PARTITION BY symbol ORDER BY ts) FROM bars WHERE id > 100",
+        "SELECT b.id, t.id FROM bars b LEFT JOIN trades t USING (symbol, ts)",
+        "SELECT symbol, ts, max(n) FROM (SELECT symbol, ts, venue, count(*) AS n FROM quotes GROUP BY ALL) GROUP BY ALL",
+    ]
+    .map(|sql| format!("{bars} {sql}"));
+    check_on_all_layouts(&queries).await?;
+    for layout in [Layout::Sorted, Layout::Arrival] {
+        let (mut database, mut random) = (TestDatabase::new(), StdRng::seed_from_u64(1));
+        let quotes = TickTable {
+            layout,
+            day_count: 1,
+            row_count: 20_000,
+            symbol_count: 200,
+            null_probability: 0.0,
+            row_group_size: 1000,
+        };
+        quotes.add_to(&mut database, "quotes", &mut random).await?;
+        TickTable { row_count: 8000, ..quotes }.add_to(&mut database, "trades", &mut random).await?;
+        for sql in &queries {
+            let counts = database
+                .count_rows(&format!("SELECT max(COLUMNS(*)) FROM ({sql})"), create_options(Some(4), None))
+                .await?;
+            assert!(counts.exchanged < 4000, "{layout:?}, {counts:?}, {sql}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn time_buckets_in_arrival_order_have_about_one_partial_state() -> Result<()> {
+    let sql = "SELECT symbol, time_bucket(INTERVAL 100 SECOND, ts), sum(id) FROM quotes GROUP BY ALL";
+    check_on_all_layouts(&[sql.to_owned()]).await?;
+    for null_probability in [0.0, 0.0001] {
+        let database = create_tick_database(Layout::Arrival, 100_000, null_probability).await?;
+        database.check_query(sql).await?;
+        let group_count = database.run_stages(sql, SEVEN_WORKERS, 1).await?.len() as u64;
+        let counts = database.count_rows(sql, SEVEN_WORKERS).await?;
+        assert!(counts.exchanged < 2 * group_count, "{counts:?}, group_count={group_count}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_pieces_of_a_cell_read_and_defer_few_more_rows_than_the_cell() -> Result<()> {
+    for layout in [Layout::Sorted, Layout::Arrival] {
+        let database = create_tick_database(layout, 100_000, 0.0).await?;
+        for sql in [
+            "SELECT sum(q.id) FROM trades t ASOF JOIN quotes q USING (symbol, ts)",
+            "SELECT sum(p.id) FROM quotes q ASOF JOIN quotes p ON q.symbol = p.symbol AND q.ts > p.ts",
+            "SELECT sum(previous) FROM (SELECT lag(id) OVER (PARTITION BY symbol ORDER BY ts) AS previous FROM quotes)",
+        ] {
+            let plan = database.plan_stages(sql, create_options(Some(3), None)).await?;
+            assert!(plan.get_graph().stages[0].is_splittable, "{sql}");
+            let counts = database.count_plan_rows(&plan, 8).await?;
+            assert!(
+                counts.exchanged < 5000 && 2 * counts.scanned < 3 * database.count_plan_rows(&plan, 1).await?.scanned,
+                "{layout:?}, {counts:?}, {sql}"
+            );
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn sliding_quantiles_equal_those_of_each_frame() -> Result<()> {
+    let functions = "median(id % 37) OVER w, quantile_cont((venue * id / 8)::DECIMAL(12, 3), [0, 0.3, 0.99, 1]) OVER w, \
+                     quantile_disc(symbol, 0.7) FILTER (venue = 1) OVER w, median(ts) OVER w, median(DISTINCT venue) OVER w";
+    let database = create_tick_database(Layout::Arrival, 1500, 0.05).await?;
+    for sql in build_window_queries(&[
+        (functions, "ORDER BY ts ROWS 200 PRECEDING"),
+        (functions, "PARTITION BY symbol ORDER BY second RANGE BETWEEN 3 FOLLOWING AND 40 FOLLOWING"),
+    ]) {
+        database.check_query(&sql).await?;
     }
     Ok(())
 }

@@ -25,7 +25,7 @@ async fn a_small_query_is_one_task() -> Result<()> {
 
 #[tokio::test]
 async fn worker_count_sets_the_widest_stage_and_exchange_levels_the_stage_count() -> Result<()> {
-    let sql = "SELECT id, count(*) FROM large GROUP BY id";
+    let sql = "SELECT id % 100003, count(*) FROM large GROUP BY ALL";
     assert_eq!(list_task_counts(sql, Some(64), Some(1)).await?, [64, 64]);
     let task_counts = list_task_counts(sql, Some(64), Some(3)).await?;
     assert_eq!((task_counts.len(), task_counts.iter().max()), (4, Some(&64)));

@@ -112,6 +112,7 @@ async fn a_query_that_cannot_observe_the_order_has_no_keys_for_it() -> Result<()
         "SELECT t.* FROM trades t JOIN quotes USING (symbol, ts) UNION ALL FROM quotes",
         "SELECT DISTINCT symbol, unnest([venue, day]) FROM quotes",
         "SELECT symbol, ts FROM quotes ORDER BY ALL",
+        "SELECT symbol, lead(ts) OVER (PARTITION BY symbol ORDER BY ts) - ts FROM quotes",
         "SELECT rank() OVER (ORDER BY ts), sum(id) OVER (PARTITION BY symbol ORDER BY ts) FROM quotes",
         "WITH r AS (SELECT id, rank() OVER (ORDER BY ts) AS x FROM quotes) SELECT sum(id), (SELECT max(x) FROM r) FROM r",
         "FROM trades ASOF JOIN (SELECT symbol, ts, max(id) FROM quotes GROUP BY ALL) USING (symbol, ts)",

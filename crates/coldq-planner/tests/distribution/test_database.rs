@@ -100,8 +100,12 @@ impl TestDatabase {
 
     /// Runs the stages of `sql` and returns how many rows they scan and exchange.
     pub async fn count_rows(&self, sql: &str, options: PlanOptions) -> Result<RowCounts> {
+        self.count_plan_rows(&self.plan_stages(sql, options).await?, 1).await
+    }
+
+    pub async fn count_plan_rows(&self, plan: &DistributedPlan, piece_count: u32) -> Result<RowCounts> {
         let executor = PlanExecutor::new(Arc::clone(&self.store), self.memory_limit_bytes)?;
-        Ok(run_graph(self.plan_stages(sql, options).await?.get_graph(), &executor, 1).await?.1)
+        Ok(run_graph(plan.get_graph(), &executor, piece_count).await?.1)
     }
 
     /// Checks that `sql` gives the rows of its undivided plan at several widths and exchange levels, in the same order

@@ -1,14 +1,18 @@
 //! Divides the `ON` condition of an ASOF join into keys, the inequality and filters.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use coldq_functions::row_order::attach_tie_breakers;
 use datafusion::common::{Column, DFSchema, JoinConstraint, JoinType, Result, ScalarValue, not_impl_err, plan_err};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
-    AsOfJoin, AsOfMatch, BinaryExpr, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, SortExpr, lit,
-    when,
+    AsOfJoin, AsOfMatch, BinaryExpr, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, SortExpr,
+    binary_expr, lit, when,
 };
+use itertools::Itertools;
+
+use super::plan::replace_subexpressions;
 
 /// Which inputs an expression reads.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -72,40 +76,87 @@ fn orient_comparison(conjunct: &Expr, left_schema: &DFSchema) -> Option<(Expr, O
     }
 }
 
-/// True if `conjunct` is an upper bound on the distance between the two times. The nearest row satisfies such a bound
-/// if any row does, so testing the match gives the same result as testing before the match.
+/// True if the nearest right row satisfies `conjunct` whenever a farther one does, as with an upper bound on the distance
+/// between the two times. Testing the match then gives the same result as testing before the match.
 fn is_tolerance(conjunct: &Expr, inequality: &AsOfMatch, left_schema: &DFSchema) -> bool {
-    let (distance, bound) = match conjunct {
-        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Lt | Operator::LtEq, right }) => (left, right),
-        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Gt | Operator::GtEq, right }) => (right, left),
+    let (lower, upper, is_strict) = match conjunct {
+        Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::Lt | Operator::LtEq), right }) => {
+            (left, right, *op == Operator::Lt)
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::Gt | Operator::GtEq), right }) => {
+            (right, left, *op == Operator::Gt)
+        }
         _ => return false,
     };
-    let (later, earlier) = match inequality.op {
-        Operator::Gt | Operator::GtEq => (&inequality.left, &inequality.right),
-        _ => (&inequality.right, &inequality.left),
-    };
-    is_difference(distance, later, earlier)
-        && matches!(find_side(bound, left_schema), Side::Neither | Side::Left)
-        && !bound.is_volatile()
+    match [lower, upper].map(|operand| find_trend(operand, inequality, left_schema)) {
+        [Some(lower), Some(upper)] if lower.sign >= 0 && upper.sign <= 0 => true,
+        // The lower bound of `BETWEEN 0 AND ..` holds for every row.
+        [Some(lower), Some(upper)] => {
+            !is_strict && lower.starts_at_zero && upper.starts_at_zero && lower.sign <= 0 && upper.sign >= 0
+        }
+        _ => false,
+    }
 }
 
-/// True if `expression` is `later - earlier` as the binder writes it, apart from conversions that keep its order.
-fn is_difference(expression: &Expr, later: &Expr, earlier: &Expr) -> bool {
-    let is_converted = |operand: &Expr, time: &Expr| match operand {
-        Expr::ScalarFunction(call) if ["monotonic_cast", "relabel"].contains(&call.name()) && call.args[0] == *time => {
-            true
-        }
-        _ => operand == time,
+/// How a value changes as the right time moves away from the left time.
+#[derive(Clone, Copy)]
+struct Trend {
+    /// 1 if it never decreases, -1 if it never increases, and 0 if it is constant.
+    sign: i8,
+    /// True if it is zero for equal times.
+    starts_at_zero: bool,
+}
+
+/// Returns `None` unless `expression` is known to be monotonic.
+fn find_trend(expression: &Expr, inequality: &AsOfMatch, left_schema: &DFSchema) -> Option<Trend> {
+    let compare_to_zero = |operand: &Expr| {
+        let value = operand.as_literal()?;
+        value.partial_cmp(&ScalarValue::new_zero(&value.data_type()).ok()?)
     };
-    match expression {
-        Expr::ScalarFunction(call) => match call.name() {
-            "subtract" | "subtract_timestamps" => {
-                is_converted(&call.args[0], later) && is_converted(&call.args[1], earlier)
-            }
-            "monotonic_cast" | "interval_nanoseconds" => is_difference(&call.args[0], later, earlier),
-            _ => false,
-        },
-        _ => false,
+    if *expression == inequality.right {
+        let sign = if matches!(inequality.op, Operator::Gt | Operator::GtEq) { -1 } else { 1 };
+        return Some(Trend { sign, starts_at_zero: false });
+    }
+    if matches!(find_side(expression, left_schema), Side::Neither | Side::Left) {
+        let starts_at_zero = compare_to_zero(expression) == Some(Ordering::Equal);
+        return (!expression.is_volatile()).then_some(Trend { sign: 0, starts_at_zero });
+    }
+    let Expr::ScalarFunction(call) = expression else { return None };
+    let find_operand_trend = |operand| find_trend(operand, inequality, left_schema);
+    match (call.name(), call.args.as_slice()) {
+        (
+            "monotonic_cast"
+            | "relabel"
+            | "finite_ticks"
+            | "interval_nanoseconds"
+            | "interval_seconds"
+            | "instant_seconds"
+            | "round",
+            [operand, constants @ ..],
+        ) if !constants.iter().any(Expr::any_column_refs) => find_operand_trend(operand),
+        ("multiply" | "divide" | "floor_divide" | "monotonic_divide", [operand, factor, ..])
+            if compare_to_zero(factor)?.is_gt() =>
+        {
+            find_operand_trend(operand)
+        }
+        ("add", [operand, shift, ..]) if find_operand_trend(shift)?.sign == 0 => {
+            Some(Trend { starts_at_zero: false, ..find_operand_trend(operand)? })
+        }
+        ("subtract" | "subtract_timestamps", [minuend, subtrahend, ..]) | ("date_diff", [subtrahend, minuend, ..]) => {
+            let signs = [find_operand_trend(minuend)?.sign, -find_operand_trend(subtrahend)?.sign];
+            let equate_times = |operand: &Expr| {
+                replace_subexpressions(operand.clone(), |node| {
+                    (*node == inequality.right).then(|| inequality.left.clone())
+                })
+                .ok()
+            };
+            let starts_at_zero = equate_times(minuend)? == equate_times(subtrahend)?;
+            (signs[0] * signs[1] >= 0).then_some(Trend { sign: (signs[0] + signs[1]).signum(), starts_at_zero })
+        }
+        ("abs", [operand, ..]) => {
+            find_operand_trend(operand).filter(|trend| trend.starts_at_zero).map(|trend| Trend { sign: 1, ..trend })
+        }
+        _ => None,
     }
 }
 
@@ -128,7 +179,13 @@ pub(super) fn plan_asof_join(
     for conjunct in split_conjunction_owned(condition) {
         conditions.add_conjunct(conjunct, &left_schema)?;
     }
-    let Conditions { keys, inequalities, left_filters, right_filters, two_sided_filters } = conditions;
+    let Conditions { keys, mut inequalities, left_filters, right_filters, mut two_sided_filters } = conditions;
+    // A tolerance such as `q.ts BETWEEN t.ts - x AND t.ts` repeats the inequality.
+    if let Some(repeated) = inequalities.iter().duplicates().next().cloned() {
+        let others = inequalities.into_iter().filter(|other| *other != repeated);
+        two_sided_filters.extend(others.map(|other| binary_expr(other.left, other.op, other.right)));
+        inequalities = vec![repeated];
+    }
     let mut inequality = match <[AsOfMatch; 1]>::try_from(inequalities) {
         Ok([inequality]) => inequality,
         Err(inequalities) => {
@@ -138,9 +195,9 @@ pub(super) fn plan_asof_join(
             );
         }
     };
-    if let Some(filter) = two_sided_filters.iter().find(|filter| !is_tolerance(filter, &inequality, &left_schema)) {
+    if !two_sided_filters.iter().all(|filter| is_tolerance(filter, &inequality, &left_schema)) {
         return not_impl_err!(
-            "the ASOF JOIN condition `{filter}` reads both inputs, but is not an equality, the inequality or an upper \
+            "a part of the ASOF JOIN condition reads both inputs, but is not an equality, the inequality or an upper \
              bound on the difference of the two times; to test the matched row, move it to WHERE"
         );
     }

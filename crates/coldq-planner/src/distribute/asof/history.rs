@@ -53,7 +53,7 @@ struct Search {
 
 impl Search {
     fn estimate_seconds(&self, history: &CellScan) -> f64 {
-        self.cost_share * estimate_scan_seconds(&history.source.scan)
+        self.cost_share * estimate_scan_seconds(&history.source.table.scan)
     }
 }
 
@@ -67,7 +67,7 @@ impl Distributor {
     ) -> Result<Relation> {
         let history = describe_history(join, history)?;
         let recent_seconds = get_right_scan(join.node).map_or(0.0, estimate_scan_seconds);
-        let history_seconds = estimate_scan_seconds(&history.source.scan);
+        let history_seconds = estimate_scan_seconds(&history.source.table.scan);
         let expected_seconds = recent_seconds.min(history_seconds) * MISSING_KEY_SHARE;
         let task_count =
             resolver_count.max(self.cost_model.choose_task_count(expected_seconds)).min(join.key_count as u32).max(1);
@@ -137,8 +137,12 @@ impl Distributor {
         let (mut fragments, mut remaining) = (Vec::new(), Some(history));
         while let Some(history) = remaining {
             let inputs = self.partition_by_keys(join, rows, task_count)?;
-            let mut resolved =
-                self.join_partitions(join, inputs, JoinMode::Cell { probe_filters: Arc::default() }, None)?;
+            let mut resolved = self.join_partitions(
+                join,
+                inputs,
+                JoinMode::Cell { probe_filters: Arc::default(), pieces: None },
+                None,
+            )?;
             rows = self.create_side_outputs(&mut resolved, missing_count, join.key_count)?;
             let left = self.create_side_output(&mut resolved, SideOutput::DeferredRows, missing_count)?;
             fragments.push(resolved);
@@ -192,7 +196,8 @@ fn describe_history(join: &Join<'_>, history: &Plan) -> Result<CellScan> {
 
 /// Divides `history` at a time, into its nearest rows, which take about `seconds` to read, and any others.
 fn take_round(join: &Join<'_>, history: CellScan, seconds: f64) -> Result<(CellScan, Option<CellScan>)> {
-    let (scan, time, direction) = (&history.source.scan, &history.scan_columns.time, join.specification.direction);
+    let (scan, time, direction) =
+        (&history.source.table.scan, &history.scan_columns.time, join.specification.direction);
     let round_row_count = history.get_row_count() * seconds / estimate_scan_seconds(scan);
     let split_bounds = get_column_index(time).map(|index| list_split_bounds(scan, index)).transpose()?.flatten();
     let get_distance =
@@ -229,7 +234,7 @@ fn create_history_plan(
     assignments: &[Vec<usize>],
     probe: Option<DictionaryProbe>,
 ) -> Result<Plan> {
-    let scan = &history.source.scan;
+    let scan = &history.source.table.scan;
     let create_assignment = |split_indices: &Vec<usize>| TaskAssignment {
         splits: split_indices.iter().map(|&index| scan.get_splits()[index].clone()).collect(),
         filter: None,

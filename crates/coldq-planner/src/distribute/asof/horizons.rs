@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use coldq_fragment::{Expression, Plan};
 use coldq_operators::asof::{AsofJoinExec, AsofSpecification, JoinMode, OutputColumn, Probe};
-use coldq_operators::cells::{CellColumns, RouteToCells};
+use coldq_operators::cells::{CellColumns, CellTree, RouteToCells};
 use datafusion::arrow::array::{ArrayRef, Int32Array, RecordBatch};
 use datafusion::arrow::datatypes::Schema;
 use datafusion::datasource::memory::MemorySourceConfig;
@@ -24,7 +24,7 @@ use itertools::Itertools;
 use super::{Join, NO_SHIFT, create_exchange_demand, estimate_byte_count};
 use crate::cost::{EXPRESSION_SECONDS_PER_ROW, estimate_transfer_seconds};
 use crate::distribute::Distributor;
-use crate::distribute::cells::HOT_KEY_SHARE;
+use crate::distribute::cells::{HOT_KEY_SHARE, divide_routed_cells};
 use crate::distribute::exchange::KEEP_ROWS;
 use crate::distribute::relation::{Fragment, Relation};
 use crate::row_pipeline::{ScanSource, list_columns, project_columns, substitute_all, substitute_columns};
@@ -101,6 +101,7 @@ impl Distributor {
         join: &Join<'_>,
         [left, right]: [Fragment; 2],
         router: &RouteToCells,
+        subtrees: &[CellTree],
         boundary_row_count: f64,
     ) -> Result<Relation> {
         let (probes, probe_count) =
@@ -115,7 +116,9 @@ impl Distributor {
         };
         let columns: CellColumns = probe_join.get_left_columns().0;
         let filters = router.tree.build_predicates(&columns, NO_SHIFT, &probes.schema())?;
-        let mode = JoinMode::Cell { probe_filters: filters.into_iter().map(|filter| vec![filter]).collect() };
+        let probe_router = RouteToCells { tree: Arc::clone(&router.tree), columns, shifts: NO_SHIFT.to_vec() };
+        let pieces = Some(divide_routed_cells(&probe_router, subtrees));
+        let mode = JoinMode::Cell { probe_filters: filters.into_iter().map(|filter| vec![filter]).collect(), pieces };
         let left = left.extend(probes, probe_count, probe_count * EXPRESSION_SECONDS_PER_ROW, &[]);
         let matches = self.join_cells(&probe_join, [left, right], mode, boundary_row_count, 0.0)?;
 

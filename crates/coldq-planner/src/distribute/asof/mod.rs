@@ -16,7 +16,10 @@ use std::sync::Arc;
 
 use crate::columns::get_column_index;
 use crate::cost::{MAX_TASK_INPUT_BYTES, estimate_row_bytes, estimate_transfer_seconds};
-use crate::distribute::cells::{CellScan, HOT_KEY_SHARE, PieceRows, SAMPLING_STAGE_COUNT, build_cell_tree};
+use crate::distribute::cells::{
+    CellScan, CellSource, HOT_KEY_SHARE, PieceRows, SAMPLING_STAGE_COUNT, build_subdivided_cells, choose_cell_key,
+    divide_routed_cells,
+};
 use crate::distribute::exchange::KEEP_ROWS;
 use crate::distribute::partitioning::{CellPlacement, Partitioning};
 use crate::distribute::relation::{Fragment, Relation};
@@ -37,7 +40,7 @@ use itertools::Itertools;
 
 const SECONDS_PER_PROBE: f64 = 60e-9;
 const SECONDS_PER_RIGHT_ROW: f64 = 6e-9;
-/// More than a candidate takes, so that the stage between the cells and the result has short tasks.
+/// Overstates the time to match one candidate row, so that the resolving stage, which is on the critical path, is wide.
 const SECONDS_PER_CANDIDATE: f64 = 800e-9;
 /// Reducing the right input takes one stage more than cells, so the left input must be this many times smaller.
 const MIN_REDUCTION_RATIO: f64 = 200.0;
@@ -141,8 +144,14 @@ impl Distributor {
         let (left_row_count, right_row_count) =
             (self.estimator.estimate_row_count(left)?, self.estimator.estimate_row_count(right)?);
         let is_left_larger = left_row_count >= right_row_count;
-        let specification =
-            &Arc::new(AsofSpecification { is_left_larger, ..AsofSpecification::clone(node.get_specification()) });
+        let sources = [CellSource::detect(left)?, CellSource::detect(right)?];
+        let scan_key_index =
+            sources[1].as_ref().and_then(|source| choose_cell_key(&source.table, &node.get_specification().right_keys));
+        let specification = &Arc::new(AsofSpecification {
+            is_left_larger,
+            scan_key_index,
+            ..AsofSpecification::clone(node.get_specification())
+        });
         let join = Join {
             node,
             specification,
@@ -153,7 +162,7 @@ impl Distributor {
         };
         let left_byte_count = estimate_byte_count(left, join.left_row_count);
         let right_byte_count = estimate_byte_count(right, join.right_row_count);
-        let task_count = self.choose_asof_task_count(&join, left_byte_count + right_byte_count)?;
+        let task_count = self.choose_asof_task_count(&join, &sources, left_byte_count + right_byte_count);
 
         let (max_left_row_count, max_right_row_count) =
             (allow_for_frequent_value(left, left_row_count)?, allow_for_frequent_value(right, right_row_count)?);
@@ -171,15 +180,15 @@ impl Distributor {
             return self.reduce_right_input(&join);
         }
         if task_count > 1
-            && let Some(scan) = CellScan::detect(right, &join.get_right_columns())?
+            && let Some(scan) = CellScan::detect_computed_time(right, &join.get_right_columns())?
         {
-            let left_scan = CellScan::detect(left, &join.get_left_columns().0)?
+            let left_scan = CellScan::detect_computed_time(left, &join.get_left_columns().0)?
                 .filter(|left| 4.0 * left.get_row_count() >= scan.get_row_count());
             let extents: Vec<_> = left_scan.iter().chain([&scan]).map(|scan| &scan.extents).collect();
-            let tree = Arc::new(build_cell_tree(&extents, task_count)?);
+            let (tree, subtrees) = build_subdivided_cells(&extents, scan.limit_cell_count(task_count))?;
             // Sampled cells support one probe only.
             if specification.probes.len() > 1 || scan.is_cheaper_in_place(&tree, NO_SHIFT, SAMPLING_STAGE_COUNT)? {
-                return self.join_in_scanned_cells(&join, &scan, tree);
+                return self.join_in_scanned_cells(&join, &scan, Arc::new(tree), &subtrees);
             }
         }
 
@@ -202,18 +211,16 @@ impl Distributor {
         }
     }
 
-    fn choose_asof_task_count(&mut self, join: &Join<'_>, input_byte_count: f64) -> Result<u32> {
-        let Some(right_scan) = get_right_scan(join.node) else {
-            return Ok(self.cost_model.choose_consumer_count(input_byte_count, join.estimate_compute_seconds()));
-        };
+    fn choose_asof_task_count(&self, join: &Join<'_>, sources: &[Option<CellSource>; 2], input_byte_count: f64) -> u32 {
         let compute_seconds = join.estimate_compute_seconds();
-        Ok(match ScanSource::detect(join.node.get_left())? {
-            Some(left) => self.choose_scan_task_count(&[&left.scan, right_scan], compute_seconds),
-            None => {
+        match sources {
+            [_, None] => self.cost_model.choose_consumer_count(input_byte_count, compute_seconds),
+            [Some(left), Some(right)] => self.choose_cell_count(&[left, right], compute_seconds),
+            [None, Some(right)] => {
                 let left_byte_count = estimate_byte_count(join.node.get_left(), join.left_row_count);
-                self.choose_scan_task_count(&[right_scan], estimate_transfer_seconds(left_byte_count) + compute_seconds)
+                self.choose_cell_count(&[right], estimate_transfer_seconds(left_byte_count) + compute_seconds)
             }
-        })
+        }
     }
 
     fn scan_in_one_task(&mut self, plan: &Plan) -> Result<Relation> {
@@ -249,20 +256,22 @@ impl Distributor {
         self.resolve_rows(join, rows, task_count)
     }
 
-    fn join_in_scanned_cells(&mut self, join: &Join<'_>, scan: &CellScan, tree: Arc<CellTree>) -> Result<Relation> {
+    fn join_in_scanned_cells(
+        &mut self,
+        join: &Join<'_>,
+        scan: &CellScan,
+        tree: Arc<CellTree>,
+        subtrees: &[CellTree],
+    ) -> Result<Relation> {
         let (columns, shifts) = join.get_left_columns();
         let left_router = RouteToCells { tree: Arc::clone(&tree), columns, shifts };
         let right_router =
             RouteToCells { tree: Arc::clone(&tree), columns: join.get_right_columns(), shifts: NO_SHIFT.to_vec() };
-        // The pieces of a split attempt divide the input that is streamed.
-        let (left_rows, right_rows) = match join.specification.is_left_larger {
-            true => (PieceRows::Divided, PieceRows::Whole),
-            false => (PieceRows::Whole, PieceRows::Divided),
-        };
-        let (left, left_scan) = self.place_in_cells(join.node.get_left(), &left_router, left_rows, 1)?;
+        let pieces = PieceRows::Subcells(subtrees);
+        let (left, left_scan) = self.place_in_cells(join.node.get_left(), &left_router, pieces, 1)?;
         let (right, right_scan) =
-            self.place_in_cells(join.node.get_right(), &right_router, right_rows, SAMPLING_STAGE_COUNT)?;
-        let is_splittable = if join.specification.is_left_larger { left_scan.is_some() } else { right_scan.is_some() };
+            self.place_in_cells(join.node.get_right(), &right_router, pieces, SAMPLING_STAGE_COUNT)?;
+        let is_splittable = left_scan.is_some() || right_scan.is_some();
 
         let boundary_row_count =
             (join.key_count * tree.count_cells_per_key()).min(join.right_row_count) + f64::from(tree.get_cell_count());
@@ -271,9 +280,10 @@ impl Distributor {
         let deferred_share = scan.count_cells_in_span(&tree, last_shift.abs_diff(first_shift)).min(1.0);
         let left = Fragment { is_splittable, ..left };
         if self.should_separate_probes(join, deferred_share)? {
-            return self.join_separate_probes(join, [left, right], &left_router, boundary_row_count);
+            return self.join_separate_probes(join, [left, right], &left_router, subtrees, boundary_row_count);
         }
-        let mode = JoinMode::Cell { probe_filters: build_probe_filters(&left_router, &left.plan)? };
+        let pieces = Some(divide_routed_cells(&left_router, subtrees));
+        let mode = JoinMode::Cell { probe_filters: build_probe_filters(&left_router, &left.plan)?, pieces };
         let mut relation = self.join_cells(join, [left, right], mode, boundary_row_count, deferred_share)?;
 
         let outside_rows = left_scan.map(|scan| self.scan_rows_outside_cells(&scan)).transpose()?;
@@ -302,7 +312,7 @@ impl Distributor {
             .partition_by_range(inputs, task_count, false)?
             .try_into()
             .expect("there is one fragment for each input");
-        let mode = JoinMode::Cell { probe_filters: Arc::default() };
+        let mode = JoinMode::Cell { probe_filters: Arc::default(), pieces: None };
         self.join_cells(join, cells, mode, join.key_count + f64::from(task_count), 0.0)
     }
 

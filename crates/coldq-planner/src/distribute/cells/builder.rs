@@ -6,7 +6,9 @@
 
 use std::collections::HashSet;
 
-use coldq_operators::cells::{CellTree, Cut, Extents, KeyPosition, Nodes, Region, SortedKeys, convert_keys};
+use coldq_operators::cells::{
+    CellTree, Cut, Extents, KeyPosition, Nodes, Region, SUBCELL_COUNT, SortedKeys, convert_keys,
+};
 use datafusion::arrow::array::Array;
 use datafusion::error::Result;
 use itertools::Itertools;
@@ -28,7 +30,7 @@ const MAX_INTERPOLATED_KEY_COUNT: u32 = 128;
 /// A cut by time through rows that are sorted by key makes both sides decode every page, not one.
 const DECODING_COST_FACTOR: f64 = 3.0;
 /// The two sides of a cut with more cells than this are divided by different threads.
-const MAX_SERIAL_CELL_COUNT: u32 = 300;
+const MAX_SERIAL_CELL_COUNT: u32 = 64;
 
 /// Part of an extent, with its rows assumed to be uniform in its region.
 #[derive(Debug, Clone, Copy)]
@@ -71,6 +73,33 @@ impl Block {
 
 /// Returns `cell_count` cells that hold about equal shares of the rows of `inputs`, whose keys have one type.
 pub fn build_cell_tree(inputs: &[&Extents], cell_count: u32) -> Result<CellTree> {
+    let (blocks, keys) = create_blocks(inputs, cell_count)?;
+    Ok(remove_unused_keys(divide_blocks(blocks, cell_count, &keys, &drop).0, &keys))
+}
+
+/// Like [`build_cell_tree`], but also returns the subcells of each cell.
+pub fn build_subdivided_cells(inputs: &[&Extents], cell_count: u32) -> Result<(CellTree, Vec<CellTree>)> {
+    let (blocks, keys) = create_blocks(inputs, cell_count)?;
+    let divide_cell = |blocks| remove_unused_keys(divide_blocks(blocks, SUBCELL_COUNT, &keys, &drop).0, &keys);
+    let (nodes, subtrees) = divide_blocks(blocks, cell_count, &keys, &divide_cell);
+    Ok((remove_unused_keys(nodes, &keys), subtrees))
+}
+
+/// True if most of the rows of `input` are in extents that all span one key, as in arrival order.
+fn has_interleaved_keys(input: &Extents, keys: &SortedKeys) -> Result<bool> {
+    let regions = input.compute_regions(keys)?;
+    let Some(middle_key) = regions.iter().map(|region| region.keys.0).sorted_unstable().nth(regions.len() * 9 / 10)
+    else {
+        return Ok(true);
+    };
+    let spanning = std::iter::zip(&regions, &input.row_counts)
+        .filter(|(region, _)| (region.keys.0..region.keys.1).contains(&middle_key));
+    Ok(!input.is_sorted_by_key
+        && spanning.map(|(_, row_count)| row_count).sum::<f64>() > 0.8 * input.row_counts.iter().sum::<f64>())
+}
+
+/// Returns the blocks of `inputs`, and the keys at which they may be cut.
+fn create_blocks(inputs: &[&Extents], cell_count: u32) -> Result<(Vec<Block>, SortedKeys)> {
     let cell_row_count = inputs.iter().flat_map(|input| &input.row_counts).sum::<f64>() / f64::from(cell_count);
     let mut key_rows = Vec::new();
     for input in inputs {
@@ -85,7 +114,14 @@ pub fn build_cell_tree(inputs: &[&Extents], cell_count: u32) -> Result<CellTree>
             );
         }
     }
-    let keys = SortedKeys(key_rows.into_iter().sorted_unstable().dedup().collect());
+    let mut keys = SortedKeys(key_rows.into_iter().sorted_unstable().dedup().collect());
+    if inputs
+        .iter()
+        .map(|input| has_interleaved_keys(input, &keys))
+        .process_results(|mut results| results.all(|is_interleaved| is_interleaved))?
+    {
+        keys.0.clear();
+    }
 
     let known_times = inputs.iter().flat_map(|input| &input.time_bounds).flat_map(|&(first, last)| [first, last]);
     let known_times = known_times.filter(|&time| time != i64::MIN && time != i64::MAX);
@@ -120,34 +156,36 @@ pub fn build_cell_tree(inputs: &[&Extents], cell_count: u32) -> Result<CellTree>
         }
     }
     blocks.retain(|block| block.weight > 0.0);
-    let mut nodes = Nodes::default();
-    add_subtree(blocks, cell_count, keys.0.len(), &mut nodes);
-    Ok(remove_unused_keys(nodes, &keys))
+    Ok((blocks, keys))
 }
 
-fn add_subtree(blocks: Vec<Block>, cell_count: u32, key_count: usize, nodes: &mut Nodes) {
+/// Returns the cuts that divide `blocks` into `cell_count` cells, and the result of `finish_cell` for each cell's blocks.
+fn divide_blocks<T: Send>(
+    blocks: Vec<Block>,
+    cell_count: u32,
+    keys: &SortedKeys,
+    finish_cell: &(dyn Fn(Vec<Block>) -> T + Sync),
+) -> (Nodes, Vec<T>) {
     if cell_count <= 1 {
-        return;
+        return (Nodes::default(), vec![finish_cell(blocks)]);
     }
-    let (cut, lower_count) = choose_cut(&blocks, cell_count, key_count);
-    nodes.0.push((cut, lower_count));
+    let (cut, lower_count) = choose_cut(&blocks, cell_count, keys.0.len());
     let (mut lower_blocks, mut upper_blocks) = (Vec::new(), Vec::new());
     for [lower, upper] in blocks.into_iter().map(|block| block.divide_at(cut)) {
         lower_blocks.extend(lower);
         upper_blocks.extend(upper);
     }
-    let (upper_count, mut upper_nodes) = (cell_count - lower_count, Nodes::default());
-    let add_upper_subtree = || add_subtree(upper_blocks, upper_count, key_count, &mut upper_nodes);
-    if cell_count > MAX_SERIAL_CELL_COUNT {
-        std::thread::scope(|scope| {
-            scope.spawn(add_upper_subtree);
-            add_subtree(lower_blocks, lower_count, key_count, nodes);
-        });
-    } else {
-        add_subtree(lower_blocks, lower_count, key_count, nodes);
-        add_upper_subtree();
-    }
-    nodes.0.append(&mut upper_nodes.0);
+    let divide_lower = || divide_blocks(lower_blocks, lower_count, keys, finish_cell);
+    let divide_upper = || divide_blocks(upper_blocks, cell_count - lower_count, keys, finish_cell);
+    let ((lower_nodes, mut results), (upper_nodes, upper_results)) = match cell_count > MAX_SERIAL_CELL_COUNT {
+        true => std::thread::scope(|scope| {
+            let upper = scope.spawn(divide_upper);
+            (divide_lower(), upper.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+        }),
+        false => (divide_lower(), divide_upper()),
+    };
+    results.extend(upper_results);
+    (Nodes([vec![(cut, lower_count)], lower_nodes.0, upper_nodes.0].concat()), results)
 }
 
 /// Returns the cheapest of a few cuts, and the number of cells below it.

@@ -2,31 +2,33 @@
 
 mod builder;
 mod interpolation;
+mod source;
 #[cfg(test)]
 mod tests;
 
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, Operator, Plan};
-use coldq_operators::cells::{CellColumns, CellTree, Extents, RouteToCells, ShiftRange};
+use coldq_operators::cells::{CellColumns, CellTree, Extents, RouteToCells, SelectPiece, ShiftRange, Subcells};
 use coldq_protocol::cost::CostModel;
 use coldq_scan::{TableScanExec, TaskAssignment};
 use datafusion::arrow::array::{Array, AsArray};
 use datafusion::arrow::compute::cast;
-use datafusion::arrow::datatypes::{DataType, Int64Type, SchemaRef};
+use datafusion::arrow::datatypes::{DataType, Int64Type};
 use datafusion::error::Result;
 use datafusion::physical_plan::ExecutionPlan;
 
 use itertools::Itertools;
 
-pub(crate) use self::builder::build_cell_tree;
+pub(crate) use self::builder::{build_cell_tree, build_subdivided_cells};
+pub(crate) use self::source::{CellSource, MAX_ROWS_PER_GROUP, replace_descendant};
 use crate::columns::get_column_index;
 use crate::cost::{EXPRESSION_SECONDS_PER_ROW, estimate_row_bytes, estimate_transfer_seconds};
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::scan::{estimate_scan_seconds, find_clustering};
 use crate::distribute::{Demand, Distributor};
-use crate::row_pipeline::{ScanSource, project_columns, substitute_columns};
-use crate::time_bounds::{get_integer_literal, list_computed_bounds, shift_bounds, split_shift};
+use crate::row_pipeline::{ScanSource, substitute_columns};
+use crate::time_bounds::{TimeBounds, get_integer_literal, list_computed_bounds, shift_bounds, split_shift};
 
 /// What opening a split costs beyond its selected rows if its page index narrows them: the pages at both ends.
 const PAGE_OVERHEAD_ROW_COUNT: f64 = 50_000.0;
@@ -55,10 +57,22 @@ pub(crate) fn choose_cell_key(source: &ScanSource, keys: &[Expression]) -> Optio
     keys.iter().enumerate().filter_map(rank_key).min().map(|(_, key_index)| key_index)
 }
 
+fn has_file_splits(scan: &TableScanExec, column_index: usize) -> bool {
+    scan.get_bounds(column_index).is_some_and(|bounds| bounds.chunks.null_count() > 0)
+}
+
+/// Whether most files start about where the previous one ends, as those of a recorded feed do. Their row groups then
+/// have short periods too, even if the rows are not exactly in order.
+fn are_periods_consecutive(periods: &[TimeBounds]) -> bool {
+    let is_continued =
+        |[earlier, later]: &&[TimeBounds; 2]| earlier.1.abs_diff(later.0) < earlier.1.abs_diff(earlier.0) / 20;
+    2 * periods.array_windows().filter(is_continued).count() >= periods.len()
+}
+
 /// If the splits are whole files, workers prune their row groups, which serves the same purpose.
 fn may_have_page_bounds(scan: &TableScanExec, column_index: usize) -> bool {
-    let are_files = scan.get_bounds(column_index).is_some_and(|bounds| bounds.chunks.null_count() > 0);
-    are_files || scan.get_splits().iter().all(|split| scan.has_page_bounds(split, column_index))
+    has_file_splits(scan, column_index)
+        || scan.get_splits().iter().all(|split| scan.has_page_bounds(split, column_index))
 }
 
 /// Whether two timestamps span nearly the same period in every split, as the times of sending and of receiving do. If the
@@ -81,8 +95,7 @@ fn have_similar_bounds(scan: &TableScanExec, column_index: usize, other_index: u
 /// A scan whose statistics describe the key and the time of its rows.
 #[derive(Debug, Clone)]
 pub(crate) struct CellScan {
-    pub source: ScanSource,
-    schema: SchemaRef,
+    pub source: CellSource,
     /// Expressions on the scan. A row's time is that value plus `shift`.
     pub scan_columns: CellColumns,
     pub shift: i64,
@@ -102,10 +115,10 @@ impl CellScan {
 
     /// Like [`Self::detect`], but the time may also be a function that keeps the order of a column, such as a bucket.
     pub fn detect_computed_time(plan: &Plan, columns: &CellColumns) -> Result<Option<Self>> {
-        let Some(source) = ScanSource::detect(plan)? else { return Ok(None) };
-        let scan = &source.scan;
-        let key = columns.key.as_ref().map(|key| substitute_columns(key, &source.columns)).transpose()?;
-        let (time, shift) = split_shift(&substitute_columns(&columns.time, &source.columns)?, &scan.schema());
+        let Some(source) = CellSource::detect(plan)? else { return Ok(None) };
+        let ScanSource { scan, columns: definitions } = &source.table;
+        let key = columns.key.as_ref().map(|key| substitute_columns(key, definitions)).transpose()?;
+        let (time, shift) = split_shift(&substitute_columns(&columns.time, definitions)?, &scan.schema());
         let (time_index, time_bounds) = match get_integer_literal(&columns.time, &DataType::Int64) {
             Some(constant) => (None, vec![(constant, constant); scan.get_splits().len()]),
             None => match list_computed_bounds(scan, &time)? {
@@ -131,18 +144,27 @@ impl CellScan {
                 || (0..scan.schema().fields().len())
                     .any(|other_index| is_sort_column(other_index) && have_similar_bounds(scan, index, other_index));
             is_ordered && may_have_page_bounds(scan, index)
-        });
+        }) || time_index
+            .is_some_and(|index| has_file_splits(scan, index) && are_periods_consecutive(&extents.time_bounds));
         let scan_columns = CellColumns { key, time };
-        Ok(Some(Self { source, schema: plan.schema(), scan_columns, shift, extents, has_page_pruning }))
+        Ok(Some(Self { source, scan_columns, shift, extents, has_page_pruning }))
     }
 
     pub fn get_row_count(&self) -> f64 {
-        self.source.scan.get_row_count() as f64
+        self.source.table.scan.get_row_count() as f64
     }
 
     /// Returns true if the cells read their rows sooner in place than through an exchange of `stage_count` stages.
-    /// The rows that two cells both read do not shrink with a table, so a stage has its default latency here.
     pub fn is_cheaper_in_place(&self, tree: &CellTree, shifts: &[ShiftRange], stage_count: u32) -> Result<bool> {
+        let cell_row_count = self.get_row_count() / f64::from(tree.get_cell_count());
+        let transfer_seconds =
+            estimate_transfer_seconds(cell_row_count * estimate_row_bytes(&self.source.plan.schema()));
+        let exchange_seconds = transfer_seconds + f64::from(stage_count) * CostModel::DEFAULT.stage_latency_seconds;
+        Ok(WASTED_TIME_WEIGHT * self.estimate_wasted_seconds(tree, shifts)? <= exchange_seconds)
+    }
+
+    /// Returns the longest time that one cell spends on scanning the rows of others.
+    pub fn estimate_wasted_seconds(&self, tree: &CellTree, shifts: &[ShiftRange]) -> Result<f64> {
         let count_wasted_rows = |&index: &usize| match self.has_page_pruning {
             true => self.extents.row_counts[index].min(PAGE_OVERHEAD_ROW_COUNT),
             false => self.extents.row_counts[index],
@@ -152,11 +174,7 @@ impl CellScan {
             cells.iter().map(|indices| indices.iter().map(count_wasted_rows).sum()).fold(0.0, f64::max);
         let cell_row_count = self.get_row_count() / f64::from(tree.get_cell_count());
         let wasted_row_count = opened_row_count - if self.has_page_pruning { 0.0 } else { cell_row_count };
-        let wasted_seconds =
-            estimate_scan_seconds(&self.source.scan) * wasted_row_count / self.get_row_count().max(1.0);
-        let transfer_seconds = estimate_transfer_seconds(cell_row_count * estimate_row_bytes(&self.schema));
-        Ok(WASTED_TIME_WEIGHT * wasted_seconds
-            <= transfer_seconds + f64::from(stage_count) * CostModel::DEFAULT.stage_latency_seconds)
+        Ok(estimate_scan_seconds(&self.source.table.scan) * wasted_row_count / self.get_row_count().max(1.0))
     }
 
     /// Returns at most `task_count`. Cells that are smaller than a split, or than its pages, would all read the same rows.
@@ -172,34 +190,73 @@ impl CellScan {
             || self.has_page_pruning)
     }
 
-    /// Returns the mean number of cell boundaries in a period of `duration` that has rows of one key.
-    pub fn count_cells_in_span(&self, tree: &CellTree, duration: u64) -> f64 {
+    /// Returns the mean number of splits that cover one time.
+    pub fn count_overlapping_splits(&self) -> f64 {
+        let durations = self.extents.time_bounds.iter().map(|(first, last)| last.abs_diff(*first) as f64 + 1.0);
+        durations.sum::<f64>() / self.list_covered_durations().iter().sum::<f64>().max(1.0)
+    }
+
+    /// Returns the lengths of the periods that the splits cover without a gap.
+    fn list_covered_durations(&self) -> Vec<f64> {
         let periods = self.extents.time_bounds.iter().copied().sorted_unstable();
         let periods =
             periods.coalesce(
                 |left, right| if right.0 <= left.1 { Ok((left.0, left.1.max(right.1))) } else { Err((left, right)) },
             );
-        let durations: Vec<f64> = periods.map(|(first, last)| last.abs_diff(first) as f64 + 1.0).collect();
+        periods.map(|(first, last)| last.abs_diff(first) as f64 + 1.0).collect()
+    }
+
+    /// Returns the mean number of cell boundaries in a period of `duration` that has rows of one key.
+    pub fn count_cells_in_span(&self, tree: &CellTree, duration: u64) -> f64 {
+        let durations = self.list_covered_durations();
         let inner_boundary_count = (tree.count_cells_per_key() - durations.len() as f64).max(0.0);
         duration as f64 * inner_boundary_count / durations.iter().sum::<f64>().max(1.0)
     }
 
     /// Returns the rows with a null key or time, unless statistics prove that there are none.
     pub fn select_rows_outside_cells(&self) -> Result<Option<TableScanExec>> {
-        let scan = self.source.scan.with_filter(&self.scan_columns.build_null_predicate())?;
+        let scan = self.source.table.scan.with_filter(&self.scan_columns.build_null_predicate())?;
         Ok((!scan.get_splits().is_empty()).then_some(scan))
     }
 
-    fn project_scan(&self, scan: TableScanExec) -> Result<Plan> {
-        project_columns(Arc::new(scan), &self.source.columns, &self.schema)
+    /// Assigns the splits of each of `cells` to the subcells of its subtree.
+    fn divide_cells(
+        &self,
+        shifts: &[ShiftRange],
+        subtrees: &[CellTree],
+        cells: &[Vec<usize>],
+    ) -> Result<Arc<[Subcells]>> {
+        let splits = self.source.table.scan.get_splits();
+        let divide_cell = |(tree, indices): (&CellTree, &Vec<usize>)| {
+            let mut split_masks = indices
+                .iter()
+                .map(|&index| (splits[index].file.first_position + splits[index].first_row, 0))
+                .collect_vec();
+            for (subcell_index, members) in
+                tree.assign_extents(&self.extents.take_extents(indices)?, shifts)?.iter().enumerate()
+            {
+                members.iter().for_each(|&member| split_masks[member].1 |= 1 << subcell_index);
+            }
+            Ok(Subcells { tree: tree.clone(), split_masks })
+        };
+        std::iter::zip(subtrees, cells).map(divide_cell).collect()
     }
 }
 
-/// Whether the pieces of a split attempt divide a cell's scanned rows.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum PieceRows {
+/// Returns the operator that divides rows which `router` has sent to their cells.
+pub(crate) fn divide_routed_cells(router: &RouteToCells, subtrees: &[CellTree]) -> SelectPiece {
+    let subcells = subtrees.iter().map(|tree| Subcells { tree: tree.clone(), split_masks: Vec::new() }).collect();
+    SelectPiece { subcells, columns: router.columns.clone(), shifts: router.shifts.clone() }
+}
+
+/// The rows of a cell that one piece of a split attempt reads.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum PieceRows<'a> {
+    /// Some of the scanned rows.
     Divided,
     Whole,
+    /// Those of some subcells. There is a tree for each cell.
+    Subcells(&'a [CellTree]),
 }
 
 impl Distributor {
@@ -210,33 +267,43 @@ impl Distributor {
         input: &CellScan,
         tree: &CellTree,
         shifts: &[ShiftRange],
-        piece_rows: PieceRows,
+        piece_rows: PieceRows<'_>,
     ) -> Result<Fragment> {
-        let scan = &input.source.scan;
+        let scan = &input.source.table.scan;
         let add_shift =
             |range: &ShiftRange| ShiftRange { first: range.first + input.shift, last: range.last + input.shift };
         let scan_shifts: Vec<ShiftRange> = shifts.iter().map(add_shift).collect();
         let filters = tree.build_predicates(&input.scan_columns, &scan_shifts, &scan.schema())?;
-        let create_assignment = |(split_indices, filter): (Vec<usize>, Expression)| TaskAssignment {
-            splits: split_indices.into_iter().map(|index| scan.get_splits()[index].clone()).collect(),
+        let create_assignment = |(split_indices, filter): (&Vec<usize>, Expression)| TaskAssignment {
+            splits: split_indices.iter().map(|&index| scan.get_splits()[index].clone()).collect(),
             filter: Some(filter),
         };
-        let assignments = tree.assign_extents(&input.extents, shifts)?.into_iter().zip(filters).map(create_assignment);
-        let mut cell_scan = scan.with_task_assignments(assignments.collect());
-        if piece_rows == PieceRows::Whole {
-            cell_scan = cell_scan.with_undivided_pieces();
-        }
-        let row_count = self.estimator.estimate_row_count(&(Arc::new(scan.clone()) as Plan))?;
-        let fragment = Fragment::new(input.project_scan(cell_scan)?, tree.get_cell_count(), row_count);
-        let source_columns: Vec<_> = input.source.columns.iter().map(get_column_index).collect();
+        let cells = tree.assign_extents(&input.extents, shifts)?;
+        let cell_scan = scan.with_task_assignments(cells.iter().zip(filters).map(create_assignment).collect());
+        let rows: Plan = match piece_rows {
+            PieceRows::Divided => Arc::new(cell_scan),
+            PieceRows::Whole => Arc::new(cell_scan.with_undivided_pieces()),
+            PieceRows::Subcells(subtrees) => {
+                let subcells = input.divide_cells(shifts, subtrees, &cells)?;
+                SelectPiece { subcells, columns: input.scan_columns.clone(), shifts: scan_shifts }
+                    .into_plan(vec![Arc::new(cell_scan.with_undivided_pieces())])?
+            }
+        };
+        let row_count = self.estimator.estimate_row_count(&input.source.plan)?;
+        let fragment = Fragment::new(input.source.replace_scan(rows)?, tree.get_cell_count(), row_count);
+        let source_columns: Vec<_> = input.source.table.columns.iter().map(get_column_index).collect();
         let clustering = find_clustering(scan).and_then(|clustering| clustering.map_column(&source_columns));
-        Ok(Fragment { work_seconds: estimate_scan_seconds(scan), clustering, ..fragment })
+        Ok(Fragment {
+            work_seconds: estimate_scan_seconds(scan) + input.source.compute_seconds,
+            clustering,
+            ..fragment
+        })
     }
 
     /// Returns the rows that [`Self::scan_cells`] leaves out, unless statistics prove that there are none.
     pub fn scan_rows_outside_cells(&mut self, input: &CellScan) -> Result<Option<Fragment>> {
         let Some(scan) = input.select_rows_outside_cells()? else { return Ok(None) };
-        Ok(self.distribute(&input.project_scan(scan)?, Demand::unordered(0.0))?.fragments.pop())
+        Ok(self.distribute(&input.source.replace_scan(Arc::new(scan))?, Demand::unordered(0.0))?.fragments.pop())
     }
 
     /// Sends each row of `plan` to the cells of its shifted times. A row with a null key or time goes to one cell.
@@ -277,10 +344,16 @@ impl Distributor {
         &mut self,
         plan: &Plan,
         router: &RouteToCells,
-        piece_rows: PieceRows,
+        piece_rows: PieceRows<'_>,
         stage_count: u32,
     ) -> Result<(Fragment, Option<CellScan>)> {
-        self.place_scan_in_cells(plan, CellScan::detect(plan, &router.columns)?, router, piece_rows, stage_count)
+        self.place_scan_in_cells(
+            plan,
+            CellScan::detect_computed_time(plan, &router.columns)?,
+            router,
+            piece_rows,
+            stage_count,
+        )
     }
 
     /// Like [`Self::place_in_cells`], for a `plan` that reads `scan`.
@@ -289,14 +362,20 @@ impl Distributor {
         plan: &Plan,
         scan: Option<CellScan>,
         router: &RouteToCells,
-        piece_rows: PieceRows,
+        piece_rows: PieceRows<'_>,
         stage_count: u32,
     ) -> Result<(Fragment, Option<CellScan>)> {
         match scan {
             Some(scan) if scan.is_cheaper_in_place(&router.tree, &router.shifts, stage_count)? => {
                 Ok((self.scan_cells(&scan, &router.tree, &router.shifts, piece_rows)?, Some(scan)))
             }
-            _ => Ok((self.route_to_cells(plan, router)?, None)),
+            _ => {
+                let mut rows = self.route_to_cells(plan, router)?;
+                if let PieceRows::Subcells(subtrees) = piece_rows {
+                    rows.plan = divide_routed_cells(router, subtrees).into_plan(vec![rows.plan])?;
+                }
+                Ok((rows, None))
+            }
         }
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use coldq_fragment::{Expression, Operator, Plan};
 use coldq_operators::cells::{CellTree, ShiftRange};
-use coldq_operators::window::{Reach, ReadBoundaryRows, SplitBoundaryRows};
+use coldq_operators::window::{FrameExtent, ReadBoundaryRows, SplitBoundaryRows};
 use datafusion::error::Result;
 use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
@@ -33,7 +33,7 @@ use crate::row_pipeline::{ScanSource, list_columns, project_columns};
 const RANGE_FRAME_ROW_COUNT: f64 = 100.0;
 
 pub(super) enum Method {
-    Bounded(Reach),
+    Bounded(FrameExtent),
     Summarized(Summary),
 }
 
@@ -53,8 +53,8 @@ impl<'a> CellWindows<'a> {
     pub fn classify(node: &'a Plan, windows: &'a [Arc<dyn WindowExpr>], key_count: f64) -> Option<Self> {
         let (keys, ordering, schema) = (windows[0].partition_by(), windows[0].order_by(), node.children()[0].schema());
         let classify_window = |window: &'a Arc<dyn WindowExpr>| {
-            let method = match Reach::find(window.as_ref(), &schema) {
-                Some(reach) => Method::Bounded(reach),
+            let method = match FrameExtent::find(window.as_ref(), &schema) {
+                Some(extent) => Method::Bounded(extent),
                 None => Method::Summarized(Summary::find(window.as_ref())?),
             };
             // Rows at the edges are evaluated twice.
@@ -86,6 +86,10 @@ impl<'a> CellWindows<'a> {
     pub fn get_sort_keys(&self) -> Vec<PhysicalSortExpr> {
         let keys = self.keys.iter().map(|key| PhysicalSortExpr::new(Arc::clone(key), Default::default()).nulls_last());
         keys.chain(self.ordering.iter().cloned()).collect()
+    }
+
+    pub fn has_summaries(&self) -> bool {
+        self.functions.iter().any(|(_, method)| !method.is_bounded())
     }
 
     fn select_windows(&self, is_selected: fn(&Method) -> bool) -> Vec<Arc<dyn WindowExpr>> {
@@ -140,14 +144,16 @@ impl Distributor {
         &mut self,
         scan: &CellScan,
         tree: &CellTree,
+        piece_rows: PieceRows<'_>,
         part_count: f64,
         is_reversed: bool,
     ) -> Result<CellInput> {
-        let rows = self.scan_cells(scan, tree, &[ShiftRange::NONE], PieceRows::Whole)?;
+        let rows = self.scan_cells(scan, tree, &[ShiftRange::NONE], piece_rows)?;
+        let rows = Fragment { is_splittable: matches!(piece_rows, PieceRows::Subcells(_)), ..rows };
         Ok(CellInput { source: ScanSource::detect(&rows.plan)?, rows, is_reversed, part_count })
     }
 
-    pub(super) fn scan_any_division(
+    pub(super) fn scan_without_partitioning(
         &mut self,
         plan: &Plan,
         source: &ScanSource,
@@ -174,17 +180,19 @@ impl Distributor {
             let plan = combine_with_summaries(windows, Arc::clone(&rows.plan), summaries.as_ref(), extra_columns)?;
             Result::<_>::Ok(rows.extend_in_place(plan, 1.0, 0.0))
         };
-        let reaches = windows
+        let extents = windows
             .functions
             .iter()
-            .filter_map(|(_, method)| if let Method::Bounded(reach) = method { Some(*reach) } else { None });
-        let Some(reach) = reaches.reduce(Reach::unite) else { return Ok(finish_rows(cells, &[])?.into()) };
+            .filter_map(|(_, method)| if let Method::Bounded(extent) = method { Some(*extent) } else { None });
+        let Some(extent) = extents.reduce(FrameExtent::merge_extents) else {
+            return Ok(finish_rows(cells, &[])?.into());
+        };
 
-        let splitter = SplitBoundaryRows::new(windows.keys.to_vec(), Arc::clone(&windows.ordering[0].expr), reach);
+        let splitter = SplitBoundaryRows::new(windows.keys.to_vec(), Arc::clone(&windows.ordering[0].expr), extent);
         cells.plan = splitter.into_plan(vec![cells.plan])?;
         let side_plan = ReadBoundaryRows.into_plan(vec![Arc::clone(&cells.plan)])?;
-        let frame_row_count = reach.row_counts.iter().sum::<u64>() as f64
-            + if reach.distances == [0, 0] { 0.0 } else { RANGE_FRAME_ROW_COUNT };
+        let frame_row_count = extent.row_counts.iter().sum::<u64>() as f64
+            + if extent.distances == [0, 0] { 0.0 } else { RANGE_FRAME_ROW_COUNT };
         let side_row_count = (2.0 * frame_row_count * input.part_count).min(cells.row_count);
         let marker_columns = list_columns(&side_plan.schema()).split_off(cells.plan.schema().fields().len());
         let side = finish_rows(self.stages.create_side_output(&mut cells, side_plan, side_row_count), &marker_columns)?;

@@ -20,12 +20,13 @@ use self::across_cells::{CellInput, CellWindows};
 pub(crate) use self::top_rows::rewrite_rank_filters;
 use crate::columns::{get_column_index, get_column_indices};
 use crate::cost::{SORT_SECONDS_PER_ROW, WINDOW_SECONDS_PER_ROW, estimate_row_bytes, estimate_transfer_seconds};
-use crate::distribute::cells::{CellScan, SAMPLING_STAGE_COUNT, build_cell_tree, choose_cell_key};
+use crate::distribute::cells::{
+    CellScan, CellSource, PieceRows, SAMPLING_STAGE_COUNT, build_subdivided_cells, choose_cell_key,
+};
 use crate::distribute::exchange::KEEP_ROWS;
 use crate::distribute::partitioning::{CellPlacement, Partitioning};
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::{Demand, Distributor};
-use crate::row_pipeline::ScanSource;
 use crate::time_bounds::split_shift;
 
 /// Cells exchange a few rows for each partition that they divide, so partitions must have many more rows than that.
@@ -100,30 +101,32 @@ impl Distributor {
         seconds_per_row: f64,
     ) -> Result<Option<Relation>> {
         let child = skip_sort(child);
-        let Some(source) = ScanSource::detect(child)? else { return Ok(None) };
+        let Some(source) = CellSource::detect(child)? else { return Ok(None) };
         let row_count = self.estimator.estimate_row_count(child)?;
-        let task_count = self.choose_scan_task_count(&[&source.scan], row_count * seconds_per_row);
+        let task_count = self.choose_cell_count(&[&source], row_count * seconds_per_row);
         if task_count == 1 {
             return Ok(None);
         }
         let Some(PhysicalSortExpr { expr: time, options }) = windows.ordering.first() else {
             // Totals need no order, so any division of the rows serves.
             let boundary_count = windows.key_count * f64::from(task_count);
-            return (boundary_count <= MAX_BOUNDARY_SHARE * row_count || windows.keys.is_empty())
-                .then(|| {
-                    let input = self.scan_any_division(child, &source, task_count, boundary_count)?;
-                    self.compute_across_cells(windows, input)
-                })
-                .transpose();
+            return (source.is_row_pipeline()
+                && (boundary_count <= MAX_BOUNDARY_SHARE * row_count || windows.keys.is_empty()))
+            .then(|| {
+                let input = self.scan_without_partitioning(child, &source.table, task_count, boundary_count)?;
+                self.compute_across_cells(windows, input)
+            })
+            .transpose();
         };
         let key: Option<Expression> =
-            choose_cell_key(&source, windows.keys).map(|index| Arc::clone(&windows.keys[index]));
+            choose_cell_key(&source.table, windows.keys).map(|index| Arc::clone(&windows.keys[index]));
         let columns = CellColumns { key, time: Arc::clone(time) };
-        let Some(scan) = CellScan::detect(child, &columns)? else { return Ok(None) };
-        let tree = Arc::new(build_cell_tree(&[&scan.extents], task_count)?);
+        let Some(scan) = CellScan::detect_computed_time(child, &columns)? else { return Ok(None) };
+        let (tree, subtrees) = build_subdivided_cells(&[&scan.extents], scan.limit_cell_count(task_count))?;
+        let tree = Arc::new(tree);
         let boundary_count = count_parts(windows, &tree);
         // Bounds that all overlap say nothing about the distribution, and only times are likely to be nearly uniform.
-        let is_timestamp = scan.scan_columns.time.data_type(&source.scan.schema())?.is_temporal();
+        let is_timestamp = scan.scan_columns.time.data_type(&source.table.scan.schema())?.is_temporal();
         // A filter such as `symbol = 'X'` can keep far more rows than estimated. If it keeps few, any plan is cheap.
         let is_suitable = boundary_count <= MAX_BOUNDARY_SHARE * scan.get_row_count()
             && (is_timestamp || scan.is_clustered(&tree)?)
@@ -132,7 +135,9 @@ impl Distributor {
         if !is_suitable {
             return Ok(None);
         }
-        let input = self.scan_ordered_cells(&scan, &tree, boundary_count, options.descending)?;
+        // A summary describes a whole cell.
+        let pieces = if windows.has_summaries() { PieceRows::Whole } else { PieceRows::Subcells(&subtrees) };
+        let input = self.scan_ordered_cells(&scan, &tree, pieces, boundary_count, options.descending)?;
         Ok(Some(declare_cells(self.compute_across_cells(windows, input)?, &tree, &columns, 0)))
     }
 

@@ -17,6 +17,7 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 
 use crate::columns::get_column_index;
 use crate::cost::AGGREGATE_SECONDS_PER_ROW;
+use crate::distribute::cells::replace_descendant;
 use crate::distribute::relation::Relation;
 use crate::distribute::{Demand, Distributor};
 use crate::row_pipeline::RowPipeline;
@@ -103,15 +104,7 @@ fn add_top_rows(node: &Plan) -> Result<Option<Plan>> {
     }
     let operator = KeepTopRows { keys: keys.to_vec(), order_key: order_key.clone(), rank_limit: rank_limit as usize };
     let sort = replace_children(source.children()[0], vec![operator.into_plan(vec![Arc::clone(input)])?])?;
-    replace_source(node, &source, replace_children(&source, vec![sort])?).map(Some)
-}
-
-/// Replaces `source`, which is at the end of a chain of only children below `node`.
-fn replace_source(node: &Plan, source: &Plan, replacement: Plan) -> Result<Plan> {
-    match Arc::ptr_eq(node, source) {
-        true => Ok(replacement),
-        false => replace_children(node, vec![replace_source(node.children()[0], source, replacement)?]),
-    }
+    replace_descendant(node, &source, replace_children(&source, vec![sort])?).map(Some)
 }
 
 impl Distributor {

@@ -52,9 +52,10 @@ fn parse_difference<'a>(expression: &'a Expression, schema: &Schema) -> Option<D
     Some(match parse_call(expression)? {
         (KernelId::Subtract, [left, right]) => {
             // `epoch` divides an integer by a constant.
-            if let (Some((left, divisor)), Some((right, right_divisor))) = (parse_quotient(left), parse_quotient(right))
+            if let (Some((left, divisor)), Some((right, right_divisor))) =
+                (parse_quotient(left, schema), parse_quotient(right, schema))
                 && divisor == right_divisor
-                && left.data_type(schema).ok()? == DataType::Int64
+                && left.data_type(schema).ok()? == right.data_type(schema).ok()?
             {
                 // A double has 53 bits, so each operand is off by at most 2^10.
                 return Some(Difference { operands: [left, right], unit: divisor, error: 8192.0, limit: MAX_BOUND });
@@ -97,11 +98,15 @@ fn parse_difference<'a>(expression: &'a Expression, schema: &Schema) -> Option<D
     })
 }
 
-/// Parses a cast to a double that is divided by a positive constant.
-fn parse_quotient(expression: &Expression) -> Option<(&Expression, f64)> {
+/// Parses `epoch`, or a `BIGINT` that is cast to a double and divided by a positive constant.
+fn parse_quotient<'a>(expression: &'a Expression, schema: &Schema) -> Option<(&'a Expression, f64)> {
+    if let (KernelId::InstantSeconds, [time]) = parse_call(expression)? {
+        return Some((time, get_ticks_per_second(time, schema)?));
+    }
     let (KernelId::Divide, [dividend, divisor]) = parse_call(expression)? else { return None };
     let (KernelId::MonotonicCast, [integer, ..]) = parse_call(dividend)? else { return None };
-    let is_double = matches!(get_literal(divisor)?, ScalarValue::Float64(_));
+    let is_double =
+        matches!(get_literal(divisor)?, ScalarValue::Float64(_)) && integer.data_type(schema).ok()? == DataType::Int64;
     Some((integer, get_number(divisor).filter(|&divisor| is_double && divisor >= 1.0)?))
 }
 
