@@ -47,7 +47,8 @@ QUERIES = {
     "asof_join_with_wide_matches": """
         SELECT count(*) AS n, max(b.wide) AS wide, sum(b.id) AS ids
         FROM (SELECT id % 1000 AS k, id FROM events WHERE id < 500000) a
-        ASOF JOIN (SELECT id % 1000 AS k, id, max(repeat(payload, 5)) AS wide FROM events WHERE id < 600000 GROUP BY ALL) b
+        ASOF JOIN (SELECT id % 1000 AS k, id, max(repeat(payload, 5)) AS wide
+                   FROM events WHERE id < 600000 GROUP BY ALL) b
         USING (k, id)
     """,
     "offsets_past_nulls": """
@@ -59,9 +60,9 @@ QUERIES = {
     """,
     "ntile": "SELECT n, sum(id) AS ids FROM (SELECT id, ntile(7) OVER (ORDER BY ts) AS n FROM events) GROUP BY n",
     "whole_partition_edges": """
-        SELECT count(*) FILTER (payload BETWEEN a AND b) AS n, min(a) AS a, max(b) AS b, max(round(deviation)) AS deviation
+        SELECT count(*) FILTER (payload BETWEEN a AND b) AS n, min(a) AS a, max(b) AS b, max(round(s)) AS s
         FROM (
-            SELECT payload, first_value(payload) OVER w AS a, last_value(payload) OVER w AS b, stddev(id) OVER w AS deviation
+            SELECT payload, first_value(payload) OVER w AS a, last_value(payload) OVER w AS b, stddev(id) OVER w AS s
             FROM events WINDOW w AS (ORDER BY ts ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)
         )
     """,

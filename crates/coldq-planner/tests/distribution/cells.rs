@@ -110,6 +110,8 @@ async fn ranks_and_edge_values_merge_other_cells() -> Result<()> {
 async fn a_filter_on_a_rank_drops_rows_before_the_sort() -> Result<()> {
     let queries = [
         "row_number() OVER (PARTITION BY symbol ORDER BY ts DESC, id) = 1",
+        "second = max(second) OVER (PARTITION BY symbol)",
+        "min(second / 7) OVER (PARTITION BY venue) = second / 7 AND id > 5",
         "rank() OVER (PARTITION BY symbol, venue ORDER BY second NULLS FIRST) <= 3",
         "dense_rank() OVER (PARTITION BY venue ORDER BY second // 100 DESC) < 2",
         "row_number() OVER (ORDER BY second, id) BETWEEN 20 AND 40",

@@ -1,17 +1,22 @@
-//! Plans `QUALIFY row_number() OVER (..) <= n`: each task drops the rows that its own rows already outrank.
+//! Plans `QUALIFY row_number() OVER (..) <= n` and `x = max(x) OVER (..)`: each task drops the rows that its own rows
+//! already outrank.
 
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, Operator as _, Plan, replace_children};
+use coldq_functions::AggregateId;
 use coldq_functions::KernelId;
 use coldq_operators::window::{KeepTopRows, WindowCall, get_window_expressions};
-use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::compute::SortOptions;
+use datafusion::arrow::datatypes::{DataType, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::error::Result;
 use datafusion::logical_expr::Operator;
+use datafusion::physical_expr::PhysicalSortExpr;
 use datafusion::physical_expr::expressions::{BinaryExpr, InListExpr, Literal};
 use datafusion::physical_expr::{ScalarFunctionExpr, split_conjunction};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
+use datafusion::physical_plan::WindowExpr;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 
@@ -20,7 +25,7 @@ use crate::cost::AGGREGATE_SECONDS_PER_ROW;
 use crate::distribute::cells::replace_descendant;
 use crate::distribute::relation::Relation;
 use crate::distribute::{Demand, Distributor};
-use crate::row_pipeline::RowPipeline;
+use crate::row_pipeline::{RowPipeline, list_columns, substitute_columns};
 use crate::statistics::CardinalityEstimator;
 
 /// Each key holds this many values, whatever its number of rows.
@@ -67,6 +72,48 @@ fn find_upper_bound(predicate: &Expression) -> Option<(usize, i64)> {
     Some((get_column_index(conversion.map_or(operand, |function| &function.args()[0]))?, bound))
 }
 
+/// Returns the first order key and the greatest rank that `filters` keep, if all `windows` are ranks.
+fn find_rank_limit(
+    windows: &[Arc<dyn WindowExpr>],
+    filters: &[Expression],
+    input_column_count: usize,
+) -> Option<(PhysicalSortExpr, i64)> {
+    // A rank depends only on the rows before it.
+    let is_rank = |call: &_| matches!(call, WindowCall::RowNumber | WindowCall::Rank | WindowCall::DenseRank);
+    let calls: Vec<_> =
+        windows.iter().map(|window| WindowCall::parse(window.as_ref()).filter(is_rank)).collect::<Option<_>>()?;
+    let get_rank_limit = |(column_index, bound): (usize, i64)| {
+        let call = calls.get(column_index.checked_sub(input_column_count)?)?;
+        (bound <= 1 || !matches!(call, WindowCall::DenseRank)).then_some(bound.max(1))
+    };
+    let bounds = filters.iter().flat_map(split_conjunction).filter_map(find_upper_bound);
+    windows[0].order_by().first().cloned().zip(bounds.filter_map(get_rank_limit).min())
+}
+
+/// Returns the order in which `filters` keep only rows of rank 1, if they compare a value with its partition's extreme.
+fn find_extreme_order(
+    windows: &[Arc<dyn WindowExpr>],
+    filters: &[Expression],
+    input_schema: &Schema,
+) -> Option<PhysicalSortExpr> {
+    let [window] = windows else { return None };
+    let WindowCall::Aggregate { aggregate, filter: None } = WindowCall::parse(window.as_ref())? else { return None };
+    let function = AggregateId::identify_function(aggregate.fun())?;
+    let value = substitute_columns(aggregate.expressions().first()?, &list_columns(input_schema)).ok()?;
+    let selects_extreme = |conjunct: &Expression| {
+        let equality = conjunct.downcast_ref::<BinaryExpr>().filter(|binary| *binary.op() == Operator::Eq);
+        let mut pairs =
+            equality.into_iter().flat_map(|binary| [(binary.left(), binary.right()), (binary.right(), binary.left())]);
+        pairs.any(|(own, extreme)| **own == *value && get_column_index(extreme) == Some(input_schema.fields().len()))
+    };
+    let frame = window.get_window_frame();
+    let is_selected = matches!(function, AggregateId::Min | AggregateId::Max)
+        && frame.start_bound.is_unbounded()
+        && frame.end_bound.is_unbounded()
+        && filters.iter().flat_map(split_conjunction).any(selects_extreme);
+    is_selected.then(|| PhysicalSortExpr::new(value, SortOptions::new(function == AggregateId::Max, false)))
+}
+
 fn add_top_rows(node: &Plan) -> Result<Option<Plan>> {
     if !node.is::<FilterExec>() {
         return Ok(None);
@@ -74,22 +121,10 @@ fn add_top_rows(node: &Plan) -> Result<Option<Plan>> {
     let RowPipeline { source, filters, .. } = RowPipeline::decompose(node)?;
     let Some(windows) = get_window_expressions(&source) else { return Ok(None) };
     let Some(sort) = source.children()[0].downcast_ref::<SortExec>() else { return Ok(None) };
-    let (input, keys, ordering) = (sort.input(), windows[0].partition_by(), windows[0].order_by());
-    // A rank depends only on the rows before it.
-    let list_calls = windows.iter().map(|window| {
-        let is_rank = |call: &_| matches!(call, WindowCall::RowNumber | WindowCall::Rank | WindowCall::DenseRank);
-        WindowCall::parse(window.as_ref())
-            .filter(|call| is_rank(call) && window.partition_by() == keys && window.order_by() == ordering)
-    });
-    let (Some(calls), Some(order_key)) = (list_calls.collect::<Option<Vec<_>>>(), ordering.first()) else {
-        return Ok(None);
-    };
-    let get_rank_limit = |(column_index, bound): (usize, i64)| {
-        let call = calls.get(column_index.checked_sub(input.schema().fields().len())?)?;
-        (bound <= 1 || !matches!(call, WindowCall::DenseRank)).then_some(bound.max(1))
-    };
-    let bounds = filters.iter().flat_map(split_conjunction).filter_map(find_upper_bound);
-    let Some(rank_limit) = bounds.filter_map(get_rank_limit).min() else { return Ok(None) };
+    let (input, keys) = (sort.input(), windows[0].partition_by());
+    let limit = find_rank_limit(windows, &filters, input.schema().fields().len())
+        .or_else(|| Some((find_extreme_order(windows, &filters, &input.schema())?, 1)));
+    let Some((order_key, rank_limit)) = limit else { return Ok(None) };
 
     let mut estimator = CardinalityEstimator::default();
     let is_suitable = sort.fetch().is_none()
@@ -102,7 +137,7 @@ fn add_top_rows(node: &Plan) -> Result<Option<Plan>> {
     if !is_suitable {
         return Ok(None);
     }
-    let operator = KeepTopRows { keys: keys.to_vec(), order_key: order_key.clone(), rank_limit: rank_limit as usize };
+    let operator = KeepTopRows { keys: keys.to_vec(), order_key, rank_limit: rank_limit as usize };
     let sort = replace_children(source.children()[0], vec![operator.into_plan(vec![Arc::clone(input)])?])?;
     replace_descendant(node, &source, replace_children(&source, vec![sort])?).map(Some)
 }
