@@ -15,6 +15,7 @@ mod invoker;
 mod lambda;
 mod location;
 mod metering;
+mod object_versions;
 mod pacing;
 mod pending_requests;
 mod resolver;

@@ -60,7 +60,7 @@ impl S3Client {
         }
     }
 
-    async fn send_request(
+    pub(crate) async fn send_request(
         &self,
         request: HttpRequest,
         progress: &TransferProgress,
@@ -101,6 +101,7 @@ pub(crate) fn classify_error(status: StatusCode, document: &ErrorDocument) -> Cl
     let kind = match (status.as_u16(), document.code.as_str()) {
         (404, "NoSuchKey") => CloudErrorKind::NotFound,
         (412, _) => CloudErrorKind::PreconditionFailed,
+        (501, _) => CloudErrorKind::Rejected,
         (409, _) => CloudErrorKind::Conflict,
         (429, _) | (_, "SlowDown" | "Throttling" | "ThrottlingException" | "KMS.ThrottlingException") => {
             CloudErrorKind::Throttled
@@ -115,7 +116,7 @@ pub(crate) fn classify_error(status: StatusCode, document: &ErrorDocument) -> Cl
     CloudError::new(kind, format!("{} {code}{separator}{}", status.as_u16(), document.message))
 }
 
-fn format_bucket_path(bucket: &str) -> String {
+pub(crate) fn format_bucket_path(bucket: &str) -> String {
     format!("/{}", utf8_percent_encode(bucket, URI_COMPONENT))
 }
 
@@ -176,7 +177,14 @@ impl ObjectStore for S3Client {
             request.headers.push(("range", format!("bytes={}-{}", range.start, range.end.min(i64::MAX as u64) - 1)));
         }
         request.headers.extend(options.if_match.clone().map(|etag| ("if-match", etag)));
-        let response = self.send_request(request, &options.progress).await;
+        let mut response = self.send_request(request.clone(), &options.progress).await;
+        if let (Err(error), Some(etag)) = (&response, &options.if_match)
+            && matches!(error.kind, CloudErrorKind::NotFound | CloudErrorKind::PreconditionFailed)
+            && let Some(version_id) = self.find_earlier_version(location, etag).await?
+        {
+            request.path_and_query += &format!("?versionId={}", utf8_percent_encode(&version_id, URI_COMPONENT));
+            response = self.send_request(request, &options.progress).await;
+        }
         response
             .and_then(|response| convert_get_response(response, &options))
             .map_err(|error| error.add_context("GET", location))
