@@ -49,6 +49,8 @@ const BODY_STALL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_TIMER_LATENESS: Duration = Duration::from_millis(10);
 /// The hedge delay is multiplied by the number of overdue requests, up to this.
 const MAX_DELAY_FACTOR: u32 = 8;
+/// While the process receives this much, most of a worker's sustained link, a hedge waits for the longest delay.
+const BUSY_LINK_BYTES_PER_SECOND: f64 = 60e6;
 /// A request counts as overdue this long before it may be hedged, so that requests of one batch see each other.
 const OVERDUE_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 /// A response with more bytes than this is not an error document.
@@ -127,6 +129,10 @@ impl HedgingStore {
         }
     }
 
+    fn count_received_bytes(&self) -> u64 {
+        self.meter.get_counts().bytes_read + self.meter.count_bytes_in_flight().0
+    }
+
     /// Returns false, and changes nothing, if the budget would become negative.
     fn adjust_budget(&self, amount: f64) -> bool {
         let mut budget = self.budget.lock();
@@ -150,7 +156,7 @@ impl HedgingStore {
         };
         let mut has_winner = Arc::default();
         let mut attempts = FuturesUnordered::from_iter([start_attempt(&transfers[0], &has_winner)]);
-        let mut overdue_token = None;
+        let (mut overdue_token, mut overdue_since) = (None, None);
         let mut hedge_delay = model.lock().compute_hedge_delay();
         let mut check_time = start_time + hedge_delay - OVERDUE_CHECK_INTERVAL;
         let mut previous_byte_counts = None;
@@ -178,7 +184,12 @@ impl HedgingStore {
                     overdue_token = (!is_receiving).then(|| overdue_token.unwrap_or_else(|| Arc::clone(&self.overdue_token)));
                     let overdue_count = Arc::strong_count(&self.overdue_token) as u32 - 1;
                     let is_slow = if !is_receiving {
-                        start_time.elapsed() >= hedge_delay * overdue_count.min(MAX_DELAY_FACTOR)
+                        let (time, byte_count) = (Instant::now(), self.count_received_bytes());
+                        let (overdue_time, earlier_byte_count) = *overdue_since.get_or_insert((time, byte_count));
+                        let busy_byte_count = BUSY_LINK_BYTES_PER_SECOND * (time - overdue_time).as_secs_f64();
+                        let is_link_busy = byte_count.saturating_sub(earlier_byte_count) as f64 > busy_byte_count;
+                        let factor = if is_link_busy { MAX_DELAY_FACTOR } else { overdue_count.min(MAX_DELAY_FACTOR) };
+                        start_time.elapsed() >= hedge_delay * factor
                     } else {
                         // A stalled body must not exclude its replacement.
                         has_winner = Arc::default();

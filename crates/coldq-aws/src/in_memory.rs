@@ -59,13 +59,7 @@ impl ObjectStore for InMemoryStore {
             }
             Some(_) => return Err(create_error(CloudErrorKind::Rejected, "416 InvalidRange")),
         };
-        Ok(GetOutput {
-            body,
-            etag: object.etag,
-            object_size,
-            storage_class: object.storage_class,
-            was_throttled: false,
-        })
+        Ok(GetOutput { body, etag: object.etag, object_size, storage_class: object.storage_class })
     }
 
     async fn put_object(

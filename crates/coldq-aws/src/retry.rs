@@ -1,12 +1,10 @@
 //! Repeats failed store requests with jittered exponential backoff. Throttled ones are paced instead.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::TryFutureExt;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -56,12 +54,20 @@ impl Retrier {
         is_repeatable: fn(&CloudError) -> bool,
         send_request: impl Fn() -> F,
     ) -> Result<T, CloudError> {
+        self.repeat_attempts(is_repeatable, || self.pacer.send_paced(&scope, send_request())).await
+    }
+
+    async fn repeat_attempts<T, F: Future<Output = Result<T, CloudError>>>(
+        &self,
+        is_repeatable: fn(&CloudError) -> bool,
+        send_paced_request: impl Fn() -> F,
+    ) -> Result<T, CloudError> {
         let first_attempt_time = Instant::now();
         // A long spell of throttling must not use up the time allowed for other errors.
         let mut last_throttled_time = first_attempt_time;
         let mut attempt_count = 0;
         loop {
-            let error = match self.pacer.send_paced(&scope, send_request()).await {
+            let error = match send_paced_request().await {
                 Err(error) if is_repeatable(&error) => error,
                 result => return result,
             };
@@ -108,13 +114,13 @@ impl RetryingStore {
 impl ObjectStore for RetryingStore {
     async fn get_object(&self, location: &ObjectLocation, options: GetOptions) -> Result<GetOutput, CloudError> {
         let _pending = self.meter.pending_requests.register_request("GET", location);
-        let was_throttled = AtomicBool::new(false);
-        let record_error = |error: &CloudError| {
-            was_throttled.fetch_or(error.kind == CloudErrorKind::Throttled, Ordering::Relaxed);
-        };
-        let send_request = || self.inner.get_object(location, options.clone()).inspect_err(record_error);
-        let output = self.retrier.run(RateScope::new(location, false), CloudError::is_retryable, send_request).await?;
-        Ok(GetOutput { was_throttled: was_throttled.into_inner(), ..output })
+        let send_request = || self.inner.get_object(location, options.clone());
+        match &options.ticket {
+            Some(ticket) => {
+                self.retrier.repeat_attempts(CloudError::is_retryable, || ticket.send_paced(send_request())).await
+            }
+            None => self.retrier.run(RateScope::new(location, false), CloudError::is_retryable, send_request).await,
+        }
     }
 
     async fn put_object(

@@ -141,13 +141,7 @@ fn convert_get_response(response: HttpResponse, options: &GetOptions) -> Result<
     let body_length = response.body.len() as u64;
     let storage_class = StorageClass::from_name(response.get_header("x-amz-storage-class").unwrap_or_default(), true);
     let Some(range) = &options.range else {
-        return Ok(GetOutput {
-            body: response.body,
-            etag,
-            object_size: body_length,
-            storage_class,
-            was_throttled: false,
-        });
+        return Ok(GetOutput { body: response.body, etag, object_size: body_length, storage_class });
     };
     let content_range = response.get_header("content-range").unwrap_or_default();
     let parse_object_size = || {
@@ -159,7 +153,7 @@ fn convert_get_response(response: HttpResponse, options: &GetOptions) -> Result<
         let message = format!("range {range:?} got {body_length} bytes with Content-Range `{content_range}`");
         CloudError::new(CloudErrorKind::Transient, message)
     })?;
-    Ok(GetOutput { body: response.body, etag, object_size, storage_class, was_throttled: false })
+    Ok(GetOutput { body: response.body, etag, object_size, storage_class })
 }
 
 #[async_trait]

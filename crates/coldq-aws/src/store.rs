@@ -9,13 +9,15 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::time::Instant;
 
-use crate::{CloudError, ObjectLocation, StorageClass};
+use crate::{CloudError, ObjectLocation, RequestTicket, StorageClass};
 
 #[derive(Debug, Clone, Default)]
 pub struct GetOptions {
     /// Half-open and not empty. An end past the object's size is cut to that size.
     pub range: Option<Range<u64>>,
     pub if_match: Option<String>,
+    /// Paces the request and its retries. Without it, pacing begins only after a 503.
+    pub ticket: Option<Arc<RequestTicket>>,
     /// Updated while the response arrives, if the store can observe that.
     pub progress: Arc<TransferProgress>,
 }
@@ -32,8 +34,6 @@ pub struct GetOutput {
     pub etag: String,
     pub object_size: u64,
     pub storage_class: StorageClass,
-    /// True if the store throttled an earlier attempt of this request.
-    pub was_throttled: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

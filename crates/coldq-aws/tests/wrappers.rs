@@ -152,7 +152,7 @@ async fn throttled_requests_share_one_pace_and_resume_promptly() {
         fixture.get_elapsed_ms()
     };
     let (outputs, throttled_ms) = tokio::join!(requests, measure_throttled_ms);
-    assert!(outputs.unwrap().iter().all(|output| output.was_throttled));
+    outputs.unwrap();
     assert!(throttled_ms > 6000, "25 retries took throttled_ms={throttled_ms}");
     let recovery_ms = fixture.get_elapsed_ms() - throttled_ms;
     assert!(recovery_ms < 2000, "50 requests took recovery_ms={recovery_ms}");

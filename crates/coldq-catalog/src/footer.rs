@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use coldq_aws::{ObjectLocation, ObjectStore};
 use parquet::basic::{ColumnOrder, CompressionCodec, SortOrder, Type as PhysicalType};
 use parquet::errors::ParquetError;
 use parquet::file::FOOTER_SIZE;
@@ -12,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::footer_repair::decode_footer;
 use crate::writer_defects::{has_invalid_bounds, include_dictionary_headers};
-use crate::{CatalogError, FileColumn, FileLayout, RangePolicy, RawBounds, Result, fetch_ranges, merge_ranges};
+use crate::{CatalogError, FileColumn, FileLayout, ObjectReader, RangePolicy, RawBounds, Result, merge_ranges};
 
 const MAGIC_BYTE_COUNT: u64 = 4;
 const FOOTER_PREFETCH_BYTES: u64 = 64 << 10;
@@ -95,31 +94,15 @@ impl FileIndex {
 }
 
 /// Takes one request if `footer_length` is known or the footer is small, and two otherwise.
-pub async fn read_footer(
-    store: &dyn ObjectStore,
-    location: &ObjectLocation,
-    etag: &str,
-    size: u64,
-    footer_length: Option<u64>,
-) -> Result<FileIndex> {
-    Ok(read_footer_with_metadata(store, location, etag, size, footer_length).await?.0)
-}
-
-/// Like [`read_footer`], and also returns the whole decoded footer.
-pub async fn read_footer_with_metadata(
-    store: &dyn ObjectStore,
-    location: &ObjectLocation,
-    etag: &str,
-    size: u64,
-    footer_length: Option<u64>,
-) -> Result<(FileIndex, ParquetMetaData)> {
+pub async fn read_footer(reader: ObjectReader<'_>, footer_length: Option<u64>) -> Result<(FileIndex, ParquetMetaData)> {
+    let ObjectReader { location, size, .. } = reader;
     let create_error = |cause: ParquetError| CatalogError::corrupt_file(location, cause);
     if size < MAGIC_BYTE_COUNT + FOOTER_SIZE as u64 {
         return Err(CatalogError::corrupt_file(location, format!("it has only {size} bytes")));
     }
     let fetch_suffix = async |length: u64| {
         let range = size.saturating_sub(length)..size;
-        let fetched = fetch_ranges(store, location, etag, merge_ranges(vec![range.clone()], RangePolicy::METADATA));
+        let fetched = reader.fetch_ranges(merge_ranges(vec![range.clone()], RangePolicy::METADATA));
         Ok::<_, CatalogError>(fetched.await?.get_bytes(range).expect("the range was fetched"))
     };
     let mut suffix = fetch_suffix(footer_length.unwrap_or(FOOTER_PREFETCH_BYTES)).await?;

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::listing::has_parquet_extension;
 use crate::value_traits::find_value_traits;
-use crate::{CatalogError, Result, fetch_ranges, locate_file, read_footer};
+use crate::{CatalogError, ObjectReader, Result, locate_file, read_footer};
 
 const FILES_PER_TASK: usize = 256;
 const MAX_TASK_COUNT: usize = 128;
@@ -33,6 +33,10 @@ pub struct PinnedObject {
 impl PinnedObject {
     pub fn new(table_bucket: &str, object: &ObjectSummary) -> Self {
         Self { location: locate_file(table_bucket, &object.key), etag: object.etag.clone(), size: object.size }
+    }
+
+    pub fn create_reader<'a>(&'a self, store: &'a dyn ObjectStore) -> ObjectReader<'a> {
+        ObjectReader { store, location: &self.location, etag: &self.etag, size: self.size, rate_share: None }
     }
 }
 
@@ -75,14 +79,11 @@ pub fn plan_object_stage<T: Serialize>(
 
 /// Returns `None` for an object that is not a Parquet file, by its name and by its content.
 pub async fn index_object(store: &dyn ObjectStore, object: PinnedObject) -> Result<Option<Vec<u8>>> {
-    let &PinnedObject { ref location, ref etag, size } = &object;
-    match read_footer(store, location, etag, size, None).await {
-        Ok(index) => Ok(Some(postcard::to_stdvec(&(find_value_traits(store, &object, &index).await?, index))?)),
-        Err(error @ CatalogError::CorruptFile { .. }) if !has_parquet_extension(&location.key) => {
-            let magic_range = 0..4;
-            let requests = Vec::from_iter((size >= magic_range.end).then(|| magic_range.clone()));
-            let magic = fetch_ranges(store, location, etag, requests).await?.get_bytes(magic_range);
-            if magic.is_some_and(|magic| magic.starts_with(b"PAR")) { Err(error) } else { Ok(None) }
+    let reader = object.create_reader(store);
+    match read_footer(reader, None).await {
+        Ok((index, _)) => Ok(Some(postcard::to_stdvec(&(find_value_traits(reader, &index).await?, index))?)),
+        Err(error @ CatalogError::CorruptFile { .. }) if !has_parquet_extension(&object.location.key) => {
+            if object.size >= 4 && reader.fetch_range(0..4).await?.starts_with(b"PAR") { Err(error) } else { Ok(None) }
         }
         Err(error) => Err(error),
     }

@@ -33,8 +33,6 @@ pub struct DataFile {
     pub layout_index: u32,
     /// As of the last `table add`.
     pub storage_class: StorageClass,
-    /// Reserved for pinning files by S3 version ID. Always `None`.
-    pub version_id: Option<String>,
     /// Each with the index of its column in the layout.
     pub value_traits: Vec<(usize, ValueTrait)>,
 }

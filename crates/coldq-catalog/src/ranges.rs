@@ -1,9 +1,10 @@
 //! Parallel ranged reads of one object.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
-use coldq_aws::{GetOptions, ObjectLocation, ObjectStore};
+use coldq_aws::{GetOptions, ObjectLocation, ObjectStore, RateShare};
 use futures::future::try_join_all;
 
 use crate::{CatalogError, Result};
@@ -45,7 +46,6 @@ pub fn merge_ranges(mut ranges: Vec<Range<u64>>, policy: RangePolicy) -> Vec<Ran
 pub struct FetchedRanges {
     /// Sorted by offset and disjoint.
     parts: Vec<(u64, Bytes)>,
-    pub was_throttled: bool,
 }
 
 impl FetchedRanges {
@@ -76,31 +76,37 @@ impl FetchedRanges {
     }
 }
 
-/// Sends all `requests`, a result of [`merge_ranges`], at once.
-pub async fn fetch_ranges(
-    store: &dyn ObjectStore,
-    location: &ObjectLocation,
-    etag: &str,
-    requests: Vec<Range<u64>>,
-) -> Result<FetchedRanges> {
-    let fetch_part = async |range: Range<u64>| {
-        let options = GetOptions { if_match: Some(etag.to_owned()), ..GetOptions::from_range(range.clone()) };
-        let output = store
-            .get_object(location, options)
-            .await
-            .map_err(|error| CatalogError::from_pinned_read(location, error))?;
+/// Reads one version of one object.
+#[derive(Clone, Copy)]
+pub struct ObjectReader<'a> {
+    pub store: &'a dyn ObjectStore,
+    pub location: &'a ObjectLocation,
+    pub etag: &'a str,
+    pub size: u64,
+    pub rate_share: Option<&'a Arc<RateShare>>,
+}
+
+impl ObjectReader<'_> {
+    /// Sends one request.
+    pub async fn fetch_range(self, range: Range<u64>) -> Result<Bytes> {
+        let (if_match, ticket) = (Some(self.etag.to_owned()), self.rate_share.map(RateShare::take_ticket));
+        let output = self
+            .store
+            .get_object(self.location, GetOptions { if_match, ticket, ..GetOptions::from_range(range.clone()) })
+            .await;
+        let output = output.map_err(|error| CatalogError::from_pinned_read(self.location, error))?;
         if output.body.len() as u64 != range.end - range.start {
             let cause = format!("byte range {range:?} ends past the file size of {}", output.object_size);
-            return Err(CatalogError::corrupt_file(location, cause));
+            return Err(CatalogError::corrupt_file(self.location, cause));
         }
-        Ok((range.start, output))
-    };
-    let outputs = try_join_all(requests.into_iter().map(|range| Box::pin(fetch_part(range)))).await?;
-    let was_throttled = outputs.iter().any(|(_, output)| output.was_throttled);
-    Ok(FetchedRanges {
-        parts: outputs.into_iter().map(|(offset, output)| (offset, output.body)).collect(),
-        was_throttled,
-    })
+        Ok(output.body)
+    }
+
+    /// Sends all `requests`, a result of [`merge_ranges`], at once.
+    pub async fn fetch_ranges(self, requests: Vec<Range<u64>>) -> Result<FetchedRanges> {
+        let bodies = try_join_all(Vec::from_iter(requests.iter().map(|range| self.fetch_range(range.clone())))).await?;
+        Ok(FetchedRanges { parts: requests.iter().map(|range| range.start).zip(bodies).collect() })
+    }
 }
 
 #[cfg(test)]
@@ -117,7 +123,7 @@ mod tests {
     #[test]
     fn bytes_are_joined_across_responses_but_not_across_gaps() {
         let parts = [(10, "abc"), (13, "def"), (20, "x")].map(|(offset, text)| (offset, Bytes::from(text)));
-        let fetched = FetchedRanges { parts: parts.to_vec(), was_throttled: false };
+        let fetched = FetchedRanges { parts: parts.to_vec() };
         assert_eq!(fetched.get_bytes(11..15).unwrap(), "bcde");
         assert_eq!(fetched.get_bytes(20..21).unwrap(), "x");
         assert_eq!(fetched.get_bytes(15..21), None);

@@ -53,7 +53,6 @@ impl IndexedFile {
             row_group_count: index.row_groups.len() as u32,
             layout_index: 0,
             storage_class: object.storage_class,
-            version_id: None,
             value_traits,
         };
         Ok(Self { file, layout: index.layout, encoded_index: Some(encoded_index) })

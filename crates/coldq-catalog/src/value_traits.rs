@@ -5,7 +5,6 @@ use std::sync::Arc;
 use arrow::array::AsArray;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Decimal128Type};
 use bytes::Bytes;
-use coldq_aws::ObjectStore;
 use parquet::column::reader::ColumnReaderImpl;
 use parquet::data_type::{Int96, Int96Type};
 use parquet::errors::ParquetError;
@@ -15,8 +14,7 @@ use parquet::schema::types::ColumnDescPtr;
 use serde::{Deserialize, Serialize};
 
 use crate::footer::ColumnEntry;
-use crate::index_stage::PinnedObject;
-use crate::{CatalogError, ChunkLocation, FileColumn, FileIndex, FileLayout, Result, decode_bounds, fetch_ranges};
+use crate::{CatalogError, ChunkLocation, FileColumn, FileIndex, FileLayout, ObjectReader, Result, decode_bounds};
 
 /// Holds a dictionary page and a data page of the usual 1 MiB.
 const SAMPLE_BYTES: u64 = 5 << 19;
@@ -38,13 +36,9 @@ pub fn has_nanoseconds(value: &Int96) -> bool {
 }
 
 /// Returns each trait with the index of its column in the file's layout.
-pub(crate) async fn find_value_traits(
-    store: &dyn ObjectStore,
-    object: &PinnedObject,
-    index: &FileIndex,
-) -> Result<Vec<(usize, ValueTrait)>> {
+pub(crate) async fn find_value_traits(reader: ObjectReader<'_>, index: &FileIndex) -> Result<Vec<(usize, ValueTrait)>> {
     let layout =
-        FileLayout::decode(&index.layout).map_err(|error| CatalogError::corrupt_file(&object.location, error))?;
+        FileLayout::decode(&index.layout).map_err(|error| CatalogError::corrupt_file(reader.location, error))?;
     let mut traits = Vec::new();
     for (column_index, column) in layout.columns.iter().enumerate() {
         let entries: Vec<&ColumnEntry> = (index.row_groups.iter())
@@ -56,11 +50,10 @@ pub(crate) async fn find_value_traits(
             Some(entry) if column.is_int96() => {
                 let (chunk, leaf) = (&entry.chunks[0], layout.schema.column(column.leaf_indices.start));
                 let range = chunk.offset..chunk.offset + chunk.length.min(SAMPLE_BYTES);
-                let fetched = fetch_ranges(store, &object.location, &object.etag, vec![range.clone()]).await?;
+                let sample = reader.fetch_range(range).await?;
                 let mut values = Vec::new();
                 // The sample may end inside a page. A scan reports real damage.
-                read_int96_values(fetched.get_bytes(range).expect("the range was fetched"), chunk, leaf, &mut values)
-                    .ok();
+                read_int96_values(sample, chunk, leaf, &mut values).ok();
                 Vec::from_iter(values.iter().any(has_nanoseconds).then_some(ValueTrait::HasNanoseconds))
             }
             Some(_) => classify_magnitudes(column, &entries)?,

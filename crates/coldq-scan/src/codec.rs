@@ -15,8 +15,9 @@ use serde::{Deserialize, Serialize};
 use crate::definition::{ConjunctSet, ScanDefinition, create_schema};
 use crate::exec::{Distribution, NODE_NAME};
 use crate::pruning::prune_containers;
-use crate::read::count_tasks_per_prefix;
+use crate::read::{RateFractions, RequestBudget, divide_request_rates};
 use crate::split::RowGroupLocation;
+use crate::top_rows::EncodedKey;
 use crate::{ScanFile, Split, TableScanExec, TaskAssignment, TopRows, divide_splits};
 
 #[derive(Serialize, Deserialize)]
@@ -47,6 +48,7 @@ enum AssignmentSource {
 struct AssignmentRecord {
     files: Vec<(Arc<ScanFile>, Vec<SplitRecord>)>,
     filter: Option<Vec<u8>>,
+    rate_fractions: RateFractions,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,6 +58,7 @@ struct SplitRecord {
     byte_count: u64,
     row_group: Option<Arc<RowGroupLocation>>,
     satisfied: ConjunctSet,
+    best_key: EncodedKey,
 }
 
 /// Uses the client's statistics to drop the splits that the task's own filter excludes, and to mark where it holds.
@@ -73,12 +76,19 @@ fn prune_assignment(scan: &TableScanExec, assignment: &TaskAssignment) -> Result
 
 fn encode_assignment(
     scan: &TableScanExec,
-    assignment: &TaskAssignment,
+    (assignment, rate_fractions): &(&TaskAssignment, RateFractions),
     context: &EncodeContext<'_>,
 ) -> Result<AssignmentRecord> {
     let encode_split = |split: &Split| {
         let Split { first_row, row_count, byte_count, satisfied, .. } = *split;
-        SplitRecord { first_row, row_count, byte_count, row_group: split.row_group.clone(), satisfied }
+        SplitRecord {
+            first_row,
+            row_count,
+            byte_count,
+            row_group: split.row_group.clone(),
+            satisfied,
+            best_key: split.best_key.clone(),
+        }
     };
     let files = (prune_assignment(scan, assignment)?.chunk_by(|left, right| Arc::ptr_eq(&left.file, &right.file)))
         .map(|splits| (Arc::clone(&splits[0].file), splits.iter().map(encode_split).collect()))
@@ -86,7 +96,11 @@ fn encode_assignment(
     let encode_filter = |filter| {
         context.encode_expression(&reassign_expr_columns(Arc::clone(filter), &create_schema(&scan.definition.columns))?)
     };
-    Ok(AssignmentRecord { files, filter: assignment.filter.as_ref().map(encode_filter).transpose()? })
+    Ok(AssignmentRecord {
+        files,
+        filter: assignment.filter.as_ref().map(encode_filter).transpose()?,
+        rate_fractions: rate_fractions.clone(),
+    })
 }
 
 /// Pruning 2,000 assignments by their filters takes a tenth of a second before the launch, so threads share it.
@@ -96,6 +110,8 @@ fn encode_assignments(
     context: &EncodeContext<'_>,
 ) -> Result<Vec<Bytes>> {
     const ASSIGNMENTS_PER_THREAD: usize = 256;
+    let rate_fractions = divide_request_rates(assignments.iter().map(|assignment| &assignment.splits[..]));
+    let assignments = assignments.iter().zip(rate_fractions).collect_vec();
     let encode_task = |assignment| encode_record(&encode_assignment(scan, assignment, context)?).map(Bytes::from);
     let (first_assignments, other_assignments) = assignments.split_at(assignments.len().min(ASSIGNMENTS_PER_THREAD));
     std::thread::scope(|scope| {
@@ -113,9 +129,9 @@ fn encode_assignments(
 fn decode_splits(files: Vec<(Arc<ScanFile>, Vec<SplitRecord>)>) -> Vec<Split> {
     let mut splits = Vec::new();
     for (file, records) in files {
-        for SplitRecord { first_row, row_count, byte_count, row_group, satisfied } in records {
+        for SplitRecord { first_row, row_count, byte_count, row_group, satisfied, best_key } in records {
             let (file, bounds_index) = (Arc::clone(&file), splits.len());
-            splits.push(Split { file, first_row, row_count, byte_count, bounds_index, row_group, satisfied });
+            splits.push(Split { file, first_row, row_count, byte_count, bounds_index, row_group, satisfied, best_key });
         }
     }
     splits
@@ -132,20 +148,22 @@ impl NodeCodec for TableScanCodec {
     fn encode_node(&self, node: &Plan, context: &EncodeContext<'_>) -> Result<Vec<u8>> {
         let scan = node.downcast_ref::<TableScanExec>().expect("the codec is selected by the node's name");
         scan.refuse_archived_files()?;
-        let register_assignments = |assignments: &[TaskAssignment]| -> Result<(AssignmentSource, u32)> {
-            let parameters = encode_assignments(scan, assignments, context)?;
-            let prefix_task_count = count_tasks_per_prefix(assignments.iter().map(|assignment| &assignment.splits[..]));
-            Ok((AssignmentSource::ParameterSlot(context.add_task_parameters(parameters)?), prefix_task_count))
+        let register_assignments = |assignments: &[TaskAssignment]| {
+            context
+                .add_task_parameters(encode_assignments(scan, assignments, context)?)
+                .map(AssignmentSource::ParameterSlot)
         };
-        let (source, prefix_task_count) = match &scan.distribution {
+        let source = match &scan.distribution {
             Distribution::Balanced => register_assignments(&scan.assign_tasks(context.get_task_count() as usize))?,
             Distribution::Assigned(assignments) => register_assignments(assignments)?,
             Distribution::Replicated => {
                 let assignment = TaskAssignment { splits: scan.splits.to_vec(), filter: None };
-                (AssignmentSource::Replicated(encode_assignment(scan, &assignment, context)?), context.get_task_count())
+                let mut rate_fractions = divide_request_rates([&scan.splits[..]]).remove(0);
+                rate_fractions.values_mut().for_each(|fraction| *fraction /= context.get_task_count() as f32);
+                AssignmentSource::Replicated(encode_assignment(scan, &(&assignment, rate_fractions), context)?)
             }
         };
-        let mut definition = ScanDefinition { prefix_task_count, ..ScanDefinition::clone(&scan.definition) };
+        let mut definition = ScanDefinition::clone(&scan.definition);
         let used_layouts: HashSet<u32> = scan.splits.iter().map(|split| split.file.layout_index).collect();
         for (_, layout) in
             definition.layouts.iter_mut().enumerate().filter(|(index, _)| !used_layouts.contains(&(*index as u32)))
@@ -179,6 +197,7 @@ impl NodeCodec for TableScanCodec {
             AssignmentSource::ParameterSlot(slot) => decode_record(context.get_task_parameter(slot)?)?,
         };
         let piece = if is_divided_among_pieces { environment.piece } else { coldq_protocol::Piece::WHOLE_TASK };
+        definition.request_budget = RequestBudget::new(assignment.rate_fractions);
         let schema = create_schema(&definition.columns);
         for filter in conjuncts.iter().chain(&assignment.filter) {
             definition.add_filter(&context.decode_expression(filter, &schema)?)?;

@@ -13,6 +13,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::TopRows;
+use crate::read::RequestBudget;
 
 pub(crate) fn create_schema<'a>(columns: impl IntoIterator<Item = &'a TableColumn>) -> SchemaRef {
     let create_field = |column: &TableColumn| Field::new(&column.name, column.data_type.clone(), true);
@@ -72,8 +73,9 @@ pub(crate) struct ScanDefinition {
     pub top_rows: Option<TopRows>,
     /// Each task may stop after this many rows.
     pub limit: Option<usize>,
-    /// The number of tasks that share the request rate of the busiest prefix. The codec sets it.
-    pub prefix_task_count: u32,
+    /// The codec sets it for each task.
+    #[serde(skip)]
+    pub request_budget: Arc<RequestBudget>,
     /// The names of the columns by which the files probably ascend.
     pub sort_hint: Vec<String>,
 }

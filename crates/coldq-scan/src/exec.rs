@@ -254,7 +254,12 @@ impl TableScanExec {
     /// Returns a scan that may omit all rows but `top_rows` and their ties. The key's columns are matched by name.
     pub fn with_top_rows(&self, top_rows: TopRows) -> Result<Self> {
         let mut scan = self.keep_candidate_splits(std::slice::from_ref(&top_rows))?;
-        Arc::make_mut(&mut scan.definition).top_rows = Some(top_rows.bind_columns(&self.definition)?);
+        let top_rows = top_rows.bind_columns(&self.definition)?;
+        let best_keys = scan.planning.as_ref().and_then(|planning| top_rows.encode_best_keys(&planning.containers));
+        for (split, best_key) in Arc::make_mut(&mut scan.splits).iter_mut().zip(best_keys.unwrap_or_default()) {
+            split.best_key = best_key;
+        }
+        Arc::make_mut(&mut scan.definition).top_rows = Some(top_rows);
         Ok(scan)
     }
 

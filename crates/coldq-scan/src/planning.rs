@@ -210,6 +210,7 @@ fn create_splits(contents: ManifestContents, granularity: Granularity, mut first
                 bounds_index: splits.len(),
                 row_group: (granularity == Granularity::RowGroup).then(locate_row_group),
                 satisfied: ConjunctSet::default(),
+                best_key: None,
             });
             first_row += row_count;
         }

@@ -128,7 +128,7 @@ impl TableProvider for ParquetTable {
             conjuncts: Vec::new(),
             top_rows: None,
             limit,
-            prefix_task_count: 1,
+            request_budget: Arc::default(),
             sort_hint: self.record.sort_hint.iter().map(|&index| self.columns[index].name.clone()).collect(),
         };
         let filter_schema = DFSchema::try_from(create_schema(&definition.columns))?;

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::definition::ConjunctSet;
 use crate::read::get_prefix;
+use crate::top_rows::EncodedKey;
 
 /// A cut inside a split costs a page index request or a second fetch of its column chunks. So a task's boundary moves
 /// to the split's edge if that changes the task's size by at most this fraction.
@@ -56,6 +57,8 @@ pub struct Split {
     pub(crate) row_group: Option<Arc<RowGroupLocation>>,
     /// The conjuncts that statistics prove true for every row.
     pub(crate) satisfied: ConjunctSet,
+    /// No row precedes this in the order of the scan's top rows.
+    pub(crate) best_key: EncodedKey,
 }
 
 impl Split {
@@ -79,7 +82,8 @@ impl Split {
 /// the result depends only on the arguments, so the pieces of a task agree on it.
 pub fn divide_splits(splits: &[Split], part_count: usize) -> Vec<Vec<Split>> {
     let part_cost = splits.iter().map(Split::compute_cost).sum::<f64>() / part_count as f64;
-    let is_rate_limited = part_count > MAX_CUTTING_TASKS_PER_PREFIX * splits.iter().map(get_prefix).dedup().count();
+    let is_rate_limited =
+        part_count > MAX_CUTTING_TASKS_PER_PREFIX * splits.iter().map(|split| get_prefix(&split.file)).dedup().count();
     let mut parts = vec![Vec::new(); part_count];
     let (mut part_index, mut split_start) = (0, 0.0);
     for split in splits {
@@ -120,6 +124,7 @@ mod tests {
             bounds_index: index,
             row_group: None,
             satisfied: ConjunctSet::default(),
+            best_key: None,
         };
         row_counts.iter().enumerate().map(create_split).collect()
     }

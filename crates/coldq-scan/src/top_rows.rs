@@ -2,13 +2,15 @@
 //!
 //! Once `count` rows are known to reach a threshold, no row that sorts strictly after it is needed. The client finds a
 //! threshold in the splits' bounds, and each task finds a better one in the rows that it has emitted. Ties are kept,
-//! because further sort keys may decide them.
+//! because further sort keys may decide them. A task reads the row groups with the best bounds first, and fetches none
+//! whose bound is past its threshold.
 
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::{SortOptions, concat, sort_limit, sort_to_indices};
+use arrow::row::{RowConverter, Rows, SortField};
 use coldq_catalog::Containers;
 use coldq_fragment::Expression;
 use datafusion::common::ScalarValue;
@@ -22,6 +24,9 @@ use itertools::Itertools;
 use crate::Split;
 use crate::definition::{Conjunct, ScanDefinition, create_schema};
 use crate::pruning::{Evaluator, evaluate_on_arrays, prune_containers, renumber_columns, select_true_rows};
+
+/// A key in Arrow's row format, whose bytes have the key's order. `None` is unknown, and so precedes every key.
+pub(crate) type EncodedKey = Option<Box<[u8]>>;
 
 /// The first `count` rows in the order of `key`.
 #[derive(Debug, Clone)]
@@ -40,6 +45,22 @@ impl TopRows {
 
     fn get_value_order(&self) -> SortOptions {
         SortOptions { nulls_first: false, ..self.key.options }
+    }
+
+    fn encode_keys(&self, keys: ArrayRef) -> Option<Rows> {
+        let field = SortField::new_with_options(keys.data_type().clone(), self.key.options);
+        RowConverter::new(vec![field]).ok()?.convert_columns(&[keys]).ok()
+    }
+
+    /// Returns for each container a key that none of its rows precedes.
+    pub(crate) fn encode_best_keys(&self, containers: &Containers) -> Option<Vec<EncodedKey>> {
+        let ranges = Evaluator::new(containers).compute_ranges(&self.key.expr)?;
+        let values = if self.key.options.descending { &ranges.maximums } else { &ranges.minimums };
+        let values = values.to_array(containers.get_container_count()).ok()?;
+        let is_known =
+            |index| values.is_valid(index) && !(self.key.options.nulls_first && ranges.may_be_null.value(index));
+        let keys = self.encode_keys(Arc::clone(&values))?;
+        Some(keys.iter().enumerate().map(|(index, key)| is_known(index).then(|| key.data().into())).collect())
     }
 
     /// Returns a predicate that holds unless `operand` sorts strictly after `threshold`.
@@ -101,6 +122,7 @@ pub(crate) struct TopRowsFilter {
     new_key_count: usize,
     /// Reads a batch of keys.
     predicate: Option<Expression>,
+    threshold: EncodedKey,
 }
 
 impl TopRowsFilter {
@@ -113,7 +135,12 @@ impl TopRowsFilter {
             keys: Vec::new(),
             new_key_count: 0,
             predicate: None,
+            threshold: None,
         })
+    }
+
+    pub fn is_outranked(&self, key: &EncodedKey) -> bool {
+        self.threshold.is_some() && *key > self.threshold
     }
 
     pub fn has_threshold(&self) -> bool {
@@ -142,6 +169,8 @@ impl TopRowsFilter {
         if count > 0 && best_keys.len() == count && best_keys.is_valid(count - 1) {
             let (operand, threshold) =
                 (Arc::new(Column::new("", 0)) as Expression, ScalarValue::try_from_array(&best_keys, count - 1)?);
+            self.threshold =
+                self.top_rows.encode_keys(best_keys.slice(count - 1, 1)).map(|keys| keys.row(0).data().into());
             self.predicate = Some(self.top_rows.build_predicate(&operand, threshold)?);
         }
         (self.keys, self.new_key_count) = (vec![best_keys], 0);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field, Schema};
 use bytes::Bytes;
 use coldq_aws::{ObjectLocation, ObjectStore};
-use coldq_catalog::{CatalogError, PinnedObject, create_object, fetch_ranges, plan_object_stage};
+use coldq_catalog::{CatalogError, PinnedObject, create_object, plan_object_stage};
 use coldq_encoding::ResultFileJoiner;
 use coldq_fragment::{classify_error, decode_record};
 use coldq_protocol::{ProgramKind, StageGraph, TaskError, TaskMetrics, TaskRequest};
@@ -71,7 +71,7 @@ impl Publication {
 async fn read_file(store: &dyn ObjectStore, file: &PinnedObject) -> Result<Bytes, CatalogError> {
     let ranges =
         (0..file.size).step_by(RANGE_BYTES as usize).map(|start| start..file.size.min(start + RANGE_BYTES)).collect();
-    let fetched = fetch_ranges(store, &file.location, &file.etag, ranges).await?;
+    let fetched = file.create_reader(store).fetch_ranges(ranges).await?;
     Ok(fetched.get_bytes(0..file.size).expect("the ranges cover the file"))
 }
 

@@ -2,9 +2,8 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
-use coldq_catalog::{ChunkLocation, describe_row_groups, read_footer};
+use coldq_catalog::{ChunkLocation, describe_row_groups};
 use coldq_fragment::decode_record;
 use coldq_functions::row_order::VirtualColumn;
 use datafusion::error::Result;
@@ -12,10 +11,10 @@ use parquet::file::page_index::offset_index::PageLocation;
 
 use super::oversized::divide_row_group;
 use super::page_pruning::prune_pages;
-use super::request_budget::count_bytes;
 use super::{OpenFile, ReadContext};
 use crate::definition::ConjunctSet;
 use crate::pruning::prune_containers;
+use crate::top_rows::EncodedKey;
 use crate::virtual_columns::describe_virtual_column;
 use crate::{Split, convert_error};
 
@@ -43,8 +42,7 @@ pub(super) struct RowGroupPlan {
     pub chunks: Vec<Vec<ChunkPlan>>,
     /// Ascending and disjoint.
     pub selection: Vec<SelectedRows>,
-    /// The row group's share of [`OpenFile::budget_seconds`].
-    pub budget_seconds: f64,
+    pub best_key: EncodedKey,
 }
 
 /// Returns the rows of each page.
@@ -73,8 +71,21 @@ impl RowGroupPlan {
     }
 
     pub fn list_byte_ranges(&self, context: &ReadContext) -> Vec<Range<u64>> {
+        self.list_chunk_ranges(self.list_needed_chunks(context))
+    }
+
+    /// Returns the ranges that decide which rows are emitted.
+    pub fn list_filter_ranges(&self, context: &ReadContext) -> Vec<Range<u64>> {
+        let mut indices =
+            Vec::from_iter(context.top_rows.iter().flat_map(|top_rows| top_rows.lock().column_indices.clone()));
+        let conjuncts = context.definition.list_open_conjuncts(self.get_satisfied_conjuncts());
+        indices.extend(conjuncts.flat_map(|(_, conjunct)| &conjunct.column_indices));
+        self.list_chunk_ranges(indices.into_iter().flat_map(|index| &self.chunks[index]))
+    }
+
+    fn list_chunk_ranges<'a>(&self, chunks: impl Iterator<Item = &'a ChunkPlan>) -> Vec<Range<u64>> {
         let mut ranges = Vec::new();
-        for chunk in self.list_needed_chunks(context) {
+        for chunk in chunks {
             let Some(pages) = &chunk.pages else {
                 ranges.push(chunk.location.get_byte_range());
                 continue;
@@ -96,7 +107,6 @@ fn create_plan(
     row_group_rows: &Range<u64>,
     chunks: Vec<Vec<ChunkLocation>>,
     split: &Split,
-    satisfied: ConjunctSet,
 ) -> Option<RowGroupPlan> {
     let first_row = row_group_rows.start;
     let get_offset = |row: u64| (row.clamp(first_row, row_group_rows.end) - first_row) as usize;
@@ -107,8 +117,8 @@ fn create_plan(
         first_row,
         row_count: (row_group_rows.end - first_row) as usize,
         chunks: chunks.into_iter().map(|locations| locations.into_iter().map(plan_chunk).collect()).collect(),
-        selection: vec![SelectedRows { rows, satisfied }],
-        budget_seconds: 0.0,
+        selection: vec![SelectedRows { rows, satisfied: split.satisfied }],
+        best_key: split.best_key.clone(),
     })
 }
 
@@ -120,18 +130,10 @@ async fn plan_from_footer(context: &ReadContext, file: &Arc<OpenFile>, split: &S
     };
     if !file.stored_columns.iter().enumerate().any(is_read) {
         let chunks = vec![Vec::new(); definition.columns.len()];
-        return Ok(Vec::from_iter(create_plan(file, &split.get_rows(), chunks, split, split.satisfied)));
+        return Ok(Vec::from_iter(create_plan(file, &split.get_rows(), chunks, split)));
     }
     let scan_file = &file.file;
-    let footer = read_footer(
-        context.store.as_ref(),
-        &file.location,
-        &scan_file.etag,
-        scan_file.size,
-        Some(scan_file.footer_length),
-    );
-    let index = footer.await.map_err(convert_error)?;
-    context.counters.bytes_scanned.fetch_add(index.footer_length, Ordering::Relaxed);
+    let (index, _) = context.read_footer(file).await?;
     let mut containers =
         describe_row_groups(&scan_file.key, &index, &file.layout, &definition.columns).map_err(convert_error)?;
     let first_rows = crate::planning::compute_first_positions(0, &containers.row_counts);
@@ -143,21 +145,19 @@ async fn plan_from_footer(context: &ReadContext, file: &Arc<OpenFile>, split: &S
             *statistics = describe_virtual_column(column, &definition.bucket, &row_groups);
         }
     }
+    let mut best_keys =
+        definition.top_rows.iter().flat_map(|top_rows| top_rows.encode_best_keys(&containers)).flatten();
     let mut plans = Vec::new();
     for ((row_group, first_row), pruning_result) in
         index.row_groups.iter().zip(first_rows).zip(prune_containers(&definition.conjuncts, &containers))
     {
+        let best_key = best_keys.next().flatten();
         let Some(satisfied) = pruning_result else { continue };
         let get_chunks =
             |stored: &Option<usize>| stored.map_or_else(Vec::new, |index| row_group.columns[index].chunks.clone());
         let chunks = file.stored_columns.iter().map(get_chunks).collect();
-        plans.extend(create_plan(
-            file,
-            &(first_row..first_row + row_group.row_count),
-            chunks,
-            split,
-            satisfied.unite(split.satisfied),
-        ));
+        let split = Split { satisfied: satisfied.unite(split.satisfied), best_key, ..split.clone() };
+        plans.extend(create_plan(file, &(first_row..first_row + row_group.row_count), chunks, &split));
     }
     Ok(plans)
 }
@@ -170,7 +170,7 @@ pub(super) async fn plan_file(
     splits: Vec<Split>,
 ) -> Result<Vec<RowGroupPlan>> {
     let mut plans = Vec::new();
-    for split in &splits {
+    for split in splits.iter().filter(|split| !context.is_outranked(&split.best_key)) {
         let Some(row_group) = &split.row_group else {
             plans.extend(plan_from_footer(&context, &file, split).await?);
             continue;
@@ -178,19 +178,16 @@ pub(super) async fn plan_file(
         let decode_chunks =
             |(bytes, stored): (&bytes::Bytes, &Option<usize>)| stored.map_or(Ok(Vec::new()), |_| decode_record(bytes));
         let chunks = row_group.chunks.iter().zip(&file.stored_columns).map(decode_chunks).collect::<Result<_>>()?;
-        plans.extend(create_plan(&file, &row_group.rows, chunks, split, split.satisfied));
+        plans.extend(create_plan(&file, &row_group.rows, chunks, split));
     }
     prune_pages(&context, &file, &mut plans).await?;
     let mut parts = Vec::new();
     for plan in plans.into_iter().filter(|plan| !plan.selection.is_empty()) {
         parts.extend(divide_row_group(&context, plan).await?);
     }
-    let byte_counts =
-        Vec::from_iter(parts.iter().map(|plan| count_bytes(&plan.list_byte_ranges(&context)) as f64 + 1.0));
-    let seconds_per_byte = file.budget_seconds / byte_counts.iter().sum::<f64>();
-    parts
-        .iter_mut()
-        .zip(byte_counts)
-        .for_each(|(plan, byte_count)| plan.budget_seconds = byte_count * seconds_per_byte);
+    // Only neighbors can share a request, so a file is read forward or backward.
+    if parts.last().map(|plan| &plan.best_key) < parts.first().map(|plan| &plan.best_key) {
+        parts.reverse();
+    }
     Ok(parts)
 }

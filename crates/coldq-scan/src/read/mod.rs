@@ -14,14 +14,14 @@ mod row_group;
 mod summaries;
 
 use std::collections::HashMap;
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use arrow::array::RecordBatch;
 use arrow::compute::BatchCoalescer;
-use coldq_aws::{ObjectLocation, ObjectStore};
-use coldq_catalog::{CatalogError, FileLayout, locate_file};
+use coldq_aws::{ObjectLocation, ObjectStore, RateShare};
+use coldq_catalog::{CatalogError, FetchedRanges, FileIndex, FileLayout, ObjectReader, locate_file, read_footer};
 use coldq_fragment::ScanCounters;
 use coldq_functions::row_order::VirtualColumn;
 use datafusion::common::runtime::SpawnedTask;
@@ -29,19 +29,21 @@ use datafusion::error::{DataFusionError, Result};
 use datafusion::execution::SendableRecordBatchStream;
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryLimit;
+use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use futures::{FutureExt, TryFutureExt};
+use parking_lot::Mutex;
+use parquet::file::metadata::ParquetMetaData;
 
 use self::filter_order::{Predicate, order_predicates};
 use self::prefetch::{FetchedRowGroup, Prefetcher};
 use self::progress::ScanProgress;
-use self::request_budget::{RequestBudget, allot_budget_seconds};
-pub(crate) use self::request_budget::{count_tasks_per_prefix, get_prefix};
+pub(crate) use self::request_budget::{RateFractions, RequestBudget, divide_request_rates, get_prefix};
 use self::row_group::RowGroupReader;
 pub use self::summaries::RowGroupSummary;
 pub(crate) use self::summaries::summarize_row_groups;
 use crate::definition::ScanDefinition;
-use crate::top_rows::TopRowsFilter;
+use crate::top_rows::{EncodedKey, TopRowsFilter};
 use crate::{ScanFile, Split, convert_error};
 
 /// The read-ahead takes a quarter as much memory as the operators' pool, within these bounds.
@@ -60,7 +62,9 @@ pub(crate) struct ReadContext {
     empty_batch: RecordBatch,
     /// In the order of evaluation.
     predicates: Vec<Predicate>,
-    request_budget: RequestBudget,
+    /// True if evaluating the filter again selects the same rows.
+    is_filter_repeatable: bool,
+    top_rows: Option<Mutex<TopRowsFilter>>,
     page_search_lock: tokio::sync::Mutex<()>,
 }
 
@@ -78,7 +82,8 @@ impl ReadContext {
         let predicates = order_predicates(&definition.conjuncts)?;
         Ok(Self {
             empty_batch: RecordBatch::new_empty(definition.create_output_schema()),
-            request_budget: RequestBudget::new(definition.prefix_task_count),
+            is_filter_repeatable: !definition.conjuncts.iter().any(|conjunct| is_volatile(&conjunct.expression)),
+            top_rows: definition.top_rows.as_ref().map(TopRowsFilter::new).transpose()?.map(Mutex::new),
             definition,
             store,
             counters,
@@ -87,6 +92,27 @@ impl ReadContext {
             predicates,
             page_search_lock: Default::default(),
         })
+    }
+
+    fn create_reader<'a>(&'a self, file: &'a OpenFile) -> ObjectReader<'a> {
+        let (location, etag, size) = (&file.location, &file.file.etag, file.file.size);
+        ObjectReader { store: self.store.as_ref(), location, etag, size, rate_share: Some(&file.rate_share) }
+    }
+
+    async fn fetch_ranges(&self, file: &OpenFile, requests: Vec<Range<u64>>) -> Result<FetchedRanges> {
+        let fetched = self.create_reader(file).fetch_ranges(requests).await.map_err(convert_error)?;
+        self.counters.bytes_scanned.fetch_add(fetched.get_byte_count(), Ordering::Relaxed);
+        Ok(fetched)
+    }
+
+    async fn read_footer(&self, file: &OpenFile) -> Result<(FileIndex, ParquetMetaData)> {
+        self.counters.bytes_scanned.fetch_add(file.file.footer_length, Ordering::Relaxed);
+        read_footer(self.create_reader(file), Some(file.file.footer_length)).await.map_err(convert_error)
+    }
+
+    /// Returns true if the scan has emitted enough rows that precede `best_key`.
+    fn is_outranked(&self, best_key: &EncodedKey) -> bool {
+        self.top_rows.as_ref().is_some_and(|top_rows| top_rows.lock().is_outranked(best_key))
     }
 }
 
@@ -97,23 +123,24 @@ struct OpenFile {
     layout: Arc<FileLayout>,
     /// For each column of the scan, the index of the layout's column that stores it.
     stored_columns: Vec<Option<usize>>,
-    /// The seconds of the task's request rate that the file may use.
-    budget_seconds: f64,
+    rate_share: Arc<RateShare>,
 }
 
 impl OpenFile {
+    fn compute_request_worth(&self) -> u64 {
+        request_budget::compute_request_worth(&self.rate_share, self.file.storage_class)
+    }
+
     fn report_corruption(&self, cause: impl std::fmt::Display) -> DataFusionError {
         convert_error(CatalogError::corrupt_file(&self.location, cause))
     }
 }
 
-/// Groups consecutive splits by file, and decodes each layout once.
+/// Groups consecutive splits by file, and decodes each layout once. The files with the best keys come first.
 fn open_files(definition: &ScanDefinition, splits: &[Split]) -> Result<Vec<(Arc<OpenFile>, Vec<Split>)>> {
     let mut layouts: HashMap<u32, Arc<FileLayout>> = HashMap::new();
     let mut files = Vec::new();
-    let file_splits =
-        Vec::from_iter(splits.chunk_by(|left, right| left.file.first_position == right.file.first_position));
-    for (budget_seconds, splits) in allot_budget_seconds(&file_splits).into_iter().zip(file_splits) {
+    for splits in splits.chunk_by(|left, right| left.file.first_position == right.file.first_position) {
         let file = Arc::clone(&splits[0].file);
         let layout = match layouts.get(&file.layout_index) {
             Some(layout) => Arc::clone(layout),
@@ -128,8 +155,10 @@ fn open_files(definition: &ScanDefinition, splits: &[Split]) -> Result<Vec<(Arc<
             })
             .collect();
         let location = locate_file(&definition.bucket, &file.key);
-        files.push((Arc::new(OpenFile { file, location, layout, stored_columns, budget_seconds }), splits.to_vec()));
+        let rate_share = definition.request_budget.get_share(&file);
+        files.push((Arc::new(OpenFile { file, location, layout, stored_columns, rate_share }), splits.to_vec()));
     }
+    files.sort_by_cached_key(|(_, splits)| splits.iter().map(|split| split.best_key.clone()).min());
     Ok(files)
 }
 
@@ -141,7 +170,6 @@ struct ScanStream {
     /// Joins the small batches that a selective filter or small files leave. Large batches pass through uncopied.
     coalescer: BatchCoalescer,
     missing_row_count: usize,
-    top_rows: Option<TopRowsFilter>,
 }
 
 impl ScanStream {
@@ -189,9 +217,7 @@ impl ScanStream {
     fn decode_batch(&mut self) -> Result<()> {
         let Some(reader) = &mut self.reader else { return Ok(()) };
         self.progress.advance_to(reader.get_next_position());
-        // The Parquet crate panics on some malformed pages.
-        let batch = catch_unwind(AssertUnwindSafe(|| reader.read_batch(self.top_rows.as_mut())))
-            .unwrap_or_else(|_| Err(reader.get_file().report_corruption("a page could not be decoded")))?;
+        let batch = reader.read_batch()?;
         match batch {
             Some(batch) if batch.num_rows() == 0 => {}
             Some(batch) => {
@@ -199,7 +225,10 @@ impl ScanStream {
                 self.missing_row_count -= batch.num_rows();
                 self.coalescer.push_batch(batch)?;
             }
-            None => self.reader = None,
+            None => {
+                self.prefetcher.record_row_group(reader.has_output_rows);
+                self.reader = None;
+            }
         }
         Ok(())
     }
@@ -214,7 +243,6 @@ pub(crate) fn read_splits(context: Arc<ReadContext>, splits: &[Split]) -> Result
         coalescer: BatchCoalescer::new(Arc::clone(&schema), context.batch_size)
             .with_biggest_coalesce_batch_size(Some(context.batch_size / 4)),
         missing_row_count: context.definition.limit.unwrap_or(usize::MAX),
-        top_rows: context.definition.top_rows.as_ref().map(TopRowsFilter::new).transpose()?,
         context,
     };
     // A join executes both inputs at once but polls one later, by which time its first row groups have arrived.

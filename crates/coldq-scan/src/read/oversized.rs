@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use coldq_catalog::fetch_ranges;
 use datafusion::error::Result;
 use futures::{StreamExt, TryStreamExt};
 use parquet::column::page::PageReader;
@@ -20,7 +19,6 @@ use parquet::schema::types::ColumnDescPtr;
 use super::file_plan::{RowGroupPlan, SelectedRows};
 use super::request_budget::count_bytes;
 use super::{OpenFile, ReadContext};
-use crate::convert_error;
 
 /// Each part fetches the dictionaries again, which are about 1 MiB for a column.
 pub(super) const MAX_PART_BYTES: u64 = 48 << 20;
@@ -120,9 +118,8 @@ async fn find_pages(
     let chunk_end = chunk.end;
     let fetch_window = |start: u64| async move {
         let range = start..chunk_end.min(start + WINDOW_BYTES + MAX_HEADER_BYTES);
-        let fetched = fetch_ranges(context.store.as_ref(), &file.location, &file.file.etag, vec![range.clone()]).await;
-        context.counters.bytes_scanned.fetch_add(range.end - start, Ordering::Relaxed);
-        let window = fetched.map_err(convert_error)?.get_bytes(range).expect("the range was fetched");
+        let window =
+            context.fetch_ranges(file, vec![range.clone()]).await?.get_bytes(range).expect("the range was fetched");
         Result::<_>::Ok(Arc::new(HeaderProbe { window_offset: start, window, last_offset: AtomicU64::new(0) }))
     };
     let window_starts = chunk.clone().step_by(WINDOW_BYTES as usize);

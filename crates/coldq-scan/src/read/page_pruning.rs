@@ -2,13 +2,12 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use arrow::array::{BinaryArray, UInt32Array, UInt64Array};
 use arrow::compute::take;
 use coldq_catalog::{
     ColumnStatistics, Containers, FetchedRanges, FileColumn, RangePolicy, RawBounds, TableColumn, decode_bounds,
-    fetch_ranges, merge_ranges,
+    merge_ranges,
 };
 use datafusion::error::Result;
 use itertools::Itertools;
@@ -84,7 +83,8 @@ fn is_index_worthwhile<'a>(
         chunk_count += plan.list_needed_chunks(context).count();
         byte_count += plan_bytes;
     }
-    context.request_budget.is_page_index_worthwhile(chunk_count, byte_count, file.budget_seconds)
+    // The index takes one request, and the pages of each chunk another.
+    file.rate_share.count_available_requests() > chunk_count as f64 || byte_count > file.compute_request_worth() / 2
 }
 
 /// Reads the page indexes of all `plans`, which have one range of selected rows each, in one round trip.
@@ -95,9 +95,7 @@ pub(super) async fn prune_pages(context: &ReadContext, file: &OpenFile, plans: &
         return Ok(());
     }
     let requests = merge_ranges(ranges.concat(), PAGE_INDEX_POLICY);
-    let fetched =
-        fetch_ranges(context.store.as_ref(), &file.location, &file.file.etag, requests).await.map_err(convert_error)?;
-    context.counters.bytes_scanned.fetch_add(fetched.get_byte_count(), Ordering::Relaxed);
+    let fetched = context.fetch_ranges(file, requests).await?;
     for (plan, _) in plans.iter_mut().zip(ranges).filter(|(_, ranges)| !ranges.is_empty()) {
         attach_page_locations(plan, &fetched).map_err(|error| file.report_corruption(error))?;
         select_pages(context, plan, &fetched)?;

@@ -1,26 +1,32 @@
 //! Fetches row groups ahead of the decoder, in order, within limits on requests and memory.
+//!
+//! While the filter leaves most row groups without a row, a unit fetches only the filter's columns at first.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll};
 
-use coldq_catalog::{FetchedRanges, fetch_ranges};
+use coldq_catalog::FetchedRanges;
 use datafusion::error::Result;
 use futures::future::BoxFuture;
 use futures::stream::{BoxStream, Fuse, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 
 use super::file_plan::{RowGroupPlan, plan_file};
-use super::request_budget::{UnitLimits, choose_request_bytes, count_bytes};
+use super::request_budget::{UnitLimits, count_bytes};
+use super::row_group::RowGroupReader;
 use super::{OpenFile, ReadContext};
-use crate::{Split, convert_error};
+use crate::Split;
 
 const MIB: u64 = 1 << 20;
 /// The window holds the requested and fetched bytes that await decoding. It starts small and grows only when the decoder
 /// has to wait, because the first use of each MiB of memory costs about 1 ms in page faults.
 const INITIAL_WINDOW_BYTES: u64 = 32 * MIB;
+/// The first row groups of a scan for top rows often exclude all others.
+const TOP_ROWS_WINDOW_BYTES: u64 = 2 * MIB;
 /// Over a second of a worker's link, to ride out a slow request.
 const MAX_WINDOW_BYTES: u64 = 96 * MIB;
 /// Concurrent requests share the link, so more would only delay the row group that the decoder needs next.
@@ -29,8 +35,12 @@ const MAX_IN_FLIGHT_REQUEST_COUNT: usize = 96;
 const CONCURRENT_FILE_COUNT: usize = 64;
 const MAX_PLANNED_ROW_GROUP_COUNT: usize = 1024;
 const MAX_UNIT_RANGE_COUNT: usize = 4096;
-/// A unit with a smaller request budget takes further row groups, so that one request can span several.
-const MIN_UNIT_FREE_REQUEST_COUNT: f64 = 3.0;
+/// The available requests are spread over the units in this many bytes of the files.
+const HORIZON_BYTES: u64 = 24 * MIB;
+/// The weight of the latest row group in the estimated fraction that has output rows.
+const MATCH_SMOOTHING_FACTOR: f64 = 0.125;
+/// Fetching the filter's columns first takes a second round trip, so it must cut the bytes to this fraction.
+const MAX_FILTER_FIRST_FRACTION: f64 = 0.75;
 
 static PROCESS_BUFFERED_BYTES: AtomicU64 = AtomicU64::new(0);
 
@@ -58,11 +68,17 @@ pub(super) struct FetchedRowGroup {
 /// Consecutive row groups of one file that are fetched together.
 struct FetchUnit {
     sequence_number: u64,
+    file: Arc<OpenFile>,
     plans: VecDeque<RowGroupPlan>,
-    byte_count: u64,
+    limits: UnitLimits,
+    has_only_filter_columns: bool,
+}
+
+/// A unit whose requests have been sent.
+struct StartedUnit {
+    unit: FetchUnit,
     request_count: usize,
-    budget_seconds: f64,
-    _reservation: BufferReservation,
+    reservation: BufferReservation,
 }
 
 pub(super) struct Prefetcher {
@@ -74,8 +90,10 @@ pub(super) struct Prefetcher {
     window_bytes: u64,
     /// True if the decoder has waited for the next unit.
     has_stalled: bool,
-    in_flight: FuturesUnordered<BoxFuture<'static, Result<(FetchUnit, FetchedRanges)>>>,
-    fetched: BTreeMap<u64, (FetchUnit, Arc<FetchedRanges>)>,
+    /// The fraction of recent row groups that had output rows.
+    match_fraction: f64,
+    in_flight: FuturesUnordered<BoxFuture<'static, Result<(StartedUnit, FetchedRanges)>>>,
+    fetched: BTreeMap<u64, (StartedUnit, Arc<FetchedRanges>)>,
     started_unit_count: u64,
     consumed_unit_count: u64,
     started_bytes: u64,
@@ -91,14 +109,19 @@ impl Prefetcher {
         let file_plans =
             futures::stream::iter(files).map(move |(file, splits)| plan_file(Arc::clone(&file_context), file, splits));
         let concurrent_file_count = if context.definition.limit.is_some() { 4 } else { CONCURRENT_FILE_COUNT };
-        // A short scan requests everything at once, because a second round trip would be much of its time.
-        let window_bytes = if scan_bytes <= MAX_IN_FLIGHT_BYTES { MAX_IN_FLIGHT_BYTES } else { INITIAL_WINDOW_BYTES };
+        let window_bytes = match scan_bytes {
+            _ if context.top_rows.is_some() && scan_bytes > 4 * TOP_ROWS_WINDOW_BYTES => TOP_ROWS_WINDOW_BYTES,
+            // A short scan requests everything at once, because a second round trip would be much of its time.
+            ..=MAX_IN_FLIGHT_BYTES => MAX_IN_FLIGHT_BYTES,
+            _ => INITIAL_WINDOW_BYTES,
+        };
         Self {
             window_bytes: window_bytes.min(context.max_buffered_bytes / 2),
             scan_bytes,
             context,
             file_plans: file_plans.buffered(concurrent_file_count).boxed().fuse(),
             has_stalled: false,
+            match_fraction: 1.0,
             planned: VecDeque::new(),
             in_flight: FuturesUnordered::new(),
             fetched: BTreeMap::new(),
@@ -120,34 +143,44 @@ impl Prefetcher {
     pub async fn wait_for_row_group(&mut self) -> Result<Option<FetchedRowGroup>> {
         poll_fn(|context| {
             self.poll_requests(context)?;
-            match self.take_row_group() {
-                None if !self.in_flight.is_empty() || !self.file_plans.is_done() => {
-                    self.has_stalled = true;
-                    Poll::Pending
+            while self.fetched.contains_key(&self.consumed_unit_count) {
+                match self.take_row_group() {
+                    None => self.poll_requests(context)?,
+                    row_group => return Poll::Ready(Ok(row_group)),
                 }
-                row_group => Poll::Ready(Ok(row_group)),
             }
+            self.has_stalled = true;
+            if self.in_flight.is_empty() && self.file_plans.is_done() { Poll::Ready(Ok(None)) } else { Poll::Pending }
         })
         .await
     }
 
+    pub fn record_row_group(&mut self, has_output_rows: bool) {
+        self.match_fraction += (f64::from(has_output_rows) - self.match_fraction) * MATCH_SMOOTHING_FACTOR;
+    }
+
+    /// Returns `None` if the next row group has turned out to be unnecessary.
     fn take_row_group(&mut self) -> Option<FetchedRowGroup> {
-        let mut entry = self.fetched.first_entry().filter(|entry| *entry.key() == self.consumed_unit_count)?;
-        let (unit, bytes) = entry.get_mut();
-        let row_group = FetchedRowGroup { plan: unit.plans.pop_front()?, bytes: Arc::clone(bytes) };
+        let mut entry = self.fetched.first_entry()?;
+        let (StartedUnit { unit, .. }, bytes) = entry.get_mut();
+        let plan = unit.plans.pop_front().filter(|plan| !self.context.is_outranked(&plan.best_key));
+        let row_group = plan.map(|plan| FetchedRowGroup { plan, bytes: Arc::clone(bytes) });
         if unit.plans.is_empty() {
-            let byte_count = entry.remove().0.byte_count;
+            let byte_count = entry.remove().0.reservation.0;
             // The wait for the first unit is a round trip that no window could hide.
             if std::mem::take(&mut self.has_stalled) && self.consumed_unit_count > 0 {
                 let max_window_bytes = MAX_WINDOW_BYTES.min(self.context.max_buffered_bytes / 2);
-                self.window_bytes = (self.window_bytes + 2 * byte_count).min(max_window_bytes);
+                let grown_bytes =
+                    (self.window_bytes + 2 * byte_count).max(INITIAL_WINDOW_BYTES.min(3 * self.window_bytes));
+                self.window_bytes = grown_bytes.min(max_window_bytes);
             }
             self.consumed_bytes += byte_count;
             self.consumed_unit_count += 1;
         }
-        Some(row_group)
+        row_group
     }
 
+    /// Afterwards, row groups remain unstarted only while an earlier unit has not been consumed.
     fn poll_requests(&mut self, context: &mut Context<'_>) -> Result<()> {
         loop {
             while self.planned.len() < MAX_PLANNED_ROW_GROUP_COUNT
@@ -155,18 +188,14 @@ impl Prefetcher {
             {
                 self.planned.extend(plans?);
             }
-            while !self.planned.is_empty() && self.has_capacity() {
-                self.start_unit();
+            // A unit's requests count against the rate share once it is polled, so that precedes the next unit.
+            match self.in_flight.poll_next_unpin(context) {
+                Poll::Ready(Some(result)) => {
+                    result.map(|(started, bytes)| self.receive_unit(started, Arc::new(bytes)))?
+                }
+                _ if !self.planned.is_empty() && self.has_capacity() => self.plan_unit(),
+                _ => return Ok(()),
             }
-            let Poll::Ready(Some(result)) = self.in_flight.poll_next_unpin(context) else { return Ok(()) };
-            let (unit, bytes) = result?;
-            if bytes.was_throttled {
-                self.context.request_budget.record_throttling(unit.request_count, unit.budget_seconds);
-            }
-            self.in_flight_bytes -= unit.byte_count;
-            self.in_flight_request_count -= unit.request_count;
-            self.context.counters.bytes_scanned.fetch_add(unit.byte_count, Ordering::Relaxed);
-            self.fetched.insert(unit.sequence_number, (unit, Arc::new(bytes)));
         }
     }
 
@@ -184,44 +213,79 @@ impl Prefetcher {
             && self.fetched.len() + self.in_flight.len() < MAX_PLANNED_ROW_GROUP_COUNT
     }
 
-    fn start_unit(&mut self) {
-        let available_bytes = self.started_bytes.min(self.window_bytes);
-        let preferred_request_bytes = choose_request_bytes(available_bytes, self.scan_bytes);
-        let (budget, max_unit_bytes) = (&self.context.request_budget, self.window_bytes.min(INITIAL_WINDOW_BYTES) / 2);
-        let file = Arc::clone(&self.planned[0].file);
-        let (mut plans, mut ranges, mut needed_bytes, mut budget_seconds) = (VecDeque::new(), Vec::new(), 0, 0.0);
-        while (needed_bytes < preferred_request_bytes
-            || (needed_bytes < max_unit_bytes
-                && budget.count_free_requests(budget_seconds) < MIN_UNIT_FREE_REQUEST_COUNT))
+    fn plan_unit(&mut self) {
+        let (context, file) = (Arc::clone(&self.context), Arc::clone(&self.planned[0].file));
+        let mut limits =
+            UnitLimits::new(self.started_bytes.min(self.window_bytes), self.scan_bytes, file.compute_request_worth());
+        let requests_per_byte =
+            file.rate_share.count_available_requests() / self.scan_bytes.clamp(1, HORIZON_BYTES) as f64;
+        let max_extent_bytes = limits.request_worth_bytes.min(self.window_bytes / 2);
+        let (mut plans, mut ranges, mut needed_bytes) = (VecDeque::new(), Vec::new(), 0);
+        let (mut start, mut end, mut extent_bytes) = (u64::MAX, 0, 0);
+        // A unit with few requests takes further row groups, so that one request can span several.
+        while (needed_bytes < limits.preferred_request_bytes && extent_bytes < HORIZON_BYTES / 2
+            || extent_bytes < max_extent_bytes && requests_per_byte * (extent_bytes as f64) < 2.0)
             && ranges.len() < MAX_UNIT_RANGE_COUNT
             && let Some(plan) = self.planned.pop_front_if(|plan| Arc::ptr_eq(&plan.file, &file))
         {
-            let plan_ranges = plan.list_byte_ranges(&self.context);
-            needed_bytes += count_bytes(&plan_ranges);
-            budget_seconds += plan.budget_seconds;
-            ranges.extend(plan_ranges);
+            if context.is_outranked(&plan.best_key) {
+                continue;
+            }
+            for range in plan.list_byte_ranges(&context) {
+                (start, end) = (start.min(range.start), end.max(range.end));
+                (needed_bytes, extent_bytes) = (needed_bytes + (range.end - range.start), end - start);
+                ranges.push(range);
+            }
             plans.push_back(plan);
         }
-        let limits = UnitLimits { budget_seconds, preferred_request_bytes, max_unneeded_bytes: max_unit_bytes };
-        let requests = budget.plan_requests(ranges, limits);
-        let byte_count = count_bytes(&requests);
-        let unit = FetchUnit {
-            sequence_number: self.started_unit_count,
-            plans,
-            byte_count,
-            _reservation: BufferReservation::new(byte_count),
-            request_count: requests.len(),
-            budget_seconds,
-        };
+        limits.request_count =
+            (requests_per_byte * extent_bytes.min(self.scan_bytes).min(HORIZON_BYTES) as f64).round() as usize;
+        let requests = limits.plan_requests(ranges);
+        let max_filter_bytes = (MAX_FILTER_FIRST_FRACTION - self.match_fraction) * count_bytes(&requests) as f64;
+        let filter_requests = (max_filter_bytes > 0.0 && context.is_filter_repeatable)
+            .then(|| limits.plan_requests(plans.iter().flat_map(|plan| plan.list_filter_ranges(&context)).collect()))
+            .filter(|requests| (count_bytes(requests) as f64) < max_filter_bytes);
+        let (sequence_number, has_only_filter_columns) = (self.started_unit_count, filter_requests.is_some());
         self.started_unit_count += 1;
-        self.started_bytes += unit.byte_count;
-        self.in_flight_bytes += unit.byte_count;
-        self.in_flight_request_count += unit.request_count;
-        let store = Arc::clone(&self.context.store);
+        self.start_unit(
+            FetchUnit { sequence_number, file, plans, limits, has_only_filter_columns },
+            filter_requests.unwrap_or(requests),
+        );
+    }
+
+    fn start_unit(&mut self, unit: FetchUnit, requests: Vec<Range<u64>>) {
+        let (context, byte_count) = (Arc::clone(&self.context), count_bytes(&requests));
+        let started =
+            StartedUnit { unit, request_count: requests.len(), reservation: BufferReservation::new(byte_count) };
+        self.started_bytes += byte_count;
+        self.in_flight_bytes += byte_count;
+        self.in_flight_request_count += started.request_count;
         let fetch = async move {
-            let bytes = fetch_ranges(store.as_ref(), &file.location, &file.file.etag, requests).await;
-            Ok((unit, bytes.map_err(convert_error)?))
+            let bytes = context.fetch_ranges(&started.unit.file, requests).await?;
+            Ok((started, bytes))
         };
         self.in_flight.push(fetch.boxed());
+    }
+
+    fn receive_unit(&mut self, started: StartedUnit, bytes: Arc<FetchedRanges>) {
+        self.in_flight_bytes -= started.reservation.0;
+        self.in_flight_request_count -= started.request_count;
+        if !started.unit.has_only_filter_columns {
+            self.fetched.insert(started.unit.sequence_number, (started, bytes));
+            return;
+        }
+        self.consumed_bytes += started.reservation.0;
+        let mut unit = FetchUnit { has_only_filter_columns: false, ..started.unit };
+        unit.plans.retain(|plan| {
+            let row_group = FetchedRowGroup { plan: plan.clone(), bytes: Arc::clone(&bytes) };
+            let may_match = RowGroupReader::new(Arc::clone(&self.context), row_group).may_have_output_rows();
+            if !may_match {
+                self.record_row_group(false);
+            }
+            may_match
+        });
+        let ranges = unit.plans.iter().flat_map(|plan| plan.list_byte_ranges(&self.context)).collect();
+        let requests = unit.limits.plan_requests(ranges);
+        self.start_unit(unit, requests);
     }
 }

@@ -4,6 +4,7 @@
 //! rows that remain when it is first needed.
 
 use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
@@ -12,18 +13,18 @@ use coldq_catalog::FetchedRanges;
 use coldq_functions::row_order::VirtualColumn;
 use datafusion::error::Result;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
+use parking_lot::Mutex;
 
+use super::ReadContext;
 use super::file_plan::{ChunkPlan, RowGroupPlan};
 use super::filter_order::Predicate;
 use super::prefetch::FetchedRowGroup;
-use super::{OpenFile, ReadContext};
 use crate::convert_error;
 use crate::decode::{
     ChunkSource, ColumnDecoder, ColumnValues, ConstantDecoder, Dictionary, EntryResults, RowMask, StoredColumn,
 };
 use crate::definition::{ConjunctSet, ScanDefinition};
 use crate::pruning::{evaluate_on_arrays, select_true_rows};
-use crate::top_rows::TopRowsFilter;
 use crate::virtual_columns::create_virtual_decoder;
 
 /// While more than one row in this many passes, a simple conjunct on all rows costs less than dropping rows first.
@@ -41,6 +42,7 @@ pub(super) struct RowGroupReader {
     dictionary_results: Vec<Option<DictionaryResults>>,
     selection_index: usize,
     next_row: usize,
+    pub has_output_rows: bool,
 }
 
 /// The rows of one batch that have passed the conjuncts so far.
@@ -85,11 +87,8 @@ impl RowGroupReader {
             bytes,
             selection_index: 0,
             next_row: 0,
+            has_output_rows: false,
         }
-    }
-
-    pub fn get_file(&self) -> &OpenFile {
-        &self.plan.file
     }
 
     /// Returns the position in dataset order of the first row that has not been passed.
@@ -98,7 +97,23 @@ impl RowGroupReader {
     }
 
     /// Returns a batch that may be empty, or `None` after the last selected row.
-    pub fn read_batch(&mut self, top_rows: Option<&mut TopRowsFilter>) -> Result<Option<RecordBatch>> {
+    pub fn read_batch(&mut self) -> Result<Option<RecordBatch>> {
+        self.catch_panic(|reader| reader.filter_next_rows()?.map(|batch| reader.complete_batch(batch)).transpose())
+    }
+
+    /// Decodes only the columns of [`RowGroupPlan::list_filter_ranges`]. An error is left for `read_batch` to report.
+    pub fn may_have_output_rows(mut self) -> bool {
+        std::iter::from_fn(|| self.catch_panic(Self::filter_next_rows).transpose())
+            .any(|batch| !batch.is_ok_and(|batch| batch.row_count == 0))
+    }
+
+    /// The Parquet crate panics on some malformed pages.
+    fn catch_panic<T>(&mut self, decode: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        catch_unwind(AssertUnwindSafe(|| decode(self)))
+            .unwrap_or_else(|_| Err(self.plan.file.report_corruption("a page could not be decoded")))
+    }
+
+    fn filter_next_rows(&mut self) -> Result<Option<PartialBatch>> {
         let Some((rows, evaluated)) = self.take_next_rows() else { return Ok(None) };
         let context = Arc::clone(&self.context);
         let definition = &context.definition;
@@ -111,23 +126,34 @@ impl RowGroupReader {
         let (cheap_predicates, costly_predicates) =
             context.predicates.split_at(context.predicates.iter().take_while(is_cheap).count());
         self.apply_predicates(cheap_predicates, &mut batch)?;
-        if let Some(top_rows) = top_rows.as_deref().filter(|top_rows| top_rows.has_threshold() && batch.row_count > 0) {
+        if let Some(top_rows) = context
+            .top_rows
+            .as_ref()
+            .map(Mutex::lock)
+            .filter(|top_rows| top_rows.has_threshold() && batch.row_count > 0)
+        {
             let key_columns = self.materialize_columns(&top_rows.column_indices, &mut batch)?;
             if let Some(candidates) = top_rows.select_candidates(key_columns, batch.row_count) {
                 batch.drop_rejected_rows(candidates, definition)?;
             }
         }
         self.apply_predicates(costly_predicates, &mut batch)?;
+        Ok(Some(batch))
+    }
+
+    fn complete_batch(&mut self, mut batch: PartialBatch) -> Result<RecordBatch> {
+        let context = Arc::clone(&self.context);
         if batch.row_count == 0 {
-            return Ok(Some(context.empty_batch.clone()));
+            return Ok(context.empty_batch.clone());
         }
-        if let Some(top_rows) = top_rows {
+        self.has_output_rows = true;
+        if let Some(mut top_rows) = context.top_rows.as_ref().map(Mutex::lock) {
             let key_columns = self.materialize_columns(&top_rows.column_indices, &mut batch)?;
             top_rows.record_emitted_rows(key_columns, batch.row_count)?;
         }
-        let arrays = self.materialize_columns(&definition.projection, &mut batch)?;
+        let arrays = self.materialize_columns(&context.definition.projection, &mut batch)?;
         let options = RecordBatchOptions::new().with_row_count(Some(batch.row_count));
-        Ok(Some(RecordBatch::try_new_with_options(context.empty_batch.schema(), arrays, &options)?))
+        Ok(RecordBatch::try_new_with_options(context.empty_batch.schema(), arrays, &options)?)
     }
 
     fn apply_predicates(&mut self, predicates: &[Predicate], batch: &mut PartialBatch) -> Result<()> {

@@ -2,12 +2,9 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use arrow::array::ArrayRef;
-use coldq_catalog::{
-    ChunkLocation, RangePolicy, describe_row_groups, fetch_ranges, merge_ranges, read_footer_with_metadata,
-};
+use coldq_catalog::{ChunkLocation, RangePolicy, describe_row_groups, merge_ranges};
 use datafusion::error::Result;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -54,9 +51,7 @@ async fn read_dictionary(
     chunk: ChunkLocation,
 ) -> Result<Option<ArrayRef>> {
     let requests = merge_ranges(vec![chunk.get_byte_range()], RangePolicy::METADATA);
-    let bytes =
-        fetch_ranges(context.store.as_ref(), &file.location, &file.file.etag, requests).await.map_err(convert_error)?;
-    context.counters.bytes_scanned.fetch_add(bytes.get_byte_count(), Ordering::Relaxed);
+    let bytes = context.fetch_ranges(file, requests).await?;
     let column = StoredColumn {
         layout: Arc::clone(&file.layout),
         column_index: file.stored_columns[column_index].expect("the file has a chunk of the column"),
@@ -75,19 +70,10 @@ async fn summarize_file(
     splits: &[Split],
     [listed_column, bounded_column]: [usize; 2],
 ) -> Result<Vec<RowGroupSummary>> {
-    let (store, scan_file) = (context.store.as_ref(), &file.file);
-    let footer = read_footer_with_metadata(
-        store,
-        &file.location,
-        &scan_file.etag,
-        scan_file.size,
-        Some(scan_file.footer_length),
-    );
-    let (index, metadata) = footer.await.map_err(convert_error)?;
-    context.counters.bytes_scanned.fetch_add(index.footer_length, Ordering::Relaxed);
+    let (index, metadata) = context.read_footer(file).await?;
     let bounded_column = &context.definition.columns[bounded_column..=bounded_column];
     let containers =
-        describe_row_groups(&scan_file.key, &index, &file.layout, bounded_column).map_err(convert_error)?;
+        describe_row_groups(&file.file.key, &index, &file.layout, bounded_column).map_err(convert_error)?;
     let statistics = &containers.columns[0];
     let stored_index =
         file.stored_columns[listed_column].filter(|&index| file.layout.columns[index].flat_leaf.is_some());

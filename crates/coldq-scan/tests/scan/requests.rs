@@ -4,11 +4,17 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use arrow::array::{ArrayRef, Decimal128Array, Int64Array, RecordBatch};
+use arrow::compute::SortOptions;
 use coldq_fragment::classify_error;
 use coldq_protocol::TaskError;
+use coldq_scan::TopRows;
 use datafusion::error::DataFusionError;
+use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::physical_expr::PhysicalSortExpr;
+use datafusion::physical_expr::expressions::col;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::statistics::StatisticsArgs;
+use datafusion::prelude::SessionContext;
 use futures::TryStreamExt;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 
@@ -122,5 +128,36 @@ async fn decimal_bounds_of_writers_with_a_known_defect_are_ignored() -> Result<(
         let scan = plan_scan(&session, "SELECT price FROM t WHERE price > 5").await?;
         assert_eq!(scan.get_row_count(), expected_row_count, "{writer}");
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_scan_for_the_last_rows_stops_once_it_has_them() -> Result<()> {
+    let (fixture, session) =
+        Fixture::load_files((0..3).map(|file| encode_id_file(file * 1_000_000..(file + 1) * 1_000_000, 20_000)))
+            .await?;
+    let scan = plan_scan(&session, "SELECT id, payload FROM t WHERE id % 10000 = 7").await?;
+    let key = PhysicalSortExpr::new(col("id", &scan.schema())?, SortOptions::new(true, false));
+    let scan = Arc::new(scan.with_top_rows(TopRows { key, count: 4 })?);
+
+    let (rows, _, byte_count) = fixture.measure_reads(collect_rows(scan, &session)).await?;
+
+    assert_eq!(list_ids(&rows), [2_980_007, 2_990_007, 2_960_007, 2_970_007]);
+    assert!(byte_count < 5_000_000, "byte_count={byte_count} of 48 MB");
+    Ok(())
+}
+
+#[tokio::test]
+async fn output_columns_are_fetched_only_for_row_groups_with_a_match() -> Result<()> {
+    let (fixture, session) = Fixture::load_files([encode_id_file(0..4_000_000, 20_000)]).await?;
+    let scan = Arc::new(plan_scan(&session, "SELECT id, payload FROM t WHERE id % 1000000 = 900007").await?);
+    // The read-ahead is then 8 MiB.
+    let runtime = RuntimeEnvBuilder::new().with_memory_limit(1 << 20, 1.0).build_arc()?;
+    let session = SessionContext::new_with_config_rt(session.copied_config(), runtime);
+
+    let (rows, _, byte_count) = fixture.measure_reads(collect_rows(scan, &session)).await?;
+
+    assert_eq!(list_ids(&rows), [900_007, 1_900_007, 2_900_007, 3_900_007]);
+    assert!(byte_count < 42_000_000, "byte_count={byte_count} of 64 MB");
     Ok(())
 }
