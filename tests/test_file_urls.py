@@ -35,6 +35,10 @@ def test_files_named_by_url_give_the_reference_answer(files, tmp_path):
         "FROM read_parquet('@t/*/a.parquet', hive_partitioning = true, union_by_name := true) WHERE day = 2",
         "SELECT l.x, r.x AS y FROM '@t/day=1/[ab].parquet' l LEFT JOIN '@T/day=?/*.parquet' r ON l.x + 3 = r.x",
         "WITH c AS (FROM \"@t/day=2/*.parquet\") SELECT sum(x) AS total, 's3://not/a/table' AS note FROM c",
+        "FROM read_parquet(['@t/day=2/*.parquet', '@t/day=1/a.parquet', '@t/day=1/a.parquet'], file_row_number => 0)",
+        "FROM read_parquet('@t/*/a.parquet', hive_partitioning = false) JOIN read_parquet('@t/*/a.parquet') USING (x)",
+        "SELECT typeof(day) AS t, day FROM read_parquet('@t/*/a.parquet', hive_types = {'day': DECIMAL(4, 1)})",
+        "PIVOT '@t/*/a.parquet' ON day USING max(x)",
         "SELECT column_name FROM (DESCRIBE '@t/day=1/a.parquet')",
     ]:
         expected = duckdb.cursor().sql(sql.replace("@", f"{tmp_path}/")).to_arrow_table()
@@ -48,7 +52,7 @@ def test_unreadable_url_is_an_error_that_names_the_cause(files):
         f"'{url}t/*.parquet'": "no Parquet files were found",
         f"'{url}t/a**'": "is not a valid pattern",
         "'orders.csv'": "`orders.csv`, which is not an s3:// URL",
-        f"read_parquet('{url}t', hive_partitioning = false)": "the option `hive_partitioning = false`",
+        f"read_parquet('{url}t', binary_as_string = true)": "the option `binary_as_string = true`",
     }.items():
         with pytest.raises(CommandError, match=message):
             cloud.run_query(f"FROM {table}")

@@ -12,7 +12,7 @@ use coldq_encoding::{ExchangeError, ResultFile, ResultFileWriter, convert_batch,
 use coldq_protocol::QueryId;
 use coldq_runtime::RuntimeError;
 use coldq_scan::{ParquetTable, open_tables};
-use coldq_sql::{References, SharedDefinitions, Tables, list_file_urls};
+use coldq_sql::{FileSource, References, SharedDefinitions, Tables, list_file_sources};
 use futures::future::try_join_all;
 use itertools::Itertools;
 
@@ -183,17 +183,14 @@ impl Connection {
 
     /// Opens the files that `sql` names by URL. The query reads the versions of them that exist now.
     async fn open_file_tables(&self, sql: &str) -> Result<Vec<(String, Arc<ParquetTable>)>> {
-        let open_url = async |url: String| {
-            let record = index_urls(
-                self.cloud.store.as_ref(),
-                &[url.parse().map_err(ClientError::Planning)?],
-                &SchemaOptions::default(),
-            )
-            .await?;
-            let table = ParquetTable::new(self.cloud.store.clone(), &url, Arc::new(record));
-            Ok((url, Arc::new(table)))
+        let open_source = async |FileSource { table_name, urls, declared_types, ignores_partitions }| {
+            let urls: Vec<_> = urls.iter().map(|url| url.parse()).try_collect().map_err(ClientError::Planning)?;
+            let options = SchemaOptions { declared_types, ignores_partitions };
+            let record = index_urls(self.cloud.store.as_ref(), &urls, &options).await?;
+            let table = ParquetTable::new(self.cloud.store.clone(), &table_name, Arc::new(record));
+            Ok((table_name, Arc::new(table)))
         };
-        try_join_all(list_file_urls(sql)?.into_iter().map(open_url).collect_vec()).await
+        try_join_all(list_file_sources(sql)?.into_iter().map(open_source).collect_vec()).await
     }
 
     /// `locations` is not empty, and has one bucket.

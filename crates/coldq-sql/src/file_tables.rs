@@ -1,23 +1,36 @@
 //! Tables that a statement names by URL: `FROM 's3://bucket/path'` and `FROM read_parquet('s3://bucket/path')`.
 //!
-//! The caller opens each URL of [`list_file_urls`], and adds it to the tables under that URL as its name.
+//! The caller opens each result of [`list_file_sources`], and adds it to the tables under its `table_name`.
 
 use std::ops::ControlFlow;
 
 use coldq_functions::row_order::VirtualColumn;
-use datafusion::common::{Result, not_impl_err, plan_err};
-use datafusion::sql::sqlparser::ast::{Expr, FunctionArg, FunctionArgExpr, TableFactor, Value, Visit, Visitor};
+use coldq_functions::types::parse_type;
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{Result, not_impl_datafusion_err, plan_err};
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, Expr, FunctionArg, FunctionArgExpr, TableFactor, Value, Visit, Visitor,
+};
 use itertools::Itertools;
 
 use crate::parser::parse_statements;
 
 const URL_SCHEME: &str = "s3://";
 const FUNCTION_NAMES: [&str; 2] = ["read_parquet", "parquet_scan"];
-/// Options of `read_parquet` that are always on.
-const ENABLED_OPTION_NAMES: [&str; 2] = ["hive_partitioning", "union_by_name"];
 
+#[derive(Debug, Default)]
+pub struct FileSource {
+    /// The URL, or the text of the function's arguments.
+    pub table_name: String,
+    /// Not empty.
+    pub urls: Vec<String>,
+    pub declared_types: Vec<(String, DataType)>,
+    pub ignores_partitions: bool,
+}
+
+#[derive(Default)]
 pub(crate) struct FileTable<'a> {
-    pub url: &'a str,
+    pub source: FileSource,
     /// The qualifier of the columns if there is no alias: the function's name, or the file's without its extension.
     pub default_name: &'a str,
     /// The columns that options append to those of the files, with their names.
@@ -30,90 +43,110 @@ impl<'a> FileTable<'a> {
             return Ok(None);
         };
         let Some(name) = name.0.iter().exactly_one().ok().and_then(|part| part.as_ident()) else { return Ok(None) };
-        let table = match args {
+        let mut table = Self { default_name: &name.value, ..Self::default() };
+        match args {
             None if name.value.starts_with(URL_SCHEME)
                 || name.quote_style == Some('\'') && name.value.contains('.') =>
             {
                 let file_name = name.value.rsplit('/').find(|part| !part.is_empty()).unwrap_or_default();
-                Self {
-                    url: &name.value,
-                    default_name: file_name.split('.').next().unwrap_or_default(),
-                    added_columns: Vec::new(),
-                }
+                table.default_name = file_name.split('.').next().unwrap_or_default();
+                (table.source.table_name, table.source.urls) = (name.value.clone(), vec![name.value.clone()]);
             }
             Some(args) if FUNCTION_NAMES.iter().any(|known| known.eq_ignore_ascii_case(&name.value)) => {
-                let options = args.args.iter().filter_map(parse_column_option);
-                let added_columns = options.filter_map(|(column, name)| Some((column, name?))).sorted().collect();
-                Self { url: read_url_argument(&args.args)?, default_name: &name.value, added_columns }
+                table.source.table_name = args.args.iter().join(", ");
+                table.source.urls = args.args.first().and_then(parse_urls).ok_or_else(|| {
+                    not_impl_datafusion_err!("read_parquet of anything but a string literal or a list of them")
+                })?;
+                for option in &args.args[1..] {
+                    table
+                        .apply_option(option)
+                        .ok_or_else(|| not_impl_datafusion_err!("the option `{option}` of read_parquet"))?;
+                }
+                table.added_columns.sort();
             }
             _ => return Ok(None),
-        };
-        if !table.url.starts_with(URL_SCHEME) {
+        }
+        if let Some(url) = table.source.urls.iter().find(|url| !url.starts_with(URL_SCHEME)) {
             return plan_err!(
-                "workers cannot read `{}`, which is not an s3:// URL; upload it as Parquet, or pass a data frame in Python",
-                table.url
+                "workers cannot read `{url}`, which is not an s3:// URL; upload it as Parquet, or pass a data frame in Python"
             );
         }
         Ok(Some(table))
     }
-}
 
-fn read_url_argument(arguments: &[FunctionArg]) -> Result<&str> {
-    if let [FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Value(value))), options @ ..] = arguments
-        && let Value::SingleQuotedString(url) = &value.value
-    {
-        return match options.iter().find(|option| !is_enabled_option(option) && parse_column_option(option).is_none()) {
-            Some(option) => not_impl_err!("the option `{option}` of read_parquet"),
-            None => Ok(url),
+    /// Accepts `name = value`, `name := value` and `name => value`. Returns `None` for an unsupported option.
+    fn apply_option(&mut self, option: &FunctionArg) -> Option<()> {
+        let (name, value) = match option {
+            FunctionArg::Named { name, arg: FunctionArgExpr::Expr(value), .. } => (name.value.clone(), value),
+            FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::BinaryOp { left, op: BinaryOperator::Eq, right })) => {
+                (left.to_string(), &**right)
+            }
+            _ => return None,
         };
-    }
-    not_impl_err!("read_parquet of anything but one string literal")
-}
-
-/// Returns the column that an option such as `filename = true` is about, and its name unless the option omits it.
-fn parse_column_option(option: &FunctionArg) -> Option<(VirtualColumn, Option<String>)> {
-    let text = option.to_string();
-    let (name, "=" | ":=" | "=>", value) = text.splitn(3, ' ').collect_tuple()? else { return None };
-    let mut columns = [VirtualColumn::FileName, VirtualColumn::FileRowNumber].into_iter();
-    let column = columns.find(|column| name.eq_ignore_ascii_case(column.get_sql_name()))?;
-    let name = match value.to_lowercase().as_str() {
-        "true" | "1" => Some(column.get_sql_name().to_owned()),
-        "false" | "0" => None,
-        _ if column == VirtualColumn::FileName => {
-            Some(value.strip_prefix('\'')?.strip_suffix('\'')?.replace("''", "'"))
+        match (name.to_lowercase().as_str(), value) {
+            ("union_by_name", _) if parse_boolean(value)? => {}
+            ("hive_partitioning", _) => self.source.ignores_partitions = !parse_boolean(value)?,
+            ("hive_types", Expr::Dictionary(fields)) => {
+                for field in fields {
+                    let type_name = parse_string(&field.value).unwrap_or_else(|| field.value.to_string());
+                    self.source.declared_types.push((field.key.value.clone(), parse_type(&type_name).ok()?));
+                }
+            }
+            ("filename", _) if parse_string(value).is_some() => {
+                self.added_columns.push((VirtualColumn::FileName, parse_string(value)?));
+            }
+            (name, _) => {
+                let mut columns = [VirtualColumn::FileName, VirtualColumn::FileRowNumber].into_iter();
+                let column = columns.find(|column| column.get_sql_name() == name)?;
+                self.added_columns.extend(parse_boolean(value)?.then(|| (column, name.to_owned())));
+            }
         }
-        _ => return None,
-    };
-    Some((column, name))
+        Some(())
+    }
 }
 
-/// Accepts `name = true`, `name := 1` and `name => true`.
-fn is_enabled_option(option: &FunctionArg) -> bool {
-    let text = option.to_string().to_lowercase();
-    matches!(
-        text.split_whitespace().collect_tuple(),
-        Some((name, "=" | ":=" | "=>", "true" | "1")) if ENABLED_OPTION_NAMES.contains(&name)
-    )
+fn parse_urls(argument: &FunctionArg) -> Option<Vec<String>> {
+    match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Array(list))) if !list.elem.is_empty() => {
+            list.elem.iter().map(parse_string).collect()
+        }
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(url)) => Some(vec![parse_string(url)?]),
+        _ => None,
+    }
+}
+
+fn parse_string(expression: &Expr) -> Option<String> {
+    let Expr::Value(value) = expression else { return None };
+    let Value::SingleQuotedString(text) = &value.value else { return None };
+    Some(text.clone())
+}
+
+fn parse_boolean(expression: &Expr) -> Option<bool> {
+    match expression.to_string().as_str() {
+        "true" | "1" => Some(true),
+        "false" | "0" => Some(false),
+        _ => None,
+    }
 }
 
 #[derive(Default)]
-struct UrlCollector(Vec<String>);
+struct SourceCollector(Vec<FileSource>);
 
-impl Visitor for UrlCollector {
+impl Visitor for SourceCollector {
     type Break = ();
 
     /// Binding reports an invalid reference.
     fn pre_visit_table_factor(&mut self, factor: &TableFactor) -> ControlFlow<()> {
-        self.0.extend(FileTable::from_factor(factor).ok().flatten().map(|table| table.url.to_owned()));
+        self.0.extend(FileTable::from_factor(factor).ok().flatten().map(|table| table.source));
         ControlFlow::Continue(())
     }
 }
 
-/// Returns the distinct URLs that `sql` reads as tables.
-pub fn list_file_urls(sql: &str) -> Result<Vec<String>> {
-    let mut collector = UrlCollector::default();
+/// Returns the distinct sets of files that `sql` reads as tables.
+pub fn list_file_sources(sql: &str) -> Result<Vec<FileSource>> {
+    let mut collector = SourceCollector::default();
     if sql.contains(URL_SCHEME) {
         let _ = parse_statements(sql)?.visit(&mut collector);
     }
-    Ok(collector.0.into_iter().unique().collect())
+    Ok(collector.0.into_iter().unique_by(|source| source.table_name.clone()).collect())
 }

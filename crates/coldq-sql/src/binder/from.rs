@@ -151,9 +151,10 @@ impl Binder<'_> {
             return relation.apply_alias(alias.as_ref());
         }
         if let (Some(table), TableFactor::Table { alias, .. }) = (FileTable::from_factor(factor)?, factor) {
-            let provider = self.tables.get(table.url);
-            let provider = provider.ok_or_else(|| plan_datafusion_err!("the files `{}` were not opened", table.url))?;
-            let mut relation = self.scan_table(table.url, provider)?;
+            let name = &table.source.table_name;
+            let provider = self.tables.get(name);
+            let provider = provider.ok_or_else(|| plan_datafusion_err!("the files `{name}` were not opened"))?;
+            let mut relation = self.scan_table(name, provider)?;
             table.added_columns.iter().try_for_each(|(column, name)| relation.add_virtual_column(*column, name))?;
             relation.columns.iter_mut().for_each(|column| column.table_name = Some(table.default_name.to_owned()));
             return relation.apply_alias(alias.as_ref());

@@ -18,7 +18,8 @@ const END_KEYWORDS: [Keyword; 5] =
 
 /// Whether `PIVOT` or `UNPIVOT` at `tokens[0]` starts a statement, and is not a name.
 pub(super) fn is_pivot_statement(tokens: &[TokenWithSpan]) -> bool {
-    matches!(&tokens[1].token, Token::LParen | Token::Word(_)) && get_keyword(&tokens[1].token) != Keyword::AS
+    matches!(&tokens[1].token, Token::LParen | Token::Word(_) | Token::SingleQuotedString(_))
+        && get_keyword(&tokens[1].token) != Keyword::AS
 }
 
 /// Rewrites the statement that starts at `tokens[0]`. Returns its length and its replacement.
