@@ -35,8 +35,8 @@ const MAX_IN_FLIGHT_REQUEST_COUNT: usize = 96;
 const CONCURRENT_FILE_COUNT: usize = 64;
 const MAX_PLANNED_ROW_GROUP_COUNT: usize = 1024;
 const MAX_UNIT_RANGE_COUNT: usize = 4096;
-/// The available requests are spread over the units in this many bytes of the files.
-const HORIZON_BYTES: u64 = 24 * MIB;
+/// A worker's link moves this much in the time of one request. The available requests are spread over as many bytes.
+const BUSY_LINK_BYTES: u64 = 16 * MIB;
 /// The weight of the latest row group in the estimated fraction that has output rows.
 const MATCH_SMOOTHING_FACTOR: f64 = 0.125;
 /// Fetching the filter's columns first takes a second round trip, so it must cut the bytes to this fraction.
@@ -206,7 +206,13 @@ impl Prefetcher {
             None => self.window_bytes,
         };
         let buffered_bytes = self.started_bytes - self.consumed_bytes;
+        // Unneeded bytes only keep an idle link busy. With enough under way, requests accumulate instead.
+        let file = &self.planned[0].file;
+        let is_link_busy = buffered_bytes >= BUSY_LINK_BYTES.max(2 * file.compute_request_worth());
+        let has_spare_requests =
+            file.rate_share.count_available_requests() >= file.rate_share.get_requests_per_second() / 3.0;
         buffered_bytes < max_buffered_bytes
+            && (has_spare_requests || !is_link_busy)
             && (buffered_bytes == 0 || PROCESS_BUFFERED_BYTES.load(Ordering::Relaxed) < self.context.max_buffered_bytes)
             && self.in_flight_bytes < MAX_IN_FLIGHT_BYTES
             && self.in_flight_request_count < MAX_IN_FLIGHT_REQUEST_COUNT
@@ -218,12 +224,12 @@ impl Prefetcher {
         let mut limits =
             UnitLimits::new(self.started_bytes.min(self.window_bytes), self.scan_bytes, file.compute_request_worth());
         let requests_per_byte =
-            file.rate_share.count_available_requests() / self.scan_bytes.clamp(1, HORIZON_BYTES) as f64;
+            file.rate_share.count_available_requests() / self.scan_bytes.clamp(1, BUSY_LINK_BYTES) as f64;
         let max_extent_bytes = limits.request_worth_bytes.min(self.window_bytes / 2);
         let (mut plans, mut ranges, mut needed_bytes) = (VecDeque::new(), Vec::new(), 0);
         let (mut start, mut end, mut extent_bytes) = (u64::MAX, 0, 0);
         // A unit with few requests takes further row groups, so that one request can span several.
-        while (needed_bytes < limits.preferred_request_bytes && extent_bytes < HORIZON_BYTES / 2
+        while (needed_bytes < limits.preferred_request_bytes && extent_bytes < BUSY_LINK_BYTES / 2
             || extent_bytes < max_extent_bytes && requests_per_byte * (extent_bytes as f64) < 2.0)
             && ranges.len() < MAX_UNIT_RANGE_COUNT
             && let Some(plan) = self.planned.pop_front_if(|plan| Arc::ptr_eq(&plan.file, &file))
@@ -239,7 +245,7 @@ impl Prefetcher {
             plans.push_back(plan);
         }
         limits.request_count =
-            (requests_per_byte * extent_bytes.min(self.scan_bytes).min(HORIZON_BYTES) as f64).round() as usize;
+            (requests_per_byte * extent_bytes.min(self.scan_bytes).min(BUSY_LINK_BYTES) as f64).round() as usize;
         let requests = limits.plan_requests(ranges);
         let max_filter_bytes = (MAX_FILTER_FIRST_FRACTION - self.match_fraction) * count_bytes(&requests) as f64;
         let filter_requests = (max_filter_bytes > 0.0 && context.is_filter_repeatable)

@@ -3,5 +3,6 @@
 mod catalog;
 mod decoding;
 mod fixture;
+mod pacing;
 mod requests;
 mod tasks;

@@ -32,7 +32,7 @@ async fn run_stage(
     run_tasks(fixture, session, scan, task_count, 0..task_count, piece_count).await
 }
 
-async fn run_tasks(
+pub async fn run_tasks(
     fixture: &Fixture,
     session: &SessionContext,
     scan: TableScanExec,

@@ -1,0 +1,91 @@
+//! How a task with a small share of the request rate trades requests for bytes, on a paused clock.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use arrow::array::{ArrayRef, FixedSizeBinaryArray, Int64Array, RecordBatch};
+use async_trait::async_trait;
+use bytes::Bytes;
+use coldq_aws::{CloudError, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, PutMode};
+use coldq_scan::TaskAssignment;
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+use crate::fixture::{Fixture, encode_file, plan_scan};
+use crate::tasks::run_tasks;
+
+/// Delivers responses one after another.
+#[derive(Debug)]
+struct SlowLink {
+    store: Arc<dyn ObjectStore>,
+    bytes_per_second: f64,
+    idle_time: Mutex<Instant>,
+}
+
+#[async_trait]
+impl ObjectStore for SlowLink {
+    async fn get_object(&self, location: &ObjectLocation, options: GetOptions) -> Result<GetOutput, CloudError> {
+        let output = self.store.get_object(location, options).await?;
+        let (start_time, byte_count) = (Instant::now() + Duration::from_millis(30), output.body.len() as f64);
+        let mut idle_time = self.idle_time.lock().await;
+        *idle_time = start_time.max(*idle_time) + Duration::from_secs_f64(byte_count / self.bytes_per_second);
+        let end_time = (start_time + Duration::from_secs_f64(byte_count / 55e6)).max(*idle_time);
+        drop(idle_time);
+        sleep_until(end_time).await;
+        Ok(output)
+    }
+
+    async fn put_object(&self, _: &ObjectLocation, _: Vec<Bytes>, _: PutMode) -> Result<String, CloudError> {
+        unreachable!("a scan only reads")
+    }
+
+    async fn list_page(&self, _: &ObjectLocation, _: Option<&str>, _: usize) -> Result<ListPage, CloudError> {
+        unreachable!("a scan only reads")
+    }
+
+    async fn delete_objects(&self, _: &str, _: &[String]) -> Result<(), CloudError> {
+        unreachable!("a scan only reads")
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_task_uses_both_its_request_rate_and_its_link() -> Result<()> {
+    const ROW_GROUP_COUNT: f64 = 300.0;
+    let (needed_bytes, gap_bytes) = (0.2e6, 1.2e6);
+    let columns: [(&str, ArrayRef); 2] = [
+        ("id", Arc::new(Int64Array::from_iter_values(0..1_250_000))),
+        ("unused", Arc::new(FixedSizeBinaryArray::new(48, vec![0_u8; 48 * 1_250_000].into(), None))),
+    ];
+    let properties = WriterProperties::builder()
+        .set_max_row_group_row_count(Some(25_000))
+        .set_dictionary_enabled(false)
+        .set_statistics_enabled(EnabledStatistics::None);
+    let (mut fixture, session) =
+        Fixture::load_files(vec![encode_file(&RecordBatch::try_from_iter(columns)?, properties.build()); 6]).await?;
+    let (scan, store) = (plan_scan(&session, "SELECT id FROM t").await?, fixture.store.clone());
+    for (task_count, bytes_per_second) in itertools::iproduct!([50, 165, 500, 2000], [20e6, 75e6]) {
+        let link = SlowLink { store: store.clone(), bytes_per_second, idle_time: Mutex::new(Instant::now()) };
+        fixture.store = coldq_aws::wrap_store(Arc::new(link), Arc::default(), 0);
+        let assignment = TaskAssignment { splits: scan.get_splits().to_vec(), filter: None };
+        let (scan, start_time) = (scan.with_task_assignments(vec![assignment; task_count as usize]), Instant::now());
+
+        let (_, request_count, byte_count) =
+            fixture.measure_reads(run_tasks(&fixture, &session, scan, task_count, 0..1, 1)).await?;
+
+        let compute_seconds = |request_count: f64| {
+            let byte_count = ROW_GROUP_COUNT * needed_bytes + (ROW_GROUP_COUNT - request_count) * gap_bytes;
+            (request_count * f64::from(task_count) / 4950.0 - 1.0).max(byte_count / bytes_per_second)
+        };
+        let best_seconds =
+            (1..=ROW_GROUP_COUNT as u32).map(|count| compute_seconds(count.into())).fold(f64::MAX, f64::min);
+        let seconds = start_time.elapsed().as_secs_f64();
+        assert!(
+            seconds < 1.4 * best_seconds,
+            "task_count={task_count}, bytes_per_second={bytes_per_second}: seconds={seconds}, \
+             best_seconds={best_seconds}, request_count={request_count}, byte_count={byte_count}"
+        );
+    }
+    Ok(())
+}
