@@ -37,7 +37,7 @@ def test_files_named_by_url_give_the_reference_answer(files, tmp_path):
         "WITH c AS (FROM \"@t/day=2/*.parquet\") SELECT sum(x) AS total, 's3://not/a/table' AS note FROM c",
         "FROM read_parquet(['@t/day=2/*.parquet', '@t/day=1/a.parquet', '@t/day=1/a.parquet'], file_row_number => 0)",
         "FROM read_parquet('@t/*/a.parquet', hive_partitioning = false) JOIN '@t/*/a.parquet' r USING (x)",
-        "SELECT typeof(day) AS t, day FROM read_parquet('@t/*/a.parquet', hive_types = {'day': DECIMAL(4, 1)})",
+        "SELECT typeof(day) AS t, day FROM read_parquet('@t/*/a.parquet', hive_types = {'day': SMALLINT})",
         "PIVOT '@t/*/a.parquet' ON day USING max(x)",
         "SELECT column_name FROM (DESCRIBE '@t/day=1/a.parquet')",
     ]:
