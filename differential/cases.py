@@ -20,7 +20,7 @@ from harness.reference import Reference, find_ordered_columns
 CASES_PER_DATASET = 50
 MAX_RESULT_ROW_COUNT = 200_000
 TIME_ZONES = ("UTC",) * 18 + ("America/New_York", "Asia/Kolkata")
-WORKER_COUNT_WEIGHTS = {None: 4, 1: 8, 2: 28, 3: 28, 4: 16, 5: 8, 8: 6, 13: 1.5, 27: 0.5}
+WORKER_COUNT_WEIGHTS = {None: 4, 1: 8, 2: 28, 3: 28, 4: 16, 5: 8, 8: 6, 13: 1.5, 18: 4, 27: 0.5}
 # A query that was launched has an ID. A panic or an internal error is no refusal either.
 FAILURE_PATTERN = re.compile(r"query [0-9a-f]{24}|panicked|[Ii]nternal error|exited with code (?!1:)")
 NARROW_OVERFLOW_PATTERN = re.compile(r"overflow in .* of type (U[A-Z]+|TINYINT)")

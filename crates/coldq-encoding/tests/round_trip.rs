@@ -227,3 +227,22 @@ fn empty_result_file_keeps_the_schema() -> anyhow::Result<()> {
     assert_eq!(reader.count(), 0);
     Ok(())
 }
+
+#[test]
+fn shared_frames_give_each_reader_only_its_slices() {
+    let values: ArrayRef = Arc::new(StringViewArray::from_iter_values((0..10).map(|index| index.to_string())));
+    let batch = RecordBatch::try_from_iter([("value", values)]).unwrap();
+    let mut buffer = SliceBuffer::new(batch.schema(), 5);
+    buffer.append(batch.clone(), Some(&[4, 0, 2, 2, 4, 1, 0, 2, 4, 4])).unwrap();
+    assert!(buffer.encode_shared_frames(9).unwrap().is_none());
+    let (bytes, row_counts) = buffer.encode_shared_frames(10).unwrap().unwrap();
+    assert_eq!(row_counts, [2, 1, 3, 0, 4]);
+    assert!(buffer.encode_slices().unwrap().iter().all(|slice| slice.row_count == 0));
+    for (slices, expected_values) in [(0..5, "1652370489"), (1..3, "5237"), (3..4, "")] {
+        let mut decoder = SliceDecoder::new_shared(batch.schema(), slices);
+        decoder.push_chunk(bytes.clone());
+        let rows = decoder.decode_next_batch().unwrap().unwrap();
+        assert_eq!(rows.column(0).as_string_view().iter().flatten().collect::<String>(), expected_values);
+        assert_eq!(decoder.get_decoded_row_count(), expected_values.len() as u64);
+    }
+}

@@ -41,11 +41,11 @@ fn create_rows(graph: &StageGraph, count_rows: impl Fn(u32, u32) -> u64) -> Vec<
     (0..graph.stages[0].task_count).map(list_rows).collect()
 }
 
-/// Returns the stages of both phases, and the number of commits after which the second was decided.
+/// Returns the stages of all phases, and the number of commits after which the last was decided.
 fn decide_stages(graph: &StageGraph, rows: &[Vec<Rows>]) -> (Vec<ScheduledStage>, u32) {
     let mut observations = Observations::default();
-    let first_phase = schedule_phase(graph, &[], &observations).unwrap();
-    let output = &first_phase[0].outputs[0];
+    let mut stages = schedule_phase(graph, &[], &observations).unwrap();
+    let output = stages[0].outputs[0].clone();
     for (task_index, rows) in (0..).zip(rows) {
         let mut slice_sizes = vec![DataSize::default(); output.slice_count as usize];
         for &(_, partition, row_count) in rows {
@@ -54,8 +54,11 @@ fn decide_stages(graph: &StageGraph, rows: &[Vec<Rows>]) -> (Vec<ScheduledStage>
         }
         let largest_partition = rows.iter().map(|rows| (rows.1, rows.2)).max_by_key(|pair| pair.1).unwrap_or_default();
         observations.record_commit(0, task_index, &[OutputSummary { slice_sizes, largest_partition }]);
-        if let Some(phase) = schedule_phase(graph, &first_phase.iter().collect_vec(), &observations) {
-            return ([first_phase, phase].concat(), task_index + 1);
+        if let Some(phase) = schedule_phase(graph, &stages.iter().collect_vec(), &observations) {
+            stages.extend(phase);
+        }
+        if !stages.last().unwrap().is_decision() {
+            return (stages, task_index + 1);
         }
     }
     panic!("all commits together did not allow a decision");
@@ -95,6 +98,10 @@ fn has_each_partition_in_one_task(task_rows: &[Vec<Rows>]) -> bool {
 fn compute_max_share(task_rows: &[Vec<Rows>]) -> f64 {
     let row_counts = task_rows.iter().map(|rows| rows.iter().map(|rows| rows.2).sum::<u64>());
     row_counts.clone().max().unwrap() as f64 / row_counts.sum::<u64>() as f64
+}
+
+fn find_consumer(stages: &[ScheduledStage]) -> &ScheduledStage {
+    stages.iter().find(|stage| stage.kind == StageKind::Program { graph_index: 1 }).unwrap()
 }
 
 fn count_relays(stages: &[ScheduledStage]) -> usize {
@@ -162,8 +169,8 @@ fn task_without_required_rows_is_not_run_and_empty_slices_are_not_read() {
     let (stages, commit_count) = decide_stages(&graph, &rows);
     assert_eq!((deliver_rows(&stages, &rows).len(), commit_count), (11, 100));
     for (task_index, producer) in (1..).zip(90..100) {
-        assert_eq!(stages[2].get_range_index(task_index), 9 * producer);
-        assert_eq!(stages[2].inputs[0].list_producers(task_index).collect_vec(), [producer]);
+        assert_eq!(find_consumer(&stages).get_range_index(task_index), 9 * producer);
+        assert_eq!(find_consumer(&stages).inputs[0].list_producers(task_index).collect_vec(), [producer]);
     }
 }
 
@@ -178,6 +185,6 @@ fn condition_is_decided_as_soon_as_the_commits_prove_it() {
         graph.stages[1].condition = Some(SizeCondition { stage_index: 0, output_index: 0, max_bytes, is_within: true });
         let (stages, commit_count) =
             decide_stages(&graph, &create_rows(&graph, |_, partition| u64::from(partition == 0)));
-        assert_eq!((stages[2].task_count, commit_count), (expected_task_count, expected_commit_count));
+        assert_eq!((find_consumer(&stages).task_count, commit_count), (expected_task_count, expected_commit_count));
     }
 }

@@ -5,6 +5,7 @@ mod asof;
 mod cells;
 mod declared_orderings;
 mod dialect;
+mod elastic_stages;
 mod graph_runner;
 mod hash_joins;
 mod join_inputs;

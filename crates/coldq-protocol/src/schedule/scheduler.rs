@@ -6,7 +6,7 @@ use super::observations::Observations;
 use super::partition_ranges::{PartitionRange, balance_partitions, divide_by_weight, divide_evenly};
 use super::sizing::{Source, StageSize};
 use super::slices::merge_slices;
-use super::timing::{MAX_NARROW_TASK_COUNT, are_sizes_known, count_staying_workers, is_launch_early};
+use super::timing::{MIN_RESIDENT_COUNT, are_sizes_known, count_staying_workers, is_launch_early};
 use super::{InputRead, ScheduledInput, ScheduledOutput, ScheduledStage, StageKind};
 use crate::{Distribution, SizeCondition, Stage, StageGraph, StageInput};
 
@@ -26,7 +26,7 @@ pub fn schedule_phase(
         observations,
         defers_stages: true,
         stages: Vec::new(),
-        resident_count: MAX_NARROW_TASK_COUNT,
+        resident_count: MIN_RESIDENT_COUNT,
     }
     .schedule_stages()
 }
@@ -40,7 +40,7 @@ pub fn schedule_from_estimates(graph: &StageGraph) -> Vec<ScheduledStage> {
         observations,
         defers_stages: false,
         stages: Vec::new(),
-        resident_count: MAX_NARROW_TASK_COUNT,
+        resident_count: MIN_RESIDENT_COUNT,
     };
     scheduler.schedule_stages().unwrap_or_default()
 }

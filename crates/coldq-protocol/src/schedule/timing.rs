@@ -19,6 +19,8 @@ const MAX_WAIT_STAGE_COUNT: f64 = 4.0;
 /// A stage is nearly committed when its uncommitted fraction, times its duration so far, is this long.
 const LAUNCH_LEAD_SECONDS: f64 = 1.0;
 const NEARLY_COMMITTED_FRACTIONS: RangeInclusive<f64> = 0.5..=MOSTLY_COMMITTED_FRACTION;
+/// The workers that always stay, for narrow stages and to launch wider ones.
+pub(super) const MIN_RESIDENT_COUNT: u32 = 8;
 /// The measured fraction of the producers from which workers may be told not to stay.
 const RELEASE_FRACTION: f64 = 0.1;
 /// The tasks of a stage whose first commits take longer than this end seconds apart, so its workers do not stay.
@@ -55,9 +57,11 @@ pub(super) fn is_launch_early(cost_model: CostModel, task_count: u32, wait_secon
 /// Returns how many of the workers of `source`, the last input of a deferred stage, should stay for its `task_count` tasks.
 pub(super) fn count_staying_workers(source: &Source<'_>, task_count: u32, observations: &Observations) -> u32 {
     match source.get_measured_fraction() {
-        fraction if fraction > 0.0 && fraction < RELEASE_FRACTION => source.producer_count,
+        0.0 => source.producer_count.min(task_count).max(MAX_NARROW_TASK_COUNT),
+        ..RELEASE_FRACTION => source.producer_count,
         _ if observations.elapsed_seconds > MAX_RESIDENT_STAGE_SECONDS => 0,
-        _ => source.producer_count.min(task_count),
+        // The first producers to commit have the fewest rows.
+        _ => source.producer_count.min(task_count * 3 / 2),
     }
 }
 
