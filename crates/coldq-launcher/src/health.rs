@@ -5,6 +5,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use coldq_profile::{Impairment, NodeHealth, NodeState, probe_node};
@@ -12,6 +13,8 @@ use parking_lot::Mutex;
 
 use crate::peer::Peer;
 
+/// If no worker process starts for this long although one should, the disk is probably stalled.
+const START_STALL_THRESHOLD: Duration = Duration::from_millis(1500);
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(crate) struct HealthMonitor {
@@ -19,11 +22,19 @@ pub(crate) struct HealthMonitor {
     peers: Arc<[Arc<Peer>]>,
     /// From the first store endpoint that serves requests.
     store_health: Mutex<NodeHealth>,
+    started_process_count: AtomicUsize,
+    stalled_start_count: AtomicUsize,
 }
 
 impl HealthMonitor {
     pub fn start(node_index: u16, peers: Arc<[Arc<Peer>]>, store_endpoints: &[String]) -> Arc<Self> {
-        let monitor = Arc::new(Self { node_index, peers, store_health: Mutex::default() });
+        let monitor = Arc::new(Self {
+            node_index,
+            peers,
+            store_health: Mutex::default(),
+            started_process_count: 0.into(),
+            stalled_start_count: 0.into(),
+        });
         if store_endpoints.len() > 1 {
             tokio::spawn(monitor.clone().probe_store_periodically(store_endpoints.to_vec()));
         } else {
@@ -37,11 +48,34 @@ impl HealthMonitor {
         let suspected_count = self.peers.iter().filter(|peer| peer.is_suspected()).count();
         if !self.store_health.lock().state.is_serving() {
             NodeState::Unavailable
-        } else if self.is_machine_impaired(self.node_index.into()) || 2 * suspected_count > self.peers.len() {
+        } else if self.is_machine_impaired(self.node_index.into())
+            || self.stalled_start_count.load(Ordering::Relaxed) > 0
+            || 2 * suspected_count > self.peers.len()
+        {
             NodeState::Impaired
         } else {
             NodeState::Ready
         }
+    }
+
+    /// Runs `start` to its end. If it stalls, calls `on_stall`, and this node is impaired meanwhile.
+    pub async fn watch_process_start<T>(&self, start: impl Future<Output = T>, on_stall: impl FnOnce()) -> T {
+        let mut start = std::pin::pin!(start);
+        let output = loop {
+            let started_count = self.started_process_count.load(Ordering::Relaxed);
+            if let Ok(output) = tokio::time::timeout(START_STALL_THRESHOLD, &mut start).await {
+                break output;
+            }
+            if self.started_process_count.load(Ordering::Relaxed) == started_count {
+                on_stall();
+                self.stalled_start_count.fetch_add(1, Ordering::Relaxed);
+                let output = start.await;
+                self.stalled_start_count.fetch_sub(1, Ordering::Relaxed);
+                break output;
+            }
+        };
+        self.started_process_count.fetch_add(1, Ordering::Relaxed);
+        output
     }
 
     pub fn is_machine_impaired(&self, node_index: usize) -> bool {
@@ -71,5 +105,30 @@ impl HealthMonitor {
             *self.store_health.lock() = health;
             tokio::time::sleep(PROBE_INTERVAL).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn start_is_stalled_only_while_no_other_process_starts() {
+        let (monitor, has_stalled) = (HealthMonitor::start(0, Arc::default(), &[]), Mutex::new(false));
+        let slow_start = monitor.watch_process_start(sleep(10 * START_STALL_THRESHOLD), || *has_stalled.lock() = true);
+        let other_starts = async {
+            for _ in 0..8 {
+                monitor.watch_process_start(sleep(START_STALL_THRESHOLD / 2), || panic!("this start is fast")).await;
+            }
+            assert_eq!((*has_stalled.lock(), monitor.get_state()), (false, NodeState::Ready));
+            sleep(3 * START_STALL_THRESHOLD).await;
+            assert_eq!((*has_stalled.lock(), monitor.get_state()), (true, NodeState::Impaired));
+        };
+
+        tokio::join!(slow_start, other_starts);
+
+        assert_eq!(monitor.get_state(), NodeState::Ready);
     }
 }

@@ -150,12 +150,17 @@ impl Executor {
         mut request: ExecutionRequest,
         environment: &mut Environment,
         slot: WorkerSlot,
-        outcome_sender: oneshot::Sender<Outcome>,
+        mut outcome_sender: oneshot::Sender<Outcome>,
     ) -> anyhow::Result<()> {
         let now = Instant::now();
         let (runtime, start_delay) = match environment.runtime.take() {
             Some(runtime) => (runtime, request.warm_start_delay),
-            None => (self.start_runtime(environment).await?, request.start_delay),
+            None => {
+                // The front learns that no process was started, and the supervisor cancels the one that starts late.
+                let abandon_execution = || outcome_sender = oneshot::channel().0;
+                let start = self.context.health.watch_process_start(self.start_runtime(environment), abandon_execution);
+                (start.await?, request.start_delay)
+            }
         };
         // The key limits the bandwidth, so an environment stays as slow as it was created.
         request.faults.is_slow = environment.key.class == KeyClass::SlowWorker;

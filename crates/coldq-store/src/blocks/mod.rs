@@ -41,8 +41,9 @@ use crate::object::Block;
 use crate::rpc::Peer;
 use crate::topology::{NodeIndex, Role};
 
-/// For reads and for writes. Concurrent syncs share a commit of the file system's journal.
-const DISK_THREAD_COUNT: usize = 32;
+const DISK_READ_THREAD_COUNT: usize = 8;
+/// Concurrent syncs share a commit of the file system's journal.
+const DISK_WRITE_THREAD_COUNT: usize = 32;
 
 /// A range of one file, or of a cached block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,8 +86,8 @@ impl BlockNode {
         Ok(Arc::new(Self {
             node_index: context.identity.node_index,
             disk: Arc::new(BlockDisk::open(context.directory.clone(), context.topology.get_group_count())?),
-            disk_read_slots: Arc::new(Semaphore::new(DISK_THREAD_COUNT)),
-            disk_write_slots: Arc::new(Semaphore::new(DISK_THREAD_COUNT)),
+            disk_read_slots: Arc::new(Semaphore::new(DISK_READ_THREAD_COUNT)),
+            disk_write_slots: Arc::new(Semaphore::new(DISK_WRITE_THREAD_COUNT)),
             health: PeerHealth::new(context.identity.node_index, &context.topology, peers.clone()),
             reconstruction_limits: ReconstructionLimits::new(),
             peers,

@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
+use coldq_profile::Impairment;
 use futures::future::{Either, select, select_ok};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -75,6 +76,13 @@ impl BlockNode {
         let direct_read = pin!(read_copy(vec![node]));
         let hedge_time = pin!(self.wait_before_reconstruction(node, size * located.get_data_shard_count()));
         let reconstruct = || Box::pin(self.reconstruct_range(located, position, range));
+        // Even a read that is abandoned adds to the backlog of a slow disk.
+        if self.health.get_impairment(node) == Some(Impairment::Slow) || self.health.get_route(node) == Route::Down {
+            return match reconstruct().await {
+                Ok(bytes) => Ok(bytes),
+                Err(error) => direct_read.await.or(Err(error)),
+            };
+        }
         match select(direct_read, hedge_time).await {
             Either::Left((Ok(bytes), _)) => Ok(bytes),
             Either::Left((Err(_), _)) => reconstruct().await,

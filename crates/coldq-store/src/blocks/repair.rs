@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use rand::seq::SliceRandom;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::disk::WriteMode;
@@ -29,6 +29,8 @@ use crate::topology::{GroupIndex, NodeIndex};
 const MIN_RECONCILE_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(60);
 const IMPAIRMENT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Leaves most of a slow disk to the clients.
+const SCRUB_IDLE_RATIO: u32 = 9;
 const ADOPTION_TIMEOUT: Duration = Duration::from_secs(30);
 /// Few, so that repair leaves most of a small machine to the clients.
 const CONCURRENT_COPY_COUNT: usize = 4;
@@ -129,12 +131,15 @@ impl BlockNode {
         // In random order, so that a node that restarts often still verifies all its blocks.
         blocks.shuffle(&mut rand::rng());
         for block in blocks {
-            let disk = self.disk.clone();
-            if let Err(error) = run_blocking(move || disk.verify_block(block)).await {
+            let (disk, start_time) = (self.disk.clone(), Instant::now());
+            let verification =
+                self.run_disk_transfer(&self.disk_read_slots, block.size as usize, move || disk.verify_block(block));
+            if let Err(error) = verification.await {
                 rate.has_found_damage |= matches!(error, StoreError::CorruptBlock(_));
                 self.report_read_error(&error);
             }
             self.counters.blocks.lock().scrubbed_block_count += 1;
+            sleep(SCRUB_IDLE_RATIO * start_time.elapsed()).await;
             rate.wait_after_read(block.size as usize).await;
         }
         Ok(())

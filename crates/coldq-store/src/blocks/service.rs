@@ -99,7 +99,7 @@ impl BlockNode {
     }
 
     /// Like `run_limited`, and reports the duration also if the caller has given up.
-    async fn run_disk_transfer<T: Send + 'static>(
+    pub(super) async fn run_disk_transfer<T: Send + 'static>(
         &self,
         slots: &Arc<Semaphore>,
         byte_count: usize,
@@ -128,7 +128,9 @@ impl BlockNode {
 
     pub(super) async fn read_local_range(&self, range: BlockRange) -> StoreResult<Bytes> {
         let disk = self.disk.clone();
-        let result = match disk.try_read_cached_range(range) {
+        // A cache miss starts the disk read, and blocks this thread if the device's queue is full.
+        let has_free_slot = self.disk_read_slots.available_permits() > 0;
+        let result = match has_free_slot.then(|| disk.try_read_cached_range(range)).flatten() {
             Some(bytes) => Ok(bytes),
             None => {
                 self.run_disk_transfer(&self.disk_read_slots, range.size as usize, move || disk.read_range(range)).await

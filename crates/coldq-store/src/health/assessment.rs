@@ -104,7 +104,6 @@ impl HealthAssessment {
     }
 
     fn add_slow_nodes(&mut self, impaired_nodes: &mut ImpairedNodes, now: Instant) {
-        impaired_nodes.keys().for_each(|&node| self.records[usize::from(node)].slowness.reset_score());
         let mut scores: Vec<(f64, usize)> =
             self.records.iter().map(|record| record.slowness.get_score(now)).zip(0..).collect();
         scores.sort_by(|left, right| right.0.total_cmp(&left.0));
@@ -117,7 +116,8 @@ impl HealthAssessment {
             }
         }
         for (_, node) in self.records.iter().zip(0..).filter(|(record, _)| is_excluded(record)) {
-            impaired_nodes.entry(node).or_insert(Impairment::Slow);
+            // A slow node that stops answering is no dead process on a working machine.
+            impaired_nodes.insert(node, Impairment::Slow);
         }
     }
 }

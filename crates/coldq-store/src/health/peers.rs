@@ -48,6 +48,8 @@ pub enum Route {
 #[derive(Clone, Default)]
 struct Link {
     route: Route,
+    /// Two pings in a row have failed. A relay is used already after one.
+    is_broken: bool,
     is_being_probed: bool,
     was_late: bool,
     reply_time: Option<Instant>,
@@ -201,10 +203,8 @@ impl PeerHealth {
     pub(super) fn take_report(&self) -> HealthReport {
         let (mut unreachable_nodes, mut late_nodes) = (Vec::new(), Vec::new());
         for (link, node) in self.links.lock().iter_mut().zip(0..) {
-            match (link.route, std::mem::take(&mut link.was_late)) {
-                (Route::Direct, was_late) => late_nodes.extend(was_late.then_some(node)),
-                _ => unreachable_nodes.push(node),
-            }
+            unreachable_nodes.extend(link.is_broken.then_some(node));
+            late_nodes.extend(std::mem::take(&mut link.was_late).then_some(node));
         }
         let is_disk_late = self.is_disk_late.swap(false, Ordering::Relaxed);
         HealthReport { observer: self.node_index, unreachable_nodes, late_nodes, is_disk_late }
@@ -226,20 +226,27 @@ impl PeerHealth {
                 sleep(PING_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
             }
             let route = self.find_route(node).await;
-            let old_route = self.update_link(node, |link| {
-                link.is_being_probed = route != Route::Direct;
-                std::mem::replace(&mut link.route, route)
+            let is_broken = route != Route::Direct;
+            self.set_route(node, route);
+            let was_broken = self.update_link(node, |link| {
+                link.is_being_probed = is_broken;
+                std::mem::replace(&mut link.is_broken, is_broken)
             });
-            if old_route != Some(route) {
-                tracing::info!("the route to store node {node} is now {route:?}");
-                self.route_change.notify_waiters();
+            if was_broken != Some(is_broken) {
                 self.report_signal.notify_one();
             }
-            if route == Route::Direct {
+            if !is_broken {
                 return;
             }
             sleep(interval).await;
             interval = (2 * interval).min(2 * get_report_interval(self.peers.len()));
+        }
+    }
+
+    fn set_route(&self, node: NodeIndex, route: Route) {
+        if self.update_link(node, |link| std::mem::replace(&mut link.route, route)) != Some(route) {
+            tracing::info!("the route to store node {node} is now {route:?}");
+            self.route_change.notify_waiters();
         }
     }
 
@@ -257,6 +264,7 @@ impl PeerHealth {
                 peers.filter(|&peer| self.is_healthy(peer)).sample(&mut rand::rng(), RELAY_CANDIDATE_COUNT);
             self.find_relay(node, candidates).await
         };
+        let relay = async { relay.await.inspect(|&relay| self.set_route(node, Route::Relayed(relay))) };
         let (is_direct, relay) = tokio::join!(self.ping_node(node), relay);
         if is_direct { Route::Direct } else { relay.map_or(Route::Down, Route::Relayed) }
     }

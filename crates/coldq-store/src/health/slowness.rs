@@ -33,10 +33,6 @@ impl SlownessTracker {
         self.score * (-(now - self.score_time).as_secs_f64() / SCORE_DECAY_SECONDS).exp()
     }
 
-    pub fn reset_score(&mut self) {
-        self.score = 0.0;
-    }
-
     /// Records a delay between the node and `peer`, or within the node. A peer does not count twice in a row, so it
     /// cannot raise the score alone.
     pub fn record_delay(&mut self, peer: Option<NodeIndex>, now: Instant) {
