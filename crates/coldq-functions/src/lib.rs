@@ -9,6 +9,7 @@ pub mod kernels;
 pub mod row_order;
 mod session;
 pub mod types;
+mod variable_lead;
 mod vectorized;
 
 pub use aggregates::get_aggregate;
@@ -18,6 +19,7 @@ pub use distinct_rows::DistinctRows;
 pub use identifiers::{AggregateId, KernelId, parse_call};
 pub use kernels::get_kernel;
 pub use session::{configure_session, create_task_context};
+pub use variable_lead::create_variable_lead;
 pub use vectorized::map_values;
 
 /// Clears the sign of a NaN, so that Arrow orders it above every number. Every float that is computed must pass this.

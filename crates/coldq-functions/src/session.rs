@@ -20,7 +20,11 @@ pub fn create_task_context(config: SessionConfig, runtime: Arc<RuntimeEnv>, time
         list_kernels().map(|function| (function.name().to_owned(), Arc::clone(function))).collect(),
         HashMap::new(),
         list_aggregates().map(|function| (function.name().to_owned(), Arc::clone(function))).collect(),
-        all_default_window_functions().into_iter().map(|function| (function.name().to_owned(), function)).collect(),
+        [all_default_window_functions(), vec![crate::create_variable_lead().into()]]
+            .concat()
+            .into_iter()
+            .map(|function| (function.name().to_owned(), function))
+            .collect(),
         runtime,
     ))
 }

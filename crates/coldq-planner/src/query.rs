@@ -39,6 +39,8 @@ pub struct DistributedPlan {
     pub estimate: QueryEstimate,
     /// Of the rows that the query returns or writes.
     pub row_schema: SchemaRef,
+    /// If not empty, result rows with equal keys come from one task. Each key lists the columns that hold its value.
+    pub partition_keys: Vec<Vec<usize>>,
     stages: FinishedStages,
 }
 
@@ -106,9 +108,10 @@ pub async fn plan_query_into(
         let plan = WriteFiles::new(sink).into_plan(vec![Arc::clone(&fragment.plan)])?;
         fragment = fragment.extend(plan, 0.0, seconds_per_row, &[None]);
     }
+    let partition_keys = fragment.partitioning.get_hash_columns().to_vec();
     let result = distributor.stages.add_output(fragment, Routing::SINGLE_SLICE);
 
     let mut stages = distributor.stages.finish(result.stage_index, &query.time_zone)?;
     (stages.graph.cost_model, stages.graph.exchange_level_count) = (cost_model, options.exchange_levels);
-    Ok(DistributedPlan { row_schema, estimate: estimate_query(&stages.graph, &scans), stages })
+    Ok(DistributedPlan { partition_keys, row_schema, estimate: estimate_query(&stages.graph, &scans), stages })
 }

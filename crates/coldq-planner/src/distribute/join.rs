@@ -42,7 +42,7 @@ pub(crate) struct Join<'a> {
 }
 
 impl<'a> Join<'a> {
-    fn try_new(node: &'a Plan) -> Result<Self> {
+    pub fn try_new(node: &'a Plan) -> Result<Self> {
         let hash_join = node.downcast_ref::<HashJoinExec>();
         let (join_type, projection) = match (hash_join, node.downcast_ref::<NestedLoopJoinExec>()) {
             (Some(join), _) => (*join.join_type(), join.projection.as_deref()),
@@ -71,7 +71,7 @@ impl<'a> Join<'a> {
     }
 
     /// Returns, for each output column, the column of `side` that it always equals.
-    fn list_source_columns(&self, side: usize) -> Vec<Option<usize>> {
+    pub fn list_source_columns(&self, side: usize) -> Vec<Option<usize>> {
         // The columns of a side that an outer join pads with NULL do not keep their values.
         if !self.can_broadcast(1 - side) {
             return Vec::new();

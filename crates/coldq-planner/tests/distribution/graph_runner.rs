@@ -72,6 +72,8 @@ pub struct RowCounts {
     pub exchanged: u64,
     /// Of the stages of the graph, as they ran.
     pub task_counts: Vec<u32>,
+    /// By task of the result stage.
+    pub result_row_counts: Vec<usize>,
 }
 
 struct FinishedStage {
@@ -106,6 +108,7 @@ pub async fn run_graph(
             }
             let slices = commits.iter().flat_map(|(outputs, _)| outputs).flatten();
             if graph.is_result_stage(&stage.kind) {
+                counts.result_row_counts = slices.clone().map(|slice| slice.row_count as usize).collect();
                 let schema = &graph.describe_outputs(&stage.kind)[0].schema;
                 return Ok((
                     slices.flat_map(|slice| decode_slice(schema.clone(), slice.bytes.clone()).unwrap()).collect(),

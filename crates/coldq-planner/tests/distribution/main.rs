@@ -3,7 +3,7 @@
 mod aggregates;
 mod asof;
 mod cells;
-mod declared_orderings;
+mod declared_properties;
 mod dialect;
 mod elastic_stages;
 mod graph_runner;

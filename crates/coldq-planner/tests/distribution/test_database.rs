@@ -18,7 +18,7 @@ use parquet::file::properties::WriterProperties;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::declared_orderings::VERIFYING_SPECIALIZER;
+use crate::declared_properties::{VERIFYING_SPECIALIZER, check_partitioning};
 use crate::graph_runner::{RowCounts, run_graph};
 
 /// With a `worker_count`, stages cost so little that small tables get the plans of large ones.
@@ -95,7 +95,10 @@ impl TestDatabase {
         let executor = PlanExecutor::new(Arc::clone(&self.store), self.memory_limit_bytes)?
             .with_specializer(VERIFYING_SPECIALIZER);
         let batches = run_graph(plan.get_graph(), &executor, piece_count).await;
-        Ok(batches.with_context(|| plan.describe_stages().unwrap())?.0)
+        let (batches, counts) = batches.with_context(|| plan.describe_stages().unwrap())?;
+        check_partitioning(&plan.partition_keys, &batches, &counts.result_row_counts)
+            .with_context(|| plan.describe_stages().unwrap())?;
+        Ok(batches)
     }
 
     /// Runs the stages of `sql` and returns how many rows they scan and exchange.

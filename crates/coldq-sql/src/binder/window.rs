@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use coldq_functions::aggregates::get_aggregate;
+use coldq_functions::create_variable_lead;
 use coldq_functions::row_order::attach_tie_breakers;
 use coldq_functions::types::{BIGINT, DOUBLE};
 use datafusion::arrow::datatypes::DataType;
@@ -20,8 +21,8 @@ use super::function_call::BoundCall;
 use super::scope::Scope;
 use super::window_exclusion::compute_with_exclusion;
 use super::{check_count, is_same_name, plan};
-use crate::overloads::Typed;
 use crate::overloads::aggregate::{PrimitiveCall, is_aggregate, is_order_sensitive};
+use crate::overloads::{Arithmetic, Typed};
 use crate::parser::{Exclusion, parse_expression};
 
 const MAX_WINDOW_ORDER_COUNT: usize = 64;
@@ -136,6 +137,10 @@ impl Scope<'_, '_> {
         window: &WindowDefinition,
     ) -> Result<Typed> {
         let resolver = self.resolver;
+        let is_variable = matches!(call.name.as_str(), "lag" | "lead")
+            && !call.ignores_nulls
+            && call.arguments.get(1).is_some_and(|offset| !offset.is_constant());
+        let function = if is_variable { &Arc::new(create_variable_lead()) } else { function };
         let mut register = |arguments: &[Typed], data_type: &DataType| {
             let arguments = arguments.iter().map(|argument| argument.expr.clone()).collect();
             let expr = window.create_call(Arc::clone(function).into(), arguments, None, false, call.ignores_nulls);
@@ -156,15 +161,21 @@ impl Scope<'_, '_> {
                 _ => Typed::create_null(&value.data_type),
             },
             ("lag" | "lead", [value, rest @ ..]) if rest.len() <= 2 => {
-                let offset = Typed::from_value(rest.first().map_or(Ok(1), require_count)?);
+                let offset = match is_variable {
+                    true => {
+                        let sign = Typed::from_value(if call.name == "lag" { -1_i64 } else { 1 });
+                        resolver.calculate(&resolver.cast(&rest[0], &BIGINT)?, Arithmetic::Multiply, &sign)?
+                    }
+                    false => Typed::from_value(rest.first().map_or(Ok(1), require_count)?),
+                };
                 let default = rest.get(1).map(|default| resolver.cast(default, &value.data_type)).transpose()?;
                 match default {
                     _ if offset == Typed::from_value(0_i64) => Ok(value.clone()),
-                    Some(default) if default.expr.as_literal().is_none() => {
+                    Some(default) if is_variable || default.expr.as_literal().is_none() => {
                         let shifted = register(&[value.clone(), offset.clone()], &value.data_type);
                         let probe = if call.ignores_nulls { value.clone() } else { Typed::from_value(true) };
-                        let has_row = register(&[probe.clone(), offset], &probe.data_type).expr.is_not_null();
-                        resolver.create_case(vec![(has_row, shifted)], Some(default))
+                        let has_row = register(&[probe.clone(), offset.clone()], &probe.data_type).expr.is_not_null();
+                        resolver.create_case(vec![(has_row.or(offset.expr.is_null()), shifted)], Some(default))
                     }
                     _ => Ok(register(
                         &[value.clone(), offset].into_iter().chain(default).collect_vec(),

@@ -2,32 +2,87 @@
 
 use std::sync::Arc;
 
-use coldq_fragment::{Expression, Operator, Plan, replace_children};
+use coldq_fragment::{Expression, Operator, Plan};
 use coldq_operators::window::{KeepTopRows, get_window_expressions};
+use datafusion::common::internal_err;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::error::Result;
 use datafusion::physical_expr::expressions::UnKnownColumn;
+use datafusion::physical_plan::joins::HashJoinExec;
 
-use crate::columns::get_column_indices;
-use crate::cost::{MERGE_SECONDS_PER_ROW, SORT_SECONDS_PER_ROW};
+use crate::columns::{create_column, get_column_indices};
+use crate::cost::{JOIN_PROBE_SECONDS_PER_ROW, MERGE_SECONDS_PER_ROW, SORT_SECONDS_PER_ROW};
 use crate::distribute::Distributor;
 use crate::distribute::aggregate::find_raw_aggregate;
+use crate::distribute::join::Join;
+use crate::distribute::join_inputs::replicate_plan;
 use crate::distribute::sort::find_window_sort;
-use crate::row_pipeline::{RowPipeline, ScanSource, project_columns, substitute_all};
+use crate::row_pipeline::{RowPipeline, ScanSource, list_columns, project_columns, substitute_all, substitute_columns};
 use crate::statistics::CardinalityEstimator;
 
 /// With more rows in a group, partial states of a fixed size are so few that exchanging them costs little.
 pub(crate) const MAX_ROWS_PER_GROUP: f64 = 16.0;
 
-/// A scan below filters, projections, aggregates and windows. A filter on the keys that all those aggregates and windows
+/// A node whose output rows with given values of its keys depend only on the input rows with those values.
+struct KeyedNode {
+    /// The node as a cell runs it.
+    node: Plan,
+    input: Plan,
+    /// For each leading output column that is a key, the expression on `input` that it copies.
+    keys: Vec<Option<Expression>>,
+    seconds_per_row: f64,
+}
+
+impl KeyedNode {
+    fn detect(node: &Plan) -> Result<Option<Self>> {
+        let create_node = |input: &Plan, keys, seconds_per_row| Self {
+            node: Arc::clone(node),
+            input: Arc::clone(input),
+            keys,
+            seconds_per_row,
+        };
+        if let Some(aggregate) = find_raw_aggregate(node).filter(|aggregate| !aggregate.group_expr().has_grouping_set())
+        {
+            let keys = aggregate.group_expr().input_exprs().into_iter().map(Some).collect();
+            return Ok(Some(create_node(aggregate.input(), keys, MERGE_SECONDS_PER_ROW)));
+        }
+        if let Some((windows, sort)) = get_window_expressions(node).zip(find_window_sort(node)) {
+            let (input, key_columns) = (sort.input(), get_column_indices(windows[0].partition_by()));
+            let input = if KeepTopRows::find_in(input).is_some() { input.children()[0] } else { input };
+            let keys = (0..)
+                .zip(list_columns(&input.schema()))
+                .map(|(index, column)| key_columns.contains(&index).then_some(column));
+            return Ok(Some(create_node(input, keys.collect(), SORT_SECONDS_PER_ROW)));
+        }
+        for side in (0..2).filter(|_| node.is::<HashJoinExec>() && node.fetch().is_none()) {
+            let (join, input) = (Join::try_new(node)?, node.children()[side]);
+            if join.can_broadcast(1 - side)
+                && let Some(small_input) = replicate_plan(node.children()[1 - side])?
+            {
+                let keys = join
+                    .list_source_columns(side)
+                    .into_iter()
+                    .map(|index| Some(create_column(&input.schema(), index?)));
+                let mut children = vec![small_input];
+                children.insert(side, Arc::clone(input));
+                let node = join.create_plan(children, 1 - side)?;
+                return Ok(Some(Self { node, ..create_node(input, keys.collect(), JOIN_PROBE_SECONDS_PER_ROW) }));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// A scan below filters, projections, aggregates, windows and joins with small tables. A filter on the keys that all those
 /// share may be applied to the scan instead of the plan.
 #[derive(Debug, Clone)]
 pub(crate) struct CellSource {
     pub plan: Plan,
     /// The scan, and each column of `plan` as an expression on it. A column that is no such key is an [`UnKnownColumn`].
     pub table: ScanSource,
-    /// The part of `plan` below all aggregates and windows, and its columns on the scan.
+    /// The part of `plan` below all such nodes, and its columns on the scan.
     base: (Plan, Vec<Expression>),
-    /// The time of the aggregates and windows.
+    /// The time of the nodes above `base`.
     pub compute_seconds: f64,
 }
 
@@ -38,37 +93,25 @@ impl CellSource {
             return Ok(Some(Self { plan: Arc::clone(plan), table, base, compute_seconds: 0.0 }));
         }
         let RowPipeline { source: node, columns, .. } = RowPipeline::decompose(plan)?;
-        // Each key is a column of `node`, and the expression on `input` that it copies.
-        let (input, key_columns, keys, seconds_per_row) = if let Some(aggregate) = find_raw_aggregate(&node)
-            && !aggregate.group_expr().has_grouping_set()
-        {
-            let keys = aggregate.group_expr().input_exprs();
-            (aggregate.input(), (0..keys.len()).collect(), keys, MERGE_SECONDS_PER_ROW)
-        } else if let Some((windows, sort)) = get_window_expressions(&node).zip(find_window_sort(&node)) {
-            let (input, keys) = (sort.input(), windows[0].partition_by());
-            let input = if KeepTopRows::find_in(input).is_some() { input.children()[0] } else { input };
-            (input, get_column_indices(keys), keys.to_vec(), SORT_SECONDS_PER_ROW)
-        } else {
-            return Ok(None);
-        };
-        let Some(mut source) = Self::detect(input)? else { return Ok(None) };
+        let Some(keyed) = KeyedNode::detect(&node)? else { return Ok(None) };
+        let Some(mut source) = Self::detect(&keyed.input)? else { return Ok(None) };
         let mut estimator = CardinalityEstimator::default();
-        if key_columns.len() < keys.len()
-            || estimator.estimate_row_count(&node)? * MAX_ROWS_PER_GROUP
-                < estimator.estimate_row_count(&source.base.0)?
-        {
+        if estimator.estimate_row_count(&node)? * MAX_ROWS_PER_GROUP < estimator.estimate_row_count(&source.base.0)? {
             return Ok(None);
         }
         let mut node_columns = vec![Arc::new(UnKnownColumn::new("value")) as Expression; node.schema().fields().len()];
-        for (column_index, key) in std::iter::zip(key_columns, substitute_all(&keys, &source.table.columns)?) {
-            node_columns[column_index] = key;
+        for (column, key) in std::iter::zip(&mut node_columns, &keyed.keys) {
+            if let Some(key) = key {
+                *column = substitute_columns(key, &source.table.columns)?;
+            }
         }
         source.table.columns = substitute_all(&columns, &node_columns)?;
-        source.compute_seconds += estimator.estimate_row_count(input)? * seconds_per_row;
-        Ok(Some(Self { plan: Arc::clone(plan), ..source }))
+        source.compute_seconds += estimator.estimate_row_count(&keyed.input)? * keyed.seconds_per_row;
+        let replacement = replace_descendant(&keyed.node, &keyed.input, source.plan)?;
+        Ok(Some(Self { plan: replace_descendant(plan, &node, replacement)?, ..source }))
     }
 
-    /// True if the plan has no aggregate or window, so that it may run on any division of the scanned rows.
+    /// True if the plan has only filters and projections, so that it may run on any division of the scanned rows.
     pub fn is_row_pipeline(&self) -> bool {
         Arc::ptr_eq(&self.plan, &self.base.0)
     }
@@ -79,11 +122,18 @@ impl CellSource {
     }
 }
 
-/// Replaces `descendant`, which is at the end of a chain of only children below `node`.
-pub(crate) fn replace_descendant(node: &Plan, descendant: &Plan, replacement: Plan) -> Result<Plan> {
-    match Arc::ptr_eq(node, descendant) {
-        true => Ok(replacement),
-        false => replace_children(node, vec![replace_descendant(node.children()[0], descendant, replacement)?]),
+/// Replaces `descendant`, which is found below `root` by its address.
+pub(crate) fn replace_descendant(root: &Plan, descendant: &Plan, replacement: Plan) -> Result<Plan> {
+    let result = Arc::clone(root).transform_down(|node| {
+        Ok(match Arc::ptr_eq(&node, descendant) {
+            true => Transformed::new(Arc::clone(&replacement), true, TreeNodeRecursion::Jump),
+            false => Transformed::no(node),
+        })
+    })?;
+    if result.transformed {
+        Ok(result.data)
+    } else {
+        internal_err!("{} is not below {}", descendant.name(), root.name())
     }
 }
 
