@@ -43,3 +43,22 @@ An index of the "point" side alone was rejected, because that is usually the quo
 
 With a 10% symbol the slowest of 32 cells took 58 to 77 ms, against 44 to 47 ms on uniform data. Cells balance input rows,
 and the hot symbol has more matches for each row.
+
+## CPU time at ee8a928
+
+CPU seconds for one day of `coldq generate --days 3 --quotes-per-day 38000000`, unless a row says otherwise. coldq:
+`usage.cpu_seconds` of `coldq query --workers 8 --stats FILE` under `zero-latency`, which includes fetching from the
+store. DuckDB 2.0.1: the process's CPU time on local files with 4 threads. These are single runs on a machine (32 cores of
+an AMD EPYC) that was overloaded by other work, which inflates both.
+
+| Query | Sorted: coldq | DuckDB | Arrival order: coldq | DuckDB |
+|---|---|---|---|---|
+| Each quote with its last trade | 1.7 | 12.6 | 4.3 | 23.8 |
+| Band of 100 ms | 1.5 | over 45 | 3.2 | over 45 |
+| Running sum | 2.5 | over 45 | 4.6 | over 45 |
+| Count and mean over one minute | 4.2 | over 45 | 5.6 | over 45 |
+| Last quote of each symbol, by `QUALIFY` | 0.9 | 9.7 | 1.6 | 13.1 |
+| `stddev` over 100 trades, three days | 1.2 | 2.6 | 1.8 | 3.4 |
+| `median` over 100 trades | 3.5 | 1.3 | 3.0 | 2.3 |
+
+`effective_spread` exchanges 0.15% of its scanned bytes on sorted files, and 0.4% in arrival order.

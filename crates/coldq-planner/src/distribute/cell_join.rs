@@ -173,7 +173,8 @@ impl Distributor {
             plans.push(rows.plan);
             is_splittable &= side == build_side || scan.as_ref().is_some_and(|scan| scan.source.is_row_pipeline());
             let preserved_scan = scan.filter(|_| !join.can_broadcast(side));
-            if let Some(rows) = preserved_scan.map(|scan| self.scan_rows_outside_cells(&scan)).transpose()?.flatten() {
+            for rows in preserved_scan.map(|scan| self.scan_rows_outside_cells(&scan)).transpose()?.unwrap_or_default()
+            {
                 let mut inputs: Vec<Plan> = vec![Arc::new(EmptyExec::new(children[1 - side].schema()))];
                 inputs.insert(side, Arc::clone(&rows.plan));
                 fragments.push(rows.extend(join.create_plan(inputs, 1 - side)?, 1.0, 0.0, &[]));

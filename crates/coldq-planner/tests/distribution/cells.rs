@@ -255,6 +255,8 @@ async fn aggregates_and_windows_by_key_and_time_stay_in_the_cells_above_them() -
         "SELECT id, name, lag(id) OVER (PARTITION BY symbol ORDER BY ts) FROM (VALUES (0, 'a'), (2, 'b'), (2, 'c')) v(venue, name) \
          JOIN quotes USING (venue)",
         "SELECT t.id, q.id FROM trades t ASOF JOIN (FROM quotes WHERE venue IN (VALUES (0), (1))) q USING (symbol, ts)",
+        "SELECT l.previous, q.id FROM (SELECT *, lag(id) OVER (PARTITION BY symbol, ts ORDER BY id) AS previous FROM quotes) l \
+         ASOF LEFT JOIN quotes q USING (symbol, ts)",
         "SELECT b.id, t.id FROM bars b LEFT JOIN trades t USING (symbol, ts)",
         "SELECT symbol, ts, max(n) FROM (SELECT symbol, ts, venue, count(*) AS n FROM quotes GROUP BY ALL) GROUP BY ALL",
     ]

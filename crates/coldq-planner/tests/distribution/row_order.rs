@@ -27,6 +27,8 @@ const QUERIES: &[&str] = &[
     "(SELECT 0, -id FROM trades ORDER BY id DESC) UNION ALL SELECT 1, id FROM quotes ~ORDER BY 1, 2~ -- ordered",
     "SELECT id, unnest([3, 2, 1]) FROM quotes ~ORDER BY 1, 2 DESC~ LIMIT 5 OFFSET 5000",
     "SELECT id, list(x ~ORDER BY x DESC~) FROM trades, unnest([3, 2, 1]) u(x) GROUP BY ALL",
+    "SELECT count(*) FROM trades GROUP BY CUBE (symbol, venue) ~ORDER BY symbol, venue, grouping(symbol, venue)~ OFFSET 3",
+    "SELECT count(*) FROM trades GROUP BY CUBE (symbol, venue) ORDER BY symbol ~, venue, grouping(symbol, venue)~ -- ordered",
     "SELECT symbol, day FROM trades GROUP BY ALL ORDER BY count(*) ~, symbol, day~ LIMIT 9",
     "WITH ranked AS (SELECT symbol, sum(id) AS total FROM quotes GROUP BY ALL ORDER BY total DESC) \
      FROM ranked, (SELECT count(*) FROM trades) ~ORDER BY total DESC~ LIMIT 3",
@@ -48,6 +50,23 @@ const QUERIES: &[&str] = &[
 
 /// Each query has the result of the next one.
 const EQUIVALENT_QUERIES: &[[&str; 2]] = &[
+    [
+        "SELECT sum(day + 1) OVER (ROWS UNBOUNDED PRECEDING) FROM (SELECT day FROM quotes ORDER BY day LIMIT 300) -- ordered",
+        "FROM range(1, 301)",
+    ],
+    [
+        "SELECT list(x) FROM (SELECT day FROM quotes ORDER BY day LIMIT 2), (VALUES (1), (2)) v(x)",
+        "SELECT [1, 2, 1, 2]",
+    ],
+    [
+        "WITH RECURSIVE r(n) AS (SELECT 3 UNION ALL SELECT n - 1 FROM r WHERE n > 1) \
+         SELECT list(x) FROM (SELECT unnest([n, n * 10]) AS x FROM r)",
+        "SELECT [3, 30, 2, 20, 1, 10]",
+    ],
+    [
+        "WITH RECURSIVE r(n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM r) FROM r WHERE n % 2 = 0 LIMIT 3",
+        "FROM range(0, 6, 2)",
+    ],
     [
         "SELECT arg_max(id, venue), arg_min(id, -venue ORDER BY id DESC) FROM quotes",
         "SELECT min(id), max(id) FROM quotes WHERE venue = 2",

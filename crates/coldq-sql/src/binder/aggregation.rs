@@ -13,6 +13,7 @@ use super::expression::remove_parentheses;
 use super::function_call::BoundCall;
 use super::plan;
 use super::random::{find_same_expression, restore_random_calls};
+use super::row_order::RowOrder;
 use super::scope::Scope;
 use crate::overloads::aggregate::PrimitiveCall;
 use crate::overloads::{Arithmetic, Typed};
@@ -131,6 +132,18 @@ impl Scope<'_, '_> {
             ast::Expr::Tuple(list) => bind_lists(std::slice::from_ref(list)),
             key => bind_lists(&[vec![key.clone()]]),
         }
+    }
+
+    /// Returns the order of the groups: by their keys, and then by their grouping set, which tells a NULL key from a total.
+    pub fn order_groups(&mut self, grouping: &Grouping) -> RowOrder {
+        let mut values = grouping.keys.iter().filter(|key| key.expr.any_column_refs()).cloned().collect_vec();
+        let is_optional = |(index, _): &(usize, &Typed)| grouping.sets.iter().any(|set| !set.contains(index));
+        for (_, key) in grouping.keys.iter().enumerate().filter(is_optional) {
+            let column = self.binder.create_column("grouping");
+            self.groupings.push((column.clone(), vec![key.expr.clone()]));
+            values.push(Typed::from_column(column, BIGINT));
+        }
+        RowOrder::from_values(values)
     }
 
     /// Computes the aggregates that have been bound.

@@ -177,7 +177,7 @@ impl<'a> Binder<'a> {
         let result = self.bind_after_definitions(query);
         let is_for_pivot_values = self.pivot_value_query.is_some();
         let relation = self.pivot_value_query.take().map_or(result, Ok)?;
-        let relation = if relation.order.requested_key_count > 0 { self.sort_relation(relation)? } else { relation };
+        let relation = if relation.order.requested_key_count > 0 { self.sort_result(relation)? } else { relation };
         let mut outputs = Vec::new();
         for column in &relation.columns {
             let value = self.resolver.prepare_result(&column.value)?;

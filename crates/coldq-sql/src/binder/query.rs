@@ -224,8 +224,10 @@ impl Binder<'_> {
         if row_count.is_none() && skipped_count.is_none() {
             return Ok(relation);
         }
-        let relation = self.sort_relation(relation)?;
-        Ok(Relation { plan: plan::limit(relation.plan, skipped_count, row_count), ..relation })
+        Ok(Relation {
+            plan: plan::limit(self.sort_plan(relation.plan, &relation.order)?, skipped_count, row_count),
+            ..relation
+        })
     }
 
     pub(super) fn bind_row_count(&mut self, expr: Option<&ast::Expr>) -> Result<Option<i64>> {

@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use coldq_functions::types::has_interval;
-use datafusion::arrow::datatypes::{Field, Schema};
+use datafusion::arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::{Result, TableReference, not_impl_err, plan_err};
 use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::provider_as_source;
-use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, RecursiveQuery};
+use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, RecursiveQuery, Window};
 use datafusion::sql::sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 
 use super::row_order::RowOrder;
+use super::window::create_row_number;
 use super::{Binder, Relation, ScopeColumn, plan};
 use crate::overloads::Typed;
 
@@ -74,7 +75,12 @@ impl Binder<'_> {
         if !plan::list_outer_references(&plan).is_empty() {
             return not_impl_err!("a correlated reference from inside recursive table `{name}`");
         }
-        Ok(Relation { plan, columns, order: RowOrder::default() })
+        // One task iterates, and numbers the rows as it produces them.
+        let row_number = self.create_column("row_number");
+        let window =
+            Window::try_new(vec![create_row_number(Vec::new(), Vec::new()).alias(&row_number.name)], Arc::new(plan))?;
+        let order = RowOrder::from_values([Typed::from_column(row_number, DataType::UInt64)]);
+        Ok(Relation { plan: LogicalPlan::Window(window), columns, order })
     }
 }
 

@@ -17,7 +17,7 @@ use super::{Binder, Relation};
 use crate::overloads::aggregate::SortKey;
 use crate::overloads::{Resolver, Typed};
 
-/// Rows that tie on all keys are indistinguishable, except in a recursive table, which has no keys.
+/// Rows that tie on all keys are equal. The rows inside a recursive term have no keys.
 #[derive(Debug, Clone, Default)]
 pub(super) struct RowOrder {
     pub keys: Vec<SortKey>,
@@ -89,7 +89,8 @@ impl Binder<'_> {
         Ok(if expr.is_empty() { input } else { LogicalPlan::Sort(Sort { expr, input: Arc::new(input), fetch: None }) })
     }
 
-    pub(super) fn sort_relation(&self, Relation { plan, columns, mut order }: Relation) -> Result<Relation> {
+    /// Sorts the result of a statement.
+    pub(super) fn sort_result(&self, Relation { plan, columns, mut order }: Relation) -> Result<Relation> {
         // Rows that tie on all columns need no further keys.
         if columns.iter().all(|column| order.get_requested_keys().iter().any(|key| key.value == column.value)) {
             order.keys.truncate(order.requested_key_count);

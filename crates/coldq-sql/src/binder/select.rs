@@ -173,10 +173,9 @@ impl Scope<'_, '_> {
     ) -> Result<Relation> {
         if let Some(grouping) = &grouping {
             let key_columns;
+            let order = self.order_groups(grouping);
             (plan, key_columns) = self.plan_aggregation(plan, grouping)?;
-            // Groups are in the order of their keys.
-            self.input_order =
-                RowOrder::from_values(grouping.keys.iter().filter(|key| key.expr.any_column_refs()).cloned());
+            self.input_order = order;
             self.replace_keys(&key_columns, &mut clauses)?;
         }
         if let Some(having) = clauses.having {

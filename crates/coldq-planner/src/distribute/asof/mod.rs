@@ -287,12 +287,12 @@ impl Distributor {
         let mut relation = self.join_cells(join, [left, right], mode, boundary_row_count, deferred_share)?;
 
         let outside_rows = left_scan.map(|scan| self.scan_rows_outside_cells(&scan)).transpose()?;
-        if matches!(outside_rows, Some(None))
+        if outside_rows.as_ref().is_some_and(Vec::is_empty)
             && let Some(placement) = join.describe_placement(&left_router)
         {
             relation.fragments[0].partitioning = Partitioning::Cells(placement);
         }
-        if let Some(rows) = outside_rows.flatten() {
+        for rows in outside_rows.unwrap_or_default() {
             let plan = join.create_plan(&rows.plan, &join.create_empty_right(), JoinMode::Complete);
             relation.fragments.push(join.extend_left(rows, plan));
         }

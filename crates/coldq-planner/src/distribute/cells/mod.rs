@@ -301,9 +301,9 @@ impl Distributor {
     }
 
     /// Returns the rows that [`Self::scan_cells`] leaves out, unless statistics prove that there are none.
-    pub fn scan_rows_outside_cells(&mut self, input: &CellScan) -> Result<Option<Fragment>> {
-        let Some(scan) = input.select_rows_outside_cells()? else { return Ok(None) };
-        Ok(self.distribute(&input.source.replace_scan(Arc::new(scan))?, Demand::unordered(0.0))?.fragments.pop())
+    pub fn scan_rows_outside_cells(&mut self, input: &CellScan) -> Result<Vec<Fragment>> {
+        let Some(scan) = input.select_rows_outside_cells()? else { return Ok(Vec::new()) };
+        Ok(self.distribute(&input.source.replace_scan(Arc::new(scan))?, Demand::unordered(0.0))?.fragments)
     }
 
     /// Sends each row of `plan` to the cells of its shifted times. A row with a null key or time goes to one cell.
