@@ -156,7 +156,7 @@ impl HedgingStore {
         };
         let mut has_winner = Arc::default();
         let mut attempts = FuturesUnordered::from_iter([start_attempt(&transfers[0], &has_winner)]);
-        let (mut overdue_token, mut overdue_since) = (None, None);
+        let (mut overdue_token, mut link_sample) = (None, None);
         let mut hedge_delay = model.lock().compute_hedge_delay();
         let mut check_time = start_time + hedge_delay - OVERDUE_CHECK_INTERVAL;
         let mut previous_byte_counts = None;
@@ -185,8 +185,8 @@ impl HedgingStore {
                     let overdue_count = Arc::strong_count(&self.overdue_token) as u32 - 1;
                     let is_slow = if !is_receiving {
                         let (time, byte_count) = (Instant::now(), self.count_received_bytes());
-                        let (overdue_time, earlier_byte_count) = *overdue_since.get_or_insert((time, byte_count));
-                        let busy_byte_count = BUSY_LINK_BYTES_PER_SECOND * (time - overdue_time).as_secs_f64();
+                        let (earlier_time, earlier_byte_count) = link_sample.replace((time, byte_count)).unwrap_or((time, byte_count));
+                        let busy_byte_count = BUSY_LINK_BYTES_PER_SECOND * (time - earlier_time).as_secs_f64();
                         let is_link_busy = byte_count.saturating_sub(earlier_byte_count) as f64 > busy_byte_count;
                         let factor = if is_link_busy { MAX_DELAY_FACTOR } else { overdue_count.min(MAX_DELAY_FACTOR) };
                         start_time.elapsed() >= hedge_delay * factor

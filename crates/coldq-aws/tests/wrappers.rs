@@ -26,6 +26,8 @@ enum Response {
         gap_ms: u64,
         gap_count: u32,
     },
+    /// 100 MB arrive each second, for 400 ms.
+    Saturate,
     /// After the delay, 1 MiB arrives in each of 10 intervals of 100 ms.
     Download {
         delay_ms: u64,
@@ -57,6 +59,12 @@ impl ScriptedStore {
                     progress.record_bytes(1 << 20);
                     self.downloaded_mib.fetch_add(1, Ordering::Relaxed);
                     sleep(Duration::from_millis(100)).await;
+                }
+            }
+            Response::Saturate => {
+                for _ in 0..400 {
+                    progress.record_bytes(100_000);
+                    sleep(Duration::from_millis(1)).await;
                 }
             }
             Response::Stream { gap_ms, gap_count } => {
@@ -229,4 +237,11 @@ async fn overload_adds_few_hedges() {
         futures::future::try_join_all((0..100).map(|_| fixture.get_object())).await.unwrap();
     }
     assert!((1..=16).contains(&fixture.meter.get_counts().hedge_count));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hedge_waits_until_the_link_is_idle() {
+    let fixture = Fixture::new(&[Response::Saturate, Response::Succeed { delay_ms: 10_000 }, FAST]);
+    futures::try_join!(fixture.get_object(), fixture.get_object()).unwrap();
+    assert!((430..470).contains(&fixture.get_elapsed_ms()), "elapsed_ms={}", fixture.get_elapsed_ms());
 }

@@ -105,12 +105,13 @@ pub(super) struct Prefetcher {
 impl Prefetcher {
     pub fn new(context: Arc<ReadContext>, files: Vec<(Arc<OpenFile>, Vec<Split>)>) -> Self {
         let scan_bytes = files.iter().flat_map(|(_, splits)| splits).map(|split| split.byte_count).sum();
+        let has_best_keys = files.iter().flat_map(|(_, splits)| splits).all(|split| split.best_key.is_some());
         let file_context = Arc::clone(&context);
         let file_plans =
             futures::stream::iter(files).map(move |(file, splits)| plan_file(Arc::clone(&file_context), file, splits));
         let concurrent_file_count = if context.definition.limit.is_some() { 4 } else { CONCURRENT_FILE_COUNT };
         let window_bytes = match scan_bytes {
-            _ if context.top_rows.is_some() && scan_bytes > 4 * TOP_ROWS_WINDOW_BYTES => TOP_ROWS_WINDOW_BYTES,
+            _ if has_best_keys && scan_bytes > 4 * TOP_ROWS_WINDOW_BYTES => TOP_ROWS_WINDOW_BYTES,
             // A short scan requests everything at once, because a second round trip would be much of its time.
             ..=MAX_IN_FLIGHT_BYTES => MAX_IN_FLIGHT_BYTES,
             _ => INITIAL_WINDOW_BYTES,
