@@ -79,6 +79,18 @@ def test_insert_converts_values_and_survives_a_refresh(archive):
     assert archive.client.list_objects_v2(Bucket=archive.bucket)["KeyCount"] == 5
 
 
+def test_temporary_definitions_keep_their_values_across_the_writes_of_a_text(archive):
+    script = """CREATE TEMP TABLE backup AS SELECT id FROM ticks; SET VARIABLE last_id = (SELECT max(id) FROM ticks);
+        CREATE OR REPLACE TABLE ticks AS SELECT 1000 AS id; INSERT INTO ticks FROM backup;
+        CREATE TEMP TABLE ticks AS SELECT 1; DROP TABLE ticks; SELECT count(*), getvariable('last_id') FROM ticks"""
+    assert run_sql(archive.cloud, script) == ["401,399"]
+
+
+def test_each_inserted_value_converts_to_the_type_of_its_column(archive):
+    sql = "INSERT INTO ticks (id, symbol) VALUES (9007199254740993, '007'), (1e3, 8); SELECT id, symbol FROM ticks"
+    assert run_sql(archive.cloud, f"{sql} WHERE id > 999 ORDER BY id") == ["1000,8", "9007199254740993,007"]
+
+
 def test_concurrent_inserts_lose_no_row(archive):
     with ThreadPoolExecutor(6) as executor:
         list(executor.map(lambda id: run_sql(archive.cloud, f"INSERT INTO ticks (id) VALUES ({id})"), range(-6, 0)))

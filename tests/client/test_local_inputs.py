@@ -10,6 +10,7 @@ SAVED_FORMS = {
     "unicode_text": CLEAN_CSV.replace(",", "\t").encode("utf-16"),
     "decimal_comma": ("sep=;\n" + CLEAN_CSV.replace(",", ";").replace(".", ",")).encode(),
     "digit_groups": CLEAN_CSV.replace("1234.5", '"1,234.50"').replace(":00,", ",").encode(),
+    "us_dates": CLEAN_CSV.replace("2026-01-05", "1/15/2026").replace("14:", "9:").encode(),
     "typed": CLEAN_CSV.replace(",", ", ").replace("\n", ",\n").rstrip().encode(),
 }
 
@@ -38,6 +39,12 @@ def test_csv_gives_the_same_rows_however_it_was_saved(tables, tmp_path, form):
     assert completed.stdout == "symbol,code,m,p,n\nT,007,30,2469.0,2\nNA,010,31,4.5,\n"
 
 
+def test_csv_types_special_floats_and_times_but_not_symbols(tables, tmp_path):
+    (tmp_path / "t.csv").write_text("x,t,s\nnan,9:30:00,NAN\n1e-100,10:00,INF\n1700000000000000.0,,\n")
+    completed = tables.run_command("query", "SELECT DISTINCT typeof(COLUMNS(*)) FROM t", f"--table=t={tmp_path}/t.csv")
+    assert completed.stdout.splitlines()[1] == "DOUBLE,TIME,VARCHAR"
+
+
 def test_csv_keeps_nanoseconds_offsets_and_long_identifiers(tables, tmp_path):
     (tmp_path / "t.csv").write_text("ts,id\n2026-01-05T09:30:00.000000001-05:00,98765432109876543210\n")
     completed = tables.run_command("query", "FROM t", f"--table=t={tmp_path}/t.csv")
@@ -52,6 +59,7 @@ def test_csv_keeps_nanoseconds_offsets_and_long_identifiers(tables, tmp_path):
         (b"a,b\n1,2\n3\n", "line 3 has 1 fields"),
         (b'a,b\n1,"x\n2,y\n', "closing quote"),
         (b"a;b\n1,234;x\n", "thousands or decimals"),
+        (b"day\n1/5/2026\n", "is ambiguous"),
         (b"a\n\xe9\n", "not UTF-8"),
     ],
 )

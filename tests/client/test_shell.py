@@ -72,6 +72,16 @@ def test_temporary_table_is_computed_once_and_can_be_replaced(run_script):
     assert "table `total` does not exist" in completed.stderr
 
 
+def test_variable_keeps_its_value_when_what_it_read_changes(run_script):
+    completed = run_script(
+        "SET VARIABLE a = 1; SET VARIABLE b = getvariable('a'); SET VARIABLE a = getvariable('a') + 1;"
+        "CREATE TEMP VIEW numbers AS SELECT 2000000000::BIGINT AS n; SET VARIABLE c = (SELECT max(n) FROM numbers);"
+        "SET VARIABLE d = 'numbers'; DROP VIEW numbers;"
+        "SELECT getvariable('a') AS a, getvariable('b') AS b, getvariable('c') * 2 AS c, getvariable('d') AS d"
+    )
+    assert completed.stdout == "a,b,c,d\n2,1,4000000000,numbers\n", completed.stderr
+
+
 def test_empty_temporary_table_with_a_keyword_as_its_name_is_created_once(run_script):
     create = 'CREATE TEMP TABLE IF NOT EXISTS "order" AS FROM numbers WHERE n < {};'
     completed = run_script(create.format(0) + create.format(5) + 'SELECT count(n) AS a FROM "order"')
@@ -81,9 +91,6 @@ def test_empty_temporary_table_with_a_keyword_as_its_name_is_created_once(run_sc
 @pytest.mark.parametrize(
     ("script", "message"),
     [
-        ("SET VARIABLE a = 1; SET VARIABLE b = getvariable('a'); SET VARIABLE a = 2", "variable `b` reads it"),
-        ("SET VARIABLE a = 1; SET VARIABLE a = getvariable('a') + 1", "variable `a` reads it"),
-        ("CREATE TEMP VIEW numbers AS SELECT 1 AS n; SET VARIABLE a = (SELECT max(n) FROM numbers)", "must not read"),
         ("CREATE TEMP VIEW v AS SELECT 1; CREATE TEMP TABLE v AS SELECT 2", "exists already"),
         ("DROP TABLE numbers", "coldq table remove"),
     ],

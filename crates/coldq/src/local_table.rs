@@ -33,7 +33,12 @@ static TYPE_PATTERNS: LazyLock<Vec<(DataType, Regex)>> = LazyLock::new(|| {
     let patterns = [
         (DataType::Boolean, "(?i)true|false".to_owned()),
         (DataType::Int64, "[+-]?(0|[1-9][0-9]*)".to_owned()),
-        (DataType::Float64, r"[+-]?((0|[1-9][0-9]{0,14})(\.[0-9]*)?|\.[0-9]+)([eE][+-]?[0-9]{1,2})?".to_owned()),
+        (
+            DataType::Float64,
+            r"(?i)[+-]?((0|[1-9][0-9]{0,14}|(0|[1-9][0-9]*)\.[0-9]*|\.[0-9]+)(e[+-]?[0-9]{1,3})?|nan|inf|infinity)"
+                .to_owned(),
+        ),
+        (DataType::Time64(TimeUnit::Microsecond), r"[0-9]{1,2}:[0-9]{2}(:[0-9]{2}(\.[0-9]{1,6})?)?".to_owned()),
         (DataType::Date32, date.to_owned()),
     ];
     itertools::chain!(patterns, create_timestamps(TimeUnit::Microsecond, 6), create_timestamps(TimeUnit::Nanosecond, 9))
@@ -43,6 +48,8 @@ static TYPE_PATTERNS: LazyLock<Vec<(DataType, Regex)>> = LazyLock::new(|| {
 static DECIMAL_COMMA: LazyLock<Regex> = LazyLock::new(|| compile_pattern("[+-]?(0|[1-9][0-9]*)(,[0-9]+)?"));
 static DIGIT_GROUPS: LazyLock<Regex> =
     LazyLock::new(|| compile_pattern(r"[+-]?(0|[1-9][0-9]{0,2}(,[0-9]{3})*)(\.[0-9]+)?"));
+static REGIONAL_DATE: LazyLock<Regex> =
+    LazyLock::new(|| compile_pattern("([0-9]{1,2})([/.-])([0-9]{1,2})[/.-]([0-9]{4}|[0-9]{2})(?: ([0-9]{1,2})(:.*))?"));
 static WITHOUT_SECONDS: LazyLock<Regex> = LazyLock::new(|| compile_pattern("(.{16})([Z+-].*)?"));
 
 fn compile_pattern(pattern: &str) -> Regex {
@@ -135,6 +142,23 @@ fn map_texts(texts: &StringArray, convert_text: impl Fn(&str) -> String) -> Stri
     texts.iter().map(|text| text.map(&convert_text)).collect()
 }
 
+/// Rewrites dates such as `12/31/2025` and `31.12.2025 9:30` in ISO 8601, if they show whether the day comes first.
+fn convert_regional_dates(texts: &StringArray) -> Result<StringArray> {
+    let dates = texts.iter().map(|text| REGIONAL_DATE.captures(text?)).collect_vec();
+    let has_day_at =
+        |index: usize| dates.iter().flatten().any(|date| date[index].parse().is_ok_and(|number: u8| number > 12));
+    let is_day_first = has_day_at(1) || dates.iter().flatten().all(|date| &date[2] == ".");
+    let (day_index, month_index) = if is_day_first { (1, 3) } else { (3, 1) };
+    let has_known_order = is_day_first || has_day_at(3);
+    let convert_date = |date: &regex::Captures| {
+        let is_clear = has_known_order && date[4].len() == 4 && !date[0].contains(char::is_alphabetic);
+        ensure!(is_clear, "the date `{}` is ambiguous; save dates as YYYY-MM-DD, and times with 24 hours", &date[0]);
+        let time = date.get(5).map(|hour| format!(" {:0>2}{}", hour.as_str(), &date[6])).unwrap_or_default();
+        Ok(format!("{}-{:0>2}-{:0>2}{time}", &date[4], &date[month_index], &date[day_index]))
+    };
+    dates.iter().map(|date| date.as_ref().map(convert_date).transpose()).collect()
+}
+
 fn parse_column(mut texts: StringArray, delimiter: u8) -> Result<ArrayRef> {
     if let Some(example) = texts.iter().flatten().find(|text| text.contains(',')) {
         match (matches_all(&DECIMAL_COMMA, &texts), matches_all(&DIGIT_GROUPS, &texts)) {
@@ -146,7 +170,13 @@ fn parse_column(mut texts: StringArray, delimiter: u8) -> Result<ArrayRef> {
             _ => {}
         }
     }
-    let Some((data_type, _)) = TYPE_PATTERNS.iter().find(|(_, pattern)| matches_all(pattern, &texts)) else {
+    if matches_all(&REGIONAL_DATE, &texts) {
+        texts = convert_regional_dates(&texts)?;
+    }
+    // NAN and INF are also symbols.
+    let has_digits = texts.value_data().iter().any(u8::is_ascii_digit);
+    let mut patterns = TYPE_PATTERNS.iter().filter(|(data_type, _)| has_digits || !data_type.is_floating());
+    let Some((data_type, _)) = patterns.find(|(_, pattern)| matches_all(pattern, &texts)) else {
         return Ok(Arc::new(texts));
     };
     if matches!(data_type, DataType::Timestamp(..)) {

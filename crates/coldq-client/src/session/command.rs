@@ -2,6 +2,7 @@
 
 use coldq_aws::ObjectLocation;
 use coldq_sql::InsertColumns;
+use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::tokenizer::Token;
 
 use super::text::{LocatedToken, quote_name, tokenize_sql};
@@ -37,8 +38,11 @@ pub(crate) struct Definition {
     pub on_conflict: ConflictAction,
     /// `None` without `TEMP` or `PERSISTENT`.
     pub is_temporary: Option<bool>,
-    /// The query of a table. For other kinds, a statement that defines the name before a query.
+    /// A statement that defines the name before a query. For a table or a variable, its query or expression until that is
+    /// evaluated.
     pub sql: String,
+    /// The name and value of the parameter that holds an evaluated variable.
+    pub parameter: Option<(String, ScalarValue)>,
 }
 
 #[derive(Debug)]
@@ -78,7 +82,17 @@ impl Command {
         let mut parser = CommandParser { sql, tokens: &tokens };
         if parser.accept_words("set variable") {
             let (kind, name, on_conflict) = (ObjectKind::Variable, parser.parse_name()?, ConflictAction::Replace);
-            Ok(Self::Create(Definition { kind, name, on_conflict, is_temporary: Some(true), sql: sql.to_owned() }))
+            if !parser.accept_words("to") {
+                parser.expect_words("=")?;
+            }
+            Ok(Self::Create(Definition {
+                kind,
+                name,
+                on_conflict,
+                is_temporary: Some(true),
+                sql: parser.get_remaining_text(),
+                parameter: None,
+            }))
         } else if ["set", "install", "load"].iter().any(|word| parser.accept_words(word)) {
             Ok(Self::Setting)
         } else if parser.accept_words("create") {
@@ -177,7 +191,7 @@ impl CommandParser<'_> {
             ObjectKind::Table => return Err(self.create_error("`AS` and the query that gives the table's columns")),
             _ => format!("CREATE TEMP {kind} {} {}", quote_name(&name), self.get_remaining_text().trim_end()),
         };
-        Ok(Definition { kind, name, on_conflict, is_temporary, sql })
+        Ok(Definition { kind, name, on_conflict, is_temporary, sql, parameter: None })
     }
 
     fn parse_insert(&mut self) -> Result<Insert> {

@@ -5,7 +5,10 @@ mod shared;
 mod temporary;
 pub(crate) mod text;
 
+use coldq_functions::types::format_type;
+use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::tokenizer::Token;
+use futures::TryStreamExt;
 use itertools::Itertools;
 use parking_lot::Mutex;
 
@@ -29,7 +32,7 @@ pub(crate) struct StatementContext<'a> {
     pub options: QueryOptions,
     pub watcher: &'a QueryWatcher,
     definitions: TemporaryDefinitions,
-    /// The settings and definitions that hold only for the rest of this text.
+    /// The settings and definitions that directly precede the text's last statement, and are evaluated with it.
     local_statements: Vec<&'a str>,
 }
 
@@ -43,6 +46,28 @@ impl StatementContext<'_> {
         self.definitions.find_index(ObjectKind::Table, name).is_some()
             || self.local_statements.iter().any(is_defined)
             || self.options.local_tables.iter().any(|table| table.name.eq_ignore_ascii_case(name))
+    }
+
+    /// Computes the value now, since later statements may change what its expression reads.
+    async fn evaluate_variable(&mut self, variable: &mut Definition) -> Result<()> {
+        let tokens = tokenize_sql(&variable.sql).into_iter().flatten().map(|located| located.token).collect_vec();
+        if !matches!(tokens[..], [Token::Number(..) | Token::SingleQuotedString(_)]) {
+            let result =
+                self.prepare_query(&format!("SELECT ({}\n)", variable.sql)).await?.run_query(self.watcher).await?;
+            let batch = result.read_batches()?.1.try_next().await?.expect("the query has one row");
+            let (name, value) =
+                (format!("variable_{:x}", rand::random::<u64>()), ScalarValue::try_from_array(batch.column(0), 0)?);
+            // An integer parameter gets the narrowest type, as a literal does.
+            variable.sql = if value.data_type().is_integer() {
+                format!("${name}::{}", format_type(&value.data_type()))
+            } else {
+                format!("${name}")
+            };
+            self.options.sql.named_parameters.insert(name.clone(), value.clone());
+            variable.parameter = Some((name, value));
+        }
+        variable.sql = format!("SET VARIABLE {} = {}", quote_name(&variable.name), variable.sql);
+        Ok(())
     }
 
     async fn prepare_query(&self, query: &str) -> Result<PreparedStatement> {
@@ -139,6 +164,7 @@ impl Session {
 
     fn create_context<'a>(&'a self, options: &QueryOptions, watcher: &'a QueryWatcher) -> StatementContext<'a> {
         let (mut options, definitions) = (options.clone(), self.definitions.lock().clone());
+        options.sql.named_parameters.extend(definitions.iterate_parameters());
         if let Some(time_zone) = self.time_zone.lock().clone().filter(|_| !options.has_own_time_zone) {
             options.sql.time_zone = time_zone;
         }
@@ -178,8 +204,12 @@ impl Session {
             ));
         }
         let (mut context, mut last_change) = (self.create_context(options, watcher), Change::default());
+        let last_index = commands.len() - 1;
+        let local_count =
+            commands[..last_index].iter().rev().take_while(|(_, command)| command.can_precede_query()).count();
         for (index, (statement, command)) in commands.into_iter().enumerate() {
-            if command.can_precede_query() && query_indices.last() > Some(&index) {
+            let outlasts_text = query_indices.last() <= Some(&index);
+            if !outlasts_text && index >= last_index - local_count {
                 context.local_statements.push(statement);
                 continue;
             }
@@ -189,13 +219,15 @@ impl Session {
                     // The SQL front end accepts a setting only before a query.
                     context.options.sql.time_zone =
                         context.prepare_query(&format!("{statement}\n;SELECT 1")).await?.time_zone;
-                    *self.time_zone.lock() = Some(context.options.sql.time_zone.clone());
+                    if outlasts_text {
+                        *self.time_zone.lock() = Some(context.options.sql.time_zone.clone());
+                    }
                     Change::default()
                 }
-                Command::Create(definition) => self.create_object(&mut context, definition).await?,
+                Command::Create(definition) => self.create_object(&mut context, definition, outlasts_text).await?,
                 Command::Drop { kind, name, may_be_missing } => {
-                    if context.definitions.remove_definition(kind, &name)? {
-                        self.definitions.lock().remove_definition(kind, &name)?;
+                    if context.definitions.remove_definition(kind, &name) {
+                        self.definitions.lock().remove_definition(kind, &name);
                         Change::new(format!("dropped temporary {kind} `{name}`"))
                     } else {
                         context.drop_shared_object(kind, &name, may_be_missing).await?
@@ -209,12 +241,18 @@ impl Session {
     }
 
     /// A failure leaves the earlier definitions as they were.
-    async fn create_object(&self, context: &mut StatementContext<'_>, mut definition: Definition) -> Result<Change> {
+    async fn create_object(
+        &self,
+        context: &mut StatementContext<'_>,
+        mut definition: Definition,
+        outlasts_text: bool,
+    ) -> Result<Change> {
         let (kind, name) = (definition.kind, definition.name.clone());
-        match definition.is_temporary.unwrap_or(kind == ObjectKind::Macro && !self.has_one_text) {
+        let has_reader = !(self.has_one_text && outlasts_text);
+        match definition.is_temporary.unwrap_or(kind == ObjectKind::Macro && has_reader) {
             false if kind == ObjectKind::Table => return context.create_table(&definition).await,
             false => return context.create_shared_definition(&definition).await,
-            true if self.has_one_text => {
+            true if !has_reader => {
                 let message =
                     format!("no query follows the temporary {kind} `{name}`; `coldq shell` keeps it for later ones");
                 return Err(ClientError::Planning(message));
@@ -232,13 +270,17 @@ impl Session {
             let result = context.prepare_query(&definition.sql).await?.run_query(context.watcher).await?;
             definition.sql = format!("CREATE TEMP VIEW {} AS FROM {}", quote_name(&name), result.get_table_name());
             (change.row_count, change.result) = (Some(result.count_rows()), Some(result));
+        } else if kind == ObjectKind::Variable {
+            context.evaluate_variable(&mut definition).await?;
         }
-        context.definitions.insert_definition(definition.clone())?;
-        if kind != ObjectKind::Table {
+        context.definitions.insert_definition(definition.clone());
+        if matches!(kind, ObjectKind::Macro | ObjectKind::View) {
             definition.refuse_parameters()?;
             context.prepare_query(&definition.create_check_query()).await?.discard_statement().await;
         }
-        self.definitions.lock().insert_definition(definition)?;
+        if outlasts_text {
+            self.definitions.lock().insert_definition(definition);
+        }
         Ok(change)
     }
 }

@@ -1,13 +1,13 @@
 //! The variables, macros, views and tables that only one session has.
 //!
 //! Workers keep no state, so the definitions precede each statement that needs them. A temporary table is a saved
-//! result. A variable is evaluated again with each statement, so nothing that it reads may be replaced.
+//! result, and a variable is a literal or a bound parameter.
 
+use datafusion::common::ScalarValue;
 use itertools::Itertools;
 
 use super::command::{Definition, ObjectKind};
 use super::text::list_names;
-use crate::{ClientError, Result};
 
 impl ObjectKind {
     pub fn is_relation(self) -> bool {
@@ -21,12 +21,6 @@ impl Definition {
         self.name.to_lowercase() == name.to_lowercase()
             && (self.kind == kind || self.kind.is_relation() && kind.is_relation())
     }
-
-    /// Errs on the side of true: any identifier or string that equals the name counts.
-    fn is_read_by_variable(&self, variable: &Self) -> bool {
-        variable.kind == ObjectKind::Variable
-            && list_names(&variable.sql).iter().skip(3).contains(&self.name.to_lowercase())
-    }
 }
 
 /// Sorted by kind, and then by the time of the first definition.
@@ -39,41 +33,21 @@ impl TemporaryDefinitions {
     }
 
     /// Replaces any definition of the same name.
-    pub fn insert_definition(&mut self, definition: Definition) -> Result<()> {
-        if let Some(table) =
-            self.0.iter().find(|other| other.kind.is_relation() && other.is_read_by_variable(&definition))
-        {
-            let message =
-                format!("variable `{}` must not read the temporary table or view `{}`", definition.name, table.name);
-            return Err(ClientError::Planning(message));
-        }
+    pub fn insert_definition(&mut self, definition: Definition) {
         match self.find_index(definition.kind, &definition.name) {
-            Some(index) => {
-                self.check_readers(&definition)?;
-                self.0[index] = definition;
-            }
+            Some(index) => self.0[index] = definition,
             None => self.0.push(definition),
         }
         self.0.sort_by_key(|definition| definition.kind);
-        Ok(())
-    }
-
-    fn check_readers(&self, definition: &Definition) -> Result<()> {
-        match self.0.iter().chain([definition]).find(|other| definition.is_read_by_variable(other)) {
-            Some(reader) => Err(ClientError::Planning(format!(
-                "`{}` cannot be replaced or dropped, because variable `{}` reads it",
-                definition.name, reader.name
-            ))),
-            None => Ok(()),
-        }
     }
 
     /// Returns false if there is no such definition.
-    pub fn remove_definition(&mut self, kind: ObjectKind, name: &str) -> Result<bool> {
-        let Some(index) = self.find_index(kind, name) else { return Ok(false) };
-        self.check_readers(&self.0[index])?;
-        self.0.remove(index);
-        Ok(true)
+    pub fn remove_definition(&mut self, kind: ObjectKind, name: &str) -> bool {
+        self.find_index(kind, name).map(|index| self.0.remove(index)).is_some()
+    }
+
+    pub fn iterate_parameters(&self) -> impl Iterator<Item = (String, ScalarValue)> {
+        self.0.iter().filter_map(|definition| definition.parameter.clone())
     }
 
     pub fn list_relation_names(&self) -> Vec<String> {

@@ -1,12 +1,38 @@
 //! Converts a query's columns to those of the table that gets its rows.
 
-use coldq_functions::types::normalize_type;
+use coldq_functions::types::{format_type, normalize_type};
 use datafusion::common::{Result, plan_err};
+use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 
 use super::{Binder, Relation, ScopeColumn, is_same_name, plan};
 use crate::overloads::Typed;
+use crate::parser::parse_expression;
 use crate::{InsertColumns, InsertTarget};
+
+impl InsertTarget {
+    /// If `query` is `VALUES`, casts each entry to its column's type. The rows' common type could round it.
+    pub(super) fn cast_values(&self, query: &ast::Query) -> Option<ast::Query> {
+        let mut query = matches!(*query.body, ast::SetExpr::Values(_)).then(|| query.clone())?;
+        let ast::SetExpr::Values(values) = &mut *query.body else { return None };
+        let find_column = |name: &String| self.column_types.iter().find(|(known, _)| is_same_name(known, name));
+        let columns: Vec<_> = match &self.columns {
+            InsertColumns::ByPosition => self.column_types.iter().collect(),
+            InsertColumns::Listed(names) => names.iter().map(find_column).collect::<Option<_>>()?,
+            InsertColumns::ByName => return None,
+        };
+        for (index, (_, data_type)) in columns.into_iter().enumerate() {
+            let template =
+                parse_expression(&format!("CAST(NULL AS {})", format_type(&normalize_type(data_type)))).ok()?;
+            for entry in values.rows.iter_mut().filter_map(|row| row.get_mut(index)) {
+                let value = std::mem::replace(entry, template.clone());
+                let ast::Expr::Cast { expr, .. } = entry else { return None };
+                **expr = value;
+            }
+        }
+        Some(query)
+    }
+}
 
 impl Binder<'_> {
     /// A column of the table that gets no value is NULL.

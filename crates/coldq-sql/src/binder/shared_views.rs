@@ -30,6 +30,8 @@ impl Binder<'_> {
             (self.tables, self.definitions) = (tables, definitions);
             self.common_tables.retain(|(name, _)| !tables.keys().any(|table_name| is_same_name(table_name, name)));
         }
+        let converted_values = self.options.insert_target.as_ref().and_then(|target| target.cast_values(query));
+        let query = converted_values.as_ref().unwrap_or(query);
         let result = self.bind_temporary_tables(query).and_then(|()| self.bind_query(query));
         let mut relation = result.map_err(|error| view_error.unwrap_or(error))?;
         if let Some(target) = &self.options.insert_target {
