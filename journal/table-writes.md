@@ -29,3 +29,13 @@ A deleted original is ambiguous: the user may have freed space or removed data. 
 
 **`CREATE MACRO`.** In DuckDB it is persistent. Released shell scripts use it for one run, and would fail at their second run
 and change the team's catalog. So it stays temporary wherever that has an effect, and `PERSISTENT` shares it.
+
+**What a second reader found.** Each of these lost or repeated rows, and none was caught by my tests.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A temporary backup held the rows that replaced its table | Definitions before a query were text that every later statement evaluated again. That was right while tables could not change | Only definitions directly before the last statement stay text. Others run once |
+| `DROP TABLE` of such a temporary name dropped the shared table | The same text was not searched | The same |
+| A watermark in a variable moved with each `INSERT` | Variables were expressions | They are evaluated once and bound as parameters |
+| `INSERT ... VALUES` rounded a `BIGINT` beside a `DOUBLE` | The rows' common type came first | Each entry is cast |
+| Rewriting an optimized day's directory counted its rows twice | The copy outlived its originals, and their replacement was added | `refresh` fails if a new file overlaps such a copy |

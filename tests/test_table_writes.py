@@ -168,6 +168,16 @@ def test_refresh_follows_changed_originals_and_outlives_deleted_ones(archive):
     assert run_sql(cloud, sql) == ["107", "200"]
 
 
+def test_refresh_refuses_a_rewritten_day_whose_copy_would_repeat_its_rows(archive):
+    archive.cloud.run_command(*OPTIMIZE)
+    archive.client.delete_object(Bucket=archive.bucket, Key=archive.get_key(DAYS[1], "N"))
+    archive.put_file("2026-01-07", "N", 400)
+    archive.cloud.run_command("table", "refresh")
+    archive.put_file(DAYS[1], "rewritten", 100)
+    assert "may repeat rows" in archive.cloud.run_command("table", "refresh", check=False).stderr
+    assert run_sql(archive.cloud, "SELECT count(*) FROM ticks") == ["500"]
+
+
 def test_optimize_by_a_timestamp_takes_one_step_for_each_day(cloud, tick_directories):
     cloud = load_dataset(cloud, {"trades": tick_directories["arrival"]["trades"]}).cloud
     expected = cloud.run_query("FROM trades ORDER BY ts::DATE, symbol, ts, rowid").table

@@ -159,6 +159,8 @@ struct Listing<'a> {
     source: &'a TableSource,
     /// Each object with its description, if `previous` has the same version of it.
     objects: Vec<(ObjectSummary, Option<IndexedFile>)>,
+    /// Also those of the originals that `retained_files` replace.
+    listed_keys: HashSet<String>,
     retained_files: Vec<RetainedFile>,
     ignored_keys: Vec<String>,
     changes: TableChanges,
@@ -178,14 +180,13 @@ async fn list_source<'a>(catalog: &Catalog, base: &'a DatasetVersion, source: &'
         async { OptionFuture::from(record.map(|record| catalog.load_files(record, &[]))).await.transpose() };
     let (Candidates { mut objects, ignored_keys }, files) =
         futures::try_join!(list_candidate_files(catalog.store.as_ref(), &source.url), load_files)?;
+    let listed_keys = objects.iter().map(|object| object.key.clone()).collect();
     let retained_files = match &files {
         Some(files) if files.table.record.url.join("") == source.url.join("") => {
             files.retain_written_files(&mut objects)?
         }
-        Some(files)
-            if files.iterate_files().filter_map(|file| files.find_write(file)).any(|write| write.has_inserted_rows) =>
-        {
-            return Err(CatalogError::InsertedRows(source.name.clone()));
+        Some(files) if files.iterate_files().any(|file| files.find_write(file).is_some()) => {
+            return Err(CatalogError::WrittenFiles(source.name.clone()));
         }
         _ => Vec::new(),
     };
@@ -225,6 +226,7 @@ async fn list_source<'a>(catalog: &Catalog, base: &'a DatasetVersion, source: &'
     )?;
     let previous = record.map(|record| PreviousTable { record, file_lists });
     Ok(Listing {
+        listed_keys,
         source,
         objects: objects.into_iter().zip(known).collect(),
         retained_files,
@@ -245,7 +247,7 @@ fn cache_indexes(objects: Vec<PinnedObject>, batches: &[RecordBatch], cache: &mu
 }
 
 async fn build_table(catalog: &Catalog, listing: Listing<'_>, cache: &IndexCache) -> Result<AddedTable> {
-    let Listing { source, objects, retained_files, ignored_keys, changes, previous } = listing;
+    let Listing { listed_keys, source, objects, retained_files, ignored_keys, changes, previous } = listing;
     let (mut files, mut skipped_keys) = (Vec::new(), Vec::new());
     for (object, known) in objects {
         if let Some(file) = known {
@@ -256,6 +258,7 @@ async fn build_table(catalog: &Catalog, listing: Listing<'_>, cache: &IndexCache
             skipped_keys.push(object.key);
         }
     }
+    let may_repeat_rows = !retained_files.is_empty() && !changes.added_keys.is_empty();
     let listed_files = files.into_iter().map(|file| RetainedFile { order_key: Some(file.file.key.clone()), file });
     let files = listed_files
         .chain(retained_files)
@@ -268,6 +271,9 @@ async fn build_table(catalog: &Catalog, listing: Listing<'_>, cache: &IndexCache
         TableBuilder::new(source.url.clone(), files, &SchemaOptions { declared_types, ignores_partitions: false })?;
     let mut record = builder.build_record(catalog.store.as_ref(), previous.as_ref()).await?;
     store_manifests(catalog, &mut record).await?;
+    if may_repeat_rows {
+        catalog.check_added_files(&record, &changes.added_keys, &listed_keys).await?;
+    }
     Ok(AddedTable { name: source.name.clone(), record: Arc::new(record), skipped_keys, ignored_keys, changes })
 }
 

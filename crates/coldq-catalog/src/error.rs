@@ -44,8 +44,14 @@ pub enum CatalogError {
     )]
     OriginalChanged(ObjectLocation),
 
-    #[error("table `{0}` has inserted rows, which another URL would drop; remove the table first")]
-    InsertedRows(String),
+    #[error("table `{0}` has inserted or optimized files, which another URL would drop; remove the table first")]
+    WrittenFiles(String),
+
+    #[error(
+        "the new file `{added_key}` may repeat rows of the deleted `{deleted_key}`, which `table optimize` copied; if it \
+         does, remove and add the table; if not, move it elsewhere and INSERT its rows"
+    )]
+    OriginalReplaced { deleted_key: String, added_key: String },
 
     #[error("`{0}` was indexed in an earlier format; run `coldq table refresh` first")]
     RefreshRequired(ObjectLocation),

@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
+use arrow::array::make_comparator;
+use arrow::compute::SortOptions;
 use arrow::datatypes::Schema;
 use coldq_aws::{ObjectLocation, ObjectSummary};
 use futures::{StreamExt, TryStreamExt};
@@ -47,6 +49,54 @@ impl Catalog {
         let mut record = TableBuilder::new(directory, files, &options)?.build_record(self.store.as_ref(), None).await?;
         store_manifests(self, &mut record).await?;
         Ok(Arc::new(record))
+    }
+
+    /// Fails if one of `added_keys` may hold rows of a copy whose originals are not all among `listed_keys`. Rewriting a
+    /// directory deletes its files and adds others with the same rows.
+    pub(crate) async fn check_added_files(
+        &self,
+        record: &TableRecord,
+        added_keys: &[String],
+        listed_keys: &HashSet<String>,
+    ) -> Result<()> {
+        let files = self.load_files(record, &(0..record.columns.len()).collect_vec()).await?;
+        let added_keys: HashSet<&String> = added_keys.iter().collect();
+        let added_files = files
+            .iterate_files()
+            .enumerate()
+            .filter(|(_, file)| file.row_count > 0 && added_keys.contains(&file.key))
+            .collect_vec();
+        for write in files.writes.values() {
+            let Some(deleted_key) = write.replaced_files.keys().find(|key| !listed_keys.contains(*key)) else {
+                continue;
+            };
+            let name = write.order.as_ref().and_then(|order| order.partition_columns.first());
+            let column = record
+                .columns
+                .iter()
+                .position(|column| Some(&column.name) == name)
+                .map(|index| &files.statistics.columns[index]);
+            let compare = column
+                .map(|column| make_comparator(&column.maximums, &column.minimums, SortOptions::default()))
+                .transpose()?;
+            // An unknown minimum sorts first.
+            let is_before = |left: usize, right: usize| {
+                column
+                    .zip(compare.as_ref())
+                    .is_some_and(|(column, compare)| column.maximums.is_valid(left) && compare(left, right).is_lt())
+            };
+            let copies = files.iterate_files().positions(|file| write.file_urls.contains(&file.key));
+            let mut pairs = copies.cartesian_product(&added_files);
+            if let Some((_, (_, file))) =
+                pairs.find(|&(copy, &(added, _))| !is_before(copy, added) && !is_before(added, copy))
+            {
+                return Err(CatalogError::OriginalReplaced {
+                    deleted_key: deleted_key.clone(),
+                    added_key: file.key.clone(),
+                });
+            }
+        }
+        Ok(())
     }
 
     pub async fn load_files<'a>(&'a self, record: &'a TableRecord, column_indices: &[usize]) -> Result<TableFiles<'a>> {
