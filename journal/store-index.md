@@ -99,8 +99,8 @@ empty log, so a wiped node cannot found a second one.
 
 A disk restored from an old copy keeps its ID, and looks like a node that was merely down. A new ID at every start would
 be safe, but no group would survive a power loss on all nodes. So a starting replica polls its peers, and until it has
-reached the longest voter's log it supports nobody who is behind that log. This protects a write as long as a replica
-that has it is reachable. The first version also counted learners. Reading it again showed a deadlock: a learner can be
+reached the longest voter's log it supports nobody who is behind that log. This protected a write only while a replica
+that had it was reachable; `store-integrity.md` has the present rule. The first version also counted learners. Reading it again showed a deadlock: a learner can be
 ahead after a power loss, and cannot campaign.
 
 ## Evidence

@@ -1,0 +1,74 @@
+# Machines that partly fail
+
+## Problem
+
+Among 1,000 machines about five reached only some of their peers, and most wide queries timed out. Each store node pinged only its
+successor, so such a machine was seldom named, and kept getting workers and blocks. A client's endpoint also stayed with a node that
+answered probes and reached nothing else.
+
+## Design
+
+| Option | Verdict |
+|---|---|
+| Ping all peers | 0.4 ms of CPU per round trip, times 1,000 |
+| Ping a random peer, and ask others to confirm a failure | Finds dead nodes, and deliberately hides broken links. It also opens every connection |
+| Gossip the broken links | Five machines have thousands of them |
+| Eight fixed peers per node, plus the peers that fail real requests; one index leader combines the reports | Chosen. Idle, among 960 nodes: 0.25% of a core per store node, and 3% on that leader |
+
+The rejected options were not built. The leader's list decides placement only. Reads follow each node's own routes, because half of the
+cluster can still read from a half cut-off node at no extra cost. The other half reads through a relay, which moves the bytes twice where a
+reconstruction moves them eight times, and which also works for a single copy and for the workers on the cut-off machine. Index followers
+relay to their leader for the same reason. The launcher asks its machine's store node for the list instead of probing again.
+
+## Overload looked like failure
+
+The first version passed all local tests, and failed twice on 48 machines under a saturating load without any fault:
+
+- It counted late reads. The five named nodes that I checked were on machines with 60 to 80% of the median's raw
+  throughput, and it began to move their blocks. At 1,000 nodes every busy node has a late reader at all times, so that signal is useless there too.
+  Now only the fixed pings and a node's own disk operations count, and only while fewer than 25 MB/s pass.
+- Every node probed each newly named node, over a new connection. With 960 store nodes (20 per machine, which multiplies the effect), those
+  handshakes made further nodes late: 10,700 routes went down in one second, the throughput fell from 106 to 67 MB/s, and 10 GETs timed out.
+  Now a node probes only peers that it needs, on the open connection, at most 16 times a second.
+
+After both changes, 15 s of saturation on 48 nodes named nobody.
+
+## Queries
+
+Clouds of 16 two-core machines, with three more for the index, under `standard`. One client repeats an ASOF join of 120 million quotes with
+a timeout of 20 s. The engine is ee8a928's in all runs, so only the stand-ins differ. All answers were equal. A fault's row includes the query
+that was running when it began. Seconds:
+
+| Stand-ins | Fault on one machine | Queries | Failed | Median | p95 | Longest |
+|---|---|---|---|---|---|---|
+| ee8a928 | None | 29 | 0 | 1.72 | 2.41 | 2.42 |
+| | Cut off from 8 peers | 22 | 1 | 1.90 | 3.20 | timeout |
+| | 10% of its packets lost | 25 | 0 | 1.78 | 2.62 | 2.71 |
+| | Disk at 2 MiB/s, blocks evicted every second | 19 | 0 | 1.97 | 2.78 | 2.78 |
+| 4aea56f | None | 30 | 0 | 1.68 | 2.23 | 2.42 |
+| | Cut off from 8 peers | 32 | 0 | 1.66 | 3.84 | 5.15 |
+| | 10% lost | 26 | 0 | 1.70 | 2.41 | 2.77 |
+| | Slow disk | 4 | 1, and the next hung | | | timeout |
+| 2c8d4d6 | None | 23 | 0 | 1.64 | 2.15 | 2.35 |
+| | Cut off from 8 peers | 47 | 0 | 1.80 | 2.57 | 3.08 |
+| 2c8d4d6, second cloud | None | 15 | 0 | 1.80 | 3.50 | 3.50 |
+| | Slow disk | 25 | 0 | 2.06 | 3.22 | 3.30 |
+| | 30% lost | 16 | 0 | 2.07 | 6.17 | 6.17 |
+
+The samples are small, and the profile's own faults set these p95 values as much as the injected one does. The cut-off machine was named after 2 s,
+emptied 35 s after the cut, and taken back 1 s after it healed. The slow disk was named after 4 s. The machine with 10% loss was never named, since it was busy.
+
+**Erasure coding first made a slow disk much worse.** A read from a slow node was hedged early, but still sent. With two copies it had simply gone to the
+other one. The abandoned reads kept the disk's queue full. The store node then stopped answering, probably because `RWF_NOWAIT` starts the
+read and waits for room in that queue. It was taken for a dead process, so its launcher still got workers, and could not start them. Four changes,
+measured together: a slow node is read only if reconstruction fails; at most eight disk reads are started; `slow` takes precedence over `unreachable`;
+and a launcher node that starts no process for 1.5 s returns its executions and counts as impaired.
+
+With 30% loss, the one place for a slow node among 16 was still held by the machine of the slow disk. Until that ended, the lossy machine alternated between the
+other states and got workers: those are the two queries of 6.2 and 4.8 s.
+
+## Left
+
+- Nothing ran on 64 or 1,000 machines, and a slow index leader was tested only through local proxies.
+- A slower node should displace a recovered one from the limited places. TCP's retransmission counters would find loss on a busy link.
+- A launcher node's links are judged by its store node's. If only the launcher's port is cut, each front finds that by its own timeout of 1 s.
