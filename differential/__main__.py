@@ -10,6 +10,10 @@ from differential.analyst import check_analyst_queries
 from differential.random_run import run_cases
 from differential.tpcds import check_tpcds
 from harness.cloud import Cloud, start_cloud
+from harness.launcher import write_profile
+
+# Leaves the operators 2.5 MB, so that the larger tables spill.
+SECOND_RUN_MEMORY_MB = 100
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -45,7 +49,9 @@ def main() -> int:
             return int(not check_tpcds(cloud, arguments.queries, arguments.workers, arguments.jobs))
         numbers = arguments.cases or range(arguments.first_case, arguments.first_case + arguments.case_count)
         directory = arguments.directory or temporary_directory
-        summary = run_cases(cloud, directory, numbers, arguments.jobs, arguments.explain_interval)
+        profile = write_profile(temporary_directory, memory_mb=SECOND_RUN_MEMORY_MB)
+        second_cloud = stack.enter_context(start_cloud(temporary_directory / "second", profile=profile, node_count=1))
+        summary = run_cases(cloud, second_cloud, directory, numbers, arguments.jobs, arguments.explain_interval)
         print(summary.describe_counts())
         return int(not summary.is_passing())
 

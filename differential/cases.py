@@ -10,6 +10,7 @@ import pyarrow as pa
 
 from differential.layouts import draw_layout, write_table
 from differential.queries import QueryGenerator
+from differential.relations import POSITION_PREFIX, expand_reference_sql
 from differential.tables import draw_domain, draw_tables
 from harness.cloud import Cloud
 from harness.comparison import assert_tables_equal
@@ -20,10 +21,13 @@ from harness.reference import Reference, find_ordered_columns
 CASES_PER_DATASET = 50
 MAX_RESULT_ROW_COUNT = 200_000
 TIME_ZONES = ("UTC",) * 18 + ("America/New_York", "Asia/Kolkata")
-WORKER_COUNT_WEIGHTS = {None: 4, 1: 8, 2: 28, 3: 28, 4: 16, 5: 8, 8: 6, 13: 1.5, 18: 4, 27: 0.5}
+# `None` stands for default options. Only an exchange of more than 16 tasks is sized at run time.
+WORKER_COUNT_WEIGHTS = {None: 22, 1: 4, 2: 20, 3: 22, 4: 13, 5: 7, 8: 5, 13: 1, 18: 5, 27: 1}
+REPEATED_CASE_SHARE = 0.2
 # A query that was launched has an ID. A panic or an internal error is no refusal either.
 FAILURE_PATTERN = re.compile(r"query [0-9a-f]{24}|panicked|[Ii]nternal error|exited with code (?!1:)")
 NARROW_OVERFLOW_PATTERN = re.compile(r"overflow in .* of type (U[A-Z]+|TINYINT)")
+MEMORY_ERROR_PATTERN = re.compile(r"Resources exhausted|OutOfMemory|worker's memory")
 
 # Skips lines of one stage, up to the next join or window.
 SAME_STAGE = r".*\n(?:(?!.*(?:Join|Window|Stage)).*\n)*? *"
@@ -36,6 +40,9 @@ PLAN_FEATURES = {
     "history look-back": r"HistoryScanExec",
     "look-back by dictionaries": r"probes_dictionaries=true",
     "top rows of a partition": r"KeepTopRowsExec",
+    "pruning by a join's input": r"ScanListedSplitsExec",
+    "strategy chosen at run time": r"only if: stage",
+    "width chosen at run time": r", elastic",
     "band join": r"BandJoinExec",
     "equi-join in cells": rf"HashJoinExec{SAME_STAGE}TableScanExec.*cell_count",
     "band join in cells": rf"BandJoinExec{SAME_STAGE}TableScanExec.*cell_count",
@@ -57,6 +64,10 @@ class Case:
     options: tuple[str, ...]
     time_zone: str
     subqueries: tuple[str, ...]
+    second_options: tuple[str, ...] | None
+    """If set, the query runs again with these options, on other files with the same rows and with little memory."""
+    has_reference: bool
+    """If not, only the two runs are compared."""
 
 
 @dataclass(frozen=True)
@@ -64,7 +75,8 @@ class Outcome:
     case: Case
     status: str
     """`equal`; `refused` before launch; `failed` after launch; `different`; `optimizer_dependent`, if DuckDB
-    gives coldq's answer, or also overflows, once its optimizer is off; or `evaluation_order`."""
+    gives coldq's answer, or also fails, once its optimizer is off; `evaluation_order`; `inconsistent`, if the
+    second run has another answer than the first; or `out_of_memory` in the second run."""
     message: str = ""
     row_count: int = 0
     plan_features: tuple[str, ...] = ()
@@ -78,10 +90,9 @@ class MemoryReference(Reference):
         for name, table in tables.items():
             self.connection.from_arrow(table).create(name)
 
-    def _expand_tie_rule(self, match: re.Match[str]) -> str:
-        table_name, kept_row, columns, condition = match.groups()
-        window = f"PARTITION BY {columns} ORDER BY rowid {'DESC' if kept_row == 'last' else 'ASC'}"
-        return f"(SELECT * FROM {table_name} WHERE {condition or 'true'} QUALIFY row_number() OVER ({window}) = 1)"
+    def run_query(self, sql: str) -> pa.Table:
+        table = super().run_query(expand_reference_sql(sql))
+        return table.drop_columns([name for name in table.column_names if name.startswith(POSITION_PREFIX)])
 
     def run_unoptimized_query(self, sql: str) -> pa.Table | None:
         """Returns `None` if the query fails."""
@@ -94,10 +105,22 @@ class MemoryReference(Reference):
             self.connection.execute("PRAGMA enable_optimizer")
 
 
+def draw_options(random: Random) -> tuple[str, ...]:
+    worker_count = random.choices(list(WORKER_COUNT_WEIGHTS), list(WORKER_COUNT_WEIGHTS.values()))[0]
+    if worker_count is None:
+        return ()
+    has_levels = worker_count >= 4 and random.random() < 0.3
+    return ("--workers", str(worker_count)) + ("--exchange-levels", str(random.choice((1, 2, 2, 3)))) * has_levels
+
+
+def assert_answers_equal(sql: str, actual: pa.Table, expected: pa.Table) -> None:
+    assert_tables_equal(actual, expected, find_ordered_columns(expand_reference_sql(sql), expected.column_names))
+
+
 class RandomDataset:
     """The tables that `CASES_PER_DATASET` consecutive cases share."""
 
-    def __init__(self, cloud: Cloud, dataset_index: int, directory: Path) -> None:
+    def __init__(self, cloud: Cloud, second_cloud: Cloud, dataset_index: int, directory: Path) -> None:
         random = Random(f"dataset {dataset_index}")
         self._domain = draw_domain(random)
         tables = draw_tables(random, self._domain)
@@ -108,16 +131,15 @@ class RandomDataset:
         }
         self.cloud = upload_tables(cloud, {name: directory / name for name in tables})[0]
         self.reference = MemoryReference(tables)
+        for name, table in tables.items():
+            layout = replace(draw_layout(random, table), order="unsorted", partition_columns=(), is_evolving=False)
+            write_table(random, table, layout, directory / "second" / name)
+        self.second_cloud = upload_tables(second_cloud, {name: directory / "second" / name for name in tables})[0]
 
     def draw_case(self, number: int) -> tuple[Case, pa.Table]:
         """Draws queries until the reference answers one, and returns it with that answer."""
         random = Random(f"case {number}")
-        options: list[str] = []
-        worker_count = random.choices(list(WORKER_COUNT_WEIGHTS), list(WORKER_COUNT_WEIGHTS.values()))[0]
-        if worker_count is not None:
-            options += ["--workers", str(worker_count)]
-            if worker_count >= 4 and random.random() < 0.3:
-                options += ["--exchange-levels", str(random.choice((1, 2, 2, 3)))]
+        options, second_options = draw_options(random), draw_options(random)
         time_zone = random.choice(TIME_ZONES)
         self.reference.connection.execute("SET TimeZone = ?", [time_zone])
         while True:
@@ -129,29 +151,55 @@ class RandomDataset:
                 continue
             # An empty result hides most faults, so few are kept.
             if 0 < len(expected) <= MAX_RESULT_ROW_COUNT or (len(expected) == 0 and random.random() < 0.08):
-                return Case(number, sql, tuple(options), time_zone, tuple(generator.subqueries)), expected
+                is_repeated = generator.observes_group_order or random.random() < REPEATED_CASE_SHARE
+                return Case(
+                    number,
+                    sql,
+                    options,
+                    time_zone,
+                    subqueries=tuple(generator.subqueries),
+                    second_options=second_options if is_repeated else None,
+                    has_reference=not generator.observes_group_order,
+                ), expected
 
     def check_case(self, case: Case, expected: pa.Table) -> Outcome:
         try:
             actual = self.cloud.run_query(case.sql, *case.options, "--time-zone", case.time_zone).table
         except CommandError as error:
-            if "overflow" in str(error) and self.reference.run_unoptimized_query(case.sql) is None:
-                return Outcome(case, "optimizer_dependent", str(error))
-            if self._is_right_with_wide_types(case, str(error)):
-                return Outcome(case, "evaluation_order", str(error))
-            is_refusal = FAILURE_PATTERN.search(str(error)) is None
-            return Outcome(case, "refused" if is_refusal else "failed", str(error))
-        ordered_columns = find_ordered_columns(case.sql, expected.column_names)
+            return Outcome(case, self._classify_error(case, error), str(error))
         try:
-            assert_tables_equal(actual, expected, ordered_columns)
+            if case.has_reference:
+                assert_answers_equal(case.sql, actual, expected)
         except AssertionError as difference:
             unoptimized = self.reference.run_unoptimized_query(case.sql)
             try:
-                assert_tables_equal(actual, expected if unoptimized is None else unoptimized, ordered_columns)
+                assert_answers_equal(case.sql, actual, expected if unoptimized is None else unoptimized)
             except AssertionError:
                 return Outcome(case, "different", str(difference))
             return Outcome(case, "optimizer_dependent", str(difference))
-        return Outcome(case, "equal", row_count=len(expected))
+        return self._check_second_run(case, actual)
+
+    def _check_second_run(self, case: Case, first_answer: pa.Table) -> Outcome:
+        try:
+            if case.second_options is not None:
+                result = self.second_cloud.run_query(case.sql, *case.second_options, "--time-zone", case.time_zone)
+                assert_answers_equal(case.sql, result.table, first_answer)
+        except AssertionError as difference:
+            return Outcome(case, "inconsistent", str(difference))
+        except CommandError as error:
+            status = "out_of_memory" if MEMORY_ERROR_PATTERN.search(str(error)) else self._classify_error(case, error)
+            return Outcome(case, status, f"in the second run: {error}")
+        return Outcome(case, "equal", row_count=len(first_answer))
+
+    def _classify_error(self, case: Case, error: CommandError) -> str:
+        if (
+            re.search("overflow|could not convert", str(error))
+            and self.reference.run_unoptimized_query(case.sql) is None
+        ):
+            return "optimizer_dependent"
+        if self._is_right_with_wide_types(case, str(error)):
+            return "evaluation_order"
+        return "failed" if FAILURE_PATTERN.search(str(error)) else "refused"
 
     def _is_right_with_wide_types(self, case: Case, message: str) -> bool:
         """SQL does not fix the rows for which a condition is evaluated, so only one engine may see a narrow or unsigned
@@ -162,7 +210,7 @@ class RandomDataset:
         try:
             expected = self.reference.run_query(wide_sql)
             actual = self.cloud.run_query(wide_sql, *case.options, "--time-zone", case.time_zone).table
-            assert_tables_equal(actual, expected, find_ordered_columns(wide_sql, expected.column_names))
+            assert_answers_equal(wide_sql, actual, expected)
         except (AssertionError, CommandError, duckdb.Error):
             return False
         return True
@@ -185,7 +233,7 @@ class RandomDataset:
 
     def run_case(self, number: int, is_explained: bool) -> Outcome:
         outcome = self.check_case(*self.draw_case(number))
-        if outcome.status != "equal":
+        if outcome.status not in ("equal", "out_of_memory"):
             return self.shrink_case(outcome)
         plan = self.explain_case(outcome.case) if is_explained else ""
         return replace(

@@ -1,6 +1,7 @@
-"""Random aggregate and window function calls. Each has one right answer: every order has a tie breaker."""
+"""Random aggregate and window function calls. Each has one right answer: a key or the row order breaks ties."""
 
 from collections.abc import Sequence
+from dataclasses import replace
 
 from differential.expressions import ExpressionGenerator
 from differential.relations import NUMBER_KINDS, Relation, Value, join_sql
@@ -28,6 +29,7 @@ def draw_aggregate(generator: ExpressionGenerator, scope: Relation, is_window: b
         Value(f"sum({distinct}{number.sql})", number.kind): 7,
         Value(f"{random.choice(('min', 'max'))}({value.sql})", value.kind, value.origin): 6,
         Value(f"avg({distinct}{number.sql})", "approximate"): 3,
+        Value(f"avg(sqrt(abs({first})))", "approximate"): 0.5,
         create_call("sum({wide})", "wide"): 0.5,
         create_call("{bool_and|bool_or}({boolean})", "boolean"): 0.5,
         create_call("count_if({predicate})", "integer"): 0.5,
@@ -50,6 +52,8 @@ def draw_aggregate(generator: ExpressionGenerator, scope: Relation, is_window: b
         calls[Value(f"string_agg({distinct}{text.sql}, ',' ORDER BY {text_ordering})", "list")] = 1
         calls[Value(f"{random.choice(('min', 'max'))}({first}, {random.choice((1, 3))})", "list")] = 0.5
         calls[Value(f"list({first} ORDER BY {ordering}, {first})", "list")] = 0.5
+        if scope.row_order is not None:
+            calls[draw_order_dependent_aggregate(generator, scope)] = 9
     if generator.is_plain and is_window:
         calls = {call: weight for call, weight in calls.items() if weight >= 2 and "arg_" not in call.sql}
     call = random.choices(list(calls), list(calls.values()))[0]
@@ -57,12 +61,33 @@ def draw_aggregate(generator: ExpressionGenerator, scope: Relation, is_window: b
     return Value(call.sql + condition, call.kind, call.origin)
 
 
-def draw_quantile(generator: ExpressionGenerator, scope: Relation) -> Value:
-    value = generator.draw_value(scope, ("integer", "float", "timestamp", "date", "wide", "decimal"))
+def draw_order_dependent_aggregate(generator: ExpressionGenerator, scope: Relation) -> Value:
+    """Returns a call whose result depends on the row order of `scope`."""
+    random = generator.random
+    value, [key] = generator.draw_value(scope), generator.draw_keys(scope, 1)
+    row_order = scope.format_order_clause()
+    order = scope.format_order_clause(generator.draw_ordering([key])) if generator.draw_flag(0.4) else row_order
+    extreme_name = random.choice(("arg_min", "arg_max", "arg_min_null", "arg_max_null"))
+    calls = {
+        replace(value, sql=f"{random.choice(('first', 'last', 'any_value'))}({value.sql} {order})"): 5,
+        replace(value, sql=f"{extreme_name}({value.sql}, {key.sql} {row_order})"): 3,
+        replace(value, sql=f"mode({value.sql} {row_order})"): value.kind != "float",
+        Value(f"list({generator.draw_value(scope, FINITE_KINDS).sql} {order})", "list"): 1,
+        Value(f"string_agg({generator.draw_value(scope, ('string',)).sql}, ',' {order})", "list"): 1,
+    }
+    return random.choices(list(calls), list(calls.values()))[0]
+
+
+def draw_holistic_aggregate(generator: ExpressionGenerator, scope: Relation) -> Value:
+    """Returns a quantile or a distinct count."""
+    value = generator.draw_value(scope)
     fractions = ", ".join(map(str, generator.random.sample(FRACTIONS, 3)))
     fraction = generator.random.choice(FRACTIONS)
     condition = f" FILTER ({generator.draw_predicate(scope, 0)})" * generator.draw_flag(0.15)
     calls = [Value(f"quantile_disc({value.sql}, {fraction}){condition}", value.kind)]
+    calls.append(Value(f"count(DISTINCT {value.sql}){condition}", "integer"))
+    if generator.draw_flag(0.2):
+        calls.append(Value(f"count(DISTINCT ({value.sql}, {generator.draw_value(scope).sql})){condition}", "integer"))
     if value.kind in FINITE_KINDS:
         calls.append(Value(f"quantile_cont({value.sql}, {fraction}){condition}", "approximate"))
         calls.append(Value(f"median({value.sql}){condition}", "approximate"))
@@ -82,21 +107,24 @@ def _draw_frame(generator: ExpressionGenerator, unit: str, offsets: Sequence[str
     return f" {unit} BETWEEN {first} AND {last}"
 
 
-def _draw_positional_call(generator: ExpressionGenerator, scope: Relation, window: str) -> Value:
-    """Returns a call that tells peers apart, so `window` must order the rows totally."""
+def _draw_positional_call(generator: ExpressionGenerator, scope: Relation, window: str, has_peers: bool) -> Value:
+    """Returns a call that tells peers apart, so `window` must order the reference's rows totally."""
     random = generator.random
     value = generator.draw_value(scope)
     nulls = " IGNORE NULLS" * generator.draw_flag(0.2)
     offset = random.choice(("", "", ", 2", ", 0", ", 40", f", 3, {generator.draw_literal(value.kind)}"))
+    if not nulls and generator.draw_flag(0.08):
+        offset = f", {generator.draw_column(scope, ('integer',)).sql} % 4"
     frame = _draw_frame(generator, "ROWS", random.choice((("1", "2"), ("0", "5"), ("3", "60"))))
     exclusion = " EXCLUDE CURRENT ROW" * generator.draw_flag(0.06)
     aggregate = draw_aggregate(generator, scope, is_window=True)
     edge_call = random.choice((f"first_value({value.sql}", f"last_value({value.sql}", f"nth_value({value.sql}, 3"))
+    edge_frame = frame * (has_peers or generator.draw_flag(0.5))
     calls = {
         Value(f"row_number() OVER ({window})", "integer"): 3,
         Value(f"ntile({random.choice((1, 3, 100))}) OVER ({window})", "integer"): 0.5,
         Value(f"{random.choice(('lag', 'lead'))}({value.sql}{offset}{nulls}) OVER ({window})", value.kind): 5,
-        Value(f"{edge_call}{nulls}) OVER ({window}{random.choice(('', frame))})", value.kind): 2,
+        Value(f"{edge_call}{nulls}) OVER ({window}{edge_frame})", value.kind): 2,
         Value(f"{aggregate.sql} OVER ({window}{frame}{exclusion})", aggregate.kind): 5,
     }
     return random.choices(list(calls), list(calls.values()))[0]
@@ -126,10 +154,12 @@ def _draw_peer_call(generator: ExpressionGenerator, scope: Relation, window: str
     return Value(f"{aggregate.sql} OVER ({window}{frame})", aggregate.kind)
 
 
-def draw_window_calls(generator: ExpressionGenerator, scope: Relation) -> list[Value]:
+def draw_window_calls(
+    generator: ExpressionGenerator, scope: Relation, partition_keys: Sequence[Value] = ()
+) -> list[Value]:
     """Returns calls with the same PARTITION BY and ORDER BY, which one operator computes."""
     random = generator.random
-    partition_keys = generator.draw_keys(scope, random.choice((0, 1, 1, 1, 2)))
+    partition_keys = partition_keys or generator.draw_keys(scope, random.choice((0, 1, 1, 1, 2)))
     partition = f"PARTITION BY {join_sql(partition_keys)} " * bool(partition_keys)
     call_indexes = range(random.choice((1, 1, 2, 3)))
     if generator.draw_flag(0.15):
@@ -139,6 +169,16 @@ def draw_window_calls(generator: ExpressionGenerator, scope: Relation) -> list[V
         (generator.draw_flag(0.9 if generator.is_plain else 0.6) and scope.find_column("ts"))
         or generator.draw_value(scope)
     ]
+    if scope.row_order is not None and generator.draw_flag(0.35):
+        ordering = generator.draw_ordering(keys) * generator.draw_flag(0.75)
+        return [
+            _draw_peer_call(generator, scope, f"{partition}ORDER BY {ordering}", keys)
+            if ordering and generator.draw_flag(0.2)
+            else _draw_positional_call(
+                generator, scope, partition + scope.format_order_clause(ordering), has_peers=True
+            )
+            for _ in call_indexes
+        ]
     if scope.unique_key is None or generator.draw_flag(0.4):
         window = f"{partition}ORDER BY {generator.draw_ordering(keys)}"
         return [_draw_peer_call(generator, scope, window, keys) for _ in call_indexes]
@@ -147,6 +187,6 @@ def draw_window_calls(generator: ExpressionGenerator, scope: Relation) -> list[V
     return [
         _draw_peer_call(generator, scope, window, keys)
         if generator.draw_flag(0.15)
-        else _draw_positional_call(generator, scope, window)
+        else _draw_positional_call(generator, scope, window, has_peers=False)
         for _ in call_indexes
     ]

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 
 from differential.expressions import ExpressionGenerator
-from differential.relations import NUMBER_KINDS, Relation, Value, join_sql
+from differential.relations import NUMBER_KINDS, Relation, Value, join_sql, mark_reference_sql
 
 MAX_JOIN_ROW_COUNT = 20_000
 MAX_NESTED_LOOP_PAIR_COUNT = 200_000
@@ -33,7 +33,9 @@ FLIPPED_COMPARISONS = {">=": "<=", ">": "<", "<=": ">=", "<": ">"}
 
 def combine_scopes(left: Relation, right: Relation) -> Relation:
     unique_key = None if left.unique_key is None or right.unique_key is None else [*left.unique_key, *right.unique_key]
-    return Relation("", [*left.columns, *right.columns], left.row_count * right.row_count, unique_key)
+    row_order = None if left.row_order is None or right.row_order is None else [*left.row_order, *right.row_order]
+    columns = [*left.columns, *right.columns]
+    return Relation("", columns, left.row_count * right.row_count, unique_key, row_order=row_order)
 
 
 def draw_pair(generator: ExpressionGenerator, left: Relation, right: Relation, origin: str) -> tuple[Value, Value]:
@@ -137,7 +139,9 @@ def draw_join(generator: ExpressionGenerator, left: Relation, right: Relation) -
     row_count = max(match_count, left.row_count, right.row_count)
     # An unmatched row's NULLs may equal the NULLs in a key.
     is_key_valid = join_type != "FULL JOIN" or all(column.origin == "id" for column in scope.unique_key or ())
-    return Relation(sql, scope.columns, row_count, scope.unique_key if is_key_valid else None)
+    # Unmatched right rows follow a table's rows. Their position among the rows of an ORDER BY is unspecified.
+    row_order = scope.row_order if left.table_name or join_type in ("JOIN", "LEFT JOIN") else None
+    return Relation(sql, scope.columns, row_count, scope.unique_key if is_key_valid else None, row_order=row_order)
 
 
 def draw_asof_join(generator: ExpressionGenerator, left: Relation, rights: Sequence[Relation]) -> Relation:
@@ -181,19 +185,23 @@ def draw_asof_join(generator: ExpressionGenerator, left: Relation, rights: Seque
         tie_columns = join_sql([second for _, second in pairs])
         right_sql = _mark_right_input(right, tie_columns, right_filter, is_backward=">" in comparison)
         sql = f"{joined.sql} ASOF {random.choice(('', 'LEFT '))}JOIN {right_sql} {clause}"
-        # Where the right input is not a table, any tied row is valid, so only what ties agree on is read.
+        # Where the right input has no row order, any tied row is valid, so only what ties agree on is read.
         matched_columns = [second for _, second in pairs if second in right.columns]
         has_no_ties = right.unique_key is not None and set(right.unique_key) <= set(matched_columns)
-        right_columns = right.columns if right.table_name or has_no_ties else matched_columns
-        joined = Relation(sql, [*joined.columns, *right_columns], left.row_count, left.unique_key)
+        right_columns = right.columns if right.row_order or has_no_ties else matched_columns
+        joined = Relation(
+            sql, [*joined.columns, *right_columns], left.row_count, left.unique_key, row_order=left.row_order
+        )
     return joined
 
 
 def _mark_right_input(right: Relation, tie_columns: str, condition: str | None, is_backward: bool) -> str:
-    """Returns the right input, filtered by `condition`. A table gets a comment with the reference's tie rule."""
+    """Returns the right input, filtered by `condition`. The reference keeps one of the rows that tie."""
     alias = right.sql.rpartition(" ")[2]
-    source = right.sql
-    if right.table_name:
-        rule = f"keep {'last' if is_backward else 'first'} per {tie_columns}" + f" where {condition}" * bool(condition)
-        source = f"{right.table_name} /* {rule.replace(f'{alias}.', '')} */ {alias}"
-    return source if condition is None else f"(SELECT * FROM {source} WHERE {condition}) {alias}"
+    select = f"SELECT *{', rowid' * bool(right.table_name)} FROM"
+    source = right.sql if condition is None else f"({select} {right.sql} WHERE {condition}) {alias}"
+    if right.row_order is None:
+        return source
+    kept_number = f"count(*) OVER (PARTITION BY {tie_columns})" if is_backward else "1"
+    number = f"row_number() OVER (PARTITION BY {tie_columns} ORDER BY {', '.join(right.row_order)})"
+    return mark_reference_sql(f"({select}") + source + mark_reference_sql(f"QUALIFY {number} = {kept_number}) {alias}")

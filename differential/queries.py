@@ -6,7 +6,7 @@ from itertools import count
 from random import Random
 
 from differential.expressions import COMPARISONS, ExpressionGenerator
-from differential.functions import draw_aggregate, draw_quantile, draw_window_calls
+from differential.functions import draw_aggregate, draw_holistic_aggregate, draw_window_calls
 from differential.joins import (
     MAX_NESTED_LOOP_PAIR_COUNT,
     combine_scopes,
@@ -15,7 +15,16 @@ from differential.joins import (
     draw_join_condition,
     draw_pair,
 )
-from differential.relations import COLUMN_KINDS, EXACT_KINDS, Relation, Value, join_sql
+from differential.relations import (
+    COLUMN_KINDS,
+    EXACT_KINDS,
+    NUMBER_KINDS,
+    POSITION_PREFIX,
+    Relation,
+    Value,
+    join_sql,
+    mark_reference_sql,
+)
 from differential.tables import Domain
 
 SET_OPERATORS = ("UNION ALL", "UNION ALL", "UNION", "INTERSECT", "INTERSECT ALL", "EXCEPT", "EXCEPT ALL")
@@ -28,18 +37,30 @@ class QueryGenerator(ExpressionGenerator):
         super().__init__(random, domain)
         self.subqueries: list[str] = []
         """Every uncorrelated query so far, with the WITH clause that it needs. The shrinker tries each."""
+        self.observes_group_order = self.draw_flag(0.08)
+        """If set, the answer may depend on the order of groups, which is stable but which the reference cannot know."""
         self._row_counts = row_counts
         self._common_tables: dict[str, Relation] = {}
         self._name_indexes = count(1)
         self._outer_scope: Relation | None = None
 
     def draw_statement(self) -> str:
-        query = self._draw_query(self.random.choice((0, 0, 0, 0, 1) if self.is_plain else (0, 0, 1, 1, 2)))
+        depth = self.random.choice((0, 0, 0, 0, 1) if self.is_plain else (0, 0, 1, 1, 2))
+        query = self._draw_query(max(depth, self.observes_group_order))
         keys = query.list_exact_columns()
+        if keys and query.row_order is not None and self.draw_flag(0.06):
+            return self._add_with_clause(self._repeat_column_name(query))
         if keys and self.draw_flag(0.25):
             ordering = self.draw_ordering(self.random.sample(keys, self.random.randint(1, min(3, len(keys)))))
-            return self._add_with_clause(f"SELECT * FROM ({query.sql}) ORDER BY {ordering}")
+            clause = f"ORDER BY {ordering}" if query.row_order is None else query.format_order_clause(ordering)
+            return self._add_with_clause(f"SELECT * FROM ({query.sql}) {clause}")
         return self._add_with_clause(query.sql)
+
+    def _repeat_column_name(self, query: Relation) -> str:
+        """Sorts by a name that both an alias and a column of `*` have."""
+        name = self.draw_column(query).sql
+        items = self.random.sample(("*", f"{self.draw_value(query).sql} AS {name}"), 2)
+        return f"SELECT * FROM (SELECT {', '.join(items)} FROM ({query.sql}) {query.format_order_clause(name)} LIMIT 5)"
 
     def _create_name(self, prefix: str) -> str:
         return f"{prefix}{next(self._name_indexes)}"
@@ -51,7 +72,7 @@ class QueryGenerator(ExpressionGenerator):
     def _draw_table(self, name: str | None = None) -> Relation:
         name = name or self.random.choice(("quotes", "quotes", "trades", "trades", "orders"))
         columns = [Value(column_name, kind, column_name) for column_name, kind in COLUMN_KINDS.items()]
-        table = Relation(name, columns, self._row_counts[name], columns[:1], name)
+        table = Relation(name, columns, self._row_counts[name], columns[:1], name, ["rowid"])
         return table.with_alias(name, self._create_name("t"))
 
     def _draw_input(self, depth: int, table_name: str | None = None) -> Relation:
@@ -77,7 +98,12 @@ class QueryGenerator(ExpressionGenerator):
 
     def _draw_from_clause(self, depth: int) -> Relation:
         random = self.random
-        shape = random.choices(("input", "join", "asof", "lateral"), (10, 6, 5, 1))[0]
+        shape = random.choices(("input", "join", "asof", "lateral", "sorted join", "cells"), (10, 6, 5, 1, 1, 2))[0]
+        if shape == "cells":
+            left, right = self._draw_bars(), self._draw_table()
+            return random.choice((left, draw_join(self, left, right), draw_asof_join(self, left, [right])))
+        if shape == "sorted join":
+            return draw_join(self, self._draw_small_input(), self._draw_small_input())
         if shape == "input":
             return self._draw_input(depth)
         if shape == "lateral":
@@ -87,12 +113,17 @@ class QueryGenerator(ExpressionGenerator):
             right = self._draw_input(depth - 1, random.choice(("quotes", "quotes", "quotes", "trades", None)))
             if left.table_name and self.draw_flag(0.3):
                 left = self._restrict_times(left)
+            elif self.draw_flag(0.2):
+                left = self._draw_small_input()
             if self.draw_flag(0.1):
                 right = self._draw_bars()
             horizon_count = random.choice((0, 0, 0, 1, 2)) if right.table_name else 0
             relation = draw_asof_join(
                 self, left, [right, *(self._draw_table(right.table_name) for _ in range(horizon_count))]
             )
+        elif self.draw_flag(0.25):
+            left, right = random.sample((self._draw_small_input(), self._draw_input(depth, "quotes")), 2)
+            relation = draw_join(self, left, right)
         else:
             left = self._draw_input(depth)
             relation = draw_join(self, left, self._draw_input(depth, left.table_name if self.draw_flag(0.15) else None))
@@ -104,13 +135,36 @@ class QueryGenerator(ExpressionGenerator):
         # The first column of each origin is the one that later keys use.
         return replace(relation, columns=random.sample(relation.columns, len(relation.columns)))
 
+    def _draw_small_input(self) -> Relation:
+        """Returns the top rows of a table. They are sorted, and their keys and times can prune a join's other input."""
+        table = self._draw_table()
+        query = self._add_limit(self._select_rows(table, self._draw_columns(table), f"FROM {table.sql}"))
+        return query.with_alias(f"({query.sql})", self._create_name("t"))
+
+    def _draw_float_correlation(self) -> Relation:
+        """Returns a subquery that is correlated by a float aggregate, whose last bits differ between evaluations."""
+        table, inner = self._draw_table(), self._draw_table()
+        key, inner_key = draw_pair(self, table, inner, self.random.choice(("symbol", "venue", "account")))
+        mean = Value(f"avg(sqrt(abs({self.draw_column(table, NUMBER_KINDS).sql}) + 0.123456789))", "approximate")
+        groups = self._create_select([key, mean], f"FROM {table.sql} GROUP BY ALL", 200, [key])
+        outer = groups.with_alias(f"({groups.sql})", self._create_name("t"))
+        outer_key, outer_mean = outer.columns
+        number, aggregate = self.draw_column(inner, NUMBER_KINDS), draw_aggregate(self, inner)
+        condition = f"{inner_key.sql} = {outer_key.sql} AND {number.sql} {self.random.choice('<>')} {outer_mean.sql}"
+        scalar = Value(f"(SELECT {aggregate.sql} FROM {inner.sql} WHERE {condition})", aggregate.kind)
+        return self._select_rows(outer, [*outer.columns, scalar], f"FROM {outer.sql}")
+
     def _draw_bars(self) -> Relation:
-        """Returns aggregates by symbol and time, which have no ties as the right input of an ASOF join."""
+        """Returns aggregates or windows by symbol and time, which can run in the cells of the operator above."""
         table = self._draw_table()
         symbol, time = (next(column for column in table.columns if column.origin == name) for name in ("symbol", "ts"))
-        keys = [symbol, replace(time, sql=f"time_bucket({self.draw_interval()}, {time.sql})")]
-        clauses = f"FROM {table.sql} GROUP BY {join_sql(keys)}"
-        query = self._create_select([*keys, draw_aggregate(self, table)], clauses, table.row_count, keys)
+        bucket = replace(time, sql=f"time_bucket({self.draw_interval()}, {time.sql})")
+        keys = [symbol, self.random.choice((time, bucket))]
+        if self.draw_flag(0.4):
+            query = self._select_rows(table, [*keys, *draw_window_calls(self, table, keys)], f"FROM {table.sql}")
+        else:
+            clauses = f"FROM {table.sql} GROUP BY {join_sql(keys)}"
+            query = self._create_select([*keys, draw_aggregate(self, table)], clauses, table.row_count, keys)
         return query.with_alias(f"({query.sql})", self._create_name("t"))
 
     def _draw_correlated_input(self, outer: Relation, keyword: str = "") -> Relation:
@@ -126,7 +180,7 @@ class QueryGenerator(ExpressionGenerator):
         period = f"ts BETWEEN {time} AND {time} + {self.draw_interval()}"
         condition = self.random.choice((f"date = {self.draw_literal('date')}", period))
         name, alias = table.sql.split()
-        return replace(table, sql=f"(FROM {name} WHERE {condition}) {alias}", table_name=None)
+        return replace(table, sql=f"(SELECT *, rowid FROM {name} WHERE {condition}) {alias}", table_name=None)
 
     def _draw_lateral_join(self, left: Relation) -> Relation:
         if left.row_count <= 100 and self.draw_flag(0.7):
@@ -210,14 +264,28 @@ class QueryGenerator(ExpressionGenerator):
         row_count: float,
         unique_key: Sequence[Value] | None,
         modifier: str = "",
+        position: str | None = None,
     ) -> Relation:
-        """The result keeps `unique_key` if `items` include it."""
+        """The result keeps `unique_key` if `items` include it. The expression `position` gives its row order."""
         columns = [replace(item, sql=self._create_name("c")) for item in items]
         select_list = ", ".join(f"{item.sql} AS {column.sql}" for item, column in zip(items, columns, strict=True))
         output_key = None
         if unique_key is not None and all(key in items for key in unique_key):
             output_key = [columns[items.index(key)] for key in unique_key]
-        return Relation(f"SELECT {modifier}{select_list} {clauses}", columns, row_count, output_key)
+        row_order = None
+        if position is not None:
+            row_order = [self._create_name(POSITION_PREFIX)]
+            select_list += mark_reference_sql(f", {position} AS {row_order[0]}")
+        return Relation(
+            f"SELECT {modifier}{select_list} {clauses}", columns, row_count, output_key, row_order=row_order
+        )
+
+    def _select_rows(self, scope: Relation, items: Sequence[Value], clauses: str, first_position: int = 0) -> Relation:
+        """Returns a query that keeps the key and the row order of `scope`."""
+        position = None
+        if scope.row_order is not None:
+            position = f"{first_position} + row_number() OVER (ORDER BY {', '.join(scope.row_order)})"
+        return self._create_select(items, clauses, scope.row_count, scope.unique_key, position=position)
 
     def _draw_projection(self, scope: Relation, clauses: str, depth: int) -> Relation:
         items = self._draw_columns(scope)
@@ -225,16 +293,19 @@ class QueryGenerator(ExpressionGenerator):
         items += [self.draw_expression(scope, kind, 3) for kind in kinds]
         if self.draw_flag(0.12):
             items.append(self._draw_subquery(scope, depth, is_predicate=False))
-        return self._create_select(items, clauses, scope.row_count, scope.unique_key)
+        return self._select_rows(scope, items, clauses)
 
     def _draw_distinct(self, scope: Relation, clauses: str) -> Relation:
         keys = self.draw_keys(scope, self.random.randint(1, 4))
         if scope.unique_key is None or self.draw_flag(0.6):
             return self._create_select(keys, clauses, scope.row_count, keys, "DISTINCT ")
-        ordering = self.draw_ordering([*keys, self.draw_value(scope), *scope.unique_key])
+        ordering = self.draw_ordering([*keys, self.draw_value(scope)])
+        order_clause = f"ORDER BY {ordering}, {self.draw_ordering(scope.unique_key)}"
+        if scope.row_order is not None and self.draw_flag(0.5):
+            order_clause = scope.format_order_clause(ordering * self.draw_flag(0.7))
         query = self._create_select(
             self._draw_columns(scope),
-            f"{clauses} ORDER BY {ordering}",
+            f"{clauses} {order_clause}",
             scope.row_count,
             scope.unique_key,
             f"DISTINCT ON ({join_sql(keys)}) ",
@@ -252,7 +323,7 @@ class QueryGenerator(ExpressionGenerator):
             keys.append(Value(f"time_bucket({self.draw_interval()}, {time.sql})", "timestamp", "ts"))
         aggregates = [draw_aggregate(self, scope) for _ in range(random.randint(1, 4))]
         if self.draw_flag(0.2):
-            aggregates[1:] = [draw_quantile(self, scope) for _ in range(random.randint(2, 4))]
+            aggregates[1:] = [draw_holistic_aggregate(self, scope) for _ in range(random.randint(2, 5))]
         elif not keys and self.draw_flag(0.15):
             aggregates = [Value("count(*)", "integer")]
         unique_key: list[Value] | None = keys
@@ -278,7 +349,7 @@ class QueryGenerator(ExpressionGenerator):
             clauses += f" QUALIFY {calls[0].sql} {self.random.choice(('= 1', '< 2', '<= 3', 'IN (2, 9)'))}"
         elif calls[0].kind in EXACT_KINDS and self.draw_flag(0.2):
             clauses += f" QUALIFY {self.draw_predicate(replace(scope, columns=calls[:1]), 0)}"
-        return self._create_select([*self._draw_columns(scope), *calls], clauses, scope.row_count, scope.unique_key)
+        return self._select_rows(scope, [*self._draw_columns(scope), *calls], clauses)
 
     def _draw_set_operation(self, depth: int) -> Relation:
         """The right operand has columns of the same origin where it can, so that the operands share rows."""
@@ -289,31 +360,44 @@ class QueryGenerator(ExpressionGenerator):
             (first, second if second.kind == first.kind else self.draw_value(right, (first.kind,)))
             for first, second in pairs
         ]
-        first, second = (
-            self._create_select(items, f"FROM {scope.sql}{self._draw_where_clause(scope, 0)}", scope.row_count, None)
-            for scope, items in zip((left, right), zip(*pairs, strict=True), strict=True)
-        )
         operator = self.random.choice(SET_OPERATORS)
-        unique_key = None if operator.endswith("ALL") else first.columns
-        return Relation(
-            f"{first.sql} {operator} {second.sql}", first.columns, left.row_count + right.row_count, unique_key
+        if operator != "UNION ALL" or left.row_order is None or right.row_order is None:
+            left, right = replace(left, row_order=None), replace(right, row_order=None)
+        first, second = (
+            self._select_rows(scope, items, f"FROM {scope.sql}{self._draw_where_clause(scope, 0)}", first_position)
+            for scope, items, first_position in zip((left, right), zip(*pairs, strict=True), (0, 2**40), strict=True)
         )
+        unique_key = None if operator.endswith("ALL") else first.columns
+        sql = f"{first.sql} {operator} {second.sql}"
+        return replace(first, sql=sql, row_count=left.row_count + right.row_count, unique_key=unique_key)
 
     def _add_limit(self, query: Relation) -> Relation:
         """Orders the rows totally, or by all their columns, so that the limit keeps a definite multiset."""
         exact_columns = query.list_exact_columns()
-        if not exact_columns or (query.unique_key is None and len(exact_columns) < len(query.columns)):
+        if query.row_order is not None and self.draw_flag(0.6):
+            query = self._sort_stably(query, self.random.choice((0, 1, 1)))
+        elif not exact_columns or (query.unique_key is None and len(exact_columns) < len(query.columns)):
             return query
-        keys = [self.random.choice(exact_columns), *(query.unique_key or exact_columns)]
+        else:
+            ordering = self.draw_ordering([self.random.choice(exact_columns), *(query.unique_key or exact_columns)])
+            query = replace(query, sql=f"{query.sql} ORDER BY {ordering}", row_order=ordering.split(", "))
         limit = self.random.choice((0, 1, 3, 10, 10, 100, 1000))
         offset = f" OFFSET {self.random.choice((1, 7, 200))}" * self.draw_flag(0.25)
-        sql = f"{query.sql} ORDER BY {self.draw_ordering(keys)} LIMIT {limit}{offset}"
-        return replace(query, sql=sql, row_count=min(query.row_count, limit))
+        return replace(query, sql=f"{query.sql} LIMIT {limit}{offset}", row_count=min(query.row_count, limit))
+
+    def _sort_stably(self, query: Relation, key_count: int) -> Relation:
+        """Sorts by up to `key_count` columns. Rows that tie keep their order."""
+        columns = query.list_exact_columns()
+        keys = [self.draw_ordering([key]) for key in self.random.sample(columns, min(key_count, len(columns)))]
+        sql = f"{query.sql} {query.format_order_clause(', '.join(keys))}"
+        return replace(query, sql=sql, row_order=[*keys, *(query.row_order or ())])
 
     def _draw_query(self, depth: int, is_nested: bool = False) -> Relation:
         shapes = {"projection": 9 if is_nested else 6, "aggregation": 6, "windows": 5, "distinct": 1, "set": 1.5}
         shape = self.random.choices(list(shapes), list(shapes.values()))[0]
-        if shape == "set":
+        if self.draw_flag(0.02):
+            query = self._draw_float_correlation()
+        elif shape == "set":
             query = self._draw_set_operation(depth)
         else:
             # Only a window directly over a table reads its cells in place.
@@ -330,6 +414,11 @@ class QueryGenerator(ExpressionGenerator):
                 case _:
                     query = self._draw_distinct(scope, clauses)
         self.subqueries.append(self._add_with_clause(query.sql))
+        if self.observes_group_order and query.row_order is None:
+            # Any key will do, since the reference then only checks that the query is valid.
+            query = replace(query, row_order=[query.columns[0].sql])
+        if is_nested and query.row_order is not None and self.draw_flag(0.1):
+            return self._sort_stably(query, self.random.choice((1, 2)))
         if self.draw_flag(0.02):
             # Any rows may pass a limit without an order, but their number is definite.
             limited_sql = f"{query.sql} LIMIT {self.random.choice((1, 50, 900))} OFFSET {self.random.choice((0, 30))}"

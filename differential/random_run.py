@@ -1,6 +1,7 @@
 """Runs a range of random cases in parallel processes, and counts their outcomes."""
 
 import shutil
+import sys
 from collections import Counter
 from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
@@ -14,6 +15,7 @@ from differential.cases import CASES_PER_DATASET, PLAN_FEATURES, Outcome, Random
 from harness.cloud import Cloud
 
 MAX_REFUSED_SHARE = 0.02
+FAILING_STATUSES = ("different", "inconsistent", "failed")
 
 
 @dataclass
@@ -29,7 +31,8 @@ class Summary:
 
     def is_passing(self) -> bool:
         counts = self.status_counts
-        return counts["different"] == counts["failed"] == 0 and counts["refused"] <= MAX_REFUSED_SHARE * counts.total()
+        has_failure = any(counts[status] for status in FAILING_STATUSES)
+        return not has_failure and counts["refused"] <= MAX_REFUSED_SHARE * counts.total()
 
     def describe_counts(self) -> str:
         features = {name: self.feature_counts[name] for name in PLAN_FEATURES}
@@ -42,14 +45,18 @@ class Summary:
 def describe_outcome(outcome: Outcome) -> str:
     case = outcome.case
     options = " ".join((*case.options, "--time-zone", case.time_zone))
+    if case.second_options is not None:
+        options += f"; second run: {' '.join(case.second_options)}"
     return f"case {case.number} {outcome.status} [{options}]\n{case.sql}\n{outcome.message}\n"
 
 
-def run_dataset_cases(cloud: Cloud, directory: Path, explain_interval: int, numbers: Sequence[int]) -> list[Outcome]:
+def run_dataset_cases(
+    cloud: Cloud, second_cloud: Cloud, directory: Path, explain_interval: int, numbers: Sequence[int]
+) -> list[Outcome]:
     """Runs cases that share a dataset, and prints a shrunk reproduction of each that is not `equal`."""
     dataset_index = numbers[0] // CASES_PER_DATASET
     table_directory = directory / f"dataset-{dataset_index}"
-    dataset = RandomDataset(cloud, dataset_index, table_directory)
+    dataset = RandomDataset(cloud, second_cloud, dataset_index, table_directory)
     outcomes = []
     for number in numbers:
         outcomes.append(dataset.run_case(number, is_explained=number % explain_interval == 0))
@@ -61,13 +68,21 @@ def run_dataset_cases(cloud: Cloud, directory: Path, explain_interval: int, numb
 
 
 def run_cases(
-    cloud: Cloud, directory: Path, numbers: Sequence[int], process_count: int, explain_interval: int
+    cloud: Cloud,
+    second_cloud: Cloud,
+    directory: Path,
+    numbers: Sequence[int],
+    process_count: int,
+    explain_interval: int,
 ) -> Summary:
     """Keeps the files of each dataset with a case that is not `equal` in `directory`."""
     batches = [list(batch) for _, batch in groupby(sorted(numbers), lambda number: number // CASES_PER_DATASET)]
     summary = Summary()
     with ProcessPoolExecutor(process_count, get_context("spawn")) as executor:
-        for outcomes in executor.map(partial(run_dataset_cases, cloud, directory, explain_interval), batches):
+        for outcomes in executor.map(
+            partial(run_dataset_cases, cloud, second_cloud, directory, explain_interval), batches
+        ):
             for outcome in outcomes:
                 summary.add_outcome(outcome)
+            print(f"after case {outcomes[-1].case.number}: {dict(summary.status_counts)}", file=sys.stderr)
     return summary

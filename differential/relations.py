@@ -1,5 +1,6 @@
 """What the generators know about the SQL that they have written."""
 
+import re
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
@@ -7,6 +8,8 @@ from dataclasses import dataclass, replace
 # are only passed on to the result: never compared, grouped or sorted. The same holds for a `list`.
 EXACT_KINDS = ("integer", "decimal", "float", "string", "timestamp", "date", "boolean", "wide")
 NUMBER_KINDS = ("integer", "decimal", "float")
+# Starts the name of a column that only the reference has, and that numbers the rows of a subquery.
+POSITION_PREFIX = "position"
 COLUMN_KINDS = {
     "id": "integer",
     "ts": "timestamp",
@@ -20,6 +23,7 @@ COLUMN_KINDS = {
     "note": "string",
     "token": "wide",
     "date": "date",
+    "rowid": "integer",
 }
 
 
@@ -43,6 +47,8 @@ class Relation:
     """Columns in which no two rows agree. Functions that depend on row order need it to break ties."""
     table_name: str | None = None
     """Set if the relation is an unfiltered table."""
+    row_order: Sequence[str] | None = None
+    """The sort keys that give the reference coldq's row order. Each starts with a column's name."""
 
     def list_exact_columns(self) -> list[Value]:
         return [column for column in self.columns if column.kind in EXACT_KINDS]
@@ -57,7 +63,25 @@ class Relation:
             return [replace(column, sql=f"{alias}.{column.sql}") for column in columns]
 
         unique_key = None if self.unique_key is None else qualify_columns(self.unique_key)
-        return replace(self, sql=f"{source_sql} {alias}", columns=qualify_columns(self.columns), unique_key=unique_key)
+        row_order = None if self.row_order is None else [f"{alias}.{key}" for key in self.row_order]
+        columns = qualify_columns(self.columns)
+        return replace(self, sql=f"{source_sql} {alias}", columns=columns, unique_key=unique_key, row_order=row_order)
+
+    def format_order_clause(self, ordering: str = "") -> str:
+        """Returns `ORDER BY ordering`, to which only the reference appends the keys of the row order."""
+        keys = ", ".join(self.row_order or ())
+        if ordering:
+            return f"ORDER BY {ordering}{mark_reference_sql(f', {keys}')}"
+        return mark_reference_sql(f"ORDER BY {keys}")
+
+
+def mark_reference_sql(sql: str) -> str:
+    """Returns a comment that the reference replaces by `sql`."""
+    return f" /* reference: {sql} */ "
+
+
+def expand_reference_sql(sql: str) -> str:
+    return re.sub(r"/\* reference: (.*?) \*/", r"\1", sql, flags=re.DOTALL)
 
 
 def join_sql(values: Sequence[Value]) -> str:

@@ -6,7 +6,7 @@ import pytest
 
 from differential.cases import CASES_PER_DATASET, RandomDataset
 from differential.queries import QueryGenerator
-from differential.random_run import Summary, describe_outcome, run_dataset_cases
+from differential.random_run import FAILING_STATUSES, Summary, describe_outcome, run_dataset_cases
 from differential.tables import draw_domain
 
 
@@ -14,9 +14,9 @@ from differential.tables import draw_domain
 def test_random_queries_match_reference(cloud, tmp_path, dataset_index):
     numbers = range(dataset_index * CASES_PER_DATASET, dataset_index * CASES_PER_DATASET + 25)
 
-    outcomes = run_dataset_cases(cloud, tmp_path, CASES_PER_DATASET, numbers)
+    outcomes = run_dataset_cases(cloud, cloud, tmp_path, CASES_PER_DATASET, numbers)
 
-    wrong_outcomes = [outcome for outcome in outcomes if outcome.status in ("different", "failed")]
+    wrong_outcomes = [outcome for outcome in outcomes if outcome.status in FAILING_STATUSES]
     assert not wrong_outcomes, "\n".join(map(describe_outcome, wrong_outcomes))
     assert sum(outcome.status == "equal" for outcome in outcomes) >= len(numbers) - 2
 
@@ -30,7 +30,7 @@ def test_seed_determines_query():
 
 
 def test_changed_reference_rows_are_reported_as_difference(cloud, tmp_path):
-    dataset = RandomDataset(cloud, 0, tmp_path)
+    dataset = RandomDataset(cloud, cloud, 0, tmp_path)
     for name in dataset.layouts:
         dataset.reference.connection.execute(f"UPDATE {name} SET id = id + 1, size = size + 1, symbol = symbol || '!'")
 
