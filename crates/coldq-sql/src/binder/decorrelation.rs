@@ -15,6 +15,7 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
+use super::sharing::calls_random;
 use super::window::create_row_number;
 use super::{Binder, plan};
 
@@ -155,6 +156,11 @@ impl Decorrelator<'_, '_> {
         plan::list_outer_references(plan).into_iter().filter(|column| plan::has_column(self.outer, column)).collect()
     }
 
+    /// Each value of the outer columns gets its own random values.
+    fn depends_on_outer_row(&self, plan: &LogicalPlan) -> bool {
+        !self.list_references(plan).is_empty() || calls_random(plan)
+    }
+
     fn create_domain(&mut self, columns: &[Column]) -> Result<KeyedPlan> {
         *self.outer = self.binder.share_plan("outer", self.outer.clone())?;
         self.binder.charge_expansion(self.outer)?;
@@ -175,7 +181,7 @@ impl Decorrelator<'_, '_> {
         if columns.is_empty() {
             return Ok(KeyedPlan { plan: plan.clone(), keys: Vec::new(), has_null_keys: false });
         }
-        if self.list_references(plan).is_empty() {
+        if !self.depends_on_outer_row(plan) {
             return self
                 .create_domain(columns)?
                 .map_plan(|domain| plan::join(domain, plan.clone(), JoinType::Inner, []));
@@ -334,7 +340,7 @@ impl Decorrelator<'_, '_> {
     }
 
     fn add_keys_to_join(&mut self, join: &Join, columns: &[Column]) -> Result<KeyedPlan> {
-        let is_correlated = |input: &LogicalPlan| !self.list_references(input).is_empty();
+        let is_correlated = |input: &LogicalPlan| self.depends_on_outer_row(input);
         let (mut kept, mut other, mut join_type) = (&*join.left, &*join.right, join.join_type);
         match join_type {
             JoinType::Full => return not_impl_err!("a reference to the outer query from within a FULL JOIN"),
@@ -351,7 +357,8 @@ impl Decorrelator<'_, '_> {
             _ => {}
         }
         let kept = self.add_keys(kept, columns)?;
-        let other = self.add_keys(other, &self.list_references(other))?;
+        let other_columns = if calls_random(other) { columns.to_vec() } else { self.list_references(other) };
+        let other = self.add_keys(other, &other_columns)?;
         let mut conditions =
             other.create_conditions(|outer| kept.get_key(outer).expect("`columns` has every reference"));
         conditions.extend(kept.substitute_all(join.filter.as_slice())?);

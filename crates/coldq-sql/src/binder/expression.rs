@@ -226,7 +226,7 @@ impl Scope<'_, '_> {
                 let value = self.bind_row(value)?;
                 let (mut low, mut high) = (self.bind_row(low)?, self.bind_row(high)?);
                 for (value, low, high) in itertools::izip!(&value, &mut low, &mut high) {
-                    resolver.unify_bounds(value, [low, high])?;
+                    resolver.unify_bounds(value, vec![low, high])?;
                 }
                 let is_within = self.compare_tuples(&value, Operator::GtEq, &low)?.and(self.compare_tuples(
                     &value,
@@ -238,7 +238,10 @@ impl Scope<'_, '_> {
             E::InList { expr: value, list, negated } => match self.bind_row(value)?.as_slice() {
                 [value] => resolver.test_membership(value, &self.bind_all(list)?, *negated)?,
                 row => {
-                    let rows = list.iter().map(|candidate| self.bind_row(candidate)).collect::<Result<Vec<_>>>()?;
+                    let mut rows = list.iter().map(|candidate| self.bind_row(candidate)).collect::<Result<Vec<_>>>()?;
+                    for (index, field) in row.iter().enumerate() {
+                        resolver.unify_bounds(field, rows.iter_mut().filter_map(|row| row.get_mut(index)).collect())?;
+                    }
                     let matches = rows.iter().map(|candidate| self.compare_tuples(row, Operator::Eq, candidate));
                     negate_if(*negated, combine_conditions(matches.collect::<Result<_>>()?, Expr::or))
                 }

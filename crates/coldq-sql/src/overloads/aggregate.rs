@@ -411,6 +411,9 @@ impl Composer<'_> {
                 let mean = resolver.calculate(&resolver.calculate(&sum, Add, &bias)?, IntegerDivide, &count)?;
                 resolver.cast(&mean, &BIGINT)?.relabel(value.data_type.clone())
             }
+            DataType::Interval(_) if self.call.is_distinct => {
+                resolver.calculate(&self.sum(value)?, Divide, &self.count(value)?)
+            }
             DataType::Interval(_) => {
                 let sum_field =
                     |index: i64| self.sum(&value.apply("interval_field", [Typed::from_value(index)], BIGINT)?);

@@ -21,9 +21,11 @@ impl Resolver {
         Ok(Typed::from_predicate(operands.remove(0).in_list(operands, is_negated)))
     }
 
-    /// Casts the bounds of `BETWEEN`, so that both are compared with `value` in the common type of all three.
-    pub fn unify_bounds(&self, value: &Typed, bounds: [&mut Typed; 2]) -> Result<()> {
-        let Ok(common) = self.find_comparison_type([value, bounds[0], bounds[1]]) else { return Ok(()) };
+    /// Casts `bounds`, as those of `BETWEEN`, so that each is compared with `value` in the common type of all.
+    pub fn unify_bounds(&self, value: &Typed, bounds: Vec<&mut Typed>) -> Result<()> {
+        let Ok(common) = self.find_comparison_type(bounds.iter().map(|bound| &**bound).chain([value])) else {
+            return Ok(());
+        };
         for bound in bounds {
             if self.find_comparison_type([value, bound])? != common {
                 *bound = self.cast(bound, &common)?;
