@@ -102,7 +102,7 @@ impl HintCollector {
         let estimate =
             if is_leading_sort_column { *evidence.directory_sums.values().max()? } else { evidence.max_distinct_count };
         // Other chunks probably have different values if one has that many. A file's short last chunk proves nothing.
-        let is_diverse = evidence.max_row_count > 1000 && evidence.max_distinct_count > evidence.max_row_count / 10;
+        let is_diverse = evidence.max_row_count > 1000 && evidence.max_distinct_count > evidence.max_row_count / 4;
         (estimate > 0 && !is_diverse).then_some(estimate)
     }
 }

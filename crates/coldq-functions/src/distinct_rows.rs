@@ -8,6 +8,8 @@ use datafusion::error::Result;
 const SLOT_COUNT: usize = 8192;
 /// A smaller batch does not repay clearing the slots.
 const MIN_ROW_COUNT: usize = 64;
+/// If this many first rows all differ, the others probably do too.
+const MAX_UNIQUE_ROW_COUNT: usize = 512;
 
 /// Groups of rows with equal values.
 pub struct DistinctRows {
@@ -31,7 +33,9 @@ impl DistinctRows {
                 slot_index = (slot_index + 1) % SLOT_COUNT;
             }
             if slots[slot_index] == u16::MAX {
-                if group_keys.len() == max_group_count {
+                if group_keys.len() == max_group_count
+                    || [group_keys.len(), row_index as usize] == [MAX_UNIQUE_ROW_COUNT; 2]
+                {
                     return None;
                 }
                 slots[slot_index] = group_keys.len() as u16;

@@ -13,6 +13,7 @@ use datafusion::functions_aggregate::array_agg::array_agg_udaf;
 use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::{Accumulator, ColumnarValue, EmitTo, GroupsAccumulator};
 
+use super::row_lists::RowLists;
 use super::value_lists::ValueLists;
 use super::{Definition, get_constant};
 use crate::kernels::evaluate_kernel;
@@ -41,10 +42,7 @@ impl Definition for Collect {
             Some(4) => Box::new(Collection { lists: Box::new(ValueLists::<Int32Type>::new(value_type)), finish }),
             Some(8) => Box::new(Collection { lists: Box::new(ValueLists::<Int64Type>::new(value_type)), finish }),
             Some(16) => Box::new(Collection { lists: Box::new(ValueLists::<Decimal128Type>::new(value_type)), finish }),
-            _ => {
-                let lists = array_agg_udaf().create_groups_accumulator(describe_list_call(call))?;
-                Box::new(Collection { lists, finish })
-            }
+            _ => Box::new(Collection { lists: Box::new(RowLists::new(value_type)), finish }),
         })
     }
 
@@ -137,13 +135,7 @@ pub(super) trait GroupedLists: GroupsAccumulator {
     fn drain_pieces(&mut self, emit_to: EmitTo, piece_value_count: usize) -> Pieces;
 }
 
-impl GroupedLists for dyn GroupsAccumulator {
-    fn drain_pieces(&mut self, emit_to: EmitTo, _: usize) -> Pieces {
-        Box::new(std::iter::once(self.evaluate(emit_to)))
-    }
-}
-
-impl<A: GroupedLists + ?Sized> GroupsAccumulator for Collection<Box<A>> {
+impl<A: GroupedLists> GroupsAccumulator for Collection<Box<A>> {
     fn update_batch(
         &mut self,
         values: &[ArrayRef],

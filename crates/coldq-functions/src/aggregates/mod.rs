@@ -13,6 +13,7 @@ mod float_sums;
 mod min_max;
 mod reduce;
 mod reducers;
+mod row_lists;
 mod top_values;
 mod value_counts;
 mod value_lists;

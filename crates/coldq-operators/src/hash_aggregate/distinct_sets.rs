@@ -8,7 +8,7 @@ use std::sync::Arc;
 use coldq_fragment::{BatchStream, DecodeContext, EncodeContext, Operator, Plan, decode_record, encode_record};
 use coldq_functions::kernels::list::{build_lists, iterate_ranges, trim_lists};
 use coldq_functions::sort_by_group;
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch, UInt32Array, new_null_array};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
 use datafusion::arrow::compute::{cast, take};
 use datafusion::arrow::datatypes::{DataType, Decimal128Type, Field, Int64Type, Schema, SchemaRef};
 use datafusion::common::hash_utils::{RandomState, create_hashes};
@@ -20,7 +20,7 @@ use futures::StreamExt;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::groups::Aggregation;
+use super::groups::{Aggregation, Output, OutputKind};
 use super::{Aggregator, describe_states, finish_groups};
 use crate::specialize::get_specialized_node;
 
@@ -177,21 +177,13 @@ fn count_sets(
     schema: SchemaRef,
     context: Arc<TaskContext>,
 ) -> Result<BatchStream> {
-    let (set_columns, output) =
-        (merge.set_columns.clone(), describe_states(&merge, context.session_config().batch_size()));
-    let count_values = move |states: Result<RecordBatch>| {
-        let (_, mut columns, row_count) = states?.into_parts();
-        for &index in &set_columns {
-            let lengths = columns[index].as_list::<i32>().offsets().lengths();
-            let counts = lengths.zip(columns[index + 1].as_primitive::<Int64Type>().values());
-            columns[index + 1] =
-                Arc::new(Int64Array::from_iter_values(counts.map(|(length, count)| length as i64 + count)));
-            columns[index] = new_null_array(columns[index].data_type(), row_count);
-        }
-        Ok(RecordBatch::try_new(Arc::clone(&schema), columns.split_off(1))?)
+    let output =
+        Output { kind: OutputKind::CountedStates, ..describe_states(&merge, context.session_config().batch_size()) };
+    let drop_bucket = move |states: Result<RecordBatch>| {
+        Ok(RecordBatch::try_new(Arc::clone(&schema), states?.columns()[1..].to_vec())?)
     };
     Ok(finish_groups(Aggregator::try_new(Arc::new(merge), states, &context)?, output, 0, context)
-        .map(count_values)
+        .map(drop_bucket)
         .boxed())
 }
 

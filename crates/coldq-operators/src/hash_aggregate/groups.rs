@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use coldq_fragment::{Expression, evaluate_expressions, evaluate_to_array, relabel_batch};
 use coldq_functions::AggregateId;
-use datafusion::arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
+use datafusion::arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, new_null_array};
 use datafusion::arrow::buffer::BooleanBuffer;
 use datafusion::arrow::compute::is_null;
 use datafusion::arrow::compute::kernels::numeric::sub;
@@ -19,6 +19,9 @@ use parking_lot::Mutex;
 
 use super::equality_filters::EqualityFilters;
 use crate::key_table::{KeyTable, MAX_DECODED_BYTES};
+
+/// Readers copy a batch several times, so one with long lists has fewer rows.
+const MAX_BATCH_BYTES: usize = 16 << 20;
 
 pub(super) fn collects_values(function: &AggregateFunctionExpr) -> bool {
     AggregateId::identify_function(function.fun()).is_some_and(AggregateId::holds_values)
@@ -55,6 +58,10 @@ impl Function {
         let is_count = AggregateId::identify_function(self.definition.fun()) == Some(AggregateId::Count)
             && !self.definition.is_distinct();
         is_count && self.arguments.len() == 1 && self.filter.is_none()
+    }
+
+    fn has_set(&self) -> bool {
+        AggregateId::identify_function(self.definition.fun()) == Some(AggregateId::CountDistinct)
     }
 
     fn create_accumulator(&self) -> Result<Box<dyn GroupsAccumulator>> {
@@ -108,9 +115,8 @@ impl Aggregation {
         let mut fields: Vec<_> =
             key_types.iter().map(|data_type| Arc::new(Field::new("key", data_type.clone(), true))).collect();
         let mut set_columns = Vec::new();
-        for Function { definition, .. } in &functions {
-            let has_set = AggregateId::identify_function(definition.fun()) == Some(AggregateId::CountDistinct);
-            set_columns.extend(has_set.then_some(fields.len()));
+        for function @ Function { definition, .. } in &functions {
+            set_columns.extend(function.has_set().then_some(fields.len()));
             fields
                 .extend(definition.state_fields()?.iter().map(|field| Arc::new((**field).clone().with_nullable(true))));
         }
@@ -149,10 +155,17 @@ impl Aggregation {
     }
 }
 
-/// Whether groups are emitted as states or as results, and with which schema.
+#[derive(Clone, Copy)]
+pub(super) enum OutputKind {
+    Results,
+    States,
+    /// States in which each distinct count has only the size of its set.
+    CountedStates,
+}
+
 #[derive(Clone)]
 pub(super) struct Output {
-    pub is_final: bool,
+    pub kind: OutputKind,
     pub schema: SchemaRef,
     pub batch_size: usize,
 }
@@ -265,13 +278,19 @@ impl Groups {
         let mut value_columns: Vec<ArrayRef> = Vec::new();
         let row_counts = self.row_counter.map(|mut counter| counter.evaluate(EmitTo::All)).transpose()?;
         for (function, mut accumulator) in std::iter::zip(&self.aggregation.functions, self.accumulators) {
-            match (row_counts.as_ref().filter(|_| function.is_plain_count()), output.is_final) {
+            match (row_counts.as_ref().filter(|_| function.is_plain_count()), output.kind) {
                 (Some(row_counts), _) => value_columns.push(sub(row_counts, &accumulator.evaluate(EmitTo::All)?)?),
-                (None, true) => value_columns.push(accumulator.evaluate(EmitTo::All)?),
-                (None, false) => value_columns.extend(accumulator.state(EmitTo::All)?),
+                (None, OutputKind::Results) => value_columns.push(accumulator.evaluate(EmitTo::All)?),
+                (None, OutputKind::CountedStates) if function.has_set() => {
+                    let no_values = new_null_array(function.definition.state_fields()?[0].data_type(), group_count);
+                    value_columns.extend([no_values, accumulator.evaluate(EmitTo::All)?]);
+                }
+                (None, _) => value_columns.extend(accumulator.state(EmitTo::All)?),
             }
         }
         let Output { schema, batch_size, .. } = output.clone();
+        let byte_count: usize = value_columns.iter().map(|column| column.get_buffer_memory_size()).sum();
+        let batch_size = (MAX_BATCH_BYTES * group_count / byte_count.max(1)).clamp(1, batch_size);
         Ok((0..group_count).step_by(batch_size).map(move |offset| {
             let row_count = batch_size.min(group_count - offset);
             let mut columns =

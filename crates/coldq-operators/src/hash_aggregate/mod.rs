@@ -26,7 +26,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
 
 pub use self::distinct_sets::{CountSets, SplitSets};
-use self::groups::{Aggregation, Groups, Output, collects_values};
+use self::groups::{Aggregation, Groups, Output, OutputKind, collects_values};
 use self::growth::GrowthMonitor;
 use self::partitions::PartitionBuffer;
 use crate::spill::{MAX_SPILL_DEPTH, MemoryBudget, StreamSource, spill_partitions};
@@ -85,7 +85,11 @@ pub(crate) fn run_aggregate(node: Plan, context: Arc<TaskContext>) -> BatchStrea
             aggregation = merge;
         }
         let is_final = aggregate.mode().output_mode() == AggregateOutputMode::Final;
-        let output = Output { is_final, schema: node.schema(), batch_size };
+        let output = Output {
+            kind: if is_final { OutputKind::Results } else { OutputKind::States },
+            schema: node.schema(),
+            batch_size,
+        };
         let aggregator = Aggregator::try_new(Arc::new(aggregation), input, &context)?;
         Ok::<_, datafusion::error::DataFusionError>(match is_final {
             true => finish_groups(aggregator, output, 0, context),
@@ -96,7 +100,7 @@ pub(crate) fn run_aggregate(node: Plan, context: Arc<TaskContext>) -> BatchStrea
 }
 
 fn describe_states(aggregation: &Aggregation, batch_size: usize) -> Output {
-    Output { is_final: false, schema: Arc::clone(&aggregation.state_schema), batch_size }
+    Output { kind: OutputKind::States, schema: Arc::clone(&aggregation.state_schema), batch_size }
 }
 
 /// Emits each group once. `depth` counts the times that the input has been spilled.

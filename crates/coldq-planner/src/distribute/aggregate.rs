@@ -136,6 +136,7 @@ impl Distributor {
         let keys = &list_columns(&schema)[..=aggregate.group_expr().num_group_exprs()];
         let task_count =
             self.cost_model.choose_consumer_count(byte_count, byte_count / VALUE_BYTES * SORT_SECONDS_PER_VALUE);
+        let task_count = self.choose_elastic_width(task_count, &[&states]);
         let buckets = self.partition_by_hash(states, keys, task_count, KEEP_ROWS)?;
         let names = schema.fields().iter().map(|field| field.name().clone());
         let merge = AggregateExec::try_new(

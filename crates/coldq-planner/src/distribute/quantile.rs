@@ -8,6 +8,7 @@ use std::sync::Arc;
 use coldq_fragment::{Expression, Operator, Plan, Routing};
 use coldq_functions::{AggregateId, get_kernel};
 use coldq_operators::capture::{CaptureColumns, ReadCapturedColumns};
+use coldq_protocol::Distribution;
 use datafusion::arrow::datatypes::{DataType, Schema};
 use datafusion::common::{JoinType, NullEquality, ScalarValue};
 use datafusion::error::Result;
@@ -149,7 +150,8 @@ impl Distributor {
             };
             let (summary_plan, run_count) = (reader.into_plan(vec![Arc::clone(&fragment.plan)])?, fragment.row_count);
             summaries.push(add_summary_bytes(self.stages.create_side_output(&mut fragment, summary_plan, run_count)));
-            let run_reader = self.stages.add_output(fragment, Routing::SINGLE_SLICE).read_aligned()?;
+            let run_reader =
+                self.stages.add_output(fragment, Routing::SINGLE_SLICE).read_rows(Distribution::Unpartitioned)?;
             runs.push(Fragment { work_seconds: estimate_transfer_seconds(run_reader.byte_count), ..run_reader });
         }
         let (runs, summaries) = (Relation { fragments: runs }, Relation { fragments: summaries });

@@ -27,7 +27,8 @@ pub(super) trait GroupValues: Send + Sync {
     /// The values of these runs need be neither sorted nor distinct.
     fn add_runs(&mut self, values: &ArrayRef, counts: Option<&ArrayRef>, groups: &[usize]) -> Result<bool>;
 
-    /// Returns the lists of values and of counts. Without `has_counts` the latter are empty.
+    /// Returns the lists of values and of counts. Without `has_counts` the latter are empty, and the former may be unsorted
+    /// and repeat values.
     fn emit_runs(&mut self, emit_to: EmitTo, has_counts: bool) -> Result<[ArrayRef; 2]>;
 
     fn emit_distinct_counts(&mut self, emit_to: EmitTo) -> Vec<i64>;
@@ -163,13 +164,18 @@ impl<K: Key> GroupValues for Multisets<K> {
             (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         self.emit_sets(emit_to, |set, buffer| {
             let (key_start, count_start) = (keys.len(), counts.len());
-            set.visit_counts(buffer, |key, count| {
-                if has_counts && count > 1 {
-                    counts.resize(count_start + keys.len() - key_start, 1);
-                    counts.push(count as i64);
-                }
-                keys.push(key);
-            });
+            if !has_counts && !K::IS_CHEAP_TO_SORT && set.has_mostly_unique_values() {
+                keys.append(buffer);
+                set.append_values(&mut keys);
+            } else {
+                set.visit_counts(buffer, |key, count| {
+                    if has_counts && count > 1 {
+                        counts.resize(count_start + keys.len() - key_start, 1);
+                        counts.push(count as i64);
+                    }
+                    keys.push(key);
+                });
+            }
             key_lengths.push(keys.len() - key_start);
             count_lengths.push(counts.len() - count_start);
         });

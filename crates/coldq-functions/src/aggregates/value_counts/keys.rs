@@ -24,6 +24,9 @@ use crate::types::{HUGEINT, INTERVAL};
 pub(super) trait Key: Clone + Default + Ord + Send + Sync + 'static {
     type Keys: AsRef<[Self]>;
 
+    /// Whether sorting a partial set, to drop its duplicates, costs less than exchanging them.
+    const IS_CHEAP_TO_SORT: bool;
+
     /// Returns a key for every slot, or `None` if a value does not fit this type.
     fn encode_values(values: &ArrayRef) -> Result<Option<Self::Keys>>;
 
@@ -46,6 +49,8 @@ fn flip_negative_double(bits: i64) -> i64 {
 
 impl Key for i64 {
     type Keys = ScalarBuffer<i64>;
+
+    const IS_CHEAP_TO_SORT: bool = true;
 
     fn encode_values(values: &ArrayRef) -> Result<Option<Self::Keys>> {
         let (keys, is_exact) = match values.data_type() {
@@ -139,6 +144,8 @@ fn create_converter(data_type: &DataType) -> Result<RowConverter> {
 
 impl<const IS_ORDERED: bool> Key for WideKey<IS_ORDERED> {
     type Keys = Vec<Self>;
+
+    const IS_CHEAP_TO_SORT: bool = false;
 
     fn encode_values(values: &ArrayRef) -> Result<Option<Self::Keys>> {
         if values.data_type().is_string() || values.data_type().is_binary() {

@@ -46,6 +46,16 @@ type Frequency = (i64, SmallVec<[u8; 16]>);
 /// A group, the index of a value, its count and its sort key.
 type Occurrence<'a> = (usize, usize, i64, &'a [u8]);
 
+/// Compares short keys without a call of `memcmp`.
+#[inline(always)]
+fn is_less(left: &[u8], right: &[u8]) -> bool {
+    let read_ends = |key: &[u8]| Some([*key.first_chunk()?, *key.last_chunk()?].map(u64::from_be_bytes));
+    match read_ends(left).zip(read_ends(right)).filter(|_| left.len() == right.len() && left.len() <= 16) {
+        Some(([left_start, left_end], [right_start, right_end])) => (left_start, left_end) < (right_start, right_end),
+        None => left < right,
+    }
+}
+
 #[derive(Default)]
 struct Frequencies<K> {
     entries: HashMap<(u32, K), Frequency>,
@@ -67,7 +77,7 @@ impl<K: Key + std::hash::Hash> Frequencies<K> {
                 (0, SmallVec::from_slice(sort_key))
             });
             *total += count;
-            if sort_key < &smallest[..] {
+            if is_less(sort_key, smallest) {
                 *smallest = SmallVec::from_slice(sort_key);
             }
         }

@@ -134,11 +134,35 @@ impl<K: Key> Multiset<K> {
         visit_sorted_counts(keys, counts, visit);
     }
 
+    /// Appends every value to `keys` at least once.
+    pub fn append_values(self, keys: &mut Vec<K>) {
+        keys.extend(self.tail);
+        if let Some(rest) = self.rest {
+            keys.reserve(rest.blocks.len() * BLOCK_LENGTH + rest.counts.get_key_count());
+            keys.extend(
+                rest.blocks.into_iter().flatten().chain(rest.counts.into_counts().into_iter().map(|(key, _)| key)),
+            );
+        }
+    }
+
+    pub fn has_mostly_unique_values(&self) -> bool {
+        self.rest.as_ref().is_some_and(|rest| {
+            10 * rest.counts.get_key_count() > 9 * (rest.value_count - rest.blocks.len() * BLOCK_LENGTH)
+        })
+    }
+
     pub fn count_distinct_values(mut self, keys: &mut Vec<K>) -> usize {
         if let Some(rest) = self.rest.as_mut().filter(|rest| rest.blocks.is_empty()) {
             rest.count_keys(&self.tail);
             rest.count_keys(keys);
             return rest.counts.get_key_count();
+        }
+        if !K::IS_CHEAP_TO_SORT {
+            self.append_values(keys);
+            let mut hashes = keys.iter().map(|key| (key.compute_hash(), key)).collect_vec();
+            hashes.sort_unstable_by_key(|&(hash, _)| hash);
+            hashes.chunk_by_mut(|left, right| left.0 == right.0).for_each(<[_]>::sort_unstable);
+            return hashes.into_iter().dedup().count();
         }
         let mut distinct_count = 0;
         self.visit_counts(keys, |_, _| distinct_count += 1);
