@@ -5,10 +5,10 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
+use openraft::storage::{RaftLogStorage, RaftLogStorageExt, RaftStateMachine};
 use openraft::testing::log::{StoreBuilder, Suite};
 use openraft::type_config::alias::EntryOf;
-use openraft::{Entry, EntryPayload, RaftLogReader, StorageError, Vote};
+use openraft::{Entry, EntryPayload, RaftLogReader, RaftSnapshotBuilder, StorageError, Vote};
 use redb::StorageBackend;
 use tempfile::TempDir;
 
@@ -151,6 +151,45 @@ async fn missing_log_segment_is_reported() -> anyhow::Result<()> {
     }
 
     Ok(open_log(directory.path()).map(drop)?)
+}
+
+#[tokio::test]
+async fn database_with_any_flipped_bit_is_reported_or_has_its_rows() -> anyhow::Result<()> {
+    let directory = TempDir::new()?;
+    let (path, copy_path) = (directory.path().join("state"), directory.path().join("copy"));
+    let mut state_machine = StateMachine::open(&path, &DamageSignal::default())?;
+    let command = Arc::new(Command::CreateBucket { bucket: "bucket".to_owned(), redundancy: Default::default() });
+    let entry = Entry { payload: EntryPayload::Normal(Proposal { time_ms: 1, command }), ..create_entry(1, 0, 0) };
+    state_machine.apply(futures::stream::iter([Ok((entry, None))])).await?;
+    // Either of the database's two commit slots then has the rows.
+    state_machine.build_snapshot().await?;
+    state_machine.build_snapshot().await?;
+    let read_rows = |state_machine: &StateMachine| {
+        let mut rows = Vec::new();
+        let result = state_machine.get_view().scan_rows(&[], &[], |key, value| {
+            rows.push([key.to_vec(), value.to_vec()]);
+            Ok(std::ops::ControlFlow::<()>::Continue(()))
+        });
+        result.map(|_| rows)
+    };
+    let (mut content, expected_rows, mut reported_count) = (fs::read(&path)?, read_rows(&state_machine)?, 0);
+    let used_offsets = (320..content.len()).filter(|&offset| ![0, 0xFF].contains(&content[offset]));
+    let offsets: Vec<_> = (0..320).chain(used_offsets.step_by(13)).collect();
+
+    for offset in offsets {
+        content[offset] ^= 1;
+        fs::write(&copy_path, &content)?;
+        content[offset] ^= 1;
+        let damage = DamageSignal::default();
+        match StateMachine::open(&copy_path, &damage) {
+            Ok(copy) => assert_eq!(read_rows(&copy)?, expected_rows, "offset={offset}"),
+            Err(error) => assert!(damage.get_cause().is_some(), "offset={offset}: {error}"),
+        }
+        reported_count += usize::from(damage.get_cause().is_some());
+    }
+
+    assert!(reported_count > 0 && !expected_rows.is_empty());
+    Ok(())
 }
 
 #[test]
