@@ -64,11 +64,11 @@ read and waits for room in that queue. It was taken for a dead process, so its l
 measured together: a slow node is read only if reconstruction fails; at most eight disk reads are started; `slow` takes precedence over `unreachable`;
 and a launcher node that starts no process for 1.5 s returns its executions and counts as impaired.
 
-With 30% loss, the one place for a slow node among 16 was still held by the machine of the slow disk. Until that ended, the lossy machine alternated between the
-other states and got workers: those are the two queries of 6.2 and 4.8 s.
+With 30% loss, the limit of one slow node among 16 was still used up by the machine of the slow disk. Until that ended, the lossy machine alternated between the
+other states and got workers: those are the two queries of 6.2 and 4.8 s. Two nodes can now be named at once; that was not measured.
 
 ## Left
 
 - Nothing ran on 64 or 1,000 machines, and a slow index leader was tested only through local proxies.
-- A slower node should displace a recovered one from the limited places. TCP's retransmission counters would find loss on a busy link.
+- TCP's retransmission counters would find loss on a busy link.
 - A launcher node's links are judged by its store node's. If only the launcher's port is cut, each front finds that by its own timeout of 1 s.

@@ -19,6 +19,8 @@ const MIN_BROKEN_LINK_COUNT: usize = 2;
 const NODES_PER_CUT_OFF_NODE: usize = 4;
 /// Reconstructing all reads from one in 32 nodes adds 22% to the traffic.
 const NODES_PER_SLOW_NODE: usize = 32;
+/// A node that has recovered stays excluded for a while, and must not keep the next slow one from being named.
+const MIN_SLOW_NODE_LIMIT: usize = 2;
 /// When all nodes are overloaded, none is slow.
 const MIN_SLOW_RATIO_TO_MEDIAN: f64 = 3.0;
 
@@ -111,7 +113,7 @@ impl HealthAssessment {
         let is_excluded = |record: &NodeRecord| record.slowness.is_excluded(now);
         let mut excluded_count = self.records.iter().filter(|record| is_excluded(record)).count();
         for (_, index) in scores {
-            if excluded_count < self.records.len().div_ceil(NODES_PER_SLOW_NODE) {
+            if excluded_count < self.records.len().div_ceil(NODES_PER_SLOW_NODE).max(MIN_SLOW_NODE_LIMIT) {
                 excluded_count += usize::from(self.records[index].slowness.try_start_exclusion(min_score, now));
             }
         }
@@ -212,6 +214,13 @@ mod tests {
         let nodes = simulation.run_reports(3, Observation::Healthy, |_, _| true);
 
         assert_eq!(nodes, [0, 2, 4].map(|node| (node, Impairment::Unreachable)));
+    }
+
+    #[test]
+    fn two_of_sixteen_nodes_can_be_slow_at_once() {
+        let nodes = Simulation::new(16).run_reports(60, Observation::Late, |observer, node| observer < 3 && node < 3);
+
+        assert!(matches!(nodes[..], [(0..3, Impairment::Slow), (0..3, Impairment::Slow)]), "{nodes:?}");
     }
 
     #[test]
