@@ -12,7 +12,7 @@ MEMORY_MB = 256
 ROW_COUNT = 4_000_000
 EVENTS_SQL = f"""
     SELECT i AS id, make_timestamp((i * 7919) % {ROW_COUNT}) AS ts, if(i % 10 = 0, i % 7, 0) AS symbol,
-           md5(i::VARCHAR) || md5((-i)::VARCHAR) AS payload
+           md5(i::VARCHAR) || md5((-i)::VARCHAR) AS payload, 'account number ' || i % 1500000 AS account
     FROM range({ROW_COUNT}) AS numbers(i)
 """
 QUERIES = {
@@ -50,6 +50,11 @@ QUERIES = {
         ASOF JOIN (SELECT id % 1000 AS k, id, max(repeat(payload, 5)) AS wide
                    FROM events WHERE id < 600000 GROUP BY ALL) b
         USING (k, id)
+    """,
+    "asof_look_back_for_many_keys": """
+        SELECT count(*) AS n, sum(b.id) AS ids
+        FROM (SELECT id, account FROM events WHERE id >= 3000000) a ASOF JOIN events b
+        ON a.account = b.account AND a.id > b.id
     """,
     "offsets_past_nulls": """
         SELECT sum(earlier) AS earlier, sum(later) AS later FROM (

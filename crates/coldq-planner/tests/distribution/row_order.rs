@@ -51,6 +51,10 @@ const QUERIES: &[&str] = &[
 /// Each query has the result of the next one.
 const EQUIVALENT_QUERIES: &[[&str; 2]] = &[
     [
+        "SELECT l.rowid, r.rowid FROM (SELECT ts, rowid FROM trades) l JOIN (SELECT ts, rowid FROM quotes) r USING (ts)",
+        "SELECT l.id, r.id FROM trades l JOIN quotes r USING (ts)",
+    ],
+    [
         "SELECT sum(day + 1) OVER (ROWS UNBOUNDED PRECEDING) FROM (SELECT day FROM quotes ORDER BY day LIMIT 300) -- ordered",
         "FROM range(1, 301)",
     ],

@@ -108,24 +108,16 @@ impl<'a, 'b> Scope<'a, 'b> {
             (None, Some(item), _) => return Ok(Some(Typed { is_adaptable: false, ..item })),
             (None, None, _) => {}
         }
-        for outer_columns in self.binder.outer_scopes.iter().rev() {
-            if let Some(column) = find_column(outer_columns, table_name, name)? {
-                return convert_to_outer_reference(&column.value).map(Some);
-            }
+        if let Some(value) = find_virtual_column(&self.columns, table_name, name)? {
+            return Ok(Some(value));
         }
-        self.resolve_virtual_column(table_name, name)
-    }
-
-    fn resolve_virtual_column(&self, table_name: Option<&str>, name: &str) -> Result<Option<Typed>> {
-        for (depth, columns) in [&self.columns].into_iter().chain(self.binder.outer_scopes.iter().rev()).enumerate() {
-            let virtual_columns = columns.iter().flat_map(|first| {
-                first
-                    .virtual_columns
-                    .iter()
-                    .map(|column| ScopeColumn { table_name: first.table_name.clone(), ..column.clone() })
-            });
-            if let Some(ScopeColumn { value, .. }) = find_column(&virtual_columns.collect_vec(), table_name, name)? {
-                return Ok(Some(if depth == 0 { value.clone() } else { convert_to_outer_reference(value)? }));
+        for outer_columns in self.binder.outer_scopes.iter().rev() {
+            let value = match find_column(outer_columns, table_name, name)? {
+                Some(column) => Some(column.value.clone()),
+                None => find_virtual_column(outer_columns, table_name, name)?,
+            };
+            if let Some(value) = value {
+                return convert_to_outer_reference(&value).map(Some);
             }
         }
         Ok(None)
@@ -207,6 +199,16 @@ pub(super) fn find_column<'c>(
             plan_err!("column `{name}` is ambiguous; qualify it with a table name ({tables})")
         }
     }
+}
+
+fn find_virtual_column(columns: &[ScopeColumn], table_name: Option<&str>, name: &str) -> Result<Option<Typed>> {
+    let virtual_columns = columns.iter().flat_map(|first| {
+        first
+            .virtual_columns
+            .iter()
+            .map(|column| ScopeColumn { table_name: first.table_name.clone(), ..column.clone() })
+    });
+    Ok(find_column(&virtual_columns.collect_vec(), table_name, name)?.map(|column| column.value.clone()))
 }
 
 /// Returns `value` as a subquery sees it.

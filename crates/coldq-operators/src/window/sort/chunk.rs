@@ -3,8 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, ArrayRef, RecordBatch, UInt32Array};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
 use datafusion::arrow::compute::{SortOptions, take, take_arrays};
+use datafusion::arrow::datatypes::Int64Type;
 use datafusion::error::Result;
 use itertools::Itertools;
 
@@ -170,6 +171,20 @@ impl ChunkSorter {
             entries.is_exact && fits_in_i64(columns[time_column].data_type()) && columns[time_column].null_count() == 0;
         let order_columns = &self.sort.order_columns[usize::from(is_time_sorted)..];
         if order_columns.is_empty() {
+            return Ok(());
+        }
+        // A table's position is the usual tie breaker, and most runs already ascend by it.
+        if let [(column_index, SortOptions { descending: false, .. })] = order_columns
+            && let Some(keys) =
+                columns[*column_index].as_primitive_opt::<Int64Type>().filter(|keys| keys.null_count() == 0)
+        {
+            for (rows, _) in &entries.partitions {
+                let mut start = rows.start;
+                for run in entries.values[rows.clone()].chunk_by(|left, right| left ^ right <= entries.index_mask) {
+                    row_indices[start..start + run.len()].sort_by_key(|&row_index| keys.value(row_index as usize));
+                    start += run.len();
+                }
+            }
             return Ok(());
         }
         // A tied row, and the first row of its run.
