@@ -35,11 +35,11 @@ const MISSING_KEY_SHARE: f64 = 0.25;
 const PROBE_COST_SHARE: f64 = 1.0 / 16.0;
 /// With fewer rows for each key, a writer may not have used a dictionary.
 const MIN_ROWS_PER_DICTIONARY_KEY: f64 = 20.0;
-/// The time of the first round, over that of the rows after the history.
+/// The first round's time budget, as a fraction of `Search::recent_seconds`.
 const FIRST_ROUND_SHARE: f64 = 0.25;
-/// A round takes two stages even if no key is left.
+/// The ratio of consecutive rounds' time budgets. It is large because a round adds two stages even if no key remains.
 const ROUND_GROWTH_FACTOR: f64 = 8.0;
-/// A search that takes longer than this many stages is worth the stages of its rounds.
+/// A search runs in separate stages if its estimated time exceeds this multiple of the stage latency.
 const MAX_SEARCH_STAGE_COUNT: f64 = 3.0;
 
 /// How a history whose splits are not divided by key is searched.

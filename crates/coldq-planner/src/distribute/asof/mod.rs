@@ -125,7 +125,7 @@ fn estimate_byte_count(plan: &Plan, row_count: f64) -> f64 {
 
 /// Returns the rows that a broadcast of `plan` must be able to carry. The estimate `row_count` for a filter such as
 /// `symbol = 'X'` is that of an average value, and the most frequent one can have a thousand times more.
-fn allow_for_frequent_value(plan: &Plan, row_count: f64) -> Result<f64> {
+fn estimate_max_row_count(plan: &Plan, row_count: f64) -> Result<f64> {
     let Some(ScanSource { scan, .. }) = ScanSource::detect(plan)? else { return Ok(row_count) };
     let is_string = |node: &Expression| {
         Ok(node.downcast_ref::<Literal>().is_some_and(|literal| literal.value().data_type().is_string()))
@@ -165,7 +165,7 @@ impl Distributor {
         let task_count = self.choose_asof_task_count(&join, &sources, left_byte_count + right_byte_count);
 
         let (max_left_row_count, max_right_row_count) =
-            (allow_for_frequent_value(left, left_row_count)?, allow_for_frequent_value(right, right_row_count)?);
+            (estimate_max_row_count(left, left_row_count)?, estimate_max_row_count(right, right_row_count)?);
         let max_right_byte_count = estimate_byte_count(right, max_right_row_count);
         let broadcast_seconds = estimate_transfer_seconds(max_right_byte_count) * f64::from(task_count);
         let is_right_small = max_right_byte_count <= MAX_TASK_INPUT_BYTES / 3.0
