@@ -77,7 +77,7 @@ impl Usage {
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct QueryStatistics {
-    /// Workers in the launch tree, without backups.
+    /// The workers of the widest phase, without backups. `usage` counts all invocations.
     pub worker_count: u32,
     /// Committed attempts that a worker other than the planned one ran.
     pub backup_count: u32,

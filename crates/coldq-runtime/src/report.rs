@@ -105,7 +105,7 @@ pub fn create_statistics(plan: &Plan, worker_usage: Usage) -> QueryStatistics {
         ..StageStatistics::default()
     });
     QueryStatistics {
-        worker_count: plan.count_workers(),
+        worker_count: plan.get_width(),
         cost_dollars: usage.compute_cost_dollars(),
         usage,
         stages: stages.collect(),

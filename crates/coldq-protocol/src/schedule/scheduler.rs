@@ -75,6 +75,12 @@ impl<'a> Scheduler<'a> {
                 }
             }
         }
+        // An aligned consumer is as wide as its producer, whatever its other inputs turn out to be.
+        for input in deferred_stages.iter().flat_map(|stage| stage.list_inputs(Distribution::Aligned)) {
+            if let Some(source) = self.find_source(input).filter(|source| !source.is_complete()) {
+                self.keep_workers(&source, source.producer_count);
+            }
+        }
         if self.stages.is_empty() && !self.should_release_workers() {
             return None;
         }
@@ -86,6 +92,10 @@ impl<'a> Scheduler<'a> {
             self.stages.push(ScheduledStage::new(StageKind::Manifest, 1, inputs));
         }
         Some(self.stages)
+    }
+
+    fn keep_workers(&mut self, source: &Source<'_>, consumer_count: u32) {
+        self.resident_count = self.resident_count.max(count_staying_workers(source, consumer_count, self.observations));
     }
 
     /// Returns true if a phase without tasks is worth committing, because most workers wait for its decision in vain. One
@@ -140,9 +150,7 @@ impl<'a> Scheduler<'a> {
         let relay_task_count = levels.iter().flatten().map(|level| level.reader_count).max();
         if self.defers_stages && self.should_defer(stage, &sources, &size, task_count, relay_task_count) {
             let (source, _) = self.find_last_source(&sources)?;
-            let staying_count =
-                count_staying_workers(source, task_count.max(relay_task_count.unwrap_or(0)), self.observations);
-            self.resident_count = self.resident_count.max(staying_count);
+            self.keep_workers(source, task_count.max(relay_task_count.unwrap_or(0)));
             return None;
         }
         let range_indices = (0..).zip(&ranges).flat_map(|(index, range)| vec![index; range.task_count as usize]);
@@ -235,16 +243,12 @@ impl<'a> Scheduler<'a> {
         if sources.iter().any(|source| source.input.is_required && !source.is_complete()) && task_count > 1 {
             return true;
         }
-        let aligned_source = sources.iter().find(|source| source.input.distribution == Distribution::Aligned);
+        let is_aligned = stage.list_inputs(Distribution::Aligned).next().is_some();
         let task_count = task_count.max(relay_task_count.unwrap_or(0));
-        let depends_on_sizes = stage.is_elastic && aligned_source.is_none()
-            || relay_task_count.is_some() && self.graph.exchange_level_count.is_none();
+        let depends_on_sizes =
+            stage.is_elastic && !is_aligned || relay_task_count.is_some() && self.graph.exchange_level_count.is_none();
         if depends_on_sizes && !are_sizes_known(sources, size, task_count, self.observations) {
             return true;
-        }
-        // The workers of an aligned producer continue with its rows in memory.
-        if aligned_source.is_some_and(|source| source.stage_index as usize >= self.earlier_stages.len()) {
-            return false;
         }
         let wait_seconds = self.find_last_source(sources).map_or(0.0, |(_, seconds)| seconds);
         is_launch_early(self.graph.cost_model, task_count, wait_seconds)

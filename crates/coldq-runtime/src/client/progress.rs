@@ -54,7 +54,7 @@ impl SupervisedQuery {
             });
         Ok(QueryProgress {
             stages: stages.collect(),
-            worker_count: self.query.plan.count_workers(),
+            worker_count: self.query.plan.get_width(),
             running_worker_count: estimate.running_worker_count,
             usage: estimate.usage,
         })

@@ -129,6 +129,12 @@ impl Plan {
         self.phases.get_last_phase().workers.end
     }
 
+    /// Returns the most workers that one stage uses or one phase launches.
+    pub fn get_width(&self) -> u32 {
+        let launched_counts = self.phases.list_phases().map(|phase| phase.workers.len() as u32);
+        launched_counts.chain(self.list_stages().map(|(_, stage)| stage.task_count)).max().unwrap_or(0)
+    }
+
     pub fn count_finishers(&self) -> u32 {
         self.worker_count.min(MAX_FINISHER_COUNT)
     }

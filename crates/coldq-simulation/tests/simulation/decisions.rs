@@ -39,7 +39,7 @@ fn stage_that_was_overestimated_a_million_times_gets_no_worker() {
     let workload = build_shuffle(1e-4, 6);
     assert!(workload.graph.stages[1].task_count > 1000);
     for run in measure_workload("fault-free", 3, &workload) {
-        assert_eq!((get_elastic_task_count(&run.statistics), run.statistics.worker_count), (1, 150));
+        assert_eq!((get_elastic_task_count(&run.statistics), run.counters.usage.invocation_count), (1, 150));
         let usage = run.counters.usage;
         assert!(usage.worker_seconds < 1.4 * usage.cpu_seconds, "usage={usage:?}");
     }
@@ -76,7 +76,10 @@ fn statistics_count_each_task_of_every_phase_once_under_chaos() {
     let workload = build_shuffle(1.0, 0);
     let policy = Policy { max_resident_count: 32, ..Policy::default() };
     for run in run_with_seeds("chaos", 6, async |world| measure_query(&world, &workload, policy.clone(), false).await) {
-        assert!(run.counters.crash_count > 0 && run.statistics.worker_count > 150, "run={run:?}");
+        assert!(
+            run.counters.crash_count > 0 && get_elastic_task_count(&run.statistics) > policy.max_resident_count,
+            "run={run:?}"
+        );
         assert_eq!(run.statistics.bytes_scanned, workload.row_count * 16);
         assert!(run.statistics.stages.iter().all(|stage| stage.reported_task_count == stage.task_count), "run={run:?}");
     }
