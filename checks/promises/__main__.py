@@ -33,7 +33,7 @@ def summarize_record(record: Record) -> dict[str, object]:
         "exit_codes": Counter(
             f"{query.scenario}={query.get_reporting_command().exit_code}" for query in record.queries
         ),
-        "split_backup_query_count": sum(query.has_split_backup for query in record.queries),
+        "split_task_query_count": sum(query.has_split_task for query in record.queries),
         "version_count": len(record.version_row_counts),
         "failed_table_add_count": sum(write.commit.exit_code != 0 for write in record.writes),
         "gc_exit_codes": Counter(command.exit_code for command in record.garbage_collections),

@@ -59,7 +59,7 @@ class Query:
     retrieval: Command | None = None
     """`coldq result` during the load."""
     retrieval_after_restart: Command | None = None
-    has_split_backup: bool = False
+    has_split_task: bool = False
     """Whether a committed attempt had several pieces. It is recorded only for attached queries on the archive."""
 
     def get_reporting_command(self) -> Command:

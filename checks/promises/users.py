@@ -110,7 +110,7 @@ class Users:
             )
             query.query_id = find_query_id(query.submission)
             attempts = json.loads(statistics_path.read_text())["attempts"] if statistics_path.exists() else []
-            query.has_split_backup = any(attempt["kind"] == "piece" for attempt in attempts)
+            query.has_split_task = any(attempt["kind"] == "piece" for attempt in attempts)
         if query.scenario in (Scenario.DETACHED, Scenario.KILLED_CLIENT):
             time.sleep(random.uniform(0, 1))
             query.retrieval = self.retrieve_result(query, "result")

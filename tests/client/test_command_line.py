@@ -5,7 +5,6 @@ import io
 import json
 import re
 import signal
-from dataclasses import replace
 from decimal import Decimal
 
 import duckdb
@@ -243,38 +242,23 @@ def test_explain_launches_nothing_and_explain_analyze_reports_each_stage(tables,
     assert {attempt["task_index"] for attempt in data["attempts"] if attempt["stage_index"] == 0} == {0, 1, 2, 3}
 
 
-SHORT_COST_SQL = "SELECT venue, count(DISTINCT venue_ts) FROM quotes GROUP BY venue"
+COST_QUERIES = [
+    ("SELECT sum(levenshtein(ts::VARCHAR, venue_ts::VARCHAR)) FROM quotes", 4),
+    ("SELECT venue, count(DISTINCT venue_ts) FROM quotes GROUP BY venue", 16),
+    ("SELECT symbol, sum(size) FROM trades GROUP BY symbol", 8),
+    ("SELECT avg(q.bid) FROM trades t ASOF JOIN quotes q ON t.symbol = q.symbol AND t.ts >= q.ts", 40),
+    ("SELECT max(price) FROM trades WHERE size % 7 = 1", None),
+]
 
 
-@pytest.mark.parametrize(
-    ("sql", "worker_count", "has_twins"),
-    [
-        ("SELECT sum(levenshtein(repeat(ts::VARCHAR, 2), repeat(venue_ts::VARCHAR, 2))) FROM quotes", 4, True),
-        (SHORT_COST_SQL, 16, False),
-        # Losing twins are a third of this query's cost, and their usage depends on how soon they get a core.
-        pytest.param(SHORT_COST_SQL, 16, True, marks=pytest.mark.slow),
-    ],
-    ids=["long", "short", "short-with-twins"],
-)
-def test_reported_cost_is_within_a_tenth_of_the_metered_cost(tick_directories, tmp_path, sql, worker_count, has_twins):
+def test_reported_cost_is_within_a_tenth_of_the_metered_cost(tick_directories, tmp_path):
     with start_cloud(tmp_path, profile="fault-free") as cloud:
         cloud = load_dataset(cloud, tick_directories["sorted"]).cloud
-        # The load of the machine would decide the number of backups. The simulation's test covers their cost.
-        policy = {"replaces_stragglers": False, "steals_overdue_tasks": False, "races_final_task": has_twins}
-        cloud = replace(cloud, variables={**cloud.variables, "COLDQ_POLICY": json.dumps(policy)})
         reported_costs, metered_costs = [], []
-
-        def measure_costs():
-            initial = read_metered_usage(cloud)
-            reported = cloud.run_query(sql, worker_count=worker_count).statistics
-            metered = {name: value - initial[name] for name, value in read_metered_usage(cloud).items()}
-            # A finisher that starts very late is replaced under any policy, and the loser never reports.
-            if metered["invocation_count"] <= worker_count * (2 if has_twins else 1):
-                reported_costs.append(reported["cost_dollars"])
-                metered_costs.append(metered["cost_dollars"])
-            return len(metered_costs) == 5
-
-        wait_until(measure_costs, "five queries have run without a replacement", 600)
+        for sql, worker_count in COST_QUERIES * 4:
+            initial_dollars = read_metered_usage(cloud)["cost_dollars"]
+            reported_costs.append(cloud.run_query(sql, worker_count=worker_count).statistics["cost_dollars"])
+            metered_costs.append(read_metered_usage(cloud)["cost_dollars"] - initial_dollars)
         assert sum(reported_costs) == pytest.approx(sum(metered_costs), rel=0.1), (reported_costs, metered_costs)
 
 

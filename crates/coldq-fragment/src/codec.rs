@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use coldq_aws::ObjectStore;
-use coldq_protocol::{Piece, StageInput, TaskIo};
+use coldq_protocol::{StageInput, TaskIo};
 use datafusion::arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::{internal_datafusion_err, internal_err};
 use datafusion::error::Result;
@@ -20,7 +20,7 @@ use prost::Message;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{Expression, Plan};
+use crate::{Expression, PieceCursor, Plan};
 
 /// Serializes one type of node. The node's children are serialized separately.
 ///
@@ -60,7 +60,7 @@ impl ScanCounters {
 /// What the nodes of one attempt may use on a worker.
 #[derive(Clone)]
 pub struct TaskEnvironment {
-    pub piece: Piece,
+    pub piece: Arc<PieceCursor>,
     pub store: Arc<dyn ObjectStore>,
     pub io: Arc<dyn TaskIo>,
     pub scan_counters: Arc<ScanCounters>,

@@ -9,6 +9,7 @@ mod exchange_input;
 mod key_prefix;
 mod node;
 mod operator;
+mod piece_cursor;
 mod program;
 mod range_partition;
 mod relabel;
@@ -26,6 +27,7 @@ pub use node::{
     wrap_task_error,
 };
 pub use operator::{BatchStream, Operator, OperatorCodec};
+pub use piece_cursor::PieceCursor;
 pub use program::{EncodedProgram, OutputPlan, Program, Specializer, encode_program};
 pub use range_partition::{
     AssignRanges, EncodedSortKeys, ReadSamples, SampleKeys, SelectBoundaries, decode_sort_keys, encode_sort_keys,

@@ -19,4 +19,4 @@ pub use records::{
 };
 pub use stage_graph::{DataSize, Distribution, ProgramKind, SizeCondition, Stage, StageGraph, StageInput, StageOutput};
 pub use statistics::{AttemptKind, AttemptRecord, QueryStatistics, StageStatistics, Usage};
-pub use task::{Piece, ProgressMeter, TaskError, TaskExecutor, TaskIo, TaskMetrics, TaskRequest};
+pub use task::{Piece, TaskError, TaskExecutor, TaskIo, TaskMetrics, TaskProgress, TaskRequest};

@@ -119,7 +119,7 @@ pub enum AttemptKind {
     Planned,
     /// Run by a worker that was launched to replace a lost or slow one.
     Backup,
-    /// One piece of a backup that was split over several workers.
+    /// One piece of a lagging task that its worker has split.
     Piece,
     /// Run by a worker that was waiting for the task's output.
     Stolen,

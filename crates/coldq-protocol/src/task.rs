@@ -10,15 +10,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::ProgramKind;
 
-/// One of `count` disjoint parts of a task's scanned rows. Every piece reads the task's exchange inputs whole.
+/// One of `count` consecutive parts of a task's scanned rows. Every piece reads the task's exchange inputs whole.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Piece {
+    /// The rows before this position in dataset order belong to no piece. See [`TaskProgress::stop_scan`].
+    pub first_position: u64,
     pub index: u32,
     pub count: u32,
 }
 
 impl Piece {
-    pub const WHOLE_TASK: Self = Self { index: 0, count: 1 };
+    pub const WHOLE_TASK: Self = Self { first_position: 0, index: 0, count: 1 };
 }
 
 #[derive(Debug, Clone)]
@@ -47,8 +49,17 @@ pub enum TaskError {
     Deterministic(String),
 }
 
-/// Returns the fraction of an attempt's work that is done, or 0 if that is unknown.
-pub type ProgressMeter = Box<dyn Fn() -> f64 + Send>;
+/// A running attempt, as another thread sees it.
+pub trait TaskProgress: Send + Sync {
+    /// Returns the fraction of the work that is done, or 0 if that is unknown.
+    fn compute_fraction(&self) -> f64;
+
+    fn can_stop_scan(&self) -> bool;
+
+    /// Makes the attempt finish with the rows that it has scanned so far. Returns the [`Piece::first_position`] of the
+    /// others, or `None` if the attempt continues to its end.
+    fn stop_scan(&self) -> Option<u64>;
+}
 
 /// An attempt's view of the exchange.
 #[async_trait]
@@ -67,8 +78,8 @@ pub trait TaskIo: Send + Sync {
         partitions: Option<&[u32]>,
     ) -> Result<(), TaskError>;
 
-    /// Lets the runtime predict the attempt's end, and launch a backup if that would be sooner.
-    fn set_progress_meter(&self, _meter: ProgressMeter) {}
+    /// Lets the runtime predict the attempt's end, and split it if that would end sooner.
+    fn set_progress_meter(&self, _meter: Arc<dyn TaskProgress>) {}
 
     /// Encodes the remaining rows of all outputs on the calling thread. No row may be written afterwards. If the
     /// executor does not call it, the thread that does the I/O encodes them.

@@ -9,7 +9,7 @@ use crate::heartbeat::WorkerProgress;
 /// The 99.9th percentile of a cold start, plus a heartbeat's PUT and a LIST.
 pub const START_TIMEOUT: Duration = Duration::from_millis(1100);
 /// The 99.9th percentile of a hedged PUT, less the time by which the previous heartbeat was seen late.
-const HEARTBEAT_MARGIN: Duration = Duration::from_millis(150);
+pub const HEARTBEAT_MARGIN: Duration = Duration::from_millis(150);
 /// If the peers get less, the work is not CPU-bound, and another worker would be no faster.
 const MIN_PEER_CPU_PERCENT: u8 = 40;
 const MIN_SLOWDOWN_FACTOR: u8 = 3;

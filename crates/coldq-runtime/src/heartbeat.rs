@@ -16,25 +16,41 @@ use crate::query::Query;
 /// The second heartbeat is the first that shows a slow worker.
 pub const FIRST_INTERVAL: Duration = Duration::from_millis(300);
 const MAX_INTERVAL: Duration = Duration::from_secs(10);
+const LONG_INTERVAL_FACTOR: u32 = 3;
 const MAX_NARROW_WORKER_COUNT: u32 = 1000;
-/// These keep a heartbeat under 3 kB.
-const PERCENT_STEP: u8 = 4;
-const PERCENT_CODE_COUNT: u64 = 2 + 100 / PERCENT_STEP as u64;
-const TIME_CODE_COUNT: u64 = 27;
+/// A CPU share is rounded down to one of these, which are half an octave apart.
+const CPU_PERCENTS: [u8; 8] = [0, 10, 14, 20, 28, 40, 56, 80];
+const PERCENT_CODE_COUNT: u64 = 1 + CPU_PERCENTS.len() as u64;
+/// Ages are rounded to steps of 6%, from 0.8 s to 20 minutes. Together the codes keep a heartbeat under 6 kB.
+const MIN_END_SECONDS: f64 = 0.8;
+const TIME_CODES_PER_OCTAVE: f64 = 12.0;
+const TIME_CODE_COUNT: u64 = 128;
+/// Two flags, or the stalled state.
+const CONDITION_CODE_COUNT: u64 = 5;
+const STALLED_CODE: u64 = 4;
 /// The object's size modulo this is the code of the state.
-const STATE_CODE_COUNT: u64 = 2 + 3 * PERCENT_CODE_COUNT * TIME_CODE_COUNT;
+const STATE_CODE_COUNT: u64 = 2 + CONDITION_CODE_COUNT * PERCENT_CODE_COUNT * TIME_CODE_COUNT;
 
 /// How fast a worker advances.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct WorkerProgress {
     /// The highest share of a CPU that the worker has had while it had work.
     pub cpu_percent: Option<u8>,
-    /// True if it lately waited for cores that other processes used. A backup would only add to their load.
+    /// True if it lately waited for cores that other processes used. A replacement would only add to their load.
     pub is_contended: bool,
-    /// True if it lately did nothing but wait for a store request. It excludes `is_contended`.
+    /// True if it lately did nothing but wait for a store request. The other flags are then not stored.
     pub is_stalled: bool,
-    /// Predicted for a task that a split backup could shorten. Zero once that task has been computed.
-    pub remaining_time: Option<Duration>,
+    /// True if its task has so long to run that a loss need not be noticed soon.
+    pub has_long_interval: bool,
+    /// The age of the query at which its latest splittable task was computed, or is predicted to be.
+    pub end_age: Option<Duration>,
+}
+
+impl WorkerProgress {
+    /// Returns the longest time until the next heartbeat.
+    pub fn scale_interval(self, interval: Duration) -> Duration {
+        if self.has_long_interval { interval * LONG_INTERVAL_FACTOR } else { interval }
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -74,12 +90,14 @@ pub fn encode_heartbeat(state: WorkerState, body: &HeartbeatBody) -> Bytes {
         WorkerState::Claimed => 0,
         WorkerState::Finished => 1,
         WorkerState::Running(progress) => {
-            let percent_code = progress.cpu_percent.map_or(0, |percent| 1 + u64::from(percent / PERCENT_STEP));
-            let is_covered = |time, code: &u64| decode_remaining_time(*code) <= Some(time);
-            let time_code =
-                progress.remaining_time.and_then(|time| (1..TIME_CODE_COUNT).rfind(|code| is_covered(time, code)));
-            let condition_code = if progress.is_stalled { 2 } else { u64::from(progress.is_contended) };
-            2 + condition_code + 3 * (percent_code + PERCENT_CODE_COUNT * time_code.unwrap_or(0))
+            let percent_code = CPU_PERCENTS.partition_point(|&percent| Some(percent) <= progress.cpu_percent) as u64;
+            let time_code = progress.end_age.map_or(0, |age| {
+                let step_count = (age.as_secs_f64() / MIN_END_SECONDS).log2() * TIME_CODES_PER_OCTAVE;
+                (1 + step_count.round() as u64).min(TIME_CODE_COUNT - 1)
+            });
+            let flags = u64::from(progress.is_contended) + 2 * u64::from(progress.has_long_interval);
+            let condition_code = if progress.is_stalled { STALLED_CODE } else { flags };
+            2 + condition_code + CONDITION_CODE_COUNT * (percent_code + PERCENT_CODE_COUNT * time_code)
         }
     };
     let mut bytes = postcard::to_stdvec(body).expect("a heartbeat is serializable");
@@ -88,26 +106,22 @@ pub fn encode_heartbeat(state: WorkerState, body: &HeartbeatBody) -> Bytes {
     bytes.into()
 }
 
-/// Times rise in steps of a third of an octave, from 0.4 s to 100 s.
-fn decode_remaining_time(code: u64) -> Option<Duration> {
-    match code {
-        1 => Some(Duration::ZERO),
-        2..TIME_CODE_COUNT => Some(Duration::from_secs_f64(0.4 * ((code - 2) as f64 / 3.0).exp2())),
-        _ => None,
-    }
+fn decode_end_age(code: u64) -> Option<Duration> {
+    Some(Duration::from_secs_f64(MIN_END_SECONDS * (code.checked_sub(1)? as f64 / TIME_CODES_PER_OCTAVE).exp2()))
 }
 
 fn decode_state(object_size: u64) -> WorkerState {
-    let code = match object_size % STATE_CODE_COUNT {
+    let (code, condition_code) = match object_size % STATE_CODE_COUNT {
         0 => return WorkerState::Claimed,
         1 => return WorkerState::Finished,
-        code => code - 2,
+        code => ((code - 2) / CONDITION_CODE_COUNT, (code - 2) % CONDITION_CODE_COUNT),
     };
     WorkerState::Running(WorkerProgress {
-        cpu_percent: (code / 3 % PERCENT_CODE_COUNT).checked_sub(1).map(|step_count| step_count as u8 * PERCENT_STEP),
-        remaining_time: decode_remaining_time(code / 3 / PERCENT_CODE_COUNT),
-        is_contended: code % 3 == 1,
-        is_stalled: code % 3 == 2,
+        cpu_percent: (code % PERCENT_CODE_COUNT).checked_sub(1).map(|index| CPU_PERCENTS[index as usize]),
+        end_age: decode_end_age(code / PERCENT_CODE_COUNT),
+        is_contended: condition_code & 1 != 0,
+        has_long_interval: condition_code & 2 != 0,
+        is_stalled: condition_code == STALLED_CODE,
     })
 }
 
@@ -169,8 +183,9 @@ impl Query {
     }
 
     /// Decides from one observation, with a margin for S3's timestamps, which are in whole seconds.
-    pub fn is_heartbeat_recent(&self, written_unix_ms: u64) -> bool {
-        let max_age = self.get_heartbeat_interval() * 2 + Duration::from_secs(1);
+    pub fn is_heartbeat_recent(&self, progress: WorkerProgress, written_unix_ms: u64) -> bool {
+        let interval = self.get_heartbeat_interval();
+        let max_age = progress.scale_interval(interval) + interval + Duration::from_secs(1);
         self.platform.get_time_since(written_unix_ms) < max_age
     }
 }
@@ -181,20 +196,9 @@ mod tests {
 
     #[test]
     fn object_size_encodes_every_state() {
-        let percents = (0..=100).step_by(PERCENT_STEP.into()).map(Some).chain([None]);
-        let times = (0..TIME_CODE_COUNT).map(decode_remaining_time);
-        let progresses = percents.flat_map(|percent| times.clone().map(move |time| (percent, time))).flat_map(
-            |(percent, remaining_time)| {
-                [(false, false), (true, false), (false, true)].map(|(is_contended, is_stalled)| WorkerProgress {
-                    cpu_percent: percent,
-                    is_contended,
-                    is_stalled,
-                    remaining_time,
-                })
-            },
-        );
-        for state in progresses.map(WorkerState::Running).chain([WorkerState::Claimed, WorkerState::Finished]) {
-            assert_eq!(decode_state(encode_heartbeat(state, &HeartbeatBody::default()).len() as u64), state);
+        for code in 0..STATE_CODE_COUNT {
+            let size = encode_heartbeat(decode_state(code), &HeartbeatBody::default()).len() as u64;
+            assert_eq!(size % STATE_CODE_COUNT, code);
         }
     }
 }

@@ -9,15 +9,16 @@ use serde::{Deserialize, Serialize};
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Policy {
-    /// Parents replace children whose heartbeats are late or show a low CPU share.
+    /// Parents replace children that are silent, stalled or slow.
     pub replaces_stragglers: bool,
-    /// The most workers that one backup of a splittable task uses.
+    /// The most helpers that a lagging task gets. With 1, no task is split.
     pub max_piece_count: u32,
     /// A waiting consumer runs a producer that is later than its peers, even if its worker is alive.
     pub steals_overdue_tasks: bool,
-    /// All finishers run a cheap final task, and the first commit wins. Each worker of a narrow query is invoked twice,
-    /// and so waits for the shorter of two cold starts.
+    /// All finishers run a cheap final task, or cheap remaining stages, and the first commit wins.
     pub races_final_task: bool,
+    /// Each worker of a narrow query is invoked twice, and so waits for the shorter of two cold starts.
+    pub invokes_twins: bool,
     /// The most workers that stay for the stages that decisions schedule. With fewer, a wide stage gets new workers when
     /// its inputs are nearly committed. See `journal/adaptive-execution.md`.
     pub max_resident_count: u32,
@@ -27,9 +28,10 @@ impl Default for Policy {
     fn default() -> Self {
         Self {
             replaces_stragglers: true,
-            max_piece_count: 8,
+            max_piece_count: 16,
             steals_overdue_tasks: true,
             races_final_task: true,
+            invokes_twins: true,
             max_resident_count: MAX_WORKER_COUNT,
         }
     }

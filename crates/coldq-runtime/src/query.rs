@@ -18,7 +18,7 @@ use crate::scratch::ScratchWriter;
 
 /// One check in this many reads the outcome key, in case no process was left to delete the running signal.
 const DIRECT_CHECK_PERIOD: u32 = 8;
-const MIN_OUTCOME_POLL_INTERVAL: Duration = Duration::from_millis(400);
+const MIN_OUTCOME_POLL_INTERVAL: Duration = Duration::from_millis(700);
 const MAX_OUTCOME_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const OUTCOME_POLL_INTERVAL_PER_WORKER: Duration = Duration::from_micros(500);
 
@@ -154,7 +154,7 @@ impl Query {
         let shared = SharedPayload { plan: self.encode_plan(), blobs };
         let issued_unix_ms = self.platform.get_unix_ms();
         let payload = encode_invocation(&Invocation { worker_index, generation, role, issued_unix_ms, shared });
-        let piece_index = if let Role::Piece { piece_index, .. } = role { piece_index } else { 0 };
+        let piece_index = if let Role::Helper { piece, .. } = role { piece.index } else { 0 };
         let function_index = self.plan.query_id.get_random_bits().wrapping_add(worker_index + generation + piece_index);
         let function_name = Deployment::format_function_name(function_index);
         self.platform.invoker.invoke_function(&function_name, InvocationType::RequestResponse, payload).await

@@ -58,7 +58,6 @@ const OUTCOME_DELAY_MS: u32 = 60;
 pub struct InvocationKey {
     pub worker_index: u32,
     pub generation: u32,
-    pub piece_index: Option<u32>,
     pub start_ms: u32,
 }
 
@@ -125,8 +124,7 @@ impl UsageLedger {
             let twin_usages = self.samples.values().chain([&own_sample]).filter_map(|sample| sample.twin_usage);
             let twin_usages: Vec<Usage> = twin_usages.collect();
             let factor = f64::from(query.plan.worker_count) / twin_usages.len() as f64;
-            // The loser's only write is its claim.
-            parts.extend(twin_usages.into_iter().map(|usage| (Usage { write_request_count: 1, ..usage }, factor)));
+            parts.extend(twin_usages.into_iter().map(|usage| (usage, factor)));
         }
         for (key, sample) in &self.samples {
             parts.push((sample.usage, 1.0));
@@ -188,17 +186,15 @@ impl Projection<'_> {
 
     /// Returns when the last task of a worker was committed by any of its invocations, or else the time of the outcome.
     fn find_end_ms(&self, worker_index: u32) -> u32 {
-        let done_samples = self
-            .list_samples(worker_index)
-            .filter(|(key, sample)| key.piece_index.is_none() && sample.next_activity != NextActivity::Task);
+        let done_samples =
+            self.list_samples(worker_index).filter(|(_, sample)| sample.next_activity != NextActivity::Task);
         done_samples.map(|(_, sample)| sample.time_ms).min().unwrap_or(self.outcome_ms)
     }
 
     /// Returns the time until which a resident worker follows decisions and supervises their workers, or else 0.
     fn find_residence_end_ms(&self, key: &InvocationKey) -> u32 {
         let plan = &self.query.plan;
-        let is_resident =
-            |(previous, _): &(&Phase, &Phase)| previous.is_resident(key.worker_index) && key.piece_index.is_none();
+        let is_resident = |(previous, _): &(&Phase, &Phase)| previous.is_resident(key.worker_index);
         let ends = plan.phases.list_phases().tuple_windows().filter(is_resident).flat_map(|(_, phase)| {
             let child_ends = phase.list_launched_roots(key.worker_index).map(|index| self.find_end_ms(index));
             child_ends.chain([phase.scheduled_unix_ms.saturating_sub(plan.started_unix_ms) as u32])
@@ -207,14 +203,14 @@ impl Projection<'_> {
     }
 
     fn list_samples(&self, worker_index: u32) -> impl Iterator<Item = (&InvocationKey, &UsageSample)> {
-        let first_key = InvocationKey { worker_index, generation: 0, piece_index: None, start_ms: 0 };
+        let first_key = InvocationKey { worker_index, generation: 0, start_ms: 0 };
         self.ledger.samples.range(first_key..).take_while(move |(key, _)| key.worker_index == worker_index)
     }
 
     /// Adds what an invocation uses after `sample`.
     fn project_remainder(&self, key: &InvocationKey, sample: &UsageSample, parts: &mut Vec<(Usage, f64)>) {
         let plan = &self.query.plan;
-        let is_finisher = key.worker_index < plan.count_finishers() && key.piece_index.is_none();
+        let is_finisher = key.worker_index < plan.count_finishers();
         let end_ms = match sample.next_activity {
             _ if is_finisher => self.outcome_ms,
             NextActivity::Task => self.find_end_ms(key.worker_index),
@@ -239,7 +235,7 @@ impl Projection<'_> {
             parts.extend([(CLEANUP_USAGE, 1.0), (BUCKET_CLEANUP_USAGE, plan.bucket_count.into())]);
         } else {
             let is_root = plan.find_parent(key.worker_index).is_none() || key.generation > 0;
-            parts.extend([(EXIT_USAGE, 1.0), (ROOT_EXIT_USAGE, f64::from(is_root && key.piece_index.is_none()))]);
+            parts.extend([(EXIT_USAGE, 1.0), (ROOT_EXIT_USAGE, f64::from(is_root))]);
         }
     }
 
@@ -260,7 +256,7 @@ impl Projection<'_> {
             let seconds = f64::from(time_ms - start_ms) / 1e3;
             let usage = Usage { invocation_count: 1, ..Usage::default() };
             parts.extend([(usage, 1.0), (total_usage, seconds / total_usage.worker_seconds.max(1e-3))]);
-            let key = InvocationKey { worker_index, generation: 0, piece_index: None, start_ms };
+            let key = InvocationKey { worker_index, generation: 0, start_ms };
             self.project_remainder(&key, &UsageSample { time_ms, usage, twin_usage: None, next_activity }, parts);
         }
     }

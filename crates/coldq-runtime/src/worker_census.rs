@@ -35,7 +35,7 @@ pub async fn take_census(query: &Query) -> Result<WorkerCensus, CloudError> {
         heartbeat.state != WorkerState::Claimed && heartbeat.worker_index < query.plan.count_workers()
     });
     let classify_heartbeat = |heartbeat: &Heartbeat| match heartbeat.state {
-        WorkerState::Running(progress) if query.is_heartbeat_recent(heartbeat.modified_unix_ms) => {
+        WorkerState::Running(progress) if query.is_heartbeat_recent(progress, heartbeat.modified_unix_ms) => {
             if progress.is_stalled { WorkerClass::Stalled } else { WorkerClass::Running }
         }
         _ => WorkerClass::Ended,
@@ -60,7 +60,7 @@ pub async fn take_census(query: &Query) -> Result<WorkerCensus, CloudError> {
         let interval = query.compute_heartbeat_interval(query.get_age().saturating_sub(age));
         let unreported_time = match (state, class) {
             (WorkerState::Running(_), WorkerClass::Ended) => interval / 2,
-            (WorkerState::Running(_), _) => age.min(interval),
+            (WorkerState::Running(progress), _) => age.min(progress.scale_interval(interval)),
             _ => Default::default(),
         };
         let worker_seconds = body.usage.worker_seconds + unreported_time.as_secs_f64();

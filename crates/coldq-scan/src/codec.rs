@@ -17,6 +17,7 @@ use crate::exec::{Distribution, NODE_NAME};
 use crate::pruning::prune_containers;
 use crate::read::{RateFractions, RequestBudget, divide_request_rates};
 use crate::split::RowGroupLocation;
+use crate::split::select_positions;
 use crate::top_rows::EncodedKey;
 use crate::{ScanFile, Split, TableScanExec, TaskAssignment, TopRows, divide_splits};
 
@@ -196,7 +197,8 @@ impl NodeCodec for TableScanCodec {
             AssignmentSource::Replicated(assignment) => assignment,
             AssignmentSource::ParameterSlot(slot) => decode_record(context.get_task_parameter(slot)?)?,
         };
-        let piece = if is_divided_among_pieces { environment.piece } else { coldq_protocol::Piece::WHOLE_TASK };
+        let cursor = is_divided_among_pieces.then(|| Arc::clone(&environment.piece));
+        let piece = cursor.as_ref().map_or(coldq_protocol::Piece::WHOLE_TASK, |cursor| cursor.get_piece());
         definition.request_budget = RequestBudget::new(assignment.rate_fractions);
         let schema = create_schema(&definition.columns);
         for filter in conjuncts.iter().chain(&assignment.filter) {
@@ -207,9 +209,9 @@ impl NodeCodec for TableScanCodec {
             let key = PhysicalSortExpr::new(context.decode_expression(&key, &schema)?, options);
             definition.top_rows = Some(TopRows { key, count });
         }
-        let splits =
-            divide_splits(&decode_splits(assignment.files), piece.count as usize).swap_remove(piece.index as usize);
+        let splits = select_positions(&decode_splits(assignment.files), piece.first_position..u64::MAX);
+        let splits = divide_splits(&splits, piece.count as usize).swap_remove(piece.index as usize);
         let (store, counters) = (Arc::clone(&environment.store), Arc::clone(&environment.scan_counters));
-        Ok(Arc::new(TableScanExec::create_for_task(definition, splits, store, counters)))
+        Ok(Arc::new(TableScanExec::create_for_task(definition, splits, store, counters).with_cursor(cursor)))
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::buffer::BooleanBuffer;
 use coldq_aws::{ObjectStore, StorageClass};
 use coldq_catalog::{CatalogError, ChunkLocation, Containers};
-use coldq_fragment::{Expression, Plan, ScanCounters, create_plan_properties};
+use coldq_fragment::{Expression, PieceCursor, Plan, ScanCounters, create_plan_properties};
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Statistics, internal_datafusion_err, internal_err};
 use datafusion::error::Result;
@@ -61,6 +61,8 @@ pub struct TableScanExec {
     pub(crate) distribution: Distribution,
     /// False if every piece of a task reads the task's whole assignment.
     pub(crate) is_divided_among_pieces: bool,
+    /// Set on a worker if the scan is divided among pieces.
+    cursor: Option<Arc<PieceCursor>>,
     pub(crate) planning: Option<Arc<PlanningState>>,
     store: Arc<dyn ObjectStore>,
     counters: Arc<ScanCounters>,
@@ -87,6 +89,7 @@ impl TableScanExec {
             splits: splits.into(),
             distribution: Distribution::Balanced,
             is_divided_among_pieces: true,
+            cursor: None,
             planning: None,
             store,
             counters,
@@ -180,6 +183,10 @@ impl TableScanExec {
     /// Makes every task, and every piece of a task, read all splits.
     pub fn with_replicated_splits(&self) -> Self {
         Self { distribution: Distribution::Replicated, ..self.with_undivided_pieces() }
+    }
+
+    pub(crate) fn with_cursor(self, cursor: Option<Arc<PieceCursor>>) -> Self {
+        Self { cursor, ..self }
     }
 
     /// Makes every piece of a task read the task's whole assignment.
@@ -414,6 +421,6 @@ impl ExecutionPlan for TableScanExec {
         if matches!(self.distribution, Distribution::Assigned(_)) {
             return internal_err!("a scan with task assignments runs only as one task of a stage");
         }
-        read_splits(self.create_read_context(&context)?, &self.splits)
+        read_splits(self.create_read_context(&context)?, &self.splits, self.cursor.clone())
     }
 }

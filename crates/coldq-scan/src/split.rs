@@ -66,6 +66,11 @@ impl Split {
         self.first_row..self.first_row + self.row_count
     }
 
+    pub(crate) fn get_positions(&self) -> Range<u64> {
+        let start = self.file.first_position + self.first_row;
+        start..start + self.row_count
+    }
+
     /// `rows` counts from the split's first row.
     pub fn slice_rows(&self, rows: Range<u64>) -> Self {
         let row_count = rows.end - rows.start;
@@ -76,6 +81,16 @@ impl Split {
     fn compute_cost(&self) -> f64 {
         self.byte_count as f64 + self.row_count as f64 * ROW_COST_BYTES
     }
+}
+
+/// Returns the parts of `splits` that lie within `positions` in dataset order.
+pub(crate) fn select_positions(splits: &[Split], positions: Range<u64>) -> Vec<Split> {
+    let select_rows = |split: &Split| {
+        let [start, end] = [positions.start, positions.end]
+            .map(|position| position.saturating_sub(split.get_positions().start).min(split.row_count));
+        (start < end).then(|| split.slice_rows(start..end))
+    };
+    splits.iter().filter_map(select_rows).collect()
 }
 
 /// Divides `splits` into `part_count` consecutive parts of nearly equal cost. Every row is in exactly one part, and

@@ -6,22 +6,24 @@
 //! task.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, AsArray, BinaryArray, RecordBatch, UInt32Array, UInt64Array};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt32Type, UInt64Type};
 use async_trait::async_trait;
-use coldq_protocol::{TaskError, TaskExecutor, TaskIo, TaskMetrics, TaskRequest};
+use coldq_protocol::{Piece, TaskError, TaskExecutor, TaskIo, TaskMetrics, TaskProgress, TaskRequest};
 use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 
 use crate::process::Process;
 
+/// A task's rows and its CPU time are spread evenly over these positions.
+const POSITION_COUNT: u64 = 1000;
 /// A long task reports its progress this many times.
-const MAX_STEP_COUNT: u32 = 50;
+const MAX_STEP_COUNT: u64 = 50;
 const BATCH_ROW_COUNT: usize = 2048;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +91,28 @@ pub fn convert_to_rows(batches: &[RecordBatch]) -> Vec<Row> {
     rows.collect()
 }
 
+struct ScanProgress {
+    /// The position, and whether the scan was stopped there.
+    state: Mutex<(u64, bool)>,
+    is_stoppable: bool,
+}
+
+impl TaskProgress for ScanProgress {
+    fn compute_fraction(&self) -> f64 {
+        self.state.lock().0 as f64 / POSITION_COUNT as f64
+    }
+
+    fn can_stop_scan(&self) -> bool {
+        self.is_stoppable
+    }
+
+    fn stop_scan(&self) -> Option<u64> {
+        let (position, is_stopped) = &mut *self.state.lock();
+        *is_stopped = self.is_stoppable && (1..POSITION_COUNT).contains(position);
+        is_stopped.then_some(*position)
+    }
+}
+
 pub struct ToyExecutor {
     process: Process,
 }
@@ -96,6 +120,26 @@ pub struct ToyExecutor {
 impl ToyExecutor {
     pub fn new(process: Process) -> Self {
         Self { process }
+    }
+
+    /// Returns the start and the end of the positions that it has scanned. `cpu_time` is that of the whole task.
+    async fn scan_positions(&self, piece: Piece, cpu_time: Duration, io: &dyn TaskIo) -> [u64; 2] {
+        let [start, end] = [piece.index, piece.index + 1].map(|index| {
+            piece.first_position + (POSITION_COUNT - piece.first_position) * u64::from(index) / u64::from(piece.count)
+        });
+        let is_stoppable = !self.process.world.lock_state().faults.are_scans_unstoppable;
+        let progress = Arc::new(ScanProgress { state: Mutex::new((start, false)), is_stoppable });
+        io.set_progress_meter(progress.clone());
+        let cpu_time = cpu_time.mul_f64((end - start) as f64 / POSITION_COUNT as f64);
+        let step_count = if cpu_time < Duration::from_millis(500) { 1 } else { MAX_STEP_COUNT };
+        for step_number in 1..=step_count {
+            self.process.consume_cpu_time(cpu_time / step_count as u32).await;
+            match &mut *progress.state.lock() {
+                (position, true) => return [start, *position],
+                (position, false) => *position = start + (end - start) * step_number / step_count,
+            }
+        }
+        [start, end]
     }
 }
 
@@ -140,17 +184,15 @@ impl TaskExecutor for ToyExecutor {
     async fn execute_task(&self, request: TaskRequest, io: Arc<dyn TaskIo>) -> Result<TaskMetrics, TaskError> {
         let world = &self.process.world;
         world.lock_state().counters.attempt_count += 1;
+        world.lock_state().counters.piece_count += u64::from(request.piece != Piece::WHOLE_TASK);
+        world.lock_state().counters.resumed_piece_count += u64::from(request.piece.first_position > 0);
         let mut rng = SmallRng::seed_from_u64(world.draw_seed());
         let program: Program = postcard::from_bytes(&request.program).expect("the program arrives unchanged");
         let parameters: Parameters = match &request.parameters[..] {
             [] => Parameters::default(),
             bytes => postcard::from_bytes(bytes).expect("the parameters arrive unchanged"),
         };
-        let piece = request.piece;
-        let row_ids = parameters.row_ids.filter(|id| id % u64::from(piece.count) == u64::from(piece.index));
-        let mut rows: Vec<Row> =
-            row_ids.map(|id| (id, if program.creates_tokens { rng.random() } else { 0 }, 0)).collect();
-        let rows_scanned = rows.len() as u64;
+        let mut rows: Vec<Row> = Vec::new();
         let mut token: u64 = 0;
         for (input_index, &role) in (0..).zip(&program.input_roles) {
             if role == InputRole::Dropped {
@@ -169,18 +211,16 @@ impl TaskExecutor for ToyExecutor {
         let skew_seconds = if request.task_index == 0 { program.skew_seconds } else { 0.0 };
         let spread =
             SmallRng::seed_from_u64(request.task_index.into()).random_range(-1.0..1.0) * program.duration_spread;
-        let cpu_seconds = (program.cpu_seconds * (1.0 + spread) + skew_seconds) / f64::from(piece.count)
-            + program.seconds_per_row * rows.len() as f64;
-        let finished_step_count = Arc::new(AtomicU32::new(0));
-        let metered_count = finished_step_count.clone();
-        io.set_progress_meter(Box::new(move || {
-            f64::from(metered_count.load(Ordering::Relaxed)) / f64::from(MAX_STEP_COUNT)
-        }));
-        let step_count = if cpu_seconds < 0.5 { 1 } else { MAX_STEP_COUNT };
-        for _ in 0..step_count {
-            self.process.consume_cpu_time(Duration::from_secs_f64(cpu_seconds) / step_count).await;
-            finished_step_count.fetch_add(MAX_STEP_COUNT / step_count, Ordering::Relaxed);
-        }
+        let row_count = rows.len() + parameters.row_ids.clone().count();
+        let cpu_time = Duration::from_secs_f64(
+            program.cpu_seconds * (1.0 + spread) + skew_seconds + program.seconds_per_row * row_count as f64,
+        );
+        let positions = self.scan_positions(request.piece, cpu_time, io.as_ref()).await;
+        let ids = parameters.row_ids;
+        let [start_id, end_id] =
+            positions.map(|position| ids.start + (ids.end - ids.start) * position / POSITION_COUNT);
+        rows.extend((start_id..end_id).map(|id| (id, if program.creates_tokens { rng.random() } else { 0 }, 0)));
+        let rows_scanned = end_id - start_id;
         rows.iter_mut().for_each(|row| row.1 = row.1.wrapping_add(token));
         write_rows(io.as_ref(), &program, &rows, &mut rng).await?;
         match program.failure {

@@ -70,6 +70,12 @@ struct MeasureArgs {
     policy: String,
     #[arg(long, default_value_t = coldq_protocol::SCRATCH_BUCKET_COUNT)]
     scratch_buckets: u32,
+    /// Workers share this number of machines with two cores. With 0, each has its own core.
+    #[arg(long, default_value_t = 0)]
+    machines: usize,
+    /// A split repeats the whole task, as in an ASOF join.
+    #[arg(long)]
+    unstoppable_scans: bool,
     /// Submit the query as a detached one.
     #[arg(long)]
     detach: bool,
@@ -125,6 +131,8 @@ fn measure_shape(arguments: &MeasureArgs) -> Result<()> {
         run_simulation(profile.clone(), seed, async |mut world| {
             std::sync::Arc::get_mut(&mut world).expect("it is new").deployment.scratch_bucket_count =
                 arguments.scratch_buckets;
+            world.limit_machines(arguments.machines);
+            world.change_faults(|faults| faults.are_scans_unstoppable = arguments.unstoppable_scans);
             measure_query(&world, &workload, policy.clone(), arguments.detach).await
         })
     });
@@ -132,6 +140,7 @@ fn measure_shape(arguments: &MeasureArgs) -> Result<()> {
     let print_metric =
         |name, get_value: fn(&Measurement) -> f64| print_distribution(name, measurements.iter().map(get_value));
     print_metric("latency_seconds", |run| run.latency.as_secs_f64());
+    print_metric("tail_ratio", Measurement::compute_tail_ratio);
     print_metric("launch_seconds", |run| run.launch_time.as_secs_f64());
     print_metric("max_exit_delay_seconds", |run| run.max_exit_delay.as_secs_f64());
     print_metric("invocation_count", |run| run.counters.usage.invocation_count as f64);

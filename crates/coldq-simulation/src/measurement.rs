@@ -24,6 +24,19 @@ pub struct Measurement {
     pub counters: Counters,
 }
 
+impl Measurement {
+    /// Returns the end of the first stage's last task, divided by the end of its median task.
+    pub fn compute_tail_ratio(&self) -> f64 {
+        let mut end_times = vec![0; self.statistics.stages[0].task_count as usize];
+        for attempt in self.statistics.attempts.iter().filter(|attempt| attempt.stage_index == 0) {
+            let end_ms = &mut end_times[attempt.task_index as usize];
+            *end_ms = attempt.finish_ms.max(*end_ms);
+        }
+        end_times.sort_unstable();
+        f64::from(end_times[end_times.len() - 1]) / f64::from(end_times[(end_times.len() - 1) / 2])
+    }
+}
+
 /// The world must be new. Returns an error if the query fails or its result is wrong.
 pub async fn measure_query(
     world: &Arc<World>,
@@ -31,7 +44,8 @@ pub async fn measure_query(
     policy: Policy,
     is_detached: bool,
 ) -> Result<Measurement> {
-    let request = QueryRequest { is_detached, ..world.create_request(Duration::from_secs(300)) };
+    let request =
+        QueryRequest { is_detached, records_timeline: true, ..world.create_request(Duration::from_secs(300)) };
     let handle = world.start_client().with_policy(policy).submit_query(request, &workload.graph).await?;
     let outcome: Outcome = handle.wait_for_outcome().await?;
     let (latency, query_id) = (world.started_at.elapsed(), handle.get_record().query_id);

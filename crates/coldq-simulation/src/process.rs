@@ -7,7 +7,9 @@ use std::time::Duration;
 use coldq_aws::{Cloud, RequestMeter, StoreClock, wrap_store};
 use coldq_profile::{MIB, TokenBucket};
 use coldq_runtime::Platform;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use crate::World;
@@ -34,6 +36,8 @@ struct Resources {
     invocations: Option<Mutex<TokenBucket>>,
     cpu: tokio::sync::Mutex<()>,
     cpu_time: Mutex<Duration>,
+    machine: Option<Arc<Semaphore>>,
+    run_queue_time: Mutex<Duration>,
 }
 
 impl fmt::Debug for Process {
@@ -65,8 +69,23 @@ impl Process {
         let invocations = world.profile.launcher.invoke_rate.as_ref().map(|limits| {
             create_bucket(if is_client { limits.client_calls_per_second } else { limits.worker_calls_per_second }, 1.0)
         });
-        let resources =
-            Resources { links, invocations, cpu: tokio::sync::Mutex::default(), cpu_time: Mutex::default() };
+        // A machine's references count its workers.
+        let machine = world
+            .lock_state()
+            .faults
+            .machines
+            .iter()
+            .min_by_key(|machine| Arc::strong_count(machine))
+            .filter(|_| !is_client)
+            .cloned();
+        let resources = Resources {
+            links,
+            invocations,
+            cpu: tokio::sync::Mutex::default(),
+            cpu_time: Mutex::default(),
+            machine,
+            run_queue_time: Mutex::default(),
+        };
         Self {
             world,
             is_client,
@@ -87,6 +106,8 @@ impl Process {
         let cloud = Cloud { store, invoker: Arc::new(self.clone()), meter, store_clock: self.store_clock.clone() };
         let (resources, process) = (self.resources.clone(), self.clone());
         let platform = Platform::new(&cloud).with_cpu_meter(move || *resources.cpu_time.lock());
+        let resources = self.resources.clone();
+        let platform = platform.with_run_queue_meter(move || *resources.run_queue_time.lock());
         platform.with_clock_and_seed(Arc::new(move || process.get_unix_ms()), seed)
     }
 
@@ -114,6 +135,9 @@ impl Process {
         while !cpu_time.is_zero() {
             let quantum = cpu_time.min(CPU_QUANTUM);
             let _cpu = self.resources.cpu.lock().await;
+            let queued_at = Instant::now();
+            let _core = OptionFuture::from(self.resources.machine.as_ref().map(|machine| machine.acquire())).await;
+            *self.resources.run_queue_time.lock() += queued_at.elapsed();
             sleep(quantum.mul_f64(self.slow_factor)).await;
             *self.resources.cpu_time.lock() += quantum;
             self.world.lock_state().counters.usage.cpu_seconds += quantum.as_secs_f64();

@@ -12,6 +12,7 @@ use coldq_runtime::{QueryClient, QueryRequest};
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use tokio::sync::Semaphore;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -31,6 +32,10 @@ pub struct Faults {
     pub partition_probability: f64,
     /// Every worker that runs at this time is killed.
     pub kill_time: Option<Instant>,
+    /// Workers share these, each with one permit for each core. If there is none, every worker has a core of its own.
+    pub machines: Vec<Arc<Semaphore>>,
+    /// No scan can stop early, as in an ASOF join.
+    pub are_scans_unstoppable: bool,
     pub is_store_unreachable: bool,
     /// Every request gets 503.
     pub is_store_throttling: bool,
@@ -56,6 +61,9 @@ pub struct Counters {
     /// Store requests that have yet to take effect. Their senders may have exited.
     pub pending_request_count: u32,
     pub attempt_count: u64,
+    pub piece_count: u64,
+    /// Pieces that continue a stopped scan.
+    pub resumed_piece_count: u64,
 }
 
 #[derive(Debug, Clone)]
@@ -139,6 +147,11 @@ impl World {
 
     pub fn kill_workers(&self, worker_indices: Range<u64>) {
         self.kill_signal.send_replace(worker_indices);
+    }
+
+    /// Makes all later workers share `machine_count` machines of two cores.
+    pub fn limit_machines(&self, machine_count: usize) {
+        self.lock_state().faults.machines = (0..machine_count).map(|_| Arc::new(Semaphore::new(2))).collect();
     }
 
     pub fn get_counters(&self) -> Counters {

@@ -6,10 +6,10 @@ use std::sync::atomic::Ordering;
 use async_trait::async_trait;
 use coldq_aws::ObjectStore;
 use coldq_fragment::{
-    OutputPlan, Program, ScanCounters, Specializer, TaskEnvironment, classify_error, wrap_task_error,
+    OutputPlan, PieceCursor, Program, ScanCounters, Specializer, TaskEnvironment, classify_error, wrap_task_error,
 };
 use coldq_operators::{NODE_CODECS, SPECIALIZER};
-use coldq_protocol::{ProgramKind, TaskError, TaskExecutor, TaskIo, TaskMetrics, TaskRequest};
+use coldq_protocol::{ProgramKind, TaskError, TaskExecutor, TaskIo, TaskMetrics, TaskProgress, TaskRequest};
 use datafusion::common::config::SpillCompression;
 use datafusion::error::Result;
 use datafusion::execution::TaskContext;
@@ -47,13 +47,13 @@ impl PlanExecutor {
         let config = SessionConfig::new().with_spill_compression(SpillCompression::Lz4Frame);
         let context = coldq_functions::create_task_context(config, Arc::clone(&self.runtime), &program.time_zone);
         let environment = TaskEnvironment {
-            piece: request.piece,
+            piece: Arc::new(PieceCursor::new(request.piece)),
             store: Arc::clone(&self.store),
             io,
             scan_counters: Arc::new(ScanCounters::default()),
         };
-        let counters = Arc::clone(&environment.scan_counters);
-        environment.io.set_progress_meter(Box::new(move || counters.compute_progress()));
+        let (counters, cursor) = (Arc::clone(&environment.scan_counters), Arc::clone(&environment.piece));
+        environment.io.set_progress_meter(Arc::new(ScanProgress { counters, cursor }));
         let outputs =
             program.decode_outputs(&request.parameters, &environment, &context, NODE_CODECS, self.specializer)?;
         let mut outputs: Vec<(u32, OutputPlan)> = (0..).zip(outputs).collect();
@@ -65,6 +65,25 @@ impl PlanExecutor {
             bytes_scanned: environment.scan_counters.bytes_scanned.load(Ordering::Relaxed),
             rows_scanned: environment.scan_counters.rows_scanned.load(Ordering::Relaxed),
         })
+    }
+}
+
+struct ScanProgress {
+    counters: Arc<ScanCounters>,
+    cursor: Arc<PieceCursor>,
+}
+
+impl TaskProgress for ScanProgress {
+    fn compute_fraction(&self) -> f64 {
+        self.counters.compute_progress()
+    }
+
+    fn can_stop_scan(&self) -> bool {
+        self.cursor.can_stop_scan()
+    }
+
+    fn stop_scan(&self) -> Option<u64> {
+        self.cursor.stop_scan()
     }
 }
 

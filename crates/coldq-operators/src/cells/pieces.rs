@@ -68,7 +68,7 @@ pub(crate) struct PieceSelection {
 impl PieceSelection {
     /// Returns `None` if the attempt is not split.
     pub fn decode(bytes: &[u8], schema: &Schema, context: &DecodeContext<'_>) -> Result<Option<Self>> {
-        let piece = context.environment.piece;
+        let piece = context.environment.piece.get_piece();
         if piece.count == 1 {
             return Ok(None);
         }

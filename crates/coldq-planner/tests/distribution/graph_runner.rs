@@ -98,7 +98,7 @@ pub async fn run_graph(
                 let io = Arc::new(create_io(graph, &finished_stages, &stage, task_index));
                 let count = if stage.is_splittable { piece_count } else { 1 };
                 for index in 0..count {
-                    let request = create_request(graph, &stage, task_index, Piece { index, count });
+                    let request = create_request(graph, &stage, task_index, Piece { first_position: 0, index, count });
                     counts.scanned += executor.execute_task(request, io.clone()).await?.rows_scanned;
                 }
                 commits.push(io.finish_outputs());

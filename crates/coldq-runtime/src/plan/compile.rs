@@ -83,7 +83,7 @@ fn add_first_phase(plan: &mut Plan) {
     plan.bucket_count = bucket_count.min(plan.deployment.scratch_bucket_count.into()) as u32;
     let is_cheap = matches!(&phase.stages[..], [stage] if stage.estimated_task_seconds <= MAX_RACED_TASK_SECONDS);
     let is_narrow = (2..=MAX_RACED_WORKER_COUNT).contains(&plan.worker_count);
-    plan.is_launch_raced = plan.policy.races_final_task && !plan.is_detached && (is_cheap || is_narrow);
+    plan.is_launch_raced = plan.policy.invokes_twins && !plan.is_detached && (is_cheap || is_narrow);
     plan.phases.insert_phase(phase);
 }
 

@@ -5,9 +5,7 @@
 //! | `running.N` | | Exists until the outcome does |
 //! | `blobs.N` | | Programs and task parameters |
 //! | `commit.STAGE.SHARD.TASK` | `If-None-Match` | A task's output |
-//! | `piece.STAGE.TASK.N` | `If-None-Match` | One piece of a split backup |
-//! | `decision.STAGE` | `If-None-Match` | A decision task's output: the next phase |
-//! | `segment.ATTEMPT.N` | | Output that a commit or a piece refers to |
+//! | `segment.ATTEMPT.N` | | Output that a commit refers to |
 //! | `claim.STAGE.TASK.N` | `If-None-Match` | A consumer is running the task |
 //! | `heartbeat.GROUP.WORKER.GENERATION` | | A worker's state |
 //! | `failure` | `If-None-Match` | A worker is about to commit a failure |
@@ -90,11 +88,6 @@ impl Plan {
         let mut location = self.locate_shard(task);
         location.key.push_str(&task.task_index.to_string());
         location
-    }
-
-    pub fn locate_piece(&self, task: TaskId, piece_index: u32) -> ObjectLocation {
-        let name = format_args!("piece.{}.{}.{piece_index}", task.stage_index, task.task_index);
-        self.locate_scratch(self.get_bucket_index(task), name)
     }
 
     pub fn locate_claim(&self, task: TaskId, claim_index: u32) -> ObjectLocation {

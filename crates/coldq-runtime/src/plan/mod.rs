@@ -29,8 +29,6 @@ use crate::Policy;
 
 /// Workers that stay until the outcome exists. They have the lowest indices.
 pub const MAX_FINISHER_COUNT: u32 = 3;
-/// A backup is split into pieces of about this duration. Shorter ones would mostly wait for their cold start.
-const PIECE_SECONDS: f64 = 0.25;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TaskId {
@@ -156,13 +154,5 @@ impl Plan {
     /// Returns a worker's tasks in the order in which it runs them.
     pub fn list_tasks(&self, worker_index: u32) -> Vec<TaskId> {
         self.phases.list_phases().flat_map(|phase| phase.list_tasks(worker_index)).collect()
-    }
-
-    /// Returns the number of pieces of a split backup. It is the same for every backup of a task, so that they can
-    /// share finished pieces.
-    pub fn count_pieces(&self, stage_index: u32) -> u32 {
-        let stage = self.get_stage(stage_index);
-        let piece_count = (stage.estimated_task_seconds / PIECE_SECONDS) as u32;
-        if stage.is_splittable { piece_count.min(self.policy.max_piece_count).max(1) } else { 1 }
     }
 }

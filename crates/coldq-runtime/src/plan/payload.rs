@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use coldq_protocol::schedule::StageKind;
-use coldq_protocol::{Outcome, Stage, base64_bytes};
+use coldq_protocol::{Outcome, Piece, Stage, Usage, base64_bytes};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Blobs, Plan, TaskId, decode_blob};
@@ -36,11 +36,10 @@ fn deserialize_blobs<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Blobs
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
-    /// Launches the worker's children and runs its tasks. If `split_task` is set, the caller has also launched workers
-    /// for that task's pieces, except the first.
-    Worker { split_task: Option<TaskId> },
-    /// Runs one piece of one of the worker's tasks.
-    Piece { task: TaskId, piece_index: u32 },
+    /// Launches the worker's children and runs its tasks.
+    Worker,
+    /// Computes one piece of one of the worker's tasks, and returns it in its response.
+    Helper { task: TaskId, piece: Piece },
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -61,6 +60,10 @@ pub struct Reply {
     pub is_superseded: bool,
     /// True if the invocation ended before its work did.
     pub needs_replacement: bool,
+    /// The encoded output of a helper. Empty if it did not finish.
+    #[serde(with = "base64_bytes")]
+    pub piece: Bytes,
+    pub usage: Usage,
 }
 
 impl Plan {

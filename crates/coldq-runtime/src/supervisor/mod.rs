@@ -1,4 +1,4 @@
-//! Launches one parent's children in the launch tree, and replaces those that crash, go silent or run slowly.
+//! Launches one parent's children in the launch tree, and replaces those that crash, go silent, stall or run slowly.
 //!
 //! A replacement is the same worker with a higher generation. It skips committed tasks, and takes over the later tasks
 //! and the children of the one that it replaces. Several processes may supervise the same children: each generation is
@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use coldq_aws::{CloudError, CloudErrorKind, InvokeOutput};
 use coldq_protocol::{Outcome, QueryFailure, decode_record};
-use futures::future::{BoxFuture, join_all};
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep};
 use self::child::{Child, ListConditions, Phase, find_stragglers};
 use crate::error::convert_to_failure;
 use crate::heartbeat::{Heartbeat, HeartbeatBody, WorkerState, encode_heartbeat};
-use crate::plan::{CLIENT_CALL_INTERVAL, Reply, Role, TaskId, WORKER_CALL_INTERVAL};
+use crate::plan::{CLIENT_CALL_INTERVAL, Reply, Role, WORKER_CALL_INTERVAL};
 use crate::query::Query;
 
 /// With 10% of all workers crashing, this many in a row happen to one worker in a hundred million.
@@ -31,6 +31,7 @@ const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(3);
 /// No child can have written a heartbeat earlier.
 const FIRST_LIST_DELAY: Duration = Duration::from_millis(350);
+const TWIN_EXIT_DELAY: Duration = Duration::from_millis(100);
 pub const LISTS_PER_HEARTBEAT: u32 = 3;
 /// The budget of replacements grows by one in this time.
 const BUDGET_REFILL_INTERVAL: Duration = Duration::from_secs(2);
@@ -62,7 +63,8 @@ enum Event {
     Listed { listed_at: Instant, heartbeats: Result<Vec<Heartbeat>, CloudError> },
     Returned { child_index: usize, generation: u32, result: Result<InvokeOutput, CloudError> },
     RetryDue { child_index: usize, generation: u32 },
-    Claimed { child_index: usize, generation: u32, split_task: Option<TaskId> },
+    Claimed { child_index: usize, generation: u32 },
+    Finished { child_index: usize },
     Ignored,
 }
 
@@ -80,6 +82,7 @@ pub struct Supervisor {
 struct State {
     children: Vec<Child>,
     list_count: u32,
+    listed_at: Option<Instant>,
     replacement_count: u32,
     has_reached_launcher: bool,
     last_launch_error: Option<String>,
@@ -133,14 +136,16 @@ impl Supervisor {
         let mut events = PendingEvents::new();
         let child_count = self.state.lock().children.len();
         if self.mode == LaunchMode::LaunchAll {
-            events.extend((0..child_count).map(|child_index| self.invoke_child(child_index, 0, None)));
+            events.extend((0..child_count).map(|child_index| self.invoke_child(child_index, 0)));
             if self.query.plan.is_launch_raced && self.parent_index.is_none() {
                 events.extend((0..child_count).map(|child_index| self.invoke_twin(child_index)));
             }
         }
         let first_delay = match self.mode {
             LaunchMode::LaunchAll => get_first_list_delay(self.query.plan.worker_count),
-            LaunchMode::LaunchMissing | LaunchMode::Standby { .. } => Duration::ZERO,
+            LaunchMode::LaunchMissing => Duration::ZERO,
+            // A twin that is about to exit must not claim a replacement that it would never invoke.
+            LaunchMode::Standby { delay } => delay.min(TWIN_EXIT_DELAY),
         };
         events.push(self.list_heartbeats(first_delay));
         while !self.is_done() {
@@ -174,24 +179,21 @@ impl Supervisor {
                 let child = &mut state.children[child_index];
                 if child.generation == generation && matches!(child.phase, Phase::Refused) {
                     child.start_generation(generation);
-                    events.push(self.invoke_child(child_index, generation, None));
+                    events.push(self.invoke_child(child_index, generation));
                 }
             }
-            Event::Claimed { child_index, generation, split_task } => {
-                events.push(self.invoke_child(child_index, generation, split_task));
-                if let Some(task) = split_task {
-                    let piece_indices = 1..self.query.plan.count_pieces(task.stage_index);
-                    piece_indices.for_each(|piece_index| events.push(self.invoke_piece(task, piece_index, generation)));
-                }
-            }
+            Event::Claimed { child_index, generation } => events.push(self.invoke_child(child_index, generation)),
+            Event::Finished { child_index } => state.children[child_index].phase = Phase::Done,
             Event::Ignored => {}
         }
         None
     }
 
     fn get_list_interval(&self) -> Duration {
-        let divisor = if matches!(self.mode, LaunchMode::Standby { .. }) { 1 } else { LISTS_PER_HEARTBEAT };
-        self.query.get_heartbeat_interval() / divisor
+        match self.mode {
+            LaunchMode::Standby { delay } => self.query.get_heartbeat_interval() + delay / 2,
+            _ => self.query.get_heartbeat_interval() / LISTS_PER_HEARTBEAT,
+        }
     }
 
     fn handle_heartbeats<'a>(
@@ -203,12 +205,12 @@ impl Supervisor {
     ) {
         let heartbeat_interval = self.query.get_heartbeat_interval();
         let list_duration = listed_at.elapsed();
+        let list_period = state.listed_at.replace(listed_at).unwrap_or(listed_at).elapsed();
         state.has_reached_launcher |= !heartbeats.is_empty();
         for heartbeat in heartbeats {
             if let Ok(child_index) =
                 state.children.binary_search_by_key(&heartbeat.worker_index, |child| child.worker_index)
             {
-                let list_period = self.get_list_interval() + list_duration;
                 state.children[child_index].observe_heartbeat(heartbeat, heartbeat_interval, list_period);
             }
         }
@@ -216,8 +218,14 @@ impl Supervisor {
         if state.list_count == 1 && self.mode == LaunchMode::LaunchMissing {
             for (child_index, child) in state.children.iter().enumerate() {
                 if child.generation == 0 && matches!(child.phase, Phase::Starting { .. }) {
-                    events.push(self.invoke_child(child_index, 0, None));
+                    events.push(self.invoke_child(child_index, 0));
                 }
+            }
+        }
+        if self.mode == LaunchMode::LaunchMissing {
+            let is_overdue = |(_, child): &(usize, &Child)| child.is_running() && child.get_time_until_due().is_zero();
+            for (child_index, child) in state.children.iter().enumerate().filter(is_overdue) {
+                events.push(self.check_has_finished(child_index, child.worker_index));
             }
         }
         // A slow LIST means that the store or this machine is overloaded, which also delays the children's heartbeats.
@@ -226,17 +234,9 @@ impl Supervisor {
         let single_worker_margin =
             if self.query.plan.worker_count == 1 { Duration::from_secs(1) } else { Duration::ZERO };
         let extra_margin = overload_margin + standby_delay + single_worker_margin;
-        let plan = &self.query.plan;
-        let piece_counts = plan.list_stages().map(|(stage_index, _)| plan.count_pieces(stage_index));
         let is_launch_throttled = self.query.is_launch_throttled.load(Ordering::Relaxed);
-        let observation = ListConditions {
-            listed_at,
-            extra_margin,
-            own_progress: *self.query.progress.lock(),
-            piece_count: piece_counts.max().filter(|_| !is_launch_throttled),
-            running_time: self.query.get_age().saturating_sub(FIRST_LIST_DELAY),
-        };
-        let stragglers = find_stragglers(&state.children, &observation);
+        let conditions = ListConditions { listed_at, extra_margin, own_progress: *self.query.progress.lock() };
+        let stragglers = find_stragglers(&state.children, &conditions);
         let refill_count = self.created_at.elapsed().div_duration_f64(BUDGET_REFILL_INTERVAL) as u32;
         let budget = 2 + state.children.len() as u32 / 8 + refill_count;
         let finisher_count = self.query.plan.count_finishers();
@@ -250,7 +250,9 @@ impl Supervisor {
                 events.push(self.replace_child(child_index, &mut state.children[child_index]));
             }
         }
-        events.push(self.list_heartbeats(self.get_list_interval().max(list_duration)));
+        let time_until_due = state.children.iter().map(Child::get_time_until_due).min().unwrap_or_default();
+        let idle_time = time_until_due.min(heartbeat_interval);
+        events.push(self.list_heartbeats(self.get_list_interval().max(list_duration).max(idle_time)));
     }
 
     fn handle_response<'a>(
@@ -331,10 +333,10 @@ impl Supervisor {
         })
     }
 
-    fn invoke_child(&self, child_index: usize, generation: u32, split_task: Option<TaskId>) -> BoxFuture<'_, Event> {
+    fn invoke_child(&self, child_index: usize, generation: u32) -> BoxFuture<'_, Event> {
         Box::pin(async move {
             let worker_index = self.state.lock().children[child_index].worker_index;
-            let result = self.query.invoke_worker(worker_index, generation, Role::Worker { split_task });
+            let result = self.query.invoke_worker(worker_index, generation, Role::Worker);
             Event::Returned { child_index, generation, result: result.await }
         })
     }
@@ -345,14 +347,21 @@ impl Supervisor {
             Event::Returned { result: Err(_), .. } => Event::Ignored,
             event => event,
         };
-        self.invoke_child(child_index, 0, None).map(ignore_refusal).boxed()
+        self.invoke_child(child_index, 0).map(ignore_refusal).boxed()
     }
 
-    /// A piece that is refused or lost is run by the replacement.
-    fn invoke_piece(&self, task: TaskId, piece_index: u32, generation: u32) -> BoxFuture<'_, Event> {
-        let (worker_index, role) = (self.query.plan.get_owner(task), Role::Piece { task, piece_index });
-        let call = self.query.invoke_worker(worker_index, generation, role);
-        call.map(|_| Event::Ignored).boxed()
+    /// A child that an earlier run of the parent invoked has sent its response there, and exits without a last heartbeat.
+    fn check_has_finished(&self, child_index: usize, worker_index: u32) -> BoxFuture<'_, Event> {
+        let (platform, plan) = (&self.query.platform, &self.query.plan);
+        let last_task =
+            plan.list_tasks(worker_index).pop().filter(|_| plan.list_children(Some(worker_index)).is_empty());
+        Box::pin(async move {
+            let Some(task) = last_task else { return Event::Ignored };
+            match platform.find_object(&plan.locate_commit(task), Some(0..1)).await {
+                Ok(Some(_)) => Event::Finished { child_index },
+                _ => Event::Ignored,
+            }
+        })
     }
 
     fn replace_child(&self, child_index: usize, child: &mut Child) -> BoxFuture<'_, Event> {
@@ -362,35 +371,14 @@ impl Supervisor {
         Box::pin(async move {
             let location = self.query.locate_heartbeat(worker_index, generation);
             let claim = encode_heartbeat(WorkerState::Claimed, &HeartbeatBody::default());
-            let (is_claimed, has_ended, split_task) = futures::join!(
-                self.query.scratch.create_claim(&location, claim),
-                self.query.check_has_ended(),
-                self.find_split_task(worker_index),
-            );
+            let (is_claimed, has_ended) =
+                futures::join!(self.query.scratch.create_claim(&location, claim), self.query.check_has_ended(),);
             // A worker that starts during a store outage would only fail. The child is a straggler once the outage ends.
             if is_claimed && matches!(has_ended, Ok(false)) {
-                Event::Claimed { child_index, generation, split_task }
+                Event::Claimed { child_index, generation }
             } else {
                 Event::Ignored
             }
         })
-    }
-
-    /// Returns the worker's first uncommitted task, if it is worth splitting.
-    async fn find_split_task(&self, worker_index: u32) -> Option<TaskId> {
-        let plan = &self.query.plan;
-        let mut tasks = plan.list_tasks(worker_index);
-        let is_split = |task: &TaskId| plan.count_pieces(task.stage_index) > 1;
-        tasks.truncate(tasks.iter().rposition(is_split)? + 1);
-        if self.query.is_launch_throttled.load(Ordering::Relaxed) {
-            return None;
-        }
-        let commits = join_all(
-            tasks
-                .iter()
-                .map(async |&task| self.query.platform.find_object(&plan.locate_commit(task), Some(0..1)).await),
-        );
-        let child_index = commits.await.iter().position(|commit| !matches!(commit, Ok(Some(_))))?;
-        Some(tasks[child_index]).filter(is_split)
     }
 }

@@ -21,6 +21,8 @@ const MIN_ACTIVE_BYTES_PER_SECOND: f64 = 256e3;
 const MIN_ACTIVE_CPU_FRACTION: f64 = 0.15;
 /// An upload shows no progress before its end, so it is allowed the time that it takes on a saturated link.
 const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 8e6;
+/// From a missed heartbeat until a replacement and its helpers have computed the task.
+const RECOVERY_DURATION: Duration = Duration::from_millis(1000);
 const MAX_ERROR_LENGTH: usize = 500;
 
 /// The task and the start of each attempt that runs.
@@ -88,9 +90,15 @@ impl ActivityMonitor {
         let oldest_request = worker.query.platform.request_meter.pending_requests.find_oldest_request();
         progress.is_stalled =
             oldest_request.is_some_and(|(_, age)| age.min(self.active_at.elapsed()) >= STALL_DURATION + upload_time);
-        let is_throttled = sample.usage.throttled_request_count > 0;
-        progress.remaining_time =
-            worker.forecast.lock().predict_remaining_time().filter(|time| time.is_zero() || !is_throttled);
+        let forecast = worker.forecast.lock().clone();
+        let mut forecast = forecast.lock();
+        // A split keeps the scanned rows, so it gets one heartbeat interval before the parent learns of the stall.
+        progress.is_stalled = progress.is_stalled && !forecast.record_stall();
+        let (age, interval) = (worker.query.get_age(), worker.query.get_heartbeat_interval());
+        progress.end_age = forecast.predict_end_age(age);
+        let long_interval = WorkerProgress { has_long_interval: true, ..*progress }.scale_interval(interval);
+        progress.has_long_interval =
+            !progress.is_stalled && progress.end_age > Some(age + long_interval + RECOVERY_DURATION);
         *progress
     }
 }
@@ -117,7 +125,7 @@ impl Worker {
         let meter = &self.query.platform.request_meter;
         let last_error = meter.find_last_error(self.started_at);
         HeartbeatBody {
-            usage: self.measure_usage(),
+            usage: self.measure_usage().add_scaled(&self.estimate_helper_usage(), 1.0),
             written_unix_ms: self.query.platform.get_unix_ms(),
             worker_start_ms: self.start_timeline_ms,
             attempt: self.running_attempts.0.lock().iter().rev().find_map(Weak::upgrade).map(|attempt| *attempt),

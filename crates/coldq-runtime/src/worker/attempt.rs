@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coldq_protocol::schedule::StageKind;
 use coldq_protocol::{
-    AttemptKind, AttemptRecord, Piece, ProgramKind, ProgressMeter, TaskError, TaskIo, TaskMetrics, TaskRequest,
+    AttemptKind, AttemptRecord, Piece, ProgramKind, TaskError, TaskIo, TaskMetrics, TaskProgress, TaskRequest,
 };
 use futures::TryStreamExt;
 use futures::future::try_join_all;
@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::context::{Worker, WorkerEnd};
-use super::forecast::Forecast;
+use super::forecast::{Forecast, ProgressHistory, SharedForecast};
 use super::input::AttemptInputs;
 use super::local_completion::LocalOutputs;
 use super::output::AttemptOutputs;
@@ -37,10 +37,6 @@ const BLOB_TIMEOUT: Duration = Duration::from_secs(30);
 pub enum TaskMode {
     Own,
     Stolen,
-    /// Runs one piece, and for the first pieces also merges all of them.
-    Split {
-        piece_index: u32,
-    },
 }
 
 /// What an attempt or a piece computed. All objects that it refers to have been written.
@@ -68,16 +64,7 @@ impl AttemptOutput {
 struct AttemptIo {
     inputs: AttemptInputs,
     outputs: AttemptOutputs,
-    /// Set if the worker's heartbeats predict the end of this attempt.
-    forecasting_worker: Option<Arc<Worker>>,
-}
-
-impl AttemptIo {
-    fn set_forecast(&self, forecast: Forecast) {
-        if let Some(worker) = &self.forecasting_worker {
-            *worker.forecast.lock() = forecast;
-        }
-    }
+    forecast: SharedForecast,
 }
 
 #[async_trait]
@@ -99,8 +86,10 @@ impl TaskIo for AttemptIo {
         self.outputs.write_output(output_index, batch, partitions).await
     }
 
-    fn set_progress_meter(&self, meter: ProgressMeter) {
-        self.set_forecast(Forecast::Running { meter, first_sample: None });
+    fn set_progress_meter(&self, meter: Arc<dyn TaskProgress>) {
+        if let forecast @ Forecast::Unknown = &mut *self.forecast.lock() {
+            *forecast = Forecast::Running(ProgressHistory::new(meter));
+        }
     }
 
     fn close_outputs(&self) -> Result<(), TaskError> {
@@ -109,7 +98,7 @@ impl TaskIo for AttemptIo {
 }
 
 impl Worker {
-    /// Returns when the task is committed by any attempt, or this worker's piece is. A failure ends the invocation.
+    /// Returns when the task is committed by any attempt. A failure ends the invocation.
     pub async fn run_task(self: &Arc<Self>, task: TaskId, mode: TaskMode) {
         let _attempt = self.running_attempts.register_attempt(task, self.query.get_timeline_ms());
         let may_be_committed = mode != TaskMode::Own || self.generation > 0 || self.is_payload_stale;
@@ -118,7 +107,7 @@ impl Worker {
             () = self.wait_for_other_commit(task, may_be_committed) => {
                 // An attempt that was overtaken must not leave its prediction behind.
                 if mode == TaskMode::Own && self.committing_task.lock().is_none_or(|committing| committing < task) {
-                    *self.forecast.lock() = Forecast::Unknown;
+                    *self.forecast.lock() = SharedForecast::default();
                 }
             }
             error = self.attempt_until_committed(task, mode) => if let Err(error) = error {
@@ -134,7 +123,6 @@ impl Worker {
             let result = match mode {
                 TaskMode::Own => self.attempt_whole_task(task, own_kind).await,
                 TaskMode::Stolen => self.attempt_whole_task(task, AttemptKind::Stolen).await,
-                TaskMode::Split { piece_index } => self.attempt_split_task(task, piece_index).await,
             };
             attempt_count += 1;
             let Err(TaskError::Transient(cause)) = result else {
@@ -159,7 +147,10 @@ impl Worker {
         if let StageKind::Decision { measured_stage_indices, .. } = &self.query.plan.get_stage(task.stage_index).kind {
             return self.attempt_decision(task, measured_stage_indices).await;
         }
-        let output = self.compute_attempt(task, Piece::WHOLE_TASK, kind, None).await?;
+        let output = match self.can_split(task) {
+            true => self.compute_splittable_attempt(task, kind).await?,
+            false => self.compute_attempt(task, Piece::WHOLE_TASK, kind, None).await?,
+        };
         self.commit_task(task, output).await
     }
 
@@ -171,13 +162,21 @@ impl Worker {
         kind: AttemptKind,
         local_outputs: Option<Arc<LocalOutputs>>,
     ) -> Result<AttemptOutput, TaskError> {
+        self.compute_forecast_attempt(task, piece, kind, local_outputs, SharedForecast::default()).await
+    }
+
+    pub async fn compute_forecast_attempt(
+        self: &Arc<Self>,
+        task: TaskId,
+        piece: Piece,
+        kind: AttemptKind,
+        local_outputs: Option<Arc<LocalOutputs>>,
+        forecast: SharedForecast,
+    ) -> Result<AttemptOutput, TaskError> {
         let plan = &self.query.plan;
         let (start_ms, initial_usage) = (self.query.get_timeline_ms(), self.measure_usage());
-        let is_forecast = matches!(kind, AttemptKind::Planned | AttemptKind::Backup)
-            && local_outputs.is_none()
-            && plan.count_pieces(task.stage_index) > 1;
         let io = Arc::new(AttemptIo {
-            forecasting_worker: is_forecast.then(|| self.clone()),
+            forecast,
             inputs: AttemptInputs::new(self, task, local_outputs),
             outputs: AttemptOutputs::new(self, task, piece)?,
         });
@@ -199,7 +198,9 @@ impl Worker {
             let _execution = self.execution_time.start_interval();
             self.executor.execute_task(request, io.clone()).await?
         };
-        io.set_forecast(Forecast::Finished);
+        if let forecast @ Forecast::Running(_) = &mut *io.forecast.lock() {
+            *forecast = Forecast::Finished { end_age: self.query.get_age() };
+        }
         let computed_ms = self.query.get_timeline_ms();
         let received = io.inputs.finish_reading();
         let mut written = io.outputs.finish_writing().await?;
@@ -227,7 +228,7 @@ impl Worker {
         };
         let task_ms = record.finish_ms.saturating_sub(start_ms).saturating_sub(record.wait_ms);
         let mut report = Report::from_attempt(record, &metrics, plan.records_timeline && !is_manifest);
-        if piece.index == 0 {
+        if (piece.first_position, piece.index) == (0, 0) {
             report.merge_report(received.report);
         }
         Ok(AttemptOutput { outputs: written.outputs, report, task_ms })

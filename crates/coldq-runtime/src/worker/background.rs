@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coldq_aws::CloudError;
+use coldq_protocol::Usage;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::activity::ActivityMonitor;
@@ -20,6 +21,14 @@ const FINISHER_OUTCOME_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const SINGLE_WORKER_HEARTBEAT_DELAY: Duration = Duration::from_secs(1);
 /// The loser of a claim exits about this long after its PUT has returned, when it has checked for the outcome.
 const LOST_CLAIM_DELAY: Duration = Duration::from_millis(35);
+/// A heartbeat is written early if the predicted end has moved by this fraction.
+const MAX_END_ERROR: f64 = 0.15;
+
+/// Returns true if a parent or a peer would act differently on `current`.
+fn has_changed(written: WorkerProgress, current: WorkerProgress) -> bool {
+    let end_ratio = current.end_age.zip(written.end_age).map(|(current, written)| current.div_duration_f64(written));
+    current.is_stalled || !end_ratio.is_some_and(|ratio| (1.0 - MAX_END_ERROR..1.0 + MAX_END_ERROR).contains(&ratio))
+}
 
 impl Worker {
     pub async fn run_background_checks(&self) -> WorkerEnd {
@@ -30,7 +39,7 @@ impl Worker {
 
     async fn poll_outcome(&self) -> Result<Infallible, CloudError> {
         let interval =
-            if self.roots.is_some() { FINISHER_OUTCOME_POLL_INTERVAL } else { self.query.get_outcome_poll_interval() };
+            if self.is_finisher() { FINISHER_OUTCOME_POLL_INTERVAL } else { self.query.get_outcome_poll_interval() };
         loop {
             let next_poll_at = Instant::now() + interval;
             self.query.check_has_ended().await?;
@@ -59,7 +68,7 @@ impl Worker {
     }
 
     async fn write_heartbeats(&self) -> Result<Infallible, CloudError> {
-        if matches!(self.role, Role::Piece { .. }) {
+        if matches!(self.role, Role::Helper { .. }) {
             return pending().await;
         }
         let (mut first_interval, mut monitor) = (Some(FIRST_INTERVAL), ActivityMonitor::new(self));
@@ -68,16 +77,22 @@ impl Worker {
         } else if self.has_twin() {
             let next_write_at = Instant::now() + first_interval.take().unwrap_or_default();
             self.claim_worker().await?;
+            let write_request_count = self.measure_usage().write_request_count;
             sleep(LOST_CLAIM_DELAY).await;
-            self.twin_usage.get_or_init(|| self.measure_usage());
+            self.twin_usage.get_or_init(|| Usage { write_request_count, ..self.measure_usage() });
             sleep_until(next_write_at).await;
         }
+        let (mut written, mut due_at) = (WorkerProgress::default(), Instant::now());
         loop {
-            let next_write_at = Instant::now() + first_interval.take().unwrap_or(self.query.get_heartbeat_interval());
+            let (measured_at, interval) =
+                (Instant::now(), first_interval.take().unwrap_or(self.query.get_heartbeat_interval()));
             let progress = monitor.measure_progress(self);
             *self.query.progress.lock() = progress;
-            self.write_heartbeat(WorkerState::Running(progress)).await?;
-            sleep_until(next_write_at).await;
+            if Instant::now() >= due_at || has_changed(written, progress) {
+                (written, due_at) = (progress, measured_at + progress.scale_interval(interval));
+                self.write_heartbeat(WorkerState::Running(progress)).await?;
+            }
+            sleep_until(due_at.min(measured_at + interval)).await;
         }
     }
 }

@@ -17,7 +17,7 @@ use super::context::{Worker, WorkerEnd};
 use super::readiness::FoundCommit;
 use crate::commit_object::{COMMITTER_LENGTH, Committer, SliceRecord, encode_commit};
 use crate::error::classify_cloud_error;
-use crate::plan::{InputSource, Role, TaskId};
+use crate::plan::{InputSource, TaskId};
 use crate::report::Report;
 use crate::usage_ledger::{InvocationKey, NextActivity, UsageSample};
 
@@ -27,19 +27,18 @@ const MIN_OVERTAKEN_CHECK_DELAY: Duration = Duration::from_secs(1);
 impl Worker {
     /// Returns this invocation's usage so far.
     fn sample_usage(&self, next_activity: NextActivity) -> (InvocationKey, UsageSample) {
-        let piece_index = if let Role::Piece { piece_index, .. } = self.role { Some(piece_index) } else { None };
         let (worker_index, generation, start_ms) = (self.index, self.generation, self.start_timeline_ms);
         let usage = self.measure_usage();
         let twin_usage = self.has_twin().then(|| self.twin_usage.get().copied().unwrap_or(usage));
+        let usage = usage.add_scaled(&self.estimate_helper_usage(), 1.0);
         let sample = UsageSample { time_ms: self.query.get_timeline_ms(), usage, twin_usage, next_activity };
-        (InvocationKey { worker_index, generation, piece_index, start_ms }, sample)
+        (InvocationKey { worker_index, generation, start_ms }, sample)
     }
 
-    /// `task` is the one whose output, or a piece of it, carries `report`.
-    pub fn add_usage_to_report(&self, task: TaskId, report: &mut Report) {
-        let next_activity = match self.role {
-            Role::Piece { .. } => NextActivity::Exit,
-            _ if self.query.plan.list_tasks(self.index).last() != Some(&task) => NextActivity::Task,
+    /// `task` is the one whose output carries `report`.
+    fn add_usage_to_report(&self, task: TaskId, report: &mut Report) {
+        let next_activity = match self.query.plan.list_tasks(self.index).last() {
+            last_task if last_task != Some(&task) => NextActivity::Task,
             _ if self.is_resident(self.query.plan.phases.get_last_phase()) => NextActivity::Supervision,
             _ if self.children.is_done() => NextActivity::Exit,
             _ => NextActivity::Supervision,
@@ -57,10 +56,11 @@ impl Worker {
         self.add_usage_to_report(task, &mut output.report);
         let (own_tasks, task_ms) = (plan.list_tasks(self.index), output.task_ms);
         let outputs = output.into_records(plan, task);
-        // A piece's worker does not run the later tasks, so it must not displace the replacement that does.
-        let generation = self.generation - u32::from(matches!(self.role, Role::Piece { .. }));
-        let committer =
-            Committer { attempt_id: self.query.platform.draw_random_bits(), worker_index: self.index, generation };
+        let committer = Committer {
+            attempt_id: self.query.platform.draw_random_bits(),
+            worker_index: self.index,
+            generation: self.generation,
+        };
         let chunks = encode_commit(plan.get_stage(task.stage_index), committer, &outputs);
         let own_size = chunks.iter().map(|chunk| chunk.len() as u64).sum();
         let location = plan.locate_commit(task);

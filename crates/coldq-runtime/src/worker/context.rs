@@ -7,15 +7,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use bytes::Bytes;
 use coldq_protocol::{Outcome, QueryFailure, TaskExecutor, Usage};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::activity::RunningAttempts;
-use super::forecast::Forecast;
+use super::forecast::SharedForecast;
 use super::readiness::KnownCommits;
 use super::scope::Scope;
+use super::split::HelperCall;
 use super::stopwatch::Stopwatch;
 use crate::commit_object::SliceRecord;
 use crate::plan::{Invocation, Phase, Role, TaskId};
@@ -32,6 +34,8 @@ const STANDBY_DELAY: Duration = Duration::from_millis(500);
 /// Why an invocation stops.
 pub enum WorkerEnd {
     WorkDone,
+    /// See [`crate::plan::Reply::piece`].
+    PieceComputed(Bytes),
     /// Another process committed the outcome.
     OutcomeSeen,
     OutcomeCommitted(Box<Outcome>),
@@ -63,8 +67,9 @@ pub struct Worker {
     pub commit_notify: Notify,
     /// Slices of commits that this invocation won, for those of its own tasks that read them.
     pub own_slices: Mutex<BTreeMap<ReadId, Vec<SliceRecord>>>,
-    /// Of the latest own task that a split backup could shorten.
-    pub forecast: Mutex<Forecast>,
+    /// Of the latest own task that can be split.
+    pub forecast: Mutex<SharedForecast>,
+    pub helpers: Mutex<Vec<HelperCall>>,
     pub running_attempts: RunningAttempts,
     /// Runs while an executor does, and while one waits for a producer.
     pub execution_time: Stopwatch,
@@ -95,7 +100,7 @@ impl Worker {
         let is_payload_stale = platform.get_time_since(issued_unix_ms) > STALE_PAYLOAD_AGE;
         let query = Arc::new(Query::new(platform, shared.decode_plan()?, shared, Some(index)));
         let mode = if generation > 0 || is_payload_stale { LaunchMode::LaunchMissing } else { LaunchMode::LaunchAll };
-        let is_finisher = index < query.plan.count_finishers() && matches!(role, Role::Worker { .. });
+        let is_finisher = index < query.plan.count_finishers() && role == Role::Worker;
         let standby_mode = LaunchMode::Standby { delay: STANDBY_DELAY * (index + 1) };
         let other_roots = query.plan.list_children(None).filter(|&root_index| root_index != index);
         Ok(Self {
@@ -113,6 +118,7 @@ impl Worker {
             commit_notify: Notify::new(),
             own_slices: Mutex::default(),
             forecast: Mutex::default(),
+            helpers: Mutex::default(),
             running_attempts: RunningAttempts::default(),
             execution_time: Stopwatch::default(),
             wait_time: Stopwatch::default(),
@@ -130,6 +136,11 @@ impl Worker {
         })
     }
 
+    /// Returns true for the standby coordinators, which stay until the outcome exists.
+    pub fn is_finisher(&self) -> bool {
+        self.roots.is_some()
+    }
+
     pub fn measure_usage(&self) -> Usage {
         let usage = self.query.platform.measure_usage().add_scaled(&self.initial_usage, -1.0);
         Usage { worker_seconds: self.started_at.elapsed().as_secs_f64(), invocation_count: 1, ..usage }
@@ -143,7 +154,7 @@ impl Worker {
 
     /// Returns true if this invocation waits for the decision of `phase`.
     pub fn is_resident(&self, phase: &Phase) -> bool {
-        phase.is_resident(self.index) && (self.roots.is_some() || !self.is_superseded())
+        phase.is_resident(self.index) && (self.is_finisher() || !self.is_superseded())
     }
 
     pub fn is_superseded(&self) -> bool {

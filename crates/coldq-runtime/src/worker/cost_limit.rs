@@ -21,7 +21,7 @@ const FIRST_CENSUS_AGE: Duration = Duration::from_secs(5);
 impl Worker {
     pub async fn enforce_cost_limit(&self) -> Result<Infallible, CloudError> {
         let plan = &self.query.plan;
-        let Some(limit_dollars) = plan.cost_limit_dollars.filter(|_| self.roots.is_some()) else {
+        let Some(limit_dollars) = plan.cost_limit_dollars.filter(|_| self.is_finisher()) else {
             return pending().await;
         };
         let (mut dollars, mut census_age, mut measured_rate) = (0.0, Duration::ZERO, 0.0);

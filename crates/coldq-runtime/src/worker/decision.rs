@@ -166,8 +166,7 @@ impl Worker {
             let (query, heartbeats) = (&self.query, self.query.list_heartbeats(None, None).await.unwrap_or_default());
             let is_running_finisher = |heartbeat: &Heartbeat| {
                 heartbeat.worker_index < query.plan.count_finishers()
-                    && matches!(heartbeat.state, WorkerState::Running(_))
-                    && query.is_heartbeat_recent(heartbeat.modified_unix_ms)
+                    && matches!(heartbeat.state, WorkerState::Running(progress) if query.is_heartbeat_recent(progress, heartbeat.modified_unix_ms))
             };
             let started_workers = heartbeats.iter().filter(|heartbeat| heartbeat.state != WorkerState::Claimed);
             let started_count = started_workers.map(|heartbeat| heartbeat.worker_index).unique().count();

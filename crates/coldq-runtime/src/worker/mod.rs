@@ -17,6 +17,7 @@ mod readiness;
 mod scope;
 mod shutdown;
 mod split;
+mod split_policy;
 mod steal_schedule;
 mod stealing;
 mod stopwatch;
@@ -39,7 +40,7 @@ use self::context::{Worker, WorkerEnd};
 use self::scope::Scope;
 use crate::error::convert_to_failure;
 use crate::heartbeat::WorkerState;
-use crate::plan::{Invocation, Phase, Role, TaskId};
+use crate::plan::{Invocation, Phase, Reply, Role, TaskId};
 use crate::supervisor::{LaunchMode, SupervisionEnd, Supervisor};
 use crate::{Platform, RuntimeError};
 
@@ -74,7 +75,7 @@ pub async fn run_invocation(
             None => sleep(query.platform.get_time_until(query.plan.deadline_unix_ms)).await,
         }
     };
-    let max_outage_seconds = if worker.roots.is_some() { FINISHER_MAX_OUTAGE_SECONDS } else { MAX_OUTAGE_SECONDS };
+    let max_outage_seconds = if worker.is_finisher() { FINISHER_MAX_OUTAGE_SECONDS } else { MAX_OUTAGE_SECONDS };
     let end = tokio::select! {
         biased;
         end = worker.wait_for_end() => end,
@@ -87,7 +88,7 @@ pub async fn run_invocation(
     };
     let shutdown_timeout = query.platform.get_time_until(query.plan.deadline_unix_ms) + EXIT_GRACE_PERIOD;
     let reply = timeout(shutdown_timeout, worker.shut_down(end)).await.unwrap_or_default();
-    Ok(encode_record(&reply))
+    Ok(encode_record(&Reply { usage: worker.measure_usage(), ..reply }))
 }
 
 async fn run_worker(worker: &Arc<Worker>) -> WorkerEnd {
@@ -111,24 +112,22 @@ async fn run_worker(worker: &Arc<Worker>) -> WorkerEnd {
 
 /// A finisher never counts as one: its first run may have crashed a moment ago, and a query needs a finisher.
 async fn is_duplicate(worker: &Worker) -> bool {
-    if worker.roots.is_some() || matches!(worker.role, Role::Piece { .. }) {
+    if worker.is_finisher() || matches!(worker.role, Role::Helper { .. }) {
         return false;
     }
     match worker.query.read_heartbeat(worker.index, worker.generation).await {
         Ok(Some((WorkerState::Finished, _))) => true,
-        Ok(Some((WorkerState::Running(_), body))) => worker.query.is_heartbeat_recent(body.written_unix_ms),
+        Ok(Some((WorkerState::Running(progress), body))) => {
+            worker.query.is_heartbeat_recent(progress, body.written_unix_ms)
+        }
         _ => false,
     }
 }
 
 async fn run_role(worker: &Arc<Worker>) -> WorkerEnd {
-    let split_task = match worker.role {
-        Role::Worker { split_task } => split_task,
-        Role::Piece { task, piece_index } => {
-            worker.run_task(task, TaskMode::Split { piece_index }).await;
-            return WorkerEnd::WorkDone;
-        }
-    };
+    if let Role::Helper { task, piece } = worker.role {
+        return worker.run_helper(task, piece).await;
+    }
     let (phase_sender, mut phase_receiver) = unbounded();
     let supervisors = Mutex::new(Vec::new());
     let children_done = CancellationToken::new();
@@ -142,8 +141,8 @@ async fn run_role(worker: &Arc<Worker>) -> WorkerEnd {
     };
     let run_phases = async {
         while let Some(phase) = phase_receiver.next().await {
-            run_own_tasks(worker, phase, split_task).await;
-            if worker.is_resident(phase) && worker.roots.is_none() {
+            run_own_tasks(worker, phase).await;
+            if worker.is_resident(phase) && !worker.is_finisher() {
                 worker.back_up_decision(phase.get_last_task()).await;
             }
         }
@@ -206,17 +205,16 @@ async fn supervise_workers(worker: &Worker, supervisor: &Supervisor) {
 }
 
 /// Each task starts when the previous one sends its commit, which hides that PUT.
-async fn run_own_tasks(worker: &Arc<Worker>, phase: &Phase, split_task: Option<TaskId>) {
+async fn run_own_tasks(worker: &Arc<Worker>, phase: &Phase) {
     let run_task = |task: TaskId| async move {
-        let mode = if split_task == Some(task) { TaskMode::Split { piece_index: 0 } } else { TaskMode::Own };
-        worker.run_task(task, mode).await;
+        worker.run_task(task, TaskMode::Own).await;
         worker.own_slices.lock().retain(|(consumer, ..), _| *consumer != task);
     };
     let mut running_tasks = FuturesUnordered::new();
     let mut tasks = phase.list_tasks(worker.index);
     let mut latest_task = None;
     // Of two invocations of one worker, the one that loses a commit leaves the later tasks to the other.
-    while !worker.is_superseded() || worker.roots.is_some() {
+    while !worker.is_superseded() || worker.is_finisher() {
         let is_latest_committing = *worker.committing_task.lock() == latest_task;
         if (running_tasks.is_empty() || running_tasks.len() == 1 && is_latest_committing)
             && let Some(task) = tasks.next()

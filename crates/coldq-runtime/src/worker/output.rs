@@ -27,7 +27,7 @@ const TARGET_SEGMENT_BYTES: usize = 4 << 20;
 /// only to bound its memory: a level of 2,000 x 45 slices sends everything in its commits.
 const MAX_STAGE_READ_COUNT: u64 = 80_000;
 const MIN_EXTENT_BYTES: usize = 256 << 10;
-/// The merger of a split backup downloads and uploads again whatever a piece leaves in its record.
+/// Whatever a piece leaves in its record travels in the helper's response, and is then uploaded by the task's worker.
 const MAX_PIECE_INLINE_BYTES: usize = 256 << 10;
 /// Small result files travel inside the commits and the outcome, which saves a PUT and a GET.
 const MAX_INLINE_FILE_BYTES: usize = 512 << 10;
@@ -132,7 +132,7 @@ fn compute_flush_limits(
     };
     FlushLimits {
         while_running_bytes,
-        at_finish_bytes: if piece.count > 1 { MAX_PIECE_INLINE_BYTES } else { at_finish_bytes },
+        at_finish_bytes: if piece != Piece::WHOLE_TASK { MAX_PIECE_INLINE_BYTES } else { at_finish_bytes },
     }
 }
 

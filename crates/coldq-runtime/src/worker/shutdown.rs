@@ -43,7 +43,7 @@ async fn run_step<T>(name: &str, step: impl Future<Output = Result<T, RuntimeErr
 impl Worker {
     /// Returns shortly before the platform would kill the invocation.
     pub async fn wait_for_time_limit(&self, time_limit: Duration) -> WorkerEnd {
-        let margin_count = if self.roots.is_some() { self.index + 2 } else { 1 };
+        let margin_count = if self.is_finisher() { self.index + 2 } else { 1 };
         let duration = time_limit.mul_f64(1.0 - TIME_LIMIT_MARGIN_FRACTION * f64::from(margin_count));
         sleep(duration).await;
         if self.committing_task.lock().is_some() || self.get_busy_time() < duration.mul_f64(MAX_ATTEMPT_FRACTION) {
@@ -60,6 +60,10 @@ impl Worker {
             WorkerEnd::WorkDone => {
                 run_step("record the worker's exit", self.exit_running_query()).await;
                 return Reply { is_superseded: self.is_superseded(), ..Reply::default() };
+            }
+            WorkerEnd::PieceComputed(piece) => {
+                run_step("record the helper's exit", self.exit_running_query()).await;
+                return Reply { piece, ..Reply::default() };
             }
             WorkerEnd::Expired => return Reply { needs_replacement: true, ..Reply::default() },
             WorkerEnd::OutcomeSeen => return self.exit_ended_query(None).await,
@@ -106,7 +110,7 @@ impl Worker {
         // A leaf's parent gets its response. A parent that did not invoke it at worst launches a replacement that
         // exits.
         let is_response_awaited = self.generation == 0 && self.query.plan.find_parent(self.index).is_some();
-        if matches!(self.role, Role::Worker { .. }) && !self.is_superseded() && !is_response_awaited {
+        if self.role == Role::Worker && !self.is_superseded() && !is_response_awaited {
             self.write_heartbeat(WorkerState::Finished).await?;
         }
         if scratch.has_unconfirmed_writes() && self.query.check_has_ended().await? {
@@ -126,8 +130,7 @@ impl Worker {
         let is_finisher_left = self.roots.as_ref().is_some_and(|roots| roots.is_finisher_running());
         let has_scratch =
             plan.worker_count > 1 || self.generation > 0 || plan.blob_layout.is_stored() || query.scratch.has_written();
-        let deletes_scratch =
-            has_scratch && if own_outcome.is_some() { !is_finisher_left } else { self.roots.is_some() };
+        let deletes_scratch = has_scratch && if own_outcome.is_some() { !is_finisher_left } else { self.is_finisher() };
         let delete_all = async { if deletes_scratch { self.delete_query_garbage().await } else { Ok(()) } };
         futures::join!(run_step("delete late writes", delete_own_writes), run_step("delete scratch", delete_all));
         Reply { outcome: own_outcome.filter(is_small), ..Reply::default() }

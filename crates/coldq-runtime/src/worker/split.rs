@@ -1,105 +1,177 @@
-//! Runs a backup of one task as pieces on several workers.
+//! Gives the remaining rows of a lagging task to helpers.
 //!
-//! The pieces of a task partition its rows in the same way in every backup, and each has a key that is created once.
-//! Any worker that has read all those keys can commit the task, with one commit that names the data of every piece.
+//! The worker stops its scan, and invokes one helper for each piece of the rows that it has not reached. A helper returns
+//! its output in its response. If the scan cannot stop, the pieces cover the whole task and race the worker.
+//!
+//! Invariant: the commit holds each row once. Only this attempt knows where its scan stopped, it takes one output for
+//! each piece, and nothing else ever reads a piece.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use bytes::{Buf, BufMut, Bytes};
-use coldq_protocol::{AttemptKind, Piece, TaskError};
-use futures::future::try_join_all;
-use tokio::time::{Instant, sleep};
+use coldq_aws::CloudErrorKind;
+use coldq_protocol::{AttemptKind, Piece, TaskError, Usage, decode_record};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, TryStreamExt};
+use tokio::sync::SetOnce;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::attempt::AttemptOutput;
-use super::context::Worker;
-use crate::error::classify_cloud_error;
-use crate::plan::TaskId;
+use super::context::{Worker, WorkerEnd};
+use super::forecast::{Forecast, SharedForecast};
+use super::split_policy::SplitPlan;
+use crate::error::convert_to_failure;
+use crate::plan::{Reply, Role, TaskId, decode_blob, encode_blob};
 
-/// The workers of this many pieces wait for the others, so that the loss of one delays nothing.
-const MERGER_COUNT: u32 = 2;
-const PIECE_POLL_INTERVAL: Duration = Duration::from_millis(40);
-/// The spread of cold starts: how much later than the own piece a healthy one may finish.
-const MIN_PIECE_DELAY: Duration = Duration::from_millis(250);
+/// After this multiple of the time that three quarters of the pieces took, a second helper and the worker compute a missing one.
+const OVERDUE_FACTOR: f64 = 1.4;
+/// A call and a median cold start, which are not billed.
+const HELPER_START_DELAY: Duration = Duration::from_millis(300);
+
+/// One invocation of a helper, whose usage counts as its worker's.
+pub struct HelperCall {
+    started_at: Instant,
+    /// When the worker stopped waiting for the response.
+    abandoned_at: Option<Instant>,
+    usage: Option<Usage>,
+}
+
+/// Marks all calls as abandoned when it is dropped.
+struct CallGuard<'a>(&'a Worker);
+
+impl Drop for CallGuard<'_> {
+    fn drop(&mut self) {
+        self.0.helpers.lock().iter_mut().for_each(|call| _ = call.abandoned_at.get_or_insert_with(Instant::now));
+    }
+}
 
 impl Worker {
-    pub async fn attempt_split_task(self: &Arc<Self>, task: TaskId, piece_index: u32) -> Result<(), TaskError> {
-        let count = self.query.plan.count_pieces(task.stage_index);
-        let started_at = Instant::now();
-        let own_piece = self.run_piece(task, Piece { index: piece_index, count }).await?;
-        if piece_index >= MERGER_COUNT {
-            return Ok(());
+    pub async fn compute_splittable_attempt(
+        self: &Arc<Self>,
+        task: TaskId,
+        kind: AttemptKind,
+    ) -> Result<AttemptOutput, TaskError> {
+        let forecast = SharedForecast::default();
+        if kind != AttemptKind::Stolen {
+            *self.forecast.lock() = forecast.clone();
         }
-        let overdue_at = Instant::now() + MIN_PIECE_DELAY.max(started_at.elapsed() / 3);
-        let mut pieces: Vec<Option<AttemptOutput>> = (0..count).map(|_| None).collect();
-        pieces[piece_index as usize] = Some(own_piece);
-        loop {
-            let polled_indices: Vec<u32> = (0..count).filter(|&index| pieces[index as usize].is_none()).collect();
-            let found_pieces =
-                try_join_all(polled_indices.clone().into_iter().map(|index| self.find_piece(task, index))).await?;
-            polled_indices.into_iter().zip(found_pieces).for_each(|(index, piece)| pieces[index as usize] = piece);
-            // The two mergers start from opposite ends.
-            let first_missing = pieces.iter().position(Option::is_none);
-            let missing_position =
-                if piece_index == 0 { first_missing } else { pieces.iter().rposition(Option::is_none) };
-            let Some(index) = missing_position.map(|position| position as u32) else {
-                return self.commit_task(task, merge_pieces(task, pieces.into_iter().flatten())).await;
-            };
-            if Instant::now() < overdue_at {
-                sleep(PIECE_POLL_INTERVAL).await;
-                continue;
-            }
-            pieces[index as usize] = Some(tokio::select! {
-                biased;
-                piece = self.run_piece(task, Piece { index, count }) => piece?,
-                piece = self.wait_for_piece(task, index) => piece?,
-            });
-        }
-    }
-
-    /// Returns the stored output of the piece, whichever attempt wrote it.
-    async fn run_piece(self: &Arc<Self>, task: TaskId, piece: Piece) -> Result<AttemptOutput, TaskError> {
-        let mut output = self.compute_attempt(task, piece, AttemptKind::Piece, None).await?;
-        self.add_usage_to_report(task, &mut output.report);
-        let location = self.query.plan.locate_piece(task, piece.index);
-        let stored = self.query.scratch.create_object(&location, vec![encode_piece(&output)], None).await;
-        let Some(stored) = stored.map_err(classify_cloud_error)? else {
-            return Ok(output);
+        let mut attempt = pin!(self.compute_forecast_attempt(task, Piece::WHOLE_TASK, kind, None, forecast.clone()));
+        let plan = tokio::select! {
+            biased;
+            output = &mut attempt => return output,
+            plan = self.wait_until_lagging(task, kind, &forecast) => plan,
         };
-        decode_piece(stored.body).ok_or_else(|| TaskError::Transient(format!("{location} is corrupt")))
-    }
-
-    async fn find_piece(&self, task: TaskId, piece_index: u32) -> Result<Option<AttemptOutput>, TaskError> {
-        let location = self.query.plan.locate_piece(task, piece_index);
-        let stored = self.query.platform.find_object(&location, None).await.map_err(classify_cloud_error)?;
-        let describe_corruption = || TaskError::Transient(format!("{location} is corrupt"));
-        stored.map(|stored| decode_piece(stored.body).ok_or_else(describe_corruption)).transpose()
-    }
-
-    async fn wait_for_piece(&self, task: TaskId, piece_index: u32) -> Result<AttemptOutput, TaskError> {
-        let started_at = Instant::now();
-        loop {
-            sleep(PIECE_POLL_INTERVAL + started_at.elapsed() / 10).await;
-            if let Some(piece) = self.find_piece(task, piece_index).await? {
-                return Ok(piece);
+        let stop_position = match std::mem::replace(&mut *forecast.lock(), Forecast::Split) {
+            Forecast::Running(history) => history.meter.stop_scan(),
+            _ => None,
+        };
+        let _calls = CallGuard(self);
+        let pieces = self.compute_pieces(task, stop_position.unwrap_or(0), plan).boxed();
+        let output = if stop_position.is_some() {
+            let (own_output, pieces) = futures::try_join!(attempt, pieces)?;
+            merge_outputs(task, std::iter::once(own_output).chain(pieces))
+        } else {
+            tokio::select! {
+                biased;
+                output = attempt => output?,
+                pieces = pieces => merge_outputs(task, pieces?),
             }
+        };
+        *forecast.lock() = Forecast::Finished { end_age: self.query.get_age() };
+        Ok(output)
+    }
+
+    /// Returns the outputs in the order of their rows.
+    async fn compute_pieces(
+        self: &Arc<Self>,
+        task: TaskId,
+        first_position: u64,
+        SplitPlan { piece_count: count, duration }: SplitPlan,
+    ) -> Result<Vec<AttemptOutput>, TaskError> {
+        let (started_at, quorum_duration, local_lock) =
+            (Instant::now(), SetOnce::<Duration>::new(), tokio::sync::Mutex::new(()));
+        let wait_until_overdue =
+            async || sleep_until(started_at + quorum_duration.wait().await.mul_f64(OVERDUE_FACTOR)).await;
+        let compute_piece = async |index| {
+            let (piece, has_failed) = (Piece { first_position, index, count }, SetOnce::new());
+            let first_call = self.invoke_helper(task, piece).inspect(|_| _ = has_failed.set(()));
+            let second_call = wait_until_overdue().then(|()| self.invoke_helper(task, piece));
+            let compute_locally = async {
+                futures::future::select(pin!(has_failed.wait()), pin!(timeout(duration * 2, wait_until_overdue())))
+                    .await;
+                let _one_at_a_time = local_lock.lock().await;
+                self.compute_attempt(task, piece, AttemptKind::Piece, None).await
+            };
+            tokio::select! {
+                biased;
+                Some(output) = first_call => Ok((index, output)),
+                Some(output) = second_call => Ok((index, output)),
+                output = compute_locally => output.map(|output| (index, output)),
+            }
+        };
+        let mut pieces: FuturesUnordered<_> = (0..count).map(&compute_piece).collect();
+        let mut outputs = Vec::new();
+        while let Some(output) = pieces.try_next().await? {
+            outputs.push(output);
+            if outputs.len() as u32 >= count * 3 / 4 {
+                quorum_duration.set(started_at.elapsed()).ok();
+            }
+        }
+        outputs.sort_by_key(|&(index, _)| index);
+        Ok(outputs.into_iter().map(|(_, output)| output).collect())
+    }
+
+    /// Returns `None` if the helper is refused or fails.
+    async fn invoke_helper(&self, task: TaskId, piece: Piece) -> Option<AttemptOutput> {
+        if self.query.is_launch_throttled.load(Ordering::Relaxed) {
+            return None;
+        }
+        let call_index = {
+            let mut calls = self.helpers.lock();
+            calls.push(HelperCall { started_at: Instant::now(), abandoned_at: None, usage: None });
+            calls.len() - 1
+        };
+        let reply = match self.query.invoke_worker(self.index, self.generation, Role::Helper { task, piece }).await {
+            Ok(response) => decode_record::<Reply>(&response.payload).ok(),
+            Err(error) => {
+                self.query.is_launch_throttled.fetch_or(error.kind == CloudErrorKind::Throttled, Ordering::Relaxed);
+                error.is_without_effect().then(Reply::default)
+            }
+        };
+        let call = &mut self.helpers.lock()[call_index];
+        (call.abandoned_at, call.usage) = (Some(Instant::now()), reply.as_ref().map(|reply| reply.usage));
+        decode_blob(&reply?.piece).ok()
+    }
+
+    pub fn estimate_helper_usage(&self) -> Usage {
+        let estimate_usage = |call: &HelperCall| {
+            let duration = call.abandoned_at.unwrap_or_else(Instant::now) - (call.started_at + HELPER_START_DELAY);
+            Usage { worker_seconds: duration.as_secs_f64(), invocation_count: 1, ..Usage::default() }
+        };
+        let calls = self.helpers.lock();
+        Usage::sum_scaled(&Vec::from_iter(
+            calls.iter().map(|call| (call.usage.unwrap_or_else(|| estimate_usage(call)), 1.0)),
+        ))
+    }
+
+    /// A transient error is left to the task's worker, which repeats the piece.
+    pub async fn run_helper(self: &Arc<Self>, task: TaskId, piece: Piece) -> WorkerEnd {
+        tokio::select! {
+            biased;
+            () = self.wait_for_other_commit(task, true) => WorkerEnd::WorkDone,
+            result = self.compute_attempt(task, piece, AttemptKind::Piece, None) => match result {
+                Ok(output) => WorkerEnd::PieceComputed(encode_blob(&output)),
+                Err(TaskError::Transient(_)) => WorkerEnd::WorkDone,
+                Err(error) => WorkerEnd::Failed(convert_to_failure(error)),
+            },
         }
     }
 }
 
-fn encode_piece(output: &AttemptOutput) -> Bytes {
-    let mut bytes = postcard::to_stdvec(output).expect("a piece is serializable");
-    bytes.put_u32_le(crc32fast::hash(&bytes));
-    bytes.into()
-}
-
-fn decode_piece(mut bytes: Bytes) -> Option<AttemptOutput> {
-    let checksum = bytes.split_off(bytes.len().checked_sub(size_of::<u32>())?).get_u32_le();
-    postcard::from_bytes(&bytes).ok().filter(|_| checksum == crc32fast::hash(&bytes))
-}
-
-fn merge_pieces(task: TaskId, pieces: impl Iterator<Item = AttemptOutput>) -> AttemptOutput {
-    let merged = pieces.reduce(|mut merged, piece| {
+fn merge_outputs(task: TaskId, outputs: impl IntoIterator<Item = AttemptOutput>) -> AttemptOutput {
+    let merged = outputs.into_iter().reduce(|mut merged, piece| {
         for (target, record) in merged.outputs.iter_mut().flatten().zip(piece.outputs.into_iter().flatten()) {
             target.append_record(record);
         }
@@ -107,7 +179,7 @@ fn merge_pieces(task: TaskId, pieces: impl Iterator<Item = AttemptOutput>) -> At
         merged.task_ms += piece.task_ms;
         merged
     });
-    let mut merged = merged.expect("a task has at least one piece");
+    let mut merged = merged.expect("a split has at least one piece");
     merged.report.count_as_one_backup(task.stage_index);
     merged
 }

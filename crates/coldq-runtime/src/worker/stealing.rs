@@ -79,7 +79,7 @@ impl Worker {
 
     /// A worker's next task starts while the commit of its previous one is in flight.
     fn is_running_own_task(&self, task: TaskId) -> bool {
-        matches!(self.role, Role::Worker { .. }) && self.query.plan.get_owner(task) == self.index
+        self.role == Role::Worker && self.query.plan.get_owner(task) == self.index
     }
 
     /// Steals a task whose inputs were committed longer ago than its peers took. Returns false if it is not that late.
@@ -110,12 +110,13 @@ impl Worker {
         let heartbeats = query.list_worker_heartbeats(owner_index).await.map_err(classify_cloud_error)?;
         let peer_cpu_percent = query.progress.lock().cpu_percent;
         let tolerance = Tolerance { margin: OBSERVATION_MARGIN, timeout_factor: 1, peer_cpu_percent };
+        let interval = query.get_heartbeat_interval();
         let observe_heartbeat = |heartbeat: &Heartbeat| {
             let age = query.platform.get_time_since(heartbeat.modified_unix_ms);
             match heartbeat.state {
                 WorkerState::Claimed => Some(Observation::Starting { delay: age }),
                 WorkerState::Running(progress) => Some(Observation::Running {
-                    lateness: age.saturating_sub(query.get_heartbeat_interval() * 2),
+                    lateness: age.saturating_sub(progress.scale_interval(interval) + interval),
                     progress,
                 }),
                 WorkerState::Finished => None,

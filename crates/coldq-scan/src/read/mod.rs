@@ -22,7 +22,7 @@ use arrow::array::RecordBatch;
 use arrow::compute::BatchCoalescer;
 use coldq_aws::{ObjectLocation, ObjectStore, RateShare};
 use coldq_catalog::{CatalogError, FetchedRanges, FileIndex, FileLayout, ObjectReader, locate_file, read_footer};
-use coldq_fragment::ScanCounters;
+use coldq_fragment::{PieceCursor, ScanCounters};
 use coldq_functions::row_order::VirtualColumn;
 use datafusion::common::runtime::SpawnedTask;
 use datafusion::error::{DataFusionError, Result};
@@ -186,7 +186,7 @@ impl ScanStream {
                 return Ok(Some(batch));
             }
             tokio::task::consume_budget().await;
-            if self.missing_row_count > 0 {
+            if self.missing_row_count > 0 && !self.progress.is_stopped() {
                 self.prefetcher.advance_requests().await?;
                 if self.reader.is_some() {
                     self.decode_batch()?;
@@ -194,7 +194,10 @@ impl ScanStream {
                 }
                 // Buffered rows go out before the scan waits, because the consumer may need no more.
                 let next = if self.coalescer.is_empty() {
-                    self.prefetcher.wait_for_row_group().await?
+                    tokio::select! {
+                        row_group = self.prefetcher.wait_for_row_group() => row_group?,
+                        () = self.progress.wait_until_stopped() => None,
+                    }
                 } else {
                     self.prefetcher.wait_for_row_group().now_or_never().transpose()?.flatten()
                 };
@@ -219,7 +222,7 @@ impl ScanStream {
         self.progress.advance_to(reader.get_next_position());
         let batch = reader.read_batch()?;
         match batch {
-            Some(batch) if batch.num_rows() == 0 => {}
+            Some(batch) if !self.progress.try_emit_rows(reader.get_next_position()) || batch.num_rows() == 0 => {}
             Some(batch) => {
                 let batch = batch.slice(0, batch.num_rows().min(self.missing_row_count));
                 self.missing_row_count -= batch.num_rows();
@@ -234,12 +237,18 @@ impl ScanStream {
     }
 }
 
-pub(crate) fn read_splits(context: Arc<ReadContext>, splits: &[Split]) -> Result<SendableRecordBatchStream> {
+pub(crate) fn read_splits(
+    context: Arc<ReadContext>,
+    splits: &[Split],
+    cursor: Option<Arc<PieceCursor>>,
+) -> Result<SendableRecordBatchStream> {
+    let is_read_in_order = context.definition.top_rows.is_none();
+    let (progress, splits) = ScanProgress::start(Arc::clone(&context.counters), cursor, splits, is_read_in_order);
     let schema = context.empty_batch.schema();
     let stream = ScanStream {
-        prefetcher: Prefetcher::new(Arc::clone(&context), open_files(&context.definition, splits)?),
+        prefetcher: Prefetcher::new(Arc::clone(&context), open_files(&context.definition, &splits)?),
         reader: None,
-        progress: ScanProgress::new(Arc::clone(&context.counters), splits),
+        progress,
         coalescer: BatchCoalescer::new(Arc::clone(&schema), context.batch_size)
             .with_biggest_coalesce_batch_size(Some(context.batch_size / 4)),
         missing_row_count: context.definition.limit.unwrap_or(usize::MAX),

@@ -3,12 +3,16 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use coldq_fragment::{Expression, OutputPlan, Program, Routing, TaskEnvironment, encode_program};
+use arrow::compute::concat_batches;
+use coldq_fragment::{
+    EncodedProgram, Expression, OutputPlan, PieceCursor, Plan, Program, Routing, TaskEnvironment, encode_program,
+};
 use coldq_protocol::Piece;
 use coldq_scan::{TableScanCodec, TableScanExec, TaskAssignment};
 use datafusion::common::DFSchema;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::prelude::SessionContext;
+use futures::{StreamExt, TryStreamExt};
 
 use crate::fixture::{CollectingIo, Fixture, collect_rows, encode_id_file, list_ids, plan_scan};
 
@@ -40,27 +44,75 @@ pub async fn run_tasks(
     task_indices: std::ops::Range<u32>,
     piece_count: u32,
 ) -> Result<Vec<Vec<i64>>> {
-    let outputs = [OutputPlan { plan: Arc::new(scan), routing: Routing::SINGLE_SLICE, is_side_output: false }];
-    let program = encode_program(&outputs, task_count, "UTC", &[&TableScanCodec])?;
+    let program = encode_scan(scan, task_count)?;
     let mut results = Vec::new();
     for (task_index, index) in itertools::iproduct!(task_indices, 0..piece_count) {
-        let environment = TaskEnvironment {
-            piece: Piece { index, count: piece_count },
-            store: Arc::clone(&fixture.store),
-            io: Arc::new(CollectingIo::default()),
-            scan_counters: Arc::default(),
-        };
-        let parameters = program.task_parameters.get(task_index as usize).cloned().unwrap_or_default();
-        let outputs = Program::parse(&program.program)?.decode_outputs(
-            &parameters,
-            &environment,
-            &session.task_ctx(),
-            &[&TableScanCodec],
-            coldq_fragment::Specializer { specialize_node: Ok, specialize_expression: |expression, _| Ok(expression) },
-        )?;
-        results.push(list_ids(&collect_rows(Arc::clone(&outputs[0].plan), session).await?));
+        let cursor = Arc::new(PieceCursor::new(Piece { first_position: 0, index, count: piece_count }));
+        let plan = decode_task(fixture, session, &program, task_index, cursor)?;
+        results.push(list_ids(&collect_rows(plan, session).await?));
     }
     Ok(results)
+}
+
+fn encode_scan(scan: TableScanExec, task_count: u32) -> Result<EncodedProgram> {
+    let outputs = [OutputPlan { plan: Arc::new(scan), routing: Routing::SINGLE_SLICE, is_side_output: false }];
+    Ok(encode_program(&outputs, task_count, "UTC", &[&TableScanCodec])?)
+}
+
+fn decode_task(
+    fixture: &Fixture,
+    session: &SessionContext,
+    program: &EncodedProgram,
+    task_index: u32,
+    piece: Arc<PieceCursor>,
+) -> Result<Plan> {
+    let (store, io) = (Arc::clone(&fixture.store), Arc::new(CollectingIo::default()));
+    let parameters = program.task_parameters.get(task_index as usize).cloned().unwrap_or_default();
+    let outputs = Program::parse(&program.program)?.decode_outputs(
+        &parameters,
+        &TaskEnvironment { piece, store, io, scan_counters: Arc::default() },
+        &session.task_ctx(),
+        &[&TableScanCodec],
+        coldq_fragment::Specializer { specialize_node: Ok, specialize_expression: |expression, _| Ok(expression) },
+    )?;
+    Ok(Arc::clone(&outputs[0].plan))
+}
+
+#[tokio::test]
+async fn stopped_scan_and_the_pieces_of_its_rest_read_every_row_once() -> Result<()> {
+    let (fixture, session) = load_ids().await?;
+    let program = encode_scan(plan_scan(&session, "SELECT id FROM t WHERE id % 3 <> 1").await?, 1)?;
+    let mut stop_count = 0;
+    for batch_count in 0..8 {
+        let cursor = Arc::new(PieceCursor::new(Piece::WHOLE_TASK));
+        let plan = decode_task(&fixture, &session, &program, 0, Arc::clone(&cursor))?;
+        let mut stream = plan.execute(0, session.task_ctx())?;
+        let mut batches: Vec<_> = stream.by_ref().take(batch_count).try_collect().await?;
+        let Some(first_position) = cursor.stop_scan() else { continue };
+        batches.extend(stream.try_collect::<Vec<_>>().await?);
+        let mut ids = list_ids(&concat_batches(&plan.schema(), &batches)?);
+        assert_eq!(list_ids(&collect_rows(plan, &session).await?), ids, "a second execution ends elsewhere");
+        for index in 0..3 {
+            let cursor = Arc::new(PieceCursor::new(Piece { first_position, index, count: 3 }));
+            ids.extend(list_ids(&collect_rows(decode_task(&fixture, &session, &program, 0, cursor)?, &session).await?));
+        }
+        assert!(ids.into_iter().eq((0..30_010).filter(|id| id % 3 != 1)), "batch_count={batch_count}");
+        stop_count += 1;
+    }
+    assert!(stop_count >= 3, "stop_count={stop_count}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn scan_cannot_stop_if_another_node_depends_on_the_piece() -> Result<()> {
+    let (fixture, session) = load_ids().await?;
+    let program = encode_scan(plan_scan(&session, "SELECT id FROM t").await?, 1)?;
+    let cursor = Arc::new(PieceCursor::new(Piece::WHOLE_TASK));
+    let plan = decode_task(&fixture, &session, &program, 0, Arc::clone(&cursor))?;
+    cursor.get_piece();
+    let mut stream = plan.execute(0, session.task_ctx())?;
+    assert!(stream.try_next().await?.is_some() && cursor.stop_scan().is_none());
+    Ok(())
 }
 
 #[tokio::test]

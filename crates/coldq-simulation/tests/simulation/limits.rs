@@ -107,8 +107,7 @@ fn cost_limit_counts_killed_workers_and_their_replacements() {
         run_with_seeds("fault-free", 3, async |world| {
             world.change_faults(|faults| faults.kill_time = Some(world.started_at + Duration::from_secs(4)));
             let request = QueryRequest { cost_limit_dollars: Some(limit_dollars), ..world.create_request(TIMEOUT) };
-            let client = world.start_client().with_policy(Policy { max_piece_count: 1, ..Policy::default() });
-            let outcome = client.submit_query(request, &workload.graph).await?.wait_for_outcome().await?;
+            let outcome = world.start_client().submit_query(request, &workload.graph).await?.wait_for_outcome().await?;
             ensure!(outcome.result.is_err_and(|failure| failure.kind == FailureKind::CostLimit));
             world.wait_until_idle().await;
             let counters = world.get_counters();

@@ -62,6 +62,7 @@ fn query_finishes_with_every_speed_mechanism_off() {
         max_piece_count: 1,
         steals_overdue_tasks: false,
         races_final_task: false,
+        invokes_twins: false,
         max_resident_count: 0,
     };
     let measurements =
@@ -70,7 +71,7 @@ fn query_finishes_with_every_speed_mechanism_off() {
 }
 
 #[test]
-fn worker_at_half_speed_is_overtaken_by_a_split_backup() {
+fn worker_at_half_speed_gives_its_remaining_rows_to_helpers() {
     let workload = build_workload(Shape::Aggregate, 40, 8.0);
     let mut profile = coldq_profile::Profile::load("fault-free").unwrap();
     (profile.launcher.faults.slow_probability, profile.launcher.faults.slow_factor) = (0.1, 2.0);
@@ -80,6 +81,8 @@ fn worker_at_half_speed_is_overtaken_by_a_split_backup() {
         });
         // A slow worker would take at least 14.4 s.
         assert!(run.statistics.backup_count > 0 && run.latency < Duration::from_secs(14), "seed={seed}, run={run:?}");
+        assert!(run.compute_tail_ratio() < 1.2, "seed={seed}, tail_ratio={}", run.compute_tail_ratio());
+        assert_eq!(run.counters.resumed_piece_count, run.counters.piece_count, "seed={seed}");
     }
 }
 

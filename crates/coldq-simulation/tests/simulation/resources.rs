@@ -164,3 +164,18 @@ fn progress_shows_commits_workers_and_cost() {
         Ok(())
     });
 }
+
+#[test]
+fn splits_do_not_slow_a_query_down_on_saturated_machines() {
+    let workload = build_workload(Shape::Aggregate, 75, 2.0);
+    let [without_splits, with_splits] = [1, Policy::default().max_piece_count].map(|max_piece_count| {
+        let runs = run_with_seeds("fault-free", 8, async |world| {
+            world.limit_machines(16);
+            world.change_faults(|faults| faults.are_scans_unstoppable = true);
+            measure_query(&world, &workload, Policy { max_piece_count, ..Policy::default() }, false).await
+        });
+        assert!(runs.iter().all(|run| run.counters.piece_count < 75));
+        runs.iter().map(|run| run.latency).sum::<Duration>()
+    });
+    assert!(with_splits < without_splits.mul_f64(1.03), "{with_splits:?} against {without_splits:?}");
+}

@@ -1,0 +1,237 @@
+//! When a worker splits its own task: if it is predicted to end well after its peers' tasks, and helpers would end sooner.
+//!
+//! Helpers only take the place of peers that have ended. On saturated machines or links they would otherwise slow the
+//! other tasks down, which would then split too. A slowdown of all workers splits nothing.
+
+use std::collections::BTreeMap;
+use std::future::pending;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use coldq_protocol::AttemptKind;
+use futures::future::try_join_all;
+use itertools::Itertools;
+use tokio::time::sleep;
+
+use super::context::Worker;
+use super::forecast::{Forecast, SharedForecast};
+use crate::heartbeat::{Heartbeat, WorkerState};
+use crate::plan::TaskId;
+use crate::platform::find_median;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A task lags if its end exceeds the median of its peers' ends by this factor, and by [`HELPER_OVERHEAD`]. Both ends
+/// count from the launch.
+const MIN_LAG_FACTOR: f64 = 1.16;
+/// The calls, the slowest of the cold starts, and the responses.
+const HELPER_OVERHEAD: Duration = Duration::from_millis(550);
+/// Shorter pieces would mostly wait for their cold start.
+const MIN_PIECE_DURATION: Duration = Duration::from_millis(250);
+/// The remaining time must exceed the helpers' by this factor, which covers the error of both predictions.
+const MIN_GAIN_FACTOR: f64 = 1.25;
+/// A worker that waits for a core speeds up by about this factor when its neighbors end.
+const CONTENTION_FACTOR: u32 = 2;
+/// With fewer siblings in its stage, a worker also reads the heartbeats of another parent's children.
+const MIN_PEER_COUNT: usize = 8;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct SplitPlan {
+    pub piece_count: u32,
+    /// Until the last helper has responded.
+    pub duration: Duration,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct TaskEstimate {
+    remaining_time: Duration,
+    /// The finished work that helpers would repeat, because the scan cannot stop.
+    repeated_time: Duration,
+    /// What the task took before its first row, and every piece repeats.
+    setup_time: Duration,
+    has_stalled: bool,
+}
+
+impl TaskEstimate {
+    /// Returns `None` if helpers would not end sooner. No piece is shorter than the setup, so a split at most doubles
+    /// the work that it takes over.
+    fn plan_split(self, max_piece_count: u32) -> Option<SplitPlan> {
+        let work_time = self.remaining_time + self.repeated_time;
+        let piece_count = work_time.div_duration_f64(self.setup_time.max(MIN_PIECE_DURATION)) as u32;
+        let piece_count = piece_count.min(max_piece_count).max(1);
+        let duration = HELPER_OVERHEAD + self.setup_time + work_time / piece_count;
+        (self.remaining_time > duration.mul_f64(MIN_GAIN_FACTOR)).then_some(SplitPlan { piece_count, duration })
+    }
+}
+
+/// Other workers of the same stage.
+#[derive(Debug, Clone, Default)]
+struct Peers {
+    /// Ascending. An unknown one is `Duration::MAX`.
+    end_ages: Vec<Duration>,
+    /// True if a quarter of them have waited for a core.
+    are_contended: bool,
+    listed_age: Duration,
+}
+
+impl Peers {
+    fn find_median_end_age(&self) -> Option<Duration> {
+        find_median(&self.end_ages).copied().filter(|&end_age| end_age < Duration::MAX)
+    }
+
+    /// Returns a plan if the task lags at the query's `age`, and its share of the idle capacity would shorten it.
+    fn plan_split(&self, estimate: TaskEstimate, age: Duration, max_piece_count: u32) -> Option<SplitPlan> {
+        let median_end_age = self.find_median_end_age()?;
+        let max_end_age = median_end_age.mul_f64(MIN_LAG_FACTOR).max(median_end_age + HELPER_OVERHEAD);
+        let count_ended = |age| self.end_ages.partition_point(|&end_age| end_age <= age) as u32;
+        let (peer_count, duration) = (self.end_ages.len() as u32, estimate.plan_split(max_piece_count)?.duration);
+        let spare_count = if self.are_contended || estimate.repeated_time > estimate.remaining_time {
+            // The first peers that end only free their cores for the others.
+            count_ended(age).saturating_sub(peer_count / 2)
+        } else if age + duration >= median_end_age || estimate.has_stalled {
+            peer_count.max(max_piece_count)
+        } else {
+            0
+        };
+        let lagging_count = 1 + peer_count - count_ended(max_end_age.max(age + duration));
+        estimate
+            .plan_split(max_piece_count.min(spare_count / lagging_count))
+            .filter(|_| age + estimate.remaining_time > max_end_age)
+    }
+}
+
+impl Worker {
+    pub fn can_split(&self, task: TaskId) -> bool {
+        let (plan, stage) = (&self.query.plan, self.query.plan.get_stage(task.stage_index));
+        stage.is_splittable && stage.task_count > 1 && plan.policy.max_piece_count > 1
+    }
+
+    pub async fn wait_until_lagging(&self, task: TaskId, kind: AttemptKind, forecast: &SharedForecast) -> SplitPlan {
+        let (query, initial_busy_time) = (&self.query, self.get_busy_time());
+        let max_piece_count = query.plan.policy.max_piece_count;
+        let (mut setup_time, mut peers, mut throttled_count) = (Duration::ZERO, None::<Peers>, 0);
+        loop {
+            let (age, estimate) =
+                (query.get_age(), self.estimate_task(task, kind, forecast, initial_busy_time, &mut setup_time));
+            // Helpers would be throttled too, and would take requests from the other tasks.
+            let previous_count = std::mem::replace(&mut throttled_count, self.measure_usage().throttled_request_count);
+            let is_throttled = throttled_count > previous_count || query.is_launch_throttled.load(Ordering::Relaxed);
+            if let Some(estimate) = estimate.filter(|_| !is_throttled)
+                && estimate.plan_split(max_piece_count).is_some()
+            {
+                // Peers that started with this worker publish their first prediction one interval after it has its own.
+                let listed_age = if kind == AttemptKind::Planned { age } else { Duration::ZERO };
+                let peers = peers.get_or_insert(Peers { listed_age, ..Peers::default() });
+                let is_list_due = age >= peers.listed_age + query.get_heartbeat_interval()
+                    && (peers.find_median_end_age().is_none_or(|end_age| age >= end_age)
+                        || age >= peers.listed_age * 3
+                        || peers.plan_split(estimate, age, max_piece_count).is_some());
+                if is_list_due {
+                    *peers = Peers { listed_age: age, ..self.list_peers(task).await.unwrap_or_default() };
+                    if let Some(plan) = peers.plan_split(estimate, age, max_piece_count) {
+                        tracing::debug!(?task, ?estimate, ?plan, "splitting a task");
+                        return plan;
+                    }
+                }
+            }
+            sleep(CHECK_INTERVAL + age / 200).await;
+        }
+    }
+
+    fn estimate_task(
+        &self,
+        task: TaskId,
+        kind: AttemptKind,
+        forecast: &SharedForecast,
+        initial_busy_time: Duration,
+        setup_time: &mut Duration,
+    ) -> Option<TaskEstimate> {
+        let busy_time = self.get_busy_time().saturating_sub(initial_busy_time);
+        let (mut remaining_time, mut repeated_time, mut has_stalled) = (None, Duration::ZERO, false);
+        match &mut *forecast.lock() {
+            Forecast::Running(history) => {
+                (remaining_time, has_stalled) = (history.predict_remaining_time(), history.has_stalled);
+                match history.started_at {
+                    Some(time) if !history.meter.can_stop_scan() => repeated_time = time.elapsed(),
+                    Some(_) => {}
+                    None => *setup_time = busy_time,
+                }
+            }
+            Forecast::Unknown => {}
+            Forecast::Split | Forecast::Finished { .. } => return None,
+        }
+        let speedup = if self.query.progress.lock().is_contended { CONTENTION_FACTOR } else { 1 };
+        let remaining_time = remaining_time.map(|time| time / speedup);
+        // A backup is late from its start, and cannot wait for a prediction.
+        let expected_time =
+            self.get_typical_duration(task.stage_index).min(self.query.get_age()).saturating_sub(busy_time);
+        let remaining_time = remaining_time
+            .or((kind != AttemptKind::Planned && !self.wait_time.is_running()).then_some(expected_time))?;
+        Some(TaskEstimate { remaining_time, repeated_time, setup_time: *setup_time, has_stalled })
+    }
+
+    /// Never returns if this worker has been replaced, since its replacement splits the task.
+    async fn list_peers(&self, task: TaskId) -> Option<Peers> {
+        let (query, plan) = (&self.query, &self.query.plan);
+        let first_owner_index = plan.get_owner(TaskId { task_index: 0, ..task });
+        let owner_indices = first_owner_index..first_owner_index + plan.get_stage(task.stage_index).task_count;
+        let mut child_counts: BTreeMap<Option<u32>, usize> = BTreeMap::new();
+        owner_indices.clone().for_each(|index| *child_counts.entry(plan.find_parent(index)).or_default() += 1);
+        let own_parent = plan.find_parent(self.index);
+        let has_few_siblings = child_counts.remove(&own_parent) <= Some(MIN_PEER_COUNT);
+        let other_parent = child_counts.into_iter().max_by_key(|&(_, count)| count).filter(|_| has_few_siblings);
+        let parents = other_parent.map(|(parent, _)| parent).into_iter().chain([own_parent]);
+        let mut heartbeats =
+            try_join_all(parents.map(|parent| query.list_heartbeats(parent, None))).await.ok()?.concat();
+        if heartbeats
+            .iter()
+            .any(|heartbeat| heartbeat.worker_index == self.index && heartbeat.generation > self.generation)
+        {
+            return pending().await;
+        }
+        heartbeats.retain(|heartbeat| {
+            heartbeat.worker_index != self.index && owner_indices.contains(&heartbeat.worker_index)
+        });
+        heartbeats.sort_by_key(|heartbeat| heartbeat.generation);
+        let get_end_age = |heartbeat: &Heartbeat| {
+            let written_age = query.get_age().saturating_sub(query.platform.get_time_since(heartbeat.modified_unix_ms));
+            match heartbeat.state {
+                WorkerState::Claimed => None,
+                WorkerState::Running(progress) if query.is_heartbeat_recent(progress, heartbeat.modified_unix_ms) => {
+                    progress.end_age
+                }
+                // A worker whose parent gets its response exits without a last heartbeat.
+                WorkerState::Running(_) | WorkerState::Finished => Some(written_age),
+            }
+        };
+        let latest = BTreeMap::from_iter(heartbeats.iter().map(|heartbeat| (heartbeat.worker_index, heartbeat)));
+        let is_contended = |state| matches!(state, WorkerState::Running(progress) if progress.is_contended);
+        let contended_count = latest.values().filter(|heartbeat| is_contended(heartbeat.state)).count();
+        let end_ages = latest.values().map(|heartbeat| get_end_age(heartbeat).unwrap_or(Duration::MAX));
+        Some(Peers {
+            end_ages: end_ages.sorted().collect(),
+            are_contended: contended_count * 4 >= latest.len(),
+            ..Peers::default()
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repeated_setup_takes_no_longer_than_the_remaining_work() {
+        for (remaining_ms, setup_ms, expected_count) in
+            [(900, 0, None), (2000, 0, Some(8)), (60_000, 0, Some(16)), (6000, 2000, Some(3)), (3000, 2000, None)]
+        {
+            let [remaining_time, setup_time] = [remaining_ms, setup_ms].map(Duration::from_millis);
+            let plan = TaskEstimate { remaining_time, repeated_time: Duration::ZERO, setup_time, has_stalled: false }
+                .plan_split(16);
+            assert_eq!(
+                plan.map(|plan| plan.piece_count),
+                expected_count,
+                "remaining_ms={remaining_ms}, setup_ms={setup_ms}"
+            );
+        }
+    }
+}
