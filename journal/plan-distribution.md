@@ -38,7 +38,7 @@ So sort pushdown and elimination are off, and the pass drops a sort itself when 
 
 **`--workers N` scales the plan down, not only its widths.** With a fixed width, the time that the cost model charges for
 one more stage shrinks with the data. Without that, every join of a small test table would be a broadcast and every sort a
-single task, and tests on small tables would never reach the partitioned paths.
+single task, and tests on small tables would never reach the partitioned paths. A [parameter of the cost model](one-planner.md) has since replaced this.
 
 ## What went wrong
 

@@ -36,6 +36,7 @@ pub use add_tables::{AddedTable, AddedTables, TableSource, add_tables, index_url
 pub use bounds::{RawBounds, decode_bounds};
 pub use conditional_create::create_object;
 pub use conversion::convert_to_table_type;
+pub use encoding::{decode_arrays, encode_arrays};
 pub use error::{CatalogError, Result, SchemaConflict};
 pub use footer::{ChunkLocation, FileIndex, read_footer};
 pub use hive::NULL_DIRECTORY_VALUE;

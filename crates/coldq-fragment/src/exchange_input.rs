@@ -38,7 +38,7 @@ impl ExchangeInput {
         Ok(())
     }
 
-    fn get_sources(&self) -> &[StageInput] {
+    pub fn get_sources(&self) -> &[StageInput] {
         self.numbered_sources.get().unwrap_or(&self.sources)
     }
 }

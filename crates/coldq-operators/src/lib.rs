@@ -33,6 +33,10 @@ pub use crate::time_encoding::fits_in_i64;
 pub const NODE_CODECS: &[&dyn NodeCodec] = &[
     &coldq_scan::TableScanCodec,
     OperatorCodec::<coldq_write::WriteFiles>::INSTANCE,
+    OperatorCodec::<coldq_scan::ListSplits>::INSTANCE,
+    OperatorCodec::<coldq_scan::ScanListedSplits>::INSTANCE,
+    OperatorCodec::<coldq_scan::SelectUncoveredRows>::INSTANCE,
+    OperatorCodec::<coldq_scan::SummarizeDomain>::INSTANCE,
     &asof::AsofJoinCodec,
     &asof::AsofSideOutputCodec,
     &cells::SelectPieceCodec,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use coldq_fragment::{OutputPlan, Partitioner, Plan, Routing};
 use coldq_operators::specialize_node;
 use coldq_operators::window::get_window_expressions;
+use coldq_protocol::SizeCondition;
 use datafusion::error::Result;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::joins::HashJoinExec;
@@ -17,7 +18,8 @@ use crate::stages::FinishedStages;
 
 /// Names the stage's main operators, inputs first.
 pub(crate) fn create_stage_label(outputs: &[OutputPlan]) -> String {
-    const LABELS: [(&str, &str); 8] = [
+    const LABELS: &[(&str, &str)] = &[
+        ("ListSplits", "prune"),
         ("TableScan", "scan"),
         ("Asof", "ASOF join"),
         ("Join", "join"),
@@ -45,6 +47,10 @@ pub(crate) fn describe_stages(stages: &FinishedStages) -> Result<String> {
             text,
             "Stage {stage_index} ({label}): task_count={task_count}, estimated_task_seconds={seconds:.2}{sizing}"
         )?;
+        if let Some(SizeCondition { stage_index, output_index, max_bytes, is_within }) = stage.condition {
+            let comparison = if is_within { "at most" } else { "more than" };
+            writeln!(text, "  only if: stage {stage_index} output {output_index} has {comparison} {max_bytes} bytes")?;
+        }
         for (output_index, output) in draft.outputs.iter().enumerate() {
             let is_result = stage_index + 1 == stages.drafts.len();
             let destination = if is_result { "result".to_owned() } else { describe_routing(&output.routing) };
@@ -57,10 +63,11 @@ pub(crate) fn describe_stages(stages: &FinishedStages) -> Result<String> {
 }
 
 fn write_tree(text: &mut String, node: &Plan, depth: usize, includes_children: bool) -> Result<()> {
-    let has_two_implementations = node.is::<AggregateExec>()
-        || node.is::<HashJoinExec>()
-        || node.is::<SortExec>()
-        || get_window_expressions(node).is_some();
+    let has_two_implementations =
+        node.downcast_ref::<AggregateExec>().is_some_and(|aggregate| !aggregate.group_expr().is_empty())
+            || node.is::<HashJoinExec>()
+            || node.is::<SortExec>()
+            || get_window_expressions(node).is_some();
     let is_fallback = has_two_implementations && Arc::ptr_eq(node, &specialize_node(Arc::clone(node))?);
     let suffix = if is_fallback { ", implementation=DataFusion" } else { "" };
     writeln!(text, "{}{}{suffix}", "  ".repeat(depth), describe_node(node)?)?;

@@ -14,6 +14,7 @@ use datafusion::error::Result;
 
 use crate::cost::{estimate_row_bytes, estimate_transfer_seconds};
 use crate::distribute::exchange::KEEP_ROWS;
+use crate::distribute::join_filter::restrict_join_times;
 use crate::distribute::scan::summarize_scans;
 use crate::distribute::union::relabel_fragment;
 use crate::distribute::window::rewrite_rank_filters;
@@ -24,6 +25,9 @@ use crate::logical::optimize_logical_plan;
 use crate::physical::asof::rewrite_asof_joins;
 use crate::physical::{create_physical_plan, create_session_state};
 use crate::stages::FinishedStages;
+
+/// The rewrites of the single-partition plan, in order.
+const PHYSICAL_PASSES: &[fn(Plan) -> Result<Plan>] = &[restrict_join_times, rewrite_asof_joins, rewrite_rank_filters];
 
 #[derive(Debug, Clone, Copy, Default)]
 pub struct PlanOptions {
@@ -79,7 +83,7 @@ pub async fn plan_query_into(
             return plan_err!("the number of {name} must be between 1 and {maximum}, not {value}");
         }
     }
-    let plan = rewrite_rank_filters(rewrite_asof_joins(plan_single_partition(query).await?)?)?;
+    let plan = PHYSICAL_PASSES.iter().try_fold(plan_single_partition(query).await?, |plan, run_pass| run_pass(plan))?;
     let scans = summarize_scans(&plan)?;
     let cost_model = CostModel {
         max_task_count: options.worker_count.unwrap_or(options.cost_model.max_task_count),
@@ -111,6 +115,7 @@ pub async fn plan_query_into(
     let partition_keys = fragment.partitioning.get_hash_columns().to_vec();
     let result = distributor.stages.add_output(fragment, Routing::SINGLE_SLICE);
 
+    distributor.connect_filtered_scans()?;
     let mut stages = distributor.stages.finish(result.stage_index, &query.time_zone)?;
     (stages.graph.cost_model, stages.graph.exchange_level_count) = (cost_model, options.exchange_levels);
     Ok(DistributedPlan { partition_keys, row_schema, estimate: estimate_query(&stages.graph, &scans), stages })

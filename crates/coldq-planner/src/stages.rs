@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use coldq_fragment::{ExchangeInput, Operator, OutputPlan, Plan, Routing, encode_program};
-use coldq_protocol::{DataSize, Distribution, ProgramKind, Stage, StageGraph, StageInput, StageOutput};
+use coldq_protocol::{DataSize, Distribution, ProgramKind, SizeCondition, Stage, StageGraph, StageInput, StageOutput};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::error::Result;
 
@@ -22,7 +22,8 @@ pub(crate) struct StageDraft {
     output_sizes: Vec<DataSize>,
     /// By output index.
     relay_plans: BTreeMap<usize, Plan>,
-    is_splittable: bool,
+    pub is_splittable: bool,
+    condition: Option<SizeCondition>,
     work_seconds: f64,
 }
 
@@ -54,11 +55,13 @@ impl CommittedOutput {
 
 #[derive(Debug, Default)]
 pub(crate) struct StageBuilder {
-    drafts: Vec<StageDraft>,
+    pub drafts: Vec<StageDraft>,
+    /// Applies to the stages that are opened while it is set.
+    pub condition: Option<SizeCondition>,
 }
 
 impl StageBuilder {
-    fn open_stage(&mut self, fragment: &mut Fragment) -> u32 {
+    pub fn open_stage(&mut self, fragment: &mut Fragment) -> u32 {
         *fragment.stage_index.get_or_insert_with(|| {
             self.drafts.push(StageDraft {
                 task_count: fragment.task_count,
@@ -66,6 +69,7 @@ impl StageBuilder {
                 output_sizes: Vec::new(),
                 relay_plans: BTreeMap::new(),
                 is_splittable: true,
+                condition: self.condition,
                 work_seconds: 0.0,
             });
             self.drafts.len() as u32 - 1
@@ -112,7 +116,10 @@ impl StageBuilder {
     pub fn finish(self, result_stage_index: u32, time_zone: &str) -> Result<FinishedStages> {
         let mut draft_indices = Vec::new();
         self.order_drafts(result_stage_index, &mut draft_indices)?;
-        let drafts: Vec<_> = draft_indices.into_iter().map(|index| self.drafts[index as usize].clone()).collect();
+        let mut drafts: Vec<_> = draft_indices.iter().map(|&index| self.drafts[index as usize].clone()).collect();
+        for condition in drafts.iter_mut().filter_map(|draft| draft.condition.as_mut()) {
+            condition.stage_index = self.order_drafts(condition.stage_index, &mut draft_indices)?;
+        }
         let mut stages: Vec<Stage> = drafts.iter().map(|draft| draft.encode(time_zone)).collect::<Result<_>>()?;
         mark_elastic_stages(&mut stages, &drafts);
         Ok(FinishedStages { graph: StageGraph { stages, ..StageGraph::default() }, drafts })
@@ -122,6 +129,9 @@ impl StageBuilder {
     fn order_drafts(&self, draft_index: u32, ordered_indices: &mut Vec<u32>) -> Result<u32> {
         if let Some(position) = ordered_indices.iter().position(|&index| index == draft_index) {
             return Ok(position as u32);
+        }
+        if let Some(condition) = self.drafts[draft_index as usize].condition {
+            self.order_drafts(condition.stage_index, ordered_indices)?;
         }
         for output in &self.drafts[draft_index as usize].outputs {
             output.plan.apply(|node| {
@@ -163,7 +173,7 @@ impl StageDraft {
             label: crate::explain::create_stage_label(&self.outputs),
             task_count: self.task_count,
             is_elastic: false,
-            condition: None,
+            condition: self.condition,
             program_kind: ProgramKind::Fragment,
             program: encoded.program,
             task_parameters: encoded.task_parameters,

@@ -10,20 +10,18 @@ use coldq_scan::{TableScanExec, is_nondecreasing};
 use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::{DataType, Int64Type, Schema};
-use datafusion::common::JoinSide;
 use datafusion::error::Result;
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::expressions::{BinaryExpr, Column, Literal};
 use datafusion::physical_expr::{ScalarFunctionExpr, split_conjunction};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
-use datafusion::physical_plan::joins::utils::build_join_schema;
-use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec};
 use datafusion::physical_plan::limit::{GlobalLimitExec, LocalLimitExec};
 use datafusion::physical_plan::sorts::sort::SortExec;
 use itertools::Itertools;
 
 use crate::columns::{create_column, get_column_index};
+use crate::join_columns::JoinColumns;
 use crate::row_pipeline::RowPipeline;
 
 /// Inclusive bounds. `i64::MIN` and `i64::MAX` mean unknown.
@@ -166,13 +164,8 @@ fn find_source_column(node: &Plan, column_index: usize) -> Option<(&Plan, usize)
             OutputColumn::Left { column_index } => Some((children[0], column_index)),
             OutputColumn::Right { .. } => None,
         }
-    } else if let Some(join) = node.downcast_ref::<HashJoinExec>() {
-        let (_, columns) = build_join_schema(&children[0].schema(), &children[1].schema(), join.join_type());
-        let column = &columns[join.projection.as_ref().map_or(column_index, |projection| projection[column_index])];
-        (column.side != JoinSide::None).then(|| (children[usize::from(column.side == JoinSide::Right)], column.index))
-    } else if node.is::<CrossJoinExec>() {
-        let right_index = column_index.checked_sub(children[0].schema().fields().len());
-        Some(right_index.map_or((children[0], column_index), |index| (children[1], index)))
+    } else if let Some(join) = JoinColumns::detect(node) {
+        join.sources[column_index].map(|(side, index)| (children[side], index))
     } else {
         let keeps_columns = node.is::<SortExec>()
             || node.is::<GlobalLimitExec>()

@@ -47,13 +47,15 @@ enum AssignmentSource {
 
 #[derive(Serialize, Deserialize)]
 struct AssignmentRecord {
-    files: Vec<(Arc<ScanFile>, Vec<SplitRecord>)>,
+    files: FileRecords,
     filter: Option<Vec<u8>>,
     rate_fractions: RateFractions,
 }
 
-#[derive(Serialize, Deserialize)]
-struct SplitRecord {
+pub(crate) type FileRecords = Vec<(Arc<ScanFile>, Vec<SplitRecord>)>;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct SplitRecord {
     first_row: u64,
     row_count: u64,
     byte_count: u64,
@@ -63,7 +65,7 @@ struct SplitRecord {
 }
 
 /// Uses the client's statistics to drop the splits that the task's own filter excludes, and to mark where it holds.
-fn prune_assignment(scan: &TableScanExec, assignment: &TaskAssignment) -> Result<Vec<Split>> {
+pub(crate) fn prune_assignment(scan: &TableScanExec, assignment: &TaskAssignment) -> Result<Vec<Split>> {
     let (Some(planning), Some(_)) = (&scan.planning, &assignment.filter) else { return Ok(assignment.splits.clone()) };
     let conjuncts =
         &scan.select_assignment(&TaskAssignment { splits: Vec::new(), filter: assignment.filter.clone() })?;
@@ -80,20 +82,7 @@ fn encode_assignment(
     (assignment, rate_fractions): &(&TaskAssignment, RateFractions),
     context: &EncodeContext<'_>,
 ) -> Result<AssignmentRecord> {
-    let encode_split = |split: &Split| {
-        let Split { first_row, row_count, byte_count, satisfied, .. } = *split;
-        SplitRecord {
-            first_row,
-            row_count,
-            byte_count,
-            row_group: split.row_group.clone(),
-            satisfied,
-            best_key: split.best_key.clone(),
-        }
-    };
-    let files = (prune_assignment(scan, assignment)?.chunk_by(|left, right| Arc::ptr_eq(&left.file, &right.file)))
-        .map(|splits| (Arc::clone(&splits[0].file), splits.iter().map(encode_split).collect()))
-        .collect();
+    let files = encode_splits(&prune_assignment(scan, assignment)?);
     let encode_filter = |filter| {
         context.encode_expression(&reassign_expr_columns(Arc::clone(filter), &create_schema(&scan.definition.columns))?)
     };
@@ -127,7 +116,24 @@ fn encode_assignments(
     })
 }
 
-fn decode_splits(files: Vec<(Arc<ScanFile>, Vec<SplitRecord>)>) -> Vec<Split> {
+pub(crate) fn encode_splits(splits: &[Split]) -> FileRecords {
+    let encode_split = |split: &Split| {
+        let Split { first_row, row_count, byte_count, satisfied, .. } = *split;
+        SplitRecord {
+            first_row,
+            row_count,
+            byte_count,
+            row_group: split.row_group.clone(),
+            satisfied,
+            best_key: split.best_key.clone(),
+        }
+    };
+    (splits.chunk_by(|left, right| Arc::ptr_eq(&left.file, &right.file)))
+        .map(|splits| (Arc::clone(&splits[0].file), splits.iter().map(encode_split).collect()))
+        .collect()
+}
+
+pub(crate) fn decode_splits(files: FileRecords) -> Vec<Split> {
     let mut splits = Vec::new();
     for (file, records) in files {
         for SplitRecord { first_row, row_count, byte_count, row_group, satisfied, best_key } in records {
@@ -157,6 +163,11 @@ impl NodeCodec for TableScanCodec {
         let source = match &scan.distribution {
             Distribution::Balanced => register_assignments(&scan.assign_tasks(context.get_task_count() as usize))?,
             Distribution::Assigned(assignments) => register_assignments(assignments)?,
+            Distribution::Listed => AssignmentSource::Replicated(encode_assignment(
+                scan,
+                &(&TaskAssignment::default(), RateFractions::new()),
+                context,
+            )?),
             Distribution::Replicated => {
                 let assignment = TaskAssignment { splits: scan.splits.to_vec(), filter: None };
                 let mut rate_fractions = divide_request_rates([&scan.splits[..]]).remove(0);

@@ -15,6 +15,7 @@ use datafusion::physical_expr::utils::collect_columns;
 
 use crate::Split;
 use crate::definition::ScanDefinition;
+use crate::join_filter::JoinFilter;
 use crate::pruning::{Evaluator, get_literal};
 
 const DEFAULT_SELECTIVITY: f64 = 0.3;
@@ -24,6 +25,23 @@ const DEFAULT_DISTINCT_COUNT: f64 = 1000.0;
 /// Estimates are computed from at most this many splits.
 const MAX_SAMPLE_SIZE: usize = 2000;
 const VIEW_BYTES: usize = 16;
+
+/// The share of the rows that the most frequent value of a column is assumed to have.
+pub const FREQUENT_VALUE_FRACTION: f64 = 0.1;
+/// Assumed, in a low estimate, for a condition that statistics say nothing about.
+pub const LOW_SELECTIVITY: f64 = 1e-4;
+
+/// What an estimate assumes where statistics do not show how values are distributed.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub enum Assumption {
+    /// Filters select outliers.
+    Low,
+    /// Values are uniform.
+    #[default]
+    Expected,
+    /// Filters select frequent values.
+    High,
+}
 
 fn convert_to_floats(values: &ColumnarValue, length: usize) -> Option<Float64Array> {
     let mut array = values.to_array(length).ok()?;
@@ -37,6 +55,7 @@ fn convert_to_floats(values: &ColumnarValue, length: usize) -> Option<Float64Arr
 struct Estimator<'a> {
     columns: &'a [TableColumn],
     containers: &'a Containers,
+    assumption: Assumption,
 }
 
 impl Estimator<'_> {
@@ -84,11 +103,17 @@ impl Estimator<'_> {
             _ => return None,
         };
         let limit = convert_to_floats(&ColumnarValue::Scalar(literal.clone()), 1)?.iter().next()??;
+        let has_long_tail = self.assumption == Assumption::Low && !is_upper_limit && literal.data_type().is_numeric();
         let estimate_container = |range: Option<(f64, f64)>| match range {
+            // Sizes and prices follow a power law.
+            Some((minimum, maximum)) if has_long_tail && (minimum.max(1.0)..maximum).contains(&limit) => {
+                (minimum.max(1.0) / limit).min((maximum - limit) / (maximum - minimum))
+            }
             Some((minimum, maximum)) if minimum < maximum && limit.is_finite() => {
                 let fraction_below = ((limit - minimum) / (maximum - minimum)).clamp(0.0, 1.0);
                 (if is_upper_limit { fraction_below } else { 1.0 - fraction_below }).max(MIN_RANGE_SELECTIVITY)
             }
+            _ if self.assumption == Assumption::Low => LOW_SELECTIVITY,
             _ => 2.0 * DEFAULT_SELECTIVITY,
         };
         Some((operand, self.list_numeric_ranges(operand).into_iter().map(estimate_container).collect()))
@@ -100,6 +125,8 @@ impl Estimator<'_> {
         };
         if let Some((_, estimates)) = self.estimate_range(expression) {
             estimates
+        } else if let Some(filter) = expression.downcast_ref::<JoinFilter>() {
+            self.fill_estimates(if self.assumption == Assumption::Low { filter.low_selectivity } else { 1.0 })
         } else if let Some(binary) = expression.downcast_ref::<BinaryExpr>() {
             let (left, right) = (binary.left(), binary.right());
             let combine_sides = |combine: fn(f64, f64) -> f64| {
@@ -113,6 +140,7 @@ impl Estimator<'_> {
                     let operand = if get_literal(left).is_some() { right } else { left };
                     complement_if(*operator == Operator::NotEq, self.estimate_equality(operand, 1))
                 }
+                _ if self.assumption == Assumption::Low => self.fill_estimates(LOW_SELECTIVITY),
                 _ => self.fill_estimates(DEFAULT_SELECTIVITY),
             }
         } else if let Some(in_list) = expression.downcast_ref::<InListExpr>() {
@@ -128,8 +156,13 @@ impl Estimator<'_> {
 }
 
 /// Returns the fraction of the rows of `splits` that pass the filter. `containers` has one row for each split.
-fn estimate_selectivity(definition: &ScanDefinition, splits: &[&Split], containers: &Containers) -> f64 {
-    let estimator = Estimator { columns: &definition.columns, containers };
+fn estimate_selectivity(
+    definition: &ScanDefinition,
+    splits: &[&Split],
+    containers: &Containers,
+    assumption: Assumption,
+) -> f64 {
+    let estimator = Estimator { columns: &definition.columns, containers, assumption };
     let mut factors: Vec<Vec<f64>> = Vec::new();
     let mut range_factor_indices: HashMap<&Expression, usize> = HashMap::new();
     for (conjunct_index, conjunct) in definition.conjuncts.iter().enumerate() {
@@ -140,6 +173,9 @@ fn estimate_selectivity(definition: &ScanDefinition, splits: &[&Split], containe
             estimates.iter_mut().zip(splits).filter(|(_, split)| split.satisfied.contains(conjunct_index))
         {
             *estimate = 1.0;
+        }
+        if assumption == Assumption::High && operand.is_none() {
+            estimates.iter_mut().for_each(|estimate| *estimate = estimate.max(FREQUENT_VALUE_FRACTION));
         }
         match operand.map(|operand| *range_factor_indices.entry(operand).or_insert(factors.len())) {
             // The two limits of one range exclude disjoint rows, so they are not independent.
@@ -197,12 +233,14 @@ pub(crate) fn estimate_statistics(
     definition: &ScanDefinition,
     splits: &[Split],
     containers: &Containers,
+    assumption: Assumption,
 ) -> datafusion::error::Result<Statistics> {
     let sample: Vec<&Split> = splits.iter().step_by(splits.len().div_ceil(MAX_SAMPLE_SIZE).max(1)).collect();
     let containers =
         containers.take_containers(&sample.iter().map(|split| split.bounds_index as u32).collect::<Vec<_>>())?;
     let scanned_row_count: u64 = splits.iter().map(|split| split.row_count).sum();
-    let row_count = (scanned_row_count as f64 * estimate_selectivity(definition, &sample, &containers)).ceil();
+    let row_count =
+        (scanned_row_count as f64 * estimate_selectivity(definition, &sample, &containers, assumption)).ceil();
     let row_count = definition.limit.map_or(row_count, |limit| row_count.min(limit as f64));
     let summary = containers.merge_all()?;
     let sampled_row_count = summary.row_counts[0].max(1) as f64;

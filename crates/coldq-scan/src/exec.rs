@@ -19,7 +19,7 @@ use futures::stream::BoxStream;
 use itertools::Itertools;
 
 use crate::definition::{ScanDefinition, create_schema};
-use crate::estimates::estimate_statistics;
+use crate::estimates::{Assumption, estimate_statistics};
 use crate::planning::SplitSet;
 use crate::read::{ReadContext, RowGroupSummary, read_splits, summarize_row_groups};
 use crate::{ColumnBounds, ParquetTable, Split, TopRows, convert_error, divide_splits};
@@ -40,6 +40,8 @@ pub(crate) enum Distribution {
     /// The splits are divided evenly among the tasks of the stage.
     Balanced,
     Replicated,
+    /// Each task receives its splits at run time.
+    Listed,
     Assigned(Arc<[TaskAssignment]>),
 }
 
@@ -72,7 +74,7 @@ pub struct TableScanExec {
 impl TableScanExec {
     pub(crate) fn new(table: ParquetTable, definition: ScanDefinition, splits: SplitSet) -> Result<Self> {
         let SplitSet { splits, containers } = splits;
-        let statistics = Arc::new(estimate_statistics(&definition, &splits, &containers)?);
+        let statistics = Arc::new(estimate_statistics(&definition, &splits, &containers, Assumption::Expected)?);
         let scan = Self::create_for_task(definition, splits, Arc::clone(&table.store), Arc::default());
         Ok(Self { planning: Some(Arc::new(PlanningState { table, containers, statistics })), ..scan })
     }
@@ -111,6 +113,13 @@ impl TableScanExec {
         let is_proven = |split: &Split| self.definition.list_open_conjuncts(split.satisfied).next().is_none();
         (self.definition.limit.is_none() && self.definition.top_rows.is_none() && self.splits.iter().all(is_proven))
             .then(|| self.get_row_count())
+    }
+
+    /// Returns the output rows under `assumption`. On a worker, the rows to read.
+    pub fn estimate_row_count(&self, assumption: Assumption) -> Result<f64> {
+        let Some(planning) = &self.planning else { return Ok(self.get_row_count() as f64) };
+        let statistics = estimate_statistics(&self.definition, &self.splits, &planning.containers, assumption)?;
+        Ok(statistics.num_rows.get_value().map_or(0.0, |&row_count| row_count as f64))
     }
 
     /// Returns the compressed bytes to fetch, before page pruning.

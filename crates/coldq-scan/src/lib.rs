@@ -8,6 +8,7 @@ mod decode;
 mod definition;
 mod estimates;
 mod exec;
+mod join_filter;
 mod planning;
 mod provider;
 mod pruning;
@@ -19,7 +20,12 @@ mod virtual_columns;
 
 pub use codec::TableScanCodec;
 pub use coldq_catalog::{ColumnStatistics as ColumnBounds, SubstitutedType, format_uuid};
+pub use estimates::{Assumption, FREQUENT_VALUE_FRACTION, LOW_SELECTIVITY};
 pub use exec::{TableScanExec, TaskAssignment};
+pub use join_filter::{
+    JoinFilter, KeyTimes, ListSplits, ScanListedSplits, SearchWindow, SelectUncoveredRows, SummarizeDomain, TimeBound,
+    merge_ranges,
+};
 pub use provider::{ParquetTable, open_tables};
 pub use pruning::is_nondecreasing;
 pub use read::RowGroupSummary;

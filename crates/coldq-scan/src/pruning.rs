@@ -28,6 +28,7 @@ use datafusion::physical_expr_common::physical_expr::is_volatile;
 use itertools::Itertools;
 
 use crate::definition::{Conjunct, ConjunctSet};
+use crate::join_filter::JoinFilter;
 
 /// A longer list is tested by binary search instead of by one comparison for each value.
 const MAX_EXPANDED_LIST_LENGTH: usize = 4;
@@ -129,6 +130,14 @@ impl<'a> Evaluator<'a> {
                 Operator::Or => Some(self.evaluate_predicate(left).disjoin(self.evaluate_predicate(right))),
                 operator => self.compare_ranges(&self.compute_ranges(left)?, *operator, &self.compute_ranges(right)?),
             };
+        }
+        if let Some(filter) = expression.downcast_ref::<JoinFilter>() {
+            let may_be_true = filter.test_containers(self, self.container_count);
+            return Some(Outcomes {
+                may_be_true,
+                may_be_false: self.fill_bits(true),
+                may_be_null: self.fill_bits(false),
+            });
         }
         if let Some(not) = expression.downcast_ref::<NotExpr>() {
             return Some(self.evaluate_predicate(not.arg()).negate());

@@ -8,10 +8,8 @@ use std::sync::Arc;
 use coldq_fragment::{Expression, Plan};
 use coldq_operators::band::BandJoin;
 use coldq_operators::cells::{CellColumns, RouteToCells, ShiftRange};
-use datafusion::common::NullEquality;
 use datafusion::error::Result;
 use datafusion::physical_plan::empty::EmptyExec;
-use datafusion::physical_plan::joins::HashJoinExec;
 
 use crate::cost::{JOIN_BUILD_SECONDS_PER_ROW, MAX_TASK_INPUT_BYTES, estimate_row_bytes};
 use crate::distribute::Distributor;
@@ -87,11 +85,7 @@ impl Distributor {
         let is_broadcast_cheap = is_broadcast_within(MIN_CELL_JOIN_BYTES.min(large_bytes / 20.0));
         // Routing the small side sends it once where broadcasting sends it to every task, but it costs an exchange.
         let may_route = !is_broadcast_within((large_bytes / f64::from(task_count)).min(MAX_TASK_INPUT_BYTES / 3.0));
-        let has_null_matches = join
-            .node
-            .downcast_ref::<HashJoinExec>()
-            .is_some_and(|join| join.null_equality() == NullEquality::NullEqualsNull);
-        if task_count == 1 || is_broadcast_cheap || has_null_matches {
+        if task_count == 1 || is_broadcast_cheap || join.matches_nulls() {
             return Ok(None);
         }
 

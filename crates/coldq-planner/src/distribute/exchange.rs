@@ -6,8 +6,8 @@ use coldq_fragment::{
     AssignRanges, ExchangeInput, Expression, Operator, Partitioner, Plan, ReadSamples, Routing, SampleKeys,
     SelectBoundaries,
 };
-use coldq_protocol::Distribution;
 use coldq_protocol::schedule::MAX_UNMEASURED_TASK_COUNT;
+use coldq_protocol::{Distribution, StageInput};
 use datafusion::error::Result;
 use datafusion::physical_expr::PhysicalSortExpr;
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
@@ -104,6 +104,17 @@ impl Distributor {
 
     /// Puts all rows into one task.
     pub fn gather(&mut self, mut relation: Relation, combiner: Combiner<'_>) -> Result<Fragment> {
+        let committed = Relation {
+            fragments: relation
+                .fragments
+                .extract_if(.., |fragment| get_committed_sources(fragment).is_some())
+                .collect(),
+        };
+        if !committed.fragments.is_empty() {
+            let sources = committed.fragments.iter().filter_map(get_committed_sources).flatten().copied().collect();
+            let input = ExchangeInput::new(sources, committed.get_schema());
+            relation.fragments.push(create_reader(input, 1, committed.get_row_count(), committed.get_byte_count())?);
+        }
         if relation.is_single_task() {
             return Ok(Fragment { is_splittable: false, ..relation.fragments.remove(0) });
         }
@@ -129,9 +140,14 @@ impl Distributor {
             relation = self.gather(relation, KEEP_ROWS)?.into();
         }
         let schema = relation.get_schema();
-        let create_source =
-            |fragment| self.stages.add_output(fragment, Routing::SINGLE_SLICE).create_input(Distribution::Broadcast);
-        ExchangeInput::new(relation.fragments.into_iter().map(create_source).collect(), schema).into_plan(Vec::new())
+        let list_sources = |fragment: Fragment| match get_committed_sources(&fragment) {
+            Some(sources) => {
+                sources.iter().map(|&source| StageInput { distribution: Distribution::Broadcast, ..source }).collect()
+            }
+            None => vec![self.stages.add_output(fragment, Routing::SINGLE_SLICE).create_input(Distribution::Broadcast)],
+        };
+        ExchangeInput::new(relation.fragments.into_iter().flat_map(list_sources).collect(), schema)
+            .into_plan(Vec::new())
     }
 
     /// Turns `relation` into one fragment that has no stage yet. The rows of an only fragment keep their task index.
@@ -249,6 +265,12 @@ fn sample_from_scan(fragment: &Fragment, keys: &[PhysicalSortExpr], sample_count
 /// Returns the least product of `task_count` and a power of 2 that is at least `min_partition_count`.
 fn refine_partition_count(task_count: u32, min_partition_count: u32) -> u32 {
     task_count * min_partition_count.div_ceil(task_count).next_power_of_two()
+}
+
+/// Returns the inputs of a fragment that only reads committed rows, which its consumer can read as well.
+fn get_committed_sources(fragment: &Fragment) -> Option<&[StageInput]> {
+    let sources = ExchangeInput::find_in(&fragment.plan).filter(|_| fragment.stage_index.is_none())?.get_sources();
+    sources.iter().all(|source| source.distribution == Distribution::Unpartitioned).then_some(sources)
 }
 
 fn create_reader(input: ExchangeInput, task_count: u32, row_count: f64, byte_count: f64) -> Result<Fragment> {

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
-use coldq_fragment::{Expression, Operator, Plan, Relabel, replace_children};
+use coldq_fragment::{ExchangeInput, Expression, Operator, Plan, replace_children};
 use coldq_operators::band::BandJoin;
-use datafusion::common::{JoinSide, JoinType};
+use coldq_protocol::StageInput;
+use coldq_protocol::schedule::MAX_UNMEASURED_TASK_COUNT;
+use datafusion::common::{NullEquality, internal_datafusion_err};
 use datafusion::error::Result;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec, PartitionMode};
@@ -15,76 +17,53 @@ use crate::cost::{
     estimate_transfer_seconds,
 };
 use crate::distribute::cell_join::choose_band_build_side;
-use crate::distribute::exchange::KEEP_ROWS;
-use crate::distribute::join_inputs::replicate_plan;
+use crate::distribute::join_inputs::{remove_repeated_rows, replicate_plan};
 use crate::distribute::partitioning::{Partitioning, list_copies};
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::self_join::SelfJoin;
+use crate::distribute::shared_rows::SharedRows;
 use crate::distribute::union::relabel_fragment;
-use crate::distribute::{Demand, Distributor, list_projected_columns};
+use crate::distribute::{Demand, Distributor};
+use crate::join_columns::{JoinColumns, LEFT, RIGHT};
 use crate::physical::band::detect_band_join;
 
-const LEFT: usize = 0;
-const RIGHT: usize = 1;
+/// The bytes in memory above which an input with join keys is not broadcast.
+const MAX_BROADCAST_BYTES: f64 = MAX_TASK_INPUT_BYTES / 3.0;
+/// With this many rows for each key on average, one key may overload its task.
+const MIN_ROWS_PER_SKEWED_KEY: f64 = 100.0;
 
 /// What the three join nodes have in common. Arrays are indexed by side.
 pub(crate) struct Join<'a> {
     pub node: &'a Plan,
     /// Set if the condition bounds a value of one side from both directions.
     pub band: Option<BandJoin>,
-    join_type: JoinType,
+    pub columns: JoinColumns,
     /// Empty if the inputs cannot be partitioned.
     pub keys: [Vec<Expression>; 2],
     is_hashed: bool,
-    is_null_aware: bool,
-    /// For each output column, its index in the join's schema before the embedded projection.
-    projected_columns: Vec<Option<usize>>,
 }
 
 impl<'a> Join<'a> {
     pub fn try_new(node: &'a Plan) -> Result<Self> {
         let hash_join = node.downcast_ref::<HashJoinExec>();
-        let (join_type, projection) = match (hash_join, node.downcast_ref::<NestedLoopJoinExec>()) {
-            (Some(join), _) => (*join.join_type(), join.projection.as_deref()),
-            (_, Some(join)) => (*join.join_type(), join.projection().as_deref()),
-            _ => (JoinType::Inner, None),
-        };
-        // For NOT IN, one NULL key anywhere in the subquery affects the rows of every partition.
-        let is_null_aware = hash_join.is_some_and(|join| join.null_aware);
-        let key_pairs = hash_join.filter(|_| !is_null_aware).map_or(&[][..], HashJoinExec::on);
+        // The binder handles the NULLs of NOT IN itself.
+        let columns = JoinColumns::detect(node).filter(|_| !hash_join.is_some_and(|join| join.null_aware));
+        let columns = columns.ok_or_else(|| internal_datafusion_err!("{} is not a supported join", node.name()))?;
+        let key_pairs = hash_join.map_or(&[][..], HashJoinExec::on);
         let keys = key_pairs.iter().filter(|(left, right)| !is_volatile(left) && !is_volatile(right)).cloned().unzip();
-        let projected_columns = list_projected_columns(projection, node);
         let band = detect_band_join(node)?;
-        let is_hashed = hash_join.is_some() || band.is_some();
-        Ok(Self { node, band, join_type, keys: keys.into(), is_hashed, is_null_aware, projected_columns })
+        Ok(Self { node, is_hashed: hash_join.is_some() || band.is_some(), band, columns, keys: keys.into() })
     }
 
-    /// Returns true if every task may get all rows of `side`. That is wrong if the join emits one of its rows depending
-    /// on whether it has a match anywhere.
+    /// Returns true if every task may get all rows of `side`.
     pub fn can_broadcast(&self, side: usize) -> bool {
-        match self.join_type {
-            JoinType::Inner => true,
-            JoinType::Left | JoinType::LeftSemi | JoinType::LeftAnti | JoinType::LeftMark => side == RIGHT,
-            JoinType::Right | JoinType::RightSemi | JoinType::RightAnti | JoinType::RightMark => side == LEFT,
-            JoinType::Full => false,
-        }
+        !self.columns.is_preserved(side)
     }
 
-    /// Returns, for each output column, the column of `side` that it always equals.
-    pub fn list_source_columns(&self, side: usize) -> Vec<Option<usize>> {
-        // The columns of a side that an outer join pads with NULL do not keep their values.
-        if !self.can_broadcast(1 - side) {
-            return Vec::new();
-        }
-        let [left, right] = [LEFT, RIGHT].map(|side| self.node.children()[side].schema());
-        let (_, column_indices) =
-            datafusion::physical_plan::joins::utils::build_join_schema(&left, &right, &self.join_type);
-        let join_side = [JoinSide::Left, JoinSide::Right][side];
-        let find_source = |index: &Option<usize>| {
-            let column = &column_indices[(*index)?];
-            (column.side == join_side).then_some(column.index)
-        };
-        self.projected_columns.iter().map(find_source).collect()
+    pub fn matches_nulls(&self) -> bool {
+        self.node
+            .downcast_ref::<HashJoinExec>()
+            .is_some_and(|join| join.null_equality() == NullEquality::NullEqualsNull)
     }
 
     /// Returns the join over `children`, with the rows of `build_side` held in memory where the node allows it.
@@ -93,13 +72,8 @@ impl<'a> Join<'a> {
             band.build_side = choose_band_build_side(&band, &children, build_side);
             return band.into_plan(children);
         }
-        // DataFusion's join declares the order of its probe side, which ours loses.
-        let hide_order = |child: Plan| match child.properties().output_ordering() {
-            Some(_) => Relabel { schema: child.schema() }.into_plan(vec![child]),
-            None => Ok(child),
-        };
-        let plan = replace_children(self.node, children.into_iter().map(hide_order).collect::<Result<_>>()?)?;
-        if build_side == LEFT || self.is_null_aware {
+        let plan = replace_children(self.node, children)?;
+        if build_side == LEFT {
             Ok(plan)
         } else if let Some(join) = plan.downcast_ref::<HashJoinExec>() {
             join.swap_inputs(PartitionMode::CollectLeft)
@@ -113,6 +87,7 @@ impl<'a> Join<'a> {
 
 impl Distributor {
     pub fn distribute_join(&mut self, node: &Plan, demand: Demand) -> Result<Relation> {
+        let node = &self.filter_join_input(node)?;
         let join = Join::try_new(node)?;
         let children = [node.children()[LEFT], node.children()[RIGHT]];
         let row_counts =
@@ -146,7 +121,7 @@ impl Distributor {
             };
             relations.push(self.distribute(children[side], Demand::unordered(seconds_per_row))?);
         }
-        let relations: [Relation; 2] = relations.try_into().expect("a join has two inputs");
+        let mut relations: [Relation; 2] = relations.try_into().expect("a join has two inputs");
 
         let build_seconds = row_counts[small_side] * JOIN_BUILD_SECONDS_PER_ROW;
         let total_bytes = byte_counts[LEFT] + byte_counts[RIGHT];
@@ -157,15 +132,38 @@ impl Distributor {
         let are_single_tasks = relations.iter().all(Relation::is_single_task);
         if let Some(side) = broadcast_side.filter(|_| !(are_single_tasks && task_count == 1)) {
             let reader_count = f64::from(relations[1 - side].get_task_count());
-            let broadcast_seconds = estimate_transfer_seconds(byte_counts[side])
-                + row_counts[side] * JOIN_BUILD_SECONDS_PER_ROW
-                + probe_seconds / reader_count;
             let partition_seconds = estimate_transfer_seconds(byte_counts[1 - side]) / reader_count
                 + (estimate_transfer_seconds(total_bytes) + build_seconds + probe_seconds) / f64::from(task_count)
                 + self.cost_model.stage_latency_seconds;
-            let is_cheaper = byte_counts[side] <= MAX_TASK_INPUT_BYTES / 3.0 && broadcast_seconds <= partition_seconds;
-            if is_cheaper || join.keys[LEFT].is_empty() {
-                return self.broadcast_join(&join, relations, side, probe_seconds);
+            let row_bytes = estimate_row_bytes(&children[side].schema());
+            let max_row_count = (partition_seconds - probe_seconds / reader_count)
+                / (estimate_transfer_seconds(row_bytes) + JOIN_BUILD_SECONDS_PER_ROW);
+            let max_bytes = (max_row_count * row_bytes).min(MAX_BROADCAST_BYTES);
+            let [low_bytes, high_bytes] =
+                self.estimator.estimate_row_range(children[side])?.map(|row_count| row_count * row_bytes);
+            // The other input waits for the measurement, which pays only if the wrong choice would be far slower.
+            let is_uncertain = match byte_counts[side] <= max_bytes {
+                true => high_bytes > 4.0 * max_bytes,
+                false => low_bytes <= max_bytes && byte_counts[1 - side] >= 4.0 * byte_counts[side],
+            };
+            let is_probe_unplaced = relations[1 - side].fragments.iter().all(|fragment| fragment.stage_index.is_none());
+            if is_uncertain
+                && task_count > MAX_UNMEASURED_TASK_COUNT
+                && is_probe_unplaced
+                && self.can_plan_alternatives()
+            {
+                let build = match SharedRows::find_in(children[side]) {
+                    Some(shared) => shared.clone(),
+                    None => self.commit_relation(relations[side].clone())?,
+                };
+                relations[side] = build.read_rows()?;
+                return self.plan_alternatives(&build, max_bytes, |distributor, is_small| match is_small {
+                    true => distributor.broadcast_join(&join, relations.clone(), side, probe_seconds, max_bytes),
+                    false => distributor.partition_join(&join, relations.clone(), task_count, small_side),
+                });
+            }
+            if byte_counts[side] <= max_bytes || join.keys[LEFT].is_empty() {
+                return self.broadcast_join(&join, relations, side, probe_seconds, f64::INFINITY);
             }
         }
         if task_count > 1
@@ -185,19 +183,21 @@ impl Distributor {
         relations: [Relation; 2],
         side: usize,
         probe_seconds: f64,
+        max_build_bytes: f64,
     ) -> Result<Relation> {
         let [left, right] = relations;
         let (build, probe) = if side == LEFT { (left, right) } else { (right, left) };
-        let build_seconds =
-            estimate_transfer_seconds(build.get_byte_count()) + build.get_row_count() * JOIN_BUILD_SECONDS_PER_ROW;
-        let is_build_smaller = build.get_byte_count() <= probe.get_byte_count().max(MAX_TASK_INPUT_BYTES / 10.0);
+        let build_bytes = build.get_byte_count().min(max_build_bytes);
+        let build_row_count = build_bytes / estimate_row_bytes(&build.get_schema());
+        let build_seconds = estimate_transfer_seconds(build_bytes) + build_row_count * JOIN_BUILD_SECONDS_PER_ROW;
+        let is_build_smaller = build_bytes <= probe.get_byte_count().max(MAX_TASK_INPUT_BYTES / 10.0);
         let build_plan = match replicate_plan(join.node.children()[side])? {
             Some(plan) => plan,
             None => self.broadcast(build, probe.get_task_count())?,
         };
         let probe_row_count = probe.get_row_count().max(1.0);
         let row_fraction = self.estimator.estimate_row_count(join.node)? / probe_row_count;
-        let source_columns = join.list_source_columns(1 - side);
+        let source_columns = join.columns.list_source_columns(1 - side);
         probe.map_fragments(|mut fragment| {
             let mut children = vec![Arc::clone(&fragment.plan)];
             children.insert(side, Arc::clone(&build_plan));
@@ -230,8 +230,32 @@ impl Distributor {
             } else {
                 let keys: Vec<Expression> =
                     key_indices.iter().map(|&index| Arc::clone(&join.keys[side][index])).collect();
-                self.partition_by_hash(relation, &keys, task_count, KEEP_ROWS)?
+                let remove_duplicates = |fragment| remove_repeated_rows(join, side, fragment);
+                self.partition_by_hash(
+                    relation.map_fragments(remove_duplicates)?,
+                    &keys,
+                    task_count,
+                    &remove_duplicates,
+                )?
             });
+        }
+        // Dividing a key among tasks loses the partitioning, which later operators need only if they have many groups.
+        let (probe_side, probe) = (1 - build_side, join.node.children()[1 - build_side]);
+        let key_count = self.estimator.estimate_distinct_count(&join.keys[probe_side], probe)?;
+        let is_key =
+            |&(side, column): &(usize, usize)| join.keys[side].iter().any(|key| get_column_index(key) == Some(column));
+        let may_divide_keys = key_count * MIN_ROWS_PER_SKEWED_KEY <= inputs[probe_side].row_count
+            || !join.columns.sources.iter().flatten().any(is_key);
+        if may_divide_keys
+            && task_count > 1
+            && kept_partitioning.is_none()
+            && join.can_broadcast(build_side)
+            && let Some(&[source]) = ExchangeInput::find_in(&inputs[probe_side].plan).map(ExchangeInput::get_sources)
+        {
+            let reader =
+                ExchangeInput::new(vec![StageInput { is_divisible: true, ..source }], inputs[probe_side].plan.schema());
+            inputs[probe_side].plan = reader.into_plan(Vec::new())?;
+            key_indices.clear();
         }
         self.join_partitioned_inputs(join, inputs, key_indices.len(), build_side)
     }
@@ -247,7 +271,7 @@ impl Distributor {
         let task_count = inputs[LEFT].task_count;
         let mut hash_columns = vec![Vec::new(); key_count];
         for (side, input) in inputs.iter().enumerate().filter(|_| task_count > 1) {
-            let source_columns = join.list_source_columns(side);
+            let source_columns = join.columns.list_source_columns(side);
             for (key_columns, input_columns) in std::iter::zip(&mut hash_columns, input.partitioning.get_hash_columns())
             {
                 key_columns.extend(list_copies(input_columns, &source_columns));

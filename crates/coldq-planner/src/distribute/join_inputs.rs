@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use coldq_fragment::{Expression, Plan};
+use coldq_fragment::{Expression, Operator, Plan};
 use coldq_scan::TableScanExec;
 use datafusion::arrow::datatypes::{Field, Schema};
 use datafusion::common::JoinType;
@@ -17,9 +17,12 @@ use datafusion::physical_plan::union::UnionExec;
 use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 use itertools::Itertools;
 
-use crate::cost::estimate_row_bytes;
+use crate::columns::get_column_index;
+use crate::cost::{AGGREGATE_SECONDS_PER_ROW, estimate_row_bytes};
 use crate::distribute::Distributor;
 use crate::distribute::join::Join;
+use crate::distribute::relation::Fragment;
+use crate::distribute::shared_rows::SharedRows;
 use crate::row_pipeline::{RowPipeline, ScanSource, list_columns, project_columns, substitute_all};
 
 /// A task fetches and decodes this much in a small part of the time that it would wait for a stage.
@@ -79,6 +82,28 @@ pub(crate) fn scan_keys(source: &ScanSource, keys: &[Expression]) -> Result<Plan
     project_columns(scan, &keys, &schema)
 }
 
+/// Drops most repeated rows of `side` before an exchange, if `join` only tests whether that side has a key.
+pub(crate) fn remove_repeated_rows(join: &Join<'_>, side: usize, fragment: Fragment) -> Result<Fragment> {
+    let (schema, emits_pairs) =
+        (fragment.plan.schema(), join.columns.join_type == JoinType::Inner || join.columns.join_type.is_outer());
+    let has_only_keys = join.node.downcast_ref::<HashJoinExec>().is_some_and(|join| join.filter().is_none())
+        && join.keys[side].iter().all(|key| get_column_index(key).is_some());
+    if emits_pairs || !has_only_keys || !join.can_broadcast(side) || fragment.task_count == 1 {
+        return Ok(fragment);
+    }
+    let names = schema.fields().iter().map(|field| field.name().clone());
+    let group_by = PhysicalGroupBy::new_single(list_columns(&schema).into_iter().zip(names).collect());
+    let plan = AggregateExec::try_new(
+        AggregateMode::Partial,
+        group_by,
+        Vec::new(),
+        Vec::new(),
+        Arc::clone(&fragment.plan),
+        schema,
+    )?;
+    Ok(fragment.extend_in_place(Arc::new(plan), 1.0, AGGREGATE_SECONDS_PER_ROW))
+}
+
 /// Returns a join like `join`, of `join_type`, between `inputs` on `keys`.
 fn create_join(
     join: &HashJoinExec,
@@ -133,7 +158,9 @@ impl Distributor {
 
         // An outer join becomes an inner join and the padded rows without a match. That reads both inputs twice.
         let source = ScanSource::detect(large_input)?.filter(|source| has_deterministic_filter(&source.scan));
-        let (Some(source), Some(_)) = (source, replicate_plan(&inputs[small_side])?) else { return Ok(None) };
+        let is_repeatable =
+            SharedRows::find_in(&inputs[small_side]).is_some() || replicate_plan(&inputs[small_side])?.is_some();
+        let Some(source) = source.filter(|_| is_repeatable) else { return Ok(None) };
         let keys = scan_keys(&source, large_keys)?;
         let distinct_keys = select_distinct_keys(&keys, &list_columns(&keys.schema()))?;
         let unmatched_rows = join_distinct_keys(anti_join_type, distinct_keys, None)?;

@@ -10,6 +10,7 @@ mod cell_join;
 pub(crate) mod cells;
 pub(crate) mod exchange;
 mod join;
+pub(crate) mod join_filter;
 mod join_inputs;
 pub(crate) mod partitioning;
 mod quantile;
@@ -17,6 +18,7 @@ mod recursion;
 pub(crate) mod relation;
 pub(crate) mod scan;
 mod self_join;
+pub(crate) mod shared_rows;
 mod sort;
 mod top_rows;
 pub(crate) mod union;
@@ -51,6 +53,7 @@ use crate::columns::get_column_index;
 use crate::cost::EXPRESSION_SECONDS_PER_ROW;
 use crate::distribute::exchange::KEEP_ROWS;
 use crate::distribute::relation::{Fragment, Relation};
+use crate::distribute::shared_rows::SharedRows;
 use crate::distribute::sort::add_required_sorts;
 use crate::stages::{CommittedOutput, StageBuilder};
 use crate::statistics::CardinalityEstimator;
@@ -90,6 +93,9 @@ pub(crate) struct Distributor {
     pub estimator: CardinalityEstimator,
     /// The rows of each materialized common table expression, by ID.
     pub materialized_outputs: HashMap<u64, Vec<CommittedOutput>>,
+    /// The domain of each join filter, by ID.
+    domains: HashMap<usize, CommittedOutput>,
+    join_filter_count: usize,
 }
 
 impl Distributor {
@@ -100,6 +106,8 @@ impl Distributor {
             stages: StageBuilder::default(),
             estimator: CardinalityEstimator::default(),
             materialized_outputs: HashMap::new(),
+            domains: HashMap::new(),
+            join_filter_count: 0,
         }
     }
 
@@ -142,6 +150,8 @@ impl Distributor {
             self.distribute_asof_join(join, demand)
         } else if let Some(query) = node.downcast_ref::<RecursiveQueryExec>() {
             self.distribute_recursion(query)
+        } else if let Some(shared) = SharedRows::find_in(node) {
+            shared.read_rows()
         } else if node.is::<UnionExec>() {
             self.distribute_union(node, demand)
         } else if node.is::<MaterializedCteExec>() {

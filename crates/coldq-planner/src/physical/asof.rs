@@ -186,7 +186,7 @@ fn restrict_right_times(join: &AsofJoinExec) -> Result<Option<Plan>> {
 }
 
 /// Returns `scan` with the filter `time operator bound`, or `None` if `bound` is unknown or outside the time's type.
-fn filter_times(
+pub(crate) fn filter_times(
     scan: &TableScanExec,
     time: &Expression,
     operator: Operator,

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use coldq_fragment::{Expression, Operator, Plan};
 use coldq_operators::window::KeepTopRows;
+use coldq_scan::{Assumption, LOW_SELECTIVITY, TableScanExec};
 use datafusion::arrow::array::{ArrayRef, Int64Array, RecordBatch, new_null_array};
 use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
@@ -16,16 +17,22 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{ColumnStatistics, JoinType, ScalarValue, Statistics};
 use datafusion::datasource::source::DataSourceExec;
 use datafusion::error::Result;
-use datafusion::physical_expr::expressions::{CaseExpr, Literal};
+use datafusion::logical_expr::Operator as Comparison;
+use datafusion::physical_expr::expressions::{BinaryExpr, CaseExpr, IsNotNullExpr, Literal};
+use datafusion::physical_expr::split_conjunction;
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
+use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::statistics::StatisticsArgs;
 
 use crate::columns::get_column_index;
 use crate::distribute::aggregate::find_raw_aggregate;
+use crate::distribute::shared_rows::SharedRows;
+use crate::join_columns::JoinColumns;
 use crate::physical::band::detect_band_join;
+use crate::time_bounds::get_integer_literal;
 
 /// Assumed for a leaf without statistics, such as a generated series.
 const UNKNOWN_ROW_COUNT: f64 = 1000.0;
@@ -37,7 +44,8 @@ const PROBE_COUNT: usize = 256;
 #[derive(Debug, Default)]
 pub(crate) struct CardinalityEstimator {
     /// Keyed by the address of the node, which the entry keeps alive.
-    statistics_by_node: HashMap<usize, (Plan, Arc<Statistics>)>,
+    statistics_by_node: HashMap<(usize, Assumption), (Plan, Arc<Statistics>)>,
+    assumption: Assumption,
 }
 
 fn get_row_count(statistics: &Statistics) -> Option<f64> {
@@ -47,6 +55,24 @@ fn get_row_count(statistics: &Statistics) -> Option<f64> {
 impl CardinalityEstimator {
     pub fn estimate_row_count(&mut self, node: &Plan) -> Result<f64> {
         Ok(get_row_count(&*self.estimate_statistics(node)?).unwrap_or(UNKNOWN_ROW_COUNT))
+    }
+
+    pub fn estimate_under<T>(
+        &mut self,
+        assumption: Assumption,
+        estimate: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let previous_assumption = std::mem::replace(&mut self.assumption, assumption);
+        let result = estimate(self);
+        self.assumption = previous_assumption;
+        result
+    }
+
+    /// Returns a low and a high estimate. Neither is a bound.
+    pub fn estimate_row_range(&mut self, node: &Plan) -> Result<[f64; 2]> {
+        let [low, high] = [Assumption::Low, Assumption::High]
+            .map(|assumption| self.estimate_under(assumption, |estimator| estimator.estimate_row_count(node)));
+        Ok([low?, high?])
     }
 
     /// Returns the rows of `node` for each row of `child`.
@@ -70,8 +96,8 @@ impl CardinalityEstimator {
     }
 
     pub fn estimate_statistics(&mut self, node: &Plan) -> Result<Arc<Statistics>> {
-        let address = Arc::as_ptr(node).addr();
-        if let Some((_, statistics)) = self.statistics_by_node.get(&address) {
+        let cache_key = (Arc::as_ptr(node).addr(), self.assumption);
+        if let Some((_, statistics)) = self.statistics_by_node.get(&cache_key) {
             return Ok(Arc::clone(statistics));
         }
         let inputs: Vec<_> =
@@ -84,7 +110,23 @@ impl CardinalityEstimator {
             inputs.iter().map(|input| get_row_count(input).unwrap_or(UNKNOWN_ROW_COUNT)).collect();
         let mut row_count = get_row_count(&statistics).or(input_row_counts.iter().copied().reduce(f64::max));
 
-        if let Some(projection) = node.downcast_ref::<ProjectionExec>() {
+        if let Some(join) = JoinColumns::detect(node) {
+            let copy_column = |source: Option<(usize, usize)>| {
+                source.map(|(side, index)| inputs[side].column_statistics[index].clone())
+            };
+            statistics.column_statistics =
+                join.sources.into_iter().map(|source| copy_column(source).unwrap_or_default()).collect();
+        }
+        let has_assumption = self.assumption != Assumption::Expected;
+        if let Some(scan) = node.downcast_ref::<TableScanExec>().filter(|_| has_assumption) {
+            row_count = Some(scan.estimate_row_count(self.assumption)?);
+        } else if let Some(filter) = node.downcast_ref::<FilterExec>().filter(|_| has_assumption) {
+            let selectivity =
+                if self.assumption == Assumption::Low { estimate_low_selectivity(filter.predicate()) } else { 1.0 };
+            row_count = Some(input_row_counts[0] * selectivity);
+        } else if SharedRows::find_in(node).is_some() {
+            statistics.column_statistics.clone_from(&inputs[0].column_statistics);
+        } else if let Some(projection) = node.downcast_ref::<ProjectionExec>() {
             for (column, expression) in std::iter::zip(&mut statistics.column_statistics, projection.expr()) {
                 let distinct_count = count_distinct_values(&expression.expr, &projection.input().schema(), &inputs[0]);
                 column.distinct_count =
@@ -133,9 +175,23 @@ impl CardinalityEstimator {
         let row_count = row_count.unwrap_or(UNKNOWN_ROW_COUNT).min(node.fetch().map_or(1e15, |fetch| fetch as f64));
         statistics.num_rows = Precision::Inexact(row_count.ceil() as usize);
         let statistics = Arc::new(statistics);
-        self.statistics_by_node.insert(address, (Arc::clone(node), Arc::clone(&statistics)));
+        self.statistics_by_node.insert(cache_key, (Arc::clone(node), Arc::clone(&statistics)));
         Ok(statistics)
     }
+}
+
+/// For a condition on computed values. Counts are assumed to follow a power law, and ranks to be limited already.
+fn estimate_low_selectivity(predicate: &Expression) -> f64 {
+    let estimate_conjunct = |conjunct: &Expression| {
+        let comparison = conjunct.downcast_ref::<BinaryExpr>();
+        match comparison.map(|binary| (*binary.op(), get_integer_literal(binary.right(), &DataType::Int64))) {
+            Some((Comparison::Gt | Comparison::GtEq, Some(limit))) => 1.0 / limit.max(1) as f64,
+            Some((Comparison::NotEq, _) | (_, Some(_))) => 1.0,
+            _ if conjunct.is::<IsNotNullExpr>() => 1.0,
+            _ => LOW_SELECTIVITY,
+        }
+    };
+    split_conjunction(predicate).into_iter().map(estimate_conjunct).product::<f64>().max(LOW_SELECTIVITY)
 }
 
 fn count_join_rows(join_type: JoinType, left_row_count: f64, right_row_count: f64, pair_count: f64) -> f64 {

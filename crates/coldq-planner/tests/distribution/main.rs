@@ -8,6 +8,7 @@ mod dialect;
 mod elastic_stages;
 mod graph_runner;
 mod hash_joins;
+mod join_filters;
 mod join_inputs;
 mod operators;
 mod plan_shapes;

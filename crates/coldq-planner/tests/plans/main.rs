@@ -48,6 +48,7 @@ fn summarize_plan(plan: &DistributedPlan) -> Result<String> {
                 write!(text, "\n{name}: {}", parameters.filter(|text| !text.contains("seconds")).format(", "))?
             }
             _ if name.starts_with("output") => write!(text, "\n  {name}:")?,
+            "only if" => write!(text, ", if {}", parameters.format(", "))?,
             "Projection" | "SelectPiece" | "Relabel" | "Cooperative" | "CoalescePartitions" => {}
             "TableScan" => write!(text, " [{}]", parameters.take(2).format(", "))?,
             "ExchangeInput" => write!(text, " [{}]", parameters.format(", "))?,

@@ -128,7 +128,9 @@ impl StageSize {
             return Self { input_size, work_seconds: planned_seconds, output_factor: 1.0 };
         }
         let row_count = input_size.row_count as f64;
-        let scaled_seconds = planned_seconds * input_factor * broadcast_factor.min(1.0);
+        // A required input lists the splits of a scan, whose work does not shrink with a broadcast.
+        let is_scan = sources.iter().any(|source| source.input.is_required);
+        let scaled_seconds = planned_seconds * input_factor * if is_scan { 1.0 } else { broadcast_factor.min(1.0) };
         let slice_count: u64 = sources.iter().map(Source::predict_slice_count).sum();
         let min_seconds = estimate_transfer_seconds(estimate_memory_bytes(input_size))
             + row_count * MIN_SECONDS_PER_ROW

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use coldq_fragment::{Expression, Plan};
 use coldq_operators::asof::{AsofJoinExec, AsofSpecification, JoinMode, OutputColumn, Probe};
 use coldq_operators::cells::{CellColumns, CellTree, RouteToCells};
+use coldq_scan::FREQUENT_VALUE_FRACTION;
 use datafusion::arrow::array::{ArrayRef, Int32Array, RecordBatch};
 use datafusion::arrow::datatypes::Schema;
 use datafusion::datasource::memory::MemorySourceConfig;
@@ -24,7 +25,7 @@ use itertools::Itertools;
 use super::{Join, NO_SHIFT, create_exchange_demand, estimate_byte_count};
 use crate::cost::{EXPRESSION_SECONDS_PER_ROW, estimate_transfer_seconds};
 use crate::distribute::Distributor;
-use crate::distribute::cells::{HOT_KEY_SHARE, divide_routed_cells};
+use crate::distribute::cells::divide_routed_cells;
 use crate::distribute::exchange::KEEP_ROWS;
 use crate::distribute::relation::{Fragment, Relation};
 use crate::row_pipeline::{ScanSource, list_columns, project_columns, substitute_all, substitute_columns};
@@ -90,7 +91,8 @@ impl Distributor {
             join.left_row_count * deferred_share * (estimate_transfer_seconds(row_bytes) + join.seconds_per_left_row);
         // The left input runs twice.
         Ok(deferred_share >= MIN_DEFERRED_SHARE
-            && seconds * HOT_KEY_SHARE.max(1.0 / join.key_count) > STAGE_COUNT * self.cost_model.stage_latency_seconds
+            && seconds * FREQUENT_VALUE_FRACTION.max(1.0 / join.key_count)
+                > STAGE_COUNT * self.cost_model.stage_latency_seconds
             && probes.iter().map(|probe| probe.is_strict).all_equal()
             && ScanSource::detect(left)?.is_some())
     }

@@ -11,14 +11,14 @@
 
 mod history;
 mod horizons;
+mod small_left;
 
 use std::sync::Arc;
 
 use crate::columns::get_column_index;
 use crate::cost::{MAX_TASK_INPUT_BYTES, estimate_row_bytes, estimate_transfer_seconds};
 use crate::distribute::cells::{
-    CellScan, CellSource, HOT_KEY_SHARE, PieceRows, SAMPLING_STAGE_COUNT, build_subdivided_cells, choose_cell_key,
-    divide_routed_cells,
+    CellScan, CellSource, PieceRows, SAMPLING_STAGE_COUNT, build_subdivided_cells, choose_cell_key, divide_routed_cells,
 };
 use crate::distribute::exchange::KEEP_ROWS;
 use crate::distribute::partitioning::{CellPlacement, Partitioning};
@@ -30,11 +30,10 @@ use crate::time_bounds::split_shift;
 use coldq_fragment::{Expression, Plan};
 use coldq_operators::asof::{AsofJoinExec, AsofSideOutputExec, AsofSpecification, JoinMode, OutputColumn, SideOutput};
 use coldq_operators::cells::{CellColumns, CellTree, RouteToCells, ShiftRange};
-use datafusion::common::tree_node::TreeNode;
 use datafusion::error::Result;
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::PhysicalSortExpr;
-use datafusion::physical_expr::expressions::{BinaryExpr, Literal};
+use datafusion::physical_expr::expressions::BinaryExpr;
 use datafusion::physical_plan::empty::EmptyExec;
 use itertools::Itertools;
 
@@ -42,9 +41,6 @@ const SECONDS_PER_PROBE: f64 = 60e-9;
 const SECONDS_PER_RIGHT_ROW: f64 = 6e-9;
 /// Overstates the time to match one candidate row, so that the resolving stage, which is on the critical path, is wide.
 const SECONDS_PER_CANDIDATE: f64 = 800e-9;
-/// Reducing the right input takes one stage more than cells, so the left input must be this many times smaller.
-const MIN_REDUCTION_RATIO: f64 = 200.0;
-const MAX_BROADCAST_LEFT_BYTES: f64 = 10e6;
 const NO_SHIFT: &[ShiftRange] = &[ShiftRange::NONE];
 
 /// A join with the estimates that every strategy uses.
@@ -123,17 +119,6 @@ fn estimate_byte_count(plan: &Plan, row_count: f64) -> f64 {
     row_count * estimate_row_bytes(&plan.schema())
 }
 
-/// Returns the rows that a broadcast of `plan` must be able to carry. The estimate `row_count` for a filter such as
-/// `symbol = 'X'` is that of an average value, and the most frequent one can have a thousand times more.
-fn estimate_max_row_count(plan: &Plan, row_count: f64) -> Result<f64> {
-    let Some(ScanSource { scan, .. }) = ScanSource::detect(plan)? else { return Ok(row_count) };
-    let is_string = |node: &Expression| {
-        Ok(node.downcast_ref::<Literal>().is_some_and(|literal| literal.value().data_type().is_string()))
-    };
-    let selects_strings = scan.get_filter().map(|filter| filter.exists(is_string)).transpose()? == Some(true);
-    Ok(if selects_strings { row_count.max(HOT_KEY_SHARE * scan.get_row_count() as f64) } else { row_count })
-}
-
 fn create_exchange_demand(plan: &Plan) -> Demand {
     Demand::unordered(estimate_transfer_seconds(estimate_byte_count(plan, 1.0)))
 }
@@ -164,8 +149,7 @@ impl Distributor {
         let right_byte_count = estimate_byte_count(right, join.right_row_count);
         let task_count = self.choose_asof_task_count(&join, &sources, left_byte_count + right_byte_count);
 
-        let (max_left_row_count, max_right_row_count) =
-            (estimate_max_row_count(left, left_row_count)?, estimate_max_row_count(right, right_row_count)?);
+        let [_, max_right_row_count] = self.estimator.estimate_row_range(right)?;
         let max_right_byte_count = estimate_byte_count(right, max_right_row_count);
         let broadcast_seconds = estimate_transfer_seconds(max_right_byte_count) * f64::from(task_count);
         let is_right_small = max_right_byte_count <= MAX_TASK_INPUT_BYTES / 3.0
@@ -174,10 +158,9 @@ impl Distributor {
             return self.broadcast_right_input(&join);
         }
         if task_count > 1
-            && estimate_byte_count(left, max_left_row_count) <= MAX_BROADCAST_LEFT_BYTES
-            && max_left_row_count * MIN_REDUCTION_RATIO <= join.right_row_count
+            && let Some(relation) = self.join_small_left_input(&join, demand)?
         {
-            return self.reduce_right_input(&join);
+            return Ok(relation);
         }
         if task_count > 1
             && let Some(scan) = CellScan::detect_computed_time(right, &join.get_right_columns())?
@@ -237,23 +220,6 @@ impl Distributor {
             let plan = join.create_plan(&left.plan, &right, JoinMode::Complete);
             Ok(join.extend_left(left, plan))
         })
-    }
-
-    /// Every task of the right input looks up all left rows, and passes on only their matches.
-    fn reduce_right_input(&mut self, join: &Join<'_>) -> Result<Relation> {
-        let left = self.distribute(join.node.get_left(), create_exchange_demand(join.node.get_left()))?;
-        let right = self.distribute(join.node.get_right(), Demand::unordered(SECONDS_PER_RIGHT_ROW))?;
-        let left_plan = self.broadcast(left, right.get_task_count())?;
-        let match_count = join.left_row_count * join.specification.probes.len() as f64;
-        let row_fraction = (4.0 * match_count / join.right_row_count.max(1.0)).min(1.0);
-        let right = right.map_fragments(|mut right| {
-            let plan = join.create_plan(&left_plan, &right.plan, JoinMode::Reduce);
-            right.work_seconds += match_count * SECONDS_PER_PROBE * f64::from(right.task_count);
-            Ok(right.extend_in_place(Arc::new(plan), row_fraction, SECONDS_PER_RIGHT_ROW))
-        })?;
-        let rows = Unresolved { left: Fragment::new(left_plan, 1, join.left_row_count).into(), right };
-        let task_count = self.choose_resolver_count(join, &rows);
-        self.resolve_rows(join, rows, task_count)
     }
 
     fn join_in_scanned_cells(

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use coldq_fragment::{Expression, Operator, Plan};
 use coldq_operators::cells::{CellColumns, CellTree, Extents, RouteToCells, SelectPiece, ShiftRange, Subcells};
 use coldq_protocol::cost::CostModel;
-use coldq_scan::{TableScanExec, TaskAssignment};
+use coldq_scan::{FREQUENT_VALUE_FRACTION, TableScanExec, TaskAssignment};
 use datafusion::arrow::array::{Array, AsArray};
 use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::{DataType, Int64Type};
@@ -38,8 +38,6 @@ const WASTED_TIME_WEIGHT: f64 = 3.0;
 pub(crate) const SAMPLING_STAGE_COUNT: u32 = 3;
 /// What each further stage of cells adds to the work: samples, boundary rows and uneven sizes.
 const WORK_SHARE_PER_STAGE: f64 = 0.2;
-/// The share of the rows that the most frequent key is assumed to have, if keys repeat often.
-pub(crate) const HOT_KEY_SHARE: f64 = 0.1;
 const ROUTING_SECONDS_PER_ROW: f64 = 10.0 * EXPRESSION_SECONDS_PER_ROW;
 
 /// Returns the index of the one of `keys` by which cells of `source` should be cut: a column, if possible the one by
@@ -331,7 +329,7 @@ impl Distributor {
         stage_count: u32,
     ) -> bool {
         let key_share =
-            if 100.0 * key_count <= row_count { HOT_KEY_SHARE.max(1.0 / key_count) } else { 1.0 / key_count };
+            if 100.0 * key_count <= row_count { FREQUENT_VALUE_FRACTION.max(1.0 / key_count) } else { 1.0 / key_count };
         let largest_share = key_share + (1.0 - key_share) / f64::from(task_count);
         let stage_seconds = f64::from(stage_count) * self.cost_model.stage_latency_seconds;
         let cell_seconds = (1.0 + WORK_SHARE_PER_STAGE * f64::from(stage_count)) * seconds / f64::from(task_count);

@@ -60,6 +60,7 @@ impl KeyedNode {
                 && let Some(small_input) = replicate_plan(node.children()[1 - side])?
             {
                 let keys = join
+                    .columns
                     .list_source_columns(side)
                     .into_iter()
                     .map(|index| Some(create_column(&input.schema(), index?)));

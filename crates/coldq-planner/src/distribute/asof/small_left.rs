@@ -1,0 +1,188 @@
+//! Joins few left rows: every task of the right input looks up all of them, and passes on only their matches.
+//!
+//! If the left rows can prune the right input, it is read in rounds. The first reads a short window before each left
+//! row. A row is resolved if its window reaches its match, and only the others get a longer window in the next round.
+
+use std::sync::Arc;
+
+use coldq_fragment::{Operator, Plan};
+use coldq_operators::asof::{AsofJoinExec, AsofSpecification, Direction, JoinMode, OutputColumn};
+use coldq_operators::cells::is_cell_time_type;
+use coldq_scan::{KeyTimes, SearchWindow, SelectUncoveredRows, TimeBound};
+use datafusion::arrow::datatypes::{Field, Schema};
+use datafusion::common::tree_node::TreeNode;
+use datafusion::error::Result;
+
+use super::{Join, SECONDS_PER_PROBE, SECONDS_PER_RIGHT_ROW, Unresolved};
+use crate::columns::create_column;
+use crate::cost::estimate_row_bytes;
+use crate::distribute::exchange::KEEP_ROWS;
+use crate::distribute::join_filter::{MAX_SELECTIVITY, MatchCondition, TimeLayout};
+use crate::distribute::relation::Relation;
+use crate::distribute::shared_rows::SharedRows;
+use crate::distribute::{Demand, Distributor};
+use crate::row_pipeline::ScanSource;
+
+/// Reducing the right input takes one stage more than cells, so the left input must be this many times smaller.
+const MIN_REDUCTION_RATIO: f64 = 200.0;
+const MAX_BROADCAST_LEFT_BYTES: f64 = 10e6;
+/// The windows of the rounds before the last, as fractions of the right input's period: 11 s and 12 min of one session.
+const WINDOW_FRACTIONS: [f64; 2] = [1.0 / 2048.0, 1.0 / 32.0];
+
+impl Join<'_> {
+    fn create_match_condition(&self) -> Result<MatchCondition> {
+        let specification = self.specification;
+        let key_index = specification.scan_key_index.unwrap_or(0);
+        let has_time = is_cell_time_type(&specification.right_time.data_type(&self.node.get_right().schema())?);
+        let ranges = specification
+            .probes
+            .iter()
+            .map(|probe| self.order_bounds(has_time.then(|| (Arc::clone(&probe.left_time), 0)), None));
+        Ok(MatchCondition {
+            key: specification.right_keys.get(key_index).cloned(),
+            time: has_time.then(|| Arc::clone(&specification.right_time)),
+            source: KeyTimes { key: specification.left_keys.get(key_index).cloned(), ranges: ranges.collect() },
+        })
+    }
+
+    fn order_bounds(&self, left_time: TimeBound, right_time: TimeBound) -> [TimeBound; 2] {
+        if self.specification.direction == Direction::Backward {
+            [right_time, left_time]
+        } else {
+            [left_time, right_time]
+        }
+    }
+
+    /// Returns the left rows, each followed by the time of every probe's match in `right`, and the periods between.
+    fn join_match_times(&self, left: Plan, right: Plan) -> Result<(Plan, KeyTimes)> {
+        let (specification, column_count) = (self.specification, left.schema().fields().len());
+        let time_field = Arc::new(Field::new("match_time", specification.right_time.data_type(&right.schema())?, true));
+        let schema = Schema::new([&left.schema().fields()[..], &vec![time_field; specification.probes.len()]].concat());
+        let ranges = specification.probes.iter().enumerate().map(|(index, probe)| {
+            self.order_bounds(
+                Some((Arc::clone(&probe.left_time), 0)),
+                Some((create_column(&schema, column_count + index), 0)),
+            )
+        });
+        let periods = KeyTimes { ranges: ranges.collect(), ..self.create_match_condition()?.source };
+        let left_columns = (0..column_count).map(|column_index| OutputColumn::Left { column_index });
+        let times =
+            (0..specification.probes.len()).map(|probe_index| OutputColumn::Right { probe_index, column_index: 0 });
+        let specification = AsofSpecification {
+            right_outputs: vec![Arc::clone(&specification.right_time)],
+            output_columns: left_columns.chain(times).collect(),
+            output_schema: Arc::new(schema),
+            ..AsofSpecification::clone(specification)
+        };
+        Ok((Arc::new(AsofJoinExec::new(left, right, Arc::new(specification), JoinMode::Complete)), periods))
+    }
+
+    fn replace_inputs(&self, left: &Plan, right: &Plan) -> AsofJoinExec {
+        self.create_plan(left, right, JoinMode::Complete).with_history(self.node.get_history().cloned())
+    }
+}
+
+fn list_windows(layout: TimeLayout) -> impl Iterator<Item = SearchWindow> {
+    // On files that are sorted by the key, a key with a long gap has few row groups.
+    WINDOW_FRACTIONS.into_iter().take(if layout.is_sorted_by_key { 1 } else { 2 }).map(move |fraction| SearchWindow {
+        max_length: (fraction * layout.duration).ceil() as i64,
+        max_total_length: if layout.is_sorted_by_key { i64::MAX } else { (MAX_SELECTIVITY * layout.duration) as i64 },
+        max_window_count: (MAX_SELECTIVITY / layout.point_selectivity) as usize,
+    })
+}
+
+impl Distributor {
+    /// Returns `None` unless the left input may be small, or have few keys.
+    pub(super) fn join_small_left_input(&mut self, join: &Join<'_>, demand: Demand) -> Result<Option<Relation>> {
+        let (left, right) = (join.node.get_left(), join.node.get_right());
+        let row_bytes = estimate_row_bytes(&left.schema());
+        let max_row_count = (join.right_row_count / MIN_REDUCTION_RATIO).min(MAX_BROADCAST_LEFT_BYTES / row_bytes);
+        let [low_row_count, high_row_count] = self.estimator.estimate_row_range(left)?;
+        if high_row_count <= max_row_count {
+            let left_rows = self.commit_plan(left)?;
+            return self.reduce_right_input(join, &left_rows, max_row_count).map(Some);
+        }
+        let condition = join.create_match_condition()?;
+        let is_planned = SharedRows::find_in(left).is_some() || !self.can_plan_alternatives();
+        let Some(filtered) = self.mark_scans(right, left, &condition, f64::INFINITY)?.filter(|_| !is_planned) else {
+            return Ok(None);
+        };
+        let window_count = filtered
+            .time_layout
+            .and_then(|layout| list_windows(layout).next())
+            .map_or(0, |window| window.max_window_count);
+        let max_row_count = max_row_count.min((window_count / join.specification.probes.len()) as f64);
+        if low_row_count > max_row_count {
+            let left = self.share_filter_source(left, &filtered, condition)?;
+            return self.distribute_asof_join(&join.replace_inputs(&left, &filtered.plan), demand).map(Some);
+        }
+        let left_rows = self.commit_plan(left)?;
+        let relation = self.plan_alternatives(&left_rows, max_row_count * row_bytes, |distributor, is_small| {
+            if is_small {
+                return distributor.reduce_right_input(join, &left_rows, max_row_count);
+            }
+            // Cells read a table again sooner than they receive its rows.
+            if ScanSource::detect(left)?.is_some() {
+                return distributor.distribute_asof_join(join.node, demand);
+            }
+            let left = distributor.share_filter_source(
+                &left_rows.clone().into_plan(vec![Arc::clone(left)])?,
+                &filtered,
+                condition.clone(),
+            )?;
+            distributor.distribute_asof_join(&join.replace_inputs(&left, &filtered.plan), demand)
+        });
+        relation.map(Some)
+    }
+
+    fn reduce_right_input(&mut self, join: &Join<'_>, left: &SharedRows, max_row_count: f64) -> Result<Relation> {
+        let join = &Join { left_row_count: join.left_row_count.min(max_row_count), ..*join };
+        let (right, condition) = (join.node.get_right(), join.create_match_condition()?);
+        let (mut matches, mut domains) = (Relation { fragments: Vec::new() }, Vec::<Plan>::new());
+        let last_right = loop {
+            let Some(filtered) = self.mark_scans(right, join.node.get_left(), &condition, max_row_count)? else {
+                break Arc::clone(right);
+            };
+            let mut unresolved = self.gather(left.read_rows()?, KEEP_ROWS)?;
+            if !domains.is_empty() {
+                let (plan, periods) =
+                    join.join_match_times(Arc::clone(&unresolved.plan), self.gather(matches.clone(), KEEP_ROWS)?.plan)?;
+                let remove_resolved = |rows, domain: &Plan| {
+                    SelectUncoveredRows(periods.clone()).into_plan(vec![rows, Arc::clone(domain)])
+                };
+                unresolved = unresolved.extend(domains.iter().try_fold(plan, remove_resolved)?, 1.0, 0.0, &[]);
+            }
+            unresolved.row_count = join.left_row_count;
+            // A join in the right input may emit wrong rows outside the domain, which a complete one makes harmless.
+            let has_joins = right.exists(|node| Ok(node.children().len() > 1))?;
+            let window =
+                filtered.time_layout.filter(|_| !has_joins).and_then(|layout| list_windows(layout).nth(domains.len()));
+            domains.push(self.commit_domain(&filtered, unresolved.into(), condition.source.clone(), window)?);
+            if window.is_none() {
+                break filtered.plan;
+            }
+            let round = self.select_matches(join, left, &filtered.plan)?;
+            matches.fragments.extend(self.commit_relation(round)?.read_rows()?.fragments);
+        };
+        matches.fragments.extend(self.select_matches(join, left, &last_right)?.fragments);
+        let mut left = self.gather(left.read_rows()?, KEEP_ROWS)?;
+        (left.row_count, left.byte_count) =
+            (join.left_row_count, join.left_row_count * estimate_row_bytes(&left.plan.schema()));
+        let rows = Unresolved { left: left.into(), right: matches };
+        let task_count = if domains.len() > 1 { 1 } else { self.choose_resolver_count(join, &rows) };
+        self.resolve_rows(join, rows, task_count)
+    }
+
+    /// Returns the rows of `right` that match a row of `left` within their task.
+    fn select_matches(&mut self, join: &Join<'_>, left: &SharedRows, right: &Plan) -> Result<Relation> {
+        let right = self.distribute(right, Demand::unordered(SECONDS_PER_RIGHT_ROW))?;
+        let left = self.broadcast(left.read_rows()?, right.get_task_count())?;
+        let match_count = join.left_row_count * join.specification.probes.len() as f64;
+        let row_fraction = (4.0 * match_count / join.right_row_count.max(1.0)).min(1.0);
+        right.map_fragments(|mut right| {
+            let plan = join.create_plan(&left, &right.plan, JoinMode::Reduce);
+            right.work_seconds += match_count * SECONDS_PER_PROBE * f64::from(right.task_count);
+            Ok(right.extend_in_place(Arc::new(plan), row_fraction, SECONDS_PER_RIGHT_ROW))
+        })
+    }
+}
