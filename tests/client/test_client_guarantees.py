@@ -34,7 +34,9 @@ def test_computation_during_planning_obeys_the_timeout(start_process):
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGHUP])
 def test_termination_cancels_the_attached_query(tables, start_process, endless_sql, signal_number, tmp_path):
-    process = start_process(get_binary_path(), "query", endless_sql, "--output", tmp_path / "rows.csv")
+    process = start_process(
+        "env", "--default-signal", get_binary_path(), "query", endless_sql, "--output", tmp_path / "rows.csv"
+    )
     query_id = read_query_id(process)
     process.send_signal(signal_number)
     assert process.wait(60) == 128 + signal_number

@@ -36,6 +36,12 @@ def test_definition_before_a_query_holds_only_for_its_text(connection):
         assert connection.sql(f"CREATE TEMP TABLE t AS SELECT {value}; FROM t").fetchall() == [(value,)]
 
 
+def test_definitions_of_a_text_take_effect_in_order(connection):
+    sql = """CREATE MACRO f() AS 1; CREATE TEMP TABLE a AS SELECT f() AS v; CREATE OR REPLACE MACRO f() AS 2;
+        SET VARIABLE y = getvariable('x'); SET VARIABLE x = 3; SELECT v, f(), getvariable('y') FROM a"""
+    assert connection.sql(sql).fetchall() == [(1, 2, None)]
+
+
 def test_time_zone_setting_lasts_unless_a_statement_has_its_own(connection):
     sql = "SELECT hour(ts) FROM samples WHERE id = 1"
     connection.sql("SET TimeZone = 'America/New_York'")

@@ -5,6 +5,8 @@ mod shared;
 mod temporary;
 pub(crate) mod text;
 
+use std::collections::HashSet;
+
 use coldq_functions::types::format_type;
 use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::tokenizer::Token;
@@ -14,7 +16,7 @@ use parking_lot::Mutex;
 
 use self::command::{Command, ConflictAction, Definition, ObjectKind};
 use self::temporary::TemporaryDefinitions;
-use self::text::{quote_name, split_statements, tokenize_sql};
+use self::text::{list_names, quote_name, split_statements, tokenize_sql};
 use crate::{Change, ClientError, Connection, PreparedStatement, QueryOptions, QueryWatcher, Result, StatementOutput};
 
 pub struct Session {
@@ -46,6 +48,21 @@ impl StatementContext<'_> {
         self.definitions.find_index(ObjectKind::Table, name).is_some()
             || self.local_statements.iter().any(is_defined)
             || self.options.local_tables.iter().any(|table| table.name.eq_ignore_ascii_case(name))
+    }
+
+    /// Returns the index from which `commands` can be evaluated together with the query that follows them. That needs
+    /// each to be a setting, or to define a name that nothing before it has or reads.
+    fn find_first_local_statement(&self, commands: &[(&str, Command)]) -> usize {
+        let (mut earlier_names, mut first_index) = (HashSet::new(), 0);
+        for (index, (statement, command)) in commands.iter().enumerate() {
+            let reuses_name = matches!(command, Command::Create(Definition { kind, name, .. })
+                if earlier_names.contains(&name.to_lowercase()) || self.definitions.find_index(*kind, name).is_some());
+            if reuses_name || !command.can_precede_query() {
+                first_index = index + 1;
+            }
+            earlier_names.extend(list_names(statement));
+        }
+        first_index
     }
 
     /// Computes the value now, since later statements may change what its expression reads.
@@ -204,12 +221,10 @@ impl Session {
             ));
         }
         let (mut context, mut last_change) = (self.create_context(options, watcher), Change::default());
-        let last_index = commands.len() - 1;
-        let local_count =
-            commands[..last_index].iter().rev().take_while(|(_, command)| command.can_precede_query()).count();
+        let first_local_index = context.find_first_local_statement(&commands[..commands.len() - 1]);
         for (index, (statement, command)) in commands.into_iter().enumerate() {
             let outlasts_text = query_indices.last() <= Some(&index);
-            if !outlasts_text && index >= last_index - local_count {
+            if !outlasts_text && index >= first_local_index {
                 context.local_statements.push(statement);
                 continue;
             }

@@ -13,6 +13,10 @@ use crate::{InsertColumns, InsertTarget};
 impl InsertTarget {
     /// If `query` is `VALUES`, casts each entry to its column's type. The rows' common type could round it.
     pub(super) fn cast_values(&self, query: &ast::Query) -> Option<ast::Query> {
+        if let ast::SetExpr::Query(inner) = &*query.body {
+            let body = Box::new(ast::SetExpr::Query(Box::new(self.cast_values(inner)?)));
+            return Some(ast::Query { body, ..query.clone() });
+        }
         let mut query = matches!(*query.body, ast::SetExpr::Values(_)).then(|| query.clone())?;
         let ast::SetExpr::Values(values) = &mut *query.body else { return None };
         let find_column = |name: &String| self.column_types.iter().find(|(known, _)| is_same_name(known, name));
