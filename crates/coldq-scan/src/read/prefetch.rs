@@ -10,13 +10,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll};
 
 use coldq_catalog::FetchedRanges;
+use coldq_protocol::cost::LINK_BYTES_PER_SECOND;
 use datafusion::error::Result;
 use futures::future::BoxFuture;
 use futures::stream::{BoxStream, Fuse, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
+use tokio::time::Instant;
 
 use super::file_plan::{RowGroupPlan, plan_file};
-use super::request_budget::{UnitLimits, count_bytes};
+use super::request_budget::{RemainingWork, UnitLimits, count_bytes};
 use super::row_group::RowGroupReader;
 use super::{OpenFile, ReadContext};
 use crate::Split;
@@ -35,8 +37,12 @@ const MAX_IN_FLIGHT_REQUEST_COUNT: usize = 96;
 const CONCURRENT_FILE_COUNT: usize = 64;
 const MAX_PLANNED_ROW_GROUP_COUNT: usize = 1024;
 const MAX_UNIT_RANGE_COUNT: usize = 4096;
-/// A worker's link moves this much in the time of one request. The available requests are spread over as many bytes.
-const BUSY_LINK_BYTES: u64 = 16 * MIB;
+/// The available requests are spread over the units in this many bytes of the files.
+const HORIZON_BYTES: u64 = 16 * MIB;
+/// Two waiting requests, and more for this long, keep the rate share in use while the decoder is busy.
+const MAX_BACKLOG_SECONDS: f64 = 0.3;
+/// A scan measures only the speed that it asked for, so it assumes that the link has this much more.
+const LINK_HEADROOM_FACTOR: f64 = 1.2;
 /// The weight of the latest row group in the estimated fraction that has output rows.
 const MATCH_SMOOTHING_FACTOR: f64 = 0.125;
 /// Fetching the filter's columns first takes a second round trip, so it must cut the bytes to this fraction.
@@ -87,6 +93,9 @@ pub(super) struct Prefetcher {
     planned: VecDeque<RowGroupPlan>,
     /// The bytes of all splits, before page pruning.
     scan_bytes: u64,
+    /// The part of `scan_bytes` that units have taken.
+    planned_bytes: u64,
+    start_time: Instant,
     window_bytes: u64,
     /// True if the decoder has waited for the next unit.
     has_stalled: bool,
@@ -119,6 +128,8 @@ impl Prefetcher {
         Self {
             window_bytes: window_bytes.min(context.max_buffered_bytes / 2),
             scan_bytes,
+            planned_bytes: 0,
+            start_time: Instant::now(),
             context,
             file_plans: file_plans.buffered(concurrent_file_count).boxed().fuse(),
             has_stalled: false,
@@ -207,13 +218,10 @@ impl Prefetcher {
             None => self.window_bytes,
         };
         let buffered_bytes = self.started_bytes - self.consumed_bytes;
-        // Unneeded bytes only keep an idle link busy. With enough under way, requests accumulate instead.
-        let file = &self.planned[0].file;
-        let is_link_busy = buffered_bytes >= BUSY_LINK_BYTES.max(2 * file.compute_request_worth());
-        let has_spare_requests =
-            file.rate_share.count_available_requests() >= file.rate_share.get_requests_per_second() / 3.0;
+        let share = &self.planned[0].file.rate_share;
+        let backlog_seconds = (-share.count_available_requests() - 2.0) / share.get_requests_per_second();
         buffered_bytes < max_buffered_bytes
-            && (has_spare_requests || !is_link_busy)
+            && (buffered_bytes < HORIZON_BYTES || backlog_seconds < MAX_BACKLOG_SECONDS)
             && (buffered_bytes == 0 || PROCESS_BUFFERED_BYTES.load(Ordering::Relaxed) < self.context.max_buffered_bytes)
             && self.in_flight_bytes < MAX_IN_FLIGHT_BYTES
             && self.in_flight_request_count < MAX_IN_FLIGHT_REQUEST_COUNT
@@ -225,12 +233,12 @@ impl Prefetcher {
         let mut limits =
             UnitLimits::new(self.started_bytes.min(self.window_bytes), self.scan_bytes, file.compute_request_worth());
         let requests_per_byte =
-            file.rate_share.count_available_requests() / self.scan_bytes.clamp(1, BUSY_LINK_BYTES) as f64;
+            file.rate_share.count_available_requests() / self.scan_bytes.clamp(1, HORIZON_BYTES) as f64;
         let max_extent_bytes = limits.request_worth_bytes.min(self.window_bytes / 2);
         let (mut plans, mut ranges, mut needed_bytes) = (VecDeque::new(), Vec::new(), 0);
         let (mut start, mut end, mut extent_bytes) = (u64::MAX, 0, 0);
         // A unit with few requests takes further row groups, so that one request can span several.
-        while (needed_bytes < limits.preferred_request_bytes && extent_bytes < BUSY_LINK_BYTES / 2
+        while (needed_bytes < limits.preferred_request_bytes && extent_bytes < HORIZON_BYTES / 2
             || extent_bytes < max_extent_bytes && requests_per_byte * (extent_bytes as f64) < 2.0)
             && ranges.len() < MAX_UNIT_RANGE_COUNT
             && let Some(plan) = self.planned.pop_front_if(|plan| Arc::ptr_eq(&plan.file, &file))
@@ -246,7 +254,18 @@ impl Prefetcher {
             plans.push_back(plan);
         }
         limits.request_count =
-            (requests_per_byte * extent_bytes.min(self.scan_bytes).min(BUSY_LINK_BYTES) as f64).round() as usize;
+            (requests_per_byte * extent_bytes.min(self.scan_bytes).min(HORIZON_BYTES) as f64).round() as usize;
+        let received_bytes = (self.started_bytes - self.in_flight_bytes) as f64 * LINK_HEADROOM_FACTOR;
+        // The nominal speed counts for a few requests, since only finished ones are measured.
+        let prior_bytes = 4.0 * limits.request_worth_bytes as f64;
+        let remaining_work = RemainingWork {
+            unit_count: (self.scan_bytes.saturating_sub(self.planned_bytes) as f64 / needed_bytes as f64).max(1.0),
+            in_flight_bytes: self.in_flight_bytes,
+            link_bytes_per_second: (received_bytes + prior_bytes)
+                / (self.start_time.elapsed().as_secs_f64() + prior_bytes / LINK_BYTES_PER_SECOND),
+        };
+        self.planned_bytes += needed_bytes;
+        limits.request_count = limits.balance_request_count(&ranges, &file.rate_share, remaining_work);
         let requests = limits.plan_requests(ranges);
         let max_filter_bytes = (MAX_FILTER_FIRST_FRACTION - self.match_fraction) * count_bytes(&requests) as f64;
         let filter_requests = (max_filter_bytes > 0.0 && context.is_filter_repeatable)

@@ -1,9 +1,8 @@
 //! Chooses the number and size of a scan's requests.
 //!
 //! Short requests in parallel deliver the first row group soonest and read no unneeded bytes. But a prefix serves only
-//! 5,500 reads a second to all tasks together, and a day has 45,000 small row groups. So a task sends only the requests
-//! that its [`RateShare`] has accumulated, and reads through the smallest gaps to make them suffice. That balances
-//! itself: unneeded bytes slow the task down, and meanwhile it accumulates more requests.
+//! 5,500 reads a second to all tasks together, and a day has 45,000 small row groups. So a task reads through the smallest
+//! gaps, as many as make its [`RateShare`] and its link finish the remaining work at the same time.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
@@ -92,6 +91,14 @@ pub(super) fn compute_request_worth(share: &RateShare, storage_class: StorageCla
     MAX_REQUEST_BYTES.min(link_bytes.min(priced_bytes) as u64)
 }
 
+#[derive(Debug, Clone, Copy)]
+pub(super) struct RemainingWork {
+    /// In multiples of the unit that is being planned, which it includes.
+    pub unit_count: f64,
+    pub in_flight_bytes: u64,
+    pub link_bytes_per_second: f64,
+}
+
 /// Bounds on the requests for one fetch unit.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct UnitLimits {
@@ -116,6 +123,18 @@ impl UnitLimits {
             free_gap_bytes: (scan_bytes / 128).clamp(FREE_GAP_BYTES.start, FREE_GAP_BYTES.end),
             request_worth_bytes,
         }
+    }
+
+    /// Returns `request_count`, raised as long as the link would take longer for `work` than `share` does.
+    pub fn balance_request_count(self, ranges: &[Range<u64>], share: &RateShare, work: RemainingWork) -> usize {
+        let (available_count, rate) = (share.count_available_requests(), share.get_requests_per_second());
+        let is_link_bound = |&request_count: &usize| {
+            let byte_count = count_bytes(&Self { request_count, ..self }.plan_requests(ranges.to_vec()));
+            let link_seconds =
+                (work.in_flight_bytes as f64 + work.unit_count * byte_count as f64) / work.link_bytes_per_second;
+            (work.unit_count * (request_count as f64 - 0.5) - available_count) / rate < link_seconds
+        };
+        self.request_count + Vec::from_iter(self.request_count + 1..=ranges.len()).partition_point(is_link_bound)
     }
 
     /// Returns sorted requests that cover `ranges`. They exceed `request_count` where a gap is not worth reading.
