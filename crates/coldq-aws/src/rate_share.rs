@@ -19,6 +19,7 @@ const MIN_BURST_COUNT: f64 = 2.0;
 const MIN_REQUESTS_PER_SECOND: f64 = 1.0;
 /// While every request is throttled, the rate falls by a factor of e in this time.
 const DECREASE_SECONDS: f64 = 0.3;
+/// The requests that were in flight together lower the rate to no less than this fraction.
 const MIN_DECREASE_FACTOR: f64 = 0.5;
 /// The part of the peak rate that is regained in a second.
 const RECOVERY_FRACTION: f64 = 0.04;
@@ -94,12 +95,13 @@ impl RateShare {
     }
 
     /// Returns the ticket number for the retry, which precedes all new requests.
-    fn record_throttling(&self) -> f64 {
+    fn record_throttling(&self, sending_rate: f64) -> f64 {
         let mut state = self.update_state();
         let rate = state.requests_per_second;
-        let factor = (-1.0 / (rate * DECREASE_SECONDS)).exp().max(MIN_DECREASE_FACTOR);
+        let min_rate = MIN_REQUESTS_PER_SECOND.max(sending_rate * MIN_DECREASE_FACTOR).min(rate);
+        let factor = (-1.0 / (rate * DECREASE_SECONDS)).exp();
         let number = state.supply.min(state.ticket_count);
-        (state.requests_per_second, state.supply) = (MIN_REQUESTS_PER_SECOND.max(rate * factor), number - 1.0);
+        (state.requests_per_second, state.supply) = (min_rate.max(rate * factor), number - 1.0);
         state.peak_rate.get_or_insert(rate);
         number
     }
@@ -120,9 +122,10 @@ impl RequestTicket {
         while let Some(delay) = self.compute_delay() {
             sleep(delay).await;
         }
+        let sending_rate = self.share.get_requests_per_second();
         let result = attempt.await;
         if result.as_ref().is_err_and(|error| error.kind == CloudErrorKind::Throttled) {
-            *self.number.lock() = self.share.record_throttling();
+            *self.number.lock() = self.share.record_throttling(sending_rate);
         }
         result
     }
