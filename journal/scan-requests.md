@@ -26,6 +26,8 @@ about 0.5 s.
 
 ## The request budget
 
+[Rate shares](rate-shares.md) have since replaced the design of this section and the next.
+
 **Problem.** 2,000 workers joined one day on real machines with 28,000 503s and idle cores: the median task took 2.4 s, of
 which 65 ms was CPU. The first design gave workers one number, the request size at which the busiest prefix would get 2,750
 requests. It was computed from bytes, so it missed what makes the requests of a narrow cell: a page index, and a dictionary and

@@ -2,7 +2,7 @@
 //!
 //! A query divides the rate among its tasks, so alone it is not throttled. Concurrent queries each plan for the whole
 //! rate, and have no coordinator. Their shares shrink with each 503, and recover toward the plan in proportion to it. So
-//! the few tasks of a small query keep a higher rate than the many of a large one. `journal/scan-requests.md` has the
+//! the few tasks of a small query keep a higher rate than the many of a large one. `journal/rate-shares.md` has the
 //! alternatives.
 
 use std::sync::Arc;
