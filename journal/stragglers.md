@@ -1,5 +1,7 @@
 # Stragglers and lost workers
 
+[task-splitting.md](task-splitting.md) has replaced the split backups described here.
+
 **Problem.** Under `standard`, 1.5% of workers are slow, crash or pause. That is 30 in a query of 2,000, and at least one in
 38% of queries of 32, so recovery sets the p95 at both sizes. The target is 1.3 times the fault-free p95, or 1.5 s more.
 The same code must also survive 2,000 workers on 32 cores, and 200 tasks on 20 slots.

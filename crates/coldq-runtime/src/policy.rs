@@ -1,7 +1,7 @@
 //! Switches for the mechanisms that trade requests and workers for latency. None of them affects a result.
 //!
 //! The defaults are the fastest under the `standard` profile. The switches exist to measure each mechanism's own gain:
-//! see `journal/stragglers.md` and `journal/launch.md`.
+//! see `journal/task-splitting.md`.
 
 use coldq_protocol::cost::MAX_WORKER_COUNT;
 use serde::{Deserialize, Serialize};
