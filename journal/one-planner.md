@@ -19,6 +19,8 @@ A snapshot has one line of operators for each output: full `EXPLAIN` texts would
 
 **Cells are no smaller than what they read.** Eight cells over two pages read 160,000 rows for 40,000. Aggregates and equi-joins now limit their cell count.
 
+**The worker has its own executable.** Stripped, it has 102 MB where `coldq` has 170 MB, both with the workspace at `opt-level` 1.
+
 ## Unbounded planning
 
 | Input | Cause | Fix |
@@ -36,3 +38,4 @@ The last cause was a surprise: the test for the third reached 115 GB. Run such t
   physical plan would remove it.
 - `Distributor` still chooses and emits in one recursion, and tries strategies in source order. Row order is a demand passed down, not a property of a fragment.
 - The planner charges 0.25 s for a stage, and the reported estimate 0.1 s.
+- `EXPLAIN` still prints an aggregate's arguments with the kernels' names.
