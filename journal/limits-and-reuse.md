@@ -35,3 +35,6 @@ worker do it. Heartbeats alone would not do: most workers exit without a last on
 
 **Left.** Lambda bills the initialization of a process, which neither the stand-in nor the reported cost includes. Under `reused`,
 placement ignores where idle environments are, and a reuse still counts against the scaling limit.
+
+One promise check under `reused` (seed 1, 65 queries, 3 node faults, a load average above 100) had no wrong answer and one violation:
+a query with a timeout of 1 s called its outcome unknown, because its commit got no response within 398 ms.
