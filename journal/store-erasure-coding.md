@@ -62,6 +62,7 @@ Among 1,000 one-core machines, a scan had received 22 MB/s on each. On the two-c
 | Store, cached | 159 MB/s | 8.6 | 1.9 |
 | Store, empty page cache (71% of the bytes from disk) | 139 MB/s | 9.7 | 2.5 |
 | The same with 960 store nodes, 20 per machine, and no connection open at first (e7679a7) | 106 MB/s | 13.0 | 3.6 |
+| The same at 2c8d4d6; then cached | 118; 142 MB/s | 12.3; 10.2 | 3.5; 2.6 |
 | Plain TCP, 16 KiB | 2,900 a second | 410 µs | |
 | Store, 16 KiB: one round trip to the index and one to the holder (e7679a7) | 1,030 a second | 1,085 µs | 360 µs |
 
@@ -76,4 +77,5 @@ That is extrapolated.
 
 - Nothing moves blocks back to a node that has recovered, or re-encodes blocks that were written with fewer data shards.
 - Repair runs four files at a time per lost node. It could scale with the group's idle capacity.
+- Until a lost node is repaired, the others in its group serve 35% more reads (computed), which can set the pace of a scan.
 - A read of a whole block with a lost shard fetches the other shards twice.

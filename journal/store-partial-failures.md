@@ -31,7 +31,12 @@ The first version passed all local tests, and failed twice on 48 machines under 
   handshakes made further nodes late: 10,700 routes went down in one second, the throughput fell from 106 to 67 MB/s, and 10 GETs timed out.
   Now a node probes only peers that it needs, on the open connection, at most 16 times a second.
 
-After both changes, 15 s of saturation on 48 nodes named nobody.
+After both changes (2c8d4d6), 15 s of saturation named nobody, with 48 nodes or with 960. The 960 delivered 142 MB/s without an error.
+
+I then killed one machine's 20 nodes under that load. Throughput fell to 65 MB/s, 151 GETs failed, and 33 further nodes were named. I had not
+noticed that this layout puts four nodes of a placement group on each machine. Some blocks therefore lost four shards, and five machines served all
+reconstructions, at a computed 2.6 times their load. Some failures may also come from the run's shutdown, which overlapped its slowest requests. So
+this run does not show what 20 lost machines of 1,000 would do. It does show that a machine that is overloaded by *other* processes gets named.
 
 ## Queries
 
