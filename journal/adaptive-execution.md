@@ -1,4 +1,4 @@
-# Widths from committed sizes, without a coordinator
+# Widths from committed sizes
 
 ## Problem
 
@@ -12,9 +12,10 @@ went to one task. The planned workers were launched and polled in either case: b
 |---|---|
 | Replan the SQL on a worker at each exchange, as Spark does on its driver | Not built. Workers would need the parser, the optimizer and the catalog, and planning took up to 10 s |
 | Plan the widest case, and let a decision only merge tasks | Not built. It cannot grow a stage, and fixes the levels for the wrong width |
-| Each phase is a query of its own, with its own finishers | Not built. It is a barrier for all branches, and a phase cannot run the missing tasks of the one before |
+| Each phase is a query of its own, with its own coordinators | Not built. It is a barrier for all branches, and a phase cannot run the missing tasks of the one before |
 | A logical graph, a pure scheduler, and a plan that grows by committed phases | Chosen |
 
+The three workers that earlier entries call finishers now also decide, and are called coordinators.
 A decision is an ordinary last task, so claims, steals and replacements needed no new rule. The scheduler has no I/O: the
 estimate, the planner's tests and the workers all call the same function. Levels left the planner, which now only supplies a
 relay program for each exchange. Join strategies are two conditional stages whose outputs form a union.
@@ -86,6 +87,26 @@ although those two rows also differ in the scans' own tails. So each phase names
   always stayed, which is most of the 45 extra billed seconds in the first row. Since 0fab061, 8 do.
 - Otherwise a wide stage is launched when 50 to 90% of its input has committed, later for a longer stage.
 
+## Result
+
+6c79b39 against ee8a928 on the same machines, of which one was lost by then, with `standard`, default options and checked
+answers. All runs of one build came before those of the other. 6c79b39 also has changes to scans and operators, so the first
+row, whose plan is otherwise alike, says most about decisions. Rows with a range have three runs, and the others one.
+
+| Query | Seconds | Dollars | Requests | Billed over CPU time |
+|---|---|---|---|---|
+| `trade_value_histogram`, sorted | 2.47-2.83 to 1.71-2.03 | 0.037 to 0.0062 | 28,600 to 2,600 | 12.2 to 5.0 |
+| `market_betas`, sorted | 3.45-3.57 to 2.56-2.60 | 0.044 to 0.0093 | 30,300 to 5,600 | 11.4 to 6.0 |
+| `trade_bursts`, sorted | 10.0 to 7.75 | 0.163 to 0.064 | 104,600 to 47,700 | 6.5 to 4.6 |
+| `trade_bursts`, arrival | 10.1 to 10.4 | 0.160 to 0.093 | 102,800 to 69,300 | 6.3 to 5.0 |
+| `effective_spread`, sorted | 11.7 to 8.05 | 0.038 to 0.046 | 21,100 to 25,600 | 3.5 to 3.7 |
+| `symbol_trades_with_quotes`, sorted | 0.59-0.63 to 0.60-0.72 | 0.00005 | 48 to 47 | |
+
+Billed time is still far above 2.5 times CPU time. Of the 993 billed seconds in the fourth row, 365 are tasks that compute or
+transfer, and 420 are waits for the last producers. The last task of a stage takes 2 to 3 times the mean, so any consumer that
+starts at the median waits. Three policies for the start (stay, late, and the mix above) did not change that; shorter tails in
+stages that read exchanges would. The look-up's difference is within the spread of a cold start, but three runs do not prove it.
+
 ## Polling
 
 A consumer probes two random producers with GETs until the stage has a commit, and lists less often while many are missing.
@@ -96,8 +117,8 @@ later, so it is 32. Shards that were sized for 2,000 direct readers of an undeci
 ## Simulation
 
 Random schedules now have elastic stages, conditions, required and divisible inputs, and estimates that are wrong by 10^-3
-or 10^6. The two injected decision bugs were not caught by a graph with evenly filled slices: every finisher proposed the same
-ranges. They are caught with few rows per producer, where the ranges depend on which commits a finisher has seen.
+or 10^6. The two injected decision bugs were not caught by a graph with evenly filled slices: every coordinator proposed the same
+ranges. They are caught with few rows per producer, where the ranges depend on which commits a coordinator has seen.
 
 ## Not done
 
