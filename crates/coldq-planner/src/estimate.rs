@@ -17,7 +17,7 @@ const STRAGGLER_SECONDS: f64 = 0.03;
 /// A worker's first read, its last commit and its exit.
 const WORKER_SECONDS: f64 = 0.2;
 /// The workers that stay until the outcome exists, and the time in which they then delete scratch.
-const FINISHER_COUNT: u32 = 3;
+const COORDINATOR_COUNT: u32 = 3;
 const CLEANUP_SECONDS: f64 = 0.3;
 
 const SCAN_BYTES_PER_READ: f64 = 1e6;
@@ -27,7 +27,7 @@ const READS_PER_TASK: f64 = 14.0;
 const WRITES_PER_TASK: f64 = 2.5;
 /// Heartbeats and their listings. They are half as frequent above 1,000 workers.
 const WRITES_PER_WORKER_SECOND: f64 = 3.0;
-/// The polls and listings of the client and the finishers.
+/// The polls and listings of the client and the coordinators.
 const READS_PER_QUERY_SECOND: f64 = 120.0;
 const WRITES_PER_QUERY_SECOND: f64 = 15.0;
 /// A lone worker with at most this much work is invoked twice.
@@ -133,7 +133,7 @@ fn estimate_parallel_usage(
     // Worker `i` lives until the end of the last stage that has a task `i`. Only a consumer waits for stragglers.
     let get_wait_seconds = |stage: &ScheduledStage| if stage.inputs.is_empty() { 0.0 } else { straggler_seconds / 2.0 };
     let get_lifetime_seconds = |worker_index: u32| {
-        if worker_index < FINISHER_COUNT {
+        if worker_index < COORDINATOR_COUNT {
             return query_seconds + CLEANUP_SECONDS;
         }
         let stages = std::iter::zip(stages, finish_seconds).filter(|(stage, _)| worker_index < stage.task_count);

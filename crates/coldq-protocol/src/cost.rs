@@ -46,7 +46,7 @@ impl CostModel {
         if relative_work < 2.0 {
             return 1;
         }
-        // The second task brings an exchange and finishers, which two more tasks make worthwhile.
+        // The second task brings an exchange and coordinators, which two more tasks make worthwhile.
         ((1.18 * relative_work.powf(0.75) + 2.0) as u32).min(self.max_task_count).max(1)
     }
 

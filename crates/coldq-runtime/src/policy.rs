@@ -15,7 +15,7 @@ pub struct Policy {
     pub max_piece_count: u32,
     /// A waiting consumer runs a producer that is later than its peers, even if its worker is alive.
     pub steals_overdue_tasks: bool,
-    /// All finishers run a cheap final task, or cheap remaining stages, and the first commit wins.
+    /// All coordinators run a cheap final task, or cheap remaining stages, and the first commit wins.
     pub races_final_task: bool,
     /// Each worker of a narrow query is invoked twice, and so waits for the shorter of two cold starts.
     pub invokes_twins: bool,

@@ -44,8 +44,8 @@ pub struct Query {
 impl Query {
     /// `worker_index` is `None` for a client.
     pub fn new(platform: Platform, plan: Plan, payload: SharedPayload, worker_index: Option<u32>) -> Self {
-        // Finishers delete the signals, so they must read the outcome key itself.
-        let signal_index = worker_index.filter(|&index| index >= plan.count_finishers());
+        // Coordinators delete the signals, so they must read the outcome key itself.
+        let signal_index = worker_index.filter(|&index| index >= plan.count_coordinators());
         let signals = plan.list_running_signals();
         let running_signal = signal_index.and_then(|index| (index as usize).checked_rem(signals.len()));
         Self {
@@ -74,7 +74,7 @@ impl Query {
         self.platform.get_time_since(self.plan.started_unix_ms).as_millis() as u32
     }
 
-    /// Returns how often a worker other than a finisher checks for the outcome. A wide query has a request budget.
+    /// Returns how often a worker other than a coordinator checks for the outcome. A wide query has a request budget.
     pub fn get_outcome_poll_interval(&self) -> Duration {
         (OUTCOME_POLL_INTERVAL_PER_WORKER * self.plan.peak_worker_count)
             .clamp(MIN_OUTCOME_POLL_INTERVAL, MAX_OUTCOME_POLL_INTERVAL)

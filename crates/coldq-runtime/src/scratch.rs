@@ -1,6 +1,6 @@
 //! Writes and deletes scratch objects so that none outlives the query.
 //!
-//! A finisher lists and deletes scratch as soon as the outcome exists, while other workers may still be writing.
+//! A coordinator lists and deletes scratch as soon as the outcome exists, while other workers may still be writing.
 //! Invariant: a write that finished before its process last found the query running is visible to that LIST. The
 //! process itself deletes every other write when it learns of the outcome. `gc` removes the writes of processes that
 //! crashed.

@@ -1,6 +1,6 @@
 //! A query's billed usage: what its invocations have measured, and a projection of the rest.
 //!
-//! The outcome holds the cost, so it is computed while the finishers still run. Each report carries its invocation's
+//! The outcome holds the cost, so it is computed while the coordinators still run. Each report carries its invocation's
 //! usage since its start. Merging keeps the latest sample of each invocation, so a report that is repeated, or whose
 //! commit loses, counts nothing twice. The constants are fitted in `journal/cost-accounting.md`.
 
@@ -42,7 +42,7 @@ const ROOT_EXIT_USAGE: Usage = create_usage(0.05, 0, 1);
 const LATE_WRITES_PER_INVOCATION: f64 = 0.25;
 /// The slower invocation of the only worker often learns of the outcome before it has done all the work.
 const SINGLE_WORKER_DUPLICATE_USAGE_FRACTION: f64 = 0.85;
-/// A finisher that loses the outcome's PUT and deletes scratch, and what it adds for each bucket.
+/// A coordinator that loses the outcome's PUT and deletes scratch, and what it adds for each bucket.
 const CLEANUP_USAGE: Usage = create_usage(0.55, 3, 3);
 const BUCKET_CLEANUP_USAGE: Usage = create_usage(0.0, 0, 2);
 /// One second of waiting for producers. It counts for `WAITING_PRIOR_SECONDS` beside the measured wait.
@@ -210,9 +210,9 @@ impl Projection<'_> {
     /// Adds what an invocation uses after `sample`.
     fn project_remainder(&self, key: &InvocationKey, sample: &UsageSample, parts: &mut Vec<(Usage, f64)>) {
         let plan = &self.query.plan;
-        let is_finisher = key.worker_index < plan.count_finishers();
+        let is_coordinator = key.worker_index < plan.count_coordinators();
         let end_ms = match sample.next_activity {
-            _ if is_finisher => self.outcome_ms,
+            _ if is_coordinator => self.outcome_ms,
             NextActivity::Task => self.find_end_ms(key.worker_index),
             NextActivity::Supervision => {
                 plan.list_children(Some(key.worker_index)).map(|index| self.find_end_ms(index)).max().unwrap_or(0)
@@ -221,17 +221,18 @@ impl Projection<'_> {
         };
         let end_ms = end_ms.max(sample.time_ms).max(self.find_residence_end_ms(key));
         let seconds = f64::from(end_ms - sample.time_ms) / 1e3;
-        if sample.next_activity == NextActivity::Task || is_finisher && plan.phases.get_last_phase().is_last_task_raced
+        if sample.next_activity == NextActivity::Task
+            || is_coordinator && plan.phases.get_last_phase().is_last_task_raced
         {
             parts.push((self.waited_usage, seconds / self.waited_usage.worker_seconds));
         } else {
             // Its own heartbeats, and its LISTs of those of its children or of the roots.
-            let list_count = if is_finisher { 1 } else { LISTS_PER_HEARTBEAT };
+            let list_count = if is_coordinator { 1 } else { LISTS_PER_HEARTBEAT };
             let heartbeat_count = self.count_heartbeats(self.get_age(sample.time_ms)..self.get_age(end_ms));
             parts.push((create_usage(0.0, 0, 1 + u64::from(list_count)), heartbeat_count));
             parts.push((create_usage(1.0, 3, 0), seconds));
         }
-        if is_finisher {
+        if is_coordinator {
             parts.extend([(CLEANUP_USAGE, 1.0), (BUCKET_CLEANUP_USAGE, plan.bucket_count.into())]);
         } else {
             let is_root = plan.find_parent(key.worker_index).is_none() || key.generation > 0;

@@ -46,7 +46,7 @@ pub async fn take_census(query: &Query) -> Result<WorkerCensus, CloudError> {
     let mut sample = Vec::new();
     for members in workers.chunk_by(|left, right| left.0 == right.0) {
         let sample_size = members.len().min(MAX_SAMPLE_SIZE);
-        // The midpoints of equal ranges, so that the finishers, which run longest, are not overrepresented.
+        // The midpoints of equal ranges, so that the coordinators, which run longest, are not overrepresented.
         let indices = (0..sample_size).map(|index| (2 * index + 1) * members.len() / (2 * sample_size));
         sample.extend(indices.map(|index| (members[index].clone(), members.len() as f64 / sample_size as f64)));
     }

@@ -49,7 +49,7 @@ pub struct QueryRequest {
     pub started_at: SystemTime,
     pub timeout: Duration,
     pub cost_limit_dollars: Option<f64>,
-    /// The client will not wait for the outcome. `submit_query` then returns only once a finisher runs or the query
+    /// The client will not wait for the outcome. `submit_query` then returns only once a coordinator runs or the query
     /// has ended.
     pub is_detached: bool,
     /// Fills [`coldq_protocol::QueryStatistics::attempts`].
@@ -120,7 +120,8 @@ impl QueryClient {
         let CompiledPlan { plan, payload, blob_parts } =
             compile_plan(graph, &record, &request, &self.deployment, &self.policy)?;
         let query = Arc::new(Query::new(platform.clone(), plan, payload, None));
-        let roots = if request.is_detached { 0..query.plan.count_finishers() } else { query.plan.list_children(None) };
+        let roots =
+            if request.is_detached { 0..query.plan.count_coordinators() } else { query.plan.list_children(None) };
         let supervised = SupervisedQuery::launch(query.clone(), roots);
         let timeout_unix_ms = query.plan.get_timeout_unix_ms();
         let stored = limit_duration(platform.get_time_until(timeout_unix_ms), store_query(&query, &record, blob_parts));

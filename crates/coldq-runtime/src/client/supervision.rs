@@ -32,9 +32,9 @@ const POLL_BYTES: u64 = 256 << 10;
 const DEADLINE_MARGIN: Duration = Duration::from_millis(100);
 /// The time allowed for committing a failure if the deadline does not bound it.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
-/// The time allowed for launching the roots of a detached query once a finisher runs.
+/// The time allowed for launching the roots of a detached query once a coordinator runs.
 const LAUNCH_TIMEOUT: Duration = Duration::from_secs(3);
-/// Finishers delete scratch too, if any is running.
+/// Coordinators delete scratch too, if any is running.
 const DELETION_TIMEOUT: Duration = Duration::from_millis(300);
 
 pub fn compute_poll_interval(query_age: Duration) -> Duration {
@@ -114,17 +114,17 @@ impl SupervisedQuery {
         }
     }
 
-    /// Waits until one of the finishers, which `self` has launched, runs and so can end the query alone. The other
-    /// roots are launched only then, so that none holds the concurrency slot for which a finisher waits.
+    /// Waits until one of the coordinators, which `self` has launched, runs and so can end the query alone. The other
+    /// roots are launched only then, so that none holds the concurrency slot for which a coordinator waits.
     ///
     /// Returns the outcome if the query has ended, and fails if that is a timeout.
     pub async fn complete_detached_launch(self) -> Result<Option<Outcome>, RuntimeError> {
         let (query, plan) = (&self.query, &self.query.plan);
         let launch_other_roots = async {
-            wait_until(|| self.supervisor.is_finisher_running()).await;
-            let indices = plan.count_finishers()..plan.list_children(None).end;
+            wait_until(|| self.supervisor.is_coordinator_running()).await;
+            let indices = plan.count_coordinators()..plan.list_children(None).end;
             let others = Supervisor::new(query.clone(), None, indices, LaunchMode::LaunchAll);
-            // The finishers launch any root that this does not.
+            // The coordinators launch any root that this does not.
             tokio::select! {
                 biased;
                 () = others.supervise_children().then(|_| std::future::pending()) => {}

@@ -39,8 +39,8 @@ impl Plan {
     /// Returns the index of a worker that reads `source` among all readers of its first producer, and their count.
     pub fn rank_reader(&self, source: &InputSource, worker_index: u32) -> (u32, u32) {
         if self.phases.list_phases().any(|phase| phase.is_last_task_raced && phase.get_last_task() == source.consumer) {
-            let is_finisher = worker_index < self.count_finishers();
-            let reader_count = if is_finisher { self.count_finishers() } else { self.count_workers() };
+            let is_coordinator = worker_index < self.count_coordinators();
+            let reader_count = if is_coordinator { self.count_coordinators() } else { self.count_workers() };
             return (worker_index % reader_count, reader_count);
         }
         let stage = self.get_stage(source.consumer.stage_index);

@@ -28,7 +28,7 @@ pub use phase::{Phase, PhaseLog, StagePlan};
 use crate::Policy;
 
 /// Workers that stay until the outcome exists. They have the lowest indices.
-pub const MAX_FINISHER_COUNT: u32 = 3;
+pub const MAX_COORDINATOR_COUNT: u32 = 3;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TaskId {
@@ -133,8 +133,8 @@ impl Plan {
         launched_counts.chain(self.list_stages().map(|(_, stage)| stage.task_count)).max().unwrap_or(0)
     }
 
-    pub fn count_finishers(&self) -> u32 {
-        self.worker_count.min(MAX_FINISHER_COUNT)
+    pub fn count_coordinators(&self) -> u32 {
+        self.worker_count.min(MAX_COORDINATOR_COUNT)
     }
 
     /// Returns true if both invocations of the only worker run its task.

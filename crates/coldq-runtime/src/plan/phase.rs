@@ -13,7 +13,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::assignment::{WorkerPool, assign_workers};
 use super::buckets::assign_shards;
-use super::{CLIENT_CALL_INTERVAL, LaunchTree, MAX_FINISHER_COUNT, Plan, TaskId, WORKER_CALL_INTERVAL};
+use super::{CLIENT_CALL_INTERVAL, LaunchTree, MAX_COORDINATOR_COUNT, Plan, TaskId, WORKER_CALL_INTERVAL};
 
 /// A race triples the final task's work, so it is limited to tasks below these figures.
 pub(super) const MAX_RACED_TASK_SECONDS: f64 = 0.3;
@@ -27,7 +27,7 @@ pub struct Phase {
     pub first_stage_index: u32,
     /// The last stage has one task: a decision, or the final task, whose commit is the outcome.
     pub stages: Vec<StagePlan>,
-    /// True if all finishers run that task.
+    /// True if all coordinators run that task.
     pub is_last_task_raced: bool,
     /// The workers that stayed from the previous phase, in ascending order. They fill the first slots.
     inherited_workers: Vec<Range<u32>>,
@@ -119,7 +119,7 @@ impl Phase {
             let task_index = self.find_slot(worker_index)?.checked_sub(stage.first_slot)?;
             (task_index < stage.task_count).then_some(TaskId { stage_index, task_index })
         });
-        let is_racing = self.is_last_task_raced && (1..MAX_FINISHER_COUNT).contains(&worker_index);
+        let is_racing = self.is_last_task_raced && (1..MAX_COORDINATOR_COUNT).contains(&worker_index);
         tasks.chain(is_racing.then(|| self.get_last_task()))
     }
 }
@@ -187,13 +187,13 @@ impl Plan {
         let free_seconds = inherited_workers.iter().map(get_free_seconds).collect();
         let mut slot_count = assign_workers(&mut stages, WorkerPool { free_seconds, finish_seconds });
         let has_decision = stages.last()?.is_decision();
-        // Without a client to supervise them, the finishers replace each other.
+        // Without a client to supervise them, the coordinators replace each other.
         if self.is_detached || has_decision {
-            slot_count = slot_count.max(MAX_FINISHER_COUNT);
+            slot_count = slot_count.max(MAX_COORDINATOR_COUNT);
         }
         let resident_count = match stages.last()?.kind {
             StageKind::Decision { resident_count, .. } => {
-                resident_count.min(self.policy.max_resident_count).clamp(MAX_FINISHER_COUNT, slot_count)
+                resident_count.min(self.policy.max_resident_count).clamp(MAX_COORDINATOR_COUNT, slot_count)
             }
             _ => 0,
         };
@@ -217,7 +217,7 @@ impl Plan {
         })
     }
 
-    /// Returns true if the last of `stages` is worth racing. Finishers have read the commits of the first
+    /// Returns true if the last of `stages` is worth racing. Coordinators have read the commits of the first
     /// `earlier_stage_count` already, for a decision.
     fn is_cheap(&self, stages: &[&StagePlan], earlier_stage_count: u32) -> bool {
         let stage = stages[stages.len() - 1];

@@ -114,9 +114,9 @@ impl Supervisor {
         self.state.lock().children.iter().all(Child::is_done)
     }
 
-    pub fn is_finisher_running(&self) -> bool {
-        let finisher_count = self.query.plan.count_finishers();
-        self.state.lock().children.iter().any(|child| child.worker_index < finisher_count && child.is_running())
+    pub fn is_coordinator_running(&self) -> bool {
+        let coordinator_count = self.query.plan.count_coordinators();
+        self.state.lock().children.iter().any(|child| child.worker_index < coordinator_count && child.is_running())
     }
 
     pub fn get_last_launch_error(&self) -> Option<String> {
@@ -239,12 +239,12 @@ impl Supervisor {
         let stragglers = find_stragglers(&state.children, &conditions);
         let refill_count = self.created_at.elapsed().div_duration_f64(BUDGET_REFILL_INTERVAL) as u32;
         let budget = 2 + state.children.len() as u32 / 8 + refill_count;
-        let finisher_count = self.query.plan.count_finishers();
+        let coordinator_count = self.query.plan.count_coordinators();
         // While the launcher refuses calls, a standby would only add to them. Consumers run the missing tasks.
         let is_throttled_standby = matches!(self.mode, LaunchMode::Standby { .. }) && is_launch_throttled;
         let replaces_any_worker = self.query.plan.policy.replaces_stragglers && !is_throttled_standby;
         for child_index in stragglers {
-            let is_needed = replaces_any_worker || state.children[child_index].worker_index < finisher_count;
+            let is_needed = replaces_any_worker || state.children[child_index].worker_index < coordinator_count;
             if is_needed && state.replacement_count < budget {
                 state.replacement_count += 1;
                 events.push(self.replace_child(child_index, &mut state.children[child_index]));
@@ -312,9 +312,9 @@ impl Supervisor {
         let child = &mut state.children[child_index];
         if child.generation == generation && matches!(child.phase, Phase::Starting { .. }) {
             child.phase = Phase::Refused;
-            // Finishers retry sooner, because a query needs one of them to end.
-            let is_finisher = child.worker_index < self.query.plan.count_finishers();
-            let max_delay = if is_finisher { MAX_REFUSAL_DELAY / 10 } else { MAX_REFUSAL_DELAY };
+            // Coordinators retry sooner, because a query needs one of them to end.
+            let is_coordinator = child.worker_index < self.query.plan.count_coordinators();
+            let max_delay = if is_coordinator { MAX_REFUSAL_DELAY / 10 } else { MAX_REFUSAL_DELAY };
             let delay = (Duration::from_millis(100) * (1 << child.refusal_count.min(8))).min(max_delay);
             child.refusal_count += 1;
             let delay = self.query.platform.add_jitter(delay);

@@ -15,8 +15,8 @@ use crate::error::convert_to_failure;
 use crate::heartbeat::{FIRST_INTERVAL, WorkerProgress, WorkerState, encode_heartbeat};
 use crate::plan::Role;
 
-/// Finishers poll more often, because the other workers learn of the outcome only after they do.
-const FINISHER_OUTCOME_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Coordinators poll more often, because the other workers learn of the outcome only after they do.
+const COORDINATOR_OUTCOME_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A query with one worker usually ends before this, and then leaves no scratch to delete.
 const SINGLE_WORKER_HEARTBEAT_DELAY: Duration = Duration::from_secs(1);
 /// The loser of a claim exits about this long after its PUT has returned, when it has checked for the outcome.
@@ -38,8 +38,11 @@ impl Worker {
     }
 
     async fn poll_outcome(&self) -> Result<Infallible, CloudError> {
-        let interval =
-            if self.is_finisher() { FINISHER_OUTCOME_POLL_INTERVAL } else { self.query.get_outcome_poll_interval() };
+        let interval = if self.is_coordinator() {
+            COORDINATOR_OUTCOME_POLL_INTERVAL
+        } else {
+            self.query.get_outcome_poll_interval()
+        };
         loop {
             let next_poll_at = Instant::now() + interval;
             self.query.check_has_ended().await?;

@@ -28,7 +28,7 @@ use crate::{Platform, RuntimeError};
 
 /// An invocation that starts this long after its call may be a duplicate or a retry.
 const STALE_PAYLOAD_AGE: Duration = Duration::from_millis(1200);
-/// The client replaces a root first. Finisher `i` does so `i + 1` times this much later.
+/// The client replaces a root first. Coordinator `i` does so `i + 1` times this much later.
 const STANDBY_DELAY: Duration = Duration::from_millis(500);
 
 /// Why an invocation stops.
@@ -59,7 +59,7 @@ pub struct Worker {
     pub is_payload_stale: bool,
     pub start_timeline_ms: u32,
     pub children: Supervisor,
-    /// Set for a finisher, which stands in for a client that has gone.
+    /// Set for a coordinator, which stands in for a client that has gone.
     pub roots: Option<Supervisor>,
     pub commits: KnownCommits,
     /// The latest own task whose commit was sent. Each change notifies `commit_notify`.
@@ -100,7 +100,7 @@ impl Worker {
         let is_payload_stale = platform.get_time_since(issued_unix_ms) > STALE_PAYLOAD_AGE;
         let query = Arc::new(Query::new(platform, shared.decode_plan()?, shared, Some(index)));
         let mode = if generation > 0 || is_payload_stale { LaunchMode::LaunchMissing } else { LaunchMode::LaunchAll };
-        let is_finisher = index < query.plan.count_finishers() && role == Role::Worker;
+        let is_coordinator = index < query.plan.count_coordinators() && role == Role::Worker;
         let standby_mode = LaunchMode::Standby { delay: STANDBY_DELAY * (index + 1) };
         let other_roots = query.plan.list_children(None).filter(|&root_index| root_index != index);
         Ok(Self {
@@ -112,7 +112,7 @@ impl Worker {
             is_payload_stale,
             start_timeline_ms: query.get_timeline_ms(),
             children: Supervisor::new(query.clone(), Some(index), query.plan.list_children(Some(index)), mode),
-            roots: is_finisher.then(|| Supervisor::new(query.clone(), None, other_roots, standby_mode)),
+            roots: is_coordinator.then(|| Supervisor::new(query.clone(), None, other_roots, standby_mode)),
             commits: KnownCommits::default(),
             committing_task: Mutex::default(),
             commit_notify: Notify::new(),
@@ -137,7 +137,7 @@ impl Worker {
     }
 
     /// Returns true for the standby coordinators, which stay until the outcome exists.
-    pub fn is_finisher(&self) -> bool {
+    pub fn is_coordinator(&self) -> bool {
         self.roots.is_some()
     }
 
@@ -154,7 +154,7 @@ impl Worker {
 
     /// Returns true if this invocation waits for the decision of `phase`.
     pub fn is_resident(&self, phase: &Phase) -> bool {
-        phase.is_resident(self.index) && (self.is_finisher() || !self.is_superseded())
+        phase.is_resident(self.index) && (self.is_coordinator() || !self.is_superseded())
     }
 
     pub fn is_superseded(&self) -> bool {

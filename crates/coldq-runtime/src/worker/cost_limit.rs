@@ -1,4 +1,4 @@
-//! Stops a query whose cost exceeds its limit. Every finisher checks it.
+//! Stops a query whose cost exceeds its limit. Every coordinator checks it.
 
 use std::convert::Infallible;
 use std::future::pending;
@@ -21,7 +21,7 @@ const FIRST_CENSUS_AGE: Duration = Duration::from_secs(5);
 impl Worker {
     pub async fn enforce_cost_limit(&self) -> Result<Infallible, CloudError> {
         let plan = &self.query.plan;
-        let Some(limit_dollars) = plan.cost_limit_dollars.filter(|_| self.is_finisher()) else {
+        let Some(limit_dollars) = plan.cost_limit_dollars.filter(|_| self.is_coordinator()) else {
             return pending().await;
         };
         let (mut dollars, mut census_age, mut measured_rate) = (0.0, Duration::ZERO, 0.0);

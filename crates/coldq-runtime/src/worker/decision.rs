@@ -31,9 +31,9 @@ const MAX_BATCH_COMMIT_COUNT: usize = 4096;
 const DECISION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Keeps the polls of one decision below 2,500 a second.
 const POLL_INTERVAL_PER_RESIDENT: Duration = Duration::from_micros(400);
-/// An idle launcher checks the finishers' heartbeats at this interval, or at a quarter of the query's age. Other resident
-/// workers do so a quarter as often.
-const FINISHER_CHECK_INTERVAL: Duration = Duration::from_millis(1500);
+/// An idle launcher checks the coordinators' heartbeats at this interval, or at a quarter of the query's age.
+/// Other resident workers do so a quarter as often.
+const COORDINATOR_CHECK_INTERVAL: Duration = Duration::from_millis(1500);
 
 impl Worker {
     /// Reads the summaries of the stages in `measured_stage_indices`.
@@ -152,25 +152,25 @@ impl Worker {
         Ok(None)
     }
 
-    /// Lets a resident worker that is no finisher attempt `decision` if the finishers are lost or workers are scarce.
+    /// Lets any other resident worker attempt `decision` if the coordinators are lost or workers are scarce.
     /// It then runs missing producers, where it would otherwise hold a concurrency slot for which they wait.
     pub async fn back_up_decision(self: &Arc<Self>, decision: TaskId) {
         let phase = self.query.plan.get_phase(decision.stage_index);
         let factor = if phase.is_next_launcher(self.index) { 1 } else { 4 };
         while self.is_resident(phase) {
             let interval =
-                self.query.platform.add_jitter(FINISHER_CHECK_INTERVAL.max(self.query.get_age() / 4) * factor);
+                self.query.platform.add_jitter(COORDINATOR_CHECK_INTERVAL.max(self.query.get_age() / 4) * factor);
             if timeout(interval, self.commits.wait_for_commit(decision)).await.is_ok() {
                 return;
             }
             let (query, heartbeats) = (&self.query, self.query.list_heartbeats(None, None).await.unwrap_or_default());
-            let is_running_finisher = |heartbeat: &Heartbeat| {
-                heartbeat.worker_index < query.plan.count_finishers()
+            let is_running_coordinator = |heartbeat: &Heartbeat| {
+                heartbeat.worker_index < query.plan.count_coordinators()
                     && matches!(heartbeat.state, WorkerState::Running(progress) if query.is_heartbeat_recent(progress, heartbeat.modified_unix_ms))
             };
             let started_workers = heartbeats.iter().filter(|heartbeat| heartbeat.state != WorkerState::Claimed);
             let started_count = started_workers.map(|heartbeat| heartbeat.worker_index).unique().count();
-            if !heartbeats.iter().any(is_running_finisher)
+            if !heartbeats.iter().any(is_running_coordinator)
                 || started_count < query.plan.list_children(None).len()
                 || query.is_launch_throttled.load(Ordering::Relaxed)
             {

@@ -1,4 +1,4 @@
-//! Runs all remaining stages on one finisher, if their committed inputs turn out to be small.
+//! Runs all remaining stages on one coordinator, if their committed inputs turn out to be small.
 //!
 //! Each further stage costs a commit, its discovery and a read, however few its rows.
 //!

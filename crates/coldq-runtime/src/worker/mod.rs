@@ -49,8 +49,8 @@ const TAKEOVER_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// A worker fails after the store has not answered for this long. It could not see an outcome, and has probably been
 /// replaced.
 const MAX_OUTAGE_SECONDS: u32 = 10;
-/// Finishers wait longer, because they continue a query without a client after an outage of the whole store.
-const FINISHER_MAX_OUTAGE_SECONDS: u32 = 30;
+/// Coordinators wait longer, because they continue a query without a client after an outage of the whole store.
+const COORDINATOR_MAX_OUTAGE_SECONDS: u32 = 30;
 /// How long after the deadline a worker may still commit the timeout and delete scratch. `gc` completes what is left.
 const EXIT_GRACE_PERIOD: Duration = Duration::from_secs(3);
 
@@ -68,14 +68,14 @@ pub async fn run_invocation(
     let query = &worker.query;
     let query_id = query.plan.query_id;
     let span = tracing::warn_span!("worker", %query_id, index = worker.index, generation = worker.generation);
-    // The client and the finishers commit the timeout. The other workers would only compete with them for its key.
+    // The client and the coordinators commit the timeout. The other workers would only compete with them for its key.
     let wait_for_timeout = async {
         match worker.roots {
             Some(_) => query.wait_for_timeout().await,
             None => sleep(query.platform.get_time_until(query.plan.deadline_unix_ms)).await,
         }
     };
-    let max_outage_seconds = if worker.is_finisher() { FINISHER_MAX_OUTAGE_SECONDS } else { MAX_OUTAGE_SECONDS };
+    let max_outage_seconds = if worker.is_coordinator() { COORDINATOR_MAX_OUTAGE_SECONDS } else { MAX_OUTAGE_SECONDS };
     let end = tokio::select! {
         biased;
         end = worker.wait_for_end() => end,
@@ -110,9 +110,9 @@ async fn run_worker(worker: &Arc<Worker>) -> WorkerEnd {
     }
 }
 
-/// A finisher never counts as one: its first run may have crashed a moment ago, and a query needs a finisher.
+/// A coordinator never counts as one: its first run may have crashed a moment ago, and a query needs a coordinator.
 async fn is_duplicate(worker: &Worker) -> bool {
-    if worker.is_finisher() || matches!(worker.role, Role::Helper { .. }) {
+    if worker.is_coordinator() || matches!(worker.role, Role::Helper { .. }) {
         return false;
     }
     match worker.query.read_heartbeat(worker.index, worker.generation).await {
@@ -142,20 +142,20 @@ async fn run_role(worker: &Arc<Worker>) -> WorkerEnd {
     let run_phases = async {
         while let Some(phase) = phase_receiver.next().await {
             run_own_tasks(worker, phase).await;
-            if worker.is_resident(phase) && !worker.is_finisher() {
+            if worker.is_resident(phase) && !worker.is_coordinator() {
                 worker.back_up_decision(phase.get_last_task()).await;
             }
         }
     };
     if let Some(roots) = &worker.roots {
         let plan = &worker.query.plan;
-        let run_finisher = async {
+        let run_coordinator = async {
             run_phases.await;
             worker.watch_final_task(plan.phases.get_last_phase().get_last_task()).await
         };
         let supervise_roots = supervise_workers(worker, roots);
         let (_, _, _, never) =
-            futures::join!(supervise_children, supervise_roots, worker.complete_query_locally(), run_finisher);
+            futures::join!(supervise_children, supervise_roots, worker.complete_query_locally(), run_coordinator);
         match never {}
     }
     let run_tasks = async {
@@ -214,7 +214,7 @@ async fn run_own_tasks(worker: &Arc<Worker>, phase: &Phase) {
     let mut tasks = phase.list_tasks(worker.index);
     let mut latest_task = None;
     // Of two invocations of one worker, the one that loses a commit leaves the later tasks to the other.
-    while !worker.is_superseded() || worker.is_finisher() {
+    while !worker.is_superseded() || worker.is_coordinator() {
         let is_latest_committing = *worker.committing_task.lock() == latest_task;
         if (running_tasks.is_empty() || running_tasks.len() == 1 && is_latest_committing)
             && let Some(task) = tasks.next()

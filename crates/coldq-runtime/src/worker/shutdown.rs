@@ -28,7 +28,7 @@ const ABANDONED_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 const SECOND_PASS_DELAY: Duration = Duration::from_millis(400);
 /// After a failure, workers write until their next poll for the outcome. The second deletion follows this much later.
 const LAST_WRITE_MARGIN: Duration = Duration::from_millis(200);
-/// A worker exits this fraction of the function's time limit early. Finisher `i` takes `i + 2` times that margin, so
+/// A worker exits this fraction of the function's time limit early. Coordinator `i` takes `i + 2` times that margin, so
 /// that the others are there to replace it.
 const TIME_LIMIT_MARGIN_FRACTION: f64 = 0.04;
 /// A replacement has no more time for an attempt that has computed for this fraction of the invocation.
@@ -43,7 +43,7 @@ async fn run_step<T>(name: &str, step: impl Future<Output = Result<T, RuntimeErr
 impl Worker {
     /// Returns shortly before the platform would kill the invocation.
     pub async fn wait_for_time_limit(&self, time_limit: Duration) -> WorkerEnd {
-        let margin_count = if self.is_finisher() { self.index + 2 } else { 1 };
+        let margin_count = if self.is_coordinator() { self.index + 2 } else { 1 };
         let duration = time_limit.mul_f64(1.0 - TIME_LIMIT_MARGIN_FRACTION * f64::from(margin_count));
         sleep(duration).await;
         if self.committing_task.lock().is_some() || self.get_busy_time() < duration.mul_f64(MAX_ATTEMPT_FRACTION) {
@@ -126,11 +126,12 @@ impl Worker {
             timeout(ABANDONED_WRITE_TIMEOUT, query.scratch.finish_abandoned_writes()).await.ok();
             Ok(query.scratch.delete_unconfirmed_writes().await?)
         };
-        // The committer's response reaches the client sooner if it leaves the deletion to another finisher.
-        let is_finisher_left = self.roots.as_ref().is_some_and(|roots| roots.is_finisher_running());
+        // The committer's response reaches the client sooner if it leaves the deletion to another coordinator.
+        let is_coordinator_left = self.roots.as_ref().is_some_and(|roots| roots.is_coordinator_running());
         let has_scratch =
             plan.worker_count > 1 || self.generation > 0 || plan.blob_layout.is_stored() || query.scratch.has_written();
-        let deletes_scratch = has_scratch && if own_outcome.is_some() { !is_finisher_left } else { self.is_finisher() };
+        let deletes_scratch =
+            has_scratch && if own_outcome.is_some() { !is_coordinator_left } else { self.is_coordinator() };
         let delete_all = async { if deletes_scratch { self.delete_query_garbage().await } else { Ok(()) } };
         futures::join!(run_step("delete late writes", delete_own_writes), run_step("delete scratch", delete_all));
         Reply { outcome: own_outcome.filter(is_small), ..Reply::default() }

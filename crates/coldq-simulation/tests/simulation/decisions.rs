@@ -98,7 +98,7 @@ fn query_finishes_after_the_loss_of_its_client_and_of_the_deciding_workers() {
         world.kill_workers(0..killed_count);
         world.wait_until_idle().await;
         ensure!(world.get_counters().crash_count >= killed_count);
-        // Without any finisher, the next client launches one.
+        // Without any coordinator, the next client launches one.
         ensure!(
             killed_count == 3 || world.get_outcome_time(query_id).is_some(),
             "the workers left the query unfinished"

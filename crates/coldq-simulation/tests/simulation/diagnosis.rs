@@ -33,7 +33,7 @@ fn timeout_names_the_stage_the_object_and_the_error_and_keeps_the_statistics() {
             ensure!(message.contains(expected_text), "message={message}");
         }
         let statistics = outcome.statistics;
-        // A finisher that commits the timeout can read only half of the commits.
+        // A coordinator that commits the timeout can read only half of the commits.
         let task_count = statistics.stages[0].reported_task_count as usize;
         ensure!(
             [8, 16].contains(&task_count) && statistics.bytes_scanned == task_count as u64 * 8 * 16,

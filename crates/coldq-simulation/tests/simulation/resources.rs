@@ -69,7 +69,7 @@ fn count_last_level_workers(task_seconds: f64) -> Vec<usize> {
 }
 
 #[test]
-fn one_finisher_runs_the_remaining_stages_only_if_they_are_cheap() {
+fn one_coordinator_runs_the_remaining_stages_only_if_they_are_cheap() {
     assert_eq!(count_last_level_workers(0.001), [1; 20]);
     assert_eq!(count_last_level_workers(1.0), [9; 20]);
 }

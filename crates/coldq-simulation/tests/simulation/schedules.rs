@@ -55,7 +55,7 @@ fn following_a_lost_decision_is_caught() {
     assert_decision_bug_is_caught(InjectedBug::LostDecisionTakenAsWon);
 }
 
-/// Finishers that have seen different commits divide the partitions differently.
+/// Coordinators that have seen different commits divide the partitions differently.
 fn assert_decision_bug_is_caught(bug: InjectedBug) {
     let mut builder = crate::create_builder(1.0);
     builder.duration_spread = 0.9;
