@@ -60,7 +60,8 @@ class QueryGenerator(ExpressionGenerator):
         """Sorts by a name that both an alias and a column of `*` have."""
         name = self.draw_column(query).sql
         items = self.random.sample(("*", f"{self.draw_value(query).sql} AS {name}"), 2)
-        return f"SELECT * FROM (SELECT {', '.join(items)} FROM ({query.sql}) {query.format_order_clause(name)} LIMIT 5)"
+        scope = query.with_alias(f"({query.sql})", self._create_name("t"))
+        return f"SELECT * FROM (SELECT {', '.join(items)} FROM {scope.sql} {scope.format_order_clause(name)} LIMIT 5)"
 
     def _create_name(self, prefix: str) -> str:
         return f"{prefix}{next(self._name_indexes)}"

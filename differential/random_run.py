@@ -4,7 +4,7 @@ import shutil
 import sys
 from collections import Counter
 from collections.abc import Sequence
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, as_completed
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import groupby
@@ -79,10 +79,9 @@ def run_cases(
     batches = [list(batch) for _, batch in groupby(sorted(numbers), lambda number: number // CASES_PER_DATASET)]
     summary = Summary()
     with ProcessPoolExecutor(process_count, get_context("spawn")) as executor:
-        for outcomes in executor.map(
-            partial(run_dataset_cases, cloud, second_cloud, directory, explain_interval), batches
-        ):
-            for outcome in outcomes:
+        run_batch = partial(run_dataset_cases, cloud, second_cloud, directory, explain_interval)
+        for future in as_completed([executor.submit(run_batch, batch) for batch in batches]):
+            for outcome in future.result():
                 summary.add_outcome(outcome)
-            print(f"after case {outcomes[-1].case.number}: {dict(summary.status_counts)}", file=sys.stderr)
+            print(f"after {summary.status_counts.total()} cases: {dict(summary.status_counts)}", file=sys.stderr)
     return summary
