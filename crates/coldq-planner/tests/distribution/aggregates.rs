@@ -88,3 +88,21 @@ async fn equality_filters_select_the_rows_of_their_comparisons() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn both_zeros_are_one_partition_of_a_spilled_sort() -> Result<()> {
+    let mut database = TestDatabase::new();
+    database.add_random_table("large", 200_000, 5).await?;
+    database.memory_limit_bytes = 8 << 20;
+    let zeros = "WITH z AS (SELECT id, value, if(hash(id) % 2 = 0, -0e0, 0e0) AS f FROM large)";
+    for sql in [
+        "SELECT count(*) FROM (SELECT value, f FROM z EXCEPT ALL SELECT value, -f FROM z)",
+        "SELECT count(*) FILTER (r <> id + 1) FROM (SELECT 0e0 AS g),
+            LATERAL (SELECT id, row_number() OVER (ORDER BY id, value) AS r FROM z WHERE f = g)",
+    ] {
+        let sql = format!("{zeros} {sql}");
+        assert_eq!(database.run_stages(&sql, PlanOptions::default(), 1).await?, ["0"], "{sql}");
+        database.check_query(&sql).await?;
+    }
+    Ok(())
+}

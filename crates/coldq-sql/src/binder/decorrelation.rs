@@ -18,6 +18,7 @@ use itertools::Itertools;
 use super::sharing::calls_random;
 use super::window::create_row_number;
 use super::{Binder, plan};
+use crate::overloads::Typed;
 
 /// Turns references to the columns of `outer` into plain columns, for use above a join with `outer`.
 pub(super) fn resolve_outer_references(expr: Expr, outer: &LogicalPlan) -> Result<Expr> {
@@ -300,7 +301,12 @@ impl Decorrelator<'_, '_> {
         for column in columns {
             let Some((equality, value)) = find_equal_value(column) else { continue };
             let key = self.binder.create_column(&column.name);
-            definitions.push(value.clone().alias(&key.name));
+            // A window may be partitioned by the key, and a sort tells -0.0 from 0.0.
+            let mut value = Typed::new((**value).clone(), value.get_type(input.schema())?);
+            if value.data_type.is_floating() {
+                value = self.binder.resolver.get_sort_key(&value)?;
+            }
+            definitions.push(value.expr.alias(&key.name));
             conjuncts.retain(|conjunct| conjunct != equality);
             conjuncts.push(Expr::Column(key.clone()).is_not_null());
             keyed.keys.push((column.clone(), Expr::Column(key)));

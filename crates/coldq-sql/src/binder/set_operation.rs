@@ -141,7 +141,7 @@ impl Binder<'_> {
             let columns = names.iter().zip(row).map(|(name, value)| ScopeColumn::new(name, value)).collect();
             let mut side = self.rename_columns(Relation { columns, ..input })?;
             let typed_values = side.columns.iter().filter(|column| column.value.data_type != DataType::Null);
-            let keys = typed_values.map(|column| Ok(self.resolver.get_comparison_key(&column.value)?.expr));
+            let keys = typed_values.map(|column| Ok(self.resolver.get_sort_key(&column.value)?.expr));
             let mut keys = keys.collect::<Result<Vec<Expr>>>()?;
             if is_all {
                 let copy_number = self.create_column("copy");
