@@ -1,5 +1,7 @@
 # Quantiles and distinct counts of large groups
 
+This is the first design. [Counting values](counted-values.md) replaced its states and its copies of the rows.
+
 ## Problem
 
 An exact quantile collected all values of a group in one task, once for each call. A symbol with 5% of 10 billion rows is

@@ -22,6 +22,8 @@ use crate::time_bounds::list_computed_bounds;
 
 /// Cells cannot divide a large group, or without a time a frequent key. The largest may have this many times the mean number of rows.
 const MAX_CELL_IMBALANCE: f64 = 1.5;
+/// A cell has whole time buckets, so with fewer of them the cells would differ much in size.
+const MIN_BUCKETS_PER_CELL: f64 = 10.0;
 /// Statistics show the sizes of cells only if they span several splits.
 const MIN_SPLITS_PER_CELL: usize = 2;
 /// Time slices are considered if exchanging one state for each group takes this share of the scan's time.
@@ -131,7 +133,9 @@ impl Distributor {
         let mut candidates = Vec::new();
         for (index, time) in keys.iter().enumerate() {
             let time_count = self.estimator.estimate_distinct_count(&keys[index..=index], input)?;
-            if time_count >= MIN_TIMES_PER_CELL * f64::from(task_count) {
+            let is_bucket = time.data_type(&input.schema())?.is_temporal();
+            let min_time_count = if is_bucket { MIN_BUCKETS_PER_CELL } else { MIN_TIMES_PER_CELL };
+            if time_count >= min_time_count * f64::from(task_count) {
                 let key = choose_key(&[&keys[..index], &keys[index + 1..]].concat());
                 candidates.push((CellColumns { key, time: Arc::clone(time) }, true));
             }

@@ -150,9 +150,8 @@ impl Distributor {
             };
             let (summary_plan, run_count) = (reader.into_plan(vec![Arc::clone(&fragment.plan)])?, fragment.row_count);
             summaries.push(add_summary_bytes(self.stages.create_side_output(&mut fragment, summary_plan, run_count)));
-            let run_reader =
-                self.stages.add_output(fragment, Routing::SINGLE_SLICE).read_rows(Distribution::Unpartitioned)?;
-            runs.push(Fragment { work_seconds: estimate_transfer_seconds(run_reader.byte_count), ..run_reader });
+            // The work of collapsing follows from the committed bytes, which no estimate predicts.
+            runs.push(self.stages.add_output(fragment, Routing::SINGLE_SLICE).read_rows(Distribution::Unpartitioned)?);
         }
         let (runs, summaries) = (Relation { fragments: runs }, Relation { fragments: summaries });
 
