@@ -15,7 +15,6 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
-use super::sharing::calls_random;
 use super::window::create_row_number;
 use super::{Binder, plan};
 use crate::overloads::Typed;
@@ -157,9 +156,8 @@ impl Decorrelator<'_, '_> {
         plan::list_outer_references(plan).into_iter().filter(|column| plan::has_column(self.outer, column)).collect()
     }
 
-    /// Each value of the outer columns gets its own random values.
     fn depends_on_outer_row(&self, plan: &LogicalPlan) -> bool {
-        !self.list_references(plan).is_empty() || calls_random(plan)
+        !self.list_references(plan).is_empty() || self.binder.has_correlated_random_column(plan)
     }
 
     fn create_domain(&mut self, columns: &[Column]) -> Result<KeyedPlan> {
@@ -363,7 +361,11 @@ impl Decorrelator<'_, '_> {
             _ => {}
         }
         let kept = self.add_keys(kept, columns)?;
-        let other_columns = if calls_random(other) { columns.to_vec() } else { self.list_references(other) };
+        let other_columns = if self.binder.has_correlated_random_column(other) {
+            columns.to_vec()
+        } else {
+            self.list_references(other)
+        };
         let other = self.add_keys(other, &other_columns)?;
         let mut conditions =
             other.create_conditions(|outer| kept.get_key(outer).expect("`columns` has every reference"));

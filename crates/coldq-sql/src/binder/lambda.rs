@@ -149,9 +149,9 @@ impl Scope<'_, '_> {
             return plan_err!("`{lambda}` has {} parameters, expected at most {}", lambda.params.len(), values.len());
         }
         let names = lambda.params.iter().map(|parameter| &*parameter.name.value);
-        let random_call_count = self.binder.random_call_count;
+        let random_call_count = self.random_columns.len();
         let body = self.bind_with_parameters(&lambda.body, names, values)?;
-        if self.binder.random_call_count > random_call_count {
+        if self.random_columns.len() > random_call_count {
             return plan_err!("a lambda cannot call random");
         }
         Ok(body)

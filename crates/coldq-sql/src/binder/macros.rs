@@ -196,7 +196,7 @@ impl Scope<'_, '_> {
             return self.bind_variable(&variable.require_text("the name of a variable")?.to_lowercase());
         }
         if name == "random" && arguments.is_empty() {
-            return Ok(self.binder.create_random_column());
+            return Ok(self.create_random_column());
         }
         let (macro_name, values) = match (name.replace("array_", "list_"), arguments) {
             (name, [_, function]) if name == "list_aggregate" || name == "list_aggr" => (

@@ -130,7 +130,7 @@ pub(crate) struct Binder<'a> {
     decorrelated_tables: HashMap<MaterializedCteId, decorrelation::KeyedPlan>,
     /// The one row of each variable that has been read and is not a constant.
     variables: HashMap<String, Relation>,
-    random_call_count: usize,
+    correlated_random_columns: Vec<Column>,
     /// The number of `PIVOT` keys so far that have no list of values in the text.
     open_pivot_count: usize,
     /// The query for the values of the first such key that `options` has none for. Binding stops there.
@@ -166,7 +166,7 @@ impl<'a> Binder<'a> {
             materialized_tables: Vec::new(),
             decorrelated_tables: HashMap::new(),
             variables: HashMap::new(),
-            random_call_count: 0,
+            correlated_random_columns: Vec::new(),
             open_pivot_count: 0,
             pivot_value_query: None,
             outer_scopes: Vec::new(),

@@ -8,6 +8,7 @@ use datafusion::common::{Column, Result, not_impl_err};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use itertools::Itertools;
 
+use super::scope::Scope;
 use super::{Binder, plan};
 use crate::overloads::Typed;
 
@@ -65,9 +66,25 @@ pub(super) fn reads_random_column(expr: &Expr) -> bool {
     expr.column_refs().into_iter().any(is_random_column)
 }
 
+impl Scope<'_, '_> {
+    pub fn create_random_column(&mut self) -> Typed {
+        let column = Column::from_name(format!("{NAME_PREFIX}{}", self.binder.create_column("").name));
+        self.random_columns.push(column.clone());
+        Typed::from_column(column, DOUBLE)
+    }
+
+    /// Marks this scope's random columns as correlated if `plan`, that of its query, is.
+    pub fn classify_random_columns(&mut self, plan: &LogicalPlan) {
+        if !self.random_columns.is_empty() && !plan::list_outer_references(plan).is_empty() {
+            self.binder.correlated_random_columns.append(&mut self.random_columns);
+        }
+    }
+}
+
 impl Binder<'_> {
-    pub(super) fn create_random_column(&mut self) -> Typed {
-        self.random_call_count += 1;
-        Typed::from_column(Column::from_name(format!("{NAME_PREFIX}{}", self.random_call_count)), DOUBLE)
+    /// Whether `plan` draws random values for each outer row.
+    pub(super) fn has_correlated_random_column(&self, plan: &LogicalPlan) -> bool {
+        let is_defined = |column| plan::list_nodes(plan).into_iter().any(|node| plan::has_column(node, column));
+        self.correlated_random_columns.iter().any(is_defined)
     }
 }

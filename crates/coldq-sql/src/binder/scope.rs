@@ -42,6 +42,7 @@ pub(super) struct Scope<'a, 'b> {
     /// The arguments of each `grouping(...)` call.
     pub groupings: Vec<(Column, Vec<Expr>)>,
     pub windows: Vec<(Column, Expr)>,
+    pub random_columns: Vec<Column>,
     pub subqueries: Vec<(Column, Subquery)>,
     pub unnested_lists: Vec<(Column, Expr)>,
 }
@@ -63,6 +64,7 @@ impl<'a, 'b> Scope<'a, 'b> {
             aggregates: Vec::new(),
             groupings: Vec::new(),
             windows: Vec::new(),
+            random_columns: Vec::new(),
             subqueries: Vec::new(),
             unnested_lists: Vec::new(),
         }

@@ -583,7 +583,12 @@ impl Composer<'_> {
             return Err(create_mismatch_error(name, self.call.arguments));
         };
         let mut element = resolver.cast(value, &statistic.element_type)?;
-        if is_quantile && element.data_type.is_decimal() && has_integer_key(&element.data_type) {
+        // A folded constant would no longer show that it is a decimal.
+        if is_quantile
+            && element.expr.as_literal().is_none()
+            && element.data_type.is_decimal()
+            && has_integer_key(&element.data_type)
+        {
             element = element.apply("integer_key", [], BIGINT)?;
         }
         let order = match self.call.is_distinct {
