@@ -213,7 +213,13 @@ impl Scope<'_, '_> {
         }
         let mut pivoted_items = Vec::new();
         // Binding each aggregate without a column reveals what it reads. The optimizer removes those unused calls.
+        // The keys of the row order, which only break ties, remain group columns.
+        let input_order = std::mem::take(&mut self.input_order);
         self.bind_all(aggregates.iter().map(|(call, _)| *call))?;
+        self.input_order = input_order;
+        let read_exprs =
+            self.aggregates.iter().flat_map(|(_, call)| call.arguments.iter().chain(&call.filter)).cloned();
+        let read_exprs = read_exprs.chain(keys.into_iter().map(|key| key.expr)).collect_vec();
         for (value_name, condition) in columns {
             self.aggregate_filter = Some(condition);
             for (call, alias) in &aggregates {
@@ -226,9 +232,6 @@ impl Scope<'_, '_> {
                 ));
             }
         }
-        let read_exprs =
-            self.aggregates.iter().flat_map(|(_, call)| call.arguments.iter().chain(&call.filter)).cloned();
-        let read_exprs = read_exprs.chain(keys.into_iter().map(|key| key.expr)).collect_vec();
         self.items = match group_by {
             [] => list_unread_columns(&self.columns, &read_exprs),
             _ => group_by.iter().map(|key| self.bind_item(key, None)).flatten_ok().try_collect()?,
