@@ -4,9 +4,9 @@ At `ee8a928`, a window or an ASOF join ran in cells only directly above a scan. 
 made it exchange every row. A split backup divided an ASOF cell's inputs independently, so most left rows lost their matches
 and were deferred.
 
-Measurements below are worker CPU seconds of `coldq query --workers 4 --stats` under `zero-latency`, on one day of 20 million
+Comparisons below are worker CPU seconds of `coldq query --workers 4 --stats` under `zero-latency`, on one day of 20 million
 quotes and 1 million trades in row groups of 65,536. Each range is three alternating runs, on 32 cores at a load of 60 to 150.
-The second build also has other changes of that day. **None of this was measured at real size.**
+The second build also has other changes of that day.
 
 ## Nodes between the scan and the cell
 
@@ -56,8 +56,25 @@ stays because it needs fewer stages and requests. With a final `ORDER BY`, at th
 | Rank limit | 1.2 to 1.5 | 0.0009 to 0.0011 | 2.1 to 4.9 | 0.0013 to 0.0025 |
 | Summaries, selected by writing `>=` | 1.9 to 2.1 | 0.0032 | 2.9 to 3.1 | 0.0040 to 0.0044 |
 
+## At real size
+
+One run each on 2.9 billion quotes in the layout `arrival-pyarrow`, on 47 machines of 2 cores under `standard`. A 48th machine had
+been lost. All answers equal DuckDB's. Only `effective_spread` has a run at `ee8a928`, which timed out after 30 s and 1,119 CPU
+seconds. The exchanges are larger than the estimates above.
+
+| Query | Seconds | CPU s | GB scanned | MB exchanged |
+|---|---|---|---|---|
+| `flickering_bids` | 23.1 | 451 | 39 | 0.03 |
+| `realized_volatility` | 16.5 | 404 | 42 | 498 |
+| `quote_to_trade_ratio` | 13.8 | 277 | 35 | 117 |
+| `effective_spread` | 27.5 | 675 | 53 | 110 |
+| `crossed_markets` | 5.5 | 128 | 11 | 0.02 |
+| `trades_at_daily_high` | 9.2 | 69 | 4.2 | 1,209 |
+
 ## Left
 
+- The rank limit of `trades_at_daily_high` keeps 61 million rows for a result of 163,000, probably because most prices in a short
+  time slice tie at their maximum. Summaries may be the better plan for a scan in arrival order. They were not compared at that size.
 - In arrival order, `markouts` and `markout_curve` still plan exchanges of 21 and 39 GB, because their horizons are longer than
   a cell. Letting each cell read the quotes at each horizon would trade that for more scanning.
 - A cell reads at least one row group of every venue, also of a venue whose row group spans many cells.

@@ -9,16 +9,10 @@ from pathlib import Path
 
 import pytest
 
-from harness.process import CommandError
-
 QUERIES = {
     f"{path.stem}/{name}": sql.strip()
     for path in sorted(Path(__file__).with_name("analyst_queries").glob("*.sql"))
     for name, sql in re.findall(r"^-- name: (\w+)\n(.*?);$", path.read_text(), re.DOTALL | re.MULTILINE)
-}
-# The error message of each query that uses a construct which docs/sql.md lists as refused.
-REFUSALS = {
-    "volatility/autocorrelation_by_lag": "the count in lag must be a constant",
 }
 
 
@@ -26,13 +20,7 @@ def test_every_query_is_loaded():
     assert len(QUERIES) == 100
 
 
-@pytest.mark.parametrize("name", [name for name in QUERIES if name not in REFUSALS])
+@pytest.mark.parametrize("name", QUERIES)
 def test_analyst_query_equals_reference(ticks, name):
     result = ticks.check_query(QUERIES[name], worker_count=5)
     assert result.table.num_rows > 0
-
-
-@pytest.mark.parametrize("name", REFUSALS)
-def test_unsupported_query_is_refused_with_its_cause(ticks, name):
-    with pytest.raises(CommandError, match=REFUSALS[name]):
-        ticks.check_query(QUERIES[name])
