@@ -96,4 +96,3 @@ ordinary stages.
 ## Left refused
 
 - JSON, `COLLATE`, `ENUM`, `TIMETZ`, infinite dates and `POSITIONAL JOIN`.
-- `lag` with an offset from a column. A self-join on row numbers would number ties differently on its two sides.
