@@ -39,3 +39,19 @@ and change the team's catalog. So it stays temporary wherever that has an effect
 | A watermark in a variable moved with each `INSERT` | Variables were expressions | They are evaluated once and bound as parameters |
 | `INSERT ... VALUES` rounded a `BIGINT` beside a `DOUBLE` | The rows' common type came first | Each entry is cast |
 | Rewriting an optimized day's directory counted its rows twice | The copy outlived its originals, and their replacement was added | `refresh` fails if a new file overlaps such a copy |
+
+**Timings.** Commit f2040c2, `standard`, one local node, `coldq generate --days 1 --quotes-per-day 30000000 --layout arrival`.
+Each figure is one run, from the call to its return, on 32 cores at a load average of 90.
+
+| Statement | Command line, s | Python, s |
+|---|---|---|
+| `CREATE VIEW` | 0.29 | 0.22 |
+| `CREATE TABLE AS`, 100 rows; 30 million | 0.73; 3.35 | 0.82; 2.43 |
+| `INSERT`, 100 rows | 0.76 | 0.84 |
+| `COPY`, 100 rows; 30 million by venue | 1.23; 6.18 | 1.09; 4.83 |
+| `table optimize`, 30 million rows | 5.54 | |
+| `--table` with a CSV file of a million rows | 3.27 | |
+| 200,000 rows by `pandas.read_sql`; by `to_pandas` | | 5.55; 0.83 |
+
+Publishing takes about 1 s of the large `COPY`. The statement's printed time and cost cover only its first query.
+In `read_sql`, PyArrow takes 1.1 s to convert one column of zoned nanosecond timestamps, where pandas would take 0.23 s.
