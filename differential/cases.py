@@ -197,20 +197,24 @@ class RandomDataset:
             and self.reference.run_unoptimized_query(case.sql) is None
         ):
             return "optimizer_dependent"
-        if self._is_right_with_wide_types(case, str(error)):
+        if self._is_right_without_error(case, str(error)):
             return "evaluation_order"
         return "failed" if FAILURE_PATTERN.search(str(error)) else "refused"
 
-    def _is_right_with_wide_types(self, case: Case, message: str) -> bool:
+    def _is_right_without_error(self, case: Case, message: str) -> bool:
         """SQL does not fix the rows for which a condition is evaluated, so only one engine may see a narrow or unsigned
-        integer overflow. Both must then agree on the query with wide, signed types."""
-        if NARROW_OVERFLOW_PATTERN.search(message) is None:
+        integer overflow, or a cast fail. Both must then agree on the query with wide, signed types or `TRY_CAST`."""
+        if "could not convert" in message:
+            safe_sql = re.sub(r"\bCAST\(", "TRY_CAST(", case.sql)
+        elif NARROW_OVERFLOW_PATTERN.search(message):
+            safe_sql = re.sub(r"\bU?TINYINT\b", "BIGINT", case.sql)
+            safe_sql = re.sub(r"\bt\d+\.account\b", r"CAST(\g<0> AS BIGINT)", safe_sql)
+        else:
             return False
-        wide_sql = re.sub(r"\bt\d+\.account\b", r"CAST(\g<0> AS BIGINT)", re.sub(r"\bU?TINYINT\b", "BIGINT", case.sql))
         try:
-            expected = self.reference.run_query(wide_sql)
-            actual = self.cloud.run_query(wide_sql, *case.options, "--time-zone", case.time_zone).table
-            assert_answers_equal(wide_sql, actual, expected)
+            expected = self.reference.run_query(safe_sql)
+            actual = self.cloud.run_query(safe_sql, *case.options, "--time-zone", case.time_zone).table
+            assert_answers_equal(safe_sql, actual, expected)
         except (AssertionError, CommandError, duckdb.Error):
             return False
         return True

@@ -381,7 +381,10 @@ class QueryGenerator(ExpressionGenerator):
             return query
         else:
             ordering = self.draw_ordering([self.random.choice(exact_columns), *(query.unique_key or exact_columns)])
-            query = replace(query, sql=f"{query.sql} ORDER BY {ordering}", row_order=ordering.split(", "))
+            # A join above tells equal rows apart, so they need a tie breaker.
+            is_total = query.unique_key is not None or query.row_order is not None
+            row_order = [*ordering.split(", "), *(query.row_order or ())] if is_total else None
+            query = replace(query, sql=f"{query.sql} ORDER BY {ordering}", row_order=row_order)
         limit = self.random.choice((0, 1, 3, 10, 10, 100, 1000))
         offset = f" OFFSET {self.random.choice((1, 7, 200))}" * self.draw_flag(0.25)
         return replace(query, sql=f"{query.sql} LIMIT {limit}{offset}", row_count=min(query.row_count, limit))

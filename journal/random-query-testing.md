@@ -106,8 +106,52 @@ Paths in the plans of the 400 cases from 5750, at `c663e83` with `--explain-inte
 | Markouts | 32 | Bracketed quantiles | 2 |
 | History look-back | 4 | Range; hash partitioning | 48; 179 |
 
-`EXPLAIN` does not show decoders or hash key encodings, so those are not counted. The inputs are too small for spills
+`EXPLAIN` does not show decoders or hash key encodings, so those are not counted. The inputs were too small for spills
 and split backups.
+
+## Row order, and comparing a query with itself
+
+That generator gave every order a tie breaker, so it could not test the row order. Only 4% of its cases had default
+options, and none spilled.
+
+| Option for the expected order | For | Against |
+|---|---|---|
+| DuckDB on one thread | No change | Its windows, joins and ASOF ties follow no order |
+| Only compare coldq with itself | Covers the order of groups | Passes an answer that is wrong at every width |
+| Explicit sort keys, in comments that only DuckDB's text expands | An independent answer | The generator must track each relation's order |
+
+Both of the last two are used. A subquery numbers its rows in a column that only the reference has. The second run has
+other files, other options and 2.5 MB for operators. New shapes: joins of top-k inputs, aggregates and windows by key and
+time below joins, correlation by a float mean, a repeated name in `ORDER BY`, and quantiles and distinct counts of all types.
+
+Runs of `python -m differential random` under `zero-latency`, on a loaded 32-core machine:
+
+| Commit | First case | Cases | Edited weights | `equal` | `refused` | `out_of_memory` | Others |
+|---|---|---|---|---|---|---|---|
+| Uncommitted builds | 100,000; 101,000 | 1,600 | | 1,588 | 12 | | Three refusals revealed a wrong `rowid` |
+| The same | 110,000 | 300 | 100,000 rows, every case twice | 273 | 3 | 23 | 1 `inconsistent`: spilled `EXCEPT ALL` |
+| The same | 120,000 | 800 | Joins of small inputs | 785 | 14 | | 1 `failed`: an explicit error for a cast of NaN |
+| `a49c551` | 130,000 | 1,000 | | 992 | 8 | | |
+| `a4d0f97` | 500,000 | 19,950 | | 19,804 | 129 | 3 | 14, see below |
+| `29305f4` | 600,000 | 3,000 | | 2,973 | 26 | 1 | |
+| `29305f4` | 700,000 | 1,000 | Joins of small inputs | 991 | 8 | 1 | |
+| `29305f4` | 800,000 | 400 | Quantiles of 30,000 rows or more | 394 | 1 | 4 | 1 `optimizer_dependent` |
+
+The run from 500,000 had 20,000 cases, of which 19,950 finished in 18 minutes with 12 jobs. The process of one dataset was
+stopped after 10 CPU-minutes with no coldq query running, presumably in DuckDB. Its 50 cases are not counted.
+
+| Status at `a4d0f97` | Cases | Cause | Replayed at `29305f4` |
+|---|---|---|---|
+| `different` | 500165, 507359, 513187, 517702 | coldq: a quantile of a constant decimal lost its scale | `equal` |
+| `different` | 501623, 512805, 517550 | Generator: a repeated name hid the reference's tie breaker | `equal` |
+| `different` | 512871 | Generator: equal rows under a `LIMIT` had no tie breaker | `equal` |
+| `different` | 507634 | Rounding: a covariance of 1e-11 against -1e-11, with an absolute tolerance of 1e-11 | `different` |
+| `failed` | 508652, 517952 | An explicit error for a cast of NaN or infinity in an `OR`, which DuckDB does not evaluate | `evaluation_order`, which now covers casts |
+| `optimizer_dependent`, `evaluation_order` | 503381, 511134; 518535 | Unsigned overflows | |
+
+Of 750 explained plans from 600,000, 253 have a stage sized at run time and 14 prune by a join's input. Only one chooses
+a join strategy at run time, and none brackets quantiles; 41 of 100 from 800,000 do. The default tables rarely exceed
+2.5 MB: the spilling fault needed the larger ones. [Reading the source](wrong-answer-search.md) found 12 of the 15 faults.
 
 ## TPC-DS
 
