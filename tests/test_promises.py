@@ -114,6 +114,15 @@ def fail_query(record, _):
     find_answered_query(record).submission.exit_code = 1
 
 
+def lose_confirmed_batch(record, _):
+    record.table_writes[0].command.exit_code = 0
+    record.batch_checksums.clear()
+
+
+def double_batches(record, _):
+    record.batch_checksums *= 2
+
+
 ALTERATIONS = {
     lose_row: "answer",
     double_row: "answer",
@@ -131,6 +140,8 @@ ALTERATIONS = {
     keep_worker_running: "worker-stop",
     leave_scratch_object: "scratch",
     fail_query: "success-rate",
+    lose_confirmed_batch: "table-write",
+    double_batches: "table-write",
 }
 
 

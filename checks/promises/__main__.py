@@ -19,6 +19,10 @@ QUERY_COUNTS = {"standard": 1800, "chaos": 1150, "throttled": 150, "reused": 180
 ANALYST_COUNTS = {"standard": 14, "chaos": 20, "throttled": 4, "reused": 14}
 
 
+def count_queries_with_stage(record: Record, label_text: str) -> int:
+    return sum(any(label_text in label for label in query.stage_labels) for query in record.queries)
+
+
 def summarize_record(record: Record) -> dict[str, object]:
     commands = [query.get_reporting_command() for query in record.queries if query.scenario == Scenario.ATTACHED]
     latencies = [command.end_time - command.start_time for command in commands]
@@ -34,6 +38,11 @@ def summarize_record(record: Record) -> dict[str, object]:
             f"{query.scenario}={query.get_reporting_command().exit_code}" for query in record.queries
         ),
         "split_task_query_count": sum(query.has_split_task for query in record.queries),
+        "decision_query_count": count_queries_with_stage(record, "deci"),
+        "pruned_join_query_count": count_queries_with_stage(record, "prune"),
+        "table_write_exit_codes": Counter(write.command.exit_code for write in record.table_writes),
+        "stored_batch_count": len(record.batch_checksums),
+        "index_recovery_wait_count": sum(bool(fault.recovery_waits) for fault in record.node_faults),
         "version_count": len(record.version_row_counts),
         "failed_table_add_count": sum(write.commit.exit_code != 0 for write in record.writes),
         "gc_exit_codes": Counter(command.exit_code for command in record.garbage_collections),
@@ -52,6 +61,9 @@ def check_profile(options: RunOptions, directory: Path, is_recorded: bool) -> bo
     lines = [json.dumps({**summarize_record(record), "violation_count": len(violations)})]
     for query in filter(is_failed, record.queries):
         lines.append(f"{record.profile}: failed: {describe_query(query)}: {query.get_reporting_command().stderr!r}")
+    for write in record.table_writes:
+        if write.command.exit_code > 0:
+            lines.append(f"{record.profile}: failed: batch {write.batch_index}: {write.command.stderr!r}")
     lines += [f"{record.profile}: VIOLATION ({violation.check}): {violation.description}" for violation in violations]
     print("\n".join(lines), flush=True)
     return not violations
@@ -74,6 +86,9 @@ def main() -> None:
         default=CACHE_DIRECTORY / "promises",
         help="gets the record, the results and the logs, in PROFILE-SEED, which replaces an earlier run",
     )
+    parser.add_argument("--analysts", type=int, help=f"concurrent queries (default: {ANALYST_COUNTS})")
+    parser.add_argument("--nodes", type=int, default=RunOptions.node_count, help="store nodes; erasure coding needs 12")
+    parser.add_argument("--index-outages", action="store_true", help="also restart index nodes while a peer is paused")
     parser.add_argument("--verify-only", action="store_true", help="check the records in --directory again")
     arguments = parser.parse_args()
     if arguments.queries is not None and arguments.queries < len(Scenario):
@@ -87,8 +102,10 @@ def main() -> None:
                     profile,
                     arguments.seed,
                     arguments.queries or QUERY_COUNTS[profile],
-                    ANALYST_COUNTS[profile],
+                    arguments.analysts or ANALYST_COUNTS[profile],
                     archive_query_share=arguments.archive_share,
+                    node_count=arguments.nodes,
+                    has_index_outages=arguments.index_outages,
                 ),
                 arguments.directory.resolve() / f"{profile}-{arguments.seed}",
                 arguments.verify_only,

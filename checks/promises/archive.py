@@ -38,6 +38,19 @@ SQL_TEMPLATES = (
        JOIN archive_trades t ON q.price = t.price WHERE t.size < {size} GROUP BY 1""",
     """SELECT count(*) AS n, sum(id + size) AS ids, max(ts) AS latest, min(symbol) AS first_symbol FROM archive_quotes
        WHERE price IN (SELECT price FROM archive_trades WHERE size < {size})""",
+    # Scans that a join's small input prunes.
+    """WITH e AS (FROM archive_trades WHERE size < {size} AND symbol = 'S000' ORDER BY price, id LIMIT 1)
+       SELECT e.id, count(*) AS n, sum(q.id + q.size) AS ids FROM e JOIN archive_quotes q
+       ON q.symbol = e.symbol AND q.ts BETWEEN e.ts - INTERVAL 1 MINUTE AND e.ts GROUP BY 1""",
+    """WITH e AS (FROM archive_trades WHERE size < {size} ORDER BY price DESC NULLS LAST, id LIMIT 5)
+       SELECT e.id, q.id AS quote_id FROM e ASOF LEFT JOIN
+       (SELECT symbol, ts, max(id) AS id FROM archive_quotes WHERE size < 100 GROUP BY ALL) q USING (symbol, ts)""",
+    """WITH e AS (FROM archive_trades WHERE size < {size} ORDER BY price DESC NULLS LAST, id LIMIT 5)
+       SELECT e.id, q.ts, q.price FROM e JOIN archive_quotes q ON q.id = e.price""",
+    # Only the first day's rows have long strings, so their task lags and gives rows to helpers.
+    """SELECT symbol, count(*) AS n, sum(id) AS ids, sum(levenshtein(repeat(id::VARCHAR, k), repeat(size::VARCHAR, k)))
+       AS distance FROM (SELECT *, 6 * (ts < '2026-01-06')::INTEGER AS k FROM archive_quotes WHERE size > 300)
+       GROUP BY 1""",
     # Top-k thresholds, with ties in the first key.
     "FROM archive_quotes ORDER BY size DESC, price, id LIMIT {size}",
     "FROM archive_quotes WHERE size < {size} ORDER BY price NULLS FIRST, ts DESC LIMIT 3000",

@@ -1,4 +1,7 @@
-"""Kills, pauses and wipes the nodes of a local cloud, one at a time, which is the documented tolerance."""
+"""Kills, pauses and wipes the nodes of a local cloud, one at a time, which is the documented tolerance.
+
+An optional fault exceeds it: an index node restarts while another is paused, so their groups must wait.
+"""
 
 import itertools
 import json
@@ -22,6 +25,7 @@ from harness.process import build_environment, wait_until
 
 ROLES = ("index", "store", "launcher")
 ACTIONS = ("kill", "pause", "wipe", "restore-old-disk")
+INDEX_OUTAGE_ACTION = "restart-with-paused-peer"
 RECOVERY_TIMEOUT_SECONDS = 120
 # The store does not report pending repairs, so they count as finished once their number is constant for this long.
 REPAIR_SETTLE_SECONDS = 3
@@ -87,6 +91,16 @@ class NodeController:
         self.start_node(node)
         return stop_times
 
+    def inject_index_outage(self, node: dict[str, Any], fault: NodeFault) -> None:
+        peer = next(other for other in self.nodes if other["role"] == "index" and other is not node)
+        fault.stop_times = [time.time()]
+        with self.pause_node(peer):
+            self.inject_fault(node, "kill", 0)
+            time.sleep(1)
+            process = self.cloud.run_command("cloud", "status", "--json", check=False)
+        fault.outage_seconds = time.time() - fault.stop_times[0]
+        fault.recovery_waits = (json.loads(process.stdout or "{}").get("store") or {}).get("index_recovery_waits", [])
+
     def get_repair_count(self) -> int | None:
         """Returns the number of repaired blocks, or None unless every node is reachable and ready."""
         process = self.cloud.run_command("cloud", "status", "--json", check=False)
@@ -106,15 +120,23 @@ class NodeController:
         time.sleep(REPAIR_SETTLE_SECONDS)
         return repair_count == self.get_repair_count()
 
-    def inject_faults(self, random: Random, faults: list[NodeFault], stop: threading.Event) -> None:
+    def inject_faults(
+        self, random: Random, faults: list[NodeFault], has_index_outages: bool, stop: threading.Event
+    ) -> None:
         """Cycles through all pairs of a role and an action. It ends at a node that does not recover."""
         pairs = list(itertools.product(ROLES, ACTIONS))
         random.shuffle(pairs)
+        if has_index_outages:
+            for position in (1, 5, 9):
+                pairs.insert(position, ("index", INDEX_OUTAGE_ACTION))
         for role, action in itertools.cycle(pairs):
             node = random.choice([node for node in self.nodes if node["role"] == role])
             fault = NodeFault(action, Path(node["data_directory"]).name)
             faults.append(fault)
-            fault.stop_times = self.inject_fault(node, action, random.uniform(0.5, 8))
+            if action == INDEX_OUTAGE_ACTION:
+                self.inject_index_outage(node, fault)
+            else:
+                fault.stop_times = self.inject_fault(node, action, random.uniform(0.5, 8))
             try:
                 wait_until(self.is_recovered, "all nodes are ready", RECOVERY_TIMEOUT_SECONDS, 0.5)
             except TimeoutError:

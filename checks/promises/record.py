@@ -6,7 +6,7 @@ from enum import StrEnum
 from pathlib import Path
 from typing import Any
 
-RECORD_FORMAT_VERSION = 2
+RECORD_FORMAT_VERSION = 3
 
 
 class Scenario(StrEnum):
@@ -61,6 +61,8 @@ class Query:
     retrieval_after_restart: Command | None = None
     has_split_task: bool = False
     """Whether a committed attempt had several pieces. It is recorded only for attached queries on the archive."""
+    stage_labels: list[str] = field(default_factory=list)
+    """Of the stages that committed a task. It is recorded only for attached queries."""
 
     def get_reporting_command(self) -> Command:
         """Returns the command that told the user the outcome."""
@@ -83,12 +85,24 @@ class Write:
 
 
 @dataclass
+class TableWrite:
+    """One `INSERT` or `CREATE TABLE AS`."""
+
+    batch_index: int
+    command: Command
+
+
+@dataclass
 class NodeFault:
     action: str
     node_name: str
     is_recovered: bool = True
     stop_times: list[float] = field(default_factory=list)
     """When the node was paused or killed."""
+    outage_seconds: float = 0
+    """For how long after its stop time a second index node was paused."""
+    recovery_waits: list[str] = field(default_factory=list)
+    """`index_recovery_waits` of `cloud status` during that outage."""
 
 
 @dataclass
@@ -108,6 +122,9 @@ class Record:
     seed: int
     queries: list[Query] = field(default_factory=list)
     writes: list[Write] = field(default_factory=list)
+    table_writes: list[TableWrite] = field(default_factory=list)
+    batch_checksums: list[tuple[int, ...]] = field(default_factory=list)
+    """Of the written tables, after the restart. The first element is the batch's index."""
     node_faults: list[NodeFault] = field(default_factory=list)
     stop_probes: list[StopProbe] = field(default_factory=list)
     garbage_collections: list[Command] = field(default_factory=list)

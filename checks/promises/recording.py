@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
-from checks.promises import archive, tables
+from checks.promises import archive, table_writes, tables
 from checks.promises.node_faults import NodeController, control_nodes
 from checks.promises.record import Query, Record, Scenario
 from checks.promises.stop_probe import STOP_METHODS, run_stop_probe
@@ -18,7 +18,6 @@ from checks.promises.workload import DEFAULT_TIMEOUT_SECONDS, draw_queries
 from harness.cloud import Cloud, start_cloud
 from harness.process import wait_until
 
-CLUSTER_SIZE = 3
 WRITE_INTERVAL_SECONDS = 6
 GARBAGE_COLLECTION_INTERVAL_SECONDS = 5
 RETRIEVAL_THREAD_COUNT = 16
@@ -37,6 +36,8 @@ class RunOptions:
     archive_query_share: float = 0.08
     """Queries on the archive, in addition to `query_count`."""
     archive_quote_count: int = 20_000_000
+    node_count: int = 3
+    has_index_outages: bool = False
 
 
 def record_run(options: RunOptions, directory: Path) -> Record:
@@ -51,7 +52,9 @@ def record_run(options: RunOptions, directory: Path) -> Record:
     cloud_directory = directory / "cloud"
 
     with (
-        start_cloud(cloud_directory, profile=options.profile, node_count=CLUSTER_SIZE, seed=options.seed) as cloud,
+        start_cloud(
+            cloud_directory, profile=options.profile, node_count=options.node_count, seed=options.seed
+        ) as cloud,
         control_nodes(cloud) as controller,
     ):
         users = Users(cloud, directory, record)
@@ -61,9 +64,12 @@ def record_run(options: RunOptions, directory: Path) -> Record:
             method = STOP_METHODS[index % len(STOP_METHODS)]
             record.stop_probes.append(run_stop_probe(cloud, method, worker_count, random.uniform(0, 2)))
         run_load(users, controller, options, random)
+        table_writes.wait_for_unconfirmed_writes(cloud, record)
         record_leftovers(cloud, record)
 
-    with start_cloud(cloud_directory, profile=options.profile, node_count=CLUSTER_SIZE, seed=options.seed) as cloud:
+    with start_cloud(
+        cloud_directory, profile=options.profile, node_count=options.node_count, seed=options.seed
+    ) as cloud:
         record_stored_state(Users(cloud, directory, record))
     return record
 
@@ -81,7 +87,13 @@ def run_load(users: Users, controller: NodeController, options: RunOptions, rand
             for writer_index in range(len(tables.WRITER_ROW_COUNTS))
         ]
         futures.append(background.submit(users.run_garbage_collector, GARBAGE_COLLECTION_INTERVAL_SECONDS, stop))
-        futures.append(background.submit(controller.inject_faults, random, record.node_faults, stop))
+        futures.append(
+            background.submit(controller.inject_faults, random, record.node_faults, options.has_index_outages, stop)
+        )
+        futures += [
+            background.submit(table_writes.run_writer, users.cloud, record, index, options.timeout_seconds, stop)
+            for index in range(table_writes.WRITER_COUNT)
+        ]
         try:
             with ThreadPoolExecutor(options.analyst_count) as analysts:
                 list(analysts.map(users.run_query, record.queries))
@@ -104,6 +116,7 @@ def record_leftovers(cloud: Cloud, record: Record) -> None:
     # `gc` covers one COLDQ_URL, and all catalogs share the scratch buckets.
     with ThreadPoolExecutor(RETRIEVAL_THREAD_COUNT) as executor:
         catalog_names = {query.catalog_name for query in record.queries if query.catalog_name is not None}
+        catalog_names.add(table_writes.CATALOG_NAME)
         list(executor.map(lambda name: cloud.with_catalog(name).run_command("gc"), catalog_names))
     record.scratch_keys = cloud.list_scratch_keys()
     status = cloud.get_status()
@@ -117,6 +130,7 @@ def record_stored_state(users: Users) -> None:
         record.version_row_counts[int(line.split()[0])] = row_counts
     history = json.loads(cloud.run_command("history", "--format", "json", "--limit", 1_000_000).stdout)
     record.history = {entry["query_id"]: entry for entry in history}
+    table_writes.record_checksums(cloud, record)
 
     def retrieve_result(query: Query) -> None:
         query.retrieval_after_restart = users.retrieve_result(query, "result-after-restart")

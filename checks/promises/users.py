@@ -11,7 +11,7 @@ from random import Random
 
 from botocore.exceptions import BotoCoreError, ClientError
 
-from checks.promises import archive, tables
+from checks.promises import archive, table_writes, tables
 from checks.promises.client import LaunchCallback, find_query_id, record_command, record_command_with_output
 from checks.promises.record import Command, Query, Record, Scenario, Write
 from harness.cloud import Cloud
@@ -57,6 +57,7 @@ class Users:
                 self.upload_file(f"{table_name}/{path.name}", path.read_bytes())
         archive_urls = {name: self.get_table_url(name) for name in archive.TABLE_NAMES}
         self.cloud.with_catalog(archive.CATALOG_NAME).add_tables(archive_urls)
+        table_writes.create_catalog(self.cloud, archive_urls[table_writes.SOURCE_TABLE_NAME])
 
     def run_writer(self, table_name: str, writer_index: int, interval_seconds: float, stop: threading.Event) -> None:
         """Uploads a file and commits a version. All writers start together, so that their commits race."""
@@ -101,16 +102,20 @@ class Users:
             query.query_id = query.submission.stdout.strip() or None
         else:
             statistics_path = self.directory / "statistics" / f"{query.index}.json"
-            if query.catalog_name == archive.CATALOG_NAME and query.scenario == Scenario.ATTACHED:
+            if query.scenario == Scenario.ATTACHED:
                 statistics_path.parent.mkdir(exist_ok=True)
-                # The statistics list the attempts only together with a timeline.
-                arguments += ["--stats", statistics_path, "--timeline", statistics_path.with_suffix(".html")]
+                arguments += ["--stats", statistics_path]
+                if query.catalog_name == archive.CATALOG_NAME:
+                    # The statistics list the attempts only together with a timeline.
+                    arguments += ["--timeline", statistics_path.with_suffix(".html")]
             query.submission = record_command_with_output(
                 cloud, self.directory, f"{query.index}-query", *arguments, on_launch=run_action
             )
             query.query_id = find_query_id(query.submission)
-            attempts = json.loads(statistics_path.read_text())["attempts"] if statistics_path.exists() else []
-            query.has_split_task = any(attempt["kind"] == "piece" for attempt in attempts)
+            if statistics_path.exists():
+                statistics = json.loads(statistics_path.read_text())
+                query.has_split_task = any(attempt["kind"] == "piece" for attempt in statistics["attempts"])
+                query.stage_labels = [stage["label"] for stage in statistics["stages"] if stage["reported_task_count"]]
         if query.scenario in (Scenario.DETACHED, Scenario.KILLED_CLIENT):
             time.sleep(random.uniform(0, 1))
             query.retrieval = self.retrieve_result(query, "result")

@@ -9,7 +9,7 @@ from pathlib import Path
 import pyarrow as pa
 from pyarrow import parquet
 
-from checks.promises import archive, tables
+from checks.promises import archive, table_writes, tables
 from checks.promises.record import Command, Query, Record, Scenario
 from harness.comparison import assert_tables_equal
 from harness.reference import Reference, find_ordered_columns
@@ -90,6 +90,9 @@ class Verifier:
             for name, check in query_checks.items():
                 violations += [Violation(name, f"{describe_query(query)}: {text}") for text in check(query)]
         violations += [Violation("outcome", text) for text in self.check_unreported_queries()]
+        violations += [
+            Violation("table-write", text) for text in table_writes.check_batches(self.record, self.connection)
+        ]
         violations += [Violation("worker-stop", text) for text in self.check_worker_stops()]
         violations += [Violation("scratch", f"{key} remains after gc") for key in self.record.scratch_keys]
         for fault in self.record.node_faults:
@@ -248,7 +251,11 @@ class Verifier:
         """Whether a client that ended at `end_time` met a failover. After it, a node that is down excuses nothing."""
         faults = [fault for fault in self.record.node_faults if not fault.node_name.startswith("launcher")]
         max_seconds = self.limits.failover_seconds + TIMEOUT_COMMIT_SECONDS
-        return any(0 <= end_time - stop_time <= max_seconds for fault in faults for stop_time in fault.stop_times)
+        return any(
+            0 <= end_time - stop_time <= fault.outage_seconds + max_seconds
+            for fault in faults
+            for stop_time in fault.stop_times
+        )
 
     def check_worker_stops(self) -> Iterator[str]:
         """A worker that is not paused exits in time after the cancellation, or after its own start if that is later."""
