@@ -36,7 +36,7 @@ the accuracy of costs, and more than one machine.
 ## Decisions
 
 - **Record first, verify afterwards.** DuckDB in the recording process would delay the timestamps, and a saved record can be
-  altered to show that the verification rejects it. `tests/test_promises.py` makes 16 alterations.
+  altered to show that the verification rejects it. `tests/test_promises.py` makes 18 alterations.
 - **A version's files are decoded from its row count.** With concurrent writers, no client knows which files a version has.
   Asking the engine would make it its own reference. One writer per table would avoid the race. So each table has two
   writers, whose files have 101 and 103 rows, and the count from `table versions` has one decomposition.
@@ -147,3 +147,63 @@ without a record. Whether the compute thread's 5 extra nice levels made the star
 Also at 737b6fe, `coldq cloud check-store` ran three times for 90 s under `standard`, whose latency makes the index wait between
 batches of proposals. With 142 faults of index nodes, all 88,000 events were linearizable. The simulation kept every promise in 30,000
 schedules from seed 700,000. Results and a store directory written at 7c5d615 were readable at 40fd5d8.
+
+## The check after decisions, helpers, pruned joins, erasure coding and table writes
+
+| Further promise | Source | Checked by |
+|---|---|---|
+| Decisions, pruned scans and helpers change no answer | `protocol.md`, `architecture.md` | Four new queries on the second catalog. `--stats` of attached queries gives the counts |
+| A written table gets all rows once or none; concurrent insertions all succeed | `tables.md` | Two clients run `INSERT` and `CREATE TABLE AS` during `gc`, and a fifth get a SIGKILL. Checksums are read after the restart |
+| Erasure-coded files survive a lost or old disk | `store.md` | `--nodes 12`, where the second catalog has 17 coded blocks |
+| A restarted index node waits for both peers | `store.md` | `--index-outages`: a restart while a peer is paused for 4 s |
+
+Not checked: `COPY`, `table optimize`, `CREATE OR REPLACE`, several lost store nodes at once, partitions, and a cloud on several machines.
+
+All runs are of f2040c2, once each, alone on an 8-core virtual machine. Seed 22 has the default options. Seed 23 has `--nodes 12
+--index-outages --archive-share 2 --analysts 4`, and a third of its total as `--queries`. Seed 25 has `--queries 10 --archive-share 30 --analysts 3`.
+
+| Seed | Profile | Queries | Node faults | With a decision | Pruned | Split | Table writes | Timeouts |
+|---|---|---|---|---|---|---|---|---|
+| 22 | `standard` | 1,944 | 29 | 185 | 30 | 2 | 154 | 0 |
+| | `chaos` | 1,242 | 26 | 110 | 13 | 0 | 100 | 1 |
+| | `throttled` | 162 | 22 | 16 | 1 | 1 | 100 | 1 |
+| | `reused` | 1,944 | 19 | 193 | 31 | 0 | 136 | 0 |
+| 23 | `standard` | 180 | 7 | 24 | 23 | 6 | 49 | 0 |
+| | `chaos` | 120 | 8 | 19 | 18 | 3 | 38 | 0 |
+| | `throttled` | 45 | 4 | 2 | 3 | 0 | 21 | 0 |
+| | `reused` | 180 | 7 | 28 | 24 | 4 | 41 | 0 |
+| 25 | `chaos` | 310 | 19 | 45 | 51 | 17 | 140 | 0 |
+
+No run had a violation, and all 5,522 answers were right. The latest error came 0.14 s after its timeout. Of 84 writes whose client
+was killed, 5 were stored whole and 79 not at all. `cloud status` named the wait in all 7 index outages. The evidence is thin for
+splits, which are rare on a saturated machine, and for erasure coding, which met 6 faults of store nodes and none under `chaos`.
+
+1. **Two detached queries that no client waited for timed out.** In both, a launcher node was killed 4 to 6 s after the submission.
+   That fits the documented loss of all coordinators, but the record does not prove it. If it is the cause, one machine
+   can hold every live coordinator.
+2. **A slow store can also make the outcome unknown.** The case in `limits-and-reuse.md` keeps promise 4: it is an explicit error, and
+   no missed deadline was reported. It contradicted `guarantees.md`, which named only an unreachable store. A timeout of 1 s leaves the commit about
+   0.4 s, which is the profile's p99.99 for a PUT. The document is corrected, and the check still rejects this report outside a
+   failover. It did not recur in the 114 short timeouts above, nor in 200 timeouts of 1 s each under `reused` and `chaos`
+   without node faults, on 32 cores at a load average of 70.
+3. **The reported cost of a 40-worker ASOF join was 18% low** (0.78 to 0.88 of the metered cost in five runs). It is the fourth query of
+   the cost test below; the other four were at 1.01 to 1.05. Conditions: `fault-free`, scaled plans, a load average of 100, and a
+   build from shortly before f2040c2. The cause is not known.
+
+Eight trial runs of earlier builds (seeds 20 and 21, 1,420 queries) had no wrong answer. One failed under `throttled`, with four scratch
+objects after `gc`. That was an error of the checker: they belonged to a killed write without an outcome, whose deadline had not
+passed, and a later `gc` removed them. The checker now waits for those outcomes, as for other killed clients. Two of the new queries
+were rewritten after seed 20, because one was not pruned and the other rarely split.
+
+### Review of the tests changed since ee8a928
+
+| Test | Change | Assessment |
+|---|---|---|
+| Reported cost, command line | One sum over five queries, with the default policy, instead of a bound for each query | **Weaker.** It covers twins and backups now, but the sum of finding 3 is 0.92 and passes. It needs a bound for each query again |
+| Worker at half speed | Also bounds the tail, and requires resumed pieces | Stricter: the seeds, workload and 14 s limit are the same |
+| Random schedules | Counts schedules that started a piece, not those that stored one | That count is slightly weaker. Those of resumed pieces and decisions are new |
+| Statistics under `chaos`; progress | Allow for the decision stage | As strict |
+| The store's `wait_until_healthy` | Also waits until no node is impaired | Stricter on recovery, but the next fault no longer meets a node that is still impaired |
+| `checks/promises` | Every query with `--workers` gets the scaled cost model | The same limits, and more exchanges. The default model's plans are no longer checked here |
+
+`test_outages.py`, `test_throttled.py`, `test_recovery.py` and the simulation's cost test are unchanged.
