@@ -40,6 +40,13 @@ def test_view_ignores_the_names_of_its_reader(team, tmp_path):
     assert run_sql(team, "FROM top", f"--table=top={tmp_path}/quotes.csv") == ["Z,0,0"]
 
 
+def test_only_the_database_name_reaches_a_view_that_a_temporary_one_hides(team):
+    definition = "CREATE TEMP VIEW top AS SELECT 7 AS n"
+    assert run_sql(team, f"{definition}; WITH top AS (SELECT 0) FROM main.top a, memory.main.top b") == ["7,11.0"]
+    assert run_sql(team, f"{definition}; DROP VIEW memory.main.top; FROM top") == ["7"]
+    assert "does not exist" in run_sql(team, "FROM top")
+
+
 def test_view_that_lost_its_input_fails_only_its_readers(team):
     team.run_command("query", "DROP VIEW nbbo; DROP VIEW IF EXISTS nbbo")
     assert "in view `top`: table `nbbo` does not exist" in run_sql(team, "FROM top")

@@ -71,6 +71,8 @@ pub(crate) enum Command {
         kind: ObjectKind,
         name: String,
         may_be_missing: bool,
+        /// False if the name starts with `memory.`, the database of the shared objects.
+        may_be_temporary: bool,
     },
     Insert(Insert),
     CopyTo(CopyTo),
@@ -98,9 +100,9 @@ impl Command {
         } else if parser.accept_words("create") {
             parser.parse_create().map(Self::Create)
         } else if parser.accept_words("drop") {
-            let (kind, may_be_missing, name) =
-                (parser.parse_kind()?, parser.accept_words("if exists"), parser.parse_name()?);
-            parser.expect_end().map(|()| Self::Drop { kind, name, may_be_missing })
+            let (kind, may_be_missing) = (parser.parse_kind()?, parser.accept_words("if exists"));
+            let (may_be_temporary, name) = (!parser.accept_words("memory ."), parser.parse_name()?);
+            parser.expect_end().map(|()| Self::Drop { kind, name, may_be_missing, may_be_temporary })
         } else if parser.accept_words("insert") {
             parser.parse_insert().map(Self::Insert)
         } else if parser.accept_words("copy") {

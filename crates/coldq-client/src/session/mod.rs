@@ -240,8 +240,8 @@ impl Session {
                     Change::default()
                 }
                 Command::Create(definition) => self.create_object(&mut context, definition, outlasts_text).await?,
-                Command::Drop { kind, name, may_be_missing } => {
-                    if context.definitions.remove_definition(kind, &name) {
+                Command::Drop { kind, name, may_be_missing, may_be_temporary } => {
+                    if may_be_temporary && context.definitions.remove_definition(kind, &name) {
                         self.definitions.lock().remove_definition(kind, &name);
                         Change::new(format!("dropped temporary {kind} `{name}`"))
                     } else {

@@ -197,10 +197,15 @@ impl Binder<'_> {
         let table_name =
             path.iter().map(|part| &*part.value).skip_while(is_default_schema).chain([&*last_name]).join(".");
         let mut common_tables = self.common_tables.iter().filter(|(candidate, _)| is_same_name(candidate, &table_name));
-        // Only a shared view can be qualified. It precedes the common table expressions of its name.
+        // A shared view precedes the temporary table of its name, and that precedes the common table expressions, which
+        // cannot be qualified. As in DuckDB, `main.` reaches a temporary table and `memory.` does not.
         let is_view = self.options.shared.view_names.iter().any(|view| is_same_name(view, &table_name));
-        let common_table =
-            if path.is_empty() { common_tables.next_back() } else { common_tables.next().filter(|_| is_view) };
+        let is_temporary = path.first().is_some_and(|part| is_same_name(&part.value, "main"))
+            && self.definitions.tables.iter().any(|table| is_same_name(&table.alias.name.value, &table_name));
+        let common_table = match path.is_empty() {
+            true => common_tables.next_back(),
+            false => common_tables.take(usize::from(is_view) + usize::from(is_temporary)).last(),
+        };
         if let Some((_, relation)) = common_table.cloned() {
             self.charge_expansion(&relation.plan)?;
             return self.rename_columns(relation);
