@@ -157,3 +157,10 @@ a join strategy at run time, and none brackets quantiles; 41 of 100 from 800,000
 
 `python -m differential tpcds` at `ff56eb1`: all 99 queries equal DuckDB's answers, with their column names and order,
 at 1 and at 16 workers.
+
+## 20,000 cases on one build
+
+`python -m differential random --first-case 9100000 --case-count 20000 --jobs 26`, with the engine of f2040c2 and the generator
+of dbb55ee, took under 6 minutes on 32 cores. No answer differed: 19,842 were equal, 151 refused, 3 equal to DuckDB's only
+without its optimizer, and 4 ended with an explicit memory error. None of the explained plans chose a join strategy at run
+time, so this run says little about that path.
