@@ -156,7 +156,7 @@ def test_cluster_benchmark_runs_every_phase_on_three_loopback_machines(tmp_path)
     options += ["--profile", "zero-latency", "--quotes-per-day", 50_000, "--symbols", 50, "--days", 2, "--runs", 1]
     options += ["--queries", "symbol_bars", "feed_latency", "effective_spread", "--layouts", "sorted"]
     options += ["--tpch-scale-factor", 0.01, "--archive-days", 4, "--phase-timeout", 120]
-    options += ["--wide-workers", 4, "--probe-seconds", 0.1, "--probe-disk-mib", 4]
+    options += ["--wide-workers", 4, "--probe-seconds", 0.1]
 
     def run_everywhere(*phases):
         def run_on_host(host):

@@ -12,7 +12,7 @@ import pyarrow as pa
 
 from benchmarks import suite
 from benchmarks.answers import check_runs
-from benchmarks.cluster import limits, reference, scale, ticks, tpch, trino
+from benchmarks.cluster import limits, reference, scale, scale_reference, ticks, tpch, trino
 from benchmarks.cluster.machine import ClusterMachine
 from benchmarks.measurement import RunLog
 from benchmarks.metering import load_profile
@@ -30,17 +30,13 @@ def collect_reports(machine: ClusterMachine) -> None:
     def get_answer(query: Query, is_scale_phase: bool) -> pa.Table | None:
         if query.query_class == "tpch":
             return tpch.open_answers(machine).read_answer(query)
-        return (
-            scale.open_answers(machine, query).read_answer(query)
-            if is_scale_phase
-            else reference.read_answer(machine, query)
-        )
+        return scale_reference.read_answer(machine, query) if is_scale_phase else reference.read_answer(machine, query)
 
     roofline = Roofline(machine.workload, load_profile(options.profile), options.cores, limits.read_limits(machine))
     failed_names = []
     for path in sorted(options.directory.glob(f"runs/{options.label}-*/runs.jsonl")):
         print(f"\n{path.parent.name}")
-        is_scale_phase = path.parent.name.removeprefix(f"{options.label}-").startswith(("scale", "archive"))
+        is_scale_phase = path.parent.name.endswith(("-scale", "-scale-analysts", "-archive"))
         runs = check_runs(RunLog(path.parent), partial(get_answer, is_scale_phase=is_scale_phase))
         if not suite.publish_report(options, runs, roofline, path.with_name("report.json")):
             failed_names.append(path.parent.name)
@@ -64,12 +60,12 @@ PHASES: dict[str, Callable[[ClusterMachine], None]] = {
     "merge-reference": reference.merge_answers,
     "load-tpch": tpch.load_tpch,
     "tpch": tpch.measure_tpch,
+    "scale-load": scale.load_days,
     "scale": scale.measure_scale,
     "scale-analysts": scale.measure_analysts,
-    "scale-reference": scale.store_partials,
     "load-archive": scale.load_archive,
+    "archive-reference": scale.store_archive_reference,
     "archive": scale.measure_archive,
-    "archive-reference": scale.store_archive_partials,
     "collect": collect_reports,
     "compare-trino": trino.compare_trino,
     "stop": ClusterMachine.stop_nodes,
@@ -94,13 +90,13 @@ def add_options(parser: ArgumentParser) -> None:
     add("--answers-directory", type=Path, help="the client's reference answers (default: DIRECTORY/answers)")
     add("--label", default="main", help="names the reports and barriers; use a new one for each command")
     add("--phase-timeout", type=int, default=600, metavar="SECONDS", help="default: %(default)s")
+    add("--straggler-timeout", type=float, metavar="SECONDS", help="a barrier's wait for the last 10%% of the machines")
     add("--launch-queries", nargs="+", default=["effective_spread"], metavar="PATTERN", help="for the phase `launch`")
     add("--launch-runs", type=int, default=1, help="runs of each of those (default: %(default)s)")
     add("--tpch-scale-factor", type=float, default=1000, help="default: %(default)s")
     add("--archive-days", type=int, default=545, help="days after `load-archive` (default: %(default)s)")
     add("--wide-workers", type=int, default=2000, help="workers of the wide queries of `scale` (default: %(default)s)")
     add("--probe-seconds", type=float, default=8, help="duration of each probe of `limits` (default: %(default)s)")
-    add("--probe-disk-mib", type=int, default=2048, help="size of the disk probe's file (default: %(default)s)")
     trino.add_options(parser)
     suite.add_workload_options(parser)
     suite.add_measurement_options(parser)

@@ -6,7 +6,6 @@ import mmap
 import os
 import random
 import socket
-import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -26,8 +25,8 @@ from harness.dataset import LAYOUTS as GENERATOR_LAYOUTS
 
 # After the stand-ins' five ports and Trino's.
 NETWORK_PORT_OFFSET = 6
-NETWORK_TRANSFER_BYTES = 16 * MIB
-REQUEST_TIMEOUT_SECONDS = 10
+NETWORK_TRANSFER_BYTES = 4 * MIB
+REQUEST_TIMEOUT_SECONDS = 3
 THREAD_COUNT = 16
 
 Probe = Callable[[], int]
@@ -71,13 +70,16 @@ def open_network_probe(machine: ClusterMachine) -> Iterator[Probe]:
 
 @contextmanager
 def open_disk_probe(machine: ClusterMachine) -> Iterator[Probe]:
-    """Reads random blocks of 1 MiB past the page cache. A hypervisor may still cache them."""
-    block_count, buffer = machine.options.probe_disk_mib, mmap.mmap(-1, MIB)
-    with tempfile.NamedTemporaryFile(dir=machine.cloud.directory, buffering=0) as file:
-        file.writelines(os.urandom(MIB) for _ in range(block_count))
-        os.fsync(file)
-        with os.fdopen(os.open(file.name, os.O_RDONLY | os.O_DIRECT), "rb", buffering=0) as direct_file:
-            yield lambda: os.preadv(direct_file.fileno(), [buffer], random.randrange(block_count) * MIB)
+    """Reads the first MiB of the store's own files past the page cache. A hypervisor may still cache them."""
+    paths, buffer = list(machine.cloud.directory.glob("store-*/blocks/*/*")), mmap.mmap(-1, MIB)
+    if not paths:
+        raise FileNotFoundError(f"{machine.cloud.directory} has no block file")
+
+    def read_file() -> int:
+        with os.fdopen(os.open(random.choice(paths), os.O_RDONLY | os.O_DIRECT), "rb", buffering=0) as file:
+            return os.preadv(file.fileno(), [buffer], 0)
+
+    yield read_file
 
 
 def create_range_reader(machine: ClusterMachine, objects: list[Row], range_size: int) -> Callable[[], int]:
@@ -127,9 +129,9 @@ def open_small_request_probe(machine: ClusterMachine) -> Iterator[Probe]:
 
 PROBES: dict[str, Callable[[ClusterMachine], AbstractContextManager[Probe]]] = {
     "network": open_network_probe,
-    "disk": open_disk_probe,
     "store_4_mib": open_large_request_probe,
     "store_4_kib": open_small_request_probe,
+    "disk": open_disk_probe,
 }
 
 
@@ -139,13 +141,17 @@ def read_machine_cpu_seconds() -> float:
 
 
 def run_probe(probe: Probe, duration_seconds: float) -> Row:
+    """The time ends with the last successful read, so that a wait for a broken peer does not lower the rate."""
     start, start_cpu_seconds, start_own_cpu_seconds = time.monotonic(), read_machine_cpu_seconds(), time.process_time()
+    end = start + duration_seconds
 
     def read_until_deadline(_: int) -> list[int | None]:
+        nonlocal end
         sizes: list[int | None] = []
         while not sizes or time.monotonic() < start + duration_seconds:
             try:
                 sizes.append(probe())
+                end = max(end, time.monotonic())
             except (BotoCoreError, ClientError, OSError):
                 sizes.append(None)
         return sizes
@@ -153,7 +159,7 @@ def run_probe(probe: Probe, duration_seconds: float) -> Row:
     with ThreadPoolExecutor(THREAD_COUNT) as executor:
         sizes = [size for sizes in executor.map(read_until_deadline, range(THREAD_COUNT)) for size in sizes]
     return {
-        "seconds": time.monotonic() - start,
+        "seconds": end - start,
         "byte_count": sum(filter(None, sizes)),
         "request_count": len(sizes),
         "failure_count": sizes.count(None),
@@ -175,6 +181,7 @@ def summarize_probe(name: str, samples: list[Row]) -> Row:
         "slowest_mb_per_s": min(rates),
         "successes_per_s": (totals["request_count"] - totals["failure_count"]) / totals["seconds"] * len(samples),
         "failed_percent": 100 * totals["failure_count"] / totals["request_count"],
+        "busy_cores_per_machine": totals["cpu_seconds"] / totals["seconds"],
         "cpu_ns_per_byte": 1e9 * totals["cpu_seconds"] / max(1, totals["byte_count"]),
         "other_cpu_ns_per_byte": 1e9 * other_cpu_seconds / max(1, totals["byte_count"]),
         "other_cpu_us_per_request": 1e6 * other_cpu_seconds / totals["request_count"],

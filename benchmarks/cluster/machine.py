@@ -21,7 +21,9 @@ from harness.process import CommandError, build_environment, get_binary_path, wa
 
 # All waiting machines together poll a barrier this often, unless the interval would exceed its maximum.
 BARRIER_POLLS_PER_SECOND = 20
-MAX_BARRIER_POLL_SECONDS = 3
+MAX_BARRIER_POLL_SECONDS = 2
+# --straggler-timeout starts once this share of the machines has arrived.
+QUORUM_FRACTION = 0.9
 Item = TypeVar("Item")
 
 
@@ -47,8 +49,9 @@ class ClusterMachine:
     def s3_client(self) -> Any:
         return self.cloud.create_client()
 
-    def list_objects(self, key_prefix: str) -> list[dict[str, Any]]:
-        pages = self.s3_client.get_paginator("list_objects_v2").paginate(Bucket=self.cloud.bucket, Prefix=key_prefix)
+    def list_objects(self, key_prefix: str, **parameters: str) -> list[dict[str, Any]]:
+        paginator = self.s3_client.get_paginator("list_objects_v2")
+        pages = paginator.paginate(Bucket=self.cloud.bucket, Prefix=key_prefix, **parameters)
         return [item for page in pages for item in page.get("Contents", [])]
 
     def write_json_object(self, key: str, value: object, **conditions: str) -> None:
@@ -138,21 +141,26 @@ class ClusterMachine:
         def write_marker(suffix: str) -> bool:
             """The marker holds a time by which every machine has seen it."""
             try:
-                self.write_json_object(f"{prefix}/{suffix}", time.time() + 2 * interval_seconds)
+                self.write_json_object(f"{prefix}/{suffix}", time.time() + 1.25 * interval_seconds)
             except (BotoCoreError, ClientError) as error:
                 print(f"cannot write {prefix}/{suffix}, retrying: {error}", flush=True)
                 return False
             return True
 
+        def wait_for_arrivals(fraction: float, timeout_seconds: float) -> None:
+            count = int(fraction * len(self._awaited_hosts))
+            wait_until(
+                lambda: len(self._awaited_hosts & list_names("arrived/")) >= count,
+                f"{count} machines have finished {name}",
+                timeout_seconds,
+                min(0.25, interval_seconds),
+            )
+
         if self.is_client:
             try:
-                description = f"all machines have finished {name}"
-                wait_until(
-                    lambda: self._awaited_hosts <= list_names("arrived/"),
-                    description,
-                    self.options.phase_timeout,
-                    min(1, interval_seconds),
-                )
+                if self.options.straggler_timeout is not None:
+                    wait_for_arrivals(QUORUM_FRACTION, self.options.phase_timeout)
+                wait_for_arrivals(1, self.options.straggler_timeout or self.options.phase_timeout)
             except TimeoutError as error:
                 print(f"{error}; continuing without {sorted(self._awaited_hosts - list_names('arrived/'))}", flush=True)
             # A lost machine delays one barrier. A late one is awaited again once it has caught up.
