@@ -53,7 +53,7 @@ def run_command(options: Namespace) -> bool:
         draw = suite.draw_queries if options.analysts == 1 else suite.draw_analyst_queries
         for round_index, client in product(range(options.runs), clients):
             install_worker(cloud_directory, client.binary_path)
-            jobs = suite.plan_round(options, workload, client, draw, round_index)
+            jobs = suite.plan_round(options, workload, draw, client, round_index)
             measure_jobs(jobs, log, options.analysts, options.timeout)
     answers = prepare_answers(options.directory, workload, (run.query for run in log.read_runs()))
     runs = check_runs(log, answers.read_answer)

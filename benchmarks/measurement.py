@@ -7,7 +7,7 @@ import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import asdict, dataclass, field, replace
+from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from subprocess import TimeoutExpired
 from typing import Any
@@ -18,7 +18,7 @@ from pyarrow import parquet
 from benchmarks.metering import Figures, Meter, read_reported_figures
 from benchmarks.queries import Query
 from harness.cloud import Cloud
-from harness.process import Argument, CommandError, get_binary_path
+from harness.process import Argument, CommandError
 
 
 @dataclass(frozen=True)
@@ -28,6 +28,8 @@ class Job:
     cloud: Cloud
     worker_count: int | None
     """`None` leaves the choice to the planner."""
+    replacement_sql: str | None = None
+    """Runs instead of `query.sql`, and has the same answer."""
 
 
 @dataclass
@@ -93,11 +95,10 @@ def measure_job(job: Job, log: RunLog, timeout_seconds: int, is_alone: bool) -> 
     width_arguments: list[Argument] = [] if job.worker_count is None else ["--workers", job.worker_count]
     timeline_path = log.directory / "timelines" / f"{job.query.name}-{job.layout}-{run.start_unix_seconds:.3f}.html"
     timeline_path.parent.mkdir(parents=True, exist_ok=True)
-    # The stand-ins' own build reads their status.
-    meter = Meter(replace(job.cloud, binary_path=get_binary_path())) if is_alone else None
+    sql, meter = job.replacement_sql or job.query.sql, Meter(job.cloud) if is_alone else None
     try:
         outcome = job.cloud.run_query(
-            job.query.sql, *width_arguments, "--timeline", timeline_path, timeout_seconds=timeout_seconds
+            sql, *width_arguments, "--timeline", timeline_path, timeout_seconds=timeout_seconds
         )
     except (CommandError, TimeoutExpired) as error:
         run.error = str(error)
@@ -110,7 +111,7 @@ def measure_job(job: Job, log: RunLog, timeout_seconds: int, is_alone: bool) -> 
         run.figures |= meter.read_figures()
         start = time.monotonic()
         with suppress(CommandError, TimeoutExpired):
-            job.cloud.estimate_query(job.query.sql, *width_arguments, "--timeout", f"{timeout_seconds}s")
+            job.cloud.estimate_query(sql, *width_arguments, "--timeout", f"{timeout_seconds}s")
             run.figures["planning_s"] = time.monotonic() - start
     log.append_run(run, result)
     return run

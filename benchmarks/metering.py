@@ -4,12 +4,13 @@ import time
 import tomllib
 from collections.abc import Mapping
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 from statistics import median
 from typing import Any
 
 from harness.cloud import Cloud
-from harness.process import REPOSITORY_DIRECTORY, CommandError, wait_until
+from harness.process import REPOSITORY_DIRECTORY, CommandError, get_binary_path, wait_until
 
 Figures = dict[str, float]
 
@@ -42,6 +43,10 @@ def read_reported_figures(statistics: Mapping[str, Any]) -> Figures:
     return figures
 
 
+def get_unreachable_nodes(status: Mapping[str, Any]) -> tuple[set[str], set[str]]:
+    return set(status["unreachable_launcher_nodes"]), set(status["store"]["unreachable_store_nodes"])
+
+
 class Meter:
     """Reads the stand-ins' counters around a query that runs alone.
 
@@ -49,12 +54,16 @@ class Meter:
     """
 
     def __init__(self, cloud: Cloud) -> None:
-        self._cloud = cloud
+        # The stand-ins' own build reads their status.
+        self._cloud = replace(cloud, binary_path=get_binary_path())
         self._start_unix_ms = int(time.time() * 1000)
         self._initial_status = self._read_status()
 
     def read_figures(self) -> Figures:
-        """Waits for the workers to exit; a paused one is billed until now. Returns no figure if a node is down."""
+        """Waits for the workers to exit; a paused one is billed until now.
+
+        Returns no figure if a node's counters have entered or left the sums meanwhile.
+        """
         status = self._initial_status
 
         def have_workers_exited() -> bool:
@@ -64,7 +73,7 @@ class Meter:
 
         with suppress(TimeoutError):
             wait_until(have_workers_exited, "the query's workers have exited", EXIT_TIMEOUT_SECONDS, 0.2)
-        if not status:
+        if not status or get_unreachable_nodes(status) != get_unreachable_nodes(self._initial_status):
             return {}
         records, now_unix_ms = status["invocations"], time.time() * 1000
         billed_ms = sum(
@@ -98,4 +107,4 @@ class Meter:
         except CommandError as error:
             print(f"cannot meter the query: {error}", flush=True)
             return {}
-        return {} if status["unreachable_launcher_nodes"] or not status["store"] else status
+        return status if status["store"] else {}

@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
-from statistics import fmean, geometric_mean
+from statistics import fmean, geometric_mean, median
 from string import ascii_uppercase
 from typing import Any
 
@@ -21,6 +21,8 @@ FIGURE_NAMES = ["dollars", "cpu_s", "duckdb_cpu_s", "billed_s", "planning_s", "t
 FIGURE_NAMES += ["workers", "scanned_mb", "exchanged_mb", "roofline_s"]
 # Below this, the ratio of CPU times compares the engines' start-up.
 MIN_COMPARED_CPU_SECONDS = 2
+MIN_SLOW_QUERY_SECONDS = 4
+MIN_LARGE_SCAN_MB = 10_000
 
 
 def compute_percentile(values: Sequence[float], percent: int) -> float:
@@ -72,20 +74,29 @@ def summarize_totals(layout_row: Row, query_rows: Sequence[Row], baseline_rows: 
         for row in query_rows
         if (row["duckdb_cpu_s"] or 0) > MIN_COMPARED_CPU_SECONDS
     ]
-    speedups = [
-        baseline["p50_s"] / row["p50_s"]
+    median_pairs = [
+        (baseline["p50_s"], row["p50_s"])
         for row in query_rows
         for baseline in select_rows(baseline_rows, row, "layout", "query")
         if math.isfinite(baseline["p50_s"] + row["p50_s"])
     ]
+    tails = [row["tail"] for row in query_rows if row["tail"] and row["scanned_mb"] > MIN_LARGE_SCAN_MB]
+    throttled_percents = [100 * row["throttled"] / row["requests"] for row in query_rows if row["requests"]]
     return {
         **{name: value for name, value in layout_row.items() if name not in FIGURE_NAMES},
         "total_dollars": sum_figure("dollars"),
+        "worst_dollars": max(row["dollars"] or 0 for row in query_rows),
+        "worst_planning_s": max(row["planning_s"] or 0 for row in query_rows),
+        "tail": median(tails) if tails else None,
+        "worst_tail": max(tails, default=None),
         "billed_over_cpu": sum_figure("billed_s") / (sum_figure("cpu_s") or 1),
-        "throttled_percent": 100 * sum_figure("throttled") / (sum_figure("requests") or 1),
+        "worst_throttled_percent": max(throttled_percents, default=None),
         "cpu_over_duckdb": compute_geometric_mean(cpu_ratios),
         "worst_cpu_over_duckdb": max(cpu_ratios, default=None),
-        "speedup": compute_geometric_mean(speedups),
+        "speedup": compute_geometric_mean([old / new for old, new in median_pairs]),
+        "slow_speedup": compute_geometric_mean(
+            [old / new for old, new in median_pairs if old > MIN_SLOW_QUERY_SECONDS]
+        ),
     }
 
 

@@ -47,6 +47,7 @@ SELECTIVE_QUERY_NAMES = {
     *("order_flow_regression", "quotes_around_largest_trades", "rolling_median_outliers", "run_up_before_blocks"),
     *("closing_quotes", "volume_bars", "watchlist_spreads"),
 }
+UNMODELLED_CLASSES = {HELD_OUT_CLASS, "archive", "large_scan", "optimized", "tpch"}
 
 
 @dataclass(frozen=True)
@@ -128,7 +129,7 @@ class Roofline:
 
     def compute_seconds(self, query: Query, layout: str, worker_count: int | None) -> float | None:
         """`query` is bound. Returns `None` where the model cannot tell how many rows it needs."""
-        if query.query_class in (HELD_OUT_CLASS, "archive", "tpch") or query.name in SELECTIVE_QUERY_NAMES:
+        if query.query_class in UNMODELLED_CLASSES or query.name in SELECTIVE_QUERY_NAMES:
             return None
         text = re.sub(r"--.*|/\*.*?\*/", "", query.sql)
         words, is_sorted = set(re.findall(r"\w+", text)), get_row_order(layout) == "sorted"

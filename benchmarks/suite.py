@@ -116,10 +116,10 @@ def get_worker_count(options: Namespace) -> int | None:
 
 
 def plan_jobs(options: Namespace, workload: Workload, cloud: Cloud) -> list[Job]:
-    return [job for index in range(options.runs) for job in plan_round(options, workload, cloud, draw_queries, index)]
+    return [job for index in range(options.runs) for job in plan_round(options, workload, draw_queries, cloud, index)]
 
 
-def plan_round(options: Namespace, workload: Workload, cloud: Cloud, draw: DrawQueries, round_index: int) -> list[Job]:
+def plan_round(options: Namespace, workload: Workload, draw: DrawQueries, cloud: Cloud, round_index: int) -> list[Job]:
     """A round runs each query on each layout in a random order, so an interrupted benchmark is unbiased."""
     jobs = [
         Job(

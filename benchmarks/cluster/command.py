@@ -12,7 +12,7 @@ import pyarrow as pa
 
 from benchmarks import suite
 from benchmarks.answers import check_runs
-from benchmarks.cluster import limits, reference, scale, scale_reference, ticks, tpch, trino
+from benchmarks.cluster import limits, optimize, reference, scale, scale_reference, ticks, tpch, trino
 from benchmarks.cluster.machine import ClusterMachine
 from benchmarks.measurement import RunLog
 from benchmarks.metering import load_profile
@@ -52,6 +52,8 @@ PHASES: dict[str, Callable[[ClusterMachine], None]] = {
     "benchmark": ticks.measure_queries,
     "launch": ticks.measure_launch,
     "analysts": ticks.measure_concurrent_analysts,
+    "large-scan": ticks.measure_large_scan,
+    "optimize": optimize.measure_optimize,
     "start-trino": trino.start_trino,
     "prepare-trino": trino.prepare_trino,
     "trino": trino.measure_trino,

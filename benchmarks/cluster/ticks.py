@@ -1,17 +1,21 @@
 """The phases that load the benchmark's ticks and time its queries."""
 
+import re
 import time
+from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 from itertools import product
 
 from benchmarks import suite
 from benchmarks.cluster.machine import ClusterMachine
 from benchmarks.loading import generate_objects
-from benchmarks.measurement import Run, RunLog, measure_jobs
+from benchmarks.measurement import Job, Run, RunLog, measure_jobs
 from benchmarks.metering import read_reported_figures
 from benchmarks.queries import load_queries
 from benchmarks.report import write_json
 from benchmarks.wide_join import measure_wide_query
+from harness.cloud import Cloud
 
 
 def create_run_log(machine: ClusterMachine, name: str) -> RunLog:
@@ -33,7 +37,9 @@ def index_ticks(machine: ClusterMachine) -> None:
             print(f"{binary_path} indexed the {layout} layout in {time.monotonic() - start:.1f} s", flush=True)
 
 
-def measure_rounds(machine: ClusterMachine, name: str, draw: suite.DrawQueries, analyst_count: int) -> None:
+def alternate_binaries(
+    machine: ClusterMachine, name: str, plan_round: Callable[[Cloud, int], list[Job]], analyst_count: int
+) -> None:
     """Runs each round with each binary in turn. Several binaries need every machine, to replace its worker."""
     options, log = machine.options, create_run_log(machine, name)
     start_deadline = time.monotonic() + options.phase_timeout
@@ -41,9 +47,12 @@ def measure_rounds(machine: ClusterMachine, name: str, draw: suite.DrawQueries, 
         if len(options.binaries) > 1:
             machine.switch_workers(binary_path, f"{name}-{turn_index}")
         if machine.is_client:
-            cloud = replace(machine.cloud, binary_path=binary_path)
-            jobs = suite.plan_round(options, machine.workload, cloud, draw, round_index)
+            jobs = plan_round(replace(machine.cloud, binary_path=binary_path), round_index)
             measure_jobs(jobs, log, analyst_count, options.timeout, start_deadline - time.monotonic())
+
+
+def measure_rounds(machine: ClusterMachine, name: str, draw: suite.DrawQueries, analyst_count: int) -> None:
+    alternate_binaries(machine, name, partial(suite.plan_round, machine.options, machine.workload, draw), analyst_count)
 
 
 def measure_queries(machine: ClusterMachine) -> None:
@@ -52,6 +61,23 @@ def measure_queries(machine: ClusterMachine) -> None:
 
 def measure_concurrent_analysts(machine: ClusterMachine) -> None:
     measure_rounds(machine, "analysts", suite.draw_analyst_queries, machine.options.analysts)
+
+
+def measure_large_scan(machine: ClusterMachine) -> None:
+    """Reads all columns of all layouts' quotes in one query. The layouts hold equal rows, so it divides each count."""
+    workload, layouts = machine.workload, machine.options.layouts
+    [query] = workload.bind_queries(load_queries(["quote_quality"]), 0, layouts[0])
+    bucket = machine.cloud.bucket
+    urls = {f"quotes_{index}": f"{workload.get_url(bucket, layout)}/quotes/" for index, layout in enumerate(layouts)}
+    union = " UNION ALL ".join(f"SELECT * FROM {name}" for name in urls)
+    sql = re.sub(r" AS \w+_count", rf" // {len(urls)}\g<0>", query.sql).replace("FROM quotes", f"FROM ({union})")
+
+    def plan_round(cloud: Cloud, _round_index: int) -> list[Job]:
+        catalog = workload.select_catalog(cloud, "union")
+        catalog.add_tables(urls)
+        return [Job(replace(query, query_class="large_scan"), "+".join(layouts), catalog, None, sql)]
+
+    alternate_binaries(machine, "large-scan", plan_round, 1)
 
 
 def measure_launch(machine: ClusterMachine) -> None:

@@ -1,6 +1,7 @@
-"""Compares the workers' CPU time in a benchmark report with that of DuckDB, Polars and ClickHouse on the same files."""
+"""Compares a report's CPU and elapsed times with those of DuckDB, Polars and ClickHouse on the same files."""
 
 import json
+import math
 import time
 from argparse import ArgumentParser, Namespace
 from collections.abc import Callable, Sequence
@@ -17,6 +18,9 @@ from benchmarks.peers.similarity import check_similarity
 from benchmarks.report import Row, format_table, write_json
 from benchmarks.workload import Workload
 
+# Each measure, with its column in the report of `run`.
+REPORT_COLUMNS = {"cpu": "cpu_s", "elapsed": "p50_s"}
+
 
 def add_options(parser: ArgumentParser) -> None:
     suite.add_workload_options(parser)
@@ -31,19 +35,28 @@ def add_options(parser: ArgumentParser) -> None:
 def run_command(options: Namespace) -> bool:
     workload = suite.create_workload(options)
     query_rows = read_report(options.report, workload)["queries"] if options.report else []
-    coldq_seconds = {(row["layout"], row["query"]): row["cpu_s"] for row in query_rows}
-    rows = read_report(options.reuse, workload)["cpu_seconds"] if options.reuse else measure_peers(options, workload)
+    coldq_seconds = {
+        (row["layout"], row["query"], measure): math.inf if row["misses"] else row[column]
+        for row in query_rows
+        for measure, column in REPORT_COLUMNS.items()
+    }
+    rows = read_report(options.reuse, workload)["seconds"] if options.reuse else measure_peers(options, workload)
     for row in rows:
-        row["coldq"] = coldq_seconds.get((row["layout"], row["query"]))
+        row["coldq"] = coldq_seconds.get((row["layout"], row["query"], row["measure"]))
+        row["best"] = min(filter(None, map(row.get, options.engines)), default=None)
 
     ratio_rows = [
-        summarize_ratios(layout, query_class, engine, rows)
+        {
+            "measure": measure,
+            **summarize_ratios(layout, query_class, engine, [row for row in rows if row["measure"] == measure]),
+        }
+        for measure in REPORT_COLUMNS
         for layout in options.layouts
-        for engine in options.engines
+        for engine in (*options.engines, "best")
         for query_class in (*dict.fromkeys(row["class"] for row in rows), "all")
     ]
-    print(f"\nCPU seconds\n\n{format_table(rows)}\n\ncoldq's CPU time over the peer's\n\n{format_table(ratio_rows)}")
-    output = {"workload": workload.name, "threads": options.threads, "cpu_seconds": rows, "ratios": ratio_rows}
+    print(f"\nSeconds\n\n{format_table(rows)}\n\ncoldq's time over the peer's\n\n{format_table(ratio_rows)}")
+    output = {"workload": workload.name, "threads": options.threads, "seconds": rows, "ratios": ratio_rows}
     write_json(options.output or options.directory / "peers.json", output)
     return True
 
@@ -62,27 +75,30 @@ def measure_peers(options: Namespace, workload: Workload) -> list[Row]:
         queries = workload.bind_queries(suite.select_queries(options), 0, layout)
         answers = prepare_answers(options.directory, workload, queries)
         for query in queries:
-            row: Row = {"layout": layout, "class": query.query_class, "query": query.name}
+            times: dict[str, dict[str, float]] = {engine: {} for engine in options.engines}
             for engine in options.engines:
                 run_query = ENGINES[engine](query, directories, layout, options.threads)
                 try:
-                    row[engine] = run_query and measure_cpu_seconds(run_query, answers.read_answer(query), options.runs)
+                    if run_query is not None:
+                        times[engine] = measure_seconds(run_query, answers.read_answer(query), options.runs)
                 except Exception as error:  # Each engine has its own exception types.
                     print(f"{engine} failed {query.name} on the {layout} layout: {str(error)[:300]}", flush=True)
-                    row[engine] = None
-            rows.append(row)
+            for measure in REPORT_COLUMNS:
+                keys: Row = {"measure": measure, "layout": layout, "class": query.query_class, "query": query.name}
+                rows.append(keys | {engine: seconds.get(measure) for engine, seconds in times.items()})
     return rows
 
 
-def measure_cpu_seconds(run_query: Callable[[], pa.Table], expected: pa.Table, run_count: int) -> float:
+def measure_seconds(run_query: Callable[[], pa.Table], expected: pa.Table, run_count: int) -> dict[str, float]:
     """The peers run in this process, whose CPU clock covers all their threads."""
-    durations = []
+    cpu_times, elapsed_times = [], []
     for _ in range(run_count):
-        start = time.process_time()
+        start_cpu_seconds, start = time.process_time(), time.monotonic()
         result = run_query()
-        durations.append(time.process_time() - start)
+        cpu_times.append(time.process_time() - start_cpu_seconds)
+        elapsed_times.append(time.monotonic() - start)
         check_similarity(result, expected)
-    return median(durations)
+    return {"cpu": median(cpu_times), "elapsed": median(elapsed_times)}
 
 
 def summarize_ratios(layout: str, query_class: str, engine: str, rows: Sequence[Row]) -> Row:
