@@ -94,12 +94,12 @@ answers were not checked, because the store was erased before `collect` ran.
 **The reference.** An ordinary shard took 52 s on one core, but the most active symbol's took 175 s on four, and that shard grows with
 the cluster. The hot shards can now be computed in advance, with `prepare-reference`. For 294 machines that took 142 CPU-minutes.
 
-**Faults under eight analysts** are in [Scale](../docs/scale.md). No fault changed the duration of a round by more than 13%. The
+**Faults under eight analysts** are in [another entry](many-machine-figures.md). No fault changed the duration of a round by more than 13%. The
 rounds overload the cluster on purpose: a scan that takes 5 to 9 s alone takes up to 49 s, with or without a fault.
 
 ## 300 machines, both layouts
 
-The figures are in [Scale](../docs/scale.md). Needless backups in the shuffle fell from 500 to 38. These bottlenecks remain:
+The figures are in [another entry](many-machine-figures.md). Needless backups in the shuffle fell from 500 to 38. These bottlenecks remain:
 
 | Bottleneck | Evidence | Next attempt |
 |---|---|---|

@@ -61,7 +61,7 @@ intervals, against 0.02 s from a plain table. Read the worst ratio and the singl
 
 ## Limits
 
-docs/scale.md has the figures. I expected the disks to matter. They read 18 times as fast as the store serves, probably from the hosts'
+[Another entry](many-machine-figures.md) has the figures. I expected the disks to matter. They read 18 times as fast as the store serves, probably from the hosts'
 caches, so 14 TB may differ. The network is bound by CPU: plain TCP costs 6.8 ns per byte and the store 9.0, so the 49 GB that a look-up
 in arrival order fetched cost more CPU time in transfer (440 s, modelled) than in the workers (182 s). The store reaches 71% of plain TCP.
 The 2.3 ms per small request include the background work of machines that one prefix's rate left mostly idle. The probe now spreads its

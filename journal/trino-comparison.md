@@ -29,7 +29,7 @@ nothing about the target: the machine was shared, and the data was a fifth of th
 
 ## On eight machines
 
-The figures are in [Scale](../docs/scale.md). coldq wins the joins and ties the scans, although its scans take 0.3 of Trino's CPU time.
+The figures are in [another entry](many-machine-figures.md). coldq wins the joins and ties the scans, although its scans take 0.3 of Trino's CPU time.
 
 Both engines' scans wait for the network. A machine's tunnel is served by single threads, which ran at 45 to 83% of a core each
 while more than half of the machine was idle. coldq moved 110 to 170 MB/s per machine, and Trino up to 230 MB/s. The same coldq query,

@@ -1,7 +1,7 @@
-# Scale
+# Figures of builds up to `f2040c2` on many machines
 
 Figures from separate virtual machines with 4 GiB per core, under `standard` unless a row says otherwise. Their overlay network uses
-their cores, and their speed varies by up to a factor of two. [Benchmark](benchmark.md#many-machines) describes the command. Bold marks an
+their cores, and their speed varies by up to a factor of two. [Benchmark](../docs/benchmark.md#many-machines) describes the command. Bold marks an
 unmet target.
 
 ## A real-size day on 48 machines
@@ -15,69 +15,7 @@ Commit `ee8a928`, on 48 worker machines of two cores, with `--real-size --earlie
 | The store, GETs of 4 MiB | 6.3 GB/s | 131 MB/s | 83 MB/s | 9.0 ns per byte |
 | The store, GETs of 4 KiB on one prefix, for 8 s | 6,100 a second | | | 2.3 ms per request, on mostly idle machines |
 
-The queries below ran at commit `f2040c2` with default options, on the stand-ins of `ee8a928`. The data has five days and 4.1 billion quotes, and queries
-of one day read the last, with 2.9 billion. Every answer equals DuckDB's, but that of `closing_quotes` was checked for only 7,346 of its 7,422 rows.
-The [journal](../journal/real-size-benchmark.md#f2040c2-against-ee8a928) has every run. The held-out queries have not been run.
-
-```sh
-python3 -m benchmarks cluster start load index benchmark reference merge-reference collect --hosts ... \
-    --real-size --earlier-day-fraction 0.1 --seed 9 --layouts sorted-pyarrow arrival-pyarrow --runs 1 --queries ...
-```
-
-### Queries used for tuning
-
-Single runs. At `ee8a928`, six of these 20 exceeded 30 s.
-
-| Query | `sorted-pyarrow`: seconds | Dollars | CPU s | Billed s | Requests | `arrival-pyarrow`: seconds | Dollars | CPU s | Billed s | Requests |
-|---|---|---|---|---|---|---|---|---|---|---|
-| `symbol_trades_with_quotes` | 0.496 | 0.000044 | 0.0798 | 0.375 | 36 | 13.7 | 0.0919 | 131 | 1,523 | 71,495 |
-| `last_quote_before_time` | 0.546 | 0.000032 | 0.0582 | 0.210 | 29 | 1.55 | 0.00514 | 6.41 | 49.6 | 2,665 |
-| `trade_value_histogram` | 1.38 | 0.00642 | 10.8 | 41.3 | 4,929 | 1.98 | 0.00696 | 12.4 | 48.4 | 5,275 |
-| `spread_by_symbol` | 11.2 | 0.0725 | 220 | 1,271 | 49,602 | 15.0 | 0.116 | 421 | 2,125 | 81,352 |
-| `closing_quotes` | 9.99 | 0.0733 | 183 | 1,372 | 44,262 | 14.5 | 0.113 | 344 | 2,214 | 58,395 |
-| `quotes_around_largest_trades` | 2.94 | 0.00936 | 14.2 | 97.6 | 6,486 | 4.00 | 0.0292 | 41.7 | 383 | 15,626 |
-| `effective_spread` | 12.9 | 0.0816 | 243 | 1,447 | 48,489 | 21.9 | 0.163 | 616 | 3,218 | 83,746 |
-| `venue_spread_at_trades` | 12.0 | 0.0787 | 207 | 1,305 | 46,295 | 19.4 | 0.142 | 513 | 2,746 | 74,345 |
-| `markouts` | 16.3 | 0.111 | 403 | 1,977 | 60,660 | 53.7 | 0.533 | 1,686 | 9,735 | 292,148 |
-| `venue_quantiles` | 19.5 | 0.148 | 368 | 3,460 | 37,290 | 17.3 | 0.154 | 343 | 3,710 | 38,446 |
-
-Five of them alternated with `ee8a928` on `sorted-pyarrow`, with `--binaries OLD NEW --runs 3`. The last four columns are medians, with `ee8a928`'s in parentheses.
-
-| Query | Seconds | Seconds at `ee8a928` | Dollars | CPU s | Requests | MB scanned |
-|---|---|---|---|---|---|---|
-| `symbol_trades_with_quotes` | 0.462, 0.543, 0.580 | 0.626, 0.415, 0.763 | 0.000045 (0.000036) | 0.0808 (0.0711) | 38 (37) | 3.77 (3.77) |
-| `trade_value_histogram` | 1.48, 2.16, 1.60 | 2.79, 2.98, 2.52 | 0.00689 (0.0381) | 10.5 (20.5) | 5,121 (31,703) | 502 (502) |
-| `spread_by_symbol` | 12.0, 10.8, 11.6 | 16.8, 19.7, 21.1 | 0.0710 (0.255) | 224 (309) | 49,473 (335,228) | 35,402 (9,805) |
-| `quotes_around_largest_trades` | 2.80, 2.73, 3.18 | 10.6, 13.2, 18.6 | 0.00915 (0.222) | 14.4 (193) | 6,439 (164,817) | 2,746 (29,403) |
-| `effective_spread` | 12.6, 12.1, 13.8 | 13.9, 56.6, 10.3 | 0.0803 (0.0911) | 217 (229) | 47,485 (82,752) | 37,403 (32,636) |
-
-### A random sample of the other queries
-
-Single runs of 19 of the other 54 queries on `sorted-pyarrow`. **Three failed.** `reordered_quotes` overloaded the machines, invoked 11,654 workers for a plan of 983,
-and passed its cost limit of $5. One machine ran out of memory, so the rows after it lack that machine's store node.
-`latency_quantiles` is a regression: `ee8a928` answers it in 17.7 s.
-
-| Query | Seconds | Dollars | CPU s | Billed s | Requests |
-|---|---|---|---|---|---|
-| `realized_volatility` | 9.90 | 0.0766 | 167 | 1,335 | 46,586 |
-| `same_microsecond_quotes` | 35.3 | 0.596 | 1,289 | 10,465 | 311,769 |
-| `top_symbol_next_quote` | 2.44 | 0.00626 | 22.7 | 58.3 | 7,073 |
-| `trades_at_quote_updates` | 13.9 | 0.106 | 236 | 2,071 | 45,093 |
-| `venue_share_pivot` | 2.05 | 0.00578 | 10.2 | 34.1 | 9,322 |
-| `quote_gaps` | 19.6 | 0.208 | 263 | 4,765 | 48,064 |
-| `reordered_quotes` | **timeout** | **over 8** | 2,159 | 278,128 |  |
-| `order_arrival_prices` | 1.67 | 0.00217 | 0.526 | 6.69 | 950 |
-| `venue_coverage` | 13.4 | 0.0963 | 252 | 1,768 | 56,184 |
-| `trade_bursts` | 8.89 | 0.0728 | 158 | 866 | 54,291 |
-| `symbol_trades` | 0.587 | 0.000032 | 0.0228 | 0.189 | 19 |
-| `volume_bars` | 13.5 | 0.0111 | 49.9 | 138 | 7,678 |
-| `most_traded` | 1.34 | 0.00456 | 8.90 | 23.3 | 6,994 |
-| `symbol_closing_quotes` | 0.510 | 0.000037 | 0.0286 | 0.199 | 30 |
-| `lee_ready_imbalance` | 15.1 | 0.133 | 265 | 1,860 | 77,324 |
-| `trades_at_unquoted_prices` | 11.9 | 0.225 | 195 | 4,447 | 69,410 |
-| `quote_bursts` | 41.0 | 0.894 | 1,089 | 21,954 | 178,471 |
-| `latency_quantiles` | **out of memory** |  |  |  |  |
-| `distinct_messages` | **timeout** | 1.56 | 2,652 | 32,255 | 666,604 |
+[The real-size benchmark](real-size-benchmark.md#f2040c2-against-ee8a928) has the runs of `f2040c2` on these machines.
 
 | Target | Result of the 36 single runs that answered |
 |---|---|
@@ -86,19 +24,9 @@ and passed its cost limit of $5. One machine ran out of memory, so the rows afte
 | Billed time is at most 2.5 times the CPU time | **8.9 times**, with up to eight workers per core |
 | A large scan's last task ends within 1.2 times its median task's end | **1.4** as a median over the scans above 20 GB, and **2.2** at worst |
 
-### Writing tables
-
-Single runs on `arrival-pyarrow`, with 47 store nodes. Dollars are the engine's. Row counts and two column sums equal the originals'.
-
-| Command | Rows | Seconds | Workers | Dollars | Output |
-|---|---|---|---|---|---|
-| `CREATE TABLE day_trades AS FROM trades WHERE date = '2026-01-09'` | 147 million | 4.5 | 125 | 0.019 | 2.2 GB in 125 files |
-| `coldq table optimize quotes --partition-by date --sort-by symbol,ts`, a day of 6.7 GB | 294 million | 17.3 | 348 | 0.25 | 2.6 GB in 348 files |
-| The same, a day of 64 GB | 2.9 billion | **cancelled after 43** | **12,363** for a plan of 1,939 | **over 5.8**, metered | None |
-
 ## 480 cores and 1,000 machines
 
-Single runs at commit `ee8a928`, with default options. They have not been repeated with a later build.
+Single runs at commit `ee8a928`, with default options.
 
 | 30 model-written analyst queries on 480 cores; five days with 6 billion quotes | Sorted files | Arrival order |
 |---|---|---|
@@ -182,7 +110,7 @@ The target under a fault is 1.5 times the p95 without one. The popular look-ups 
 
 ## Against a warm Trino cluster
 
-Cold coldq at commit `40fd5d8` with 64 workers, and [Trino 434](benchmark.md#an-always-on-trino-cluster), on the same store and the same 8 machines
+Cold coldq at commit `40fd5d8` with 64 workers, and [Trino 434](../docs/benchmark.md#an-always-on-trino-cluster), on the same store and the same 8 machines
 of 8 cores; 8 days of 305 million quotes. Each query ran once on each engine. coldq's 52 answers equal DuckDB's, and Trino's were not checked.
 Ten of Trino's runs timed out, and count as 60 s.
 
@@ -196,4 +124,4 @@ Ten of Trino's runs timed out, and count as 60 s.
 | arrival | scan | 8 | 22.3 | 18.8 | **0.9** | 0.6 to 1.2 |
 
 The joins and shuffles meet the target of twice Trino's speed. **Six of the 16 scans lose by more than 1.5 s**, where the target allows only the launch time.
-Both engines' scans [wait for the machines' network](../journal/trino-comparison.md#on-eight-machines).
+Both engines' scans [wait for the machines' network](trino-comparison.md#on-eight-machines).
