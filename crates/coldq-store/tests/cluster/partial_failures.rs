@@ -47,7 +47,7 @@ async fn partly_cut_off_node_is_named_read_through_relays_emptied_and_taken_back
     })
     .await?;
     cluster.network.isolate_nodes(&[]);
-    cluster.wait_until_healthy().await?;
+    cluster.wait_until_none_is_avoided().await?;
     write_samples(&cluster, 7, "after").await?;
     assert!(cluster.count_block_files([0]) > file_count);
     cluster.destroy_node(Node::Store(0))?;
@@ -81,7 +81,7 @@ async fn slow_node_is_named_and_taken_back() -> Result<()> {
 
     assert_eq!(cluster.wait_for_impaired_nodes(&[Node::Store(3)]).await?, [Impairment::Slow]);
     cluster.network.isolate_nodes(&[]);
-    cluster.wait_until_healthy().await
+    cluster.wait_until_none_is_avoided().await
 }
 
 #[tokio::test]

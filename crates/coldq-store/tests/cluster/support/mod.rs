@@ -199,11 +199,16 @@ impl Cluster {
         Ok(kill(Pid::from_raw(self.get_process_id(node) as i32), signal)?)
     }
 
-    /// Waits until every index node votes, and every store node knows that none is impaired.
+    /// Waits until every node answers and every index node votes. The store must tolerate the next fault from then on,
+    /// although store nodes may still avoid a peer that has returned.
     pub async fn wait_until_healthy(&self) -> Result<()> {
         self.admin.wait_until_ready(TIMEOUT).await?;
         wait_until("all index nodes vote", async || Ok(self.admin.get_status().await.unready_index_nodes.is_empty()))
-            .await?;
+            .await
+    }
+
+    /// Waits until every store node knows that none is impaired.
+    pub async fn wait_until_none_is_avoided(&self) -> Result<()> {
         for node in self.list_nodes().into_iter().filter(|node| matches!(node, Node::Store(_))) {
             wait_until("no store node is impaired", async || {
                 let health = probe_node(self.get_address(node)).await;
