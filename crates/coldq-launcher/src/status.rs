@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use coldq_profile::Profile;
-use futures::StreamExt;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +13,6 @@ use crate::peer::{Peer, PeerRequest};
 
 /// Each node keeps the records of this many finished executions, about 10 MB.
 const MAX_RECORD_COUNT: usize = 50_000;
-const MAX_CONCURRENT_STATUS_CALLS: usize = 64;
 
 /// Declares `Counters` and its field-wise sum from one list of fields.
 macro_rules! declare_counters {
@@ -199,11 +198,9 @@ pub(crate) async fn collect_status(peers: &[Arc<Peer>], records_since_unix_ms: O
     let call_node = async |peer: Arc<Peer>| {
         (peer.call_peer::<NodeStatus>(&PeerRequest::GetStatus { records_since_unix_ms }).await, peer)
     };
-    let calls: Vec<_> = peers.iter().cloned().map(call_node).collect();
-    let mut replies = futures::stream::iter(calls).buffered(MAX_CONCURRENT_STATUS_CALLS);
     let mut status = LauncherStatus::default();
     let mut all_records = Vec::new();
-    while let Some((reply, peer)) = replies.next().await {
+    for (reply, peer) in join_all(peers.iter().cloned().map(call_node)).await {
         let address = peer.address.clone();
         let Ok(NodeStatus { counters, records }) = reply else {
             status.unreachable_launcher_nodes.push(address);

@@ -1,12 +1,13 @@
 //! Control of a running store over the peer protocol, which the profile's delays, limits and faults do not affect.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use coldq_profile::{ClusterSecret, ImpairedNodes, Impairment};
+use futures::TryFutureExt;
 use futures::future::{join_all, try_join_all};
-use futures::{StreamExt, TryFutureExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -22,7 +23,8 @@ use crate::rpc::Peer;
 use crate::topology::{GroupIndex, Role, Topology};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
-const CONCURRENT_CALL_COUNT: usize = 256;
+/// For a store node that missed the previous status request. A large cluster always has some.
+const REPEATED_STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Totals of the reachable nodes, each since its last start.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -49,12 +51,18 @@ pub struct StoreStatus {
 pub struct StoreAdmin {
     index: IndexClient,
     store_peers: Vec<Peer>,
+    /// By store node.
+    has_missed_status: Vec<AtomicBool>,
 }
 
 impl StoreAdmin {
     pub fn new(index_peers: &[String], store_peers: &[String], secret: &ClusterSecret) -> Self {
         let topology = Topology::new(index_peers, store_peers, secret);
-        Self { store_peers: topology.create_peers(Role::Store), index: IndexClient::new(topology, Duration::ZERO) }
+        Self {
+            has_missed_status: store_peers.iter().map(|_| false.into()).collect(),
+            store_peers: topology.create_peers(Role::Store),
+            index: IndexClient::new(topology, Duration::ZERO),
+        }
     }
 
     /// Waits until every index group has a leader and every store node answers.
@@ -100,17 +108,17 @@ impl StoreAdmin {
 
     pub async fn get_status(&self) -> StoreStatus {
         let fetch_counts = |peer_index: usize| async move {
-            let peer = &self.store_peers[peer_index];
-            let reply =
-                tokio::time::timeout(STATUS_TIMEOUT, peer.call_idempotent::<NodeCounts>(&BlockRequest::GetCounts))
-                    .await;
+            let has_missed = &self.has_missed_status[peer_index];
+            let timeout = if has_missed.load(Ordering::Relaxed) { REPEATED_STATUS_TIMEOUT } else { STATUS_TIMEOUT };
+            let call = self.store_peers[peer_index].call_idempotent::<NodeCounts>(&BlockRequest::GetCounts);
+            let reply = tokio::time::timeout(timeout, call).await;
+            has_missed.store(reply.is_err(), Ordering::Relaxed);
             reply.ok().and_then(Result::ok)
         };
         let fetch_buckets = |group| self.query_status::<Vec<(String, BucketRecord)>>(group, Query::ListBuckets);
-        let node_counts = futures::stream::iter(0..self.store_peers.len()).map(fetch_counts);
         let groups = 0..self.index.topology.get_group_count();
-        let (node_counts, replica_statuses, group_buckets, impaired_nodes): (Vec<_>, _, _, _) = tokio::join!(
-            node_counts.buffered(CONCURRENT_CALL_COUNT).collect(),
+        let (node_counts, replica_statuses, group_buckets, impaired_nodes) = tokio::join!(
+            join_all((0..self.store_peers.len()).map(fetch_counts)),
             join_all(groups.clone().map(|group| self.index.fetch_replica_statuses(group))),
             join_all(groups.map(fetch_buckets)),
             self.query_status::<ImpairedNodes>(HEALTH_GROUP, Query::AssessHealth(None)),

@@ -21,6 +21,7 @@ use bytes::Bytes;
 use coldq_profile::PeerCycle;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, RwLock, Semaphore};
+use tokio::time::Instant;
 
 use self::deletion::DeletionQueue;
 use self::disk::BlockDisk;
@@ -125,10 +126,10 @@ impl BlockNode {
     ) -> StoreResult<Bytes> {
         let create_error = || StoreError::Unavailable(format!("store node {node} is not in --store-peers"));
         let peer = self.peers.get(usize::from(node)).ok_or_else(create_error)?;
-        let request_size = payload.len();
+        let (request_size, start_time) = (payload.len(), Instant::now());
         let ((), payload) = peer.call_with_payload(&request, payload, memory_bytes).await?;
         self.health.record_transfer(request_size + payload.len());
-        self.health.record_direct_reply(node);
+        self.health.record_direct_reply(node, start_time.elapsed());
         Ok(payload)
     }
 }

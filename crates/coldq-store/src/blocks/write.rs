@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use super::deletion::MIN_DELETION_GRACE;
 use super::disk::WriteMode;
 use super::erasure::{MAX_DATA_SHARD_COUNT, PARITY_SHARD_COUNT};
-use super::placement::rank_nodes;
+use super::placement::{choose_member, rank_nodes};
 use super::{BlockNode, BlockRequest};
 use crate::data_directory::run_blocking;
 use crate::error::{StoreError, StoreResult};
@@ -65,7 +65,7 @@ impl BlockNode {
     fn place_block(&self, size: usize, redundancy: Redundancy, stripe_position: usize) -> (Vec<NodeIndex>, usize) {
         let (node_count, is_healthy) = (self.peers.len(), |node| self.health.is_healthy(node));
         if self.uses_coding(redundancy) {
-            let nodes = rank_nodes(node_count, (stripe_position % node_count) as NodeIndex, is_healthy);
+            let nodes = rank_nodes(node_count, choose_member(node_count, stripe_position, is_healthy), is_healthy);
             let file_count = count_data_shards(size) + PARITY_SHARD_COUNT;
             let healthy_count = nodes[..file_count].iter().filter(|&&node| is_healthy(node)).count();
             return (nodes, healthy_count.max(1 + PARITY_SHARD_COUNT));

@@ -30,7 +30,10 @@ const PING_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_LATE_PING_THRESHOLD: Duration = Duration::from_millis(160);
 /// A ping times out after this many times the threshold for a late one.
 const PING_TIMEOUT_FACTOR: u32 = 4;
-const BUSY_PING_TIMEOUT: Duration = Duration::from_secs(1);
+const MIN_BUSY_PING_TIMEOUT: Duration = Duration::from_secs(1);
+/// Large overlay networks close a path that is idle for half a minute, and take seconds to open it again.
+const IDLE_PATH_THRESHOLD: Duration = Duration::from_secs(20);
+const IDLE_PATH_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBES_PER_SECOND: f64 = 16.0;
 const LATE_DISK_THRESHOLD: Duration = Duration::from_millis(250);
 /// A route to an impaired node is trusted for this long after a reply.
@@ -48,7 +51,7 @@ pub enum Route {
 #[derive(Clone, Default)]
 struct Link {
     route: Route,
-    /// Two pings in a row have failed. A relay is used already after one.
+    /// Two pings in a row have failed, or on an idle path all for `IDLE_PATH_TIMEOUT`. A relay is used after one.
     is_broken: bool,
     is_being_probed: bool,
     was_late: bool,
@@ -68,6 +71,8 @@ pub struct PeerHealth {
     /// `None` unless the last report was answered.
     impaired_nodes: Mutex<Option<ImpairedNodes>>,
     ping_latency: LatencyTracker,
+    /// On a saturated link, a ping waits in the same queues as the blocks.
+    transfer_latency: LatencyTracker,
     route_change: Notify,
     /// Requests a report before the periodic one.
     pub(super) report_signal: Notify,
@@ -89,6 +94,7 @@ impl PeerHealth {
             is_disk_late: false.into(),
             impaired_nodes: Mutex::default(),
             ping_latency: LatencyTracker::new(MIN_LATE_PING_THRESHOLD),
+            transfer_latency: LatencyTracker::new(MIN_BUSY_PING_TIMEOUT),
             route_change: Notify::new(),
             report_signal: Notify::new(),
         })
@@ -145,7 +151,8 @@ impl PeerHealth {
         });
     }
 
-    pub fn record_direct_reply(&self, node: NodeIndex) {
+    pub fn record_direct_reply(&self, node: NodeIndex, latency: Duration) {
+        self.transfer_latency.record_latency(latency);
         self.update_link(node, |link| link.reply_time = Some(Instant::now()));
     }
 
@@ -190,14 +197,14 @@ impl PeerHealth {
                 // The first ping includes the handshake.
                 self.update_link(node, |link| link.was_late |= latency > threshold && link.reply_time.is_some());
             }
-            self.record_direct_reply(node);
+            self.record_direct_reply(node, latency);
         }
         self.update_link(node, |link| link.reply_time >= Some(start_time)) == Some(true)
     }
 
     fn get_ping_timeout(&self) -> Duration {
         let ping_timeout = PING_TIMEOUT_FACTOR * self.ping_latency.get_late_threshold();
-        if self.is_network_busy() { ping_timeout.max(BUSY_PING_TIMEOUT) } else { ping_timeout }
+        if self.is_network_busy() { ping_timeout.max(self.transfer_latency.get_late_threshold()) } else { ping_timeout }
     }
 
     pub(super) fn take_report(&self) -> HealthReport {
@@ -220,26 +227,31 @@ impl PeerHealth {
     }
 
     async fn probe_until_direct(self: Arc<Self>, node: NodeIndex) {
-        let mut interval = PING_INTERVAL;
+        let (mut interval, start_time) = (PING_INTERVAL, Instant::now());
+        let reply_time = self.update_link(node, |link| link.reply_time).flatten();
+        let was_idle = reply_time.is_none_or(|time| time.elapsed() > IDLE_PATH_THRESHOLD);
         loop {
             while !self.probe_budget.lock().try_take(1.0, Instant::now()) {
                 sleep(PING_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
             }
             let route = self.find_route(node).await;
-            let is_broken = route != Route::Direct;
+            let is_direct = route == Route::Direct;
+            let is_broken = !is_direct && (!was_idle || start_time.elapsed() > IDLE_PATH_TIMEOUT);
             self.set_route(node, route);
             let was_broken = self.update_link(node, |link| {
-                link.is_being_probed = is_broken;
+                link.is_being_probed = !is_direct;
                 std::mem::replace(&mut link.is_broken, is_broken)
             });
             if was_broken != Some(is_broken) {
                 self.report_signal.notify_one();
             }
-            if !is_broken {
+            if is_direct {
                 return;
             }
             sleep(interval).await;
-            interval = (2 * interval).min(2 * get_report_interval(self.peers.len()));
+            if is_broken {
+                interval = (2 * interval).min(2 * get_report_interval(self.peers.len()));
+            }
         }
     }
 
@@ -294,4 +306,42 @@ fn list_monitored_nodes(observer: NodeIndex, node_count: usize) -> Vec<NodeIndex
     let monitored_count = MONITORED_PEER_COUNT.min(node_count - 1);
     let offsets = (0..monitored_count).map(|index| 1 + index * (node_count - 1) / monitored_count);
     offsets.map(|offset| ((usize::from(observer) + offset) % node_count) as NodeIndex).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use coldq_profile::ClusterSecret;
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// Returns how long node 0 takes to report node 1, which accepts connections and never answers.
+    async fn measure_report_delay(prepare: impl Fn(&PeerHealth)) -> anyhow::Result<Duration> {
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let addresses = vec![listener.local_addr()?.to_string(); 2];
+        let topology = Topology::new(&addresses, &addresses, &ClusterSecret::from_text("secret"));
+        let health = PeerHealth::new(0, &topology, topology.create_peers(Role::Store).into());
+        prepare(&health);
+        sleep(Duration::from_millis(1)).await;
+        let start_time = Instant::now();
+        health.start_probing(1);
+        health.report_signal.notified().await;
+        assert_eq!(health.take_report().unreachable_nodes, [1]);
+        Ok(start_time.elapsed())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn silent_peer_is_reported_later_on_an_idle_or_saturated_link() -> anyhow::Result<()> {
+        let saturate_link = |health: &PeerHealth| {
+            (0..100).for_each(|_| health.record_direct_reply(1, Duration::from_secs(1)));
+            health.record_transfer(100 << 20);
+        };
+
+        let active_delay = measure_report_delay(|health| health.record_direct_reply(1, Duration::ZERO)).await?;
+
+        assert!(active_delay < Duration::from_millis(1500), "active_delay={active_delay:?}");
+        assert!(measure_report_delay(saturate_link).await? > Duration::from_secs(3));
+        assert!(measure_report_delay(|_| {}).await? > IDLE_PATH_TIMEOUT);
+        Ok(())
+    }
 }
