@@ -51,6 +51,16 @@ groups. `replace_children`, through which every distributed join is built, now h
 check each declared ordering on the emitted rows, and the hash partitioning of each result. Cell partitioning is checked only
 through the results that depend on it.
 
+## Recursive tables
+
+Rows were numbered as they arrived, so `list` over a recursive table changed with the width of its first term.
+
+| Option | Verdict |
+|---|---|
+| Sort each iteration by all columns | Not built. `VALUES (3), (1)` would come out in another order than in DuckDB |
+| Each row carries its encoded order keys, which the operator sorts by and replaces by an index | Built and dropped. The plan was right only with that operator: under DataFusion's, which the tests use as a reference, keys nested in each iteration and passed 2 GB |
+| Sort both terms, and number the previous iteration's rows as they are read | Chosen. No operator changes. A term that only filters and projects needs neither step |
+
 ## Mistakes
 
 - Dropping the tie breakers of a sort whose keys cover all columns is right only for the statement's result. Under an inner
@@ -64,4 +74,3 @@ through the results that depend on it.
   raises the estimated exchange of `bid_value_distribution` from 42 to 57 GB. The binder would have to track unique columns.
 - A window directly above a scan could rely on its stable sort instead of storing the position, if the merge of spilled runs
   were stable too.
-- The order within one iteration of a recursive table can depend on the plan.

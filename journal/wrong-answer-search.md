@@ -41,7 +41,6 @@ that became followed by writes, a rewrite that matches the output of another.
 
 | Symptom | Cause, and a possible fix |
 |---|---|
-| `first`, `last`, `list` and `LIMIT` over a recursive table change with the width if several tasks compute its first term | Rows are numbered as they arrive, which `docs/sql.md` states. Sort each iteration's rows by their order keys |
 | With a shared and a temporary table `a`, `FROM main.a` reads the shared one, and `DROP TABLE memory.main.a` drops the temporary one. DuckDB does the reverse | The session and the binder resolved qualified names separately. Fixed after this search, with a test |
 | In `WHERE`, `GROUP BY` and `QUALIFY`, an alias named `rowid` hides the virtual column. In DuckDB the column wins | Kept, so that queries written before the column existed keep their meaning |
 | A quoted CSV field is trimmed, and a row of only empty fields is skipped | Kept, for files that spreadsheets save |

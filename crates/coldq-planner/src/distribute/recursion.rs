@@ -53,8 +53,9 @@ impl Distributor {
         let mut inputs = vec![Arc::clone(query.static_term())];
         let recursive_term = extract_inputs(query.recursive_term(), query.name(), &mut inputs)?;
         let mut fragments = vec![Fragment::new(Arc::clone(&recursive_term), 1, 0.0)];
-        for input in &inputs {
-            let relation = self.distribute(input, Demand::unordered(0.0))?;
+        for (index, input) in inputs.iter().enumerate() {
+            let demand = if index == 0 { Demand::SINGLE_TASK_ORDER } else { Demand::unordered(0.0) };
+            let relation = self.distribute(input, demand)?;
             fragments.push(self.gather(relation, KEEP_ROWS)?);
         }
         inputs.insert(0, recursive_term);

@@ -72,6 +72,21 @@ const EQUIVALENT_QUERIES: &[[&str; 2]] = &[
         "FROM range(0, 6, 2)",
     ],
     [
+        "WITH RECURSIVE r(id, depth) AS (SELECT id, 0 FROM quotes UNION ALL SELECT id, 1 FROM r WHERE depth = 0) \
+         SELECT list(id) FROM r",
+        "SELECT list(id ORDER BY depth, id) FROM quotes, range(2) r(depth)",
+    ],
+    [
+        "WITH RECURSIVE r(parent, id) AS (VALUES (-1, 2), (-1, 0) \
+         UNION ALL SELECT r.id, q.id FROM r JOIN quotes q ON q.venue = r.id WHERE parent < 0) \
+         SELECT list(id) FROM r WHERE parent >= 0",
+        "SELECT list(id ORDER BY venue DESC, id) FROM quotes WHERE venue IN (0, 2)",
+    ],
+    [
+        "WITH RECURSIVE r(n) AS (SELECT id % 1500 FROM quotes UNION SELECT n FROM r) SELECT list(n) FROM r",
+        "SELECT range(1500)",
+    ],
+    [
         "SELECT arg_max(id, venue), arg_min(id, -venue ORDER BY id DESC) FROM quotes",
         "SELECT min(id), max(id) FROM quotes WHERE venue = 2",
     ],

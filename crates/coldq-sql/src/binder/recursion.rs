@@ -27,6 +27,15 @@ pub(super) fn reads_work_table(plan: &LogicalPlan) -> bool {
     })
 }
 
+/// Whether `plan` only filters and projects the numbered rows of the previous iteration.
+fn keeps_work_table_order(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) => keeps_work_table_order(plan.inputs()[0]),
+        LogicalPlan::Window(window) => window.input.inputs().is_empty() && reads_work_table(&window.input),
+        _ => false,
+    }
+}
+
 /// Qualifies the names of work tables. No other scan has a schema.
 const WORK_SCHEMA: &str = "work";
 
@@ -54,7 +63,8 @@ impl Binder<'_> {
             return not_impl_err!("an interval in a recursive UNION without ALL");
         }
         let work_table_name = self.create_column("recursion").name;
-        self.common_tables.push((name.clone(), scan_work_table(&work_table_name, &columns)?));
+        let work_table = self.number_rows(scan_work_table(&work_table_name, &columns)?)?;
+        self.common_tables.push((name.clone(), work_table));
         let step = self.bind_query_body(right)?.apply_alias(None)?;
         self.common_tables.truncate(common_table_count);
         if step.columns.len() != columns.len() {
@@ -66,7 +76,9 @@ impl Binder<'_> {
                 Ok(self.resolver.cast(&source.value, &target.value.data_type)?.expr.alias(get_field_name(target)))
             };
             let outputs = term.columns.iter().zip(&columns).map(cast_value).collect::<Result<Vec<_>>>()?;
-            plan::project(term.plan, outputs).map(Arc::new)
+            let is_sorted = term.order.requested_key_count == 0 && keeps_work_table_order(&term.plan);
+            let rows = if is_sorted { term.plan } else { self.sort_plan(term.plan, &term.order)? };
+            plan::project(rows, outputs).map(Arc::new)
         };
         let query = RecursiveQuery::try_new(work_table_name, project_term(initial)?, project_term(step)?, is_distinct)?;
         // A column of the initial rows may be NULL in later ones.
@@ -75,7 +87,11 @@ impl Binder<'_> {
         if !plan::list_outer_references(&plan).is_empty() {
             return not_impl_err!("a correlated reference from inside recursive table `{name}`");
         }
-        // One task iterates, and numbers the rows as it produces them.
+        self.number_rows(Relation { plan, columns, order: RowOrder::default() })
+    }
+
+    /// Orders the rows as they are produced. One task iterates, and both terms are sorted, so that is reproducible.
+    fn number_rows(&mut self, Relation { plan, columns, .. }: Relation) -> Result<Relation> {
         let row_number = self.create_column("row_number");
         let window =
             Window::try_new(vec![create_row_number(Vec::new(), Vec::new()).alias(&row_number.name)], Arc::new(plan))?;

@@ -17,7 +17,7 @@ use super::{Binder, Relation};
 use crate::overloads::aggregate::SortKey;
 use crate::overloads::{Resolver, Typed};
 
-/// Rows that tie on all keys are equal. The rows inside a recursive term have no keys.
+/// Rows that tie on all keys are equal.
 #[derive(Debug, Clone, Default)]
 pub(super) struct RowOrder {
     pub keys: Vec<SortKey>,
