@@ -164,6 +164,14 @@ def test_uuids_and_zoned_times_do_not_behave_like_their_substitutes(cloud, tmp_p
     dataset = load_dataset(cloud, {"t": tmp_path})
     for condition in [f"v = '{text}'", f"v IN ('{{{text.replace('-', '')}}}')", f"'{text}' >= v"]:
         assert dataset.check_query(f"SELECT id FROM (SELECT id, u AS v FROM t) WHERE {condition}").table.num_rows == 1
+    for rows in [
+        "SELECT u AS v FROM t UNION SELECT u FROM t",
+        "SELECT max(u) AS v FROM t",
+        "SELECT u AS v FROM t GROUP BY u",
+        "SELECT coalesce(lag(u) OVER (), first(u) OVER ()) AS v FROM t",
+    ]:
+        for condition in [f"WHERE v = '{text}'", f"JOIN (VALUES ('{text}')) s(v) USING (v)"]:
+            assert dataset.check_query(f"SELECT 1 AS n FROM ({rows}) {condition}").table.num_rows == 1
     dataset.check_query("SELECT hour(z) AS h FROM t")
     with pytest.raises(CommandError, match="`z` is stored as TIME WITH TIME ZONE"):
         dataset.check_query("SELECT z::VARCHAR FROM t")

@@ -19,7 +19,7 @@ mod top_rows;
 mod virtual_columns;
 
 pub use codec::TableScanCodec;
-pub use coldq_catalog::{ColumnStatistics as ColumnBounds, SubstitutedType, format_uuid};
+pub use coldq_catalog::{ColumnStatistics as ColumnBounds, SubstitutedType};
 pub use estimates::{Assumption, FREQUENT_VALUE_FRACTION, LOW_SELECTIVITY};
 pub use exec::{TableScanExec, TaskAssignment};
 pub use join_filter::{
