@@ -58,6 +58,8 @@ TICK_QUERIES = {
     "band_on_a_difference": """
         SELECT a.trade_id, b.trade_id AS other_id FROM trades a JOIN trades b
         ON a.symbol = b.symbol AND abs(epoch_ns(a.ts) - epoch_ns(b.ts)) <= 2_000_000_000 AND a.venue < b.venue""",
+    "other_venue": f"""
+        SELECT trade_id, q.ts FROM trades t ASOF LEFT JOIN quotes q ON {PREVAILING} AND t.venue <> q.venue""",
     "bounded_windows": f"""
         SELECT trade_id, lag(price) OVER w AS a, lead(ts, 5) OVER w AS b, avg(size) OVER (w ROWS 49 PRECEDING) AS c
         FROM trades WINDOW w AS ({BY_SYMBOL}, trade_id)""",
@@ -114,7 +116,6 @@ def test_every_comparison_on_extreme_times_and_null_keys(load_tables, times):
     [
         ("t.symbol = q.symbol", "exactly one inequality"),
         (f"{PREVAILING} AND t.price > q.bid", "exactly one inequality"),
-        (f"{PREVAILING} AND t.venue <> q.venue", "reads both inputs"),
     ],
 )
 def test_unsupported_condition_is_refused(ticks_by_layout, condition, expected_text):

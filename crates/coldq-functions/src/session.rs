@@ -20,11 +20,14 @@ pub fn create_task_context(config: SessionConfig, runtime: Arc<RuntimeEnv>, time
         list_kernels().map(|function| (function.name().to_owned(), Arc::clone(function))).collect(),
         HashMap::new(),
         list_aggregates().map(|function| (function.name().to_owned(), Arc::clone(function))).collect(),
-        [all_default_window_functions(), vec![crate::create_variable_lead().into()]]
-            .concat()
-            .into_iter()
-            .map(|function| (function.name().to_owned(), function))
-            .collect(),
+        [
+            all_default_window_functions(),
+            vec![crate::create_variable_lead().into(), crate::create_excluding_aggregate().into()],
+        ]
+        .concat()
+        .into_iter()
+        .map(|function| (function.name().to_owned(), function))
+        .collect(),
         runtime,
     ))
 }

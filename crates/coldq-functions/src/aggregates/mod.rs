@@ -210,7 +210,7 @@ fn get_types(fields: &[FieldRef]) -> Vec<DataType> {
     fields.iter().map(|field| field.data_type().clone()).collect()
 }
 
-fn get_constant(argument: &Arc<dyn PhysicalExpr>) -> Result<&ScalarValue> {
+pub(crate) fn get_constant(argument: &Arc<dyn PhysicalExpr>) -> Result<&ScalarValue> {
     argument
         .downcast_ref()
         .map(Literal::value)

@@ -340,7 +340,12 @@ async fn a_tolerance_may_be_any_bound_on_a_monotonic_distance() -> Result<()> {
     for condition in
         ["epoch(t.ts - q.ts) > 0", "abs(epoch(t.ts - q.ts) - 3) < 1", "date_diff('second', t.ts, q.ts) < -1"]
     {
-        assert!(run_join(&format!("AND {condition}")).await.unwrap_err().to_string().contains("reads both inputs"));
+        let sql = format!(
+            "SELECT t.id, last(q.id ORDER BY q.ts, q.id) FROM trades t JOIN quotes q \
+             ON t.symbol = q.symbol AND t.ts >= q.ts AND {condition} GROUP BY 1 ORDER BY 1"
+        );
+        let expected_rows = database.run_stages(&sql, Default::default(), 1).await?;
+        assert_eq!(run_join(&format!("AND {condition}")).await?, expected_rows, "{condition}");
     }
     Ok(())
 }

@@ -1,244 +1,138 @@
-//! Divides the `ON` condition of an ASOF join into keys, the inequality and filters.
+//! Plans `left ASOF [LEFT] JOIN right`.
 
-use std::cmp::Ordering;
 use std::sync::Arc;
 
 use coldq_functions::row_order::attach_tie_breakers;
-use datafusion::common::{Column, DFSchema, JoinConstraint, JoinType, Result, ScalarValue, not_impl_err, plan_err};
-use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
-use datafusion::logical_expr::{
-    AsOfJoin, AsOfMatch, BinaryExpr, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, SortExpr,
-    binary_expr, lit, when,
-};
+use datafusion::common::{JoinConstraint, JoinType, Result, not_impl_err};
+use datafusion::logical_expr::utils::conjunction;
+use datafusion::logical_expr::{AsOfJoin, Expr, ExprSchemable, LogicalPlan, Operator, SortExpr, Window, lit, when};
 use itertools::Itertools;
 
-use super::plan::replace_subexpressions;
+use super::asof_condition::{AsofCondition, create_null_safe_keys};
+use super::row_order::RowOrder;
+use super::window::create_ranking;
+use super::{Binder, plan};
+use crate::overloads::Typed;
 
-/// Which inputs an expression reads.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Side {
-    Neither,
-    Left,
-    Right,
-    Both,
-}
+impl Binder<'_> {
+    /// The output has the columns of both inputs.
+    pub(super) fn plan_asof_join(
+        &mut self,
+        (mut left, left_order): (LogicalPlan, &RowOrder),
+        (right, right_order): (LogicalPlan, &RowOrder),
+        condition: Expr,
+        join_type: JoinType,
+    ) -> Result<LogicalPlan> {
+        if !matches!(join_type, JoinType::Inner | JoinType::Left) {
+            return not_impl_err!("ASOF {join_type} JOIN; only ASOF JOIN and ASOF LEFT JOIN are supported");
+        }
+        let AsofCondition { mut keys, mut inequality, left_filters, right_filters, tolerances, residual_filters } =
+            AsofCondition::parse(condition, left.schema())?;
+        match conjunction(left_filters) {
+            Some(filter) if join_type == JoinType::Inner => left = plan::filter(left, [filter])?,
+            Some(filter) => inequality.left = when(filter, inequality.left).end()?,
+            None => {}
+        }
+        let equal_keys = Vec::from_iter(keys.iter().map(|(_, key)| key).chain([&inequality.right]));
+        let tie_breakers = right_order.list_tie_breakers(self.resolver, &equal_keys)?;
+        // The right time is null in exactly the unmatched rows only if it is a column: `coalesce(ts, 0)` is not.
+        let mut right = self.replace_by_columns(plan::filter(right, right_filters)?, [&mut inequality.right])?;
+        let (right_time, is_forward) =
+            (inequality.right.clone(), matches!(inequality.op, Operator::Lt | Operator::LtEq));
+        inequality.right = attach_tie_breakers(right_time.clone(), tie_breakers.clone());
 
-fn find_side(expression: &Expr, left_schema: &DFSchema) -> Side {
-    let columns = expression.column_refs();
-    match columns.iter().filter(|column| left_schema.is_column_from_schema(column)).count() {
-        _ if columns.is_empty() => Side::Neither,
-        0 => Side::Right,
-        left_count if left_count == columns.len() => Side::Left,
-        _ => Side::Both,
+        let mut candidate_columns = None;
+        if let Some(filter) = conjunction(residual_filters) {
+            right = self.share_plan("asof", right)?;
+            let (candidates, columns) = self.join_candidates(left, &right, &mut keys, filter, join_type)?;
+            (left, candidate_columns) = (candidates, Some(columns));
+        }
+        let join = AsOfJoin::try_new(Arc::new(left), Arc::new(right), keys, inequality, JoinConstraint::On)?;
+        let is_matched = tolerances.iter().cloned().fold(right_time.clone().is_not_null(), Expr::and);
+        let matches = match join_type {
+            JoinType::Inner => plan::filter(LogicalPlan::AsOfJoin(join), [is_matched])?,
+            _ if tolerances.is_empty() => LogicalPlan::AsOfJoin(join),
+            _ => clear_unmatched_rows(join, &is_matched)?,
+        };
+        let Some(candidate_columns) = candidate_columns else { return Ok(matches) };
+        let nearest_first = [right_time.sort(is_forward, false)]
+            .into_iter()
+            .chain(tie_breakers.into_iter().map(|key| if is_forward { key } else { key.reverse() }))
+            .chain(candidate_columns.into_iter().map(|column| column.sort(true, false)));
+        self.keep_first_matches(matches, left_order, nearest_first.collect())
     }
-}
 
-#[derive(Default)]
-struct Conditions {
-    keys: Vec<(Expr, Expr)>,
-    inequalities: Vec<AsOfMatch>,
-    left_filters: Vec<Expr>,
-    right_filters: Vec<Expr>,
-    two_sided_filters: Vec<Expr>,
-}
-
-impl Conditions {
-    fn add_conjunct(&mut self, conjunct: Expr, left_schema: &DFSchema) -> Result<()> {
-        match find_side(&conjunct, left_schema) {
-            Side::Neither | Side::Left => self.left_filters.push(conjunct),
-            Side::Right => self.right_filters.push(conjunct),
-            Side::Both => match orient_comparison(&conjunct, left_schema) {
-                Some((left, Operator::Eq, right)) => self.keys.push((left, right)),
-                Some((left, Operator::IsNotDistinctFrom, right)) => {
-                    let substitute = lit(ScalarValue::new_default(&left.get_type(left_schema)?)?);
-                    let replace_null =
-                        |key: &Expr| when(key.clone().is_null(), substitute.clone()).otherwise(key.clone());
-                    self.keys.push((replace_null(&left)?, replace_null(&right)?));
-                    self.keys.push((left.is_null(), right.is_null()));
-                }
-                Some((left, operator @ (Operator::Lt | Operator::LtEq | Operator::Gt | Operator::GtEq), right)) => {
-                    self.inequalities.push(AsOfMatch::new(left, operator, right));
-                }
-                _ => self.two_sided_filters.push(conjunct),
-            },
+    /// Replaces each of `expressions` by a column of the result, which extends `input`.
+    fn replace_by_columns<'e>(
+        &mut self,
+        input: LogicalPlan,
+        expressions: impl IntoIterator<Item = &'e mut Expr>,
+    ) -> Result<LogicalPlan> {
+        let mut definitions = Vec::new();
+        for expression in expressions {
+            let value = Typed::new(expression.clone(), expression.get_type(input.schema())?);
+            *expression = self.define_column(&value, "key", &mut definitions).expr;
         }
-        Ok(())
+        plan::extend(input, definitions)
     }
-}
 
-/// Returns `conjunct` as `left operator right`, if each operand reads one input.
-fn orient_comparison(conjunct: &Expr, left_schema: &DFSchema) -> Option<(Expr, Operator, Expr)> {
-    let Expr::BinaryExpr(BinaryExpr { left, op, right }) = conjunct else { return None };
-    match (find_side(left, left_schema), find_side(right, left_schema)) {
-        (Side::Left, Side::Right) => Some((*left.clone(), *op, *right.clone())),
-        (Side::Right, Side::Left) => Some((*right.clone(), op.swap()?, *left.clone())),
-        _ => None,
+    /// Repeats each left row for each distinct combination of right values with which it passes `filter`, and adds those
+    /// values to `keys`. Returns the rows and the columns of the values. The nearest of a row's matches is its result.
+    fn join_candidates(
+        &mut self,
+        left: LogicalPlan,
+        right: &LogicalPlan,
+        keys: &mut Vec<(Expr, Expr)>,
+        filter: Expr,
+        join_type: JoinType,
+    ) -> Result<(LogicalPlan, Vec<Expr>)> {
+        if filter.is_volatile() {
+            return not_impl_err!("random() in a part of an ASOF JOIN condition that reads both inputs");
+        }
+        let right_columns = filter.column_refs().into_iter().filter(|column| plan::has_column(right, column));
+        let right_columns = right_columns.sorted().cloned().map(Expr::Column).collect_vec();
+        let values = keys.iter().map(|(_, key)| key).chain(&right_columns).unique();
+        let copies = values.map(|value| (value.clone(), self.create_column("candidate"))).collect_vec();
+        let find_copy = |value: &Expr| {
+            copies.iter().find(|(original, _)| original == value).map(|(_, copy)| Expr::Column(copy.clone()))
+        };
+        let rows = plan::project(right.clone(), copies.iter().map(|(value, copy)| value.clone().alias(&copy.name)))?;
+        let columns = plan::list_columns(&rows);
+        let conditions =
+            keys.iter().map(|(left_key, right_key)| left_key.clone().eq(right_key.clone())).chain([filter]);
+        let conditions: Vec<_> =
+            conditions.map(|condition| plan::replace_subexpressions(condition, find_copy)).try_collect()?;
+        let candidates = plan::join(left, plan::aggregate(rows, columns.clone(), Vec::new())?, join_type, conditions)?;
+        for column in right_columns {
+            let copy = find_copy(&column).expect("each right column has a copy");
+            keys.extend(create_null_safe_keys(copy, column, candidates.schema())?);
+        }
+        Ok((candidates, columns))
     }
-}
 
-/// True if the nearest right row satisfies `conjunct` whenever a farther one does, as with an upper bound on the distance
-/// between the two times. Testing the match then gives the same result as testing before the match.
-fn is_tolerance(conjunct: &Expr, inequality: &AsOfMatch, left_schema: &DFSchema) -> bool {
-    let (lower, upper, is_strict) = match conjunct {
-        Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::Lt | Operator::LtEq), right }) => {
-            (left, right, *op == Operator::Lt)
-        }
-        Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::Gt | Operator::GtEq), right }) => {
-            (right, left, *op == Operator::Gt)
-        }
-        _ => return false,
-    };
-    match [lower, upper].map(|operand| find_trend(operand, inequality, left_schema)) {
-        [Some(lower), Some(upper)] if lower.sign >= 0 && upper.sign <= 0 => true,
-        // The lower bound of `BETWEEN 0 AND ..` holds for every row.
-        [Some(lower), Some(upper)] => {
-            !is_strict && lower.starts_at_zero && upper.starts_at_zero && lower.sign <= 0 && upper.sign >= 0
-        }
-        _ => false,
-    }
-}
-
-/// How a value changes as the right time moves away from the left time.
-#[derive(Clone, Copy)]
-struct Trend {
-    /// 1 if it never decreases, -1 if it never increases, and 0 if it is constant.
-    sign: i8,
-    /// True if it is zero for equal times.
-    starts_at_zero: bool,
-}
-
-/// Returns `None` unless `expression` is known to be monotonic.
-fn find_trend(expression: &Expr, inequality: &AsOfMatch, left_schema: &DFSchema) -> Option<Trend> {
-    let compare_to_zero = |operand: &Expr| {
-        let value = operand.as_literal()?;
-        value.partial_cmp(&ScalarValue::new_zero(&value.data_type()).ok()?)
-    };
-    if *expression == inequality.right {
-        let sign = if matches!(inequality.op, Operator::Gt | Operator::GtEq) { -1 } else { 1 };
-        return Some(Trend { sign, starts_at_zero: false });
-    }
-    if matches!(find_side(expression, left_schema), Side::Neither | Side::Left) {
-        let starts_at_zero = compare_to_zero(expression) == Some(Ordering::Equal);
-        return (!expression.is_volatile()).then_some(Trend { sign: 0, starts_at_zero });
-    }
-    let Expr::ScalarFunction(call) = expression else { return None };
-    let find_operand_trend = |operand| find_trend(operand, inequality, left_schema);
-    match (call.name(), call.args.as_slice()) {
-        (
-            "monotonic_cast"
-            | "relabel"
-            | "finite_ticks"
-            | "interval_nanoseconds"
-            | "interval_seconds"
-            | "instant_seconds"
-            | "round",
-            [operand, constants @ ..],
-        ) if !constants.iter().any(Expr::any_column_refs) => find_operand_trend(operand),
-        ("multiply" | "divide" | "floor_divide" | "monotonic_divide", [operand, factor, ..])
-            if compare_to_zero(factor)?.is_gt() =>
-        {
-            find_operand_trend(operand)
-        }
-        ("add", [operand, shift, ..]) if find_operand_trend(shift)?.sign == 0 => {
-            Some(Trend { starts_at_zero: false, ..find_operand_trend(operand)? })
-        }
-        ("subtract" | "subtract_timestamps", [minuend, subtrahend, ..]) | ("date_diff", [subtrahend, minuend, ..]) => {
-            let signs = [find_operand_trend(minuend)?.sign, -find_operand_trend(subtrahend)?.sign];
-            let equate_times = |operand: &Expr| {
-                replace_subexpressions(operand.clone(), |node| {
-                    (*node == inequality.right).then(|| inequality.left.clone())
-                })
-                .ok()
-            };
-            let starts_at_zero = equate_times(minuend)? == equate_times(subtrahend)?;
-            (signs[0] * signs[1] >= 0).then_some(Trend { sign: (signs[0] + signs[1]).signum(), starts_at_zero })
-        }
-        ("abs", [operand, ..]) => {
-            find_operand_trend(operand).filter(|trend| trend.starts_at_zero).map(|trend| Trend { sign: 1, ..trend })
-        }
-        _ => None,
+    /// Keeps the first of each left row's `matches` in `order`. Equal left rows tie, so each keeps its own.
+    fn keep_first_matches(
+        &mut self,
+        matches: LogicalPlan,
+        left_order: &RowOrder,
+        mut order: Vec<SortExpr>,
+    ) -> Result<LogicalPlan> {
+        let mut left_keys = left_order.list_tie_breakers(self.resolver, &[])?;
+        let input =
+            self.replace_by_columns(matches, left_keys.iter_mut().chain(&mut order).map(|key| &mut key.expr))?;
+        let (rank, partition_by) = (self.create_column("rank"), left_keys.into_iter().map(|key| key.expr).collect());
+        let window =
+            Window::try_new(vec![create_ranking("rank", partition_by, order).alias(&rank.name)], Arc::new(input))?;
+        plan::filter(LogicalPlan::Window(window), [Expr::Column(rank).lt_eq(lit(1_u64))])
     }
 }
 
-/// Plans `left ASOF [LEFT] JOIN right ON condition`. The output has the left columns, then the right columns.
-///
-/// The operands of each comparison in `condition` must have equal types. `list_tie_breakers` gives the order of the right
-/// rows that agree on its arguments.
-pub(super) fn plan_asof_join(
-    left: LogicalPlan,
-    right: LogicalPlan,
-    condition: Expr,
-    join_type: JoinType,
-    list_tie_breakers: impl FnOnce(&[&Expr]) -> Result<Vec<SortExpr>>,
-) -> Result<LogicalPlan> {
-    if !matches!(join_type, JoinType::Inner | JoinType::Left) {
-        return not_impl_err!("ASOF {join_type} JOIN; only ASOF JOIN and ASOF LEFT JOIN are supported");
+/// Sets the right columns to NULL in the rows that fail `is_matched`.
+fn clear_unmatched_rows(join: AsOfJoin, is_matched: &Expr) -> Result<LogicalPlan> {
+    let mut outputs = plan::list_columns(&join.left);
+    for column in join.right.schema().columns() {
+        let value = when(is_matched.clone(), Expr::Column(column.clone())).end()?;
+        outputs.push(value.alias_qualified(column.relation, column.name));
     }
-    let left_schema = Arc::clone(left.schema());
-    let mut conditions = Conditions::default();
-    for conjunct in split_conjunction_owned(condition) {
-        conditions.add_conjunct(conjunct, &left_schema)?;
-    }
-    let Conditions { keys, mut inequalities, left_filters, right_filters, mut two_sided_filters } = conditions;
-    // A tolerance such as `q.ts BETWEEN t.ts - x AND t.ts` repeats the inequality.
-    if let Some(repeated) = inequalities.iter().duplicates().next().cloned() {
-        let others = inequalities.into_iter().filter(|other| *other != repeated);
-        two_sided_filters.extend(others.map(|other| binary_expr(other.left, other.op, other.right)));
-        inequalities = vec![repeated];
-    }
-    let mut inequality = match <[AsOfMatch; 1]>::try_from(inequalities) {
-        Ok([inequality]) => inequality,
-        Err(inequalities) => {
-            let count = inequalities.len();
-            return plan_err!(
-                "an ASOF JOIN needs exactly one inequality between its inputs, but its condition has {count}"
-            );
-        }
-    };
-    if !two_sided_filters.iter().all(|filter| is_tolerance(filter, &inequality, &left_schema)) {
-        return not_impl_err!(
-            "a part of the ASOF JOIN condition reads both inputs, but is not an equality, the inequality or an upper \
-             bound on the difference of the two times; to test the matched row, move it to WHERE"
-        );
-    }
-
-    let mut left = LogicalPlanBuilder::from(left);
-    match conjunction(left_filters) {
-        Some(filter) if join_type == JoinType::Inner => left = left.filter(filter)?,
-        Some(filter) => inequality.left = when(filter, inequality.left).end()?,
-        None => {}
-    }
-    let mut right = LogicalPlanBuilder::from(right);
-    if let Some(filter) = conjunction(right_filters) {
-        right = right.filter(filter)?;
-    }
-    let output_columns = left_schema.columns().into_iter().chain(right.schema().columns());
-    let output_columns: Vec<Expr> = output_columns.map(Expr::Column).collect();
-    let tie_breakers = list_tie_breakers(&Vec::from_iter(keys.iter().map(|(_, key)| key).chain([&inequality.right])))?;
-    // The right time is null in exactly the unmatched rows only if it is a column: `coalesce(ts, 0)` is not.
-    let right_time = match &inequality.right {
-        Expr::Column(_) => inequality.right.clone(),
-        expression => {
-            let name = format!("__asof_time_{}", output_columns.len());
-            let columns = right.schema().columns().into_iter().map(Expr::Column);
-            right = right.project(columns.chain([expression.clone().alias(&name)]))?;
-            Expr::Column(Column::from_name(name))
-        }
-    };
-    inequality.right = attach_tie_breakers(right_time.clone(), tie_breakers);
-    let join =
-        AsOfJoin::try_new(Arc::new(left.build()?), Arc::new(right.build()?), keys, inequality, JoinConstraint::On)?;
-    let join = LogicalPlanBuilder::from(LogicalPlan::AsOfJoin(join));
-    let is_matched = two_sided_filters.iter().cloned().fold(right_time.is_not_null(), Expr::and);
-    if join_type == JoinType::Inner {
-        return join.filter(is_matched)?.project(output_columns)?.build();
-    }
-    let clear_if_unmatched = |(index, column): (usize, Expr)| {
-        if index < left_schema.fields().len() || two_sided_filters.is_empty() {
-            return Ok(column);
-        }
-        let (qualifier, name) = column.qualified_name();
-        Ok(when(is_matched.clone(), column).end()?.alias_qualified(qualifier, name))
-    };
-    join.project(output_columns.into_iter().enumerate().map(clear_if_unmatched).collect::<Result<Vec<_>>>()?)?.build()
+    plan::project(LogicalPlan::AsOfJoin(join), outputs)
 }

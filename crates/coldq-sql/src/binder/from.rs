@@ -11,7 +11,6 @@ use datafusion::logical_expr::{Expr, LogicalPlanBuilder, Operator, cast};
 use datafusion::sql::sqlparser::ast::{self, FunctionArg, FunctionArgExpr, JoinConstraint, JoinOperator, TableFactor};
 use itertools::Itertools;
 
-use super::asof::plan_asof_join;
 use super::function_call::split_function_name;
 use super::random::{inline_random_columns, reads_random_column};
 use super::row_order::RowOrder;
@@ -357,13 +356,8 @@ impl Binder<'_> {
             }
         }
         let mut plan = if is_asof {
-            plan_asof_join(
-                left_plan,
-                right_plan,
-                conditions.into_iter().reduce(Expr::and).unwrap_or_default(),
-                join_type,
-                |equal_keys| right.order.list_tie_breakers(scope.resolver, equal_keys),
-            )?
+            let condition = conditions.into_iter().reduce(Expr::and).unwrap_or_default();
+            scope.binder.plan_asof_join((left_plan, &left.order), (right_plan, &right.order), condition, join_type)?
         } else {
             scope.binder.join_laterally(left_plan, right_plan, join_type, conditions)?
         };

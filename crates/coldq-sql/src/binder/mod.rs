@@ -8,6 +8,7 @@
 
 mod aggregation;
 mod asof;
+mod asof_condition;
 mod column_name;
 mod decorrelation;
 mod description;

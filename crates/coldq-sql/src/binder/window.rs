@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use coldq_functions::aggregates::get_aggregate;
-use coldq_functions::create_variable_lead;
 use coldq_functions::row_order::attach_tie_breakers;
-use coldq_functions::types::{BIGINT, DOUBLE};
+use coldq_functions::types::{BIGINT, DOUBLE, format_type};
+use coldq_functions::{create_excluding_aggregate, create_variable_lead};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion::functions_window::all_default_window_functions;
@@ -19,7 +19,7 @@ use itertools::Itertools;
 
 use super::function_call::BoundCall;
 use super::scope::Scope;
-use super::window_exclusion::compute_with_exclusion;
+use super::window_exclusion::{list_exclusion_arguments, merge_plain_frames};
 use super::{check_count, is_same_name, plan};
 use crate::overloads::aggregate::{PrimitiveCall, is_aggregate, is_order_sensitive};
 use crate::overloads::{Arithmetic, Typed};
@@ -37,8 +37,13 @@ pub(super) fn is_window_function(name: &str) -> bool {
 
 /// Returns `row_number() OVER (PARTITION BY partition_by ORDER BY order_by)`, whose type is `UInt64`.
 pub(super) fn create_row_number(partition_by: Vec<Expr>, order_by: Vec<SortExpr>) -> Expr {
+    create_ranking("row_number", partition_by, order_by)
+}
+
+/// `name` is `row_number` or `rank`.
+pub(super) fn create_ranking(name: &str, partition_by: Vec<Expr>, order_by: Vec<SortExpr>) -> Expr {
     let window_frame = WindowFrame::new((!order_by.is_empty()).then_some(true));
-    let function = find_window_function("row_number").expect("DataFusion has row_number");
+    let function = find_window_function(name).expect("DataFusion has row_number and rank");
     WindowDefinition { partition_by, order_by, window_frame, reads_row_order: false }.create_call(
         function.into(),
         vec![],
@@ -108,17 +113,30 @@ impl Scope<'_, '_> {
             let definition = self.bind_window_definition(&window, "lag")?;
             return self.bind_interpolation(value, &key, &definition);
         }
+        if exclusion.is_some()
+            && let ("first_value" | "last_value", [value]) = (&*call.name, &call.arguments[..])
+        {
+            call.filter = std::mem::take(&mut call.ignores_nulls).then(|| value.expr.clone().is_not_null());
+            call.name = call.name.trim_end_matches("_value").to_owned();
+        }
         let definition = self.bind_window_definition(&window, &call.name)?;
         if is_aggregate(&call.name) && !call.ignores_nulls {
             let resolver = self.resolver;
-            let mut compute = |primitive: &PrimitiveCall, window: &WindowDefinition| {
-                let PrimitiveCall { function, arguments, is_distinct, filter, return_type } = primitive.clone();
-                let window = window.create_call(function.into(), arguments, filter, is_distinct, false);
-                self.register_window(window, &call.name, return_type)
-            };
-            return resolver.call_aggregate(call.as_aggregate(&[]), &mut |primitive| match exclusion {
-                Some(exclusion) => compute_with_exclusion(resolver, &primitive, &definition, exclusion, &mut compute),
-                None => Ok(compute(&primitive, &definition)),
+            return resolver.call_aggregate(call.as_aggregate(&[]), &mut |primitive| {
+                let mut compute = |primitive: &PrimitiveCall, window: &WindowDefinition| {
+                    let PrimitiveCall { function, arguments, is_distinct, filter, return_type } = primitive.clone();
+                    let window = window.create_call(function.into(), arguments, filter, is_distinct, false);
+                    self.register_window(window, &call.name, return_type)
+                };
+                let Some(exclusion) = exclusion else { return Ok(compute(&primitive, &definition)) };
+                if let Some(merged) = merge_plain_frames(resolver, &primitive, &definition, exclusion, &mut compute)? {
+                    return Ok(merged);
+                }
+                let peer_key = resolver.encode_sort_keys(&self.bind_sort_keys(&window.order_by)?)?;
+                let arguments = list_exclusion_arguments(&primitive, exclusion, &peer_key)?;
+                let function = Arc::new(create_excluding_aggregate()).into();
+                let window = definition.create_call(function, arguments, None, false, false);
+                Ok(self.register_window(window, &call.name, primitive.return_type))
             });
         }
         if exclusion.is_some() && call.name.ends_with("_value") {
@@ -217,12 +235,17 @@ impl Scope<'_, '_> {
 
     /// `fill`: replaces a NULL by the value on the line through the two nearest known values, on both sides if possible.
     fn bind_interpolation(&mut self, value: &Typed, key: &Typed, window: &WindowDefinition) -> Result<Typed> {
-        const FORMULA: &str = "coalesce(y, CASE WHEN x IS NULL THEN NULL WHEN x0 IS NULL OR x1 IS NULL OR x0 = x1 \
-            THEN coalesce(y0, y1) ELSE y0 + (y1 - y0) * ((x - x0) / (x1 - x0)) END)";
+        // DuckDB truncates an exact number between two values, and beyond them rounds its distance from the smaller one.
+        // `u` is the number of units in 1.
+        const EXACT_LINE: &str = "CASE WHEN d BETWEEN 0 AND 1 THEN trunc(y0 * u + (y1 * u - y0 * u) * d) \
+            ELSE least(y0, y1) * u + round_even(abs(y1 * u - y0 * u) * if(y0 > y1, 1 - d, d), 0) END / u";
         let resolver = self.resolver;
-        if value.data_type != DOUBLE {
-            return not_impl_err!("fill of a value that is not a DOUBLE; add an explicit cast");
-        }
+        let (line, scale) = match &value.data_type {
+            DataType::Float32 | DataType::Float64 => ("y0 + (y1::DOUBLE - y0) * d", 0),
+            DataType::Decimal128(..=18, scale) => (EXACT_LINE, *scale as u32),
+            integer if integer.is_integer() => (EXACT_LINE, 0),
+            other => return not_impl_err!("fill of {}; cast it to {}", format_type(other), format_type(&DOUBLE)),
+        };
         let key = match key.data_type {
             DataType::Timestamp(..) | DataType::Time64(_) => key.relabel(BIGINT)?,
             DataType::Date32 => key.relabel(DataType::Int32)?,
@@ -248,7 +271,15 @@ impl Scope<'_, '_> {
             values.push(resolver.coalesce(&[previous, shift("lead", 2)?])?);
             values.push(resolver.coalesce(&[next, shift("lag", 2)?])?);
         }
-        self.bind_with_parameters(&parse_expression(FORMULA)?, ["y", "x", "y0", "y1", "x0", "x1"].into_iter(), &values)
+        values.push(resolver.cast(&Typed::from_value(10_i64.pow(scale)), &DataType::Decimal128(19, 0))?);
+        let mut evaluate = |formula: &str, values: &[Typed]| {
+            let names = ["y", "x", "y0", "y1", "x0", "x1", "u", "d"].into_iter().take(values.len());
+            self.bind_with_parameters(&parse_expression(formula)?, names, values)
+        };
+        values.push(evaluate("(x - x0) / (x1 - x0)", &values)?);
+        let formula = format!("CASE WHEN y IS NULL AND x0 <> x1 THEN {line} END");
+        let interpolated = resolver.cast(&evaluate(&formula, &values)?, &value.data_type)?;
+        resolver.coalesce(&[value.clone(), interpolated, evaluate("if(x IS NULL, NULL, coalesce(y0, y1))", &values)?])
     }
 
     fn register_window(&mut self, window: Expr, hint: &str, data_type: DataType) -> Typed {

@@ -1,8 +1,8 @@
-//! Frames with `EXCLUDE`. Such a frame is a union of plain frames, and their aggregates are merged.
+//! Frames with `EXCLUDE`. Most are unions of plain frames, whose aggregates are merged. That takes constant time for each row.
 
 use coldq_functions::aggregates::get_aggregate;
 use coldq_functions::types::{BIGINT, DOUBLE};
-use datafusion::common::{Result, ScalarValue, not_impl_err};
+use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::WindowFrameBound::{self, CurrentRow, Following, Preceding};
 use datafusion::logical_expr::{Expr, WindowFrame, WindowFrameUnits, lit};
 use itertools::Itertools;
@@ -19,13 +19,32 @@ type Compute<'c> = &'c mut dyn FnMut(&PrimitiveCall, &WindowDefinition) -> Typed
 /// A part of a frame, and the condition without which it is empty.
 type Part = (WindowDefinition, Option<Expr>);
 
-pub(super) fn compute_with_exclusion(
+/// Returns the arguments with which `excluding_aggregate` computes `call`, in time proportional to the frame.
+pub(super) fn list_exclusion_arguments(
+    call: &PrimitiveCall,
+    exclusion: Exclusion,
+    peer_key: &Typed,
+) -> Result<Vec<Expr>> {
+    let leading_arguments = [
+        Typed::create_null(&call.return_type)?.expr,
+        lit(call.function.name()),
+        lit(call.is_distinct),
+        lit(exclusion != Exclusion::Ties),
+        lit(exclusion != Exclusion::CurrentRow),
+        peer_key.expr.clone(),
+        call.filter.clone().unwrap_or(lit(true)),
+    ];
+    Ok([&leading_arguments[..], &call.arguments].concat())
+}
+
+/// Returns `None` if the frame is not a union of plain frames, or if the results of `call` cannot be merged.
+pub(super) fn merge_plain_frames(
     resolver: &Resolver,
     call: &PrimitiveCall,
     window: &WindowDefinition,
     exclusion: Exclusion,
     compute: Compute,
-) -> Result<Typed> {
+) -> Result<Option<Typed>> {
     let name = if call.is_distinct { "" } else { call.function.name() };
     let is_exact_total = name == "count" || (name == "sum" && call.return_type != DOUBLE);
     let WindowFrame { units, start_bound: start, end_bound: end, .. } = &window.window_frame;
@@ -33,13 +52,16 @@ pub(super) fn compute_with_exclusion(
         (matches!(start, Preceding(_)) || is_current(start)) && (matches!(end, Following(_)) || is_current(end));
     let is_rows = *units == WindowFrameUnits::Rows;
     let parts = match exclusion {
-        Exclusion::CurrentRow if is_rows && !has_current_row => return Ok(compute(call, window)),
+        Exclusion::CurrentRow if is_rows && !has_current_row => return Ok(Some(compute(call, window))),
         Exclusion::CurrentRow if !is_rows && has_current_row && is_exact_total => {
-            return subtract_current_row(resolver, call, window, compute);
+            return subtract_current_row(resolver, call, window, compute).map(Some);
         }
         _ => has_current_row.then(|| split_frame(window, exclusion)).flatten(),
     };
-    let Some(parts) = parts.filter(|parts| !parts.is_empty()) else { return not_impl_err!("EXCLUDE with this frame") };
+    let is_mergeable = ["count", "min", "max", "sum", "co_moment"].contains(&name);
+    let Some(parts) = parts.filter(|parts| parts.len() == 1 || (parts.len() > 1 && is_mergeable)) else {
+        return Ok(None);
+    };
     let mut compute_parts = |call: &PrimitiveCall| {
         let compute_part = |(window, condition): &Part| match condition {
             Some(condition) => resolver.keep_if(condition.clone(), compute(call, window)),
@@ -49,7 +71,7 @@ pub(super) fn compute_with_exclusion(
     };
     let results = compute_parts(call)?;
     let has_value = results.iter().map(|result| result.expr.clone().is_not_null()).fold(lit(false), Expr::or);
-    match name {
+    let merged = match name {
         "count" => add_terms(resolver, &results),
         // A distinct count of a part whose condition fails is 0 too.
         _ if results.len() == 1 && call.function.name() == "count" => add_terms(resolver, &results),
@@ -57,7 +79,7 @@ pub(super) fn compute_with_exclusion(
         "min" => resolver.call_function("least", &results),
         "max" => resolver.call_function("greatest", &results),
         "sum" => resolver.keep_if(has_value, add_terms(resolver, &results)?),
-        "co_moment" => {
+        _ => {
             let mut compute_totals = |name, index: usize, return_type| {
                 let (function, arguments) = (get_aggregate(name)?.clone(), vec![call.arguments[index].clone()]);
                 compute_parts(&PrimitiveCall { function, arguments, return_type, ..call.clone() })
@@ -66,8 +88,8 @@ pub(super) fn compute_with_exclusion(
             let sums = [compute_totals("sum", 0, DOUBLE)?, compute_totals("sum", 1, DOUBLE)?];
             resolver.keep_if(has_value, merge_co_moments(resolver, results, &counts, &sums)?)
         }
-        _ => not_impl_err!("EXCLUDE with this function and frame"),
-    }
+    };
+    merged.map(Some)
 }
 
 fn is_current(bound: &WindowFrameBound) -> bool {

@@ -228,10 +228,13 @@ impl Resolver {
     }
 
     /// Encodes sort keys as one byte string that is never NULL.
-    fn encode_sort_keys(&self, keys: &[SortKey]) -> Result<Typed> {
+    pub fn encode_sort_keys(&self, keys: &[SortKey]) -> Result<Typed> {
         let mut arguments = Vec::new();
-        for key in keys {
+        for key in keys.iter().filter(|key| key.value.data_type != DataType::Null) {
             arguments.extend([self.get_sort_key(&key.value)?, Typed::from_value(encode_sort_options(key.options))]);
+        }
+        if arguments.is_empty() {
+            return Ok(Typed::from_value(ScalarValue::Binary(Some(Vec::new()))));
         }
         Typed::call_kernel("sort_key", arguments, DataType::Binary)
     }
