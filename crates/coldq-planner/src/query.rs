@@ -15,6 +15,7 @@ use datafusion::error::Result;
 use crate::cost::{estimate_row_bytes, estimate_transfer_seconds};
 use crate::distribute::exchange::KEEP_ROWS;
 use crate::distribute::join_filter::restrict_join_times;
+use crate::distribute::partitioning::FragmentInspector;
 use crate::distribute::scan::summarize_scans;
 use crate::distribute::union::relabel_fragment;
 use crate::distribute::window::rewrite_rank_filters;
@@ -36,6 +37,8 @@ pub struct PlanOptions {
     /// The levels of every exchange. By default they are chosen by cost.
     pub exchange_levels: Option<u32>,
     pub cost_model: CostModel,
+    /// Is applied to the fragments of every distributed node.
+    pub inspect_fragment: Option<FragmentInspector>,
 }
 
 #[derive(Debug)]
@@ -43,8 +46,6 @@ pub struct DistributedPlan {
     pub estimate: QueryEstimate,
     /// Of the rows that the query returns or writes.
     pub row_schema: SchemaRef,
-    /// If not empty, result rows with equal keys come from one task. Each key lists the columns that hold its value.
-    pub partition_keys: Vec<Vec<usize>>,
     stages: FinishedStages,
 }
 
@@ -90,7 +91,7 @@ pub async fn plan_query_into(
         ..options.cost_model
     };
     let widest_scan_seconds = options.worker_count.map(|_| scans.largest_scan_seconds).filter(|&seconds| seconds > 0.0);
-    let mut distributor = Distributor::new(cost_model, widest_scan_seconds);
+    let mut distributor = Distributor::new(cost_model, widest_scan_seconds, options.inspect_fragment);
 
     let schema = plan.schema();
     let seconds_per_row = estimate_transfer_seconds(estimate_row_bytes(&schema));
@@ -112,11 +113,10 @@ pub async fn plan_query_into(
         let plan = WriteFiles::new(sink).into_plan(vec![Arc::clone(&fragment.plan)])?;
         fragment = fragment.extend(plan, 0.0, seconds_per_row, &[None]);
     }
-    let partition_keys = fragment.partitioning.get_hash_columns().to_vec();
     let result = distributor.stages.add_output(fragment, Routing::SINGLE_SLICE);
 
     distributor.connect_filtered_scans()?;
     let mut stages = distributor.stages.finish(result.stage_index, &query.time_zone)?;
     (stages.graph.cost_model, stages.graph.exchange_level_count) = (cost_model, options.exchange_levels);
-    Ok(DistributedPlan { partition_keys, row_schema, estimate: estimate_query(&stages.graph, &scans), stages })
+    Ok(DistributedPlan { row_schema, estimate: estimate_query(&stages.graph, &scans), stages })
 }

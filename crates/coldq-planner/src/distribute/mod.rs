@@ -52,6 +52,7 @@ use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use crate::columns::get_column_index;
 use crate::cost::EXPRESSION_SECONDS_PER_ROW;
 use crate::distribute::exchange::KEEP_ROWS;
+use crate::distribute::partitioning::FragmentInspector;
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::shared_rows::SharedRows;
 use crate::distribute::sort::add_required_sorts;
@@ -96,10 +97,15 @@ pub(crate) struct Distributor {
     /// The domain of each join filter, by ID.
     domains: HashMap<usize, CommittedOutput>,
     join_filter_count: usize,
+    inspect_fragment: Option<FragmentInspector>,
 }
 
 impl Distributor {
-    pub fn new(cost_model: CostModel, widest_scan_seconds: Option<f64>) -> Self {
+    pub fn new(
+        cost_model: CostModel,
+        widest_scan_seconds: Option<f64>,
+        inspect_fragment: Option<FragmentInspector>,
+    ) -> Self {
         Self {
             cost_model,
             widest_scan_seconds,
@@ -108,10 +114,17 @@ impl Distributor {
             materialized_outputs: HashMap::new(),
             domains: HashMap::new(),
             join_filter_count: 0,
+            inspect_fragment,
         }
     }
 
     pub fn distribute(&mut self, node: &Plan, demand: Demand) -> Result<Relation> {
+        let relation = self.distribute_with_limit(node, demand)?;
+        let Some(inspect_fragment) = self.inspect_fragment else { return Ok(relation) };
+        relation.map_fragments(|rows| Ok(Fragment { plan: inspect_fragment(rows.plan, &rows.partitioning), ..rows }))
+    }
+
+    fn distribute_with_limit(&mut self, node: &Plan, demand: Demand) -> Result<Relation> {
         if let Some(sort) = node.downcast_ref::<SortExec>() {
             return self.distribute_sort(sort, demand);
         }

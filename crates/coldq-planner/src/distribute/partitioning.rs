@@ -2,10 +2,14 @@
 
 use std::sync::Arc;
 
+use coldq_fragment::Plan;
 use coldq_operators::cells::CellTree;
 
+/// Returns a plan with the rows of its first argument. Tests use it to verify the declared partitioning on those rows.
+pub type FragmentInspector = fn(Plan, &Partitioning) -> Plan;
+
 #[derive(Debug, Clone)]
-pub(crate) enum Partitioning {
+pub enum Partitioning {
     Unknown,
     /// A row is in the task that hash partitioning on these keys selects. Each key lists the columns that hold its value.
     Hash(Vec<Vec<usize>>),
@@ -14,7 +18,7 @@ pub(crate) enum Partitioning {
 }
 
 #[derive(Debug, Clone)]
-pub(crate) struct CellPlacement {
+pub struct CellPlacement {
     pub tree: Arc<CellTree>,
     pub key_column: Option<usize>,
     /// A row's time is this column plus `shift`.
@@ -24,17 +28,17 @@ pub(crate) struct CellPlacement {
 
 impl Partitioning {
     /// The result is unknown unless there is a key, and each key has a column.
-    pub fn from_hash_columns(keys: Vec<Vec<usize>>) -> Self {
+    pub(crate) fn from_hash_columns(keys: Vec<Vec<usize>>) -> Self {
         if keys.is_empty() || keys.iter().any(Vec::is_empty) { Self::Unknown } else { Self::Hash(keys) }
     }
 
     /// Empty unless the rows are partitioned by hash.
-    pub fn get_hash_columns(&self) -> &[Vec<usize>] {
+    pub(crate) fn get_hash_columns(&self) -> &[Vec<usize>] {
         if let Self::Hash(keys) = self { keys } else { &[] }
     }
 
     /// Renumbers the columns for a node whose output column `i` copies `source_columns[i]`.
-    pub fn map_columns(&self, source_columns: &[Option<usize>]) -> Self {
+    pub(crate) fn map_columns(&self, source_columns: &[Option<usize>]) -> Self {
         let find_copy = |column: usize| source_columns.iter().position(|&source| source == Some(column));
         match self {
             Self::Unknown => Self::Unknown,

@@ -1,6 +1,5 @@
-//! Checks every ordering that a plan node declares, and the partitioning of the result, in all tests of this crate.
+//! Checks every ordering that a plan node declares, in all tests of this crate.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use coldq_fragment::{BatchStream, Operator, Plan, Specializer, evaluate_expressions};
@@ -15,33 +14,20 @@ use datafusion::execution::TaskContext;
 use datafusion::physical_plan::PlanProperties;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use futures::StreamExt;
-use itertools::Itertools;
 
-use crate::test_database::{TestDatabase, create_options, format_rows};
+use crate::declared_partitioning::replace_marker;
+use crate::test_database::{TestDatabase, create_options};
 
 pub const VERIFYING_SPECIALIZER: Specializer = Specializer { specialize_node, ..SPECIALIZER };
 
 fn specialize_node(node: Plan) -> Result<Plan> {
+    let node = replace_marker(node)?;
     // A window runs the sort directly below it itself. The sort's consumer declares its ordering again.
     let is_verified = !node.properties().eq_properties.oeq_class().is_empty()
         && !node.is::<SortExec>()
         && node.properties().partitioning.partition_count() == 1;
     let node = (SPECIALIZER.specialize_node)(node)?;
     if is_verified { VerifyOrderings.into_plan(vec![node]) } else { Ok(node) }
-}
-
-/// `row_counts` has the number of rows of `batches` that each task has emitted.
-pub fn check_partitioning(keys: &[Vec<usize>], batches: &[RecordBatch], row_counts: &[usize]) -> anyhow::Result<()> {
-    let task_indices = row_counts.iter().enumerate().flat_map(|(index, &count)| std::iter::repeat_n(index, count));
-    let mut tasks_by_key = HashMap::new();
-    for columns in keys.iter().cloned().multi_cartesian_product().filter(|columns| !columns.is_empty()) {
-        let key_batches: Vec<_> = batches.iter().map(|batch| batch.project(&columns)).try_collect()?;
-        for (key, task_index) in format_rows(&key_batches)?.into_iter().zip_eq(task_indices.clone()) {
-            let first_index = *tasks_by_key.entry(key.clone()).or_insert(task_index);
-            anyhow::ensure!(first_index == task_index, "tasks {first_index} and {task_index} both have the key {key}");
-        }
-    }
-    Ok(())
 }
 
 fn check_orderings(node: &Plan, rows: &RecordBatch) -> Result<()> {
@@ -122,27 +108,6 @@ async fn sorted_inputs_do_not_change_the_result_of_any_operator() -> anyhow::Res
                 "{sql}\nmemory_limit_bytes={memory_limit_bytes}, worker_count={worker_count}"
             );
         }
-    }
-    Ok(())
-}
-
-#[tokio::test]
-async fn operators_that_declare_a_partitioning_produce_it() -> anyhow::Result<()> {
-    let mut database = TestDatabase::new();
-    database.add_random_table("a", 30_000, 20_000).await?;
-    database.add_random_table("b", 20_000, 20_000).await?;
-    database.memory_limit_bytes = 2 << 20;
-    for sql in [
-        "SELECT key, name, count(*) FROM a GROUP BY ALL",
-        "SELECT a.key, b.key FROM a JOIN b ON a.key = b.key",
-        "SELECT a.key, b.key FROM a LEFT JOIN b ON a.key = b.key",
-        "SELECT a.key, b.key FROM a RIGHT JOIN b ON a.key = b.key",
-        "SELECT key, list(id) OVER (PARTITION BY key) FROM a",
-        "SELECT a.key, b.key FROM a ASOF LEFT JOIN b ON a.key = b.key AND a.value / 2 > b.value / 2",
-    ] {
-        let plan = database.plan_stages(sql, create_options(Some(6), None)).await?;
-        assert!(!plan.partition_keys.is_empty(), "{sql}");
-        database.run_plan(&plan, 1).await?;
     }
     Ok(())
 }

@@ -12,6 +12,8 @@ use futures::stream::BoxStream;
 use itertools::Itertools;
 use parking_lot::Mutex;
 
+use crate::declared_partitioning::{RUNNING_TASK, RunningTask};
+
 /// Indexed by output, then by slice.
 type TaskOutputs = Vec<Vec<EncodedSlice>>;
 
@@ -72,8 +74,6 @@ pub struct RowCounts {
     pub exchanged: u64,
     /// Of the stages of the graph, as they ran.
     pub task_counts: Vec<u32>,
-    /// By task of the result stage.
-    pub result_row_counts: Vec<usize>,
 }
 
 struct FinishedStage {
@@ -99,7 +99,12 @@ pub async fn run_graph(
                 let count = if stage.is_splittable { piece_count } else { 1 };
                 for index in 0..count {
                     let request = create_request(graph, &stage, task_index, Piece { first_position: 0, index, count });
-                    counts.scanned += executor.execute_task(request, io.clone()).await?.rows_scanned;
+                    let task = RunningTask {
+                        stage_index: finished_stages.len(),
+                        task_index: stage.get_range_index(task_index),
+                    };
+                    counts.scanned +=
+                        RUNNING_TASK.scope(task, executor.execute_task(request, io.clone())).await?.rows_scanned;
                 }
                 commits.push(io.finish_outputs());
             }
@@ -108,7 +113,6 @@ pub async fn run_graph(
             }
             let slices = commits.iter().flat_map(|(outputs, _)| outputs).flatten();
             if graph.is_result_stage(&stage.kind) {
-                counts.result_row_counts = slices.clone().map(|slice| slice.row_count as usize).collect();
                 let schema = &graph.describe_outputs(&stage.kind)[0].schema;
                 return Ok((
                     slices.flat_map(|slice| decode_slice(schema.clone(), slice.bytes.clone()).unwrap()).collect(),

@@ -3,6 +3,7 @@
 mod aggregates;
 mod asof;
 mod cells;
+mod declared_partitioning;
 mod declared_properties;
 mod dialect;
 mod elastic_stages;

@@ -18,7 +18,8 @@ use parquet::file::properties::WriterProperties;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::declared_properties::{VERIFYING_SPECIALIZER, check_partitioning};
+use crate::declared_partitioning::{DECLARATIONS, mark_fragment};
+use crate::declared_properties::VERIFYING_SPECIALIZER;
 use crate::graph_runner::{RowCounts, run_graph};
 
 /// With a `worker_count`, stages cost so little that small tables get the plans of large ones.
@@ -27,7 +28,7 @@ pub const fn create_options(worker_count: Option<u32>, exchange_levels: Option<u
         Some(_) => CostModel { stage_latency_seconds: 4e-6, ..CostModel::DEFAULT },
         None => CostModel::DEFAULT,
     };
-    PlanOptions { worker_count, exchange_levels, cost_model }
+    PlanOptions { worker_count, exchange_levels, cost_model, inspect_fragment: None }
 }
 
 pub struct TestDatabase {
@@ -86,19 +87,20 @@ impl TestDatabase {
         Ok(plan_query(&self.bind_query(sql)?, &options).await?)
     }
 
-    /// Runs the stages of `sql` and returns its rows as text.
+    /// Runs the stages of `sql`, verifies the properties that they declare, and returns the rows as text.
     pub async fn run_stages(&self, sql: &str, options: PlanOptions, piece_count: u32) -> Result<Vec<String>> {
-        format_rows(&self.run_plan(&self.plan_stages(sql, options).await?, piece_count).await?)
+        let options = PlanOptions { inspect_fragment: options.inspect_fragment.or(Some(mark_fragment)), ..options };
+        let run = async { format_rows(&self.run_plan(&self.plan_stages(sql, options).await?, piece_count).await?) };
+        DECLARATIONS.scope(Default::default(), run).await
     }
 
     pub async fn run_plan(&self, plan: &DistributedPlan, piece_count: u32) -> Result<Vec<RecordBatch>> {
         let executor = PlanExecutor::new(Arc::clone(&self.store), self.memory_limit_bytes)?
             .with_specializer(VERIFYING_SPECIALIZER);
-        let batches = run_graph(plan.get_graph(), &executor, piece_count).await;
-        let (batches, counts) = batches.with_context(|| plan.describe_stages().unwrap())?;
-        check_partitioning(&plan.partition_keys, &batches, &counts.result_row_counts)
-            .with_context(|| plan.describe_stages().unwrap())?;
-        Ok(batches)
+        Ok(run_graph(plan.get_graph(), &executor, piece_count)
+            .await
+            .with_context(|| plan.describe_stages().unwrap())?
+            .0)
     }
 
     /// Runs the stages of `sql` and returns how many rows they scan and exchange.

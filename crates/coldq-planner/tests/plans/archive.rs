@@ -1,10 +1,10 @@
-//! Three days of 2.9 billion quotes, as Parquet files that have footers and no rows.
+//! Days of 2.9 billion quotes, as Parquet files that have footers and no rows.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Result;
-use coldq_aws::{InMemoryStore, ObjectLocation, ObjectStore, PutMode};
 use coldq_scan::ParquetTable;
 use coldq_sql::Tables;
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
@@ -17,12 +17,13 @@ use parquet::file::metadata::{
 use parquet::file::statistics::Statistics;
 use parquet::schema::types::ColumnDescriptor;
 
+use crate::footer_store::FooterStore;
+
 pub const DAYS: [&str; 3] = ["2026-01-05", "2026-01-06", "2026-01-07"];
 const FIRST_EPOCH_DAY: i64 = 20_458;
 pub const SYMBOL_COUNT: usize = 26_000;
 const VENUES: [&str; 8] = ["ARCX", "BATS", "EDGX", "IEXG", "MEMX", "XASE", "XNAS", "XNYS"];
-const ROWS_PER_ROW_GROUP: usize = 122_880;
-const ROW_GROUPS_PER_FILE: usize = 64;
+const ROWS_PER_FILE: usize = 8_000_000;
 
 /// Each column's name, SQL type and compressed bytes per row.
 type Columns = [(&'static str, &'static str, f64)];
@@ -55,6 +56,15 @@ pub enum Layout {
     Arrival,
 }
 
+/// The files have no page index.
+#[derive(Debug, Clone, Copy)]
+pub struct Archive {
+    pub layout: Layout,
+    pub day_count: usize,
+    pub rows_per_row_group: usize,
+    pub has_date_directories: bool,
+}
+
 struct RowGroup {
     row_count: usize,
     day_index: usize,
@@ -78,11 +88,12 @@ pub fn get_symbol(activity_rank: usize) -> String {
 }
 
 /// Returns the row groups of one day, in runs that no file spans. The most active symbol has 9% of the rows.
-fn list_row_groups(layout: Layout, day_index: usize, row_count: usize) -> Vec<Vec<RowGroup>> {
+fn list_row_groups(archive: Archive, day_index: usize, row_count: usize) -> Vec<Vec<RowGroup>> {
+    let Archive { layout, rows_per_row_group, .. } = archive;
     let create_group =
-        |symbols, venues, times| RowGroup { row_count: ROWS_PER_ROW_GROUP, day_index, symbols, venues, times };
+        |symbols, venues, times| RowGroup { row_count: rows_per_row_group, day_index, symbols, venues, times };
     let divide_range = |count: usize| (0..=count).map(move |index| index as f64 / count as f64).tuple_windows();
-    let group_count = row_count / ROWS_PER_ROW_GROUP;
+    let group_count = row_count / rows_per_row_group;
     if let Layout::Arrival = layout {
         let list_venue = |venue| {
             let periods = divide_range(group_count / VENUES.len());
@@ -137,8 +148,7 @@ fn describe_column(column: &ColumnDescriptor, group: &RowGroup) -> Statistics {
     }
 }
 
-/// All column chunks start at one offset, so that the file is only as long as the largest.
-fn encode_file(columns: &Columns, row_groups: &[RowGroup]) -> Result<Vec<u8>> {
+fn encode_footer(columns: &Columns, row_groups: &[RowGroup]) -> Result<Vec<u8>> {
     let create_field = |&(name, sql_type, _): &(&str, &str, f64)| {
         let data_type = match coldq_functions::types::parse_type(sql_type)? {
             DataType::Timestamp(_, zone) => {
@@ -150,12 +160,11 @@ fn encode_file(columns: &Columns, row_groups: &[RowGroup]) -> Result<Vec<u8>> {
     };
     let schema = Schema::new(columns.iter().map(create_field).collect::<Result<Vec<_>>>()?);
     let schema = Arc::new(ArrowSchemaConverter::new().convert(&schema)?);
-    let (mut metadata, mut max_chunk_bytes) = (Vec::new(), 0);
+    let mut metadata = Vec::new();
     for group in row_groups {
         let mut builder = RowGroupMetaData::builder(Arc::clone(&schema)).set_num_rows(group.row_count as i64);
         for (column, (.., bytes_per_row)) in schema.columns().iter().zip(columns) {
             let byte_count = 40 + (bytes_per_row * group.row_count as f64) as usize;
-            max_chunk_bytes = max_chunk_bytes.max(byte_count);
             let chunk = ColumnChunkMetaData::builder(Arc::clone(column))
                 .set_data_page_offset(4)
                 .set_num_values(group.row_count as i64)
@@ -167,13 +176,14 @@ fn encode_file(columns: &Columns, row_groups: &[RowGroup]) -> Result<Vec<u8>> {
     }
     let row_count = metadata.iter().map(RowGroupMetaData::num_rows).sum();
     let metadata = ParquetMetaData::new(FileMetaData::new(2, row_count, None, None, schema, None), metadata);
-    let mut bytes = vec![0; 4 + max_chunk_bytes];
+    let mut bytes = Vec::new();
     ParquetMetaDataWriter::new(&mut bytes, &metadata).finish()?;
     Ok(bytes)
 }
 
-pub async fn create_tables(layout: Layout) -> Result<Tables> {
-    let list_days = |row_count| (0..DAYS.len()).flat_map(|day| list_row_groups(layout, day, row_count)).collect_vec();
+pub async fn create_tables(archive: Archive) -> Result<Tables> {
+    let list_days =
+        |row_count| (0..archive.day_count).flat_map(|day| list_row_groups(archive, day, row_count)).collect_vec();
     let symbols =
         RowGroup { row_count: SYMBOL_COUNT, day_index: 0, symbols: 0..SYMBOL_COUNT, venues: 0..8, times: 0.0..1.0 };
     let mut tables = Tables::new();
@@ -182,19 +192,20 @@ pub async fn create_tables(layout: Layout) -> Result<Tables> {
         ("trades", [TICK_COLUMNS, TRADE_COLUMNS].concat(), list_days(145_000_000)),
         ("symbols", SYMBOL_COLUMNS.to_vec(), vec![vec![symbols]]),
     ] {
-        let (store, mut keys) = (Arc::new(InMemoryStore::new()), Vec::new());
-        for row_groups in runs.iter().flat_map(|run| run.chunks(ROW_GROUPS_PER_FILE)) {
-            let location =
-                ObjectLocation::new("ticks", format!("{name}/{}/{:04}.parquet", row_groups[0].day_index, keys.len()));
-            store.put_object(&location, vec![encode_file(&columns, row_groups)?.into()], PutMode::Create).await?;
-            keys.push(location.key);
+        let mut footers = BTreeMap::new();
+        for row_groups in runs.iter().flat_map(|run| run.chunks(ROWS_PER_FILE / archive.rows_per_row_group)) {
+            let RowGroup { day_index, venues, .. } = &row_groups[0];
+            let prefix = match archive.layout {
+                _ if archive.has_date_directories => format!("{day_index:02}/"),
+                Layout::Sorted => format!("{day_index:02}-"),
+                Layout::Arrival => format!("{}/{day_index:02}-", VENUES[venues.start]),
+            };
+            footers
+                .insert(format!("{name}/{prefix}{:05}.parquet", footers.len()), encode_footer(&columns, row_groups)?);
         }
-        tables
-            .insert(name.to_owned(), Arc::new(ParquetTable::open_objects(store.clone(), name, "ticks", &keys).await?));
-        // The table now holds all metadata.
-        for keys in keys.chunks(1000) {
-            store.delete_objects("ticks", keys).await?;
-        }
+        let keys = footers.keys().cloned().collect_vec();
+        let table = ParquetTable::open_objects(Arc::new(FooterStore(footers)), name, "ticks", &keys).await?;
+        tables.insert(name.to_owned(), Arc::new(table));
     }
     Ok(tables)
 }

@@ -1,19 +1,22 @@
 //! Snapshots of the benchmark queries' plans at real size, with default options.
 //!
-//! `UPDATE_EXPECT=1 cargo test --release -p coldq-planner --test plans` rewrites them.
+//! `UPDATE_EXPECT=1 cargo test --release -p coldq-planner --test plans` rewrites them. With `-- --nocapture`, it
+//! prints the planning times.
 
 mod archive;
+mod footer_store;
 
 use std::fmt::Write;
 use std::path::Path;
+use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
-use coldq_planner::{DistributedPlan, PlanOptions, plan_query};
-use coldq_sql::{PlannedStatement, SqlOptions, plan_sql};
+use coldq_planner::{PlanOptions, plan_query};
+use coldq_sql::{PlannedStatement, SqlOptions, Tables, plan_sql};
 use expect_test::expect_file;
 use itertools::Itertools;
 
-use crate::archive::{DAYS, Layout, SYMBOL_COUNT, create_tables, get_symbol};
+use crate::archive::{Archive, DAYS, Layout, SYMBOL_COUNT, create_tables, get_symbol};
 
 fn bind_parameters(sql: String) -> String {
     let watchlist = (0..SYMBOL_COUNT).step_by(8).map(|rank| format!("'{}'", get_symbol(rank + 3))).join(", ");
@@ -32,7 +35,13 @@ fn bind_parameters(sql: String) -> String {
 }
 
 /// Returns `EXPLAIN` without expressions, and with one line for each output.
-fn summarize_plan(plan: &DistributedPlan) -> Result<String> {
+async fn summarize_plan(sql: &str, tables: &Tables) -> Result<String> {
+    let PlannedStatement::Query(query) = plan_sql(sql, tables, &SqlOptions::default())? else {
+        bail!("the statement is not a query: {sql}");
+    };
+    let start = Instant::now();
+    let plan = plan_query(&query, &PlanOptions::default()).await.with_context(|| sql.to_owned())?;
+    eprintln!("planning_seconds={:.3}: {}", start.elapsed().as_secs_f64(), sql.lines().next().unwrap_or_default());
     let estimate = &plan.estimate;
     let mut text = format!(
         "{} workers, {:.1} GB scanned, {:.1} GB exchanged",
@@ -58,28 +67,49 @@ fn summarize_plan(plan: &DistributedPlan) -> Result<String> {
     Ok(text)
 }
 
+/// With the row groups of a feed recorder, one day has so many that the planner sees only the files' bounds.
 #[tokio::test]
 async fn plans_match_their_snapshots() -> Result<()> {
-    let mut layouts = Vec::new();
-    for layout in [Layout::Sorted, Layout::Arrival] {
-        layouts.push((layout, create_tables(layout).await?));
+    let mut archives = Vec::new();
+    for (writer, rows_per_row_group) in [("", 122_880), (" by pyarrow", 65_536)] {
+        for layout in [Layout::Sorted, Layout::Arrival] {
+            let archive =
+                Archive { layout, day_count: DAYS.len(), rows_per_row_group, has_date_directories: writer.is_empty() };
+            archives.push((format!("{layout:?}{writer}"), create_tables(archive).await?));
+        }
     }
-    let directory = Path::new(env!("CARGO_MANIFEST_DIR"));
-    for path in glob::glob(&format!("{}/../../benchmarks/queries/*/*.sql", directory.display()))? {
+    for path in glob::glob(concat!(env!("CARGO_MANIFEST_DIR"), "/../../benchmarks/queries/*/*.sql"))? {
         let path = path?;
         if path.parent().is_some_and(|class| class.ends_with("held_out")) {
             continue;
         }
         let (sql, mut text) = (bind_parameters(std::fs::read_to_string(&path)?), String::new());
-        let name = path.file_stem().context("a query has no file name")?.to_string_lossy();
-        for (layout, tables) in &layouts {
-            let PlannedStatement::Query(query) = plan_sql(&sql, tables, &SqlOptions::default())? else {
-                bail!("{name} is not a query");
-            };
-            let plan = plan_query(&query, &PlanOptions::default()).await.with_context(|| name.to_string())?;
-            writeln!(text, "== {layout:?}: {}", summarize_plan(&plan)?)?;
+        for (label, tables) in &archives {
+            writeln!(text, "== {label}: {}", summarize_plan(&sql, tables).await?)?;
         }
-        expect_file![directory.join(format!("tests/plans/snapshots/{name}.txt"))].assert_eq(&text);
+        check_snapshot(&path.file_stem().context("a query has no file name")?.to_string_lossy(), &text);
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn asof_joins_of_many_days_match_their_snapshot() -> Result<()> {
+    let archive =
+        Archive { layout: Layout::Sorted, day_count: 45, rows_per_row_group: 1_000_000, has_date_directories: true };
+    let (tables, mut text) = (create_tables(archive).await?, String::new());
+    for day_count in [1, 4, 21] {
+        let filter = format!("WHERE date BETWEEN '2026-01-11' AND '2026-01-{}'", 10 + day_count);
+        let sql = format!(
+            "SELECT t.symbol, count(*), sum(t.size * abs(2 * t.price - q.bid - q.ask)) FROM (FROM trades {filter}) t \
+             ASOF JOIN (FROM quotes {filter}) q USING (date, symbol, ts) GROUP BY ALL ORDER BY 1"
+        );
+        writeln!(text, "== day_count={day_count}: {}", summarize_plan(&sql, &tables).await?)?;
+    }
+    check_snapshot("asof_join_of_many_days", &text);
+    Ok(())
+}
+
+fn check_snapshot(name: &str, text: &str) {
+    expect_file![Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/plans/snapshots/{name}.txt"))]
+        .assert_eq(text);
 }
