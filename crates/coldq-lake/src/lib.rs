@@ -1,0 +1,1 @@
+//! Resolves snapshots of Delta Lake and Iceberg tables.
