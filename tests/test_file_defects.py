@@ -220,13 +220,14 @@ def test_a_stored_column_decides_whether_a_plus_sign_is_a_space(cloud, tmp_path)
         ("t/metadata/v1.metadata.json", b"{}", "t/data/day=1"),
         (f"t/data/_delta_log/{1:020}.json", b"{}", "t/data/day=1"),
         (f"t/data/_delta_log/{1:020}.json", b"{}", ""),
-        (f"t/data/_delta_log/{0:020}.json", rb"{\"delta.columnMapping.physicalName\":\"col-1\"}", "t/data"),
+        (f"t/data/_delta_log/{0:020}.json", b'{"metaData":{"schemaString":""}}', "t/data/day=1"),
+        (f"t/_delta_log/{1:020}.json", b"{}", "t/data"),
         ("t/data/day=1/.hoodie_partition_metadata", b"", "t/data/day=1"),
     ],
 )
 def test_a_directory_inside_or_around_a_table_with_a_log_is_refused(cloud, tmp_path, log_name, contents, directory):
     cloud, url = upload_files(cloud, tmp_path, {"t/data/day=1/0.parquet": {"x": [1]}, log_name: contents})
-    with pytest.raises(CommandError, match="whose log coldq does not read"):
+    with pytest.raises(CommandError, match="may hold replaced or deleted rows"):
         cloud.add_tables({"t": url + directory})
 
 

@@ -66,15 +66,19 @@ def test_unreadable_url_is_an_error_that_names_the_cause(files):
         (".hoodie/1.commit", "Hudi"),
     ],
 )
-def test_directory_with_a_table_log_is_refused_and_a_pattern_reads_it(files, log_name, format_name):
+def test_pattern_over_the_files_of_a_table_with_a_log_is_refused(files, log_name, format_name):
     cloud, url = files
     upload_text(cloud, f"{url}t/_delta_log/{0:020}.json")
     cloud.add_tables({"t": f"{url}t"})
     upload_text(cloud, f"{url}t/{log_name}")
-    with pytest.raises(CommandError, match=format_name):
-        cloud.add_tables({"t": f"{url}t"})
-    cloud.add_tables({"t": f"{url}t/**/*.parquet"})
-    assert cloud.run_query("FROM t").table.num_rows == 6
+    upload_text(cloud, f"{url}t/data/ab/part-0.parquet")
+    for pattern in ["t/**/*.parquet", "t/d*/a.parquet", "t/data/ab/part-*", "*/day=2/*.parquet", "t*/*/a.parquet"]:
+        with pytest.raises(CommandError, match=f"{format_name} table `{url}t/`"):
+            cloud.add_tables({"t": url + pattern})
+        with pytest.raises(CommandError, match=format_name):
+            cloud.run_query(f"FROM '{url}{pattern}'")
+    assert cloud.run_query(f"FROM '{url}*.parquet'").table.num_rows == 2
+    assert cloud.run_query(f"FROM '{url}t/day=1/a.parquet'").table.num_rows == 2
 
 
 def test_removed_table_stays_in_earlier_versions(files):

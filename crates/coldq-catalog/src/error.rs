@@ -7,6 +7,8 @@ use arrow::error::ArrowError;
 use coldq_aws::{CloudError, CloudErrorKind, ObjectLocation};
 use coldq_protocol::TaskError;
 
+use crate::TableLog;
+
 pub type Result<T, E = CatalogError> = std::result::Result<T, E>;
 
 const STALE_VERSION_HINT: &str = "so its rows are no longer readable in this dataset version; `coldq table add` commits a version of the current files";
@@ -93,10 +95,10 @@ pub enum CatalogError {
     InvalidPattern(ObjectLocation, &'static str),
 
     #[error(
-        "`{directory}` is {format} table, whose log coldq does not read, so deleted rows would count and renamed \
-         columns would be lost; to read its files as they are, use `{directory}**/*.parquet`"
+        "the URL matches files of {0}, which may hold replaced or deleted rows; only the table's log tells which rows \
+         are current"
     )]
-    TableFormat { directory: ObjectLocation, format: &'static str },
+    LoggedFiles(TableLog),
 
     #[error(
         "`{url}` has {file_count} files, and a query reads at most {limit} by URL; index them with `coldq table add`"

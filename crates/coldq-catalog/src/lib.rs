@@ -50,6 +50,7 @@ pub use substituted_types::{SubstitutedType, format_uuid};
 pub use table::{TableColumn, TableRecord};
 pub use table_builder::{IndexedFile, index_objects};
 pub use table_files::TableFiles;
+pub use table_formats::{TableFormat, TableLog};
 pub use value_traits::has_nanoseconds;
 pub use version::{Catalog, DatasetVersion};
 pub use write_record::{TableOrder, WriteRecord};

@@ -3,7 +3,7 @@
 use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary};
 use glob::{MatchOptions, Pattern};
 
-use crate::table_formats::{refuse_enclosing_logs, refuse_logs};
+use crate::table_formats::{find_enclosing_logs, find_logs, refuse_logged_files};
 use crate::{CatalogError, Result};
 
 const PARQUET_SUFFIXES: [&str; 3] = [".parquet", ".parq", ".pq"];
@@ -93,31 +93,28 @@ fn select_candidates(
 /// `url` is a directory, with or without a trailing `/`, one file, or a pattern.
 pub async fn list_candidate_files(store: &dyn ObjectStore, url: &ObjectLocation) -> Result<Candidates> {
     let directory = url.join("");
-    let (objects, enclosing_check) =
-        futures::join!(store.list_objects(&directory), refuse_enclosing_logs(store, &directory));
-    let objects = objects?;
-    refuse_logs(store, &url.bucket, &objects).await?;
+    let wildcard_index = url.key.find(['*', '?', '[']);
+    let prefix = wildcard_index.map_or(directory.clone(), |index| ObjectLocation::new(&url.bucket, &url.key[..index]));
+    let (objects, logs) = futures::join!(store.list_objects(&directory), find_enclosing_logs(store, &prefix));
+    let (objects, mut logs) = (objects?, logs?);
     let mut candidates = select_candidates(&objects, directory.key.len(), |_| true);
     if !candidates.objects.is_empty() {
-        return enclosing_check.map(|()| candidates);
+        if prefix != directory {
+            logs = find_enclosing_logs(store, &directory).await?;
+        }
+        logs.extend(find_logs(store, &url.bucket, &objects).await?);
+        return refuse_logged_files(logs, &candidates.objects).map(|()| candidates);
     }
     candidates.objects = store.list_page(url, None, 1).await?.objects;
     candidates.objects.retain(|object| object.key == url.key && !url.key.ends_with('/'));
-    match url.key.find(['*', '?', '[']) {
-        Some(wildcard_index) if candidates.objects.is_empty() => list_matching_files(store, url, wildcard_index).await,
-        _ => Ok(candidates),
+    if wildcard_index.is_none() || !candidates.objects.is_empty() {
+        return Ok(candidates);
     }
-}
-
-async fn list_matching_files(
-    store: &dyn ObjectStore,
-    url: &ObjectLocation,
-    wildcard_index: usize,
-) -> Result<Candidates> {
     let pattern = Pattern::new(&url.key).map_err(|error| CatalogError::InvalidPattern(url.clone(), error.msg))?;
     let options = MatchOptions { require_literal_separator: true, ..MatchOptions::new() };
-    let prefix = &url.key[..wildcard_index];
-    let directory_length = prefix.rfind('/').map_or(0, |index| index + 1);
-    let objects = store.list_objects(&ObjectLocation::new(&url.bucket, prefix)).await?;
-    Ok(select_candidates(&objects, directory_length, |key| pattern.matches_with(key, options)))
+    let directory_length = prefix.key.rfind('/').map_or(0, |index| index + 1);
+    let objects = store.list_objects(&prefix).await?;
+    let candidates = select_candidates(&objects, directory_length, |key| pattern.matches_with(key, options));
+    logs.extend(find_logs(store, &url.bucket, &objects).await?);
+    refuse_logged_files(logs, &candidates.objects).map(|()| candidates)
 }

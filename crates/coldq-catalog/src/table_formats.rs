@@ -1,53 +1,103 @@
 //! Recognizes Delta Lake, Iceberg and Hudi tables, whose logs may retire or reinterpret the data files beside them.
 
+use std::fmt;
+
 use coldq_aws::{CloudErrorKind, GetOptions, ObjectLocation, ObjectStore, ObjectSummary};
+use futures::future::try_join_all;
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 
 use crate::{CatalogError, Result};
 
-const DELTA_LAKE: &str = "a Delta Lake";
-/// Text in the first commit of a Delta Lake table whose files have other column names or more rows than the table.
-const DELTA_FEATURE_MARKERS: [&str; 2] = ["delta.columnMapping.physicalName", "\"pathOrInlineDv\""];
+const FIRST_DELTA_COMMIT: &str = "_delta_log/00000000000000000000.json";
 
-/// Fails if `objects` has a part of a log.
-pub async fn refuse_logs(store: &dyn ObjectStore, bucket: &str, objects: &[ObjectSummary]) -> Result<()> {
-    for ObjectSummary { key, .. } in objects {
-        let mut components = key.rsplit('/');
-        let (name, parent) = (components.next().unwrap_or_default(), components.next().unwrap_or_default());
-        let format = match (parent, name.split('.').next().and_then(|number| number.parse::<u64>().ok())) {
-            // The first commit only adds files.
-            ("_delta_log", Some(0)) if name.ends_with(".json") => {
-                let commit = store.get_object(&ObjectLocation::new(bucket, key), GetOptions::default()).await?.body;
-                let commit = String::from_utf8_lossy(&commit);
-                if !DELTA_FEATURE_MARKERS.iter().any(|marker| commit.contains(marker)) {
-                    continue;
-                }
-                DELTA_LAKE
-            }
-            ("_delta_log", Some(1..)) => DELTA_LAKE,
-            ("metadata", _) if name.contains(".metadata.json") => "an Iceberg",
-            (".hoodie", _) => "a Hudi",
-            _ if name.starts_with(".hoodie_partition_metadata") => "a Hudi",
-            _ => continue,
-        };
-        let directory = ObjectLocation::new(bucket, &key[..key.len().saturating_sub(parent.len() + 1 + name.len())]);
-        return Err(CatalogError::TableFormat { directory, format });
-    }
-    Ok(())
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TableFormat {
+    DeltaLake,
+    Iceberg,
+    Hudi,
 }
 
-/// Fails if `directory` is a partition of a Delta Lake table, or the `data/` of an Iceberg table or a partition of that.
-pub async fn refuse_enclosing_logs(store: &dyn ObjectStore, directory: &ObjectLocation) -> Result<()> {
-    let mut components: Vec<&str> = directory.key.split_inclusive('/').collect();
-    while components.pop_if(|component| component.contains('=')).is_some() {}
-    let delta_prefix = Some(components.concat()).filter(|root| *root != directory.key).map(|root| root + "_delta_log/");
-    let iceberg_prefix =
-        components.pop_if(|component| *component == "data/").map(|_| components.concat() + "metadata/");
-    for prefix in [delta_prefix, iceberg_prefix].into_iter().flatten() {
-        match store.list_page(&ObjectLocation::new(&directory.bucket, prefix), None, 1000).await {
-            // A policy may allow listing only `directory`.
-            Err(error) if error.kind == CloudErrorKind::Rejected => {}
-            page => refuse_logs(store, &directory.bucket, &page?.objects).await?,
-        }
+impl fmt::Display for TableFormat {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::DeltaLake => "Delta Lake",
+            Self::Iceberg => "Iceberg",
+            Self::Hudi => "Hudi",
+        })
     }
-    Ok(())
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct TableLog {
+    pub format: TableFormat,
+    /// The table's directory. Its key is empty or ends with `/`.
+    pub root: ObjectLocation,
+}
+
+impl fmt::Display for TableLog {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "the {} table `{}`", self.format, self.root)
+    }
+}
+
+impl TableLog {
+    /// Returns the log that `key` is an entry of.
+    pub(crate) fn from_key(bucket: &str, key: &str) -> Option<Self> {
+        let mut components = key.split_inclusive('/').rev();
+        let (name, parent) = (components.next()?, components.next().unwrap_or_default());
+        let (format, log_directory) = match parent {
+            "_delta_log/" if name.split('.').next()?.parse::<u64>().is_ok() => (TableFormat::DeltaLake, parent),
+            "metadata/" if name.trim_end_matches(".gz").ends_with(".metadata.json") => (TableFormat::Iceberg, parent),
+            ".hoodie/" => (TableFormat::Hudi, parent),
+            _ if name.starts_with(".hoodie_partition_metadata") => (TableFormat::Hudi, ""),
+            _ => return None,
+        };
+        Some(Self { format, root: ObjectLocation::new(bucket, &key[..key.len() - log_directory.len() - name.len()]) })
+    }
+}
+
+/// Returns the logs that have an entry in `objects`, which is in key order.
+pub async fn find_logs(store: &dyn ObjectStore, bucket: &str, objects: &[ObjectSummary]) -> Result<Vec<TableLog>> {
+    let entries = objects.iter().rev().filter_map(|object| Some((TableLog::from_key(bucket, &object.key)?, object)));
+    let last_entries = entries.dedup_by(|left, right| left.0 == right.0).collect_vec();
+    let mut logs = Vec::new();
+    for (log, ObjectSummary { key, .. }) in last_entries {
+        // A lone first commit without a schema defines no table, and cannot have removed a file.
+        if key.ends_with(FIRST_DELTA_COMMIT) {
+            let commit = store.get_object(&ObjectLocation::new(bucket, key), GetOptions::default()).await?.body;
+            if !String::from_utf8_lossy(&commit).contains("\"schemaString\"") {
+                continue;
+            }
+        }
+        logs.push(log);
+    }
+    Ok(logs)
+}
+
+/// Returns the logs of the tables that contain `prefix`, apart from those that a listing of `prefix` shows.
+pub async fn find_enclosing_logs(store: &dyn ObjectStore, prefix: &ObjectLocation) -> Result<Vec<TableLog>> {
+    let mut log_prefixes = Vec::new();
+    for root_length in std::iter::once(0).chain(prefix.key.match_indices('/').map(|(index, _)| index + 1)) {
+        let (root, path) = prefix.key.split_at(root_length);
+        let may_be_in_iceberg_data = path.starts_with("data/") || "data".starts_with(path);
+        let names = ["_delta_log/", ".hoodie"].into_iter().chain(may_be_in_iceberg_data.then_some("metadata/"));
+        log_prefixes.extend(names.filter(|_| !path.is_empty()).map(|name| format!("{root}{name}")));
+    }
+    let list_log = |key| async move {
+        match store.list_page(&ObjectLocation::new(&prefix.bucket, key), None, 1000).await {
+            // A policy may allow listing only `prefix`.
+            Err(error) if error.kind == CloudErrorKind::Rejected => Ok(Vec::new()),
+            page => find_logs(store, &prefix.bucket, &page?.objects).await,
+        }
+    };
+    Ok(try_join_all(log_prefixes.into_iter().map(list_log)).await?.concat())
+}
+
+/// Fails if one of `files` is in the directory of one of `logs`.
+pub fn refuse_logged_files(logs: Vec<TableLog>, files: &[ObjectSummary]) -> Result<()> {
+    match logs.into_iter().find(|log| files.iter().any(|file| file.key.starts_with(&log.root.key))) {
+        Some(log) => Err(CatalogError::LoggedFiles(log)),
+        None => Ok(()),
+    }
 }
