@@ -1,6 +1,8 @@
 """CREATE TABLE AS, INSERT INTO, COPY TO, and the upkeep of tables that have written files."""
 
 import io
+import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from uuid import uuid4
 
@@ -10,6 +12,7 @@ from pyarrow import parquet
 
 from harness.cloud import start_cloud
 from harness.dataset import load_dataset
+from harness.process import wait_until
 
 DAYS = ("2026-01-05", "2026-01-06")
 OPTIMIZE = ("table", "optimize", "ticks", "--partition-by", "date", "--sort-by", "symbol,ts")
@@ -95,6 +98,27 @@ def test_concurrent_inserts_lose_no_row(archive):
     with ThreadPoolExecutor(6) as executor:
         list(executor.map(lambda id: run_sql(archive.cloud, f"INSERT INTO ticks (id) VALUES ({id})"), range(-6, 0)))
     assert run_sql(archive.cloud, "SELECT count(*), sum(id) FILTER (id < 0) FROM ticks") == ["406,-21"]
+
+
+def test_insert_fails_if_its_table_is_replaced_by_one_of_the_same_types(archive):
+    cloud = archive.cloud
+    run_sql(cloud, "CREATE TABLE t AS SELECT 1::BIGINT AS x")
+    sql = "INSERT INTO t SELECT count(*) FROM t, range(20_000_000) r(i) WHERE md5(i::VARCHAR) < x::VARCHAR"
+    with subprocess.Popen([cloud.binary_path, "query", sql], env=cloud.variables, stderr=subprocess.PIPE) as insert:
+        wait_until(lambda: "INSERT INTO t" in cloud.run_command("history").stdout, "the launch of the INSERT")
+        insert.send_signal(signal.SIGSTOP)
+        try:
+            run_sql(cloud, "CREATE OR REPLACE TABLE t AS SELECT 2::BIGINT AS x")
+        finally:
+            insert.send_signal(signal.SIGCONT)
+        assert b"was changed by another statement" in insert.communicate()[1]
+    assert run_sql(cloud, "FROM t") == ["2"]
+
+
+def test_write_reads_the_dataset_version_that_it_names(archive):
+    run_sql(archive.cloud, "CREATE OR REPLACE TABLE ticks AS FROM ticks LIMIT 1")
+    run_sql(archive.cloud, "INSERT INTO ticks FROM ticks", "--dataset-version", 1)
+    assert run_sql(archive.cloud, "SELECT count(*) FROM ticks") == ["401"]
 
 
 @pytest.mark.parametrize(

@@ -84,8 +84,8 @@ pub async fn add_tables<E: From<CatalogError>>(
     validate_sources(catalog, sources)?;
     let mut cache = IndexCache::new();
     let mut read_footer_count = 0;
-    let mut base = catalog.load_latest_version().await?;
     loop {
+        let base = catalog.load_latest_version().await?;
         let listings = try_join_all(sources.iter().map(|source| list_source(catalog, &base, source))).await?;
         let new_objects = (listings.iter())
             .flat_map(|listing| listing.list_new_objects())
@@ -101,27 +101,23 @@ pub async fn add_tables<E: From<CatalogError>>(
         for listing in listings {
             tables.push(build_table(catalog, listing, &cache).await?);
         }
-        match commit_tables(catalog, base, &tables).await? {
-            CommitOutcome::Committed(version_number) => {
-                return Ok(AddedTables { version_number, tables, read_footer_count });
-            }
-            CommitOutcome::TableChanged(latest) => base = latest,
+        if let Some(version_number) = commit_tables(catalog, &base, &tables).await? {
+            return Ok(AddedTables { version_number, tables, read_footer_count });
         }
     }
 }
 
 /// Commits a version without the tables `names`, and returns its number. Earlier versions and the files stay.
 pub async fn remove_tables(catalog: &Catalog, names: &[String]) -> Result<u64> {
-    loop {
-        let mut version = catalog.load_latest_version().await?;
+    let edit_version = async |mut version: DatasetVersion| {
         if let Some(name) = names.iter().find(|name| version.find_table(name).is_none()) {
             return Err(CatalogError::TableNotFound(name.clone()));
         }
         names.iter().for_each(|name| version.remove_table(name));
-        if let Some(number) = catalog.commit_next_version(version).await? {
-            return Ok(number);
-        }
-    }
+        Ok(Some(version))
+    };
+    let number = catalog.update_version(catalog.load_latest_version().await?, edit_version).await?;
+    Ok(number.expect("the edit returns a version or an error"))
 }
 
 /// Builds a table that is not in the catalog from the files that `urls`, which is not empty, name now.
@@ -294,28 +290,18 @@ pub(crate) async fn store_manifests(catalog: &Catalog, record: &mut TableRecord)
     Ok(())
 }
 
-enum CommitOutcome {
-    Committed(u64),
-    /// Another writer replaced one of the same tables, perhaps from a later listing. Committing would drop its files.
-    TableChanged(DatasetVersion),
-}
-
-async fn commit_tables(catalog: &Catalog, mut base: DatasetVersion, tables: &[AddedTable]) -> Result<CommitOutcome> {
-    loop {
-        let mut version = base.clone();
-        for table in tables {
-            if version.views.contains_key(&table.name.to_lowercase()) {
-                return Err(CatalogError::NameOfView(table.name.clone()));
+/// Returns `None` if another writer has changed one of the tables, whose files a commit could drop.
+async fn commit_tables(catalog: &Catalog, base: &DatasetVersion, tables: &[AddedTable]) -> Result<Option<u64>> {
+    let edit_version = async |mut version: DatasetVersion| {
+        for AddedTable { name, record, .. } in tables {
+            if version.views.contains_key(&name.to_lowercase()) {
+                return Err(CatalogError::NameOfView(name.clone()));
+            } else if version.find_table(name) != base.find_table(name) {
+                return Ok(None);
             }
-            version.insert_table(&table.name, Arc::clone(&table.record));
+            version.insert_table(name, Arc::clone(record));
         }
-        if let Some(number) = catalog.commit_next_version(version).await? {
-            return Ok(CommitOutcome::Committed(number));
-        }
-        let latest = catalog.load_latest_version().await?;
-        if tables.iter().any(|table| latest.find_table(&table.name) != base.find_table(&table.name)) {
-            return Ok(CommitOutcome::TableChanged(latest));
-        }
-        base = latest;
-    }
+        Ok(Some(version))
+    };
+    catalog.update_version(base.clone(), edit_version).await
 }

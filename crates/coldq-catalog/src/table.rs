@@ -64,6 +64,10 @@ impl TableRecord {
         self.manifests.iter().map(|manifest| manifest.row_count).sum()
     }
 
+    pub fn list_column_types(&self) -> Vec<(String, DataType)> {
+        self.columns.iter().map(|column| (column.name.clone(), column.data_type.clone())).collect()
+    }
+
     pub fn get_file_count(&self) -> u64 {
         self.manifests.iter().map(|manifest| manifest.file_count).sum()
     }

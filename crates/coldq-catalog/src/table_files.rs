@@ -193,6 +193,11 @@ impl TableFiles<'_> {
 }
 
 impl TableRecord {
+    /// Returns true if only the files differ. Each `CREATE TABLE` gives its table a new URL.
+    pub fn is_same_table(&self, other: &Self) -> bool {
+        self.url.join("") == other.url.join("") && self.list_column_types() == other.list_column_types()
+    }
+
     /// A manifest of format 1 lacks what a new manifest needs to know about the same files.
     pub fn check_is_writable(&self) -> Result<()> {
         match self.manifests[0].format {

@@ -124,9 +124,24 @@ impl Catalog {
         }
     }
 
-    /// Commits an edited copy of a version as its successor, and returns the new number. Returns `None` if another writer
-    /// has committed the successor.
-    pub async fn commit_next_version(&self, mut version: DatasetVersion) -> Result<Option<u64>> {
+    /// Commits the result of `edit_version` as the successor of `base`, and returns its number. If another writer comes
+    /// first, the latest version is edited instead. If `edit_version` returns `None`, nothing is committed.
+    pub async fn update_version<E: From<CatalogError>, F: Future<Output = Result<Option<DatasetVersion>, E>>>(
+        &self,
+        mut base: DatasetVersion,
+        edit_version: impl Fn(DatasetVersion) -> F,
+    ) -> Result<Option<u64>, E> {
+        while let Some(version) = edit_version(base).await? {
+            if let Some(number) = self.commit_next_version(version).await? {
+                return Ok(Some(number));
+            }
+            base = self.load_latest_version().await?;
+        }
+        Ok(None)
+    }
+
+    /// Returns `None` if another writer has committed the successor of `version`.
+    async fn commit_next_version(&self, mut version: DatasetVersion) -> Result<Option<u64>> {
         let number = version.number + 1;
         (version.number, version.created_unix_ms, version.writer_id) =
             (number, chrono::Utc::now().timestamp_millis(), rand::random());

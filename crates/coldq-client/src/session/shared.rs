@@ -27,10 +27,9 @@ impl StatementContext<'_> {
     pub(super) async fn create_shared_definition(&self, definition: &Definition) -> Result<Change> {
         let (catalog, Definition { kind, name, sql, .. }) = (self.connection.get_catalog(), definition);
         definition.refuse_parameters()?;
-        loop {
-            let mut version = catalog.load_version(None).await?;
-            if let Some(change) = definition.resolve_conflict(kind.find_in(&version, name)?)? {
-                return Ok(change);
+        let edit_version = |mut version: DatasetVersion| async move {
+            if definition.resolve_conflict(kind.find_in(&version, name)?)?.is_some() {
+                return Ok(None);
             }
             let statements = if *kind == ObjectKind::View { &mut version.views } else { &mut version.macros };
             statements.insert(name.to_lowercase(), sql.clone());
@@ -39,10 +38,12 @@ impl StatementContext<'_> {
             let query = definition.create_check_query();
             let query = if *kind == ObjectKind::Macro { format!("{sql}\n;{query}") } else { query };
             self.connection.prepare_query(&query, &options, Some(&version), None, self.watcher).await?;
-            if let Some(number) = catalog.commit_next_version(version).await? {
-                return Ok(Change::new(format!("created {kind} `{name}`")).with_dataset_version(number));
-            }
-        }
+            Result::Ok(Some(version))
+        };
+        Ok(match catalog.update_version(catalog.load_version(None).await?, edit_version).await? {
+            Some(number) => Change::new(format!("created {kind} `{name}`")).with_dataset_version(number),
+            None => definition.resolve_conflict(true)?.unwrap_or_default(),
+        })
     }
 
     pub(super) async fn drop_shared_object(
@@ -51,12 +52,11 @@ impl StatementContext<'_> {
         name: &str,
         may_be_missing: bool,
     ) -> Result<Change> {
-        let catalog = self.connection.get_catalog();
-        loop {
-            let mut version = catalog.load_version(None).await?;
+        let catalog = &self.connection.get_catalog();
+        let describe_absence = || format!("{kind} `{name}` does not exist");
+        let edit_version = |mut version: DatasetVersion| async move {
             if !kind.find_in(&version, name)? {
-                let message = format!("{kind} `{name}` does not exist");
-                return if may_be_missing { Ok(Change::new(message)) } else { Err(ClientError::Planning(message)) };
+                return if may_be_missing { Ok(None) } else { Err(ClientError::Planning(describe_absence())) };
             }
             match kind {
                 ObjectKind::View => drop(version.views.remove(&name.to_lowercase())),
@@ -70,9 +70,11 @@ impl StatementContext<'_> {
                     return Err(ClientError::Planning(message));
                 }
             }
-            if let Some(number) = catalog.commit_next_version(version).await? {
-                return Ok(Change::new(format!("dropped {kind} `{name}`")).with_dataset_version(number));
-            }
-        }
+            Ok(Some(version))
+        };
+        Ok(match catalog.update_version(catalog.load_version(None).await?, edit_version).await? {
+            Some(number) => Change::new(format!("dropped {kind} `{name}`")).with_dataset_version(number),
+            None => Change::new(describe_absence()),
+        })
     }
 }

@@ -8,18 +8,20 @@ mod optimize;
 mod optimize_units;
 mod table;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 
 use arrow::datatypes::SchemaRef;
 use coldq_aws::ObjectLocation;
-use coldq_catalog::{IndexedFile, WriteRecord};
+use coldq_catalog::{DataFile, DatasetVersion, IndexedFile, TableRecord, WriteRecord};
 use coldq_encoding::get_storage_schema;
 use coldq_write::{FileSink, WrittenFile};
 use futures::TryStreamExt;
 use itertools::Itertools;
 
 pub use self::optimize::{OptimizeStep, TableOptimizer};
-use crate::{Change, Connection, PreparedStatement, QueryResult, QueryWatcher, Result, format_bytes, format_count};
+use crate::{
+    Change, ClientError, Connection, PreparedStatement, QueryResult, QueryWatcher, Result, format_bytes, format_count,
+};
 
 /// The files of a write whose query has succeeded.
 struct Write {
@@ -81,6 +83,49 @@ impl Write {
         record.file_urls = self.indexed_files.iter().map(|indexed| indexed.file.key.clone()).collect();
         let deletion = catalog.delete_written_files(&self.directory, &record.file_urls);
         Ok(futures::join!(catalog.commit_write(&self.directory, &record), deletion).0?)
+    }
+
+    /// Commits a version in which the written files replace `old_files` in table `name`, whose record was `planned`
+    /// when the query was planned. Fails if that table has been replaced, or if one of `old_files` has left it.
+    async fn replace_files(
+        self,
+        connection: &Connection,
+        base: DatasetVersion,
+        (name, planned): (&str, &TableRecord),
+        old_files: &[DataFile],
+    ) -> Result<Change> {
+        let (catalog, new_files) = (&connection.get_catalog(), &self.indexed_files);
+        let old_versions: &HashSet<_> = &old_files.iter().map(|file| (&file.key, &file.etag)).collect();
+        let old_keys = &old_files.iter().map(|file| file.key.clone()).collect();
+        let edit_version = |mut version: DatasetVersion| async move {
+            let Some(table) = version.find_table_mut(name).filter(|table| table.is_same_table(planned)) else {
+                return Result::Ok(None);
+            };
+            let files = catalog.load_files(table, &[]).await?;
+            if files.iterate_files().filter(|file| old_versions.contains(&(&file.key, &file.etag))).count()
+                != old_files.len()
+            {
+                return Ok(None);
+            }
+            *table = files.replace_files(old_keys, new_files).await?;
+            Ok(Some(version))
+        };
+        let number = catalog.update_version(base, edit_version).await?;
+        self.finish_table_change(connection, name, number).await
+    }
+
+    /// `version_number` is `None` after a conflict.
+    async fn finish_table_change(
+        self,
+        connection: &Connection,
+        name: &str,
+        version_number: Option<u64>,
+    ) -> Result<Change> {
+        let Some(number) = version_number else {
+            connection.discard_write(&self.directory).await;
+            return Err(ClientError::TableChanged(name.to_owned()));
+        };
+        Ok(self.into_change(&format!("table `{name}`")).with_dataset_version(number))
     }
 
     fn count_rows(&self) -> u64 {

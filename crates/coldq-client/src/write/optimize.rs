@@ -3,7 +3,6 @@
 //! Each unit of files is one write and one dataset version. A write's record holds its order, so a later run skips the
 //! units that are done, whether an earlier run was interrupted or the table has grown.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
@@ -13,7 +12,6 @@ use itertools::Itertools;
 
 use super::label_query;
 use super::optimize_units::divide_into_units;
-use super::table::list_column_types;
 use crate::session::text::quote_name;
 use crate::{Change, ClientError, Connection, PreparedStatement, QueryOptions, QueryWatcher, Result};
 
@@ -32,7 +30,7 @@ pub struct OptimizeStep {
     pub input_files: Vec<DataFile>,
     sink: FileSink,
     record: WriteRecord,
-    column_types: Vec<(String, DataType)>,
+    table: Arc<TableRecord>,
 }
 
 fn find_column(table: &TableRecord, name: &str) -> Result<usize> {
@@ -107,16 +105,15 @@ impl TableOptimizer<'_> {
         }
         let keys = sink.partition_columns.iter().chain(&order.sort_columns).map(|name| quote_name(name)).join(", ");
         let query = format!("SELECT {select_list} FROM {} ORDER BY {keys}", quote_name(self.table_name));
-        let (sql, column_types) = (label_query("table optimize", &query), list_column_types(&table));
-        version.insert_table(self.table_name, Arc::new(table));
+        let (sql, table) = (label_query("table optimize", &query), Arc::new(table));
+        version.insert_table(self.table_name, Arc::clone(&table));
         let statement =
             self.connection.prepare_query(&sql, &self.options, Some(&version), Some(&sink), self.watcher).await?;
-        Ok(OptimizeStep { statement, input_files, sink, record, column_types })
+        Ok(OptimizeStep { statement, input_files, sink, record, table })
     }
 
     /// Writes the copy, and commits it unless one of the step's files has left the table meanwhile.
     pub async fn run_step(&self, step: OptimizeStep) -> Result<Change> {
-        let (catalog, name) = (self.connection.get_catalog(), self.table_name);
         let write = self.connection.run_write(step.statement, step.sink, self.watcher).await?;
         let expected_row_count: u64 = step.input_files.iter().map(|file| file.row_count).sum();
         if write.count_rows() != expected_row_count {
@@ -126,23 +123,7 @@ impl TableOptimizer<'_> {
             )));
         }
         write.commit_files(self.connection, step.record).await?;
-        let inputs: HashSet<_> = step.input_files.iter().map(|file| (&file.key, &file.etag)).collect();
-        let keys = step.input_files.iter().map(|file| file.key.clone()).collect();
-        let mut version = catalog.load_version(None).await?;
-        while let Some(table) =
-            version.find_table_mut(name).filter(|table| list_column_types(table) == step.column_types)
-        {
-            let files = catalog.load_files(table, &[]).await?;
-            if files.iterate_files().filter(|file| inputs.contains(&(&file.key, &file.etag))).count() != inputs.len() {
-                break;
-            }
-            *table = files.replace_files(&keys, &write.indexed_files).await?;
-            if let Some(number) = catalog.commit_next_version(version).await? {
-                return Ok(write.into_change(&format!("table `{name}`")).with_dataset_version(number));
-            }
-            version = catalog.load_version(None).await?;
-        }
-        self.connection.discard_write(&write.directory).await;
-        Err(ClientError::TableChanged(name.into()))
+        let base = self.connection.get_catalog().load_version(None).await?;
+        write.replace_files(self.connection, base, (self.table_name, &step.table), &step.input_files).await
     }
 }
