@@ -227,7 +227,7 @@ def test_a_stored_column_decides_whether_a_plus_sign_is_a_space(cloud, tmp_path)
 )
 def test_a_directory_inside_or_around_a_table_with_a_log_is_refused(cloud, tmp_path, log_name, contents, directory):
     cloud, url = upload_files(cloud, tmp_path, {"t/data/day=1/0.parquet": {"x": [1]}, log_name: contents})
-    with pytest.raises(CommandError, match="may hold replaced or deleted rows"):
+    with pytest.raises(CommandError, match=r"may hold replaced or deleted rows|Hudi timelines are not supported"):
         cloud.add_tables({"t": url + directory})
 
 

@@ -15,9 +15,12 @@ use itertools::Itertools;
 use crate::index_stage::{PinnedObject, plan_index_stage};
 use crate::listing::{Candidates, list_candidate_files};
 use crate::manifest::{ManifestFormat, ManifestStorage};
-use crate::table_builder::{CONCURRENT_MANIFEST_COUNT, IndexedFile, PreviousTable, TableBuilder};
+use crate::table_builder::{CONCURRENT_MANIFEST_COUNT, IndexedFile, PreviousTable, TableBuilder, read_indexes};
 use crate::table_files::RetainedFile;
-use crate::{Catalog, CatalogError, DataFile, DatasetVersion, Result, SchemaOptions, TableRecord, index_objects};
+use crate::{
+    Catalog, CatalogError, DataFile, DatasetVersion, ResolveSnapshot, Result, SchemaOptions, Snapshot,
+    SnapshotSelection, TableLog, TableRecord, locate_file,
+};
 
 /// Every query reads the version record, and 32 KiB adds 0.6 ms to that at 50 MiB/s.
 const MAX_INLINE_MANIFEST_BYTES: usize = 32 << 10;
@@ -30,6 +33,13 @@ pub struct TableSource {
     pub url: ObjectLocation,
     /// In addition to the types that were declared for the table earlier.
     pub declared_types: Vec<(String, DataType)>,
+    pub snapshot: SnapshotSelection,
+}
+
+impl TableSource {
+    pub fn new(name: impl Into<String>, url: ObjectLocation) -> Self {
+        Self { name: name.into(), url, declared_types: Vec::new(), snapshot: SnapshotSelection::default() }
+    }
 }
 
 #[derive(Debug)]
@@ -79,6 +89,7 @@ fn validate_sources(catalog: &Catalog, sources: &[TableSource]) -> Result<()> {
 pub async fn add_tables<E: From<CatalogError>>(
     catalog: &Catalog,
     sources: &[TableSource],
+    resolve_snapshot: ResolveSnapshot,
     run_graph: impl AsyncFn(StageGraph) -> Result<Vec<RecordBatch>, E>,
 ) -> Result<AddedTables, E> {
     validate_sources(catalog, sources)?;
@@ -86,7 +97,8 @@ pub async fn add_tables<E: From<CatalogError>>(
     let mut read_footer_count = 0;
     loop {
         let base = catalog.load_latest_version().await?;
-        let listings = try_join_all(sources.iter().map(|source| list_source(catalog, &base, source))).await?;
+        let listings =
+            try_join_all(sources.iter().map(|source| list_source(catalog, &base, source, resolve_snapshot))).await?;
         let new_objects = (listings.iter())
             .flat_map(|listing| listing.list_new_objects())
             .filter(|object| !cache.contains_key(object))
@@ -122,16 +134,23 @@ pub async fn remove_tables(catalog: &Catalog, names: &[String]) -> Result<u64> {
 
 /// Builds a table that is not in the catalog from the files that `urls`, which is not empty, name now.
 pub async fn index_urls(
-    store: &dyn ObjectStore,
+    store: &Arc<dyn ObjectStore>,
     urls: &[ObjectLocation],
     options: &SchemaOptions,
+    selection: SnapshotSelection,
+    resolve_snapshot: ResolveSnapshot,
 ) -> Result<TableRecord> {
-    let listings = try_join_all(urls.iter().map(|url| list_candidate_files(store, url))).await?;
-    let mut all_objects = Vec::new();
-    for (url, Candidates { mut objects, .. }) in urls.iter().zip(listings) {
-        if objects.is_empty() {
-            return Err(CatalogError::NoFiles(url.clone()));
-        }
+    let listings =
+        try_join_all(urls.iter().map(|url| list_candidate_files(store, url, selection, resolve_snapshot))).await?;
+    let (mut all_objects, mut only_snapshot) = (Vec::new(), None);
+    for (url, Candidates { mut objects, snapshot, .. }) in urls.iter().zip(listings) {
+        only_snapshot = match snapshot {
+            None if objects.is_empty() => return Err(CatalogError::NoFiles(url.clone())),
+            Some(snapshot) if urls.len() > 1 => {
+                return Err(CatalogError::LoggedFiles(TableLog { format: snapshot.record.format, root: url.clone() }));
+            }
+            snapshot => snapshot,
+        };
         check_not_archived(url, objects.iter())?;
         for object in objects.iter_mut().filter(|_| url.bucket != urls[0].bucket) {
             object.key = ObjectLocation::new(&url.bucket, &object.key).to_string();
@@ -142,7 +161,8 @@ pub async fn index_urls(
         let (url, file_count, limit) = (urls[0].clone(), all_objects.len(), MAX_UNINDEXED_FILE_COUNT);
         return Err(CatalogError::TooManyFiles { url, file_count, limit });
     }
-    index_objects(store, &urls[0], all_objects, options).await
+    let files = read_indexes(store.as_ref(), &urls[0], all_objects).await?;
+    TableBuilder::from_listing(urls[0].clone(), files, only_snapshot, options)?.build_record(store.as_ref(), None).await
 }
 
 fn check_not_archived<'a>(url: &ObjectLocation, objects: impl Iterator<Item = &'a ObjectSummary>) -> Result<()> {
@@ -161,6 +181,7 @@ struct Listing<'a> {
     ignored_keys: Vec<String>,
     changes: TableChanges,
     previous: Option<PreviousTable<'a>>,
+    snapshot: Option<Snapshot>,
 }
 
 impl Listing<'_> {
@@ -170,15 +191,22 @@ impl Listing<'_> {
     }
 }
 
-async fn list_source<'a>(catalog: &Catalog, base: &'a DatasetVersion, source: &'a TableSource) -> Result<Listing<'a>> {
+async fn list_source<'a>(
+    catalog: &Catalog,
+    base: &'a DatasetVersion,
+    source: &'a TableSource,
+    resolve_snapshot: ResolveSnapshot,
+) -> Result<Listing<'a>> {
     let record = base.find_table(&source.name);
     let load_files =
         async { OptionFuture::from(record.map(|record| catalog.load_files(record, &[]))).await.transpose() };
-    let (Candidates { mut objects, ignored_keys }, files) =
-        futures::try_join!(list_candidate_files(catalog.store.as_ref(), &source.url), load_files)?;
+    let (Candidates { mut objects, ignored_keys, snapshot }, files) = futures::try_join!(
+        list_candidate_files(&catalog.store, &source.url, source.snapshot, resolve_snapshot),
+        load_files
+    )?;
     let listed_keys = objects.iter().map(|object| object.key.clone()).collect();
     let retained_files = match &files {
-        Some(files) if files.table.record.url.join("") == source.url.join("") => {
+        Some(files) if files.table.record.url.join("") == source.url.join("") && snapshot.is_none() => {
             files.retain_written_files(&mut objects)?
         }
         Some(files) if files.iterate_files().any(|file| files.find_write(file).is_some()) => {
@@ -197,7 +225,11 @@ async fn list_source<'a>(catalog: &Catalog, base: &'a DatasetVersion, source: &'
             None => changes.added_keys.push(object.key.clone()),
             Some(file) => {
                 kept_keys.insert(&object.key);
-                changes.changed_keys.extend((file.etag != object.etag).then(|| object.key.clone()));
+                let logged =
+                    snapshot.as_ref().map(|snapshot| &snapshot.files[&locate_file(&source.url.bucket, &file.key)]);
+                let has_changed =
+                    file.etag != object.etag || logged.is_some_and(|logged| logged.deleted_rows != file.deleted_rows);
+                changes.changed_keys.extend(has_changed.then(|| object.key.clone()));
             }
         }
     }
@@ -205,6 +237,8 @@ async fn list_source<'a>(catalog: &Catalog, base: &'a DatasetVersion, source: &'
         file_lists.iter().flatten().map(|file| &file.key).filter(|key| !kept_keys.contains(key)).cloned().collect();
     // Format 1 lacks value traits and may have invalid bounds, so its footers are read again.
     let record = record.filter(|record| has_same_bucket && record.manifests[0].format == ManifestFormat::Version2);
+    let schema_hash = snapshot.as_ref().map(|snapshot| snapshot.record.schema_hash);
+    let record = record.filter(|record| record.snapshot.map(|snapshot| snapshot.schema_hash) == schema_hash);
     let recognize_object = |object: &ObjectSummary| {
         let file = *known_files
             .get(object.key.as_str())
@@ -229,6 +263,7 @@ async fn list_source<'a>(catalog: &Catalog, base: &'a DatasetVersion, source: &'
         ignored_keys,
         changes,
         previous,
+        snapshot,
     })
 }
 
@@ -243,7 +278,7 @@ fn cache_indexes(objects: Vec<PinnedObject>, batches: &[RecordBatch], cache: &mu
 }
 
 async fn build_table(catalog: &Catalog, listing: Listing<'_>, cache: &IndexCache) -> Result<AddedTable> {
-    let Listing { listed_keys, source, objects, retained_files, ignored_keys, changes, previous } = listing;
+    let Listing { listed_keys, source, objects, retained_files, ignored_keys, changes, previous, snapshot } = listing;
     let (mut files, mut skipped_keys) = (Vec::new(), Vec::new());
     for (object, known) in objects {
         if let Some(file) = known {
@@ -260,11 +295,18 @@ async fn build_table(catalog: &Catalog, listing: Listing<'_>, cache: &IndexCache
         .chain(retained_files)
         .sorted_by_cached_key(|file| (file.order_key.is_none(), file.order_key.clone()));
     let files = files.map(|retained| retained.file).collect();
-    let columns = previous.iter().flat_map(|previous| &previous.record.columns).filter(|column| column.is_declared);
+    let columns = previous
+        .iter()
+        .flat_map(|previous| &previous.record.columns)
+        .filter(|column| column.is_declared && snapshot.is_none());
     let earlier_types = columns.map(|column| (column.name.clone(), column.data_type.clone()));
     let declared_types = earlier_types.chain(source.declared_types.clone()).collect();
-    let builder =
-        TableBuilder::new(source.url.clone(), files, &SchemaOptions { declared_types, ignores_partitions: false })?;
+    let builder = TableBuilder::from_listing(
+        source.url.clone(),
+        files,
+        snapshot,
+        &SchemaOptions { declared_types, ignores_partitions: false },
+    )?;
     let mut record = builder.build_record(catalog.store.as_ref(), previous.as_ref()).await?;
     store_manifests(catalog, &mut record).await?;
     if may_repeat_rows {

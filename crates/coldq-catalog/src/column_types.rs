@@ -11,11 +11,11 @@ fn replace_field_type(field: &Field, data_type: DataType) -> FieldRef {
     Arc::new(Field::new(field.name(), data_type, true))
 }
 
-fn create_list_type(element_type: DataType) -> DataType {
+pub fn create_list_type(element_type: DataType) -> DataType {
     DataType::List(Arc::new(Field::new_list_field(element_type, true)))
 }
 
-fn create_map_type(key_type: DataType, value_type: DataType) -> DataType {
+pub fn create_map_type(key_type: DataType, value_type: DataType) -> DataType {
     let fields = vec![Field::new("key", key_type, false), Field::new("value", value_type, true)];
     DataType::Map(Arc::new(Field::new_struct("entries", fields, false)), false)
 }

@@ -7,7 +7,7 @@ use arrow::error::ArrowError;
 use coldq_aws::{CloudError, CloudErrorKind, ObjectLocation};
 use coldq_protocol::TaskError;
 
-use crate::TableLog;
+use crate::{TableFormat, TableLog};
 
 pub type Result<T, E = CatalogError> = std::result::Result<T, E>;
 
@@ -79,7 +79,7 @@ pub enum CatalogError {
     #[error("a type is declared for column `{0}`, which no file or directory has")]
     DeclaredColumnNotFound(String),
 
-    #[error("the directory value of column `{column}` in key `{key}` is not valid for the column's type")]
+    #[error("the partition value of column `{column}` in `{key}` is not valid for the column's type")]
     InvalidPartitionValue { column: String, key: String },
 
     #[error(
@@ -96,9 +96,18 @@ pub enum CatalogError {
 
     #[error(
         "the URL matches files of {0}, which may hold replaced or deleted rows; only the table's log tells which rows \
-         are current"
+         are current, so use the URL of that directory alone"
     )]
     LoggedFiles(TableLog),
+
+    #[error("cannot read {log}: {cause}")]
+    UnreadableSnapshot { log: TableLog, cause: String },
+
+    #[error("`{url}` has no {} log", format.map_or("Delta Lake or Iceberg".into(), |format| format.to_string()))]
+    LogNotFound { url: ObjectLocation, format: Option<TableFormat> },
+
+    #[error("the log of `{0}` decides its files and types, and coldq does not write it; copy it with CREATE TABLE AS")]
+    ReadOnlyTable(ObjectLocation),
 
     #[error(
         "`{url}` has {file_count} files, and a query reads at most {limit} by URL; index them with `coldq table add`"

@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Date32Array, Int64Array, StringViewArray, TimestampMicrosecondArray, new_null_array};
+use arrow::array::{
+    ArrayRef, BinaryViewArray, Date32Array, Int64Array, StringViewArray, TimestampMicrosecondArray, new_null_array,
+};
 use arrow::datatypes::{DataType, Date32Type, TimeUnit};
 use chrono::{NaiveDate, NaiveTime};
 use itertools::Itertools;
-use percent_encoding::percent_decode_str;
+use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 
 use crate::{CatalogError, Result, TableColumn, convert_to_table_type};
 
@@ -23,9 +25,15 @@ fn split_partitions(key: &str) -> BTreeMap<&str, &str> {
 }
 
 pub(crate) fn find_directory_value<'a>(key: &'a str, name: &str) -> Option<&'a str> {
-    split_partitions(key)
-        .into_iter()
-        .find_map(|(candidate, value)| candidate.eq_ignore_ascii_case(name).then_some(value))
+    let has_name =
+        |candidate: &str| candidate.eq_ignore_ascii_case(name) || percent_decode_str(candidate).eq(name.bytes());
+    split_partitions(key).into_iter().find_map(|(candidate, value)| has_name(candidate).then_some(value))
+}
+
+/// Underscores are escaped too, so that no value reads as NULL.
+pub(crate) fn format_directory(name: &str, value: Option<&[u8]>) -> String {
+    let escape_bytes = |bytes| percent_encode(bytes, NON_ALPHANUMERIC).to_string();
+    format!("{}={}/", escape_bytes(name.as_bytes()), value.map_or(NULL_DIRECTORY_VALUE.to_owned(), escape_bytes))
 }
 
 /// Returns the date at the start of `text`, and the remaining text.
@@ -112,6 +120,8 @@ pub fn infer_partitions<'a>(keys: impl Iterator<Item = &'a str>) -> Vec<Partitio
 fn parse_value(text: &str, data_type: &DataType) -> Option<ArrayRef> {
     if text == NULL_DIRECTORY_VALUE || text.eq_ignore_ascii_case("null") && !data_type.is_string() {
         return Some(new_null_array(data_type, 1));
+    } else if *data_type == DataType::BinaryView {
+        return Some(Arc::new(BinaryViewArray::from_iter_values([percent_decode_str(text).collect_vec()])));
     }
     let text = percent_decode_str(text).decode_utf8().ok()?;
     let parse_inferred_type = || -> Option<ArrayRef> {

@@ -1,10 +1,14 @@
 //! Finds the objects under a table's URL that may be its data files.
 
+use std::sync::Arc;
+
 use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary};
 use glob::{MatchOptions, Pattern};
 
 use crate::table_formats::{find_enclosing_logs, find_logs, refuse_logged_files};
-use crate::{CatalogError, Result};
+use crate::{
+    CatalogError, ResolveSnapshot, Result, Snapshot, SnapshotRequest, SnapshotSelection, TableFormat, TableLog,
+};
 
 const PARQUET_SUFFIXES: [&str; 3] = [".parquet", ".parq", ".pq"];
 /// Directory markers, checksums, backups and unfinished uploads.
@@ -42,6 +46,8 @@ pub struct Candidates {
     pub objects: Vec<ObjectSummary>,
     /// The objects with a Parquet extension whose paths have an auxiliary name.
     pub ignored_keys: Vec<String>,
+    /// Set if a log names `objects`.
+    pub snapshot: Option<Snapshot>,
 }
 
 fn has_suffix(key: &str, suffixes: &[&str]) -> bool {
@@ -90,19 +96,43 @@ fn select_candidates(
     candidates
 }
 
-/// `url` is a directory, with or without a trailing `/`, one file, or a pattern.
-pub async fn list_candidate_files(store: &dyn ObjectStore, url: &ObjectLocation) -> Result<Candidates> {
-    let directory = url.join("");
+/// `url` is a directory, with or without a trailing `/`, one file, a pattern, or an Iceberg metadata file.
+pub async fn list_candidate_files(
+    shared_store: &Arc<dyn ObjectStore>,
+    url: &ObjectLocation,
+    selection: SnapshotSelection,
+    resolve_snapshot: ResolveSnapshot,
+) -> Result<Candidates> {
+    let store = shared_store.as_ref();
+    let named_log = TableLog::from_key(&url.bucket, &url.key).filter(|log| log.format == TableFormat::Iceberg);
+    let directory = named_log.as_ref().map_or_else(|| url.join(""), |log| log.root.clone());
     let wildcard_index = url.key.find(['*', '?', '[']);
     let prefix = wildcard_index.map_or(directory.clone(), |index| ObjectLocation::new(&url.bucket, &url.key[..index]));
     let (objects, logs) = futures::join!(store.list_objects(&directory), find_enclosing_logs(store, &prefix));
     let (objects, mut logs) = (objects?, logs?);
+    let inner_logs = find_logs(store, &url.bucket, &objects).await?;
+    let format = selection.format.or(named_log.as_ref().map(|log| log.format));
+    let own_logs =
+        inner_logs.iter().filter(|log| log.root == directory && format.is_none_or(|format| format == log.format));
+    // Delta Lake's UniForm derives Iceberg metadata from the log, some time after each commit.
+    if let Some(log) = own_logs.min_by_key(|log| log.format != TableFormat::DeltaLake).cloned() {
+        let (store, metadata_key) = (Arc::clone(shared_store), named_log.map(|_| url.key.clone()));
+        let request = Arc::new(SnapshotRequest { store, log, objects, metadata_key, snapshot_id: selection.id });
+        let snapshot = resolve_snapshot(Arc::clone(&request)).await?;
+        return Ok(Candidates {
+            objects: request.pin_files(&snapshot).await?,
+            snapshot: Some(snapshot),
+            ..Candidates::default()
+        });
+    } else if format.is_some() || selection.id.is_some() {
+        return Err(CatalogError::LogNotFound { url: url.clone(), format });
+    }
     let mut candidates = select_candidates(&objects, directory.key.len(), |_| true);
     if !candidates.objects.is_empty() {
         if prefix != directory {
             logs = find_enclosing_logs(store, &directory).await?;
         }
-        logs.extend(find_logs(store, &url.bucket, &objects).await?);
+        logs.extend(inner_logs);
         return refuse_logged_files(logs, &candidates.objects).map(|()| candidates);
     }
     candidates.objects = store.list_page(url, None, 1).await?.objects;

@@ -35,6 +35,16 @@ pub struct DataFile {
     pub storage_class: StorageClass,
     /// Each with the index of its column in the layout.
     pub value_traits: Vec<(usize, ValueTrait)>,
+    /// `name=value/` for each value that a table's log gives. If it is set, the directories in `key` are ignored.
+    pub partition_path: Option<String>,
+    /// The numbers of the rows that a table's log deletes, as a portable 64-bit Roaring bitmap.
+    pub deleted_rows: Option<Bytes>,
+}
+
+impl DataFile {
+    pub fn get_partition_path(&self) -> &str {
+        self.partition_path.as_ref().unwrap_or(&self.key)
+    }
 }
 
 /// `key` is a key in the bucket of the table's URL, or the whole URL of a file in another bucket.

@@ -8,7 +8,7 @@ use coldq_aws::ObjectLocation;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::encoding::decode_arrays;
-use crate::{ColumnStatistics, Containers, ManifestRecord, Result};
+use crate::{ColumnStatistics, Containers, ManifestRecord, Result, SnapshotRecord};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableColumn {
@@ -57,11 +57,14 @@ pub struct TableRecord {
     pub manifests: Vec<ManifestRecord>,
     /// For each column, its encoded statistics per manifest.
     pub(crate) manifest_statistics: Vec<Bytes>,
+    /// Set if a Delta Lake or Iceberg log names the files.
+    pub snapshot: Option<SnapshotRecord>,
 }
 
 impl TableRecord {
     pub fn get_row_count(&self) -> u64 {
-        self.manifests.iter().map(|manifest| manifest.row_count).sum()
+        let stored_count: u64 = self.manifests.iter().map(|manifest| manifest.row_count).sum();
+        stored_count.saturating_sub(self.snapshot.map_or(0, |snapshot| snapshot.deleted_row_count))
     }
 
     pub fn list_column_types(&self) -> Vec<(String, DataType)> {

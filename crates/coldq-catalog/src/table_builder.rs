@@ -15,7 +15,7 @@ use crate::index_stage::{PinnedObject, index_object};
 use crate::schema_merge::merge_columns;
 use crate::{
     CatalogError, ColumnStatistics, Containers, DataFile, FileIndex, FileLayout, ManifestRecord, Result, SchemaOptions,
-    TableColumn, TableRecord, describe_row_groups,
+    Snapshot, SnapshotRecord, TableColumn, TableRecord, describe_row_groups,
 };
 
 /// A query on one day reads the row groups of one or two manifests: about 100 kB for each column.
@@ -51,9 +51,9 @@ impl IndexedFile {
             footer_length: index.footer_length,
             row_count: index.get_row_count(),
             row_group_count: index.row_groups.len() as u32,
-            layout_index: 0,
             storage_class: object.storage_class,
             value_traits,
+            ..DataFile::default()
         };
         Ok(Self { file, layout: index.layout, encoded_index: Some(encoded_index) })
     }
@@ -73,21 +73,37 @@ pub(crate) struct TableBuilder {
     encoded_layouts: Vec<Bytes>,
     layouts: Vec<FileLayout>,
     columns: Vec<TableColumn>,
+    snapshot: Option<SnapshotRecord>,
 }
 
 impl TableBuilder {
     /// `indexed_files` is in dataset order.
     pub fn new(url: ObjectLocation, indexed_files: Vec<IndexedFile>, options: &SchemaOptions) -> Result<Self> {
+        if indexed_files.is_empty() {
+            return Err(CatalogError::NoFiles(url));
+        }
         let mut builder = Self::with_columns(url, indexed_files, &[])?;
         builder.columns = merge_columns(&builder.url.bucket, &builder.files, &builder.layouts, options)?;
         Ok(builder)
     }
 
+    /// Takes the columns from `snapshot`, if the listing of `url` found one.
+    pub fn from_listing(
+        url: ObjectLocation,
+        mut indexed_files: Vec<IndexedFile>,
+        snapshot: Option<Snapshot>,
+        options: &SchemaOptions,
+    ) -> Result<Self> {
+        let Some(snapshot) = snapshot else { return Self::new(url, indexed_files, options) };
+        if *options != SchemaOptions::default() {
+            return Err(CatalogError::ReadOnlyTable(url));
+        }
+        let columns = snapshot.bind_files(&url.bucket, &mut indexed_files)?;
+        Ok(Self { snapshot: Some(snapshot.record), ..Self::with_columns(url, indexed_files, &columns)? })
+    }
+
     /// `columns` can hold the values of all files.
     pub fn with_columns(url: ObjectLocation, indexed_files: Vec<IndexedFile>, columns: &[TableColumn]) -> Result<Self> {
-        if indexed_files.is_empty() {
-            return Err(CatalogError::NoFiles(url));
-        }
         let encoded_layouts = indexed_files.iter().map(|indexed| &indexed.layout).unique().cloned().collect_vec();
         let layout_indices: HashMap<&Bytes, u32> = encoded_layouts.iter().zip(0..).collect();
         let (files, encoded_indexes): (Vec<_>, _) = (indexed_files.into_iter())
@@ -98,7 +114,7 @@ impl TableBuilder {
         let layouts = encoded_layouts.iter().map(|bytes| FileLayout::decode(bytes)).collect::<Result<Vec<_>, _>>();
         let layouts = layouts.map_err(|error| CatalogError::CorruptRecord(error.to_string()))?;
         let columns = columns.iter().map(remove_hint).collect();
-        Ok(Self { url, files, encoded_indexes, encoded_layouts, layouts, columns })
+        Ok(Self { url, files, encoded_indexes, encoded_layouts, layouts, columns, snapshot: None })
     }
 
     /// Returns a record whose new manifests are inline.
@@ -128,7 +144,7 @@ impl TableBuilder {
             manifests.push(manifest);
             summaries.push(summary);
         }
-        let Self { url, files, encoded_layouts, mut columns, .. } = self;
+        let Self { url, files, encoded_layouts, mut columns, snapshot, .. } = self;
         let sort_hint = hints.infer_sort_columns(&columns);
         for (index, column) in columns.iter_mut().enumerate() {
             column.distinct_count_hint = hints.estimate_distinct_count(index, sort_hint.first() == Some(&index));
@@ -145,6 +161,7 @@ impl TableBuilder {
             byte_count,
             manifests,
             manifest_statistics,
+            snapshot,
         })
     }
 
@@ -201,7 +218,7 @@ impl TableBuilder {
             row_group_ranges.push(first_row_group..first_row_group + file.row_group_count as usize);
             if file.row_count > 0 {
                 let (index, layout) = (postcard::from_bytes(encoded_index)?, &self.layouts[file.layout_index as usize]);
-                parts.push(describe_row_groups(&file.key, &index, layout, &self.columns)?);
+                parts.push(describe_row_groups(file.get_partition_path(), &index, layout, &self.columns)?);
                 if let Some(hints) = &mut hints {
                     hints.add_file(&file.key, &index, layout, &self.columns);
                 }
@@ -239,6 +256,8 @@ fn divide_into_manifests(files: &[DataFile]) -> Vec<Range<usize>> {
             }
         }
     }
+    // An empty table has one manifest too.
+    ranges.extend(files.is_empty().then_some(0..0));
     ranges
 }
 
@@ -250,9 +269,18 @@ pub async fn index_objects(
     objects: Vec<ObjectSummary>,
     options: &SchemaOptions,
 ) -> Result<TableRecord> {
+    TableBuilder::new(url.clone(), read_indexes(store, url, objects).await?, options)?.build_record(store, None).await
+}
+
+/// Skips the objects that are not Parquet files.
+pub(crate) async fn read_indexes(
+    store: &dyn ObjectStore,
+    url: &ObjectLocation,
+    objects: Vec<ObjectSummary>,
+) -> Result<Vec<IndexedFile>> {
     let reads = objects.iter().map(|object| index_object(store, PinnedObject::new(&url.bucket, object))).collect_vec();
     let indexes: Vec<_> = futures::stream::iter(reads).buffered(CONCURRENT_FOOTER_COUNT).try_collect().await?;
-    let files =
-        std::iter::zip(objects, indexes).filter_map(|(object, index)| Some(IndexedFile::new(object, index?.into())));
-    TableBuilder::new(url.clone(), files.try_collect()?, options)?.build_record(store, None).await
+    std::iter::zip(objects, indexes)
+        .filter_map(|(object, index)| Some(IndexedFile::new(object, index?.into())))
+        .collect()
 }

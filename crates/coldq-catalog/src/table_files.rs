@@ -202,6 +202,7 @@ impl TableRecord {
     pub fn check_is_writable(&self) -> Result<()> {
         match self.manifests[0].format {
             ManifestFormat::Version1 { .. } => Err(CatalogError::RefreshRequired(self.url.clone())),
+            _ if self.snapshot.is_some() => Err(CatalogError::ReadOnlyTable(self.url.clone())),
             _ => Ok(()),
         }
     }

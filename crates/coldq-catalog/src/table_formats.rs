@@ -42,8 +42,12 @@ impl fmt::Display for TableLog {
 }
 
 impl TableLog {
+    pub fn create_error(&self, cause: impl fmt::Display) -> CatalogError {
+        CatalogError::UnreadableSnapshot { log: self.clone(), cause: cause.to_string() }
+    }
+
     /// Returns the log that `key` is an entry of.
-    pub(crate) fn from_key(bucket: &str, key: &str) -> Option<Self> {
+    pub fn from_key(bucket: &str, key: &str) -> Option<Self> {
         let mut components = key.split_inclusive('/').rev();
         let (name, parent) = (components.next()?, components.next().unwrap_or_default());
         let (format, log_directory) = match parent {

@@ -72,7 +72,7 @@ impl Connection {
             let result = RunningQuery::new(self.clone(), handle).wait_for_result(&QueryWatcher::default()).await?;
             Ok(result.read_batches()?.1.try_collect().await?)
         };
-        add_tables(&self.get_catalog(), sources, run_graph).await
+        add_tables(&self.get_catalog(), sources, coldq_lake::resolve_snapshot, run_graph).await
     }
 
     /// Returns a query that any client has submitted, whether it has ended or not.

@@ -183,10 +183,10 @@ impl Connection {
 
     /// Opens the files that `sql` names by URL. The query reads the versions of them that exist now.
     async fn open_file_tables(&self, sql: &str) -> Result<Vec<(String, Arc<ParquetTable>)>> {
-        let open_source = async |FileSource { table_name, urls, declared_types, ignores_partitions }| {
+        let open_source = async |FileSource { table_name, urls, declared_types, ignores_partitions, snapshot }| {
             let urls: Vec<_> = urls.iter().map(|url| url.parse()).try_collect().map_err(ClientError::Planning)?;
             let options = SchemaOptions { declared_types, ignores_partitions };
-            let record = index_urls(self.cloud.store.as_ref(), &urls, &options).await?;
+            let record = index_urls(&self.cloud.store, &urls, &options, snapshot, coldq_lake::resolve_snapshot).await?;
             let table = ParquetTable::new(self.cloud.store.clone(), &table_name, Arc::new(record));
             Ok((table_name, Arc::new(table)))
         };

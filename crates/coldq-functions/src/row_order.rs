@@ -15,13 +15,16 @@ pub enum VirtualColumn {
     Position,
     FileRowNumber,
     FileName,
+    /// True if the table's log deletes the row. Only a scan's own filter reads it.
+    IsDeleted,
 }
 
 impl VirtualColumn {
+    /// The columns that SQL can name.
     pub const ALL: [Self; 3] = [Self::Position, Self::FileName, Self::FileRowNumber];
 
     pub fn from_field_name(name: &str) -> Option<Self> {
-        Self::ALL.into_iter().find(|column| column.get_field_name() == name)
+        Self::ALL.into_iter().chain([Self::IsDeleted]).find(|column| column.get_field_name() == name)
     }
 
     /// Returns the name in the table's schema, which leaves the SQL name to a stored column.
@@ -30,6 +33,7 @@ impl VirtualColumn {
             Self::Position => "__coldq_position",
             Self::FileName => "__coldq_filename",
             Self::FileRowNumber => "__coldq_file_row_number",
+            Self::IsDeleted => "__coldq_is_deleted",
         }
     }
 
@@ -38,11 +42,16 @@ impl VirtualColumn {
             Self::Position => "rowid",
             Self::FileName => "filename",
             Self::FileRowNumber => "file_row_number",
+            Self::IsDeleted => self.get_field_name(),
         }
     }
 
     pub fn get_data_type(self) -> DataType {
-        if self == Self::FileName { DataType::Utf8View } else { DataType::Int64 }
+        match self {
+            Self::FileName => DataType::Utf8View,
+            Self::IsDeleted => DataType::Boolean,
+            Self::Position | Self::FileRowNumber => DataType::Int64,
+        }
     }
 }
 

@@ -195,9 +195,29 @@ fn create_splits(contents: ManifestContents, granularity: Granularity, mut first
     let mut splits: Vec<Split> = Vec::with_capacity(containers.get_container_count());
     for file in files {
         let split_count = if granularity == Granularity::File { 1 } else { file.row_group_count as usize };
-        let coldq_catalog::DataFile { key, etag, size, footer_length, layout_index, row_count, storage_class, .. } =
-            file;
-        let file = Arc::new(ScanFile { key, etag, size, footer_length, layout_index, storage_class, first_position });
+        let coldq_catalog::DataFile {
+            key,
+            etag,
+            size,
+            footer_length,
+            layout_index,
+            row_count,
+            storage_class,
+            partition_path,
+            deleted_rows,
+            ..
+        } = file;
+        let file = Arc::new(ScanFile {
+            key,
+            etag,
+            size,
+            footer_length,
+            layout_index,
+            storage_class,
+            first_position,
+            partition_path,
+            deleted_rows,
+        });
         let mut first_row = 0;
         for &row_count in &containers.row_counts[splits.len()..splits.len() + split_count] {
             let locate_row_group =

@@ -13,7 +13,7 @@ use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::stats::Precision;
 use datafusion::common::{DFSchema, Statistics};
 use datafusion::error::Result;
-use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
+use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType, ident, lit};
 use futures::future::try_join_all;
 use itertools::Itertools;
 
@@ -131,8 +131,14 @@ impl TableProvider for ParquetTable {
             request_budget: Arc::default(),
             sort_hint: self.record.sort_hint.iter().map(|&index| self.columns[index].name.clone()).collect(),
         };
+        // Deleted rows are a filter like any other, so row counts and bounds are trusted only in files without them.
+        let has_deleted_rows = self.record.snapshot.is_some_and(|snapshot| snapshot.deleted_row_count > 0);
+        // An inequality is estimated to keep nearly all rows.
+        let deletion_filter =
+            has_deleted_rows.then(|| ident(VirtualColumn::IsDeleted.get_field_name()).not_eq(lit(true)));
+        definition.columns.extend(has_deleted_rows.then(|| create_table_column(VirtualColumn::IsDeleted)));
         let filter_schema = DFSchema::try_from(create_schema(&definition.columns))?;
-        for filter in filters {
+        for filter in deletion_filter.iter().chain(filters) {
             let filter = datafusion::logical_expr::expr_rewriter::unnormalize_col(filter.clone());
             definition.add_filter(&session.create_physical_expr(filter, &filter_schema)?)?;
         }

@@ -30,6 +30,15 @@ pub struct ScanFile {
     pub(crate) storage_class: StorageClass,
     /// The position of the file's first row in dataset order.
     pub first_position: u64,
+    /// See [`coldq_catalog::DataFile`] for these two.
+    pub(crate) partition_path: Option<String>,
+    pub(crate) deleted_rows: Option<Bytes>,
+}
+
+impl ScanFile {
+    pub(crate) fn get_partition_path(&self) -> &str {
+        self.partition_path.as_ref().unwrap_or(&self.key)
+    }
 }
 
 /// Where a row group's column chunks are, so that a worker need not read the footer.

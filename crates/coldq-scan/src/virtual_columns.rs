@@ -3,12 +3,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BinaryArray, Int64Array, StringViewArray, UInt64Array, new_null_array};
+use arrow::array::{ArrayRef, BinaryArray, BooleanArray, Int64Array, StringViewArray, UInt64Array, new_null_array};
 use coldq_catalog::{ColumnStatistics, TableColumn, locate_file};
 use coldq_functions::row_order::VirtualColumn;
+use datafusion::error::Result;
 
 use crate::ScanFile;
-use crate::decode::{ColumnDecoder, ConstantDecoder, RowNumberDecoder};
+use crate::decode::{ColumnDecoder, ConstantDecoder, DeletionDecoder, RowNumberDecoder};
 
 pub(crate) fn create_table_column(column: VirtualColumn) -> TableColumn {
     TableColumn::new(column.get_field_name(), column.get_data_type())
@@ -31,15 +32,18 @@ pub(crate) fn describe_virtual_column(
     bucket: &str,
     containers: &[(&ScanFile, Range<u64>)],
 ) -> ColumnStatistics {
-    let compute_bounds = |get_row: fn(&Range<u64>) -> u64| match column {
+    let compute_bounds = |is_upper: bool, get_row: fn(&Range<u64>) -> u64| match column {
         VirtualColumn::FileName => create_urls(bucket, containers.iter().map(|(file, _)| *file)),
+        VirtualColumn::IsDeleted => Arc::new(BooleanArray::from_iter(
+            containers.iter().map(|(file, _)| Some(is_upper && file.deleted_rows.is_some())),
+        )),
         _ => Arc::new(Int64Array::from_iter_values(
             containers.iter().map(|(file, rows)| compute_number(column, file, get_row(rows))),
         )),
     };
     create_statistics(
-        compute_bounds(|rows| rows.start),
-        compute_bounds(|rows| rows.end.saturating_sub(1).max(rows.start)),
+        compute_bounds(false, |rows| rows.start),
+        compute_bounds(true, |rows| rows.end.saturating_sub(1).max(rows.start)),
     )
 }
 
@@ -76,9 +80,10 @@ pub(crate) fn create_virtual_decoder(
     bucket: &str,
     file: &ScanFile,
     first_row: u64,
-) -> Box<dyn ColumnDecoder> {
-    match column {
+) -> Result<Box<dyn ColumnDecoder>> {
+    Ok(match column {
         VirtualColumn::FileName => Box::new(ConstantDecoder::new(create_urls(bucket, [file]))),
+        VirtualColumn::IsDeleted => Box::new(DeletionDecoder::new(file.deleted_rows.as_deref(), first_row)?),
         _ => Box::new(RowNumberDecoder { first_number: compute_number(column, file, first_row) }),
-    }
+    })
 }

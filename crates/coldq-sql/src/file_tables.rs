@@ -1,9 +1,11 @@
-//! Tables that a statement names by URL: `FROM 's3://bucket/path'` and `FROM read_parquet('s3://bucket/path')`.
+//! Tables that a statement names by URL: `FROM 's3://bucket/path'` and the functions `read_parquet`, `delta_scan` and
+//! `iceberg_scan`.
 //!
 //! The caller opens each result of [`list_file_sources`], and adds it to the tables under its `table_name`.
 
 use std::ops::ControlFlow;
 
+use coldq_catalog::{SnapshotSelection, TableFormat};
 use coldq_functions::row_order::VirtualColumn;
 use coldq_functions::types::parse_type;
 use datafusion::arrow::datatypes::DataType;
@@ -16,7 +18,12 @@ use itertools::Itertools;
 use crate::parser::parse_statements;
 
 const URL_SCHEME: &str = "s3://";
-const FUNCTION_NAMES: [&str; 2] = ["read_parquet", "parquet_scan"];
+const FUNCTIONS: [(&str, Option<TableFormat>); 4] = [
+    ("read_parquet", None),
+    ("parquet_scan", None),
+    ("delta_scan", Some(TableFormat::DeltaLake)),
+    ("iceberg_scan", Some(TableFormat::Iceberg)),
+];
 
 #[derive(Debug, Default)]
 pub struct FileSource {
@@ -26,6 +33,7 @@ pub struct FileSource {
     pub urls: Vec<String>,
     pub declared_types: Vec<(String, DataType)>,
     pub ignores_partitions: bool,
+    pub snapshot: SnapshotSelection,
 }
 
 #[derive(Default)]
@@ -52,19 +60,26 @@ impl<'a> FileTable<'a> {
                 table.default_name = file_name.split('.').next().unwrap_or_default();
                 (table.source.table_name, table.source.urls) = (name.value.clone(), vec![name.value.clone()]);
             }
-            Some(args) if FUNCTION_NAMES.iter().any(|known| known.eq_ignore_ascii_case(&name.value)) => {
-                table.source.table_name = args.args.iter().join(", ");
+            Some(args) => {
+                let Some((function, format)) =
+                    FUNCTIONS.into_iter().find(|(known, _)| known.eq_ignore_ascii_case(&name.value))
+                else {
+                    return Ok(None);
+                };
+                let arguments = args.args.iter().join(", ");
+                table.source.table_name = if format.is_some() { format!("{function}({arguments})") } else { arguments };
+                table.source.snapshot.format = format;
                 table.source.urls = args.args.first().and_then(parse_urls).ok_or_else(|| {
-                    not_impl_datafusion_err!("read_parquet of anything but a string literal or a list of them")
+                    not_impl_datafusion_err!("{function} of anything but a string literal or a list of them")
                 })?;
                 for option in &args.args[1..] {
                     table
                         .apply_option(option)
-                        .ok_or_else(|| not_impl_datafusion_err!("the option `{option}` of read_parquet"))?;
+                        .ok_or_else(|| not_impl_datafusion_err!("the option `{option}` of {function}"))?;
                 }
                 table.added_columns.sort();
             }
-            _ => return Ok(None),
+            None => return Ok(None),
         }
         if let Some(url) = table.source.urls.iter().find(|url| !url.starts_with(URL_SCHEME)) {
             return plan_err!(
@@ -83,6 +98,17 @@ impl<'a> FileTable<'a> {
             }
             _ => return None,
         };
+        if let Some(format) = self.source.snapshot.format {
+            match (format, name.to_lowercase().as_str()) {
+                (TableFormat::DeltaLake, "version") | (TableFormat::Iceberg, "snapshot_from_id") => {
+                    self.source.snapshot.id = Some(value.to_string().parse().ok()?);
+                }
+                // A copied table is always read from its own directory.
+                (TableFormat::Iceberg, "allow_moved_paths") if parse_boolean(value)? => {}
+                _ => return None,
+            }
+            return Some(());
+        }
         match (name.to_lowercase().as_str(), value) {
             ("union_by_name", _) if parse_boolean(value)? => {}
             ("hive_partitioning", _) => self.source.ignores_partitions = !parse_boolean(value)?,

@@ -76,11 +76,7 @@ pub async fn run_demo_command(args: DemoArgs) -> Result<()> {
 async fn load_ticks(cloud: &RunningCloud, quotes_per_day: u64) -> Result<Connection> {
     let connection = Connection::from_variables(&|name| cloud.client_environment.0.get(name).cloned())?;
     let prefix = connection.get_coldq_url().join("ticks/");
-    let sources = ["quotes", "trades", "symbols"].map(|name| TableSource {
-        name: name.into(),
-        url: prefix.join(name),
-        declared_types: Vec::new(),
-    });
+    let sources = ["quotes", "trades", "symbols"].map(|name| TableSource::new(name, prefix.join(name)));
     let mut options = GenerateOptions::default();
     options.dataset.quotes_per_day = quotes_per_day;
     let store = Cloud::new(&cloud.loader_environment.build_config()?).store;

@@ -5,7 +5,8 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, bail, ensure};
 use arrow::datatypes::DataType;
 use clap::{Args, Subcommand};
-use coldq_catalog::{AddedTables, DatasetVersion, TableRecord, TableSource, remove_tables};
+use coldq_aws::ObjectLocation;
+use coldq_catalog::{AddedTables, DatasetVersion, SnapshotSelection, TableRecord, TableSource, remove_tables};
 use coldq_client::{Connection, format_bytes, format_count};
 use coldq_functions::types::{format_type, parse_type};
 use futures::future::try_join_all;
@@ -23,6 +24,7 @@ pub struct TableArgs {
 enum TableCommand {
     /// Index the Parquet files under each URL, and print the new dataset version.
     ///
+    /// The directory of a Delta Lake or Iceberg table gives the files of one snapshot.
     /// Running it again picks up added, changed and removed files, and reads only the new footers.
     Add {
         /// Pairs of a table name and the s3:// URL of its directory, of its only file, or with wildcards.
@@ -65,9 +67,19 @@ struct IndexOptions {
     /// The type of a column whose files disagree, such as ts=TIMESTAMPTZ. The table keeps it until it is removed.
     #[arg(long = "type", value_name = "COLUMN=TYPE", value_parser = parse_declared_type)]
     declared_types: Vec<(String, DataType)>,
+    /// The Delta Lake version or Iceberg snapshot ID to read instead of the latest. `table refresh` keeps it.
+    #[arg(long = "snapshot", value_name = "ID", allow_negative_numbers = true)]
+    snapshot_id: Option<i64>,
     /// The time allowed for reading footers.
     #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
     timeout: Duration,
+}
+
+impl IndexOptions {
+    fn create_source(&self, name: &str, url: ObjectLocation, mut snapshot: SnapshotSelection) -> TableSource {
+        snapshot.id = self.snapshot_id.or(snapshot.id);
+        TableSource { name: name.to_owned(), url, declared_types: self.declared_types.clone(), snapshot }
+    }
 }
 
 pub async fn run_table_command(args: TableArgs) -> anyhow::Result<()> {
@@ -75,7 +87,7 @@ pub async fn run_table_command(args: TableArgs) -> anyhow::Result<()> {
     let catalog = connection.get_catalog();
     match args.command {
         TableCommand::Add { tables, options } => {
-            let sources = parse_sources(&tables, &options.declared_types)?;
+            let sources = parse_sources(&tables, &options)?;
             print_added_tables(&connection.add_tables(&sources, options.timeout).await.context("cannot add tables")?);
         }
         TableCommand::Refresh { names, options } => {
@@ -87,10 +99,9 @@ pub async fn run_table_command(args: TableArgs) -> anyhow::Result<()> {
             version
                 .tables
                 .retain(|name, _| names.is_empty() || names.iter().any(|other| other.eq_ignore_ascii_case(name)));
-            let sources = version.tables.into_iter().map(|(name, table)| TableSource {
-                name,
-                url: table.url.clone(),
-                declared_types: options.declared_types.clone(),
+            let sources = version.tables.into_iter().map(|(name, table)| {
+                let selection = table.snapshot.map(|snapshot| snapshot.get_selection());
+                options.create_source(&name, table.url.clone(), selection.unwrap_or_default())
             });
             print_added_tables(
                 &connection
@@ -128,20 +139,21 @@ fn parse_declared_type(text: &str) -> Result<(String, DataType), String> {
     Ok((name.to_owned(), parse_type(type_name).map_err(|error| error.message().into_owned())?))
 }
 
-fn parse_sources(arguments: &[String], declared_types: &[(String, DataType)]) -> anyhow::Result<Vec<TableSource>> {
+fn parse_sources(arguments: &[String], options: &IndexOptions) -> anyhow::Result<Vec<TableSource>> {
     let (pairs, rest) = arguments.as_chunks();
     ensure!(rest.is_empty(), "table `{}` has no URL: the arguments are pairs of NAME and URL", rest[0]);
     let parse_source = |[name, url]: &[String; 2]| {
         let url =
             url.parse().map_err(|cause| anyhow!("table `{name}`: {cause}; upload local files with an S3 client"))?;
-        Ok(TableSource { name: name.clone(), url, declared_types: declared_types.to_vec() })
+        Ok(options.create_source(name, url, SnapshotSelection::default()))
     };
     pairs.iter().map(parse_source).collect()
 }
 
 fn describe_size(table: &TableRecord) -> String {
     let (files, rows) = (format_count(table.get_file_count(), "file"), format_count(table.get_row_count(), "row"));
-    format!("{files}, {rows}, {}", format_bytes(table.byte_count))
+    let snapshot = table.snapshot.map(|snapshot| format!(", {snapshot}")).unwrap_or_default();
+    format!("{files}, {rows}, {}{snapshot}", format_bytes(table.byte_count))
 }
 
 fn print_column_changes(table_name: &str, previous: &TableRecord, current: &TableRecord) {

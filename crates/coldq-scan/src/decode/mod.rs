@@ -27,7 +27,7 @@ use parquet::basic::Type as PhysicalType;
 use parquet::errors::Result;
 
 use self::flat::{FlatColumn, FlatDecoder, FlatError};
-pub(crate) use self::generated::{ConstantDecoder, RowNumberDecoder};
+pub(crate) use self::generated::{ConstantDecoder, DeletionDecoder, RowNumberDecoder};
 use self::library::LibraryDecoder;
 pub(crate) use self::mask::RowMask;
 use self::physical::{FixedDecimalDecoder, Int96Decoder, PhysicalDecoder, ViewDecoder, WordDecoder};

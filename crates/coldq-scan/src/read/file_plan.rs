@@ -134,8 +134,8 @@ async fn plan_from_footer(context: &ReadContext, file: &Arc<OpenFile>, split: &S
     }
     let scan_file = &file.file;
     let (index, _) = context.read_footer(file).await?;
-    let mut containers =
-        describe_row_groups(&scan_file.key, &index, &file.layout, &definition.columns).map_err(convert_error)?;
+    let mut containers = describe_row_groups(scan_file.get_partition_path(), &index, &file.layout, &definition.columns)
+        .map_err(convert_error)?;
     let first_rows = crate::planning::compute_first_positions(0, &containers.row_counts);
     let row_groups = std::iter::zip(&first_rows, &containers.row_counts)
         .map(|(&first, count)| (&**scan_file, first..first + count))

@@ -149,8 +149,8 @@ fn open_files(definition: &ScanDefinition, splits: &[Split]) -> Result<Vec<(Arc<
         layouts.insert(file.layout_index, Arc::clone(&layout));
         let stored_columns = (definition.columns.iter())
             .map(|column| {
-                let is_stored =
-                    !column.is_in_directory(&file.key) && VirtualColumn::from_field_name(&column.name).is_none();
+                let is_stored = !column.is_in_directory(file.get_partition_path())
+                    && VirtualColumn::from_field_name(&column.name).is_none();
                 layout.find_column(&column.name).filter(|_| is_stored)
             })
             .collect();

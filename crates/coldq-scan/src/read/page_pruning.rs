@@ -174,7 +174,7 @@ fn select_pages(context: &ReadContext, plan: &mut RowGroupPlan, fetched: &Fetche
 }
 
 fn describe_unindexed_column(file: &OpenFile, column: &TableColumn, interval_count: usize) -> Result<ColumnStatistics> {
-    let value = column.parse_constant(&file.file.key).map_err(convert_error)?;
+    let value = column.parse_constant(file.file.get_partition_path()).map_err(convert_error)?;
     let bounds = take(&value, &UInt32Array::from_value(0, interval_count), None)?;
     Ok(ColumnStatistics {
         minimums: Arc::clone(&bounds),

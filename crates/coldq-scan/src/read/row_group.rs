@@ -247,9 +247,11 @@ impl RowGroupReader {
         let (plan, file) = (&self.plan, &self.plan.file);
         let Some(stored_index) = file.stored_columns[column_index] else {
             return Ok(if let Some(column) = VirtualColumn::from_field_name(&column.name) {
-                create_virtual_decoder(column, &self.context.definition.bucket, &file.file, plan.first_row)
+                create_virtual_decoder(column, &self.context.definition.bucket, &file.file, plan.first_row)?
             } else {
-                Box::new(ConstantDecoder::new(column.parse_constant(&file.file.key).map_err(convert_error)?))
+                Box::new(ConstantDecoder::new(
+                    column.parse_constant(file.file.get_partition_path()).map_err(convert_error)?,
+                ))
             });
         };
         let create_source = |chunk: &ChunkPlan| ChunkSource {

@@ -72,8 +72,8 @@ async fn summarize_file(
 ) -> Result<Vec<RowGroupSummary>> {
     let (index, metadata) = context.read_footer(file).await?;
     let bounded_column = &context.definition.columns[bounded_column..=bounded_column];
-    let containers =
-        describe_row_groups(&file.file.key, &index, &file.layout, bounded_column).map_err(convert_error)?;
+    let containers = describe_row_groups(file.file.get_partition_path(), &index, &file.layout, bounded_column)
+        .map_err(convert_error)?;
     let statistics = &containers.columns[0];
     let stored_index =
         file.stored_columns[listed_column].filter(|&index| file.layout.columns[index].flat_leaf.is_some());

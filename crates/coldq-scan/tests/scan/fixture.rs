@@ -128,7 +128,8 @@ impl Fixture {
         };
         add_tables(
             &self.catalog,
-            &[TableSource { name: name.into(), url: ObjectLocation::new(BUCKET, name), declared_types: Vec::new() }],
+            &[TableSource::new(name, ObjectLocation::new(BUCKET, name))],
+            |_| unreachable!("no table has a log"),
             run_graph,
         )
         .await

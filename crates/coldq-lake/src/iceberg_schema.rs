@@ -1,0 +1,91 @@
+//! Converts Iceberg's schemas and values.
+
+use anyhow::{Result, bail, ensure};
+use arrow::datatypes::DataType;
+use arrow::datatypes::TimeUnit::{Microsecond, Nanosecond};
+use coldq_catalog::{FieldType, SnapshotField};
+use iceberg::spec::{
+    Literal, MappedField, NameMapping, PrimitiveLiteral, PrimitiveType, Schema, StructType, TableMetadata, Type,
+};
+use serde_json::Value;
+use std::collections::HashMap;
+
+const NAME_MAPPING_PROPERTY: &str = "schema.name-mapping.default";
+
+/// For each field ID, its names in files without IDs.
+type StoredNames = HashMap<i32, Vec<String>>;
+
+pub fn convert_schema(schema: &Schema, metadata: &TableMetadata) -> Result<Vec<SnapshotField>> {
+    let mut names = StoredNames::new();
+    if let Some(mapping) = metadata.properties().get(NAME_MAPPING_PROPERTY) {
+        mapping.parse::<NameMapping>()?.fields().iter().for_each(|field| collect_names(field, &mut names));
+    }
+    convert_fields(schema.as_struct(), &names, false)
+}
+
+fn collect_names(field: &MappedField, names: &mut StoredNames) {
+    names.extend(field.field_id().map(|id| (id, field.names().to_vec())));
+    field.fields().iter().for_each(|child| collect_names(child, names));
+}
+
+fn convert_fields(fields: &StructType, names: &StoredNames, is_nested: bool) -> Result<Vec<SnapshotField>> {
+    let mut converted = Vec::new();
+    for field in fields.fields() {
+        let name = field.name.clone();
+        ensure!(
+            !is_nested || field.initial_default.is_none(),
+            "the initial default of the nested field `{name}` is not supported"
+        );
+        let field_type = convert_type(&name, &field.field_type, names, is_nested)?;
+        let stored_names = names.get(&field.id).cloned().unwrap_or_default();
+        converted.push(SnapshotField { name, id: Some(field.id), stored_names, field_type });
+    }
+    Ok(converted)
+}
+
+fn convert_type(name: &str, field_type: &Type, names: &StoredNames, is_nested: bool) -> Result<FieldType> {
+    let convert_child = |child| convert_type(name, child, names, true);
+    Ok(match field_type {
+        Type::Struct(fields) => FieldType::Struct(convert_fields(fields, names, true)?),
+        Type::List(list) => FieldType::List(Box::new(convert_child(&list.element_field.field_type)?)),
+        Type::Map(map) => FieldType::Map(Box::new([
+            convert_child(&map.key_field.field_type)?,
+            convert_child(&map.value_field.field_type)?,
+        ])),
+        Type::Variant(_) => bail!("column `{name}` has the unsupported type variant"),
+        Type::Primitive(primitive) => FieldType::Primitive(match *primitive {
+            PrimitiveType::Boolean => DataType::Boolean,
+            PrimitiveType::Int => DataType::Int32,
+            PrimitiveType::Long => DataType::Int64,
+            PrimitiveType::Float => DataType::Float32,
+            PrimitiveType::Double => DataType::Float64,
+            PrimitiveType::Decimal { precision, scale } => {
+                DataType::Decimal128(precision.try_into()?, scale.try_into()?)
+            }
+            PrimitiveType::Date => DataType::Date32,
+            PrimitiveType::Time => DataType::Time64(Microsecond),
+            PrimitiveType::Timestamp => DataType::Timestamp(Microsecond, None),
+            PrimitiveType::Timestamptz => DataType::Timestamp(Microsecond, Some("UTC".into())),
+            PrimitiveType::TimestampNs => DataType::Timestamp(Nanosecond, None),
+            PrimitiveType::TimestamptzNs => DataType::Timestamp(Nanosecond, Some("UTC".into())),
+            // The scan formats only top-level UUIDs as text.
+            PrimitiveType::Uuid if is_nested => DataType::Binary,
+            PrimitiveType::String | PrimitiveType::Uuid => DataType::Utf8,
+            PrimitiveType::Fixed(_) | PrimitiveType::Binary => DataType::Binary,
+        }),
+    })
+}
+
+/// Returns the text that casts to `value`.
+pub fn format_literal(value: &Literal, value_type: &Type) -> Result<Vec<u8>> {
+    Ok(match value {
+        // Iceberg's JSON has hexadecimal bytes, and no NaN or infinity.
+        Literal::Primitive(PrimitiveLiteral::Binary(bytes)) => bytes.clone(),
+        Literal::Primitive(PrimitiveLiteral::Float(number)) => f64::from(number.0).to_string().into(),
+        Literal::Primitive(PrimitiveLiteral::Double(number)) => number.to_string().into(),
+        _ => match value.clone().try_into_json(value_type)? {
+            Value::String(text) => text.into(),
+            json => json.to_string().into(),
+        },
+    })
+}

@@ -1,0 +1,92 @@
+//! Lists the files of an Iceberg snapshot from its manifests.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use coldq_aws::GetOptions;
+use coldq_catalog::{Snapshot, SnapshotFile, SnapshotRequest};
+use futures::{StreamExt, TryStreamExt};
+use iceberg::spec::{
+    DataContentType, DataFile, DataFileFormat, Manifest, ManifestFile, ManifestList, ManifestMetadata, Schema,
+    Transform,
+};
+use itertools::Itertools;
+use tokio::task::spawn_blocking;
+
+use crate::CONCURRENT_READ_COUNT;
+use crate::deleted_rows::DeletedRowEncoder;
+use crate::iceberg_deletes::DeleteIndex;
+use crate::iceberg_metadata::IcebergTable;
+use crate::iceberg_schema::{convert_schema, format_literal};
+
+pub async fn read_snapshot(request: &SnapshotRequest) -> Result<Snapshot> {
+    let table = &IcebergTable::open(request).await?;
+    let metadata = &table.metadata;
+    // A schema change creates no snapshot, so the current schema may be newer than that of the current snapshot.
+    let (snapshot, schema) = match request.snapshot_id {
+        None => (metadata.current_snapshot(), metadata.current_schema().clone()),
+        Some(id) => {
+            let snapshot = metadata.snapshot_by_id(id).with_context(|| format!("it has no snapshot {id}"))?;
+            (Some(snapshot), snapshot.schema(metadata)?)
+        }
+    };
+    let fields = convert_schema(&schema, metadata)?;
+    let Some(snapshot) = snapshot else { return Ok(Snapshot::new(request, None, fields, Vec::new())?) };
+    ensure!(snapshot.encryption_key_id().is_none(), "table encryption is not supported");
+    let list = table.read_file(snapshot.manifest_list(), GetOptions::default()).await?;
+    let list = ManifestList::parse_with_version(&list, metadata.format_version())?;
+    let read_manifest = |listed: ManifestFile| async move {
+        let bytes = table.read_file(&listed.manifest_path, GetOptions::default()).await?;
+        anyhow::Ok((spawn_blocking(move || Manifest::parse_avro(&bytes)).await??, listed.sequence_number))
+    };
+    let live_manifests =
+        list.consume_entries().into_iter().filter(|listed| listed.has_added_files() || listed.has_existing_files());
+    let mut manifests =
+        futures::stream::iter(live_manifests.map(read_manifest).collect_vec()).buffer_unordered(CONCURRENT_READ_COUNT);
+
+    let (mut files, mut deletes) = (Vec::new(), DeleteIndex::default());
+    while let Some((manifest, inherited_sequence_number)) = manifests.try_next().await? {
+        for entry in manifest.entries().iter().filter(|entry| entry.is_alive()) {
+            let (file, path) = (entry.data_file(), entry.file_path());
+            let sequence_number = entry.sequence_number().unwrap_or(inherited_sequence_number);
+            if file.content_type() != DataContentType::Data {
+                deletes.add_delete_file(file.clone(), sequence_number);
+                continue;
+            }
+            let format = file.file_format();
+            ensure!(format == DataFileFormat::Parquet, "{format} data files, such as `{path}`, are not supported");
+            deletes.add_data_file(path, files.len(), sequence_number);
+            let constants = list_constants(file, manifest.metadata(), &schema)?;
+            files.push((table.locate_file(path)?, SnapshotFile { constants, ..SnapshotFile::default() }));
+        }
+    }
+    let mut encoder = DeletedRowEncoder::default();
+    for (file_index, rows) in deletes.read_deleted_rows(table).await? {
+        encoder.set_deleted_rows(&mut files[file_index].1, rows)?;
+    }
+    Ok(Snapshot::new(request, Some(snapshot.snapshot_id()), fields, files)?)
+}
+
+/// Returns the values of the columns that `file` may lack: that of an identity partition, or else the initial default.
+fn list_constants(
+    file: &DataFile,
+    manifest: &ManifestMetadata,
+    schema: &Schema,
+) -> Result<Vec<(String, Option<Vec<u8>>)>> {
+    let mut constants = BTreeMap::new();
+    for field in schema.as_struct().fields() {
+        if let Some(value) = &field.initial_default {
+            constants.insert(field.name.clone(), Some(format_literal(value, &field.field_type)?));
+        }
+    }
+    for (partition, value) in manifest.partition_spec().fields().iter().zip(file.partition().iter()) {
+        if partition.transform == Transform::Identity
+            && let Some(field) = schema.as_struct().field_by_id(partition.source_id)
+        {
+            // The value has the type that the column had when the manifest was written.
+            let value_type = &manifest.schema().field_by_id(field.id).unwrap_or(field).field_type;
+            constants.insert(field.name.clone(), value.map(|value| format_literal(value, value_type)).transpose()?);
+        }
+    }
+    Ok(constants.into_iter().collect())
+}
