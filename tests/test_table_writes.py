@@ -221,3 +221,27 @@ def test_writes_are_exact_when_workers_crash_and_run_twice(tmp_path, tick_direct
         assert run_sql(cloud, sql.format(1, "twice"), *options) == expected
         assert run_sql(cloud, sql.format(1, f"'{url}'"), *options) == expected
         assert cloud.get_status()["duplicate_count"] > 0
+
+
+def test_version_retention_deletes_only_the_written_files_of_expired_versions(archive):
+    cloud, prefix = archive.cloud, f"{archive.name}/catalog/data/"
+    run_sql(cloud, "CREATE TABLE kept AS FROM ticks; INSERT INTO kept FROM ticks")
+    kept_keys = list_keys(cloud, prefix)
+    run_sql(cloud, "CREATE TABLE t AS FROM ticks; CREATE OR REPLACE TABLE t AS SELECT 1; DROP TABLE t")
+    cloud.run_command(*OPTIMIZE)
+    cloud.run_command("table", "remove", "ticks")
+    assert "expired 0 dataset versions" in cloud.run_command("gc", "--version-retention", "1h").stderr
+    assert run_sql(cloud, "SELECT sum(id) FROM t", "--dataset-version", 3) == ["79800"]
+
+    report = cloud.run_command("gc", "--version-retention", "0s").stderr
+
+    assert "expired 7 dataset versions and deleted 4 written files" in report
+    assert list_keys(cloud, prefix) == kept_keys
+    assert archive.client.list_objects_v2(Bucket=archive.bucket)["KeyCount"] == 4
+    assert "was expired" in cloud.run_command("query", "FROM t", "--dataset-version", 3, check=False).stderr
+    assert run_sql(cloud, "INSERT INTO kept FROM kept; SELECT sum(id) FROM kept") == [str(4 * 79800)]
+    assert run_sql(cloud, "SELECT sum(id) FROM kept", "--dataset-version", 8) == [str(2 * 79800)]
+    assert [line.split()[0] for line in cloud.run_command("table", "versions").stdout.splitlines()] == ["9", "8"]
+    run_sql(cloud, "DROP TABLE kept")
+    cloud.run_command("gc", "--version-retention", "0s")
+    assert list_keys(cloud, prefix) == []

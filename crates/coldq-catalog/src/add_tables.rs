@@ -78,7 +78,9 @@ fn validate_sources(catalog: &Catalog, sources: &[TableSource]) -> Result<()> {
         if name.is_empty() || !names.insert(name.to_ascii_lowercase()) {
             return Err(CatalogError::InvalidTableName(name.clone()));
         }
-        if url.bucket == catalog.root.bucket && catalog.root.key.starts_with(&url.join("").key) {
+        // Written files are deleted when the versions of their own table expire.
+        let (own_key, key) = (&catalog.root.key, url.join("").key);
+        if url.bucket == catalog.root.bucket && (own_key.starts_with(&key) || key.starts_with(own_key)) {
             return Err(CatalogError::TableContainsCatalog { url: url.clone(), catalog: catalog.root.clone() });
         }
     }

@@ -126,6 +126,9 @@ pub enum CatalogError {
     #[error("dataset version {0} does not exist")]
     VersionNotFound(u64),
 
+    #[error("dataset version {number} was expired by `coldq gc --version-retention`; the oldest is now {first_number}")]
+    VersionExpired { number: u64, first_number: u64 },
+
     #[error("dataset version {number} could not be committed: {cause}")]
     CommitFailed { number: u64, cause: String },
 

@@ -10,6 +10,7 @@ mod conditional_create;
 mod conversion;
 mod encoding;
 mod error;
+mod expiration;
 mod footer;
 mod footer_repair;
 mod format_1;

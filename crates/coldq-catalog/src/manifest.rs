@@ -52,7 +52,7 @@ pub fn locate_file(table_bucket: &str, key: &str) -> ObjectLocation {
     key.parse().unwrap_or_else(|_| ObjectLocation::new(table_bucket, key))
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum ManifestFormat {
     Version1 { has_valid_bounds: bool },
     Version2,
@@ -64,7 +64,7 @@ pub enum Granularity {
     RowGroup,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum ManifestStorage {
     /// A small manifest is kept in the table's record, which saves a round trip.
     Inline(Bytes),
@@ -72,7 +72,7 @@ pub(crate) enum ManifestStorage {
     Object(ObjectLocation),
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ManifestRecord {
     pub file_count: u64,
     pub row_group_count: u64,

@@ -93,7 +93,7 @@ impl Catalog {
         }
     }
 
-    async fn find_latest_number(&self) -> Result<u64> {
+    pub(crate) async fn find_latest_number(&self) -> Result<u64> {
         let page = self.store.list_page(&self.root.join("versions/"), None, 1).await?;
         let Some(object) = page.objects.first() else { return Ok(0) };
         let inverted_number = object.key.rsplit('/').next().and_then(|name| name.parse::<u64>().ok());
@@ -103,13 +103,15 @@ impl Catalog {
 
     /// Loads version `number`, or the latest one.
     pub async fn load_version(&self, number: Option<u64>) -> Result<DatasetVersion> {
-        match number {
-            Some(number) => self.load_numbered_version(number).await,
-            None => self.load_latest_version().await,
+        let Some(number) = number else { return self.load_latest_version().await };
+        let (version, first_number) = futures::try_join!(self.load_numbered_version(number), self.find_first_retained_number())?;
+        if (1..first_number).contains(&number) {
+            return Err(CatalogError::VersionExpired { number, first_number });
         }
+        Ok(version)
     }
 
-    async fn load_numbered_version(&self, number: u64) -> Result<DatasetVersion> {
+    pub(crate) async fn load_numbered_version(&self, number: u64) -> Result<DatasetVersion> {
         if number == 0 {
             return Ok(DatasetVersion::default());
         }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, CatalogError, Result, create_object};
 
-const RECORD_NAME: &str = "write.json";
+pub(crate) const RECORD_NAME: &str = "write.json";
 /// Far longer than any query, and than the error of any clock.
 const ABANDONED_WRITE_AGE: Duration = Duration::from_hours(24);
 const CONCURRENT_RECORD_COUNT: usize = 64;

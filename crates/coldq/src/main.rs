@@ -45,6 +45,10 @@ enum Command {
         /// Also delete all users' results that are older than this, such as 30d
         #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration)]
         result_retention: Option<std::time::Duration>,
+        /// Also expire the dataset versions that were superseded more than this long ago, and delete the files that coldq
+        /// wrote for them alone
+        #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration)]
+        version_retention: Option<std::time::Duration>,
     },
     /// Run, inspect or measure the stand-ins for S3 and Lambda.
     Cloud(coldq_cloud::CloudArgs),
@@ -68,7 +72,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Result(args) => run_client_command(query::run_result_command(args)),
         Command::History(args) => run_client_command(maintenance::run_history_command(args)),
         Command::Cancel { query_id } => run_client_command(maintenance::run_cancel_command(query_id)),
-        Command::Gc { result_retention } => run_client_command(maintenance::run_gc_command(result_retention)),
+        Command::Gc { result_retention, version_retention } => run_client_command(maintenance::run_gc_command(result_retention, version_retention)),
         Command::Cloud(args) => coldq_cloud::run_cloud_command(args),
         Command::Generate(args) => coldq_generate::run_generate_command(args),
         Command::Table(args) => run_client_command(table::run_table_command(args)),

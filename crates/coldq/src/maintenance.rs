@@ -60,10 +60,19 @@ pub async fn run_cancel_command(query_id: QueryId) -> Result<()> {
     Ok(())
 }
 
-pub async fn run_gc_command(result_retention: Option<Duration>) -> Result<()> {
+pub async fn run_gc_command(result_retention: Option<Duration>, version_retention: Option<Duration>) -> Result<()> {
     let connection = Connection::from_environment()?;
     if let Some(retention) = result_retention {
         eprintln!("deleted {}", format_count(connection.delete_old_results(retention).await?, "result"));
+    }
+    if let Some(retention) = version_retention {
+        let (version_count, files) = connection.get_catalog().expire_versions(retention).await?;
+        eprintln!(
+            "expired {} and deleted {} ({})",
+            format_count(version_count, "dataset version"),
+            format_count(files.len() as u64, "written file"),
+            format_bytes(files.iter().map(|file| file.size).sum()),
+        );
     }
     let report = connection.collect_garbage().await?;
     report.read_errors.iter().for_each(|error| eprintln!("warning: skipped a query: {error}"));

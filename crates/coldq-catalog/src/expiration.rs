@@ -1,0 +1,116 @@
+//! Expires old dataset versions, and deletes the written files that only they name.
+//!
+//! Invariant: a written file that has left the dataset never returns, because each version is its predecessor with new
+//! writes. So a file that an expired version names and the first retained one lacks is in no later version either.
+//!
+//! Version records stay: if a key were free again, a paused writer could commit it, and its rows would be lost. Instead,
+//! an empty marker names the first retained version. Earlier markers are deleted last, so an interrupted run is resumed.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use coldq_aws::{CloudErrorKind, ObjectLocation, ObjectSummary, PutMode};
+use futures::{StreamExt, TryStreamExt};
+use itertools::Itertools;
+
+use crate::manifest::ManifestStorage;
+use crate::table_builder::CONCURRENT_MANIFEST_COUNT;
+use crate::write_record::RECORD_NAME;
+use crate::{Catalog, CatalogError, DatasetVersion, Granularity, ManifestRecord, Result};
+
+fn iterate_manifests(version: &DatasetVersion) -> impl Iterator<Item = &ManifestRecord> {
+    version.tables.values().flat_map(|table| &table.manifests)
+}
+
+impl Catalog {
+    fn locate_marker(&self, number: u64) -> ObjectLocation {
+        self.root.join(&format!("retained/{number:020}"))
+    }
+
+    /// Returns ascending numbers, and at least one.
+    async fn list_markers(&self) -> Result<Vec<u64>> {
+        let markers = self.store.list_objects(&self.root.join("retained/")).await?;
+        let numbers = markers.iter().filter_map(|marker| marker.key.rsplit('/').next()?.parse().ok()).collect_vec();
+        Ok(if numbers.is_empty() { vec![1] } else { numbers })
+    }
+
+    pub async fn find_first_retained_number(&self) -> Result<u64> {
+        Ok(self.list_markers().await?.pop().expect("the list is not empty"))
+    }
+
+    /// Returns the version that was the latest `age` ago, or `first_number` if that is later.
+    async fn find_number_by_age(&self, mut first_number: u64, age: Duration) -> Result<u64> {
+        let unix_ms = i128::from(chrono::Utc::now().timestamp_millis()) - age.as_millis() as i128;
+        let mut last_number = self.find_latest_number().await?;
+        while first_number < last_number {
+            let number = (first_number + last_number).div_ceil(2);
+            if i128::from(self.load_numbered_version(number).await?.created_unix_ms) <= unix_ms {
+                first_number = number;
+            } else {
+                last_number = number - 1;
+            }
+        }
+        Ok(first_number)
+    }
+
+    /// Expires the versions that were superseded more than `retention` ago. Returns their count and the deleted files.
+    pub async fn expire_versions(&self, retention: Duration) -> Result<(u64, Vec<ObjectSummary>)> {
+        let markers = self.list_markers().await?;
+        let expired_numbers = markers[0]..self.find_number_by_age(markers[markers.len() - 1], retention).await?;
+        if expired_numbers.is_empty() {
+            return Ok((0, Vec::new()));
+        }
+        for number in [expired_numbers.start, expired_numbers.end] {
+            self.store.put_object(&self.locate_marker(number), Vec::new(), PutMode::Overwrite).await?;
+        }
+        let retained_version = self.load_numbered_version(expired_numbers.end).await?;
+        let retained_manifests: HashSet<_> = iterate_manifests(&retained_version).collect();
+        let reads = retained_manifests.iter().map(|manifest| self.list_written_files(manifest)).collect_vec();
+        let retained_files = futures::stream::iter(reads).buffer_unordered(CONCURRENT_MANIFEST_COUNT).try_concat().await?;
+        let retained_keys: HashSet<_> = retained_files.iter().flat_map(|file| [file.key.clone(), self.get_record_key(file)]).collect();
+
+        let loads = expired_numbers.clone().map(|number| self.load_numbered_version(number));
+        let mut versions = futures::stream::iter(loads).buffer_unordered(CONCURRENT_MANIFEST_COUNT);
+        let mut manifests = HashSet::new();
+        while let Some(version) = versions.try_next().await? {
+            manifests.extend(iterate_manifests(&version).filter(|manifest| !retained_manifests.contains(manifest)).cloned());
+        }
+        let reads = manifests.into_iter().map(|manifest| async move { (self.list_written_files(&manifest).await, manifest) });
+        let mut reads = futures::stream::iter(reads).buffer_unordered(CONCURRENT_MANIFEST_COUNT);
+        let (mut files, mut keys, mut manifest_keys) = (Vec::new(), HashSet::new(), Vec::new());
+        while let Some((listed_files, manifest)) = reads.next().await {
+            let mut listed_files = match listed_files {
+                // An interrupted run has deleted the manifest, after its files.
+                Err(CatalogError::Store(error)) if error.kind == CloudErrorKind::NotFound => continue,
+                listed_files => listed_files?,
+            };
+            listed_files.retain(|file| !retained_keys.contains(&file.key));
+            // A key is a hash of the contents, so `table add` may be about to reuse any other manifest.
+            if let (ManifestStorage::Object(location), [_, ..]) = (manifest.storage, &listed_files[..]) {
+                manifest_keys.push(location.key);
+            }
+            files.extend(listed_files.into_iter().filter(|file| keys.insert(file.key.clone())));
+        }
+        let record_keys = files.iter().map(|file| self.get_record_key(file)).filter(|key| !retained_keys.contains(key));
+        let old_markers = markers.into_iter().filter(|number| expired_numbers.contains(number));
+        let marker_keys = old_markers.map(|number| self.locate_marker(number).key).collect();
+        for keys in [Vec::from_iter(keys), record_keys.unique().collect(), manifest_keys, marker_keys] {
+            self.store.delete_all_objects(&self.root.bucket, &keys).await?;
+        }
+        Ok((expired_numbers.end - expired_numbers.start, files))
+    }
+
+    async fn list_written_files(&self, manifest: &ManifestRecord) -> Result<Vec<ObjectSummary>> {
+        let files = manifest.read_contents(self.store.as_ref(), Granularity::File, &[]).await?.files;
+        let located_files = files.into_iter().filter_map(|file| Some((file.key.parse().ok()?, file.size)));
+        Ok(located_files
+            .filter(|(location, _)| self.is_written(location))
+            .map(|(ObjectLocation { key, .. }, size)| ObjectSummary { key, size, ..ObjectSummary::default() })
+            .collect())
+    }
+
+    fn get_record_key(&self, file: &ObjectSummary) -> String {
+        let directory = self.find_write_directory(&ObjectLocation::new(&self.root.bucket, &file.key));
+        directory.expect("the file was written by coldq").join(RECORD_NAME).key
+    }
+}
