@@ -1,6 +1,8 @@
 """CREATE TABLE AS, INSERT INTO, COPY TO, and the upkeep of tables that have written files."""
 
+import csv
 import io
+import json
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -245,3 +247,10 @@ def test_version_retention_deletes_only_the_written_files_of_expired_versions(ar
     run_sql(cloud, "DROP TABLE kept")
     cloud.run_command("gc", "--version-retention", "0s")
     assert list_keys(cloud, prefix) == []
+
+
+def test_reported_cost_of_copy_includes_its_publishing_query(cloud, tmp_path):
+    cloud, path = cloud.with_catalog(tmp_path.name), tmp_path / "stats.json"
+    run_sql(cloud, f"COPY (SELECT 1 AS x) TO 's3://{cloud.bucket}/out-{tmp_path.name}'", "--stats", path)
+    costs = [float(row["cost_dollars"]) for row in csv.DictReader(io.StringIO(cloud.run_command("history").stdout))]
+    assert len(costs) == 2 and json.loads(path.read_text())["cost_dollars"] == pytest.approx(sum(costs), abs=2e-6)

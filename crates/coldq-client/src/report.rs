@@ -24,6 +24,16 @@ impl QueryReport {
         Self { record, statistics: outcome.statistics.clone(), elapsed, row_count }
     }
 
+    /// Includes a later query of the same statement.
+    pub(crate) fn append_query(&mut self, later: &Self) {
+        let delay_ms = later.record.started_unix_ms.saturating_sub(self.record.started_unix_ms);
+        self.elapsed = Duration::from_millis(delay_ms) + later.elapsed;
+        let (statistics, later) = (&mut self.statistics, &later.statistics);
+        statistics.worker_count = statistics.worker_count.max(later.worker_count);
+        statistics.cost_dollars += later.cost_dollars;
+        statistics.usage = statistics.usage.add_scaled(&later.usage, 1.0);
+    }
+
     /// Returns the document of `--stats`.
     pub fn get_statistics(&self) -> Value {
         let mut document = json!({

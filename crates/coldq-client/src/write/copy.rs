@@ -77,13 +77,14 @@ impl StatementContext<'_> {
         let omitted_columns = if copy.writes_partition_columns { Vec::new() } else { partition_columns.clone() };
         let sink = FileSink { partition_columns, omitted_columns, ..connection.create_file_sink() };
         let statement = connection.prepare_query(&sql, &self.options, None, Some(&sink), self.watcher).await?;
-        let write = connection.run_write(statement, sink, self.watcher).await?;
-        let publication = self.publish_files(&copy, &write).await;
+        let mut write = connection.run_write(statement, sink, self.watcher).await?;
+        let publication = self.publish_files(&copy, &mut write).await;
         connection.discard_write(&write.directory).await;
         publication.map(|()| write.into_change(&format!("`{}`", copy.url)))
     }
 
-    async fn publish_files(&self, copy: &CopyTo, write: &Write) -> Result<()> {
+    /// Adds the time and the cost to the report of `write`.
+    async fn publish_files(&self, copy: &CopyTo, write: &mut Write) -> Result<()> {
         if write.count_rows() == 0 && !copy.partition_columns.is_empty() {
             return Ok(());
         }
@@ -98,6 +99,6 @@ impl StatementContext<'_> {
             let keys = publications.into_iter().map(|publication| publication.destination.key).collect_vec();
             connection.cloud.store.delete_all_objects(&copy.url.bucket, &keys).await.ok();
         }
-        outcome.map(drop)
+        outcome.map(|publication| write.result.report.append_query(&publication.report))
     }
 }
