@@ -16,7 +16,7 @@ use crate::index_stage::{PinnedObject, plan_index_stage};
 use crate::listing::{Candidates, list_candidate_files};
 use crate::manifest::{ManifestFormat, ManifestStorage};
 use crate::table_builder::{CONCURRENT_MANIFEST_COUNT, IndexedFile, PreviousTable, TableBuilder, read_indexes};
-use crate::table_files::RetainedFile;
+use crate::table_files::{OrphanedCopy, RetainedFile};
 use crate::{
     Catalog, CatalogError, DataFile, DatasetVersion, ResolveSnapshot, Result, SchemaOptions, Snapshot,
     SnapshotSelection, TableLog, TableRecord, locate_file,
@@ -177,8 +177,7 @@ struct Listing<'a> {
     source: &'a TableSource,
     /// Each object with its description, if `previous` has the same version of it.
     objects: Vec<(ObjectSummary, Option<IndexedFile>)>,
-    /// Also those of the originals that `retained_files` replace.
-    listed_keys: HashSet<String>,
+    orphaned_copies: Vec<OrphanedCopy>,
     retained_files: Vec<RetainedFile>,
     ignored_keys: Vec<String>,
     changes: TableChanges,
@@ -206,15 +205,14 @@ async fn list_source<'a>(
         list_candidate_files(&catalog.store, &source.url, source.snapshot, resolve_snapshot),
         load_files
     )?;
-    let listed_keys = objects.iter().map(|object| object.key.clone()).collect();
-    let retained_files = match &files {
+    let (retained_files, orphaned_copies) = match &files {
         Some(files) if files.table.record.url.join("") == source.url.join("") && snapshot.is_none() => {
             files.retain_written_files(&mut objects)?
         }
         Some(files) if files.iterate_files().any(|file| files.find_write(file).is_some()) => {
             return Err(CatalogError::WrittenFiles(source.name.clone()));
         }
-        _ => Vec::new(),
+        _ => Default::default(),
     };
     let file_lists = files.map(|files| files.table.file_lists).unwrap_or_default();
     let has_same_bucket = record.is_some_and(|record| record.url.bucket == source.url.bucket);
@@ -258,7 +256,7 @@ async fn list_source<'a>(
     )?;
     let previous = record.map(|record| PreviousTable { record, file_lists });
     Ok(Listing {
-        listed_keys,
+        orphaned_copies,
         source,
         objects: objects.into_iter().zip(known).collect(),
         retained_files,
@@ -280,7 +278,8 @@ fn cache_indexes(objects: Vec<PinnedObject>, batches: &[RecordBatch], cache: &mu
 }
 
 async fn build_table(catalog: &Catalog, listing: Listing<'_>, cache: &IndexCache) -> Result<AddedTable> {
-    let Listing { listed_keys, source, objects, retained_files, ignored_keys, changes, previous, snapshot } = listing;
+    let Listing { orphaned_copies, source, objects, retained_files, ignored_keys, changes, previous, snapshot } =
+        listing;
     let (mut files, mut skipped_keys) = (Vec::new(), Vec::new());
     for (object, known) in objects {
         if let Some(file) = known {
@@ -291,7 +290,6 @@ async fn build_table(catalog: &Catalog, listing: Listing<'_>, cache: &IndexCache
             skipped_keys.push(object.key);
         }
     }
-    let may_repeat_rows = !retained_files.is_empty() && !changes.added_keys.is_empty();
     let listed_files = files.into_iter().map(|file| RetainedFile { order_key: Some(file.file.key.clone()), file });
     let files = listed_files
         .chain(retained_files)
@@ -310,10 +308,8 @@ async fn build_table(catalog: &Catalog, listing: Listing<'_>, cache: &IndexCache
         &SchemaOptions { declared_types, ignores_partitions: false },
     )?;
     let mut record = builder.build_record(catalog.store.as_ref(), previous.as_ref()).await?;
+    catalog.check_added_files(&record, &changes.added_keys, &orphaned_copies).await?;
     store_manifests(catalog, &mut record).await?;
-    if may_repeat_rows {
-        catalog.check_added_files(&record, &changes.added_keys, &listed_keys).await?;
-    }
     Ok(AddedTable { name: source.name.clone(), record: Arc::new(record), skipped_keys, ignored_keys, changes })
 }
 

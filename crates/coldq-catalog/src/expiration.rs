@@ -66,16 +66,20 @@ impl Catalog {
         let retained_version = self.load_numbered_version(expired_numbers.end).await?;
         let retained_manifests: HashSet<_> = iterate_manifests(&retained_version).collect();
         let reads = retained_manifests.iter().map(|manifest| self.list_written_files(manifest)).collect_vec();
-        let retained_files = futures::stream::iter(reads).buffer_unordered(CONCURRENT_MANIFEST_COUNT).try_concat().await?;
-        let retained_keys: HashSet<_> = retained_files.iter().flat_map(|file| [file.key.clone(), self.get_record_key(file)]).collect();
+        let retained_files =
+            futures::stream::iter(reads).buffer_unordered(CONCURRENT_MANIFEST_COUNT).try_concat().await?;
+        let retained_keys: HashSet<_> =
+            retained_files.iter().flat_map(|file| [file.key.clone(), self.get_record_key(file)]).collect();
 
         let loads = expired_numbers.clone().map(|number| self.load_numbered_version(number));
         let mut versions = futures::stream::iter(loads).buffer_unordered(CONCURRENT_MANIFEST_COUNT);
         let mut manifests = HashSet::new();
         while let Some(version) = versions.try_next().await? {
-            manifests.extend(iterate_manifests(&version).filter(|manifest| !retained_manifests.contains(manifest)).cloned());
+            manifests
+                .extend(iterate_manifests(&version).filter(|manifest| !retained_manifests.contains(manifest)).cloned());
         }
-        let reads = manifests.into_iter().map(|manifest| async move { (self.list_written_files(&manifest).await, manifest) });
+        let reads =
+            manifests.into_iter().map(|manifest| async move { (self.list_written_files(&manifest).await, manifest) });
         let mut reads = futures::stream::iter(reads).buffer_unordered(CONCURRENT_MANIFEST_COUNT);
         let (mut files, mut keys, mut manifest_keys) = (Vec::new(), HashSet::new(), Vec::new());
         while let Some((listed_files, manifest)) = reads.next().await {

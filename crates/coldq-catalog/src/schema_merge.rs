@@ -1,6 +1,6 @@
 //! Derives a table's columns from the schemas and the partition directories of its files.
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, TimeUnit};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Schema, TimeUnit};
 use itertools::Itertools;
 
 use crate::column_types::{HUGEINT, find_field, is_convertible, merge_types};
@@ -14,6 +14,14 @@ pub struct SchemaOptions {
     pub declared_types: Vec<(String, DataType)>,
     /// If true, `name=value` directories do not become columns.
     pub ignores_partitions: bool,
+}
+
+impl SchemaOptions {
+    /// For files that coldq wrote with `storage_schema`. In a file, a `HUGEINT` looks like a `DECIMAL(38, 0)`.
+    pub fn for_own_files(storage_schema: &Schema) -> Self {
+        let fields = storage_schema.fields().iter().filter(|field| *field.data_type() == HUGEINT);
+        Self { declared_types: fields.map(|field| (field.name().clone(), HUGEINT)).collect(), ignores_partitions: true }
+    }
 }
 
 /// One column of one file, which also stands for the later files that have the same layout and traits.

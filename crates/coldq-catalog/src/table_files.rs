@@ -11,7 +11,6 @@ use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 
 use crate::add_tables::store_manifests;
-use crate::column_types::HUGEINT;
 use crate::manifest::ManifestFormat;
 use crate::table_builder::{CONCURRENT_MANIFEST_COUNT, PreviousTable, TableBuilder};
 use crate::{
@@ -34,6 +33,12 @@ pub(crate) struct RetainedFile {
     pub file: IndexedFile,
 }
 
+/// A write of `table optimize`, and one of its originals that has been deleted.
+pub(crate) struct OrphanedCopy {
+    deleted_key: String,
+    write: WriteRecord,
+}
+
 impl Catalog {
     /// Builds a table of only the written `files`.
     pub async fn build_written_table(
@@ -42,40 +47,39 @@ impl Catalog {
         files: Vec<IndexedFile>,
         schema: &Schema,
     ) -> Result<Arc<TableRecord>> {
-        // In a file, a `HUGEINT` looks like a `DECIMAL(38, 0)`.
-        let fields = schema.fields().iter().filter(|field| *field.data_type() == HUGEINT);
-        let declared_types = fields.map(|field| (field.name().clone(), HUGEINT)).collect();
-        let options = SchemaOptions { declared_types, ignores_partitions: true };
+        let options = SchemaOptions::for_own_files(schema);
         let mut record = TableBuilder::new(directory, files, &options)?.build_record(self.store.as_ref(), None).await?;
         store_manifests(self, &mut record).await?;
         Ok(Arc::new(record))
     }
 
-    /// Fails if one of `added_keys` may hold rows of a copy whose originals are not all among `listed_keys`. Rewriting a
-    /// directory deletes its files and adds others with the same rows.
+    /// Fails if one of `added_keys` may hold rows of one of `copies`. Rewriting a directory deletes its files and adds
+    /// others with the same rows.
     pub(crate) async fn check_added_files(
         &self,
         record: &TableRecord,
         added_keys: &[String],
-        listed_keys: &HashSet<String>,
+        copies: &[OrphanedCopy],
     ) -> Result<()> {
-        let files = self.load_files(record, &(0..record.columns.len()).collect_vec()).await?;
+        if added_keys.is_empty() || copies.is_empty() {
+            return Ok(());
+        }
+        let find_partition_column = |copy: &OrphanedCopy| {
+            let name = copy.write.order.as_ref()?.partition_columns.first()?;
+            record.columns.iter().position(|column| column.name == *name)
+        };
+        let column_indices = copies.iter().filter_map(find_partition_column).unique().collect_vec();
+        let (file_lists, statistics) = self.read_file_lists(record, &column_indices).await?;
         let added_keys: HashSet<&String> = added_keys.iter().collect();
-        let added_files = files
-            .iterate_files()
+        let added_files = file_lists
+            .iter()
+            .flatten()
             .enumerate()
             .filter(|(_, file)| file.row_count > 0 && added_keys.contains(&file.key))
             .collect_vec();
-        for write in files.writes.values() {
-            let Some(deleted_key) = write.replaced_files.keys().find(|key| !listed_keys.contains(*key)) else {
-                continue;
-            };
-            let name = write.order.as_ref().and_then(|order| order.partition_columns.first());
-            let column = record
-                .columns
-                .iter()
-                .position(|column| Some(&column.name) == name)
-                .map(|index| &files.statistics.columns[index]);
+        for copy @ OrphanedCopy { deleted_key, write } in copies {
+            let column = column_indices.iter().position(|&index| Some(index) == find_partition_column(copy));
+            let column = column.map(|index| &statistics.columns[index]);
             let compare = column
                 .map(|column| make_comparator(&column.maximums, &column.minimums, SortOptions::default()))
                 .transpose()?;
@@ -85,7 +89,7 @@ impl Catalog {
                     .zip(compare.as_ref())
                     .is_some_and(|(column, compare)| column.maximums.is_valid(left) && compare(left, right).is_lt())
             };
-            let copies = files.iterate_files().positions(|file| write.file_urls.contains(&file.key));
+            let copies = file_lists.iter().flatten().positions(|file| write.file_urls.contains(&file.key));
             let mut pairs = copies.cartesian_product(&added_files);
             if let Some((_, (_, file))) =
                 pairs.find(|&(copy, &(added, _))| !is_before(copy, added) && !is_before(added, copy))
@@ -99,19 +103,29 @@ impl Catalog {
         Ok(())
     }
 
-    pub async fn load_files<'a>(&'a self, record: &'a TableRecord, column_indices: &[usize]) -> Result<TableFiles<'a>> {
+    /// Returns the files of each manifest, and one container for each file.
+    async fn read_file_lists(
+        &self,
+        record: &TableRecord,
+        column_indices: &[usize],
+    ) -> Result<(Vec<Vec<DataFile>>, Containers)> {
         let manifests = record.manifests.iter();
         let reads =
             manifests.map(|manifest| manifest.read_contents(self.store.as_ref(), Granularity::File, column_indices));
         let contents = futures::stream::iter(reads.collect_vec()).buffered(CONCURRENT_MANIFEST_COUNT);
         let (file_lists, statistics): (Vec<Vec<DataFile>>, Vec<_>) =
             contents.map_ok(|contents| (contents.files, contents.containers)).try_collect().await?;
+        Ok((file_lists, Containers::concatenate(&statistics)?))
+    }
+
+    pub async fn load_files<'a>(&'a self, record: &'a TableRecord, column_indices: &[usize]) -> Result<TableFiles<'a>> {
+        let (file_lists, statistics) = self.read_file_lists(record, column_indices).await?;
         let directories =
             file_lists.iter().flatten().filter_map(|file| self.find_write_directory(&file.key.parse().ok()?)).collect();
         Ok(TableFiles {
             catalog: self,
             writes: self.read_write_records(directories).await?,
-            statistics: Containers::concatenate(&statistics)?,
+            statistics,
             table: PreviousTable { record, file_lists },
         })
     }
@@ -166,18 +180,24 @@ impl TableFiles<'_> {
     /// Removes the objects that written files replace from a new listing, and returns those files.
     ///
     /// A copy outlives its originals. If one of them has changed, the copy is dropped and the originals return.
-    pub(crate) fn retain_written_files(&self, objects: &mut Vec<ObjectSummary>) -> Result<Vec<RetainedFile>> {
+    pub(crate) fn retain_written_files(
+        &self,
+        objects: &mut Vec<ObjectSummary>,
+    ) -> Result<(Vec<RetainedFile>, Vec<OrphanedCopy>)> {
         let etags: HashMap<&String, &String> = objects.iter().map(|object| (&object.key, &object.etag)).collect();
         let (mut replaced_keys, mut valid_urls) = (HashSet::<&String>::new(), HashSet::<&String>::new());
+        let mut orphaned_copies = Vec::new();
         for write in self.writes.values() {
+            let deleted_key = write.replaced_files.keys().find(|key| !etags.contains_key(key)).cloned();
             let mut originals = write.replaced_files.iter();
             match originals.find(|(key, etag)| etags.get(key).is_some_and(|listed_etag| listed_etag != etag)) {
                 None => {
                     replaced_keys.extend(write.replaced_files.keys());
                     valid_urls.extend(&write.file_urls);
+                    orphaned_copies
+                        .extend(deleted_key.map(|deleted_key| OrphanedCopy { deleted_key, write: write.clone() }));
                 }
-                Some(_)
-                    if !write.has_inserted_rows && write.replaced_files.keys().all(|key| etags.contains_key(key)) => {}
+                Some(_) if !write.has_inserted_rows && deleted_key.is_none() => {}
                 Some((key, _)) => {
                     return Err(CatalogError::OriginalChanged(ObjectLocation::new(&self.table.record.url.bucket, key)));
                 }
@@ -188,7 +208,10 @@ impl TableFiles<'_> {
             order_key: self.find_write(file).and_then(|write| write.replaced_files.keys().next().cloned()),
             file: self.reuse_file(file),
         };
-        Ok(self.iterate_files().filter(|file| valid_urls.contains(&file.key)).map(retain_file).collect())
+        Ok((
+            self.iterate_files().filter(|file| valid_urls.contains(&file.key)).map(retain_file).collect(),
+            orphaned_copies,
+        ))
     }
 }
 

@@ -104,7 +104,8 @@ impl Catalog {
     /// Loads version `number`, or the latest one.
     pub async fn load_version(&self, number: Option<u64>) -> Result<DatasetVersion> {
         let Some(number) = number else { return self.load_latest_version().await };
-        let (version, first_number) = futures::try_join!(self.load_numbered_version(number), self.find_first_retained_number())?;
+        let (version, first_number) =
+            futures::try_join!(self.load_numbered_version(number), self.find_first_retained_number())?;
         if (1..first_number).contains(&number) {
             return Err(CatalogError::VersionExpired { number, first_number });
         }

@@ -8,7 +8,9 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
 use coldq_aws::{ObjectLocation, PutMode, convert_to_unix_ms};
 use coldq_catalog::{DatasetVersion, SchemaOptions, index_urls};
-use coldq_encoding::{ExchangeError, ResultFile, ResultFileWriter, convert_batch, get_table_schema};
+use coldq_encoding::{
+    ExchangeError, ResultFile, ResultFileWriter, convert_batch, get_storage_schema, get_table_schema,
+};
 use coldq_protocol::QueryId;
 use coldq_runtime::RuntimeError;
 use coldq_scan::{ParquetTable, open_tables};
@@ -201,7 +203,9 @@ impl Connection {
         original_schema: SchemaRef,
     ) -> Result<ExtraTable> {
         let keys = locations.iter().map(|location| location.key.clone()).collect_vec();
-        let files = ParquetTable::open_objects(self.cloud.store.clone(), &name, &locations[0].bucket, &keys).await?;
+        let schema = get_storage_schema(&original_schema);
+        let files =
+            ParquetTable::open_objects(self.cloud.store.clone(), &name, &locations[0].bucket, &keys, &schema).await?;
         Ok(ExtraTable { name, files: Arc::new(files), original_schema })
     }
 }

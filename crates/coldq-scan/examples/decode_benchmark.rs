@@ -29,7 +29,7 @@ async fn main() -> anyhow::Result<()> {
         keys.push(location.key);
     }
     let session = SessionContext::new_with_config(SessionConfig::new().with_target_partitions(1));
-    let table = ParquetTable::open_objects(store, "t", "bucket", &keys).await?;
+    let table = ParquetTable::open_objects(store, "t", "bucket", &keys, &arrow::datatypes::Schema::empty()).await?;
     let row_count = table.get_record().get_row_count();
     session.register_table("t", Arc::new(table))?;
     for sql in arguments {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Schema, SchemaRef};
 use async_trait::async_trait;
 use coldq_aws::{GetOptions, ObjectLocation, ObjectStore, ObjectSummary};
 use coldq_catalog::{CatalogError, DatasetVersion, SchemaOptions, TableColumn, TableRecord, index_objects};
@@ -59,6 +59,7 @@ impl ParquetTable {
         name: &str,
         bucket: &str,
         keys: &[String],
+        storage_schema: &Schema,
     ) -> Result<Self, CatalogError> {
         let probe_object = async |key: &String| {
             let probe = store.get_object(&ObjectLocation::new(bucket, key), GetOptions::from_range(0..1)).await?;
@@ -70,7 +71,7 @@ impl ParquetTable {
             })
         };
         let objects = try_join_all(keys.iter().map(probe_object).collect_vec()).await?;
-        let options = SchemaOptions { ignores_partitions: true, ..SchemaOptions::default() };
+        let options = SchemaOptions::for_own_files(storage_schema);
         let record = index_objects(store.as_ref(), &ObjectLocation::new(bucket, ""), objects, &options).await?;
         Ok(Self::new(store, name, Arc::new(record)))
     }

@@ -72,7 +72,9 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Result(args) => run_client_command(query::run_result_command(args)),
         Command::History(args) => run_client_command(maintenance::run_history_command(args)),
         Command::Cancel { query_id } => run_client_command(maintenance::run_cancel_command(query_id)),
-        Command::Gc { result_retention, version_retention } => run_client_command(maintenance::run_gc_command(result_retention, version_retention)),
+        Command::Gc { result_retention, version_retention } => {
+            run_client_command(maintenance::run_gc_command(result_retention, version_retention))
+        }
         Command::Cloud(args) => coldq_cloud::run_cloud_command(args),
         Command::Generate(args) => coldq_generate::run_generate_command(args),
         Command::Table(args) => run_client_command(table::run_table_command(args)),

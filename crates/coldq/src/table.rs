@@ -124,7 +124,9 @@ pub async fn run_table_command(args: TableArgs) -> anyhow::Result<()> {
             }
         }
         TableCommand::Versions { limit } => {
-            let numbers = (catalog.find_first_retained_number().await?..=catalog.load_version(None).await?.number).rev().take(limit);
+            let numbers = (catalog.find_first_retained_number().await?..=catalog.load_version(None).await?.number)
+                .rev()
+                .take(limit);
             try_join_all(numbers.map(|number| catalog.load_version(Some(number))))
                 .await?
                 .iter()

@@ -53,7 +53,8 @@ impl TestDatabase {
             self.store.put_object(&location, vec![writer.into_inner()?.into()], PutMode::Create).await?;
             keys.push(location.key);
         }
-        let table = ParquetTable::open_objects(Arc::clone(&self.store), name, "tables", &keys).await?;
+        let table =
+            ParquetTable::open_objects(Arc::clone(&self.store), name, "tables", &keys, batches[0].schema_ref()).await?;
         self.tables.insert(name.to_owned(), Arc::new(table));
         Ok(())
     }

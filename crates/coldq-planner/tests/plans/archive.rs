@@ -204,7 +204,8 @@ pub async fn create_tables(archive: Archive) -> Result<Tables> {
                 .insert(format!("{name}/{prefix}{:05}.parquet", footers.len()), encode_footer(&columns, row_groups)?);
         }
         let keys = footers.keys().cloned().collect_vec();
-        let table = ParquetTable::open_objects(Arc::new(FooterStore(footers)), name, "ticks", &keys).await?;
+        let table =
+            ParquetTable::open_objects(Arc::new(FooterStore(footers)), name, "ticks", &keys, &Schema::empty()).await?;
         tables.insert(name.to_owned(), Arc::new(table));
     }
     Ok(tables)
