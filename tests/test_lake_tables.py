@@ -13,6 +13,7 @@ import pyarrow as pa
 import pytest
 from deltalake import DeltaTable, write_deltalake
 from pyarrow import parquet
+from pyiceberg.avro.file import AvroOutputFile
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.manifest import (
     DataFile,
@@ -277,6 +278,11 @@ class DeleteManifestWriter(ManifestWriterV2):
     def content(self):
         return ManifestContent.DELETES
 
+    def new_writer(self):
+        """Only the entries of format version 3 can locate a deletion vector."""
+        schema = self._with_partition(3)
+        return AvroOutputFile(self._output_file, schema, "manifest_entry", metadata=self._meta)
+
     @property
     def _meta(self):
         return {**super()._meta, "content": "deletes"}
@@ -286,6 +292,7 @@ def add_delete_file(table, path, **attributes):
     """Adds the file to the current snapshot."""
     snapshot = table.current_snapshot()
     file = DataFile.from_args(
+        3,
         file_path=f"file://{path}",
         partition=Record(),
         record_count=len(DELETED_ROWS),
@@ -316,6 +323,38 @@ def test_iceberg_position_deletes_are_applied(lake, numbers_table):
     parquet.write_table(pa.table({"file_path": data_paths, "pos": DELETED_ROWS}), path)
     add_delete_file(numbers_table, path, content=DataFileContent.POSITION_DELETES, file_format=FileFormat.PARQUET)
     check_deleted_rows(lake, numbers_table.scan().to_arrow())
+
+
+def test_iceberg_deletion_vectors_are_applied_and_verified(lake, numbers_table):
+    path, data_path = lake.path / "deletes.puffin", f"file://{lake.path}/numbers.parquet"
+    blob, properties = encode_deletion_vector(DELETED_ROWS), {"referenced-data-file": data_path}
+    entry = {"type": "deletion-vector-v1", "fields": [], "snapshot-id": -1, "sequence-number": -1}
+    footer = json.dumps({"blobs": [{**entry, "offset": 4, "length": len(blob), "properties": properties}]}).encode()
+    path.write_bytes(b"PFA1".join([b"", blob, footer + struct.pack("<II", len(footer), 0), b""]))
+    location = {"referenced_data_file": data_path, "content_offset": 4, "content_size_in_bytes": len(blob)}
+    add_delete_file(
+        numbers_table, path, content=DataFileContent.POSITION_DELETES, file_format=FileFormat.PUFFIN, **location
+    )
+    check_deleted_rows(lake, numbers_table.scan().to_arrow())
+
+    path.write_bytes(path.read_bytes().replace(blob, blob[:100] + bytes(100) + blob[200:]))
+    with pytest.raises(CommandError, match="invalid checksum"):
+        lake.run_query("FROM '@'")
+
+
+def test_column_that_an_iceberg_file_lacks_has_its_partition_value_or_initial_default(lake):
+    table = lake.create_iceberg(TYPED_ROWS.schema)
+    partition_columns = [name for name in PARTITION_COLUMNS if name != "ratio"]
+    with table.update_spec() as spec:
+        for name in partition_columns:
+            spec.add_identity(name)
+    table.append(TYPED_ROWS)
+    table.update_schema().add_column("venue", StringType()).commit()
+    for path in lake.path.rglob("*.parquet"):
+        parquet.write_table(parquet.ParquetFile(path).read().drop_columns(partition_columns), path)
+    path = lake.path / "metadata" / table.metadata_location.rpartition("/")[2]
+    path.write_text(path.read_text().replace('"name":"venue"', '"name":"venue","initial-default":"N"'))
+    assert_tables_equal(lake.run_query("FROM '@'"), TYPED_ROWS.append_column("venue", [["N"] * 4]))
 
 
 def test_iceberg_equality_deletes_are_refused(lake, numbers_table):
