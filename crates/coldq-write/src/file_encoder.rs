@@ -12,8 +12,9 @@ use coldq_encoding::{convert_batch, get_storage_schema};
 use datafusion::common::exec_err;
 use datafusion::error::Result;
 use itertools::Itertools;
-use parquet::arrow::ArrowWriter;
+use parquet::arrow::{ArrowSchemaConverter, ArrowWriter};
 use parquet::basic::{Compression, Encoding, ZstdLevel};
+use parquet::file::metadata::SortingColumn;
 use parquet::file::properties::WriterProperties;
 use parquet::schema::types::ColumnPath;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
@@ -34,31 +35,43 @@ pub(crate) struct FileEncoder {
     partition_indices: Vec<usize>,
     stored_indices: Vec<usize>,
     storage_schema: SchemaRef,
+    properties: WriterProperties,
     open_file: Option<(ArrowWriter<Vec<u8>>, String)>,
     file_count: usize,
+}
+
+/// The library's defaults give row groups of 2^20 rows, and a page index with pages of 20,000 rows.
+fn create_properties(schema: &Schema, sort_columns: &[String]) -> Result<WriterProperties> {
+    let mut properties = WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
+    for field in schema.fields() {
+        let path = ColumnPath::new(vec![field.name().clone()]);
+        if matches!(field.data_type(), DataType::Timestamp(..)) {
+            properties = properties.set_column_dictionary_enabled(path.clone(), false);
+        }
+        // Integers use this encoding once their dictionary is full.
+        if matches!(field.data_type(), DataType::Timestamp(..) | DataType::Int64) {
+            properties = properties.set_column_encoding(path, Encoding::DELTA_BINARY_PACKED);
+        }
+    }
+    let leaves = ArrowSchemaConverter::new().convert(schema)?;
+    let declare_order = |name: &String| {
+        let leaf_index = leaves.columns().iter().position(|leaf| leaf.path().parts() == std::slice::from_ref(name))?;
+        Some(SortingColumn { column_idx: leaf_index as i32, descending: false, nulls_first: false })
+    };
+    let order = sort_columns.iter().map_while(declare_order).collect_vec();
+    Ok(properties.set_sorting_columns((!order.is_empty()).then_some(order)).build())
 }
 
 impl FileEncoder {
     pub fn new(sink: &FileSink, schema: &Schema) -> Result<Self> {
         let (partition_indices, stored_indices) = sink.resolve_columns(schema)?;
         let storage_schema = get_storage_schema(&schema.project(&stored_indices)?);
-        Ok(Self { partition_indices, stored_indices, storage_schema, open_file: None, file_count: 0 })
+        let properties = create_properties(&storage_schema, &sink.sort_columns)?;
+        Ok(Self { partition_indices, stored_indices, storage_schema, properties, open_file: None, file_count: 0 })
     }
 
-    /// The library's defaults give row groups of 2^20 rows, and a page index with pages of 20,000 rows.
     fn create_writer(&self) -> Result<ArrowWriter<Vec<u8>>> {
-        let mut properties = WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
-        for field in self.storage_schema.fields() {
-            let path = ColumnPath::new(vec![field.name().clone()]);
-            if matches!(field.data_type(), DataType::Timestamp(..)) {
-                properties = properties.set_column_dictionary_enabled(path.clone(), false);
-            }
-            // Integers use this encoding once their dictionary is full.
-            if matches!(field.data_type(), DataType::Timestamp(..) | DataType::Int64) {
-                properties = properties.set_column_encoding(path, Encoding::DELTA_BINARY_PACKED);
-            }
-        }
-        Ok(ArrowWriter::try_new(Vec::new(), Arc::clone(&self.storage_schema), Some(properties.build()))?)
+        Ok(ArrowWriter::try_new(Vec::new(), Arc::clone(&self.storage_schema), Some(self.properties.clone()))?)
     }
 
     /// Returns `name=value/` for each partition column of the first row.

@@ -35,6 +35,8 @@ pub struct FileSink {
     pub partition_columns: Vec<String>,
     /// Columns that the files do not store.
     pub omitted_columns: Vec<String>,
+    /// Stored columns by which the rows of each file ascend. The footer declares them.
+    pub sort_columns: Vec<String>,
 }
 
 impl FileSink {

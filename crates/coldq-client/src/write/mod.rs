@@ -39,6 +39,7 @@ impl Connection {
             directory: self.get_catalog().create_write_directory(),
             partition_columns: Vec::new(),
             omitted_columns: Vec::new(),
+            sort_columns: Vec::new(),
         }
     }
 

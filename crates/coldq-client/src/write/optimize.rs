@@ -93,7 +93,8 @@ impl TableOptimizer<'_> {
             record.has_inserted_rows |= write.has_inserted_rows;
         }
         let table = files.select_files(&input_files.iter().map(|file| file.key.clone()).collect()).await?;
-        let (mut sink, mut select_list) = (self.connection.create_file_sink(), "*".to_owned());
+        let mut sink = FileSink { sort_columns: order.sort_columns.clone(), ..self.connection.create_file_sink() };
+        let mut select_list = "*".to_owned();
         for name in &order.partition_columns {
             let mut key_name = name.clone();
             if matches!(table.columns[find_column(&table, name)?].data_type, DataType::Timestamp(..)) {
