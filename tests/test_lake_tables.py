@@ -37,7 +37,7 @@ from harness.process import CommandError
 TYPED_ROWS = pa.table(
     {
         "id": pa.array([1, 2, 3, 4], pa.int32()),
-        "a b=c": ["BRK/B", "a b+%20", "007", None],
+        "symbol": ["BRK/B", "a b+%20", "007", None],
         "day": [date(2026, 1, 5), date(1960, 1, 1), None, date(2026, 1, 5)],
         "ts": pa.array([datetime(2026, 1, 5, 9, 30, 0, index, UTC) for index in range(4)], pa.timestamp("us", "UTC")),
         "local": [datetime(2026, 1, 5, 9), None, datetime(2026, 1, 5, 9, 0, 0, 5), datetime(1969, 1, 1)],
@@ -49,7 +49,7 @@ TYPED_ROWS = pa.table(
         "tags": pa.array([[("k", {"x": 1})], None, [], []], pa.map_(pa.string(), pa.struct([("x", pa.int64())]))),
     }
 )
-PARTITION_COLUMNS = ["a b=c", "day", "ts", "local", "price", "ratio", "flag"]
+PARTITION_COLUMNS = ["symbol", "day", "ts", "local", "price", "ratio", "flag"]
 # These include the first and the last row, a whole row group of 1,000 rows, and the only row whose text is no number.
 DELETED_ROWS = sorted({0, 1, 29_999, *range(2000, 3000), *range(5, 30_000, 7)})
 NUMBERS = pa.table({"id": range(30_000), "text": ["invalid" if id == 5 else str(id % 10) for id in range(30_000)]})
@@ -130,8 +130,8 @@ def check_deleted_rows(lake, remaining):
 @pytest.mark.parametrize("partition_columns", [[], PARTITION_COLUMNS])
 def test_delta_types_and_partition_values_match_deltalake(lake, partition_columns):
     write_deltalake(lake.path, TYPED_ROWS, partition_by=partition_columns)
-    assert_tables_equal(lake.run_query("FROM '@'"), lake.read_delta().select(TYPED_ROWS.column_names))
-    sql = """SELECT id FROM delta_scan('@/') WHERE "a b=c" = '007' OR day = '1960-01-01' ORDER BY id"""
+    assert_tables_equal(lake.run_query("FROM '@'"), lake.read_delta().cast(TYPED_ROWS.schema))
+    sql = "SELECT id FROM delta_scan('@/') WHERE symbol = '007' OR day = '1960-01-01' ORDER BY id"
     assert lake.run_query(sql)["id"].to_pylist() == [2, 3]
 
 
@@ -176,15 +176,15 @@ def test_delta_column_mapping_follows_swapped_and_recreated_names(lake, mode):
     metadata = lake.find_delta_action("metaData")
     schema = json.loads(metadata["schemaString"])
     bid, ask, note, part, legs = schema["fields"]
-    bid["name"], ask["name"], part["name"] = "ask", "bid", "day"
+    bid["name"], ask["name"], part["name"] = "ask", "bid", "a/b=c"
     legs["type"]["elementType"]["fields"][0]["name"] = "y"
     note["metadata"] = {"delta.columnMapping.id": 99, "delta.columnMapping.physicalName": "col-new"}
     metadata["configuration"]["delta.columnMapping.maxColumnId"] = "99"
-    lake.commit_delta(1, {"metaData": {**metadata, "schemaString": json.dumps(schema)}})
+    lake.commit_delta(1, {"metaData": {**metadata, "schemaString": json.dumps(schema), "partitionColumns": ["a/b=c"]}})
 
-    assert "added column `day`" in lake.run_table_command("refresh")
+    assert "added column `a/b=c`" in lake.run_table_command("refresh")
 
-    expected = [{"ask": 1, "bid": 10, "note": None, "day": 7, "legs": [{"y": 1}]}]
+    expected = [{"ask": 1, "bid": 10, "note": None, "a/b=c": 7, "legs": [{"y": 1}]}]
     assert lake.run_query("FROM t WHERE bid = 10").to_pylist() == expected
     assert_tables_equal(lake.run_query("FROM t"), lake.read_delta().select(expected[0]))
 
@@ -237,28 +237,26 @@ def test_each_iceberg_snapshot_matches_pyiceberg_across_partition_evolution(lake
     assert "without a snapshot" in lake.run_table_command("add", "t", lake.url)
     assert lake.run_query("FROM t").column_names == TYPED_ROWS.column_names
     table.append(TYPED_ROWS)
-    first_metadata_name = table.metadata_location.rpartition("/")[2]
+    first_metadata_name, first_rows = table.metadata_location.rpartition("/")[2], table.scan().to_arrow()
     with table.update_spec() as spec:
-        spec.add_identity("a b=c").add_identity("price").add_field("ts", DayTransform(), "ts_day")
+        spec.add_identity("symbol").add_identity("price").add_field("ts", DayTransform(), "ts_day")
         spec.add_field("id", BucketTransform(2), "id_bucket")
     table.append(TYPED_ROWS)
     table.delete("id = 2")
 
     assert f"Iceberg snapshot {table.current_snapshot().snapshot_id}" in lake.run_table_command("refresh")
     assert_tables_equal(lake.run_query("FROM t"), table.scan().to_arrow())
-    assert_tables_equal(lake.run_query(f"FROM '@/metadata/{first_metadata_name}'"), TYPED_ROWS)
+    assert_tables_equal(lake.run_query(f"FROM '@/metadata/{first_metadata_name}'"), first_rows)
     for snapshot_id in (snapshot.snapshot_id for snapshot in table.snapshots()):
         actual = lake.run_query(f"FROM iceberg_scan('@', snapshot_from_id = {snapshot_id}, allow_moved_paths = true)")
         assert_tables_equal(actual, table.scan(snapshot_id=snapshot_id).to_arrow())
 
 
-def test_iceberg_columns_are_matched_by_field_id_or_name_mapping(lake):
+def test_iceberg_columns_are_matched_by_field_id(lake):
     bids, sizes = pa.array([1], pa.int32()), pa.array([0.1], pa.float32())
     rows = pa.table({"bid": bids, "ask": [10], "note": ["a"], "size": sizes, "legs": [[{"x": 1, "y": 2}]]})
     table = lake.create_iceberg(rows.schema)
     table.append(rows)
-    parquet.write_table(rows, lake.path / "without-ids.parquet")
-    table.add_files([f"file://{lake.path}/without-ids.parquet"])
     lake.run_table_command("add", "t", lake.url)
     table.update_schema().rename_column("bid", "swapped").delete_column("note").delete_column("legs.x").commit()
     table.update_schema().rename_column("ask", "bid").add_column("note", StringType()).commit()
@@ -267,7 +265,7 @@ def test_iceberg_columns_are_matched_by_field_id_or_name_mapping(lake):
 
     lake.run_table_command("refresh")
 
-    expected = [{"ask": 1, "bid": 10, "size": sizes[0].as_py(), "legs": [{"x": 2}], "note": None}] * 2
+    expected = [{"ask": 1, "bid": 10, "size": sizes[0].as_py(), "legs": [{"x": 2}], "note": None}]
     assert lake.run_query("FROM t WHERE bid = 10 AND note IS NULL").to_pylist() == expected
     assert table.scan().to_arrow().to_pylist() == expected
 
@@ -316,6 +314,18 @@ def numbers_table(lake):
     table.add_files([f"file://{lake.path}/numbers.parquet"])
     table.append(NUMBERS.slice(100, 1))
     return table
+
+
+def test_iceberg_name_mapping_finds_a_renamed_column_in_a_file_without_field_ids(lake, numbers_table):
+    numbers_table.update_schema().rename_column("id", "number").commit()
+    assert_tables_equal(lake.run_query("FROM '@' WHERE number >= 0"), numbers_table.scan().to_arrow())
+
+
+def test_iceberg_partition_name_that_is_escaped_in_avro_is_refused(lake, numbers_table):
+    numbers_table.update_spec().add_field("id", BucketTransform(2), "id-bucket").commit()
+    numbers_table.append(NUMBERS)
+    with pytest.raises(CommandError, match="the partition field `id-bucket` is not supported"):
+        lake.run_query("FROM '@'")
 
 
 def test_iceberg_position_deletes_are_applied(lake, numbers_table):

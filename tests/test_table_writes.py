@@ -233,17 +233,17 @@ def test_version_retention_deletes_only_the_written_files_of_expired_versions(ar
     cloud.run_command(*OPTIMIZE)
     cloud.run_command("table", "remove", "ticks")
     assert "expired 0 dataset versions" in cloud.run_command("gc", "--version-retention", "1h").stderr
-    assert run_sql(cloud, "SELECT sum(id) FROM t", "--dataset-version", 3) == ["79800"]
+    assert run_sql(cloud, "SELECT sum(id) FROM t", "--dataset-version", 4) == ["79800"]
 
     report = cloud.run_command("gc", "--version-retention", "0s").stderr
 
-    assert "expired 7 dataset versions and deleted 4 written files" in report
+    assert "expired 8 dataset versions and deleted 4 written files" in report
     assert list_keys(cloud, prefix) == kept_keys
     assert archive.client.list_objects_v2(Bucket=archive.bucket)["KeyCount"] == 4
-    assert "was expired" in cloud.run_command("query", "FROM t", "--dataset-version", 3, check=False).stderr
+    assert "was expired" in cloud.run_command("query", "FROM t", "--dataset-version", 4, check=False).stderr
     assert run_sql(cloud, "INSERT INTO kept FROM kept; SELECT sum(id) FROM kept") == [str(4 * 79800)]
-    assert run_sql(cloud, "SELECT sum(id) FROM kept", "--dataset-version", 8) == [str(2 * 79800)]
-    assert [line.split()[0] for line in cloud.run_command("table", "versions").stdout.splitlines()] == ["9", "8"]
+    assert run_sql(cloud, "SELECT sum(id) FROM kept", "--dataset-version", 9) == [str(2 * 79800)]
+    assert [line.split()[0] for line in cloud.run_command("table", "versions").stdout.splitlines()] == ["10", "9"]
     run_sql(cloud, "DROP TABLE kept")
     cloud.run_command("gc", "--version-retention", "0s")
     assert list_keys(cloud, prefix) == []

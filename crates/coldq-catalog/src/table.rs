@@ -67,6 +67,11 @@ impl TableRecord {
         stored_count.saturating_sub(self.snapshot.map_or(0, |snapshot| snapshot.deleted_row_count))
     }
 
+    /// If true, the positions of the rows have gaps.
+    pub fn has_deleted_rows(&self) -> bool {
+        self.snapshot.is_some_and(|snapshot| snapshot.deleted_row_count > 0)
+    }
+
     pub fn list_column_types(&self) -> Vec<(String, DataType)> {
         self.columns.iter().map(|column| (column.name.clone(), column.data_type.clone())).collect()
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use arrow::datatypes::DataType as ArrowType;
 use coldq_aws::ObjectLocation;
 use coldq_catalog::{FieldType, Snapshot, SnapshotField, SnapshotFile, SnapshotRequest};
@@ -80,7 +80,8 @@ fn replay_log(engine: &dyn Engine, request: &SnapshotRequest) -> Result<(Snapsho
     if let Some(version) = request.snapshot_id {
         builder = builder.at_version(version.try_into().with_context(|| format!("version {version} is negative"))?);
     }
-    let snapshot = builder.build(engine)?;
+    let prefix = request.snapshot_id.map(|version| format!("for version {version}: ")).unwrap_or_default();
+    let snapshot = builder.build(engine).map_err(|error| anyhow!("{prefix}{error}"))?;
     let scan =
         Arc::clone(&snapshot).scan_builder().with_stats(StatsOptions::none()).without_row_transforms().build()?;
     let mut files = Vec::new();

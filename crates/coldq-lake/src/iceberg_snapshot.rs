@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use coldq_aws::GetOptions;
 use coldq_catalog::{Snapshot, SnapshotFile, SnapshotRequest};
 use futures::{StreamExt, TryStreamExt};
@@ -36,6 +36,11 @@ pub async fn read_snapshot(request: &SnapshotRequest) -> Result<Snapshot> {
     let list = table.read_file(snapshot.manifest_list(), GetOptions::default()).await?;
     let list = ManifestList::parse_with_version(&list, metadata.format_version())?;
     let read_manifest = |listed: ManifestFile| async move {
+        let partitions = metadata.partition_spec_by_id(listed.partition_spec_id).map(|spec| spec.fields());
+        // Writers escape such a name in a manifest, and the Iceberg crate then fails to find the field.
+        if let Some(partition) = partitions.into_iter().flatten().find(|partition| !is_avro_name(&partition.name)) {
+            bail!("the partition field `{}` is not supported, because its name is not valid in Avro", partition.name);
+        }
         let bytes = table.read_file(&listed.manifest_path, GetOptions::default()).await?;
         anyhow::Ok((spawn_blocking(move || Manifest::parse_avro(&bytes)).await??, listed.sequence_number))
     };
@@ -65,6 +70,10 @@ pub async fn read_snapshot(request: &SnapshotRequest) -> Result<Snapshot> {
         encoder.set_deleted_rows(&mut files[file_index].1, rows)?;
     }
     Ok(Snapshot::new(request, Some(snapshot.snapshot_id()), fields, files)?)
+}
+
+fn is_avro_name(name: &str) -> bool {
+    !name.starts_with(char::is_numeric) && name.chars().all(|character| character.is_alphanumeric() || character == '_')
 }
 
 /// Returns the values of the columns that `file` may lack: that of an identity partition, or else the initial default.

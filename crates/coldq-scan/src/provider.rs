@@ -133,7 +133,7 @@ impl TableProvider for ParquetTable {
             sort_hint: self.record.sort_hint.iter().map(|&index| self.columns[index].name.clone()).collect(),
         };
         // Deleted rows are a filter like any other, so row counts and bounds are trusted only in files without them.
-        let has_deleted_rows = self.record.snapshot.is_some_and(|snapshot| snapshot.deleted_row_count > 0);
+        let has_deleted_rows = self.record.has_deleted_rows();
         // An inequality is estimated to keep nearly all rows.
         let deletion_filter =
             has_deleted_rows.then(|| ident(VirtualColumn::IsDeleted.get_field_name()).not_eq(lit(true)));

@@ -4,10 +4,12 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use coldq_functions::row_order::{ELEMENT_INDEX_PREFIX, VirtualColumn, detach_tie_breakers};
+use coldq_scan::ParquetTable;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result};
+use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::builder::unnest_with_options;
-use datafusion::logical_expr::{Expr, Limit, LogicalPlan, SkipType, Sort, SortExpr, lit};
+use datafusion::logical_expr::{Expr, Limit, LogicalPlan, SkipType, Sort, SortExpr, TableScan, lit};
 use itertools::Itertools;
 
 fn rewrite_nodes(
@@ -59,7 +61,7 @@ fn select_rows(plan: &LogicalPlan, keys: &[usize], skip: usize, fetch: Option<us
                 *input = select_rows(input, keys, 0, fetch).map_or_else(|| Arc::clone(input), Arc::new);
             }
         }
-        LogicalPlan::TableScan(scan) if skip == 0 || scan.filters.is_empty() => {
+        LogicalPlan::TableScan(scan) if skip == 0 || has_consecutive_positions(scan) => {
             let position = Column::from(scan.projected_schema.qualified_field(*keys.first()?));
             if position.name != VirtualColumn::Position.get_field_name() {
                 return None;
@@ -70,6 +72,12 @@ fn select_rows(plan: &LogicalPlan, keys: &[usize], skip: usize, fetch: Option<us
         _ => return None,
     }
     Some(plan)
+}
+
+fn has_consecutive_positions(scan: &TableScan) -> bool {
+    let provider = source_as_provider(&scan.source).ok();
+    let table = provider.as_ref().and_then(|provider| provider.downcast_ref::<ParquetTable>());
+    scan.filters.is_empty() && !table.is_some_and(|table| table.get_record().has_deleted_rows())
 }
 
 /// Stops unnesting the element indices that nothing reads, which DataFusion's column pruning keeps.
