@@ -18,14 +18,20 @@ use crate::process::Process;
 use crate::{InjectedBug, WorkerRecord, World};
 
 #[derive(Deserialize)]
-struct PayloadView {
-    content: WorkerName,
+struct PayloadView<T> {
+    content: T,
 }
 
 #[derive(Deserialize)]
 struct WorkerName {
     worker_index: u64,
     generation: u64,
+    role: serde_json::Value,
+}
+
+#[derive(Deserialize)]
+struct ReplyView {
+    piece: String,
 }
 
 /// One request to run a function, which may run several times.
@@ -103,6 +109,8 @@ impl Call {
                     .try_take(1.0, now)
             });
         state.counters.running_worker_count += u32::from(is_admitted);
+        state.counters.max_running_worker_count =
+            state.counters.max_running_worker_count.max(state.counters.running_worker_count);
         state.counters.refused_invocation_count += u64::from(!is_admitted);
         is_admitted
     }
@@ -149,8 +157,8 @@ impl Call {
         let crash_delay = crash_delay.or(kill_delay);
         let pause_delay = draw_fault(faults.pause_probability, faults.pause_window_seconds);
         let slow_factor = if world.draw_bool(faults.slow_probability) { faults.slow_factor } else { 1.0 };
-        let WorkerName { worker_index, generation } =
-            serde_json::from_slice::<PayloadView>(&self.payload).map_err(|error| error.to_string())?.content;
+        let WorkerName { worker_index, generation, role } =
+            serde_json::from_slice::<PayloadView<_>>(&self.payload).map_err(|error| error.to_string())?.content;
         let span = tracing::info_span!("worker", worker_index, generation);
         span.in_scope(|| tracing::debug!(?crash_delay, ?pause_delay, slow_factor, "starting"));
 
@@ -188,6 +196,15 @@ impl Call {
         let mut state = world.lock_state();
         state.counters.running_worker_count -= 1;
         state.counters.usage.invocation_count += 1;
+        if role.get("Helper").is_some() {
+            let reply =
+                response.as_ref().ok().and_then(|reply| serde_json::from_slice::<PayloadView<ReplyView>>(reply).ok());
+            state.counters.helper_count += 1;
+            state.counters.returned_piece_count +=
+                u64::from(reply.is_some_and(|reply| !reply.content.piece.is_empty()));
+        } else {
+            state.counters.replacement_count += u64::from(generation > 0);
+        }
         state.counters.usage.worker_seconds += started_at.elapsed().as_secs_f64();
         state.workers.push(WorkerRecord { worker_index, started_at, exited_at: Instant::now(), is_paused });
         response

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::{Args, Parser};
@@ -73,6 +74,12 @@ struct MeasureArgs {
     /// Workers share this number of machines with two cores. With 0, each has its own core.
     #[arg(long, default_value_t = 0)]
     machines: usize,
+    /// Each task that waits for a core adds this to the mean latency of its machine's store requests.
+    #[arg(long, default_value_t = 0, requires = "machines")]
+    congestion_ms: u64,
+    /// The fraction of workers whose store requests get no response during their first 1 to 4 s.
+    #[arg(long, default_value_t = 0.0)]
+    slow_connections: f64,
     /// A split repeats the whole task, as in an ASOF join.
     #[arg(long)]
     unstoppable_scans: bool,
@@ -132,7 +139,11 @@ fn measure_shape(arguments: &MeasureArgs) -> Result<()> {
             std::sync::Arc::get_mut(&mut world).expect("it is new").deployment.scratch_bucket_count =
                 arguments.scratch_buckets;
             world.limit_machines(arguments.machines);
-            world.change_faults(|faults| faults.are_scans_unstoppable = arguments.unstoppable_scans);
+            world.change_faults(|faults| {
+                faults.are_scans_unstoppable = arguments.unstoppable_scans;
+                faults.congestion_delay = Duration::from_millis(arguments.congestion_ms);
+                faults.slow_connection_probability = arguments.slow_connections;
+            });
             measure_query(&world, &workload, policy.clone(), arguments.detach).await
         })
     });
@@ -144,6 +155,9 @@ fn measure_shape(arguments: &MeasureArgs) -> Result<()> {
     print_metric("launch_seconds", |run| run.launch_time.as_secs_f64());
     print_metric("max_exit_delay_seconds", |run| run.max_exit_delay.as_secs_f64());
     print_metric("invocation_count", |run| run.counters.usage.invocation_count as f64);
+    print_metric("replacement_count", |run| run.counters.replacement_count as f64);
+    print_metric("helper_count", |run| run.counters.helper_count as f64);
+    print_metric("max_running_count", |run| run.counters.max_running_worker_count.into());
     print_metric("billed_time_over_cpu", |run| run.counters.usage.worker_seconds / run.counters.usage.cpu_seconds);
     print_metric("attempt_count", |run| run.counters.attempt_count as f64);
     print_metric("request_count", |run| run.counters.request_counts.values().sum::<u64>() as f64);

@@ -9,7 +9,7 @@ use coldq_profile::{MIB, TokenBucket};
 use coldq_runtime::Platform;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep};
 
 use crate::World;
@@ -18,6 +18,24 @@ use crate::bugs::BugInjector;
 /// The CPU clock advances in steps of this size.
 const CPU_QUANTUM: Duration = Duration::from_millis(20);
 
+#[derive(Debug)]
+pub struct Machine {
+    cores: Semaphore,
+    /// Each task that waits for a core holds a reference.
+    run_queue: Arc<()>,
+}
+
+impl Machine {
+    pub fn new(core_count: usize) -> Self {
+        Self { cores: Semaphore::new(core_count), run_queue: Arc::default() }
+    }
+
+    async fn acquire_core(&self) -> SemaphorePermit<'_> {
+        let _queue_entry = self.run_queue.clone();
+        self.cores.acquire().await.expect("the semaphore is never closed")
+    }
+}
+
 #[derive(Clone)]
 pub struct Process {
     pub world: Arc<World>,
@@ -25,6 +43,8 @@ pub struct Process {
     /// The process's time minus the true time.
     clock_skew_ms: i64,
     pub is_partitioned: bool,
+    /// No store request is answered earlier.
+    connected_at: Instant,
     pub store_clock: Arc<StoreClock>,
     slow_factor: f64,
     resources: Arc<Resources>,
@@ -36,7 +56,7 @@ struct Resources {
     invocations: Option<Mutex<TokenBucket>>,
     cpu: tokio::sync::Mutex<()>,
     cpu_time: Mutex<Duration>,
-    machine: Option<Arc<Semaphore>>,
+    machine: Option<Arc<Machine>>,
     run_queue_time: Mutex<Duration>,
 }
 
@@ -54,7 +74,10 @@ impl Process {
     pub fn new_worker(world: Arc<World>, slow_factor: f64) -> Self {
         let probability = world.lock_state().faults.partition_probability;
         let is_partitioned = probability > 0.0 && world.draw_bool(probability);
-        Self { is_partitioned, ..Self::new(world, false, slow_factor) }
+        let probability = world.lock_state().faults.slow_connection_probability;
+        let is_connection_slow = probability > 0.0 && world.draw_bool(probability);
+        let connection_delay = if is_connection_slow { world.draw_duration(1.0, 4.0) } else { Duration::ZERO };
+        Self { is_partitioned, connected_at: Instant::now() + connection_delay, ..Self::new(world, false, slow_factor) }
     }
 
     fn new(world: Arc<World>, is_client: bool, slow_factor: f64) -> Self {
@@ -91,6 +114,7 @@ impl Process {
             is_client,
             clock_skew_ms: 0,
             is_partitioned: false,
+            connected_at: Instant::now(),
             store_clock: Arc::default(),
             slow_factor,
             resources: Arc::new(resources),
@@ -127,6 +151,15 @@ impl Process {
         }
     }
 
+    /// Returns what a slow connection and congestion add to the latency of one store request.
+    pub fn draw_network_delay(&self) -> Duration {
+        let queue_length =
+            self.resources.machine.as_ref().map_or(0, |machine| Arc::strong_count(&machine.run_queue) - 1);
+        let mean_seconds = self.world.lock_state().faults.congestion_delay.as_secs_f64() * queue_length as f64;
+        let congestion_delay = (mean_seconds > 0.0).then(|| self.world.draw_duration(0.0, 2.0 * mean_seconds));
+        self.connected_at - Instant::now() + congestion_delay.unwrap_or_default()
+    }
+
     pub fn reserve_invocation(&self) -> Duration {
         self.resources.invocations.as_ref().map_or(Duration::ZERO, |bucket| bucket.lock().reserve(1.0, Instant::now()))
     }
@@ -136,7 +169,7 @@ impl Process {
             let quantum = cpu_time.min(CPU_QUANTUM);
             let _cpu = self.resources.cpu.lock().await;
             let queued_at = Instant::now();
-            let _core = OptionFuture::from(self.resources.machine.as_ref().map(|machine| machine.acquire())).await;
+            let _core = OptionFuture::from(self.resources.machine.as_ref().map(|machine| machine.acquire_core())).await;
             *self.resources.run_queue_time.lock() += queued_at.elapsed();
             sleep(quantum.mul_f64(self.slow_factor)).await;
             *self.resources.cpu_time.lock() += quantum;

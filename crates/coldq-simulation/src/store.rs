@@ -13,6 +13,9 @@ use tokio::time::{Instant, sleep};
 use crate::World;
 use crate::process::Process;
 
+/// That of the S3 client.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(8);
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Operation {
     Get,
@@ -45,6 +48,15 @@ impl World {
                 latency: Duration::from_millis(1),
                 takes_effect: false,
                 error: Some(CloudErrorKind::Unreachable),
+            };
+        }
+        if state.faults.are_heartbeats_lost
+            && (operation, classify_object(location)) == (Operation::Put(PutMode::Overwrite), "heartbeat")
+        {
+            return RequestBehavior {
+                latency: RESPONSE_TIMEOUT,
+                takes_effect: false,
+                error: Some(CloudErrorKind::Transient),
             };
         }
         let (name, latencies, billed_count) = match operation {
@@ -94,6 +106,8 @@ impl Process {
         apply_request: impl FnOnce(Arc<World>, ObjectLocation) -> F,
     ) -> Result<T, CloudError> {
         let RequestBehavior { latency, takes_effect, error } = self.world.draw_request_behavior(operation, location);
+        let latency = (latency + self.draw_network_delay()).min(RESPONSE_TIMEOUT);
+        let error = error.or((latency == RESPONSE_TIMEOUT).then_some(CloudErrorKind::Transient));
         let error = error.map(|kind| CloudError::new(kind, format!("{operation:?} {location}: simulated {kind:?}")));
         let response_time = Instant::now() + latency;
         let effect_delay = self.world.draw_duration(0.0, latency.as_secs_f64());
@@ -126,7 +140,7 @@ impl ObjectStore for Process {
             && classify_object(location) == "commit"
             && location.key.ends_with(['1', '3', '5', '7', '9'])
         {
-            sleep(Duration::from_secs(8)).await;
+            sleep(RESPONSE_TIMEOUT).await;
             return Err(CloudError::new(CloudErrorKind::Transient, format!("GET {location}: no response within 8s")));
         }
         progress.record_bytes(0);

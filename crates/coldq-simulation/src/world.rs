@@ -12,12 +12,11 @@ use coldq_runtime::{QueryClient, QueryRequest};
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tokio::sync::Semaphore;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::InjectedBug;
-use crate::process::Process;
+use crate::process::{Machine, Process};
 
 const START_UNIX_MS: u64 = 1_800_000_000_000;
 
@@ -32,8 +31,15 @@ pub struct Faults {
     pub partition_probability: f64,
     /// Every worker that runs at this time is killed.
     pub kill_time: Option<Instant>,
-    /// Workers share these, each with one permit for each core. If there is none, every worker has a core of its own.
-    pub machines: Vec<Arc<Semaphore>>,
+    /// Workers share these. If there is none, every worker has a core of its own.
+    pub machines: Vec<Arc<Machine>>,
+    /// Each task that waits for a core adds this to the mean latency of the store requests from its machine, as if its
+    /// reads filled the machine's link.
+    pub congestion_delay: Duration,
+    /// A worker's store requests get no response during its first 1 to 4 s, as on a new network path.
+    pub slow_connection_probability: f64,
+    /// Every PUT that overwrites a heartbeat times out, and stores nothing.
+    pub are_heartbeats_lost: bool,
     /// No scan can stop early, as in an ASOF join.
     pub are_scans_unstoppable: bool,
     pub is_store_unreachable: bool,
@@ -50,12 +56,17 @@ pub struct Counters {
     /// By operation and kind of object, such as `GET commit`. Throttled requests count too.
     pub request_counts: BTreeMap<String, u64>,
     pub client_invocation_count: u64,
+    pub replacement_count: u64,
+    pub helper_count: u64,
+    /// Helpers whose response had their piece.
+    pub returned_piece_count: u64,
     pub refused_invocation_count: u64,
     pub crash_count: u64,
     pub pause_count: u64,
     pub duplicate_count: u64,
     pub store_error_count: u64,
     pub running_worker_count: u32,
+    pub max_running_worker_count: u32,
     /// Running workers, and invocations that the launcher has yet to start.
     pub pending_invocation_count: u32,
     /// Store requests that have yet to take effect. Their senders may have exited.
@@ -151,7 +162,7 @@ impl World {
 
     /// Makes all later workers share `machine_count` machines of two cores.
     pub fn limit_machines(&self, machine_count: usize) {
-        self.lock_state().faults.machines = (0..machine_count).map(|_| Arc::new(Semaphore::new(2))).collect();
+        self.lock_state().faults.machines = (0..machine_count).map(|_| Arc::new(Machine::new(2))).collect();
     }
 
     pub fn get_counters(&self) -> Counters {
