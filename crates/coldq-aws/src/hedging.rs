@@ -204,7 +204,7 @@ impl HedgingStore {
                         transfers.push(transfer);
                         hedge_delay = start_time.elapsed() + 2 * hedge_delay;
                     }
-                    check_time = Instant::now() + if is_receiving { BODY_STALL_INTERVAL } else { OVERDUE_CHECK_INTERVAL };
+                    check_time = Instant::now() + if is_receiving { BODY_STALL_INTERVAL } else { OVERDUE_CHECK_INTERVAL.max(start_time.elapsed() / 16) };
                 }
             }
         };

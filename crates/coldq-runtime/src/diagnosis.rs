@@ -1,12 +1,10 @@
 //! What a query had done when it failed, from its commits and its workers' heartbeats.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use coldq_aws::CloudError;
-use coldq_protocol::{AttemptKind, AttemptRecord, QueryStatistics, Usage};
+use coldq_protocol::{AttemptKind, AttemptRecord, QueryStatistics};
 use futures::StreamExt;
-use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -16,7 +14,7 @@ use crate::heartbeat::{Heartbeat, HeartbeatBody};
 use crate::plan::{StagePlan, TaskId};
 use crate::query::Query;
 use crate::report::Report;
-use crate::worker_census::{WorkerCensus, take_census};
+use crate::worker_census::{Commits, QueryListing, WorkerCensus, list_query, take_census};
 
 /// What has not been read by then is left out.
 pub const DIAGNOSIS_TIMEOUT: Duration = Duration::from_millis(500);
@@ -32,44 +30,31 @@ pub struct Diagnosis {
     pub causes: Vec<String>,
 }
 
-/// The size of each commit.
-type Commits = BTreeMap<TaskId, u64>;
-
 pub async fn diagnose_query(query: &Query, timeout: Duration) -> Diagnosis {
     let (plan, deadline) = (&query.plan, Instant::now() + timeout);
-    let read_commits = async {
-        let (commits, _) =
-            futures::join!(timeout_at(deadline, list_commits(query)), timeout_at(deadline, query.update_plan()));
-        let (mut commits, stage_count) = (commits.ok()?.ok()?, plan.list_stages().count() as u32);
-        commits.retain(|task, _| task.stage_index < stage_count);
-        Some((read_reports(query, &commits, deadline).await, commits))
+    let listing = timeout_at(deadline, list_query(query)).await.ok().and_then(Result::ok);
+    let (is_listed, listing) = (listing.is_some(), listing.unwrap_or_default());
+    let (census, report) = futures::join!(
+        timeout_at(deadline, take_census(query, &listing)),
+        read_reports(query, &listing.commits, deadline)
+    );
+    let census = match census {
+        Ok(Ok(census)) => census,
+        _ => take_census(query, &QueryListing::default()).await.unwrap_or_default(),
     };
-    let (census, committed) = futures::join!(timeout_at(deadline, take_census(query)), read_commits);
-    // Without a census, the query is charged as if every worker had run since the launch.
-    let census = census.ok().and_then(Result::ok).unwrap_or_else(|| {
-        let duration_ms = query.platform.get_unix_ms().min(plan.deadline_unix_ms).saturating_sub(plan.launched_unix_ms);
-        let worker_seconds = f64::from(plan.worker_count) * duration_ms as f64 / 1e3;
-        WorkerCensus { usage: Usage { worker_seconds, ..Usage::default() }, ..WorkerCensus::default() }
-    });
-    let (report, commits) = committed.unzip();
-    let mut statistics = report.unwrap_or_default().convert_to_statistics(plan, census.usage);
-    let is_committed = |task: &TaskId| commits.as_ref().is_some_and(|commits| commits.contains_key(task));
-    let unfinished_attempts = census.running_workers.iter().filter_map(|(heartbeat, body)| {
-        let attempt = body.attempt.filter(|(task, _)| !is_committed(task));
-        let attempt = attempt.filter(|(task, _)| (task.stage_index as usize) < statistics.stages.len())?;
-        Some(create_unfinished_record(query, heartbeat, body, attempt))
+    let mut statistics = report.convert_to_statistics(plan, census.usage);
+    let stage_count = statistics.stages.len() as u32;
+    let is_unfinished =
+        |(task, _): &&(TaskId, u32)| task.stage_index < stage_count && !listing.commits.contains_key(task);
+    let unfinished_attempts = census.running_workers.iter().flat_map(|(heartbeat, body)| {
+        body.attempts
+            .iter()
+            .filter(is_unfinished)
+            .map(|&attempt| create_unfinished_record(query, heartbeat, body, attempt))
     });
     statistics.attempts.extend(unfinished_attempts.filter(|_| plan.records_timeline));
-    let stage_cause = commits.and_then(|commits| describe_open_stage(query, &commits));
+    let stage_cause = describe_open_stage(query, &listing.commits).filter(|_| is_listed);
     Diagnosis { statistics, causes: stage_cause.into_iter().chain(describe_requests(&census)).collect() }
-}
-
-async fn list_commits(query: &Query) -> Result<Commits, CloudError> {
-    let prefixes: Vec<_> = query.plan.list_commit_prefixes().collect();
-    let objects = try_join_all(prefixes.iter().map(|prefix| query.platform.list_objects(prefix))).await?;
-    let commits =
-        objects.iter().flatten().filter_map(|object| Some((TaskId::parse_commit_key(&object.key)?, object.size)));
-    Ok(commits.collect())
 }
 
 /// Merges the reports that no committed consumer has taken over, those of the latest stages first.
@@ -80,9 +65,11 @@ async fn read_reports(query: &Query, commits: &Commits, deadline: Instant) -> Re
         |(index, stage): &(u32, &StagePlan)| commit_counts.get(index) == Some(&(stage.task_count as usize));
     let complete_inputs = plan.list_stages().filter(is_complete).flat_map(|(_, stage)| &stage.inputs);
     let consumed_indices: BTreeSet<u32> = complete_inputs.map(|input| input.stage_index).collect();
-    for (&task, &size) in commits.iter().rev().sorted_by_key(|(task, _)| consumed_indices.contains(&task.stage_index)) {
+    for (&task, commit) in commits.iter().rev().sorted_by_key(|(task, _)| consumed_indices.contains(&task.stage_index))
+    {
         let output_index = plan.choose_report_output(task.stage_index);
-        byte_count += size / u64::from(plan.get_stage(task.stage_index).outputs[output_index as usize].slice_count);
+        byte_count +=
+            commit.size / u64::from(plan.get_stage(task.stage_index).outputs[output_index as usize].slice_count);
         reads.push(read_report(query, commits, task, output_index));
         if reads.len() == MAX_REPORT_COUNT || byte_count > MAX_SLOT_BYTES {
             break;
@@ -105,7 +92,7 @@ async fn read_report(query: &Query, commits: &Commits, task: TaskId, output_inde
     if reader.is_some_and(|(consumer, _)| commits.contains_key(&consumer)) {
         return None;
     }
-    let slots = Slots::locate(stage, commits[&task], output_index, slice_index..slice_index + 1);
+    let slots = Slots::locate(stage, commits[&task].size, output_index, slice_index..slice_index + 1);
     let (mut records, overflow) = slots.decode_records(vec![read_range(slots.range.clone()).await?]).ok()?;
     if records.is_empty() {
         records = overflow.decode_records(vec![read_range(overflow.range.clone()).await?]).ok()?;

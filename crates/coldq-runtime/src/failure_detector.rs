@@ -43,6 +43,11 @@ pub enum Verdict {
     Slow,
 }
 
+/// A slow LIST means that the store or the observer's machine is overloaded, which also delays heartbeats.
+pub fn compute_overload_margin(list_duration: Duration) -> Duration {
+    list_duration.saturating_sub(Duration::from_millis(100)) * 3
+}
+
 pub fn classify_worker(observation: Observation, tolerance: Tolerance) -> Verdict {
     let is_overdue = |delay, timeout: Duration| delay > (timeout + tolerance.margin) * tolerance.timeout_factor;
     let is_slow = |(own, peer): (u8, u8)| peer >= MIN_PEER_CPU_PERCENT && own < peer / MIN_SLOWDOWN_FACTOR;

@@ -12,10 +12,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::plan::TaskId;
 use crate::query::Query;
+use crate::scratch::NONCE_LENGTH;
 
 /// The second heartbeat is the first that shows a slow worker.
 pub const FIRST_INTERVAL: Duration = Duration::from_millis(300);
 const MAX_INTERVAL: Duration = Duration::from_secs(10);
+/// A worker exits if one heartbeat takes this long to store, which bounds the time that it can run unobserved.
+pub const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(32);
 const LONG_INTERVAL_FACTOR: u32 = 3;
 const MAX_NARROW_WORKER_COUNT: u32 = 1000;
 /// A CPU share is rounded down to one of these, which are half an octave apart.
@@ -29,7 +32,7 @@ const TIME_CODE_COUNT: u64 = 128;
 const CONDITION_CODE_COUNT: u64 = 5;
 const STALLED_CODE: u64 = 4;
 /// The object's size modulo this is the code of the state.
-const STATE_CODE_COUNT: u64 = 2 + CONDITION_CODE_COUNT * PERCENT_CODE_COUNT * TIME_CODE_COUNT;
+const STATE_CODE_COUNT: u64 = 1 + CONDITION_CODE_COUNT * PERCENT_CODE_COUNT * TIME_CODE_COUNT;
 
 /// How fast a worker advances.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -66,10 +69,12 @@ pub enum WorkerState {
 pub struct HeartbeatBody {
     pub usage: Usage,
     pub written_unix_ms: u64,
+    pub running_helper_count: u32,
+    pub is_launch_throttled: bool,
     /// Since the start of the query.
     pub worker_start_ms: u32,
-    /// The task and the start of the latest attempt that is running.
-    pub attempt: Option<(TaskId, u32)>,
+    /// The task and the start of each attempt that is running.
+    pub attempts: Vec<(TaskId, u32)>,
     /// The description and the age of the oldest store request.
     pub pending_request: Option<(String, Duration)>,
     pub last_error: Option<String>,
@@ -85,11 +90,11 @@ pub struct Heartbeat {
     pub modified_unix_ms: u64,
 }
 
-pub fn encode_heartbeat(state: WorkerState, body: &HeartbeatBody) -> Bytes {
-    let code = match state {
-        WorkerState::Claimed => 0,
-        WorkerState::Finished => 1,
-        WorkerState::Running(progress) => {
+/// `progress` is `None` for a worker that has finished.
+pub fn encode_heartbeat(progress: Option<WorkerProgress>, body: &HeartbeatBody) -> Bytes {
+    let code = match progress {
+        None => 0,
+        Some(progress) => {
             let percent_code = CPU_PERCENTS.partition_point(|&percent| Some(percent) <= progress.cpu_percent) as u64;
             let time_code = progress.end_age.map_or(0, |age| {
                 let step_count = (age.as_secs_f64() / MIN_END_SECONDS).log2() * TIME_CODES_PER_OCTAVE;
@@ -97,7 +102,7 @@ pub fn encode_heartbeat(state: WorkerState, body: &HeartbeatBody) -> Bytes {
             });
             let flags = u64::from(progress.is_contended) + 2 * u64::from(progress.has_long_interval);
             let condition_code = if progress.is_stalled { STALLED_CODE } else { flags };
-            2 + condition_code + CONDITION_CODE_COUNT * (percent_code + PERCENT_CODE_COUNT * time_code)
+            1 + condition_code + CONDITION_CODE_COUNT * (percent_code + PERCENT_CODE_COUNT * time_code)
         }
     };
     let mut bytes = postcard::to_stdvec(body).expect("a heartbeat is serializable");
@@ -112,9 +117,9 @@ fn decode_end_age(code: u64) -> Option<Duration> {
 
 fn decode_state(object_size: u64) -> WorkerState {
     let (code, condition_code) = match object_size % STATE_CODE_COUNT {
-        0 => return WorkerState::Claimed,
-        1 => return WorkerState::Finished,
-        code => ((code - 2) / CONDITION_CODE_COUNT, (code - 2) % CONDITION_CODE_COUNT),
+        _ if object_size == NONCE_LENGTH as u64 => return WorkerState::Claimed,
+        0 => return WorkerState::Finished,
+        code => ((code - 1) / CONDITION_CODE_COUNT, (code - 1) % CONDITION_CODE_COUNT),
     };
     WorkerState::Running(WorkerProgress {
         cpu_percent: (code % PERCENT_CODE_COUNT).checked_sub(1).map(|index| CPU_PERCENTS[index as usize]),
@@ -130,6 +135,10 @@ impl Query {
     /// A wide query has longer intervals: 8 s then take 9 heartbeats from each worker.
     pub fn get_heartbeat_interval(&self) -> Duration {
         self.compute_heartbeat_interval(self.get_age())
+    }
+
+    pub fn find_heartbeat_interval(&self, unix_ms: u64) -> Duration {
+        self.compute_heartbeat_interval(self.convert_to_age(unix_ms))
     }
 
     pub fn compute_heartbeat_interval(&self, query_age: Duration) -> Duration {
@@ -182,9 +191,15 @@ impl Query {
         Ok(object.and_then(|object| Some((decode_state(object.object_size), postcard::from_bytes(&object.body).ok()?))))
     }
 
+    /// Returns `None` unless the heartbeat shows that its worker runs.
+    pub fn find_recent_progress(&self, heartbeat: &Heartbeat) -> Option<WorkerProgress> {
+        let WorkerState::Running(progress) = heartbeat.state else { return None };
+        self.is_heartbeat_recent(progress, heartbeat.modified_unix_ms).then_some(progress)
+    }
+
     /// Decides from one observation, with a margin for S3's timestamps, which are in whole seconds.
     pub fn is_heartbeat_recent(&self, progress: WorkerProgress, written_unix_ms: u64) -> bool {
-        let interval = self.get_heartbeat_interval();
+        let interval = self.find_heartbeat_interval(written_unix_ms + 1000);
         let max_age = progress.scale_interval(interval) + interval + Duration::from_secs(1);
         self.platform.get_time_since(written_unix_ms) < max_age
     }
@@ -197,7 +212,11 @@ mod tests {
     #[test]
     fn object_size_encodes_every_state() {
         for code in 0..STATE_CODE_COUNT {
-            let size = encode_heartbeat(decode_state(code), &HeartbeatBody::default()).len() as u64;
+            let progress = match decode_state(STATE_CODE_COUNT + code) {
+                WorkerState::Running(progress) => Some(progress),
+                WorkerState::Claimed | WorkerState::Finished => None,
+            };
+            let size = encode_heartbeat(progress, &HeartbeatBody::default()).len() as u64;
             assert_eq!(size % STATE_CODE_COUNT, code);
         }
     }

@@ -6,10 +6,12 @@
 
 mod client;
 mod commit_object;
+mod cost_limit;
 mod diagnosis;
 mod error;
 mod failure_detector;
 mod heartbeat;
+mod launch_limit;
 mod outcome;
 mod plan;
 mod platform;

@@ -152,9 +152,11 @@ impl Platform {
     /// Returns once no request has been answered for `outage_seconds`. It counts timer ticks, so that a pause of this
     /// process counts as one second.
     pub(crate) async fn wait_for_outage(&self, outage_seconds: u32) -> CloudError {
-        // The store client repeats a throttled request itself, so only the meter sees that answer.
-        let count_responses =
-            || self.response_count.load(Ordering::Relaxed) + self.request_meter.get_counts().throttled_count;
+        // Only the meter sees a throttled request, which the store client repeats itself, and the reads of a scan.
+        let count_responses = || {
+            let counts = self.request_meter.get_counts();
+            (self.response_count.load(Ordering::Relaxed), counts.throttled_count, counts.bytes_read)
+        };
         let mut silent_seconds = 0;
         while silent_seconds < outage_seconds {
             let response_count = count_responses();

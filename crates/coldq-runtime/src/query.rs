@@ -13,6 +13,7 @@ use crate::Platform;
 use crate::diagnosis::Diagnosis;
 use crate::error::classify_cloud_error;
 use crate::heartbeat::WorkerProgress;
+use crate::launch_limit::UsedPermits;
 use crate::plan::{Invocation, Plan, Role, SharedPayload, TaskId, decode_blob, encode_blob};
 use crate::scratch::ScratchWriter;
 
@@ -34,6 +35,7 @@ pub struct Query {
     /// What this process's latest heartbeat says.
     pub progress: Mutex<WorkerProgress>,
     pub diagnosis: tokio::sync::OnceCell<Diagnosis>,
+    pub used_permits: UsedPermits,
     /// The number of phases in the latest encoding of the plan, and that encoding.
     encoded_plan: Mutex<(usize, Bytes)>,
     running_signal: Option<ObjectLocation>,
@@ -59,6 +61,7 @@ impl Query {
             is_launch_throttled: AtomicBool::new(false),
             progress: Mutex::default(),
             diagnosis: Default::default(),
+            used_permits: UsedPermits::default(),
             has_seen_running_signal: AtomicBool::new(false),
             check_count: AtomicU32::new(0),
         }
@@ -66,7 +69,11 @@ impl Query {
 
     /// Returns the time since the launch.
     pub fn get_age(&self) -> Duration {
-        self.platform.get_time_since(self.plan.launched_unix_ms)
+        self.convert_to_age(self.platform.get_unix_ms())
+    }
+
+    pub fn convert_to_age(&self, unix_ms: u64) -> Duration {
+        Duration::from_millis(unix_ms.saturating_sub(self.plan.launched_unix_ms))
     }
 
     /// Returns the time since the start of the query, as timelines record it.

@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use coldq_aws::{CloudError, CloudErrorKind, GetOutput, ObjectLocation, PutMode};
@@ -55,6 +56,8 @@ impl<T> Drop for PendingWrite<T> {
     }
 }
 
+/// The size of an object that [`ScratchWriter::acquire_key`] creates.
+pub const NONCE_LENGTH: usize = 8;
 /// A larger abandoned request is dropped, which frees its memory and usually aborts its upload.
 const MAX_ABANDONED_BYTES: usize = 4 << 20;
 
@@ -109,6 +112,15 @@ impl ScratchWriter {
             stored = create => Ok(stored?.is_none_or(|stored| stored.body == body)),
             Some(_) = find_other_body => Ok(false),
         }
+    }
+
+    /// Returns true to at most one caller, and waits for as long as the store does not answer.
+    pub async fn acquire_key(&self, location: &ObjectLocation) -> bool {
+        let nonce: [u8; NONCE_LENGTH] = self.platform.draw_random_bits().to_le_bytes();
+        let stored = self.log_write(location, vec![nonce.to_vec().into()], async |platform, location, chunks| {
+            platform.with_retry_timeout(Duration::MAX).create_object(&location, &chunks, None).await
+        });
+        stored.await.is_ok_and(|stored| stored.is_none_or(|stored| stored.body == nonce[..]))
     }
 
     /// Returns false if another process holds the claim. A claim only limits duplicate work, so an error grants it.

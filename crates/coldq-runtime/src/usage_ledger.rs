@@ -18,7 +18,7 @@ use crate::platform::find_median;
 use crate::query::Query;
 use crate::supervisor::{LISTS_PER_HEARTBEAT, get_first_list_delay};
 
-const fn create_usage(worker_seconds: f64, read_request_count: u64, write_request_count: u64) -> Usage {
+pub const fn create_usage(worker_seconds: f64, read_request_count: u64, write_request_count: u64) -> Usage {
     Usage {
         worker_seconds,
         cpu_seconds: 0.0,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coldq_aws::{CloudError, GetOutput, ObjectLocation};
-use coldq_protocol::{FailureKind, Outcome, QueryFailure};
+use coldq_protocol::{FailureKind, Outcome, QueryFailure, Usage};
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
@@ -104,6 +104,7 @@ impl SupervisedQuery {
             biased;
             result = watch_workers => result,
             outcome = self.poll_outcome() => Ok(outcome?),
+            failure = self.query.wait_for_cost_limit(None, Usage::default) => Err(failure),
             () = self.query.wait_for_timeout() => {
                 Err(self.query.describe_timeout(self.supervisor.get_last_launch_error()))
             }

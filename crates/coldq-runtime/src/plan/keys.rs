@@ -8,6 +8,8 @@
 //! | `segment.ATTEMPT.N` | | Output that a commit refers to |
 //! | `claim.STAGE.TASK.N` | `If-None-Match` | A consumer is running the task |
 //! | `heartbeat.GROUP.WORKER.GENERATION` | | A worker's state |
+//! | `launch.WORKER` | `If-None-Match` | A launcher of a later phase is invoking its roots, from this one on |
+//! | `permit.KIND.N` | `If-None-Match` | One of the query's permits for further invocations is used |
 //! | `failure` | `If-None-Match` | A worker is about to commit a failure |
 
 use std::fmt;
@@ -16,6 +18,7 @@ use coldq_aws::ObjectLocation;
 
 use super::{Plan, TaskId};
 use crate::commit_object::SegmentId;
+use crate::launch_limit::PermitKind;
 
 /// Workers that poll one copy of the running signal, each about once a second.
 const WORKER_COUNT_PER_SIGNAL: u32 = 256;
@@ -52,6 +55,15 @@ impl Plan {
 
     pub fn locate_failure_claim(&self) -> ObjectLocation {
         self.locate_scratch(0, format_args!("failure"))
+    }
+
+    pub fn locate_launch_claim(&self, first_worker_index: u32) -> ObjectLocation {
+        self.locate_scratch(first_worker_index, format_args!("launch.{first_worker_index}"))
+    }
+
+    /// Returns a prefix, which the index of a permit follows.
+    pub fn locate_permits(&self, kind: PermitKind) -> ObjectLocation {
+        self.locate_scratch(self.bucket_count - 1, format_args!("permit.{}.", kind as u8))
     }
 
     pub fn list_running_signals(&self) -> Vec<ObjectLocation> {

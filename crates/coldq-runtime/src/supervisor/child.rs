@@ -19,6 +19,8 @@ const CONTENTION_MARGIN: Duration = Duration::from_millis(700);
 const SCHEDULE_DRIFT: Duration = Duration::from_millis(20);
 /// If many children are silent at once, the cause is more likely the store or the launcher, and timeouts grow by this.
 const COMMON_CAUSE_TIMEOUT_FACTOR: u32 = 8;
+/// If many children stall within this time, the cause is the store, and replacements would only add to its load.
+const COMMON_STALL_WINDOW: Duration = Duration::from_secs(4);
 /// A task that is slow on this many workers in a row is slow by itself.
 const MAX_SLOW_GENERATION: u32 = 3;
 /// The same for an object that no worker can read. A broken machine looks idle, and so attracts replacements.
@@ -48,9 +50,12 @@ pub struct Child {
     pub phase: Phase,
     pub refusal_count: u32,
     pub crash_count: u32,
+    pub is_awaiting_permit: bool,
     start_delay: Option<Duration>,
     /// The most by which a heartbeat has exceeded its interval.
     max_lateness: Duration,
+    /// When any generation was last seen stalled.
+    stalled_at: Option<Instant>,
     progress: WorkerProgress,
 }
 
@@ -62,8 +67,10 @@ impl Child {
             phase: Phase::Starting { since },
             refusal_count: 0,
             crash_count: 0,
+            is_awaiting_permit: false,
             start_delay: None,
             max_lateness: Duration::ZERO,
+            stalled_at: None,
             progress: WorkerProgress::default(),
         }
     }
@@ -99,6 +106,9 @@ impl Child {
         }
         if heartbeat.generation > self.generation {
             self.start_generation(heartbeat.generation);
+        }
+        if matches!(heartbeat.state, WorkerState::Running(progress) if progress.is_stalled) {
+            self.stalled_at = Some(Instant::now());
         }
         match (&self.phase, heartbeat.state) {
             (_, WorkerState::Claimed) => {}
@@ -164,10 +174,13 @@ pub fn find_stragglers(children: &[Child], conditions: &ListConditions) -> Vec<u
     };
     let silent_count = children.iter().filter(|child| classify_child(child, 1) == Verdict::Silent).count();
     let timeout_factor = if silent_count > 1 + children.len() / 8 { COMMON_CAUSE_TIMEOUT_FACTOR } else { 1 };
+    let has_stalled = |child: &&Child| child.stalled_at.is_some_and(|time| time.elapsed() < COMMON_STALL_WINDOW);
+    let are_stalls_common = children.iter().filter(has_stalled).count() > 2 + children.len() / 6;
     let is_straggler = |child: &Child| match classify_child(child, timeout_factor) {
+        _ if child.is_awaiting_permit => false,
         Verdict::Healthy => false,
         Verdict::Silent => true,
-        Verdict::Stalled => child.generation < MAX_STALLED_GENERATION,
+        Verdict::Stalled => !are_stalls_common && child.generation < MAX_STALLED_GENERATION,
         Verdict::Slow => child.generation < MAX_SLOW_GENERATION,
     };
     (0..children.len()).filter(|&child_index| is_straggler(&children[child_index])).collect()

@@ -3,6 +3,7 @@
 //! A replacement is the same worker with a higher generation. It skips committed tasks, and takes over the later tasks
 //! and the children of the one that it replaces. Several processes may supervise the same children: each generation is
 //! claimed by creating its heartbeat key. No result depends on a supervisor, since consumers run missing tasks too.
+//! [`crate::launch_limit`] bounds the replacements of all supervisors together.
 
 mod child;
 
@@ -20,7 +21,9 @@ use tokio::time::{Instant, sleep};
 
 use self::child::{Child, ListConditions, Phase, find_stragglers};
 use crate::error::convert_to_failure;
-use crate::heartbeat::{Heartbeat, HeartbeatBody, WorkerState, encode_heartbeat};
+use crate::failure_detector::{START_TIMEOUT, compute_overload_margin};
+use crate::heartbeat::Heartbeat;
+use crate::launch_limit::PermitKind;
 use crate::plan::{CLIENT_CALL_INTERVAL, Reply, Role, WORKER_CALL_INTERVAL};
 use crate::query::Query;
 
@@ -45,8 +48,12 @@ pub fn get_first_list_delay(worker_count: u32) -> Duration {
 pub enum LaunchMode {
     /// The children have not been launched.
     LaunchAll,
-    /// An earlier run of the parent may have launched them.
+    /// The parent started late, and may be the platform's duplicate of one that has launched them.
     LaunchMissing,
+    /// An earlier generation of the parent may have launched them, or may still do so.
+    ReplaceMissing,
+    /// Several generations of the parent may reach a later phase. The first to claim the launch invokes the children.
+    LaunchOnce,
     /// Another process is responsible for them. This one acts only if that one has not done so `delay` later.
     Standby { delay: Duration },
 }
@@ -62,7 +69,8 @@ pub enum SupervisionEnd {
 enum Event {
     Listed { listed_at: Instant, heartbeats: Result<Vec<Heartbeat>, CloudError> },
     Returned { child_index: usize, generation: u32, result: Result<InvokeOutput, CloudError> },
-    RetryDue { child_index: usize, generation: u32 },
+    RetryDue { child_index: usize, generation: u32, may_have_started: bool },
+    PermitDrawn { child_index: usize, generation: u32, is_acquired: bool },
     Claimed { child_index: usize, generation: u32 },
     Finished { child_index: usize },
     Ignored,
@@ -81,6 +89,8 @@ pub struct Supervisor {
 #[derive(Default)]
 struct State {
     children: Vec<Child>,
+    /// True if another invocation of the parent may have launched the children.
+    has_adopted_children: bool,
     list_count: u32,
     listed_at: Option<Instant>,
     replacement_count: u32,
@@ -134,18 +144,30 @@ impl Supervisor {
 
     pub async fn supervise_children(&self) -> SupervisionEnd {
         let mut events = PendingEvents::new();
-        let child_count = self.state.lock().children.len();
-        if self.mode == LaunchMode::LaunchAll {
+        let Some(first_index) = self.state.lock().children.first().map(|child| child.worker_index) else {
+            return SupervisionEnd::ChildrenDone;
+        };
+        let (plan, child_count) = (&self.query.plan, self.state.lock().children.len());
+        let launches_all = self.mode == LaunchMode::LaunchAll
+            || self.mode == LaunchMode::LaunchOnce
+                && self.query.scratch.acquire_key(&plan.locate_launch_claim(first_index)).await;
+        self.state.lock().has_adopted_children = !launches_all && !matches!(self.mode, LaunchMode::Standby { .. });
+        if launches_all {
             events.extend((0..child_count).map(|child_index| self.invoke_child(child_index, 0)));
-            if self.query.plan.is_launch_raced && self.parent_index.is_none() {
+            if plan.is_launch_raced && self.parent_index.is_none() {
                 events.extend((0..child_count).map(|child_index| self.invoke_twin(child_index)));
             }
         }
         let first_delay = match self.mode {
-            LaunchMode::LaunchAll => get_first_list_delay(self.query.plan.worker_count),
-            LaunchMode::LaunchMissing => Duration::ZERO,
+            _ if launches_all => get_first_list_delay(plan.worker_count),
+            // The holder of the claim may still be invoking them.
+            LaunchMode::LaunchOnce => self
+                .query
+                .platform
+                .get_time_until(plan.get_invocation_unix_ms(first_index) + START_TIMEOUT.as_millis() as u64),
             // A twin that is about to exit must not claim a replacement that it would never invoke.
             LaunchMode::Standby { delay } => delay.min(TWIN_EXIT_DELAY),
+            _ => Duration::ZERO,
         };
         events.push(self.list_heartbeats(first_delay));
         while !self.is_done() {
@@ -175,11 +197,21 @@ impl Supervisor {
             Event::Returned { child_index, generation, result: Err(error) } => {
                 return self.handle_refusal(&mut state, child_index, generation, error, events);
             }
-            Event::RetryDue { child_index, generation } => {
+            Event::RetryDue { child_index, generation, may_have_started } => {
                 let child = &mut state.children[child_index];
                 if child.generation == generation && matches!(child.phase, Phase::Refused) {
                     child.start_generation(generation);
-                    events.push(self.invoke_child(child_index, generation));
+                    events.push(match may_have_started {
+                        true => self.replace_child(child_index, child),
+                        false => self.invoke_child(child_index, generation),
+                    });
+                }
+            }
+            Event::PermitDrawn { child_index, generation, is_acquired } => {
+                let child = &mut state.children[child_index];
+                child.is_awaiting_permit = false;
+                if is_acquired && child.generation == generation && !child.is_done() {
+                    events.push(self.claim_next_generation(child_index, child));
                 }
             }
             Event::Claimed { child_index, generation } => events.push(self.invoke_child(child_index, generation)),
@@ -215,25 +247,26 @@ impl Supervisor {
             }
         }
         state.list_count += 1;
-        if state.list_count == 1 && self.mode == LaunchMode::LaunchMissing {
-            for (child_index, child) in state.children.iter().enumerate() {
+        if state.list_count == 1 && state.has_adopted_children {
+            for (child_index, child) in state.children.iter_mut().enumerate() {
                 if child.generation == 0 && matches!(child.phase, Phase::Starting { .. }) {
-                    events.push(self.invoke_child(child_index, 0));
+                    events.push(match self.mode {
+                        LaunchMode::LaunchMissing => self.invoke_child(child_index, 0),
+                        _ => self.replace_child(child_index, child),
+                    });
                 }
             }
         }
-        if self.mode == LaunchMode::LaunchMissing {
+        if state.has_adopted_children {
             let is_overdue = |(_, child): &(usize, &Child)| child.is_running() && child.get_time_until_due().is_zero();
             for (child_index, child) in state.children.iter().enumerate().filter(is_overdue) {
                 events.push(self.check_has_finished(child_index, child.worker_index));
             }
         }
-        // A slow LIST means that the store or this machine is overloaded, which also delays the children's heartbeats.
-        let overload_margin = list_duration.saturating_sub(Duration::from_millis(100)) * 3;
         let standby_delay = if let LaunchMode::Standby { delay } = self.mode { delay } else { Duration::ZERO };
         let single_worker_margin =
             if self.query.plan.worker_count == 1 { Duration::from_secs(1) } else { Duration::ZERO };
-        let extra_margin = overload_margin + standby_delay + single_worker_margin;
+        let extra_margin = compute_overload_margin(list_duration) + standby_delay + single_worker_margin;
         let is_launch_throttled = self.query.is_launch_throttled.load(Ordering::Relaxed);
         let conditions = ListConditions { listed_at, extra_margin, own_progress: *self.query.progress.lock() };
         let stragglers = find_stragglers(&state.children, &conditions);
@@ -273,7 +306,7 @@ impl Supervisor {
             return None;
         }
         if reply.as_ref().is_some_and(|reply| reply.needs_replacement) {
-            events.push(self.replace_child(child_index, child));
+            events.push(self.claim_next_generation(child_index, child));
         } else if reply.is_some_and(|reply| !reply.is_superseded) {
             child.phase = Phase::Done;
         } else if output.is_function_error {
@@ -307,6 +340,7 @@ impl Supervisor {
         if error.kind == CloudErrorKind::Throttled {
             self.query.is_launch_throttled.store(true, Ordering::Relaxed);
         }
+        let may_have_started = !error.is_without_effect();
         state.last_launch_error = Some(error.message);
         // A child whose connection broke after it started keeps running, and its heartbeats show whether it does.
         let child = &mut state.children[child_index];
@@ -318,7 +352,9 @@ impl Supervisor {
             let delay = (Duration::from_millis(100) * (1 << child.refusal_count.min(8))).min(max_delay);
             child.refusal_count += 1;
             let delay = self.query.platform.add_jitter(delay);
-            events.push(sleep(delay).map(move |()| Event::RetryDue { child_index, generation }).boxed());
+            events.push(
+                sleep(delay).map(move |()| Event::RetryDue { child_index, generation, may_have_started }).boxed(),
+            );
         }
         None
     }
@@ -365,19 +401,24 @@ impl Supervisor {
     }
 
     fn replace_child(&self, child_index: usize, child: &mut Child) -> BoxFuture<'_, Event> {
+        let generation = child.generation;
+        if !self.query.needs_permit(child.worker_index, generation + 1) {
+            return self.claim_next_generation(child_index, child);
+        }
+        child.is_awaiting_permit = true;
+        let permit = self.query.acquire_permit(PermitKind::Replacement);
+        permit.map(move |is_acquired| Event::PermitDrawn { child_index, generation, is_acquired }).boxed()
+    }
+
+    fn claim_next_generation(&self, child_index: usize, child: &mut Child) -> BoxFuture<'_, Event> {
         let (worker_index, generation) = (child.worker_index, child.generation + 1);
         tracing::debug!(worker_index, generation, ?child, "replacing a worker");
         child.start_generation(generation);
         Box::pin(async move {
             let location = self.query.locate_heartbeat(worker_index, generation);
-            let claim = encode_heartbeat(WorkerState::Claimed, &HeartbeatBody::default());
-            let (is_claimed, has_ended) =
-                futures::join!(self.query.scratch.create_claim(&location, claim), self.query.check_has_ended(),);
-            // A worker that starts during a store outage would only fail. The child is a straggler once the outage ends.
-            if is_claimed && matches!(has_ended, Ok(false)) {
-                Event::Claimed { child_index, generation }
-            } else {
-                Event::Ignored
+            match futures::join!(self.query.scratch.acquire_key(&location), self.query.check_has_ended()) {
+                (false, _) | (_, Ok(true)) => Event::Ignored,
+                (true, _) => Event::Claimed { child_index, generation },
             }
         })
     }

@@ -1,5 +1,6 @@
 //! Measures what a worker's heartbeats report.
 
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -16,6 +17,8 @@ const MIN_CPU_SAMPLE_DURATION: Duration = Duration::from_millis(200);
 /// A worker is stalled if a request is older than this, and it has been inactive for as long. A hedged request on a
 /// healthy path takes under half of it.
 const STALL_DURATION: Duration = Duration::from_millis(1000);
+/// If heartbeats are slow too, the store is overloaded. A request must then take this many times as long as they do.
+const STALL_LATENCY_FACTOR: u32 = 10;
 /// Heartbeats, polls and retries stay below these rates.
 const MIN_ACTIVE_BYTES_PER_SECOND: f64 = 256e3;
 const MIN_ACTIVE_CPU_FRACTION: f64 = 0.15;
@@ -65,7 +68,8 @@ impl ActivityMonitor {
         Self { progress: WorkerProgress::default(), previous: sample, cpu_sample: sample, active_at: sample.time }
     }
 
-    pub fn measure_progress(&mut self, worker: &Worker) -> WorkerProgress {
+    /// `heartbeat_latency` is how long the previous heartbeat took to store.
+    pub fn measure_progress(&mut self, worker: &Worker, heartbeat_latency: Duration) -> WorkerProgress {
         worker.query.scratch.poll_abandoned_writes();
         let (sample, progress) = (worker.take_sample(), &mut self.progress);
         let busy_time = sample.busy_time.saturating_sub(self.cpu_sample.busy_time);
@@ -79,17 +83,19 @@ impl ActivityMonitor {
         let previous = std::mem::replace(&mut self.previous, sample);
         let (usage, seconds) =
             (sample.usage.add_scaled(&previous.usage, -1.0), (sample.time - previous.time).as_secs_f64());
-        // A replacement would be throttled too.
+        // A replacement would be throttled too, or wait for a core too.
+        let run_queue_seconds = sample.run_queue_time.saturating_sub(previous.run_queue_time).as_secs_f64();
         if usage.throttled_request_count > 0
-            || usage.cpu_seconds >= MIN_ACTIVE_CPU_FRACTION * seconds
+            || usage.cpu_seconds + run_queue_seconds >= MIN_ACTIVE_CPU_FRACTION * seconds
             || (usage.bytes_read + usage.bytes_written) as f64 >= MIN_ACTIVE_BYTES_PER_SECOND * seconds
         {
             self.active_at = sample.time;
         }
         let upload_time = Duration::from_secs_f64(sample.uploading_bytes as f64 / MIN_UPLOAD_BYTES_PER_SECOND);
+        let stall_duration = STALL_DURATION.max(heartbeat_latency * STALL_LATENCY_FACTOR);
         let oldest_request = worker.query.platform.request_meter.pending_requests.find_oldest_request();
         progress.is_stalled =
-            oldest_request.is_some_and(|(_, age)| age.min(self.active_at.elapsed()) >= STALL_DURATION + upload_time);
+            oldest_request.is_some_and(|(_, age)| age.min(self.active_at.elapsed()) >= stall_duration + upload_time);
         let forecast = worker.forecast.lock().clone();
         let mut forecast = forecast.lock();
         // A split keeps the scanned rows, so it gets one heartbeat interval before the parent learns of the stall.
@@ -127,8 +133,10 @@ impl Worker {
         HeartbeatBody {
             usage: self.measure_usage().add_scaled(&self.estimate_helper_usage(), 1.0),
             written_unix_ms: self.query.platform.get_unix_ms(),
+            running_helper_count: self.count_running_helpers(),
+            is_launch_throttled: self.query.is_launch_throttled.load(Ordering::Relaxed),
             worker_start_ms: self.start_timeline_ms,
-            attempt: self.running_attempts.0.lock().iter().rev().find_map(Weak::upgrade).map(|attempt| *attempt),
+            attempts: self.running_attempts.0.lock().iter().filter_map(Weak::upgrade).map(|attempt| *attempt).collect(),
             pending_request: meter.pending_requests.find_oldest_request(),
             last_error: last_error.map(|error| error.message.chars().take(MAX_ERROR_LENGTH).collect()),
         }

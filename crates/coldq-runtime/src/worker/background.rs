@@ -4,7 +4,6 @@ use std::convert::Infallible;
 use std::future::pending;
 use std::time::Duration;
 
-use bytes::Bytes;
 use coldq_aws::CloudError;
 use coldq_protocol::Usage;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -12,8 +11,9 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::activity::ActivityMonitor;
 use super::context::{Worker, WorkerEnd};
 use crate::error::convert_to_failure;
-use crate::heartbeat::{FIRST_INTERVAL, WorkerProgress, WorkerState, encode_heartbeat};
+use crate::heartbeat::{FIRST_INTERVAL, HEARTBEAT_TIMEOUT, WorkerProgress, encode_heartbeat};
 use crate::plan::Role;
+use crate::platform::limit_duration;
 
 /// Coordinators poll more often, because the other workers learn of the outcome only after they do.
 const COORDINATOR_OUTCOME_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -32,9 +32,13 @@ fn has_changed(written: WorkerProgress, current: WorkerProgress) -> bool {
 
 impl Worker {
     pub async fn run_background_checks(&self) -> WorkerEnd {
-        let checks = futures::try_join!(self.poll_outcome(), self.write_heartbeats(), self.enforce_cost_limit());
-        let Err(error) = checks;
-        WorkerEnd::Failed(convert_to_failure(error))
+        let checks = futures::future::try_join(self.poll_outcome(), self.write_heartbeats());
+        let cost_limit = self.query.wait_for_cost_limit(Some(self.index), || self.measure_usage());
+        WorkerEnd::Failed(tokio::select! {
+            biased;
+            Err(error) = checks => convert_to_failure(error),
+            failure = cost_limit, if self.is_coordinator() => failure,
+        })
     }
 
     async fn poll_outcome(&self) -> Result<Infallible, CloudError> {
@@ -50,19 +54,19 @@ impl Worker {
         }
     }
 
-    pub async fn write_heartbeat(&self, state: WorkerState) -> Result<(), CloudError> {
+    /// `progress` is `None` for the last heartbeat.
+    pub async fn write_heartbeat(&self, progress: Option<WorkerProgress>) -> Result<(), CloudError> {
         let location = self.query.locate_heartbeat(self.index, self.generation);
-        self.query.scratch.write_object(&location, vec![self.encode_own_heartbeat(state)]).await
-    }
-
-    fn encode_own_heartbeat(&self, state: WorkerState) -> Bytes {
-        encode_heartbeat(state, &self.create_heartbeat_body())
+        self.query
+            .scratch
+            .write_object(&location, vec![encode_heartbeat(progress, &self.create_heartbeat_body())])
+            .await
     }
 
     /// Creates the first heartbeat, and ends the invocation if its twin has done so before.
     async fn claim_worker(&self) -> Result<(), CloudError> {
         let location = self.query.locate_heartbeat(self.index, self.generation);
-        let heartbeat = self.encode_own_heartbeat(WorkerState::Running(WorkerProgress::default()));
+        let heartbeat = encode_heartbeat(Some(WorkerProgress::default()), &self.create_heartbeat_body());
         if !self.query.scratch.claim_object(&location, heartbeat).await? {
             self.mark_superseded();
             match self.terminate_worker(WorkerEnd::WorkDone).await {}
@@ -85,15 +89,21 @@ impl Worker {
             self.twin_usage.get_or_init(|| Usage { write_request_count, ..self.measure_usage() });
             sleep_until(next_write_at).await;
         }
-        let (mut written, mut due_at) = (WorkerProgress::default(), Instant::now());
+        let (mut written, mut due_at, mut latency) = (WorkerProgress::default(), Instant::now(), Duration::ZERO);
         loop {
             let (measured_at, interval) =
                 (Instant::now(), first_interval.take().unwrap_or(self.query.get_heartbeat_interval()));
-            let progress = monitor.measure_progress(self);
+            let progress = monitor.measure_progress(self, latency);
             *self.query.progress.lock() = progress;
             if Instant::now() >= due_at || has_changed(written, progress) {
                 (written, due_at) = (progress, measured_at + progress.scale_interval(interval));
-                self.write_heartbeat(WorkerState::Running(progress)).await?;
+                match limit_duration(HEARTBEAT_TIMEOUT, self.write_heartbeat(Some(progress))).await {
+                    Err(error) if error.is_retryable() => {
+                        return Ok(self.terminate_worker(WorkerEnd::Disconnected(error)).await);
+                    }
+                    result => result?,
+                }
+                latency = measured_at.elapsed();
             }
             sleep_until(due_at.min(measured_at + interval)).await;
         }

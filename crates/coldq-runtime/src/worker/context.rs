@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use coldq_aws::CloudError;
 use coldq_protocol::{Outcome, QueryFailure, TaskExecutor, Usage};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -44,6 +45,8 @@ pub enum WorkerEnd {
     TimedOut,
     /// The function's time limit is near, and a replacement must continue.
     Expired,
+    /// The store does not answer.
+    Disconnected(CloudError),
 }
 
 /// A consumer, one of its input indices and a producer.
@@ -99,7 +102,11 @@ impl Worker {
         let Invocation { worker_index: index, generation, role, issued_unix_ms, shared } = invocation;
         let is_payload_stale = platform.get_time_since(issued_unix_ms) > STALE_PAYLOAD_AGE;
         let query = Arc::new(Query::new(platform, shared.decode_plan()?, shared, Some(index)));
-        let mode = if generation > 0 || is_payload_stale { LaunchMode::LaunchMissing } else { LaunchMode::LaunchAll };
+        let mode = match generation {
+            0 if is_payload_stale => LaunchMode::LaunchMissing,
+            0 => LaunchMode::LaunchAll,
+            _ => LaunchMode::ReplaceMissing,
+        };
         let is_coordinator = index < query.plan.count_coordinators() && role == Role::Worker;
         let standby_mode = LaunchMode::Standby { delay: STANDBY_DELAY * (index + 1) };
         let other_roots = query.plan.list_children(None).filter(|&root_index| root_index != index);

@@ -7,7 +7,6 @@ mod attempt;
 mod background;
 mod commit;
 mod context;
-mod cost_limit;
 mod decision;
 mod forecast;
 mod input;
@@ -82,12 +81,12 @@ pub async fn run_invocation(
         () = query.ended.cancelled() => WorkerEnd::OutcomeSeen,
         () = wait_for_timeout => WorkerEnd::TimedOut,
         end = worker.wait_for_time_limit(time_limit) => end,
-        error = query.platform.wait_for_outage(max_outage_seconds) => return Err(error.into()),
+        error = query.platform.wait_for_outage(max_outage_seconds) => WorkerEnd::Disconnected(error),
         end = run_worker(&worker).instrument(span.clone()) => end,
         never = background_futures.instrument(span.clone()) => match never {},
     };
     let shutdown_timeout = query.platform.get_time_until(query.plan.deadline_unix_ms) + EXIT_GRACE_PERIOD;
-    let reply = timeout(shutdown_timeout, worker.shut_down(end)).await.unwrap_or_default();
+    let reply = timeout(shutdown_timeout, worker.shut_down(end)).await.unwrap_or(Ok(Reply::default()))?;
     Ok(encode_record(&Reply { usage: worker.measure_usage(), ..reply }))
 }
 
@@ -179,7 +178,6 @@ fn follow_phases<'a>(worker: &'a Worker, sender: UnboundedSender<&'a Phase>) -> 
     let plan = &worker.query.plan;
     let first_phase = plan.get_launch_phase(worker.index);
     sender.unbounded_send(first_phase).ok();
-    let mut is_catching_up = worker.generation > 0 || worker.is_payload_stale;
     let phases =
         stream::unfold(first_phase, async |previous_phase| match worker.wait_for_next_phase(previous_phase).await {
             Ok(phase) => phase.zip(phase),
@@ -187,11 +185,8 @@ fn follow_phases<'a>(worker: &'a Worker, sender: UnboundedSender<&'a Phase>) -> 
         });
     let supervisors = phases.map(move |phase| {
         sender.unbounded_send(phase).ok();
-        // An earlier invocation of this worker may have launched the children of a phase that it has seen.
-        is_catching_up &= phase.scheduled_unix_ms < plan.started_unix_ms + u64::from(worker.start_timeline_ms);
-        let mode = if is_catching_up { LaunchMode::LaunchMissing } else { LaunchMode::LaunchAll };
         let children = phase.list_launched_roots(worker.index);
-        Arc::new(Supervisor::new(worker.query.clone(), Some(worker.index), children, mode))
+        Arc::new(Supervisor::new(worker.query.clone(), Some(worker.index), children, LaunchMode::LaunchOnce))
     });
     supervisors.boxed()
 }

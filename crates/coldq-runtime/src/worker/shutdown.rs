@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coldq_aws::CloudError;
-use coldq_protocol::Outcome;
+use coldq_protocol::{FailureKind, Outcome, QueryFailure};
 use futures::TryFutureExt;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -12,7 +12,6 @@ use super::context::{Worker, WorkerEnd};
 use crate::RuntimeError;
 use crate::diagnosis::DIAGNOSIS_TIMEOUT;
 use crate::error::convert_to_failure;
-use crate::heartbeat::WorkerState;
 use crate::outcome::read_outcome;
 use crate::plan::{Reply, Role};
 use crate::platform::limit_duration;
@@ -55,24 +54,30 @@ impl Worker {
         )))
     }
 
-    pub async fn shut_down(&self, end: WorkerEnd) -> Reply {
-        let failure = match end {
+    pub async fn shut_down(&self, end: WorkerEnd) -> Result<Reply, CloudError> {
+        Ok(match end {
             WorkerEnd::WorkDone => {
                 run_step("record the worker's exit", self.exit_running_query()).await;
-                return Reply { is_superseded: self.is_superseded(), ..Reply::default() };
+                Reply { is_superseded: self.is_superseded(), ..Reply::default() }
             }
             WorkerEnd::PieceComputed(piece) => {
                 run_step("record the helper's exit", self.exit_running_query()).await;
-                return Reply { piece, ..Reply::default() };
+                Reply { piece, ..Reply::default() }
             }
-            WorkerEnd::Expired => return Reply { needs_replacement: true, ..Reply::default() },
-            WorkerEnd::OutcomeSeen => return self.exit_ended_query(None).await,
-            WorkerEnd::OutcomeCommitted(outcome) => return self.exit_ended_query(Some(*outcome)).await,
-            WorkerEnd::TimedOut => self.query.describe_timeout(self.children.get_last_launch_error()),
-            WorkerEnd::Failed(failure) => failure,
-        };
+            WorkerEnd::Expired => Reply { needs_replacement: true, ..Reply::default() },
+            WorkerEnd::Disconnected(error) => return Err(error),
+            WorkerEnd::OutcomeSeen => self.exit_ended_query(None).await,
+            WorkerEnd::OutcomeCommitted(outcome) => self.exit_ended_query(Some(*outcome)).await,
+            WorkerEnd::TimedOut => {
+                self.fail_query(self.query.describe_timeout(self.children.get_last_launch_error())).await
+            }
+            WorkerEnd::Failed(failure) => self.fail_query(failure).await,
+        })
+    }
+
+    async fn fail_query(&self, failure: QueryFailure) -> Reply {
         let commit_failure = async {
-            if self.wait_for_other_failure().await? {
+            if failure.kind != FailureKind::CostLimit && self.wait_for_other_failure().await? {
                 Ok(None)
             } else {
                 self.query.commit_failure(failure).await.map(Some)
@@ -111,7 +116,7 @@ impl Worker {
         // exits.
         let is_response_awaited = self.generation == 0 && self.query.plan.find_parent(self.index).is_some();
         if self.role == Role::Worker && !self.is_superseded() && !is_response_awaited {
-            self.write_heartbeat(WorkerState::Finished).await?;
+            self.write_heartbeat(None).await?;
         }
         if scratch.has_unconfirmed_writes() && self.query.check_has_ended().await? {
             scratch.delete_unconfirmed_writes().await?;

@@ -23,12 +23,12 @@ use super::context::{Worker, WorkerEnd};
 use super::forecast::{Forecast, SharedForecast};
 use super::split_policy::SplitPlan;
 use crate::error::convert_to_failure;
+use crate::launch_limit::{HELPERS_PER_PERMIT, PermitKind};
 use crate::plan::{Reply, Role, TaskId, decode_blob, encode_blob};
+use crate::worker_census::START_DELAY;
 
 /// After this multiple of the time that three quarters of the pieces took, a second helper and the worker compute a missing one.
 const OVERDUE_FACTOR: f64 = 1.4;
-/// A call and a median cold start, which are not billed.
-const HELPER_START_DELAY: Duration = Duration::from_millis(300);
 
 /// One invocation of a helper, whose usage counts as its worker's.
 pub struct HelperCall {
@@ -94,10 +94,18 @@ impl Worker {
             (Instant::now(), SetOnce::<Duration>::new(), tokio::sync::Mutex::new(()));
         let wait_until_overdue =
             async || sleep_until(started_at + quorum_duration.wait().await.mul_f64(OVERDUE_FACTOR)).await;
+        let permits = Vec::from_iter(
+            (0..count.div_ceil(HELPERS_PER_PERMIT)).map(|_| self.query.acquire_permit(PermitKind::Helpers).shared()),
+        );
+        let invoke_helper =
+            async |piece: Piece| match permits[(piece.index / HELPERS_PER_PERMIT) as usize].clone().await {
+                true => self.invoke_helper(task, piece).await,
+                false => None,
+            };
         let compute_piece = async |index| {
             let (piece, has_failed) = (Piece { first_position, index, count }, SetOnce::new());
-            let first_call = self.invoke_helper(task, piece).inspect(|_| _ = has_failed.set(()));
-            let second_call = wait_until_overdue().then(|()| self.invoke_helper(task, piece));
+            let first_call = invoke_helper(piece).inspect(|_| _ = has_failed.set(()));
+            let second_call = wait_until_overdue().then(|()| invoke_helper(piece));
             let compute_locally = async {
                 futures::future::select(pin!(has_failed.wait()), pin!(timeout(duration * 2, wait_until_overdue())))
                     .await;
@@ -145,9 +153,13 @@ impl Worker {
         decode_blob(&reply?.piece).ok()
     }
 
+    pub fn count_running_helpers(&self) -> u32 {
+        self.helpers.lock().iter().filter(|call| call.abandoned_at.is_none()).count() as u32
+    }
+
     pub fn estimate_helper_usage(&self) -> Usage {
         let estimate_usage = |call: &HelperCall| {
-            let duration = call.abandoned_at.unwrap_or_else(Instant::now) - (call.started_at + HELPER_START_DELAY);
+            let duration = call.abandoned_at.unwrap_or_else(Instant::now) - (call.started_at + START_DELAY);
             Usage { worker_seconds: duration.as_secs_f64(), invocation_count: 1, ..Usage::default() }
         };
         let calls = self.helpers.lock();

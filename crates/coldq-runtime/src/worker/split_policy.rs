@@ -9,15 +9,18 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use coldq_protocol::AttemptKind;
-use futures::future::try_join_all;
+use futures::FutureExt;
+use futures::future::{OptionFuture, try_join_all};
 use itertools::Itertools;
 use tokio::time::sleep;
 
 use super::context::Worker;
 use super::forecast::{Forecast, SharedForecast};
-use crate::heartbeat::{Heartbeat, WorkerState};
+use crate::heartbeat::{FIRST_INTERVAL, Heartbeat, WorkerState};
+use crate::launch_limit::{HELPERS_PER_PERMIT, PermitKind};
 use crate::plan::TaskId;
 use crate::platform::find_median;
+use crate::worker_census::list_commits;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A task lags if its end exceeds the median of its peers' ends by this factor, and by [`HELPER_OVERHEAD`]. Both ends
@@ -121,13 +124,25 @@ impl Worker {
                 // Peers that started with this worker publish their first prediction one interval after it has its own.
                 let listed_age = if kind == AttemptKind::Planned { age } else { Duration::ZERO };
                 let peers = peers.get_or_insert(Peers { listed_age, ..Peers::default() });
+                let is_split_expected = peers.plan_split(estimate, age, max_piece_count).is_some();
                 let is_list_due = age >= peers.listed_age + query.get_heartbeat_interval()
                     && (peers.find_median_end_age().is_none_or(|end_age| age >= end_age)
-                        || age >= peers.listed_age * 3
-                        || peers.plan_split(estimate, age, max_piece_count).is_some());
+                        || age >= peers.listed_age * 3)
+                    || age >= peers.listed_age + FIRST_INTERVAL && is_split_expected;
                 if is_list_due {
-                    *peers = Peers { listed_age: age, ..self.list_peers(task).await.unwrap_or_default() };
-                    if let Some(plan) = peers.plan_split(estimate, age, max_piece_count) {
+                    let permit_count = query.count_unused_permits(PermitKind::Helpers).shared();
+                    let prefetch = OptionFuture::from(
+                        (is_split_expected || kind != AttemptKind::Planned).then(|| permit_count.clone()),
+                    );
+                    *peers = Peers {
+                        listed_age: age,
+                        ..futures::join!(self.list_peers(task), prefetch).0.unwrap_or_default()
+                    };
+                    // Other tasks may be about to take permits too.
+                    if peers.plan_split(estimate, age, max_piece_count).is_some()
+                        && let helper_count @ 1.. = permit_count.await.div_ceil(2) * HELPERS_PER_PERMIT
+                        && let Some(plan) = peers.plan_split(estimate, age, max_piece_count.min(helper_count))
+                    {
                         tracing::debug!(?task, ?estimate, ?plan, "splitting a task");
                         return plan;
                     }
@@ -192,18 +207,43 @@ impl Worker {
             heartbeat.worker_index != self.index && owner_indices.contains(&heartbeat.worker_index)
         });
         heartbeats.sort_by_key(|heartbeat| heartbeat.generation);
-        let get_end_age = |heartbeat: &Heartbeat| {
-            let written_age = query.get_age().saturating_sub(query.platform.get_time_since(heartbeat.modified_unix_ms));
+        let latest = BTreeMap::from_iter(heartbeats.iter().map(|heartbeat| (heartbeat.worker_index, heartbeat)));
+        // A worker exits without a last heartbeat, but an overloaded store silences it too. It has ended if it predicted
+        // to do so before its next heartbeat, or if its task is committed.
+        let predict_end_age = |heartbeat: &Heartbeat| {
+            let written_age = query.convert_to_age(heartbeat.modified_unix_ms);
             match heartbeat.state {
                 WorkerState::Claimed => None,
                 WorkerState::Running(progress) if query.is_heartbeat_recent(progress, heartbeat.modified_unix_ms) => {
                     progress.end_age
                 }
-                // A worker whose parent gets its response exits without a last heartbeat.
-                WorkerState::Running(_) | WorkerState::Finished => Some(written_age),
+                WorkerState::Running(progress) => {
+                    progress.end_age.filter(|_| !progress.has_long_interval && !progress.is_stalled)
+                }
+                WorkerState::Finished => Some(written_age),
             }
         };
-        let latest = BTreeMap::from_iter(heartbeats.iter().map(|heartbeat| (heartbeat.worker_index, heartbeat)));
+        let get_task =
+            |heartbeat: &Heartbeat| TaskId { task_index: heartbeat.worker_index - first_owner_index, ..task };
+        let is_unexplained = |heartbeat: &&Heartbeat| {
+            query.find_recent_progress(heartbeat).is_none() && predict_end_age(heartbeat).is_none()
+        };
+        let mut shards = latest
+            .values()
+            .copied()
+            .filter(is_unexplained)
+            .map(|heartbeat| plan.locate_shard(get_task(heartbeat)))
+            .collect_vec();
+        // A few unknown ends do not move the median.
+        if shards.len() * 8 <= latest.len() {
+            shards.clear();
+        }
+        shards.dedup();
+        let commits = list_commits(query, &shards).await.ok()?;
+        let get_end_age = |heartbeat: &Heartbeat| {
+            predict_end_age(heartbeat)
+                .or_else(|| Some(query.convert_to_age(commits.get(&get_task(heartbeat))?.modified_unix_ms)))
+        };
         let is_contended = |state| matches!(state, WorkerState::Running(progress) if progress.is_contended);
         let contended_count = latest.values().filter(|heartbeat| is_contended(heartbeat.state)).count();
         let end_ages = latest.values().map(|heartbeat| get_end_age(heartbeat).unwrap_or(Duration::MAX));

@@ -17,7 +17,7 @@ use futures::FutureExt;
 use futures::channel::mpsc::unbounded;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::attempt::TaskMode;
 use super::context::{Worker, WorkerEnd};
@@ -27,7 +27,7 @@ use super::steal_schedule::{
 };
 use super::stopwatch::Stopwatch;
 use crate::error::{classify_cloud_error, convert_to_failure};
-use crate::failure_detector::{Observation, Tolerance, Verdict, classify_worker};
+use crate::failure_detector::{Observation, Tolerance, Verdict, classify_worker, compute_overload_margin};
 use crate::heartbeat::{Heartbeat, WorkerState};
 use crate::plan::{InputSource, Role, TaskId};
 
@@ -106,10 +106,11 @@ impl Worker {
 
     async fn is_owner_lost(&self, task: TaskId) -> Result<bool, TaskError> {
         let query = &self.query;
-        let owner_index = query.plan.get_owner(task);
+        let (owner_index, listed_at) = (query.plan.get_owner(task), Instant::now());
         let heartbeats = query.list_worker_heartbeats(owner_index).await.map_err(classify_cloud_error)?;
         let peer_cpu_percent = query.progress.lock().cpu_percent;
-        let tolerance = Tolerance { margin: OBSERVATION_MARGIN, timeout_factor: 1, peer_cpu_percent };
+        let margin = OBSERVATION_MARGIN + compute_overload_margin(listed_at.elapsed());
+        let tolerance = Tolerance { margin, timeout_factor: 1, peer_cpu_percent };
         let interval = query.get_heartbeat_interval();
         let observe_heartbeat = |heartbeat: &Heartbeat| {
             let age = query.platform.get_time_since(heartbeat.modified_unix_ms);

@@ -4,6 +4,7 @@ mod decisions;
 mod diagnosis;
 mod failures;
 mod limits;
+mod overload;
 mod recovery;
 mod resources;
 mod schedules;

@@ -14,7 +14,7 @@ fn random_schedules_keep_every_promise() {
     assert!(count_schedules(|counters| counters.duplicate_count > 0) > 1000);
     assert!(count_schedules(|counters| counters.store_error_count > 0) > 1000);
     assert!(count_schedules(|counters| counters.refused_invocation_count > 0) > 300);
-    assert!(count_schedules(|counters| counters.piece_count > 0) > 100);
+    assert!(count_schedules(|counters| counters.returned_piece_count > 0) > 100);
     assert!(count_schedules(|counters| counters.resumed_piece_count > 0) > 30);
     assert!(count_schedules(|counters| counters.request_counts.contains_key("PUT decision")) > 600);
     assert!(count_schedules(|counters| counters.request_counts.contains_key("PUT segment")) > 30);

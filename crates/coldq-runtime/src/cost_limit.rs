@@ -1,0 +1,106 @@
+//! Stops a query whose cost exceeds its limit. The client and every coordinator check it.
+//!
+//! No check depends on a response: while a census is pending, the cost grows at the rate of the previous one, or else at
+//! that of all planned workers. A slow store also delays the workers' exit, so the query is stopped that much earlier.
+
+use std::future::pending;
+use std::pin::pin;
+use std::time::Duration;
+
+use coldq_protocol::{FailureKind, QueryFailure, Usage};
+use futures::TryFutureExt;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::heartbeat::HEARTBEAT_TIMEOUT;
+use crate::query::Query;
+use crate::worker_census::{WorkerCensus, list_query, take_census};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A census costs up to 256 requests. The next is due when the query would reach its limit at this multiple of its
+/// known rate of spending.
+const RATE_MARGIN_FACTOR: f64 = 4.0;
+/// The rate can rise further, so the coordinators also take turns at a census from this age on.
+const FIRST_CENSUS_AGE: Duration = Duration::from_secs(5);
+const CENSUS_AGE_FACTOR: f64 = 1.5;
+/// A longer census shows that the store is overloaded.
+const MAX_NORMAL_CENSUS_DURATION: Duration = Duration::from_secs(1);
+/// Workers that get no answer from the store for this long exit by themselves.
+const MAX_STOP_DELAY: Duration = Duration::from_secs(10);
+
+/// The cost at one age of the query.
+#[derive(Default)]
+struct CostSample {
+    dollars: f64,
+    age: Duration,
+    dollars_per_second: f64,
+    planned_worker_count: u32,
+}
+
+fn compute_worker_rate(worker_count: u32) -> f64 {
+    Usage { worker_seconds: worker_count.into(), ..Usage::default() }.compute_cost_dollars()
+}
+
+impl Query {
+    /// `coordinator_index` is `None` for a client. The caller's own usage is a lower bound that needs no heartbeat.
+    pub async fn wait_for_cost_limit(
+        &self,
+        coordinator_index: Option<u32>,
+        measure_own_usage: impl Fn() -> Usage,
+    ) -> QueryFailure {
+        let Some(limit_dollars) = self.plan.cost_limit_dollars else { return pending().await };
+        let scale_age = |age: Duration, turn_count: u32| age.mul_f64(CENSUS_AGE_FACTOR.powi(turn_count as i32));
+        let mut turn_age = coordinator_index.map(|index| scale_age(FIRST_CENSUS_AGE, index));
+        let mut sample = CostSample::default();
+        let get_rate = |sample: &CostSample| {
+            sample.dollars_per_second + compute_worker_rate(self.plan.count_workers() - sample.planned_worker_count)
+        };
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            let (own_usage, age) = (measure_own_usage(), self.get_age());
+            let own_rate = (own_usage.compute_cost_dollars() / own_usage.worker_seconds).max(compute_worker_rate(1));
+            let max_rate = get_rate(&sample).max(own_rate * f64::from(self.plan.count_workers())) * RATE_MARGIN_FACTOR;
+            if turn_age.is_some_and(|turn_age| age >= turn_age) {
+                turn_age = Some(scale_age(age, self.plan.count_coordinators()));
+            } else if sample.dollars + max_rate * age.saturating_sub(sample.age).as_secs_f64() <= limit_dollars {
+                continue;
+            }
+            let (mut census, started_at) = (pin!(self.wait_for_census()), Instant::now());
+            let mut is_pending = true;
+            while is_pending {
+                if let Ok(census) = timeout(MAX_NORMAL_CENSUS_DURATION, &mut census).await {
+                    let (dollars, age) =
+                        (census.usage.compute_cost_dollars().max(own_usage.compute_cost_dollars()), self.get_age());
+                    let measured_rate =
+                        (dollars - sample.dollars) / age.saturating_sub(sample.age).max(CHECK_INTERVAL).as_secs_f64();
+                    let dollars_per_second = measured_rate.max(compute_worker_rate(census.running_worker_count));
+                    sample = CostSample {
+                        dollars,
+                        age,
+                        dollars_per_second,
+                        planned_worker_count: self.plan.count_workers(),
+                    };
+                    is_pending = false;
+                }
+                let stop_delay = started_at.elapsed().saturating_sub(MAX_NORMAL_CENSUS_DURATION).min(MAX_STOP_DELAY);
+                let unobserved_time = self.get_age().saturating_sub(sample.age).min(HEARTBEAT_TIMEOUT);
+                let dollars = sample.dollars + get_rate(&sample) * (unobserved_time + stop_delay).as_secs_f64();
+                if dollars > limit_dollars {
+                    let message = format!(
+                        "the query was stopped at a cost of ${dollars:.6}, above its limit of ${limit_dollars}"
+                    );
+                    return QueryFailure::new(FailureKind::CostLimit, message);
+                }
+            }
+        }
+    }
+
+    /// The supervisors report an error that persists, since they list the same keys.
+    async fn wait_for_census(&self) -> WorkerCensus {
+        loop {
+            match list_query(self).and_then(async |listing| take_census(self, &listing).await).await {
+                Ok(census) => return census,
+                Err(_) => sleep(CHECK_INTERVAL).await,
+            }
+        }
+    }
+}

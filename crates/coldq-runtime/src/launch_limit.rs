@@ -1,0 +1,82 @@
+//! Bounds the invocations of a query, whatever its processes conclude from late heartbeats.
+//!
+//! Invariant: generation 0 of a worker is invoked by one process: the client, generation 0 of its parent, or the holder
+//! of the launch claim of a later phase. Every other invocation first creates a key, of which a query has a fixed number.
+//! A budget in memory would be no bound, because each replacement would start with a new one.
+//!
+//! | Invocation | Key | At most, for W workers |
+//! |---|---|---|
+//! | Planned, with its twin | | W + 32 |
+//! | First replacement of a worker | The heartbeat of generation 1 | W |
+//! | Further replacement of a coordinator | The heartbeat of its generation | 3 x 15 |
+//! | Any other replacement | That, and a permit | W / 4 + 16 |
+//! | Helper | A permit for every four, and one second call | 5 x (W / 4 + 8) |
+//!
+//! A worker that reaches the function's time limit has one more replacement. Without a permit a query only gets
+//! slower: a lagging worker keeps its rows, and consumers run the tasks of a lost one.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
+
+use crate::query::Query;
+
+pub const HELPERS_PER_PERMIT: u32 = 4;
+/// A query cannot end without a coordinator, so other workers' faults must not use up their replacements.
+const FREE_COORDINATOR_GENERATION_COUNT: u32 = 16;
+/// Below Lambda's time limit, at which every worker needs a replacement, also one whose response reaches nobody.
+const FREE_GENERATION_INTERVAL: Duration = Duration::from_mins(12);
+
+#[derive(Debug, Clone, Copy)]
+pub enum PermitKind {
+    Replacement,
+    Helpers,
+}
+
+/// For each [`PermitKind`], the permits that one process has drawn or listed.
+pub type UsedPermits = [Mutex<BTreeSet<u32>>; 2];
+
+impl Query {
+    pub fn needs_permit(&self, worker_index: u32, generation: u32) -> bool {
+        let free_count =
+            if worker_index < self.plan.count_coordinators() { FREE_COORDINATOR_GENERATION_COUNT } else { 1 };
+        generation > free_count + self.get_age().div_duration_f64(FREE_GENERATION_INTERVAL) as u32
+    }
+
+    fn list_unused_permits(&self, kind: PermitKind) -> Vec<u32> {
+        let permit_count = match kind {
+            PermitKind::Replacement => self.plan.count_workers() / 4 + 16,
+            PermitKind::Helpers => self.plan.count_workers() / 4 + 8,
+        };
+        let used_indices = self.used_permits[kind as usize].lock();
+        (0..permit_count).filter(|index| !used_indices.contains(index)).collect()
+    }
+
+    /// Asks the store, unless all are known to be used.
+    pub async fn count_unused_permits(&self, kind: PermitKind) -> u32 {
+        if !self.list_unused_permits(kind).is_empty() {
+            let prefix = self.plan.locate_permits(kind);
+            let objects = self.platform.list_objects(&prefix).await.unwrap_or_default();
+            let indices = objects.iter().filter_map(|object| object.key.strip_prefix(&prefix.key)?.parse::<u32>().ok());
+            self.used_permits[kind as usize].lock().extend(indices);
+        }
+        self.list_unused_permits(kind).len() as u32
+    }
+
+    /// Returns false if all are used. Permits are drawn at random, so that concurrent callers rarely collide.
+    pub async fn acquire_permit(&self, kind: PermitKind) -> bool {
+        loop {
+            let permit_index = self.list_unused_permits(kind).choose(&mut self.platform.rng.lock()).copied();
+            let Some(permit_index) = permit_index else { return false };
+            self.used_permits[kind as usize].lock().insert(permit_index);
+            let mut location = self.plan.locate_permits(kind);
+            location.key.push_str(&permit_index.to_string());
+            if self.scratch.acquire_key(&location).await {
+                return true;
+            }
+            self.count_unused_permits(kind).await;
+        }
+    }
+}
