@@ -206,6 +206,8 @@ fn read_verified_range(file: &File, range: BlockRange, flags: libc::c_int) -> io
     let (block_size, offset, size) = (range.block.size as usize, range.offset as usize, range.size as usize);
     let (first_chunk, end_chunk) = (offset / CHUNK_SIZE, (offset + size).div_ceil(CHUNK_SIZE));
     let start = first_chunk * CHUNK_SIZE;
+    // Read-ahead made a scan of some columns fetch a third more bytes; see `journal/store-data-path.md`.
+    let _ = posix_fadvise(file, 0, 0, PosixFadviseAdvice::POSIX_FADV_RANDOM);
     let checksums =
         read_bytes(file, block_size + first_chunk * CHECKSUM_SIZE, (end_chunk - first_chunk) * CHECKSUM_SIZE, flags)?;
     let data = read_bytes(file, start, (end_chunk * CHUNK_SIZE).min(block_size) - start, flags)?;
