@@ -136,8 +136,9 @@ PROBES: dict[str, Callable[[ClusterMachine], AbstractContextManager[Probe]]] = {
 
 
 def read_machine_cpu_seconds() -> float:
-    user, nice, system, _idle, _iowait, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
-    return (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK")
+    """Includes steal time, because a hypervisor may run a machine's virtual devices on that machine's cores."""
+    user, nice, system, _idle, _iowait, irq, softirq, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
+    return (user + nice + system + irq + softirq + steal) / os.sysconf("SC_CLK_TCK")
 
 
 def run_probe(probe: Probe, duration_seconds: float) -> Row:
