@@ -2,13 +2,21 @@
 //!
 //! The strings are aligned at their ends and cut into 8-byte words. Of each byte, only the low bits that vary in the
 //! frame are kept: 4 for a digit, none for a separator. The rest is integer packing, which also finds ascending numbers.
+//! Digits at the end of all strings are one number, because a carry between packed digits would hide a small difference.
+
+use arrow::buffer::Buffer;
 
 use crate::error::Result;
-use crate::integers::{decode_integers, encode_integers};
+use crate::integers::{decode_integers, decode_integers_with, encode_integers};
 use crate::wire::WireReader;
 
 pub const MAX_IDENTIFIER_LENGTH: usize = 64;
 const WORD_LENGTH: usize = 8;
+/// Multiplying a byte by this repeats it in a word.
+const EACH_BYTE: u64 = u64::from_ne_bytes([1; _]);
+/// The trailing number is in this many words, each of which holds a value below `WORD_RADIX`.
+const NUMBER_WORD_COUNT: usize = 2;
+const WORD_RADIX: u64 = 100_000_000;
 
 /// The bits of a word that vary, as runs that each start at a byte boundary.
 struct BitRun {
@@ -35,45 +43,94 @@ fn read_word(value: &[u8], end_offset: usize) -> u64 {
     }
 }
 
+/// Returns a mask of the last bytes that are decimal digits in all `words`.
+fn find_trailing_digits(words: &[u64]) -> u64 {
+    let offsets = words.iter().map(|word| word ^ (EACH_BYTE * u64::from(b'0')));
+    let excess_bits = offsets.fold(0, |bits, offset| bits | offset | offset.wrapping_add(EACH_BYTE * 6));
+    !u64::MAX.unbounded_shl((excess_bits & (EACH_BYTE * 0xf0)).trailing_zeros() / 8 * 8)
+}
+
+/// Converts eight bytes of 0 to 9 to their number, by merging adjacent groups of digits.
+fn parse_digits(digits: u64) -> u64 {
+    let pairs = digits - (digits >> 8 & 0x00ff_00ff_00ff_00ff) * (0x100 - 10);
+    let quads = pairs - (pairs >> 16 & 0x0000_ffff_0000_ffff) * (0x1_0000 - 100);
+    quads - (quads >> 32) * (0x1_0000_0000 - 10_000)
+}
+
+/// The inverse of [`parse_digits`]. The multiplications and shifts divide each group by 100 and by 10.
+fn format_digits(number: u32) -> u64 {
+    let quads = u64::from(number) + u64::from(number / 10_000) * (0x1_0000_0000 - 10_000);
+    let pairs = quads + ((quads * 10_486) >> 20 & 0x0000_007f_0000_007f) * (0x1_0000 - 100);
+    pairs + ((pairs * 103) >> 10 & 0x000f_000f_000f_000f) * (0x100 - 10)
+}
+
+/// Returns each value's trailing number, and replaces its digits by zeros. The last word is the first of `columns`.
+fn extract_numbers(columns: &mut [Vec<u64>], value_count: usize) -> Vec<i64> {
+    let mut numbers = vec![0; value_count];
+    for (words, factor) in columns.iter_mut().zip([1, WORD_RADIX]) {
+        let digit_bytes = find_trailing_digits(words);
+        for (number, word) in numbers.iter_mut().zip(words) {
+            let digits = *word & digit_bytes & (EACH_BYTE * 0x0f);
+            *number += (parse_digits(digits) * factor) as i64;
+            *word ^= digits;
+        }
+        if digit_bytes != u64::MAX {
+            break;
+        }
+    }
+    numbers
+}
+
 /// `values` is not empty, and `max_length` is the length of the longest. The reader must know each length.
 pub fn encode_identifiers(values: &[&[u8]], max_length: usize, output: &mut Vec<u8>) {
-    let (mut words, mut packed_words) = (Vec::new(), Vec::new());
-    for word_index in (0..max_length.div_ceil(WORD_LENGTH)).rev() {
-        words.clear();
-        words.extend(values.iter().map(|value| read_word(value, word_index * WORD_LENGTH)));
+    let read_words = |end_offset| values.iter().map(|value| read_word(value, end_offset)).collect();
+    let mut columns: Vec<Vec<u64>> = (0..max_length).step_by(WORD_LENGTH).map(read_words).collect();
+    let mut integers = extract_numbers(&mut columns, values.len());
+    encode_integers(&mut integers, output);
+    for words in columns {
         let varying_bits = words.iter().fold(0, |bits, word| bits | word ^ words[0]);
         output.extend_from_slice(&words[0].to_le_bytes());
         output.extend_from_slice(&varying_bits.to_le_bytes());
-        packed_words.clear();
-        packed_words.resize(words.len(), 0);
+        if varying_bits == 0 {
+            continue;
+        }
+        integers.fill(0);
         for run in list_bit_runs(varying_bits) {
-            for (packed, word) in packed_words.iter_mut().zip(&words) {
+            for (packed, word) in integers.iter_mut().zip(&words) {
                 *packed |= ((word >> run.word_shift & run.mask) << run.packed_shift) as i64;
             }
         }
-        encode_integers(&mut packed_words, output);
+        encode_integers(&mut integers, output);
     }
 }
 
 /// Returns the concatenated values, of which value `i` ends at `offsets[i + 1]`.
-pub fn decode_identifiers(reader: &mut WireReader, offsets: &[i64], max_length: usize) -> Result<Vec<u8>> {
+pub fn decode_identifiers(reader: &mut WireReader, offsets: &[i64], max_length: usize) -> Result<Buffer> {
     let (value_count, word_count) = (offsets.len() - 1, max_length.div_ceil(WORD_LENGTH));
-    let columns = (0..word_count).map(|_| decode_words(reader, value_count)).collect::<Result<Vec<_>>>()?;
+    let numbers = decode_integers_with(reader, value_count, |number| number as u64)?;
+    let mut columns = (0..word_count).map(|_| decode_words(reader, value_count)).collect::<Result<Vec<_>>>()?;
+    for (word_index, words) in columns.iter_mut().take(NUMBER_WORD_COUNT).enumerate() {
+        for (word, number) in words.iter_mut().zip(&numbers) {
+            *word |= format_digits(if word_index == 0 { number % WORD_RADIX } else { number / WORD_RADIX } as u32);
+        }
+    }
     // A value's padding overwrites the end of its predecessor, so the last value is written first.
     let padded_length = word_count * WORD_LENGTH;
-    let mut text = vec![0; padded_length + offsets[value_count] as usize];
+    let mut text = vec![0u8; padded_length + offsets[value_count] as usize];
     for (value_index, &end) in offsets[1..].iter().enumerate().rev() {
         let (words, _) = text[end as usize..][..padded_length].as_chunks_mut();
-        for (word, column) in words.iter_mut().zip(&columns) {
+        for (word, column) in words.iter_mut().rev().zip(&columns) {
             *word = column[value_index].to_be_bytes();
         }
     }
-    text.drain(..padded_length);
-    Ok(text)
+    Ok(Buffer::from_vec(text).slice(padded_length))
 }
 
 fn decode_words(reader: &mut WireReader, value_count: usize) -> Result<Vec<u64>> {
     let (first_word, varying_bits) = (reader.read_word()?, reader.read_word()?);
+    if varying_bits == 0 {
+        return Ok(vec![first_word; value_count]);
+    }
     let packed_words = decode_integers(reader, value_count)?;
     let constant_bits = list_bit_runs(varying_bits).fold(first_word, |word, run| word & !(run.mask << run.word_shift));
     let mut words = vec![constant_bits; value_count];
@@ -99,7 +156,7 @@ mod tests {
         encode_identifiers(&Vec::from_iter(values.iter().map(Vec::as_slice)), max_length, &mut encoded);
         let offsets = arrow::buffer::OffsetBuffer::<i64>::from_lengths(values.iter().map(Vec::len));
         let mut reader = WireReader { remaining: &encoded };
-        assert_eq!(decode_identifiers(&mut reader, &offsets, max_length).unwrap(), values.concat());
+        assert_eq!(decode_identifiers(&mut reader, &offsets, max_length).unwrap().as_slice(), values.concat());
         assert!(reader.remaining.is_empty());
         encoded.len()
     }
@@ -108,8 +165,14 @@ mod tests {
     fn all_lengths_and_byte_ranges_round_trip() {
         let rng = &mut StdRng::seed_from_u64(1);
         for max_length in 0..=MAX_IDENTIFIER_LENGTH {
-            for (min_length, bytes) in [(0, 0..=255), (0, b'0'..=b'9'), (max_length, 0..=255), (max_length, 126..=129)]
-            {
+            for (min_length, bytes) in [
+                (0, 0..=255),
+                (0, b'0'..=b'9'),
+                (max_length / 2, b'0'..=b'9'),
+                (max_length, b'/'..=b':'),
+                (max_length, 0..=255),
+                (max_length, 126..=129),
+            ] {
                 let mut draw_value = || {
                     Vec::from_iter(
                         (0..rng.random_range(min_length..=max_length)).map(|_| rng.random_range(bytes.clone())),
@@ -119,6 +182,21 @@ mod tests {
                 assert_round_trip(&Vec::from_iter((0..100).map(|_| draw_value())));
             }
         }
+    }
+
+    #[test]
+    fn every_group_of_four_digits_converts_both_ways() {
+        for number in (0..10_000).flat_map(|group| [group * 10_001, group * 10_000 + 9999, 99_990_000 + group]) {
+            let digits = read_word(format!("{number:08}").as_bytes(), 0) & (EACH_BYTE * 0x0f);
+            assert_eq!((format_digits(number), parse_digits(digits)), (digits, number.into()));
+        }
+    }
+
+    #[test]
+    fn ascending_trailing_numbers_take_the_bits_of_their_differences() {
+        let rng = &mut StdRng::seed_from_u64(1);
+        let times = (0..1000).map(|index| 1_767_999_999_000_000_000i64 + index * 500_000 + rng.random_range(0..128));
+        assert!(assert_round_trip(&Vec::from_iter(times.map(|time| format!("AB.{time}").into_bytes()))) < 1300);
     }
 
     #[test]

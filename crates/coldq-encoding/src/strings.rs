@@ -4,7 +4,10 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, Int64Array, LargeBinaryArray};
+use arrow::array::{
+    Array, ArrayRef, AsArray, BinaryViewArray, ByteView, Int64Array, LargeBinaryArray, LargeStringArray,
+    StringViewArray, make_view,
+};
 use arrow::buffer::{Buffer, OffsetBuffer};
 use arrow::compute::{CastOptions, cast, cast_with_options, take};
 use arrow::datatypes::DataType;
@@ -21,8 +24,9 @@ use crate::wire::{WireReader, write_sized_bytes, write_varint};
 const MAX_INLINE_LENGTH: u32 = 12;
 /// Shorter text, such as a frame's symbols, gains too little to pay for starting zstd.
 const MIN_COMPRESSED_LENGTH: usize = 4096;
-/// Deduplication stops if nearly all of this many leading rows are distinct.
-const SAMPLE_ROW_COUNT: usize = 512;
+/// Deduplication stops if the first eighth of the rows, within these limits, are nearly all distinct.
+const MIN_SAMPLE_ROW_COUNT: usize = 64;
+const MAX_SAMPLE_ROW_COUNT: usize = 512;
 /// Text that packs to this fraction as identifiers is not worth the time of zstd.
 const MAX_IDENTIFIER_PERCENT: usize = 45;
 const MIN_IDENTIFIER_TEXT_LENGTH: usize = 1024;
@@ -78,15 +82,16 @@ fn encode_text(values: &[&[u8]], output: &mut Vec<u8>) -> Result<()> {
     Ok(())
 }
 
-fn decode_text(reader: &mut WireReader, offsets: &OffsetBuffer<i64>) -> Result<Vec<u8>> {
+fn decode_text(reader: &mut WireReader, offsets: &OffsetBuffer<i64>) -> Result<Buffer> {
     let text_length = offsets[offsets.len() - 1] as usize;
     match reader.read_byte()? {
-        PLAIN_TEXT => Ok(reader.read_bytes(text_length)?.to_vec()),
+        PLAIN_TEXT => Ok(reader.read_bytes(text_length)?.into()),
         IDENTIFIER_TEXT => decode_identifiers(reader, offsets, offsets.lengths().max().unwrap_or(0)),
         ZSTD_TEXT => {
             let compressed = reader.read_sized_bytes()?;
             let text = DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(compressed, text_length));
-            text.map_err(|error| ExchangeError::Corrupt(format!("cannot decompress a string column: {error}")))
+            text.map(Buffer::from_vec)
+                .map_err(|error| ExchangeError::Corrupt(format!("cannot decompress a string column: {error}")))
         }
         encoding => Err(ExchangeError::Corrupt(format!("a string column has encoding={encoding}"))),
     }
@@ -96,12 +101,13 @@ fn decode_text(reader: &mut WireReader, offsets: &OffsetBuffer<i64>) -> Result<V
 fn deduplicate_values(array: &BinaryViewArray) -> (Vec<&[u8]>, Vec<i64>) {
     let mut distinct_values = Vec::new();
     let mut indices = Vec::with_capacity(array.len());
-    let capacity = array.len().min(SAMPLE_ROW_COUNT);
+    let sample_row_count = (array.len() / 8).clamp(MIN_SAMPLE_ROW_COUNT, MAX_SAMPLE_ROW_COUNT);
+    let capacity = array.len().min(sample_row_count);
     let mut inline_indices = HashMap::with_capacity_and_hasher(capacity, RandomState::default());
     let mut long_indices = HashMap::with_capacity_and_hasher(capacity, RandomState::default());
     let mut previous: Option<(u128, i64)> = None;
     for (row_index, &view) in array.views().iter().enumerate() {
-        if row_index == SAMPLE_ROW_COUNT && distinct_values.len() > SAMPLE_ROW_COUNT * 19 / 20 {
+        if row_index == sample_row_count && distinct_values.len() > sample_row_count * 19 / 20 {
             return (array.bytes_iter().collect(), Vec::new());
         }
         let add_value = || {
@@ -119,16 +125,34 @@ fn deduplicate_values(array: &BinaryViewArray) -> (Vec<&[u8]>, Vec<i64>) {
     (distinct_values, indices)
 }
 
+/// Arrow's cast does the same with two calls for each row. `strings` has no nulls and less than 2 GiB of text.
+fn convert_to_views(strings: &LargeStringArray) -> StringViewArray {
+    let text = strings.value_data();
+    let views = strings.value_offsets().windows(2).map(|bounds| {
+        let value = &text[bounds[0] as usize..bounds[1] as usize];
+        match value.first_chunk().filter(|_| value.len() > MAX_INLINE_LENGTH as usize) {
+            Some(&prefix) => {
+                let (length, prefix) = (value.len() as u32, u32::from_le_bytes(prefix));
+                ByteView { length, prefix, buffer_index: 0, offset: bounds[0] as u32 }.as_u128()
+            }
+            None => make_view(value, 0, 0),
+        }
+    });
+    // SAFETY: each view holds, or refers to, one whole value of `strings`, and so valid UTF-8.
+    unsafe { StringViewArray::new_unchecked(views.collect(), [strings.values().clone()].into(), None) }
+}
+
 pub fn decode_strings(reader: &mut WireReader, data_type: &DataType, row_count: usize) -> Result<ArrayRef> {
     let distinct_count = reader.read_varint()? as usize;
     let offsets = convert_lengths_to_offsets::<i64>(&decode_integers(reader, distinct_count)?)?;
     let text = decode_text(reader, &offsets)?;
-    let mut values: ArrayRef = Arc::new(LargeBinaryArray::try_new(offsets, Buffer::from_vec(text), None)?);
     let strict = CastOptions { safe: false, ..CastOptions::default() };
-    if matches!(data_type, DataType::Utf8 | DataType::Utf8View) {
-        values = cast_with_options(&values, &DataType::LargeUtf8, &strict)?;
-    }
-    let values = cast_with_options(&values, data_type, &strict)?;
+    let values = match data_type {
+        DataType::Utf8View if i32::try_from(text.len()).is_ok() => {
+            Arc::new(convert_to_views(&LargeStringArray::try_new(offsets, text, None)?))
+        }
+        _ => cast_with_options(&LargeBinaryArray::try_new(offsets, text, None)?, data_type, &strict)?,
+    };
     if distinct_count == row_count {
         return Ok(values);
     }
