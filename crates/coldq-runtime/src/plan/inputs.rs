@@ -2,9 +2,42 @@
 
 use std::ops::Range;
 
-use coldq_protocol::schedule::StageKind;
+use coldq_protocol::schedule::{MAX_NARROW_TASK_COUNT, ScheduledInput, StageKind};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 
-use super::{Plan, TaskId};
+use super::{Phase, Plan, StagePlan, TaskId};
+
+/// The commits of one stage that a worker had seen at `created_unix_ms`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct CommitList {
+    pub stage_index: u32,
+    /// For each task, the size of its commit, which locates its slices.
+    pub sizes: Vec<Option<u64>>,
+    pub created_unix_ms: u64,
+}
+
+impl CommitList {
+    pub fn count_missing_commits(&self) -> u32 {
+        self.sizes.iter().filter(|size| size.is_none()).count() as u32
+    }
+}
+
+impl StagePlan {
+    /// With at most this many producers missing, a task polls each with a GET. Twelve cost as much as one LIST.
+    pub fn get_max_probed_count(&self) -> usize {
+        match self.task_count {
+            ..=16 => 12,
+            17..=128 => 6,
+            _ => 3,
+        }
+    }
+
+    /// Returns true if the tasks find the producers of `input` in a published [`CommitList`].
+    pub fn reads_commit_list(&self, input: &ScheduledInput) -> bool {
+        self.task_count > MAX_NARROW_TASK_COUNT && input.get_read(0).producers.len() > self.get_max_probed_count()
+    }
+}
 
 /// The slices that one input of one task reads.
 #[derive(Debug, Clone)]
@@ -34,6 +67,20 @@ impl Plan {
             InputSource { consumer, input_index, stage_index, output_index, producers, slices }
         });
         inputs.collect()
+    }
+
+    /// Returns the stages whose lists `phase` is the first to read, unless it has them complete.
+    pub fn list_published_stages<'a>(&'a self, phase: &'a Phase) -> impl Iterator<Item = u32> + 'a {
+        let reads = self.list_stages().flat_map(|(reader_index, reader)| {
+            let inputs = reader.inputs.iter().filter(|input| reader.reads_commit_list(input));
+            inputs.map(move |input| (reader_index, input.stage_index))
+        });
+        let reader_indices = phase.first_stage_index..phase.get_last_task().stage_index;
+        reads.unique_by(|read| read.1).filter_map(move |(reader_index, stage_index)| {
+            let is_complete = |list: &CommitList| list.stage_index == stage_index && list.count_missing_commits() == 0;
+            (reader_indices.contains(&reader_index) && !phase.commit_lists.iter().any(is_complete))
+                .then_some(stage_index)
+        })
     }
 
     /// Returns the index of a worker that reads `source` among all readers of its first producer, and their count.

@@ -5,6 +5,7 @@
 //! | `running.N` | | Exists until the outcome does |
 //! | `blobs.N` | | Programs and task parameters |
 //! | `commit.STAGE.SHARD.TASK` | `If-None-Match` | A task's output |
+//! | `list.STAGE.COORDINATOR` | | The sizes of the commits that a coordinator has seen |
 //! | `segment.ATTEMPT.N` | | Output that a commit refers to |
 //! | `claim.STAGE.TASK.N` | `If-None-Match` | A consumer is running the task |
 //! | `heartbeat.GROUP.WORKER.GENERATION` | | A worker's state |
@@ -16,7 +17,7 @@ use std::fmt;
 
 use coldq_aws::ObjectLocation;
 
-use super::{Plan, TaskId};
+use super::{MAX_COORDINATOR_COUNT, Plan, TaskId};
 use crate::commit_object::SegmentId;
 use crate::launch_limit::PermitKind;
 
@@ -100,6 +101,11 @@ impl Plan {
         let mut location = self.locate_shard(task);
         location.key.push_str(&task.task_index.to_string());
         location
+    }
+
+    pub fn locate_commit_list(&self, stage_index: u32, coordinator_index: u32) -> ObjectLocation {
+        let name = format_args!("list.{stage_index}.{coordinator_index}");
+        self.locate_scratch((stage_index + 1) * MAX_COORDINATOR_COUNT + coordinator_index, name)
     }
 
     pub fn locate_claim(&self, task: TaskId, claim_index: u32) -> ObjectLocation {

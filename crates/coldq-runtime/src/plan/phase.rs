@@ -13,7 +13,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::assignment::{WorkerPool, assign_workers};
 use super::buckets::assign_shards;
-use super::{CLIENT_CALL_INTERVAL, LaunchTree, MAX_COORDINATOR_COUNT, Plan, TaskId, WORKER_CALL_INTERVAL};
+use super::{CLIENT_CALL_INTERVAL, CommitList, LaunchTree, MAX_COORDINATOR_COUNT, Plan, TaskId, WORKER_CALL_INTERVAL};
 
 /// A race triples the final task's work, so it is limited to tasks below these figures.
 pub(super) const MAX_RACED_TASK_SECONDS: f64 = 0.3;
@@ -40,6 +40,8 @@ pub struct Phase {
     /// Counts from the first of `workers`.
     pub(super) tree: LaunchTree,
     pub scheduled_unix_ms: u64,
+    /// What the decision had seen of the earlier stages that this phase reads.
+    pub commit_lists: Vec<CommitList>,
 }
 
 /// A scheduled stage with its workers and its buckets.
@@ -214,6 +216,7 @@ impl Plan {
             resident_count,
             launcher_count,
             scheduled_unix_ms: now_unix_ms,
+            commit_lists: Vec::new(),
         })
     }
 

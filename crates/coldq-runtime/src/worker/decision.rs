@@ -102,7 +102,10 @@ impl Worker {
             .map_err(|error| TaskError::Transient(format!("{location} is corrupt: {error}")))
     }
 
-    async fn commit_decision(&self, task: TaskId, phase: Phase) -> Result<(), TaskError> {
+    async fn commit_decision(&self, task: TaskId, mut phase: Phase) -> Result<(), TaskError> {
+        let inputs = phase.stages.iter().filter(|stage| !stage.is_decision()).flat_map(|stage| &stage.inputs);
+        let stage_indices = inputs.map(|input| input.stage_index).filter(|&index| index < task.stage_index);
+        phase.commit_lists = stage_indices.unique().map(|index| self.create_commit_list(index)).collect();
         tracing::debug!(task_counts = ?phase.stages.iter().map(|stage| stage.task_count).collect_vec(), "proposing a phase");
         let location = self.query.plan.locate_commit(task);
         let stored = self.query.scratch.create_object(&location, vec![encode_blob(&phase)], None).await;

@@ -6,6 +6,7 @@ mod activity;
 mod attempt;
 mod background;
 mod commit;
+mod commit_list;
 mod context;
 mod decision;
 mod forecast;
@@ -153,8 +154,13 @@ async fn run_role(worker: &Arc<Worker>) -> WorkerEnd {
             worker.watch_final_task(plan.phases.get_last_phase().get_last_task()).await
         };
         let supervise_roots = supervise_workers(worker, roots);
-        let (_, _, _, never) =
-            futures::join!(supervise_children, supervise_roots, worker.complete_query_locally(), run_coordinator);
+        let (.., never) = futures::join!(
+            supervise_children,
+            supervise_roots,
+            worker.publish_commit_lists(),
+            worker.complete_query_locally(),
+            run_coordinator
+        );
         match never {}
     }
     let run_tasks = async {

@@ -1,7 +1,7 @@
 //! Finds out which producers have committed, and the sizes of their commits.
 //!
 //! One LIST covers a shard of producers. The last few are polled with GETs, which are faster, cost a twelfth, and bring
-//! a small commit's data with them.
+//! a small commit's data with them. The tasks of a wide stage read a [`super::commit_list`] instead of listing shards.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::context::Worker;
 use super::stopwatch::Stopwatch;
+use crate::commit_object::get_summaries_end;
 use crate::error::classify_cloud_error;
 use crate::plan::{InputSource, TaskId};
 
@@ -68,6 +69,8 @@ pub struct KnownCommits {
     commits: Mutex<BTreeMap<TaskId, FoundCommit>>,
     notify: Notify,
     poll_times: Mutex<BTreeMap<PollTarget, Instant>>,
+    /// By stage, the Unix time in ms of the latest commit list.
+    pub list_times: Mutex<BTreeMap<u32, u64>>,
 }
 
 impl KnownCommits {
@@ -84,6 +87,10 @@ impl KnownCommits {
 
     pub fn get_commit_time(&self, task: TaskId) -> Option<u64> {
         self.commits.lock().get(&task).map(|commit| commit.modified_unix_ms)
+    }
+
+    pub fn get_commit_size(&self, task: TaskId) -> Option<u64> {
+        self.commits.lock().get(&task).map(|commit| commit.size)
     }
 
     /// Returns false if `target` was polled within `min_interval`. Several inputs may wait for one producer.
@@ -129,8 +136,12 @@ impl KnownCommits {
     }
 
     fn has_any_commit(&self, stage_index: u32) -> bool {
+        self.has_commit_within(stage_index, u64::MAX)
+    }
+
+    fn has_commit_within(&self, stage_index: u32, max_size: u64) -> bool {
         let [first, last] = [0, u32::MAX].map(|task_index| TaskId { stage_index, task_index });
-        self.commits.lock().range(first..=last).next().is_some()
+        self.commits.lock().range(first..=last).any(|(_, commit)| commit.size <= max_size)
     }
 
     async fn wait_until(&self, is_done: impl Fn() -> bool) {
@@ -171,6 +182,8 @@ enum PollTarget {
     /// The shard that starts with this task.
     Shard(TaskId),
     Commit(TaskId),
+    /// The commit list of the stage with this index.
+    CommitList(u32),
 }
 
 impl PollTarget {
@@ -182,15 +195,6 @@ impl PollTarget {
 /// Returns the interval at which each of a stage's tasks lists one shard.
 pub fn compute_list_interval(task_count: u32) -> Duration {
     POLL_INTERVAL_UNIT.mul_f64(f64::from(task_count).sqrt())
-}
-
-/// With at most this many producers missing, each is polled with a GET. Twelve cost as much as one LIST.
-fn get_max_probed_count(consumer_count: u32) -> usize {
-    match consumer_count {
-        ..=16 => 12,
-        17..=128 => 6,
-        _ => 3,
-    }
 }
 
 impl Worker {
@@ -230,6 +234,10 @@ impl Worker {
         progress: &Mutex<GroupProgress>,
         sender: UnboundedSender<(TaskId, FoundCommit)>,
     ) -> Result<(), CloudError> {
+        let commit_lists = self.query.plan.get_phase(source.consumer.stage_index).commit_lists.iter();
+        commit_lists
+            .filter(|list| list.stage_index == source.stage_index)
+            .for_each(|list| self.insert_commit_list(list, source));
         let mut polls = FuturesUnordered::new();
         let mut poll_counts: BTreeMap<PollTarget, u32> = BTreeMap::new();
         let mut next_poll_at = Instant::now();
@@ -241,14 +249,7 @@ impl Worker {
             }
             if Instant::now() >= next_poll_at {
                 let progress = progress.lock();
-                let mut targets = self.choose_poll_targets(source, &progress.missing);
-                // A stage without any commit may be seconds from its first.
-                if has_polled
-                    && targets.iter().any(PollTarget::is_shard)
-                    && !self.commits.has_any_commit(source.stage_index)
-                {
-                    targets = (0..IDLE_PROBE_COUNT).map(|_| PollTarget::Commit(self.draw_producer(source))).collect();
-                }
+                let targets = self.choose_next_targets(source, &progress, has_polled);
                 has_polled = true;
                 let interval = self.compute_poll_interval(source, &targets, &progress).max(poll_latency / 2);
                 next_poll_at = Instant::now() + self.query.platform.add_jitter(interval);
@@ -298,10 +299,28 @@ impl Worker {
         source.get_producer(source.producers[self.query.platform.draw_random_bits() as usize % source.producers.len()])
     }
 
+    fn choose_next_targets(&self, source: &InputSource, progress: &GroupProgress, has_polled: bool) -> Vec<PollTarget> {
+        let mut targets = self.choose_poll_targets(source, &progress.missing);
+        // A stage without any commit may be seconds from its first.
+        if has_polled && targets.iter().any(PollTarget::is_shard) && !self.commits.has_any_commit(source.stage_index) {
+            targets = (0..IDLE_PROBE_COUNT).map(|_| PollTarget::Commit(self.draw_producer(source))).collect();
+        }
+        let consumer = self.query.plan.get_stage(source.consumer.stage_index);
+        if progress.missing.len() > consumer.get_max_probed_count()
+            && consumer.inputs.get(source.input_index as usize).is_some_and(|input| consumer.reads_commit_list(input))
+        {
+            if !self.is_commit_list_stale(source.stage_index, progress.started_at) {
+                targets.clear();
+            }
+            targets.push(PollTarget::CommitList(source.stage_index));
+        }
+        targets
+    }
+
     fn choose_poll_targets(&self, source: &InputSource, missing: &BTreeSet<u32>) -> Vec<PollTarget> {
         let shard_size = self.query.plan.get_stage(source.stage_index).shard_size;
         let missing: Vec<u32> = missing.iter().copied().collect();
-        let max_probed_count = get_max_probed_count(self.query.plan.get_stage(source.consumer.stage_index).task_count);
+        let max_probed_count = self.query.plan.get_stage(source.consumer.stage_index).get_max_probed_count();
         let mut targets = Vec::new();
         for shard in missing.chunk_by(|left, right| left / shard_size == right / shard_size) {
             if shard.len() <= max_probed_count / 3 || missing.len() <= max_probed_count {
@@ -341,6 +360,18 @@ impl Worker {
             .min(MAX_POLL_INTERVAL.max(age / 10))
     }
 
+    fn choose_probe_bytes(&self, source: &InputSource) -> u64 {
+        let [producer, consumer] =
+            [source.stage_index, source.consumer.stage_index].map(|index| self.query.plan.get_stage(index));
+        let is_read_whole =
+            consumer.task_count == 1 || matches!(&producer.outputs[..], [output] if output.slice_count == 1);
+        let max_bytes = if is_read_whole && !consumer.is_decision() { WHOLE_COMMIT_PROBE_BYTES } else { PROBE_BYTES };
+        // If its peers are all larger, the commit will need a second GET anyway.
+        let is_large = self.commits.has_any_commit(source.stage_index)
+            && !self.commits.has_commit_within(source.stage_index, max_bytes);
+        if is_large { get_summaries_end(producer) } else { max_bytes }
+    }
+
     async fn poll_target(&self, source: &InputSource, target: PollTarget) -> Result<(), CloudError> {
         let (platform, plan) = (&self.query.platform, &self.query.plan);
         match target {
@@ -356,12 +387,9 @@ impl Worker {
                 });
                 self.commits.insert_commits(commits);
             }
+            PollTarget::CommitList(_) => self.read_commit_list(source).await?,
             PollTarget::Commit(task) => {
-                let consumer = plan.get_stage(source.consumer.stage_index);
-                let is_read_whole = consumer.task_count == 1
-                    || matches!(&plan.get_stage(task.stage_index).outputs[..], [output] if output.slice_count == 1);
-                let probe_bytes =
-                    if is_read_whole && !consumer.is_decision() { WHOLE_COMMIT_PROBE_BYTES } else { PROBE_BYTES };
+                let probe_bytes = self.choose_probe_bytes(source);
                 if let Some(object) = platform.find_object(&plan.locate_commit(task), Some(0..probe_bytes)).await? {
                     let commit = FoundCommit {
                         size: object.object_size,
