@@ -273,6 +273,8 @@ struct RangeIndex {
     boundaries: Vec<OwnedRow>,
     /// Those of the boundaries' first keys, and then `i64::MAX`.
     prefixes: Vec<i64>,
+    /// For each of `prefixes`, the number of boundaries whose prefix is at most that one.
+    prefix_ends: Vec<usize>,
 }
 
 impl AssignRanges {
@@ -293,10 +295,11 @@ impl AssignRanges {
         let rows = convert_keys(&index.converter, &take_arrays(&keys, &tied_rows, None)?)?;
         let boundaries = &index.boundaries;
         for (&row_index, row) in std::iter::zip(tied_rows.values(), &rows) {
-            let (row_index, mut range) =
-                (row_index as usize, boundaries.partition_point(|boundary| boundary.row() <= row));
-            if self.should_spread_ties && range > 0 && boundaries[range - 1].row() == row {
-                let first_range = boundaries[..range].partition_point(|boundary| boundary.row() < row);
+            let (row_index, start) = (row_index as usize, ranges[row_index as usize] as usize);
+            let candidates = &boundaries[start..index.prefix_ends[start]];
+            let mut range = start + candidates.partition_point(|boundary| boundary.row() <= row);
+            if self.should_spread_ties && range > start && boundaries[range - 1].row() == row {
+                let first_range = start + candidates.partition_point(|boundary| boundary.row() < row);
                 range = first_range + row_index % (range - first_range + 1);
             }
             ranges[row_index] = range as u32;
@@ -316,7 +319,8 @@ impl AssignRanges {
         }
         boundaries.sort_unstable();
         prefixes.sort_unstable();
-        Ok(RangeIndex { converter, boundaries, prefixes })
+        let find_end = |prefix: &i64| prefixes[..boundaries.len()].partition_point(|other| other <= prefix);
+        Ok(RangeIndex { prefix_ends: prefixes.iter().map(find_end).collect(), converter, boundaries, prefixes })
     }
 }
 

@@ -65,7 +65,9 @@ impl Distributor {
         let mut sources = Vec::new();
         for fragment in relation.fragments {
             let output = self.stages.add_output(fragment, routing.clone());
-            let (source, fragment) = (output.create_input(Distribution::Partitioned), &output.fragment);
+            let has_key_ranges = !matches!(routing.partitioner, Partitioner::Hash(_));
+            let source = StageInput { has_key_ranges, ..output.create_input(Distribution::Partitioned) };
+            let fragment = &output.fragment;
             let relay_count = fragment.task_count.max(task_count);
             if relay_count > 1 {
                 let input = ExchangeInput::new(vec![source], fragment.plan.schema());

@@ -9,9 +9,9 @@ use crate::cost::{CostModel, SLICE_READ_SECONDS, estimate_transfer_seconds};
 
 pub const MAX_EXCHANGE_LEVEL_COUNT: u32 = 3;
 
-/// What a slice read adds to the whole exchange, for its price and its share of the store's request rate.
-const SHARED_SECONDS_PER_READ: f64 = 1e-6;
-/// The same for a task: its commit, the listings with which it finds its producers, and its chance of being a straggler.
+/// What a slice read adds to the whole exchange: its price, if a second of the query's latency is worth $0.10.
+const SHARED_SECONDS_PER_READ: f64 = 4e-6;
+/// The same for a task: its commit, its polls, and its chance of being a straggler.
 const SHARED_SECONDS_PER_TASK: f64 = 5e-5;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

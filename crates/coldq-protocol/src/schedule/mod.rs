@@ -79,9 +79,12 @@ pub struct InputRead {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ScheduledOutput {
     pub slice_count: u32,
+    /// The length of every slice, unless the stage is a relay.
     partitions_per_slice: u32,
-    /// For each task, the partition at which its first slice starts. Empty if all start at 0.
-    first_partitions: Vec<u32>,
+    /// For a relay, the first partition of each range that the next level reads. Otherwise empty.
+    range_starts: Vec<u32>,
+    /// For each task of a relay, the index of the range that its first slice holds.
+    first_range_indices: Vec<u32>,
     /// The planner's estimate, corrected by the measured sizes of the stage's inputs.
     pub estimated_size: DataSize,
 }
@@ -141,25 +144,35 @@ impl ScheduledInput {
 impl ScheduledOutput {
     /// Returns an output with a slice for each partition.
     pub fn new(partition_count: u32, estimated_size: DataSize) -> Self {
-        Self { slice_count: partition_count, partitions_per_slice: 1, first_partitions: Vec::new(), estimated_size }
+        Self {
+            slice_count: partition_count,
+            partitions_per_slice: 1,
+            range_starts: Vec::new(),
+            first_range_indices: Vec::new(),
+            estimated_size,
+        }
     }
 
-    fn get_first_partition(&self, task_index: u32) -> u32 {
-        self.first_partitions.get(task_index as usize).copied().unwrap_or(0)
+    /// Counts a task's slices that start before `partition`.
+    fn count_slices_before(&self, task_index: u32, partition: u32) -> u32 {
+        match self.first_range_indices.get(task_index as usize) {
+            None => partition.div_ceil(self.partitions_per_slice),
+            Some(&first_index) => {
+                (self.range_starts.partition_point(|&start| start < partition) as u32).saturating_sub(first_index)
+            }
+        }
     }
 
     /// Returns the slice to which a task writes `partition`, or `None` if the task cannot have rows of it.
     pub fn find_slice(&self, task_index: u32, partition: u32) -> Option<u32> {
-        let slice_index = partition.checked_sub(self.get_first_partition(task_index))? / self.partitions_per_slice;
+        let slice_index = self.count_slices_before(task_index, partition + 1).checked_sub(1)?;
         (slice_index < self.slice_count).then_some(slice_index)
     }
 
     /// Returns the slices that hold exactly the partitions of `read`, which are the same for all its producers.
-    pub fn locate_slices(&self, read: &InputRead) -> Range<u32> {
-        let first_partition = self.get_first_partition(read.producers.start);
-        let [start, end] = [read.partitions.start, read.partitions.end]
-            .map(|partition| partition.saturating_sub(first_partition).div_ceil(self.partitions_per_slice));
-        start..end
+    pub fn locate_slices(&self, InputRead { producers, partitions }: &InputRead) -> Range<u32> {
+        self.count_slices_before(producers.start, partitions.start)
+            ..self.count_slices_before(producers.start, partitions.end)
     }
 }
 

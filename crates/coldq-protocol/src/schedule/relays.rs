@@ -4,6 +4,8 @@
 
 use std::ops::Range;
 
+use itertools::Itertools;
+
 use super::exchange_levels::{ExchangeLevel, MAX_EXCHANGE_LEVEL_COUNT, choose_levels};
 use super::partition_ranges::{PartitionRange, divide_by_weight, divide_evenly};
 use super::sizing::{Source, estimate_memory_bytes};
@@ -83,7 +85,8 @@ impl Source<'_> {
                     buckets.push(Bucket { range_indices, holders: first_task_index..reads.len() as u32 });
                 }
             }
-            stages.push(self.create_relay(relay_index, reads));
+            let (task_count, input) = (reads.len() as u32, self.create_input(relay_index, reads, stages));
+            stages.push(self.create_relay(task_count, input));
             relay_index = Some(first_stage_index + stages.len() as u32 - 1);
         }
         let mut reads = Vec::new();
@@ -99,12 +102,19 @@ impl Source<'_> {
                 );
             }
         }
-        self.create_input(relay_index, reads)
+        self.create_input(relay_index, reads, stages)
     }
 
-    /// Returns an input that reads the stage `relay_index`, or else the producers.
-    fn create_input(&self, relay_index: Option<u32>, reads: Vec<InputRead>) -> ScheduledInput {
-        if let Some(stage_index) = relay_index {
+    /// Returns an input that reads the producers, or else the stage `relay_index`. That is the last of `stages`, and
+    /// gets one slice for each range of `reads`.
+    fn create_input(
+        &self,
+        relay_index: Option<u32>,
+        reads: Vec<InputRead>,
+        stages: &mut [ScheduledStage],
+    ) -> ScheduledInput {
+        if let Some((stage_index, relay)) = relay_index.zip(stages.last_mut()) {
+            relay.outputs = vec![self.create_relay_output(relay, &reads)];
             return ScheduledInput::new(stage_index, 0, reads);
         }
         let mut input = ScheduledInput::new(self.stage_index, self.input.output_index, reads);
@@ -115,19 +125,26 @@ impl Source<'_> {
         input
     }
 
-    fn create_relay(&self, previous_relay_index: Option<u32>, reads: Vec<InputRead>) -> ScheduledStage {
-        let (task_count, size) = (reads.len() as u32, self.predict_size());
-        let max_partition_count = reads.iter().map(|read| read.partitions.len() as u32).max().unwrap_or(1);
-        let output = ScheduledOutput {
-            first_partitions: reads.iter().map(|read| read.partitions.start).collect(),
-            ..ScheduledOutput::new(max_partition_count, size)
-        };
+    fn create_relay_output(&self, relay: &ScheduledStage, next_reads: &[InputRead]) -> ScheduledOutput {
+        let range_starts = next_reads.iter().map(|read| read.partitions.start).dedup().collect_vec();
+        let count_ranges_before = |partition| range_starts.partition_point(|&start| start < partition) as u32;
+        let task_ranges = (0..relay.task_count).map(|task_index| {
+            let partitions = &relay.inputs[0].get_read(task_index).partitions;
+            count_ranges_before(partitions.start)..count_ranges_before(partitions.end)
+        });
+        let slice_count = task_ranges.clone().map(|indices| indices.len() as u32).fold(1, u32::max);
+        let first_range_indices = task_ranges.map(|indices| indices.start).collect();
+        ScheduledOutput { range_starts, first_range_indices, ..ScheduledOutput::new(slice_count, self.predict_size()) }
+    }
+
+    /// The stage has no output until the next level is connected.
+    fn create_relay(&self, task_count: u32, input: ScheduledInput) -> ScheduledStage {
+        let size = self.predict_size();
         let kind = StageKind::Relay { graph_index: self.input.stage_index, output_index: self.input.output_index };
         ScheduledStage {
-            outputs: vec![output],
             estimated_task_seconds: 2.0 * estimate_transfer_seconds(estimate_memory_bytes(size))
                 / f64::from(task_count),
-            ..ScheduledStage::new(kind, task_count, vec![self.create_input(previous_relay_index, reads)])
+            ..ScheduledStage::new(kind, task_count, vec![input])
         }
     }
 }

@@ -22,16 +22,16 @@ pub(super) fn merge_slices(
     deferred_stages: &[&Stage],
 ) {
     for offset in 0..stages.len() {
+        if matches!(stages[offset].kind, StageKind::Relay { .. }) {
+            continue;
+        }
         for output_index in 0..stages[offset].outputs.len() as u32 {
             let (producer, stage_index) = (&stages[offset], first_stage_index + offset as u32);
             let output = &producer.outputs[output_index as usize];
             let inputs = stages.iter().flat_map(|stage| &stage.inputs);
             let inputs = inputs.filter(|input| (input.stage_index, input.output_index) == (stage_index, output_index));
             let reads = inputs.flat_map(|input| &input.reads).filter(|read| !read.producers.is_empty());
-            let boundaries = reads.flat_map(|read| {
-                let first_partition = output.get_first_partition(read.producers.start);
-                [read.partitions.start, read.partitions.end].map(|partition| partition - first_partition)
-            });
+            let boundaries = reads.flat_map(|read| [read.partitions.start, read.partitions.end]);
             let deferred_lengths = deferred_stages
                 .iter()
                 .filter_map(|consumer| choose_slice_length(graph, producer, output_index, consumer));
@@ -70,6 +70,7 @@ fn choose_slice_length(
     }
     let byte_count = estimate_memory_bytes(producer.outputs[output_index as usize].estimated_size);
     let levels = choose_levels(graph.cost_model, (producer.task_count, consumer.task_count), byte_count, 1..=2);
-    let slice_count = MIN_UNDECIDED_SLICE_COUNT.max(if levels.len() == 1 { consumer.task_count } else { 0 });
+    let may_be_direct = levels.len() == 1 || input.has_key_ranges;
+    let slice_count = MIN_UNDECIDED_SLICE_COUNT.max(if may_be_direct { consumer.task_count } else { 0 });
     Some(1 << (output.partition_count / slice_count).max(1).ilog2())
 }

@@ -51,10 +51,18 @@ pub struct Received {
     seen_producers: BTreeSet<(u32, u32)>,
 }
 
+/// Fetched ranges of inputs that the attempt will read again, by key, start and end.
+#[derive(Default)]
+struct RetainedRanges {
+    bodies: BTreeMap<(String, u64, u64), Bytes>,
+    byte_count: usize,
+}
+
 struct SharedState {
     worker: Arc<Worker>,
     local_outputs: Option<Arc<LocalOutputs>>,
     received: Mutex<Received>,
+    retained: Mutex<RetainedRanges>,
     wait_time: Stopwatch,
     request_permits: Semaphore,
 }
@@ -78,6 +86,7 @@ impl AttemptInputs {
             worker: worker.clone(),
             local_outputs,
             received: Mutex::default(),
+            retained: Mutex::default(),
             wait_time: Stopwatch::default(),
             request_permits: Semaphore::new(MAX_REQUEST_COUNT),
         };
@@ -308,13 +317,25 @@ impl Fetcher {
         let head_end = range.end.min(head.len() as u64);
         let head_chunk = (range.start < head_end).then(|| head.slice(range.start as usize..head_end as usize));
         let starts = (range.start.max(head_end)..range.end).step_by(RANGE_BYTES as usize);
-        let chunks = try_join_all(starts.map(|start| async move {
-            let _request = self.shared.request_permits.acquire().await;
-            let range = start..range.end.min(start + RANGE_BYTES);
-            let output = self.shared.worker.query.platform.read_object(location, Some(range)).await;
-            output.map(|output| output.body).map_err(classify_cloud_error)
-        }));
+        let chunks =
+            try_join_all(starts.map(|start| self.fetch_chunk(location, start..range.end.min(start + RANGE_BYTES))));
         Ok((head_chunk.into_iter().chain(chunks.await?).collect(), memory))
+    }
+
+    async fn fetch_chunk(&self, location: &ObjectLocation, range: Range<u64>) -> Result<Bytes, TaskError> {
+        let (shared, query) = (&self.shared, &self.shared.worker.query);
+        let key = query.plan.is_reread(&self.source).then(|| (location.key.clone(), range.start, range.end));
+        if let Some(body) = key.as_ref().and_then(|key| shared.retained.lock().bodies.get(key).cloned()) {
+            return Ok(body);
+        }
+        let _request = shared.request_permits.acquire().await;
+        let body = query.platform.read_object(location, Some(range)).await.map_err(classify_cloud_error)?.body;
+        let retained = &mut *shared.retained.lock();
+        if let Some(key) = key.filter(|_| retained.byte_count < query.platform.max_buffered_bytes / 4) {
+            retained.byte_count += body.len();
+            retained.bodies.insert(key, body.clone());
+        }
+        Ok(body)
     }
 
     fn record_header(&self, producer: TaskId, slice_index: u32, header: &mut SliceHeader) {
