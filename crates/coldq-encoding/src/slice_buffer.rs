@@ -48,6 +48,8 @@ pub struct SliceBuffer {
     pending_bytes: usize,
     slices: Vec<SliceFrames>,
     encoded_bytes: usize,
+    /// The slices that are expected to get rows. Clustered keys fill few of many ranges at a time.
+    active_slice_count: usize,
 }
 
 impl SliceBuffer {
@@ -59,6 +61,7 @@ impl SliceBuffer {
             pending_bytes: 0,
             slices: vec![SliceFrames::default(); slice_count as usize],
             encoded_bytes: 0,
+            active_slice_count: (slice_count as usize).min(TARGET_PENDING_ROW_COUNT / MIN_FRAME_ROW_COUNT),
         }
     }
 
@@ -86,8 +89,8 @@ impl SliceBuffer {
         self.pending_batches.push(batch);
         self.pending_bytes += batch_bytes;
         let frame_row_count =
-            (TARGET_PENDING_ROW_COUNT / self.slices.len()).clamp(MIN_FRAME_ROW_COUNT, TARGET_FRAME_ROW_COUNT);
-        if self.pending_slice_indices.len() >= frame_row_count * self.slices.len()
+            (TARGET_PENDING_ROW_COUNT / self.active_slice_count).clamp(MIN_FRAME_ROW_COUNT, TARGET_FRAME_ROW_COUNT);
+        if self.pending_slice_indices.len() >= frame_row_count * self.active_slice_count
             || self.pending_bytes > max_pending_bytes
         {
             self.encode_pending_rows()?;
@@ -200,6 +203,7 @@ impl SliceBuffer {
 
     fn encode_grouped_rows(&mut self, rows: &RecordBatch, slice_ends: &[usize]) -> Result<()> {
         let mut slice_start = 0;
+        self.active_slice_count = 0;
         for (slice, &slice_end) in self.slices.iter_mut().zip(slice_ends) {
             let previous_length = slice.bytes.len();
             for frame_start in (slice_start..slice_end).step_by(MAX_FRAME_ROW_COUNT) {
@@ -208,6 +212,7 @@ impl SliceBuffer {
             }
             slice.row_count += (slice_end - slice_start) as u64;
             self.encoded_bytes += slice.bytes.len() - previous_length;
+            self.active_slice_count += usize::from(slice_end > slice_start);
             slice_start = slice_end;
         }
         Ok(())
