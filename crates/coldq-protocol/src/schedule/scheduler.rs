@@ -247,7 +247,7 @@ impl<'a> Scheduler<'a> {
         let task_count = task_count.max(relay_task_count.unwrap_or(0));
         let depends_on_sizes =
             stage.is_elastic && !is_aligned || relay_task_count.is_some() && self.graph.exchange_level_count.is_none();
-        if depends_on_sizes && !are_sizes_known(sources, size, task_count, self.observations) {
+        if depends_on_sizes && !are_sizes_known(sources, size, stage.task_count, task_count, self.observations) {
             return true;
         }
         let wait_seconds = self.find_last_source(sources).map_or(0.0, |(_, seconds)| seconds);

@@ -43,6 +43,12 @@ impl Source<'_> {
         self.observed.producers.len() == self.producer_count as usize
     }
 
+    /// Returns true if at least nine tenths of the measured producers wrote rows.
+    pub fn are_most_commits_filled(&self) -> bool {
+        let producers = &self.observed.producers;
+        10 * producers.values().filter(|producer| producer.row_count == 0).count() <= producers.len()
+    }
+
     /// Returns true if more tasks would each read less of this input.
     pub fn is_divided_among_tasks(&self) -> bool {
         self.input.distribution != Distribution::Broadcast
