@@ -142,10 +142,11 @@ impl<'a> Scheduler<'a> {
             true => ranges.clone(),
             false => create_equal_ranges(source.output.partition_count, stage.task_count),
         };
-        let levels = sources
-            .iter()
-            .map(|source| source.choose_relay_levels(self.graph, &get_input_ranges(source)))
-            .collect_vec();
+        let choose_levels = |source: &Source<'_>| match self.find_connected_input(stage, source.input) {
+            Some(_) => Vec::new(),
+            None => source.choose_relay_levels(self.graph, &get_input_ranges(source)),
+        };
+        let levels = sources.iter().map(choose_levels).collect_vec();
         let task_count: u32 = ranges.iter().map(|range| range.task_count).sum();
         let relay_task_count = levels.iter().flatten().map(|level| level.reader_count).max();
         if self.defers_stages && self.should_defer(stage, &sources, &size, task_count, relay_task_count) {
@@ -164,6 +165,7 @@ impl<'a> Scheduler<'a> {
         };
         for (source, levels) in sources.iter().zip(levels) {
             let input = match source.input.distribution {
+                _ if let Some(input) = self.find_connected_input(stage, source.input) => input.clone(),
                 Distribution::Partitioned => source.connect_partitions(
                     &get_input_ranges(source),
                     &levels,
@@ -176,6 +178,19 @@ impl<'a> Scheduler<'a> {
         }
         remove_unneeded_tasks(&mut scheduled, &sources);
         Some(scheduled)
+    }
+
+    /// Returns the reads of an earlier stage whose tasks get the same partitions of `input`. Its relays serve both.
+    fn find_connected_input(&self, stage: &Stage, input: &StageInput) -> Option<&ScheduledInput> {
+        if stage.is_elastic || input.distribution != Distribution::Partitioned {
+            return None;
+        }
+        (0..).zip(&self.graph.stages).find_map(|(graph_index, other)| {
+            let input_index = other.inputs.iter().position(|other_input| other_input == input)?;
+            let (_, scheduled) = self.find_stage(graph_index)?;
+            let has_same_tasks = !other.is_elastic && [other.task_count, scheduled.task_count] == [stage.task_count; 2];
+            has_same_tasks.then(|| &scheduled.inputs[input_index])
+        })
     }
 
     /// Returns `None` until the commits prove the answer.
