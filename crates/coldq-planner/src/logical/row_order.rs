@@ -5,9 +5,13 @@ use std::sync::Arc;
 
 use coldq_functions::row_order::{ELEMENT_INDEX_PREFIX, VirtualColumn, detach_tie_breakers};
 use coldq_scan::ParquetTable;
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result};
+use datafusion::common::{Column, Result};
 use datafusion::datasource::source_as_provider;
+use datafusion::functions_window::row_number::row_number_udwf;
 use datafusion::logical_expr::builder::unnest_with_options;
 use datafusion::logical_expr::{Expr, Limit, LogicalPlan, SkipType, Sort, SortExpr, TableScan, lit};
 use itertools::Itertools;
@@ -99,7 +103,8 @@ pub(super) fn remove_unused_element_indices(plan: LogicalPlan) -> Result<Transfo
     })
 }
 
-/// Drops the tie breakers of a window if the tied rows are equal in every column that is read.
+/// Drops the tie breakers of a window if the tied rows are equal in every column that is read, and those of a sort
+/// that has no ties.
 pub(super) fn remove_unobservable_tie_breakers(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let read_columns = plan.schema().columns().into_iter().collect();
     remove_tie_breakers(plan, read_columns)
@@ -118,6 +123,11 @@ fn remove_tie_breakers(mut plan: LogicalPlan, mut read_columns: HashSet<Column>)
         if is_changed {
             window.window_expr = calls;
         }
+    } else if let LogicalPlan::Sort(sort) = &mut plan
+        && let Some(key_index) = sort.expr.iter().position(|key| is_row_number(&sort.input, &key.expr))
+    {
+        is_changed = key_index + 1 < sort.expr.len();
+        sort.expr.truncate(key_index + 1);
     }
     if matches!(plan, LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_)) {
         read_columns.clear();
@@ -131,6 +141,31 @@ fn remove_tie_breakers(mut plan: LogicalPlan, mut read_columns: HashSet<Column>)
     let mut result = plan.map_children(|input| remove_tie_breakers(input, read_columns.clone()))?;
     result.transformed |= is_changed;
     Ok(result)
+}
+
+/// Returns true if `key` numbers all rows of `plan`, so that none are tied in it.
+#[recursive::recursive]
+fn is_row_number(plan: &LogicalPlan, key: &Expr) -> bool {
+    let index = match key {
+        Expr::Alias(alias) => return is_row_number(plan, &alias.expr),
+        Expr::Cast(cast) if *cast.field.data_type() == DataType::Int64 => return is_row_number(plan, &cast.expr),
+        Expr::WindowFunction(call) => {
+            return call.fun == row_number_udwf().into() && call.params.partition_by.is_empty();
+        }
+        Expr::Column(column) if let Some(index) = plan.schema().maybe_index_of_column(column) => index,
+        _ => return false,
+    };
+    let [input] = plan.inputs()[..] else { return false };
+    match plan {
+        LogicalPlan::Projection(projection) => is_row_number(input, &projection.expr[index]),
+        LogicalPlan::Window(window) if let Some(call_index) = index.checked_sub(input.schema().fields().len()) => {
+            is_row_number(input, &window.window_expr[call_index])
+        }
+        LogicalPlan::Window(_) | LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) => {
+            is_row_number(input, &input.schema().qualified_field(index).into())
+        }
+        _ => false,
+    }
 }
 
 /// Returns the `calls` of a window node without their tie breakers, their partition and order keys, and the tie breakers.
