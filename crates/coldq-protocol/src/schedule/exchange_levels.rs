@@ -11,8 +11,8 @@ pub const MAX_EXCHANGE_LEVEL_COUNT: u32 = 3;
 
 /// What a slice read adds to the whole exchange: its price, if a second of the query's latency is worth $0.10.
 const SHARED_SECONDS_PER_READ: f64 = 4e-6;
-/// The same for a task: its commit, its polls, and its chance of being a straggler.
-const SHARED_SECONDS_PER_TASK: f64 = 5e-5;
+/// The same for a task: its commit, its heartbeats, and the billed time in which it waits.
+const SHARED_SECONDS_PER_TASK: f64 = 3e-4;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) struct ExchangeLevel {
