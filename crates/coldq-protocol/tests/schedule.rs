@@ -188,3 +188,43 @@ fn condition_is_decided_as_soon_as_the_commits_prove_it() {
         assert_eq!((find_consumer(&stages).task_count, commit_count), (expected_task_count, expected_commit_count));
     }
 }
+
+#[test]
+fn narrow_stage_waits_for_more_commits_if_they_are_empty_or_contradict_the_estimate() {
+    for (estimated_task_count, empty_count, expected_commit_count) in [(2, 0, 50), (64, 0, 90), (2, 20, 100)] {
+        let graph = create_graph(100, estimated_task_count, 4096);
+        let rows = create_rows(&graph, |producer, partition| u64::from(producer >= empty_count && partition < 10));
+        let (stages, commit_count) = decide_stages(&graph, &rows);
+        assert_eq!((deliver_rows(&stages, &rows).len(), commit_count), (1, expected_commit_count));
+    }
+}
+
+#[test]
+fn relay_writes_one_slice_for_each_consumer() {
+    let mut graph = create_graph(100, 2, 4096);
+    graph.cost_model.max_task_count = 600;
+    let (stages, _) = decide_stages(&graph, &create_rows(&graph, |_, _| 100_000));
+    let (consumer, input) = (find_consumer(&stages), &find_consumer(&stages).inputs[0]);
+    let output = &stages[input.stage_index as usize].outputs[0];
+    assert_eq!(count_relays(&stages), 1);
+    assert!((0..consumer.task_count).all(|task_index| output.locate_slices(input.get_read(task_index)).len() == 1));
+}
+
+#[test]
+fn stages_that_read_the_same_partitions_share_a_relay() {
+    for (task_count, relay_count) in [(100, 1), (50, 2)] {
+        let mut graph = StageGraph { exchange_level_count: Some(2), ..create_graph(100, 100, 100) };
+        graph.stages.push(Stage { task_count, ..graph.stages[1].clone() });
+        assert_eq!(count_relays(&schedule_from_estimates(&graph)), relay_count);
+    }
+}
+
+#[test]
+fn clustered_key_ranges_need_no_relay() {
+    let mut graph = create_graph(500, 1000, 2000);
+    (graph.stages[1].inputs[0].has_key_ranges, graph.cost_model.max_task_count) = (true, 1000);
+    graph.stages[1].inputs[0].is_required = true;
+    let rows = create_rows(&graph, |producer, partition| if partition / 4 == producer { 10_000_000 } else { 0 });
+    let (stages, _) = decide_stages(&graph, &rows);
+    assert_eq!((deliver_rows(&stages, &rows).len(), count_relays(&stages)), (1000, 0));
+}

@@ -16,6 +16,7 @@ const QUERIES: &[&str] = &[
      FROM quotes GROUP BY ALL",
     "SELECT DISTINCT ON (symbol) id FROM quotes ORDER BY venue ~, id~ -- ordered",
     "SELECT id FROM quotes ORDER BY venue DESC ~, id~ -- ordered",
+    "SELECT id, row_number() OVER (ORDER BY venue ~, id~) AS n FROM quotes ORDER BY n DESC -- ordered",
     "SELECT id FROM quotes ORDER BY symbol ~, id~ LIMIT 5 OFFSET 40",
     "SELECT id FROM quotes ~ORDER BY id~ LIMIT 3 OFFSET 2500",
     "SELECT id FROM quotes ~ORDER BY id~ OFFSET 3990",
@@ -50,6 +51,10 @@ const QUERIES: &[&str] = &[
 
 /// Each query has the result of the next one.
 const EQUIVALENT_QUERIES: &[[&str; 2]] = &[
+    [
+        "SELECT id, row_number() OVER (PARTITION BY venue ORDER BY id DESC) AS n FROM quotes ORDER BY n -- ordered",
+        "SELECT id, rank() OVER (PARTITION BY venue ORDER BY id DESC) AS n FROM quotes ORDER BY n, id -- ordered",
+    ],
     [
         "SELECT l.rowid, r.rowid FROM (SELECT ts, rowid FROM trades) l JOIN (SELECT ts, rowid FROM quotes) r USING (ts)",
         "SELECT l.id, r.id FROM trades l JOIN quotes r USING (ts)",
@@ -150,6 +155,7 @@ async fn a_query_that_cannot_observe_the_order_has_no_keys_for_it() -> Result<()
         "SELECT t.* FROM trades t JOIN quotes USING (symbol, ts) UNION ALL FROM quotes",
         "SELECT DISTINCT symbol, unnest([venue, day]) FROM quotes",
         "SELECT symbol, ts FROM quotes ORDER BY ALL",
+        "FROM (SELECT row_number() OVER (ORDER BY ts) AS n, ts FROM quotes) WHERE n % 7 = 0 ORDER BY n",
         "SELECT symbol, lead(ts) OVER (PARTITION BY symbol ORDER BY ts) - ts FROM quotes",
         "SELECT rank() OVER (ORDER BY ts), sum(id) OVER (PARTITION BY symbol ORDER BY ts) FROM quotes",
         "WITH r AS (SELECT id, rank() OVER (ORDER BY ts) AS x FROM quotes) SELECT sum(id), (SELECT max(x) FROM r) FROM r",
