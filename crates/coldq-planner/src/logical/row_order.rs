@@ -3,17 +3,16 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use coldq_functions::KernelId;
 use coldq_functions::row_order::{ELEMENT_INDEX_PREFIX, VirtualColumn, detach_tie_breakers};
 use coldq_scan::ParquetTable;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, Result};
 use datafusion::common::{Column, Result};
 use datafusion::datasource::source_as_provider;
 use datafusion::functions_window::row_number::row_number_udwf;
 use datafusion::logical_expr::builder::unnest_with_options;
-use datafusion::logical_expr::{Expr, Limit, LogicalPlan, SkipType, Sort, SortExpr, TableScan, lit};
+use datafusion::logical_expr::{Expr, ExprSchemable, Limit, LogicalPlan, SkipType, Sort, SortExpr, TableScan, lit};
 use itertools::Itertools;
 
 fn rewrite_nodes(
@@ -148,7 +147,9 @@ fn remove_tie_breakers(mut plan: LogicalPlan, mut read_columns: HashSet<Column>)
 fn is_row_number(plan: &LogicalPlan, key: &Expr) -> bool {
     let index = match key {
         Expr::Alias(alias) => return is_row_number(plan, &alias.expr),
-        Expr::Cast(cast) if *cast.field.data_type() == DataType::Int64 => return is_row_number(plan, &cast.expr),
+        Expr::ScalarFunction(call) if KernelId::identify_function(&call.func) == Some(KernelId::MonotonicCast) => {
+            return matches!(key.get_type(plan.schema()), Ok(DataType::Int64)) && is_row_number(plan, &call.args[0]);
+        }
         Expr::WindowFunction(call) => {
             return call.fun == row_number_udwf().into() && call.params.partition_by.is_empty();
         }

@@ -11,8 +11,11 @@ pub const MAX_EXCHANGE_LEVEL_COUNT: u32 = 3;
 
 /// What a slice read adds to the whole exchange: its price, if a second of the query's latency is worth $0.10.
 const SHARED_SECONDS_PER_READ: f64 = 4e-6;
-/// The same for a task: its commit, its heartbeats, and the billed time in which it waits.
-const SHARED_SECONDS_PER_TASK: f64 = 3e-4;
+/// The same for a task: its commit, its polls, and its chance of being a straggler.
+const SHARED_SECONDS_PER_TASK: f64 = 5e-5;
+
+/// A level waits for its slowest task. That adds this fraction of a stage's latency for each doubling of the consumers.
+const TAIL_FRACTION_PER_DOUBLING: f64 = 0.25;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) struct ExchangeLevel {
@@ -74,11 +77,13 @@ fn create_levels(producer_count: u32, consumer_count: u32, group_sizes: &[u32]) 
 }
 
 fn estimate_seconds(cost_model: CostModel, levels: &[ExchangeLevel], byte_count: f64) -> f64 {
+    let consumer_count = levels.last().map_or(1.0, |level| f64::from(level.reader_count));
+    let latency_seconds = cost_model.stage_latency_seconds * (1.0 + TAIL_FRACTION_PER_DOUBLING * consumer_count.log2());
     let estimate_level_seconds = |(level_index, level): (usize, &ExchangeLevel)| {
         let (group_size, reader_count) = (f64::from(level.group_size), f64::from(level.reader_count));
         // An intermediate task both receives and sends its rows.
         let transfer_count = if level_index + 1 < levels.len() { 2.0 } else { 1.0 };
-        cost_model.stage_latency_seconds
+        latency_seconds
             + group_size * (SLICE_READ_SECONDS + reader_count * SHARED_SECONDS_PER_READ)
             + reader_count * SHARED_SECONDS_PER_TASK
             + transfer_count * estimate_transfer_seconds(byte_count / reader_count)

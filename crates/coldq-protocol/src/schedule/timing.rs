@@ -27,8 +27,6 @@ const RELEASE_FRACTION: f64 = 0.1;
 const MAX_RESIDENT_STAGE_SECONDS: f64 = 5.0;
 /// The fraction that a narrow consumer waits for. The last producers are stragglers, whose time it can use.
 const MOSTLY_COMMITTED_FRACTION: f64 = 0.9;
-/// The planner's width confirms a measured one if it is at most this many times as large.
-const MAX_OVERESTIMATE_FACTOR: u32 = 4;
 
 /// Returns true if enough producers have committed to choose `task_count`, the width of a stage or of its relays.
 pub(super) fn are_sizes_known(
@@ -38,11 +36,10 @@ pub(super) fn are_sizes_known(
     task_count: u32,
     observations: &Observations,
 ) -> bool {
+    let is_as_planned = task_count.abs_diff(planned_task_count) <= task_count.min(planned_task_count);
     // The first producers to commit may be those with the fewest rows, so a narrow stage needs more evidence.
     let choose_min_fraction = |source: &Source<'_>| match task_count {
-        _ if task_count * MAX_OVERESTIMATE_FACTOR >= planned_task_count && source.are_most_commits_filled() => {
-            observations.compute_launch_fraction()
-        }
+        _ if is_as_planned && source.are_most_commits_filled() => observations.compute_launch_fraction(),
         1 if !source.are_most_commits_filled() => 1.0,
         ..=MAX_NARROW_TASK_COUNT => MOSTLY_COMMITTED_FRACTION,
         _ => observations.compute_launch_fraction(),

@@ -3,6 +3,7 @@
 //! Invariant: a stream ends only after the slice of every producer of its group was read from that producer's commit,
 //! and matched its checksums and its row count. A missing commit is waited for, and never taken for an empty one.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::pin::Pin;
@@ -23,7 +24,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use itertools::Itertools;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 
 use super::context::Worker;
 use super::local_completion::LocalOutputs;
@@ -51,11 +52,25 @@ pub struct Received {
     seen_producers: BTreeSet<(u32, u32)>,
 }
 
-/// Fetched ranges of inputs that the attempt will read again, by key, start and end.
+/// Ranges of inputs that the attempt will read again, by key, start and end.
 #[derive(Default)]
 struct RetainedRanges {
-    bodies: BTreeMap<(String, u64, u64), Bytes>,
-    byte_count: usize,
+    bodies: BTreeMap<(String, u64, u64), Arc<OnceCell<Bytes>>>,
+    byte_count: u64,
+}
+
+impl RetainedRanges {
+    /// Returns the cell that all reads of a range share, unless other ranges fill `max_byte_count`.
+    fn get_cell(&mut self, location: &ObjectLocation, range: &Range<u64>, max_byte_count: u64) -> Arc<OnceCell<Bytes>> {
+        match self.bodies.entry((location.key.clone(), range.start, range.end)) {
+            Entry::Occupied(entry) => entry.get().clone(),
+            Entry::Vacant(_) if self.byte_count >= max_byte_count => Arc::default(),
+            Entry::Vacant(entry) => {
+                self.byte_count += range.end - range.start;
+                entry.insert(Arc::default()).clone()
+            }
+        }
+    }
 }
 
 struct SharedState {
@@ -324,18 +339,13 @@ impl Fetcher {
 
     async fn fetch_chunk(&self, location: &ObjectLocation, range: Range<u64>) -> Result<Bytes, TaskError> {
         let (shared, query) = (&self.shared, &self.shared.worker.query);
-        let key = query.plan.is_reread(&self.source).then(|| (location.key.clone(), range.start, range.end));
-        if let Some(body) = key.as_ref().and_then(|key| shared.retained.lock().bodies.get(key).cloned()) {
-            return Ok(body);
-        }
-        let _request = shared.request_permits.acquire().await;
-        let body = query.platform.read_object(location, Some(range)).await.map_err(classify_cloud_error)?.body;
-        let retained = &mut *shared.retained.lock();
-        if let Some(key) = key.filter(|_| retained.byte_count < query.platform.max_buffered_bytes / 4) {
-            retained.byte_count += body.len();
-            retained.bodies.insert(key, body.clone());
-        }
-        Ok(body)
+        let max_retained_bytes = if query.plan.is_reread(&self.source) { self.max_buffered_bytes / 4 } else { 0 };
+        let body = shared.retained.lock().get_cell(location, &range, max_retained_bytes);
+        let read_body = async || {
+            let _request = shared.request_permits.acquire().await;
+            query.platform.read_object(location, Some(range)).await.map(|output| output.body)
+        };
+        body.get_or_try_init(read_body).await.cloned().map_err(classify_cloud_error)
     }
 
     fn record_header(&self, producer: TaskId, slice_index: u32, header: &mut SliceHeader) {

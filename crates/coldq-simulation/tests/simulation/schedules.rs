@@ -58,7 +58,7 @@ fn following_a_lost_decision_is_caught() {
 /// Coordinators that have seen different commits divide the partitions differently.
 fn assert_decision_bug_is_caught(bug: InjectedBug) {
     let mut builder = crate::create_builder(1.0);
-    builder.duration_spread = 0.9;
+    (builder.duration_spread, builder.size_error_exponent) = (0.9, 1);
     builder.add_scan(100, 4);
     builder.add_elastic_exchange(10);
     builder.add_direct_exchange(1);
