@@ -98,14 +98,11 @@ impl EncodeContext<'_> {
     /// Registers an input of the stage, and returns its index for [`TaskIo::read_input`].
     pub fn add_input(&self, input: StageInput) -> u32 {
         let inputs = &mut self.registrations.lock().inputs;
-        if let Some(input_index) =
-            inputs.iter().position(|&existing| StageInput { is_reread: false, ..existing } == input)
-        {
-            inputs[input_index].is_reread = true;
-            return input_index as u32;
-        }
-        inputs.push(input);
-        inputs.len() as u32 - 1
+        let input_index = inputs.iter().position(|existing| *existing == input).unwrap_or_else(|| {
+            inputs.push(input);
+            inputs.len() - 1
+        });
+        input_index as u32
     }
 
     pub fn encode_expression(&self, expression: &Expression) -> Result<Vec<u8>> {

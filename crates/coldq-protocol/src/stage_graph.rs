@@ -129,21 +129,11 @@ pub struct StageInput {
     pub is_divisible: bool,
     /// True if the partitions are ranges of a key, so that a producer of clustered rows writes to few of them.
     pub has_key_ranges: bool,
-    /// True if the program reads the input several times, as in a self-join. A task then keeps the encoded rows.
-    pub is_reread: bool,
 }
 
 impl StageInput {
     pub fn new(stage_index: u32, output_index: u32, distribution: Distribution) -> Self {
-        Self {
-            stage_index,
-            output_index,
-            distribution,
-            is_required: false,
-            is_divisible: false,
-            has_key_ranges: false,
-            is_reread: false,
-        }
+        Self { stage_index, output_index, distribution, is_required: false, is_divisible: false, has_key_ranges: false }
     }
 }
 

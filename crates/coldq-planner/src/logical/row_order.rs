@@ -128,6 +128,13 @@ fn remove_tie_breakers(mut plan: LogicalPlan, mut read_columns: HashSet<Column>)
         is_changed = key_index + 1 < sort.expr.len();
         sort.expr.truncate(key_index + 1);
     }
+    let expressions = match &plan {
+        LogicalPlan::Projection(projection) => {
+            let indices = read_columns.iter().filter_map(|column| projection.schema.maybe_index_of_column(column));
+            indices.map(|index| projection.expr[index].clone()).collect()
+        }
+        _ => plan.expressions(),
+    };
     if matches!(plan, LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_)) {
         read_columns.clear();
     } else if !matches!(
@@ -136,7 +143,7 @@ fn remove_tie_breakers(mut plan: LogicalPlan, mut read_columns: HashSet<Column>)
     ) {
         read_columns.extend(plan.inputs().iter().flat_map(|input| input.schema().columns()));
     }
-    read_columns.extend(plan.expressions().iter().flat_map(Expr::column_refs).cloned());
+    read_columns.extend(expressions.iter().flat_map(Expr::column_refs).cloned());
     let mut result = plan.map_children(|input| remove_tie_breakers(input, read_columns.clone()))?;
     result.transformed |= is_changed;
     Ok(result)

@@ -69,11 +69,6 @@ impl Plan {
         inputs.collect()
     }
 
-    pub fn is_reread(&self, source: &InputSource) -> bool {
-        matches!(self.get_stage(source.consumer.stage_index).kind, StageKind::Program { graph_index }
-            if self.graph.get_stage(graph_index).inputs[source.input_index as usize].is_reread)
-    }
-
     /// Returns the stages whose lists `phase` is the first to read, unless it has them complete.
     pub fn list_published_stages<'a>(&'a self, phase: &'a Phase) -> impl Iterator<Item = u32> + 'a {
         let reads = self.list_stages().flat_map(|(reader_index, reader)| {

@@ -3,7 +3,6 @@
 //! Invariant: a stream ends only after the slice of every producer of its group was read from that producer's commit,
 //! and matched its checksums and its row count. A missing commit is waited for, and never taken for an empty one.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::pin::Pin;
@@ -24,7 +23,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use itertools::Itertools;
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::context::Worker;
 use super::local_completion::LocalOutputs;
@@ -52,32 +51,10 @@ pub struct Received {
     seen_producers: BTreeSet<(u32, u32)>,
 }
 
-/// Ranges of inputs that the attempt will read again, by key, start and end.
-#[derive(Default)]
-struct RetainedRanges {
-    bodies: BTreeMap<(String, u64, u64), Arc<OnceCell<Bytes>>>,
-    byte_count: u64,
-}
-
-impl RetainedRanges {
-    /// Returns the cell that all reads of a range share, unless other ranges fill `max_byte_count`.
-    fn get_cell(&mut self, location: &ObjectLocation, range: &Range<u64>, max_byte_count: u64) -> Arc<OnceCell<Bytes>> {
-        match self.bodies.entry((location.key.clone(), range.start, range.end)) {
-            Entry::Occupied(entry) => entry.get().clone(),
-            Entry::Vacant(_) if self.byte_count >= max_byte_count => Arc::default(),
-            Entry::Vacant(entry) => {
-                self.byte_count += range.end - range.start;
-                entry.insert(Arc::default()).clone()
-            }
-        }
-    }
-}
-
 struct SharedState {
     worker: Arc<Worker>,
     local_outputs: Option<Arc<LocalOutputs>>,
     received: Mutex<Received>,
-    retained: Mutex<RetainedRanges>,
     wait_time: Stopwatch,
     request_permits: Semaphore,
 }
@@ -101,7 +78,6 @@ impl AttemptInputs {
             worker: worker.clone(),
             local_outputs,
             received: Mutex::default(),
-            retained: Mutex::default(),
             wait_time: Stopwatch::default(),
             request_permits: Semaphore::new(MAX_REQUEST_COUNT),
         };
@@ -332,20 +308,13 @@ impl Fetcher {
         let head_end = range.end.min(head.len() as u64);
         let head_chunk = (range.start < head_end).then(|| head.slice(range.start as usize..head_end as usize));
         let starts = (range.start.max(head_end)..range.end).step_by(RANGE_BYTES as usize);
-        let chunks =
-            try_join_all(starts.map(|start| self.fetch_chunk(location, start..range.end.min(start + RANGE_BYTES))));
+        let chunks = try_join_all(starts.map(|start| async move {
+            let _request = self.shared.request_permits.acquire().await;
+            let range = start..range.end.min(start + RANGE_BYTES);
+            let output = self.shared.worker.query.platform.read_object(location, Some(range)).await;
+            output.map(|output| output.body).map_err(classify_cloud_error)
+        }));
         Ok((head_chunk.into_iter().chain(chunks.await?).collect(), memory))
-    }
-
-    async fn fetch_chunk(&self, location: &ObjectLocation, range: Range<u64>) -> Result<Bytes, TaskError> {
-        let (shared, query) = (&self.shared, &self.shared.worker.query);
-        let max_retained_bytes = if query.plan.is_reread(&self.source) { self.max_buffered_bytes / 4 } else { 0 };
-        let body = shared.retained.lock().get_cell(location, &range, max_retained_bytes);
-        let read_body = async || {
-            let _request = shared.request_permits.acquire().await;
-            query.platform.read_object(location, Some(range)).await.map(|output| output.body)
-        };
-        body.get_or_try_init(read_body).await.cloned().map_err(classify_cloud_error)
     }
 
     fn record_header(&self, producer: TaskId, slice_index: u32, header: &mut SliceHeader) {
