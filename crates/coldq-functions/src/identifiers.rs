@@ -35,6 +35,8 @@ define_identifiers!(
     [
         Abs = "abs",
         Add = "add",
+        Concat = "concat",
+        ConcatWithSeparator = "concat_ws",
         DateDiff = "date_diff",
         Divide = "divide",
         FloorDivide = "floor_divide",

@@ -4,6 +4,7 @@
 //! remaining [`Split`]s. On a worker, `read` prunes pages and fetches bytes ahead of `decode`.
 
 mod codec;
+mod computed_bounds;
 mod decode;
 mod definition;
 mod estimates;

@@ -87,7 +87,7 @@ pub(crate) struct ValueRanges {
     pub minimums: ColumnarValue,
     pub maximums: ColumnarValue,
     pub may_be_null: BooleanBuffer,
-    may_be_value: BooleanBuffer,
+    pub may_be_value: BooleanBuffer,
 }
 
 pub(crate) struct Evaluator<'a> {
@@ -104,7 +104,7 @@ impl<'a> Evaluator<'a> {
         Self { containers, container_count: containers.get_container_count() }
     }
 
-    fn fill_bits(&self, value: bool) -> BooleanBuffer {
+    pub fn fill_bits(&self, value: bool) -> BooleanBuffer {
         if value {
             BooleanBuffer::new_set(self.container_count)
         } else {
@@ -231,9 +231,7 @@ impl<'a> Evaluator<'a> {
     fn match_prefix(&self, like: &LikeExpr) -> Option<Outcomes> {
         let pattern = get_literal(like.pattern()).filter(|_| !like.case_insensitive())?;
         let prefix = pattern.try_as_str()??.strip_suffix('%').filter(|prefix| !prefix.contains(['%', '_', '\\']))?;
-        let last_character = prefix.chars().next_back()?;
-        let mut successor = prefix[..prefix.len() - last_character.len_utf8()].to_owned();
-        successor.push(char::from_u32(u32::from(last_character) + 1)?);
+        let successor = get_successor(prefix)?;
         let ranges = self.compute_ranges(like.expr())?;
         let compare_to_text = |operator, text: &str| {
             let bound = ScalarValue::from(text).cast_to(&pattern.data_type()).ok()?;
@@ -265,7 +263,7 @@ impl<'a> Evaluator<'a> {
         }
     }
 
-    /// Handles a literal, a column, and a nondecreasing function of either.
+    /// Handles a literal, a column, and concatenations and nondecreasing functions of those.
     pub fn compute_ranges(&self, expression: &Expression) -> Option<ValueRanges> {
         if let Some(value) = get_literal(expression) {
             return Some(self.create_literal_range(value));
@@ -273,11 +271,13 @@ impl<'a> Evaluator<'a> {
         if let Some(column) = expression.downcast_ref::<Column>() {
             return Some(self.get_column_ranges(column.index()));
         }
+        if let Some(ranges) = self.compute_concatenated_ranges(expression) {
+            return Some(ranges);
+        }
         let children = expression.children();
         let argument_index = children.iter().positions(|child| get_literal(child).is_none()).exactly_one().ok()?;
         let argument = self.compute_ranges(children[argument_index])?;
-        let has_null_literal = children.iter().any(|child| get_literal(child).is_some_and(ScalarValue::is_null));
-        if has_null_literal || !is_nondecreasing(expression, argument_index, &argument.minimums.data_type()) {
+        if !is_nondecreasing(expression, argument_index, &argument.minimums.data_type()) {
             return None;
         }
         let mut arguments = children.into_iter().cloned().collect_vec();
@@ -346,6 +346,14 @@ impl<'a> Evaluator<'a> {
             may_be_null: collect_outcome(None),
         })
     }
+}
+
+/// Returns the least string above all that start with `prefix`.
+pub(crate) fn get_successor(prefix: &str) -> Option<String> {
+    let mut successor = prefix.to_owned();
+    let last_character = successor.pop()?;
+    successor.push(char::from_u32(u32::from(last_character) + 1)?);
+    Some(successor)
 }
 
 /// Rewrites `expression` to read a batch that has only the columns at `column_indices`.

@@ -25,7 +25,7 @@ async fn stages_after_a_filter_that_keeps_nothing_get_one_task_each() -> Result<
 
 #[tokio::test]
 async fn aggregate_after_a_filter_that_keeps_everything_becomes_wide() -> Result<()> {
-    let sql = "SELECT id + value, count(*) FROM large WHERE id // 100000000 = 0 AND value // 100000 = 0 GROUP BY ALL";
+    let sql = "SELECT id + value, count(*) FROM large WHERE (id + id) // 100000000 = 0 AND (value + value) // 100000 = 0 GROUP BY ALL";
     let (planned_counts, task_counts) = compare_task_counts(sql).await?;
     assert!(
         planned_counts[1] == 2 && task_counts[1] > 10,
