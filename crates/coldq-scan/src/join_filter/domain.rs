@@ -30,9 +30,9 @@ pub fn merge_ranges(ranges: impl IntoIterator<Item = TimeRange>) -> Vec<TimeRang
     ranges.into_iter().sorted_unstable().coalesce(merge_pair).collect()
 }
 
-/// Returns the first of the merged `ranges` that overlaps `first..=last`.
-fn find_overlap(ranges: &[TimeRange], (first, last): TimeRange) -> Option<TimeRange> {
-    ranges.get(ranges.partition_point(|range| range.1 < first)).copied().filter(|range| range.0 <= last)
+/// Returns those of the merged `ranges` that overlap `first..=last`.
+fn iterate_overlaps(ranges: &[TimeRange], (first, last): TimeRange) -> impl Iterator<Item = &TimeRange> {
+    ranges[ranges.partition_point(|range| range.1 < first)..].iter().take_while(move |range| range.0 <= last)
 }
 
 pub(super) fn convert_times(times: &ArrayRef) -> Result<Int64Array> {
@@ -94,8 +94,8 @@ impl JoinDomain {
 
     /// Returns true if the domain has all of `range` for the key of a row.
     pub fn covers_range(&self, compare: Option<&DynComparator>, row_index: usize, range: TimeRange) -> bool {
-        let overlap = find_overlap(self.find_ranges(compare, row_index, &mut 0), range);
-        overlap.is_some_and(|(first, last)| first <= range.0 && range.1 <= last)
+        let overlap = iterate_overlaps(self.find_ranges(compare, row_index, &mut 0), range).next();
+        overlap.is_some_and(|&(first, last)| first <= range.0 && range.1 <= last)
     }
 
     pub fn test_rows(&self, keys: Option<&ArrayRef>, times: &ArrayRef) -> Result<BooleanBuffer> {
@@ -109,7 +109,7 @@ impl JoinDomain {
             }
             is_in_range
                 && times.is_valid(index)
-                && find_overlap(self.find_ranges(compare.as_ref(), index, &mut hint), (time, time)).is_some()
+                && iterate_overlaps(self.find_ranges(compare.as_ref(), index, &mut hint), (time, time)).next().is_some()
         }))
     }
 
@@ -126,25 +126,50 @@ impl JoinDomain {
     }
 
     /// Returns which of `count` containers may have a row of the domain, given the bounds of their keys and times.
-    pub fn test_bounds(&self, [keys, times]: &[Option<Bounds>; 2], count: usize) -> Result<BooleanBuffer> {
+    pub fn test_bounds(&self, bounds: &[Option<Bounds>; 2], count: usize) -> Result<BooleanBuffer> {
+        Ok(self.estimate_read_fractions(bounds, count, 1.0)?.iter().map(|&fraction| fraction > 0.0).collect())
+    }
+
+    /// Returns the fraction of each container that is read for the domain, if each range reads `range_overhead` beyond its
+    /// part of the container's period. It is zero only if the container has no row of the domain.
+    pub fn estimate_read_fractions(
+        &self,
+        [keys, times]: &[Option<Bounds>; 2],
+        count: usize,
+        range_overhead: f64,
+    ) -> Result<Vec<f64>> {
         let [compare_minimum, compare_maximum] =
             [0, 1].map(|end| self.create_comparator(keys.as_ref().map(|keys| &keys[end])));
         let comparators = compare_minimum?.zip(compare_maximum?).zip(keys.as_ref());
         let convert_bounds =
             |[firsts, lasts]: &Bounds| Result::<_>::Ok([convert_times(firsts)?, convert_times(lasts)?]);
         let times = times.as_ref().map(convert_bounds).transpose()?;
-        Ok(BooleanBuffer::collect_bool(count, |index| {
-            let range = times.as_ref().map_or(ALL_TIMES, |times| get_range(times, index));
-            let overlaps = |ranges| find_overlap(ranges, range).is_some();
-            overlaps(&self.all_ranges)
-                && comparators.as_ref().is_none_or(|((compare_minimum, compare_maximum), [_, maximums])| {
-                    // An unknown minimum sorts before every key.
-                    let start = self.key_ranges.partition_point(|(key, _)| compare_minimum(*key, index).is_lt());
-                    let is_inside =
-                        |(key, _): &&(usize, _)| maximums.is_null(index) || compare_maximum(*key, index).is_le();
-                    let mut candidates = self.key_ranges[start..].iter().take_while(is_inside);
-                    candidates.any(|(key, ranges)| key - start == MAX_TESTED_KEY_COUNT || overlaps(ranges))
-                })
-        }))
+        let estimate_container = |index: usize| {
+            let period = times.as_ref().map_or(ALL_TIMES, |times| get_range(times, index));
+            let measure_range = |range: &TimeRange| {
+                let length = range.1.min(period.1).abs_diff(range.0.max(period.0));
+                range_overhead + (length as f64 + 1.0) / (period.1.abs_diff(period.0) as f64 + 1.0)
+            };
+            let measure_ranges = |ranges| sum_fractions(iterate_overlaps(ranges, period).map(measure_range));
+            let time_fraction = measure_ranges(&self.all_ranges);
+            let Some(((compare_minimum, compare_maximum), [_, maximums])) =
+                comparators.as_ref().filter(|_| time_fraction > 0.0)
+            else {
+                return time_fraction;
+            };
+            // An unknown minimum sorts before every key.
+            let start = self.key_ranges.partition_point(|(key, _)| compare_minimum(*key, index).is_lt());
+            let is_inside = |(key, _): &&(usize, _)| maximums.is_null(index) || compare_maximum(*key, index).is_le();
+            let candidates = self.key_ranges[start..].iter().take_while(is_inside);
+            let fractions = candidates
+                .map(|(key, ranges)| if key - start == MAX_TESTED_KEY_COUNT { 1.0 } else { measure_ranges(ranges) });
+            sum_fractions(fractions).min(time_fraction)
+        };
+        Ok((0..count).map(estimate_container).collect())
     }
+}
+
+/// Returns at most 1, and reads no fraction after reaching it.
+fn sum_fractions(mut fractions: impl Iterator<Item = f64>) -> f64 {
+    fractions.try_fold(0.0, |sum, fraction| Some(sum + fraction).filter(|&sum| sum < 1.0)).unwrap_or(1.0)
 }

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BinaryViewArray, RecordBatch, UInt32Array};
-use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use bytes::Bytes;
 use coldq_catalog::{decode_arrays, encode_arrays};
@@ -29,6 +28,9 @@ use crate::exec::Distribution;
 use crate::pruning::Evaluator;
 use crate::read::{RateFractions, RequestBudget, divide_request_rates};
 use crate::{Split, TableScanExec, TaskAssignment, convert_error};
+
+/// What one key and time costs in a split that is a whole file: the footer, and a row group of up to a million rows.
+const FILE_FRACTION_PER_RANGE: f64 = 0.125;
 
 impl TableScanExec {
     pub fn list_join_filters(&self) -> Vec<JoinFilter> {
@@ -58,7 +60,10 @@ async fn read_domains(plans: &[Plan], context: &Arc<TaskContext>) -> Result<Vec<
         .await
 }
 
-/// Emits each split that may have a row in all domains, which are its children, with the split's partition.
+/// Emits the splits that may have a row in all domains, which are its children, with their partitions.
+///
+/// The scan gets its width from the number of output rows. So a row has the work of one whole split: a row group, or
+/// several files of which the task will skip most row groups.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ListSplits {
     splits: Arc<FileRecords>,
@@ -109,20 +114,31 @@ impl ListSplits {
             let arrays = bytes.as_deref().map(decode_arrays).transpose().map_err(convert_error)?;
             Ok(arrays.and_then(|arrays| arrays.try_into().ok()))
         };
-        let mut is_kept = BooleanBuffer::new_set(splits.len());
+        let mut fractions = vec![1.0_f64; splits.len()];
         for (domain, [keys, times]) in domains.iter().zip(&self.bounds) {
-            is_kept &= &domain.test_bounds(&[decode_bounds(keys)?, decode_bounds(times)?], splits.len())?;
+            let bounds = [decode_bounds(keys)?, decode_bounds(times)?];
+            let estimates = domain.estimate_read_fractions(&bounds, splits.len(), FILE_FRACTION_PER_RANGE)?;
+            fractions.iter_mut().zip(estimates).for_each(|(fraction, estimate)| *fraction = fraction.min(estimate));
         }
-        let (kept_count, mut partitions) = (is_kept.count_set_bits(), vec![Vec::new(); self.task_count as usize]);
-        for (rank, index) in is_kept.set_indices().enumerate() {
-            let balanced_index = rank * partitions.len() / kept_count;
-            partitions[self.task_indices.as_ref().map_or(balanced_index, |tasks| tasks[index] as usize)]
-                .push(splits[index].clone());
+        let (mut groups, mut free_fraction) = (Vec::<(usize, Vec<Split>)>::new(), 0.0);
+        for (index, split) in splits.into_iter().enumerate().filter(|(index, _)| fractions[*index] > 0.0) {
+            let fraction = if split.row_group.is_some() || self.has_fixed_tasks() { 1.0 } else { fractions[index] };
+            match groups.last_mut().filter(|_| fraction <= free_fraction) {
+                Some((_, group)) => group.push(split),
+                None => {
+                    groups.push((index, vec![split]));
+                    free_fraction = 1.0;
+                }
+            }
+            free_fraction -= fraction;
         }
-        let splits = partitions.iter().flatten().map(std::slice::from_ref);
+        let splits = groups.iter().map(|(_, splits)| &splits[..]);
         let records = splits.clone().map(encode_splits).zip(divide_request_rates(splits));
         let records: Vec<Vec<u8>> = records.map(|record| encode_record(&record)).try_collect()?;
-        let indices = (0..).zip(&partitions).flat_map(|(index, splits)| std::iter::repeat_n(index, splits.len()));
+        let indices = groups.iter().enumerate().map(|(rank, (index, _))| match &self.task_indices {
+            Some(task_indices) => task_indices[*index],
+            None => (rank * self.task_count as usize / groups.len()) as u32,
+        });
         Ok(vec![Arc::new(BinaryViewArray::from_iter_values(records)), Arc::new(UInt32Array::from_iter_values(indices))])
     }
 }
