@@ -44,6 +44,7 @@ pub const NODE_CODECS: &[&dyn NodeCodec] = &[
     OperatorCodec::<band::BandJoin>::INSTANCE,
     OperatorCodec::<capture::CaptureColumns>::INSTANCE,
     OperatorCodec::<capture::ReadCapturedColumns>::INSTANCE,
+    OperatorCodec::<cells::DivideCells>::INSTANCE,
     OperatorCodec::<cells::RouteToCells>::INSTANCE,
     OperatorCodec::<hash_aggregate::CountSets>::INSTANCE,
     OperatorCodec::<hash_aggregate::SplitSets>::INSTANCE,

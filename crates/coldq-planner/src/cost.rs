@@ -13,7 +13,6 @@ pub(crate) const JOIN_BUILD_SECONDS_PER_ROW: f64 = 50e-9;
 pub(crate) const JOIN_PROBE_SECONDS_PER_ROW: f64 = 25e-9;
 pub(crate) const PAIR_SECONDS: f64 = 3e-9;
 pub(crate) const SORT_SECONDS_PER_ROW: f64 = 150e-9;
-pub(crate) const WINDOW_SECONDS_PER_ROW: f64 = 100e-9;
 
 pub(crate) fn estimate_row_bytes(schema: &Schema) -> f64 {
     let estimate_value_bytes = |data_type: &DataType| match data_type {

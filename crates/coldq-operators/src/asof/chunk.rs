@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, evaluate_expressions, evaluate_to_array};
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, RecordBatchOptions, UInt32Array};
+use datafusion::arrow::array::{
+    Array, ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder, RecordBatch, RecordBatchOptions, UInt32Array,
+};
 use datafusion::arrow::buffer::{BooleanBuffer, NullBuffer};
 use datafusion::arrow::compute::{filter_record_batch, take, take_record_batch};
 use datafusion::error::Result;
@@ -119,9 +121,14 @@ impl JoinedChunk {
         self.left_batches.iter().map(select_rows).collect()
     }
 
-    /// Returns the latest right row of each key, and the matches of the unresolved left rows.
-    pub fn collect_candidate_rows(&self) -> Result<RecordBatch> {
-        let mut row_indices = self.matches.latest_rows.clone();
+    /// Returns the latest right row of each key.
+    pub fn collect_latest_rows(&self) -> Result<RecordBatch> {
+        self.select_right_rows(&self.matches.latest_rows)
+    }
+
+    /// Returns the matches of the unresolved left rows.
+    pub fn collect_deferred_matches(&self) -> Result<RecordBatch> {
+        let mut row_indices = Vec::new();
         for batch in &self.left_batches {
             for row_index in (!&self.find_resolved_rows(batch)).set_indices() {
                 row_indices.extend(
@@ -138,9 +145,16 @@ impl JoinedChunk {
     }
 
     fn select_right_rows(&self, row_indices: &[u32]) -> Result<RecordBatch> {
-        let row_indices =
-            row_indices.iter().copied().filter(|&row_index| row_index != NO_MATCH).sorted_unstable().dedup();
-        Ok(take_record_batch(&self.matches.right_rows, &UInt32Array::from_iter_values(row_indices))?)
+        let rows = &self.matches.right_rows;
+        let is_sparse = row_indices.len() < rows.num_rows() / u64::BITS as usize;
+        let row_indices = row_indices.iter().copied().filter(|&row_index| row_index != NO_MATCH);
+        if is_sparse {
+            return Ok(take_record_batch(rows, &UInt32Array::from_iter_values(row_indices.sorted_unstable().dedup()))?);
+        }
+        let mut is_selected = BooleanBufferBuilder::new(rows.num_rows());
+        is_selected.resize(rows.num_rows());
+        row_indices.for_each(|row_index| is_selected.set_bit(row_index as usize, true));
+        Ok(filter_record_batch(rows, &BooleanArray::new(is_selected.finish(), None))?)
     }
 
     fn get_matches(&self, batch: &LeftBatch, probe_index: usize) -> &[u32] {

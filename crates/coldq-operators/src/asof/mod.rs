@@ -28,5 +28,6 @@ mod ties;
 pub(crate) use codec::{AsofJoinCodec, AsofSideOutputCodec};
 pub use exec::{AsofJoinExec, JoinMode};
 pub use history::{DictionaryProbe, HistoryScan};
+pub use reader::{INDEX_BYTES_PER_LOCAL_PROBE, INDEX_BYTES_PER_PROBE};
 pub use side_output::{AsofSideOutputExec, SideOutput};
 pub use specification::{AsofSpecification, Direction, OutputColumn, Probe};

@@ -11,9 +11,9 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use coldq_fragment::{BatchStream, ExchangeInput, Expression, Operator, Plan};
+use coldq_fragment::{BatchStream, ExchangeInput, Expression, Operator, Plan, evaluate_expressions};
 use coldq_scan::TableScanExec;
-use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::array::{AsArray, RecordBatch};
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::datasource::source::DataSourceExec;
@@ -40,9 +40,11 @@ use crate::spill::{
 use crate::time_encoding::EncodedTime;
 
 /// The index's bytes for each probe of a left row, while it is built.
-const INDEX_BYTES_PER_ENTRY: usize = 64;
+pub const INDEX_BYTES_PER_PROBE: usize = 16;
+/// Its further bytes for each probe whose time is in the task's cell.
+pub const INDEX_BYTES_PER_LOCAL_PROBE: usize = 48;
 /// A chunk of left rows takes at most this fraction of the memory pool.
-const CHUNK_MEMORY_DIVISOR: usize = 4;
+const CHUNK_MEMORY_DIVISOR: usize = 3;
 const MAXIMUM_CHUNK_BYTES: usize = 512 << 20;
 /// Writing the right input to disk and reading it back costs about this many passes over it.
 const MAX_PASS_COUNT: f64 = 3.0;
@@ -133,8 +135,7 @@ impl ChunkReader {
             match self.inputs.left_batches.try_next().await? {
                 Some(batch) if batch.num_rows() == 0 => {}
                 Some(batch) => {
-                    let batch_index_bytes =
-                        batch.num_rows() * self.inputs.specification.probes.len() * INDEX_BYTES_PER_ENTRY;
+                    let batch_index_bytes = self.compute_index_bytes(&batch)?;
                     reservation.try_grow(get_slice_memory_size(&batch)? + batch_index_bytes)?;
                     index_byte_count += batch_index_bytes;
                     batches.push(compact_batch(batch)?);
@@ -145,6 +146,14 @@ impl ChunkReader {
         self.max_chunk_bytes = self.max_chunk_bytes.min(reservation.size()).max(1);
         reservation.shrink(index_byte_count);
         Ok(batches)
+    }
+
+    fn compute_index_bytes(&self, batch: &RecordBatch) -> Result<usize> {
+        let probe_count = batch.num_rows() * self.inputs.specification.probes.len();
+        let filter_results = evaluate_expressions(&self.inputs.probe_filters, batch)?;
+        let remote_count: usize =
+            filter_results.iter().map(|is_local| is_local.len() - is_local.as_boolean().true_count()).sum();
+        Ok(probe_count * INDEX_BYTES_PER_PROBE + (probe_count - remote_count) * INDEX_BYTES_PER_LOCAL_PROBE)
     }
 
     fn create_right_plan(&self) -> Result<Plan> {

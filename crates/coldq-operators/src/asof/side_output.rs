@@ -28,8 +28,12 @@ use crate::batch_buffer::BatchBuffer;
 pub enum SideOutput {
     /// The left rows that the cell could not resolve.
     DeferredRows,
-    /// The right rows of the cell that a deferred row of any cell can match.
+    /// The right rows of the cell that a deferred row of any cell can match: those of the next two outputs.
     CandidateRows,
+    /// The matches of the probes in the cell whose left rows are deferred, by this cell or another.
+    MatchedRows,
+    /// The latest right row of each key, and perhaps others.
+    LatestRows,
 }
 
 #[derive(Default)]
@@ -43,7 +47,7 @@ struct Run {
     /// Chunks that a side output has joined before the join's consumer started.
     unread_chunks: VecDeque<JoinedChunk>,
     deferred_rows: BatchBuffer,
-    /// The latest rows and matches of each chunk, and the rows that a chunk did not index.
+    /// The matches of all chunks, their latest rows, and then the rows that a chunk did not index.
     candidate_rows: Vec<BatchBuffer>,
 }
 
@@ -51,7 +55,8 @@ impl Run {
     async fn join_next_chunk(&mut self) -> Result<Option<JoinedChunk>> {
         let Some(mut chunk) = self.chunks.try_next().await? else { return Ok(None) };
         chunk.collect_deferred_rows()?.into_iter().try_for_each(|batch| self.deferred_rows.push_batch(batch))?;
-        self.candidate_rows[0].push_batch(chunk.collect_candidate_rows()?)?;
+        self.candidate_rows[0].push_batch(chunk.collect_deferred_matches()?)?;
+        self.candidate_rows[1].push_batch(chunk.collect_latest_rows()?)?;
         self.candidate_rows.extend(chunk.unindexed_rows.take());
         Ok(Some(chunk))
     }
@@ -64,7 +69,7 @@ impl SharedRun {
         }
         let run = Run {
             deferred_rows: BatchBuffer::new(join.get_left().schema(), &context),
-            candidate_rows: vec![BatchBuffer::new(join.get_right().schema(), &context)],
+            candidate_rows: [(); 2].map(|()| BatchBuffer::new(join.get_right().schema(), &context)).into(),
             chunks: join.join_chunks(context)?.fuse(),
             unread_chunks: VecDeque::new(),
         };
@@ -114,7 +119,7 @@ impl AsofSideOutputExec {
     pub fn try_new(join: Plan, output: SideOutput) -> Result<Self> {
         let schema = match output {
             SideOutput::DeferredRows => get_cell_join(&join)?.get_left().schema(),
-            SideOutput::CandidateRows => get_cell_join(&join)?.get_right().schema(),
+            _ => get_cell_join(&join)?.get_right().schema(),
         };
         Ok(Self { join, output, properties: create_plan_properties(schema) })
     }
@@ -162,6 +167,8 @@ impl ExecutionPlan for AsofSideOutputExec {
             let buffers = match output {
                 SideOutput::DeferredRows => std::slice::from_ref(&run.deferred_rows),
                 SideOutput::CandidateRows => &run.candidate_rows,
+                SideOutput::MatchedRows => &run.candidate_rows[..1],
+                SideOutput::LatestRows => &run.candidate_rows[1..],
             };
             Result::<_>::Ok(
                 futures::stream::iter(buffers.iter().map(BatchBuffer::read_batches).collect::<Vec<_>>()).flatten(),

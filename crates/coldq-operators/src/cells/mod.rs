@@ -3,15 +3,18 @@
 //! For any one key, the cells that it meets hold consecutive intervals of time. So the rows of a key that precede a
 //! cell's rows are all in other cells, and all precede the cell's interval. Joins and windows rely on that.
 
+mod buckets;
 mod pieces;
 mod predicate;
 mod router;
 mod tree;
 
+pub use buckets::DivideCells;
 pub(crate) use pieces::{PieceSelection, SelectPieceCodec};
 pub use pieces::{SUBCELL_COUNT, SelectPiece, Subcells};
 pub use predicate::{CellColumns, create_time_literal};
 pub use router::RouteToCells;
 pub use tree::{
-    CellTree, Cut, Extents, KeyPosition, Nodes, Region, ShiftRange, SortedKeys, convert_keys, is_cell_time_type,
+    CellTree, Cut, Extents, KeyPosition, KeyRange, Nodes, Region, ShiftRange, SortedKeys, convert_keys,
+    is_cell_time_type,
 };

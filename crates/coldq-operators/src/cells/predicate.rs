@@ -94,7 +94,8 @@ impl CellTree {
         if let Some(key) = &columns.key {
             let converter = create_key_converter(&key.data_type(schema)?)?;
             let parser = converter.parser();
-            let keys = converter.convert_rows(self.keys.0.iter().map(|key| parser.parse(key)))?.remove(0);
+            let ends = self.keys.0.iter().flat_map(|range| [&range.first[..], range.get_last()]);
+            let keys = converter.convert_rows(ends.map(|key| parser.parse(key)))?.remove(0);
             key_values =
                 (0..keys.len()).map(|index| ScalarValue::try_from_array(&keys, index)).collect::<Result<_>>()?;
         }
@@ -126,6 +127,7 @@ impl CellTree {
 
 struct PredicateBuilder<'a> {
     columns: &'a CellColumns,
+    /// The first and the last key of each range.
     key_values: Vec<ScalarValue>,
     time_type: DataType,
 }
@@ -160,7 +162,8 @@ impl PredicateBuilder<'_> {
             .key
             .clone()
             .ok_or_else(|| internal_datafusion_err!("the cells are cut by a key, but the input has none"))?;
-        Ok(combine(key, operator, lit(self.key_values[position as usize / 2].clone())))
+        let end_index = usize::from(matches!(operator, Operator::Gt | Operator::LtEq));
+        Ok(combine(key, operator, lit(self.key_values[position as usize - 1 + end_index].clone())))
     }
 
     /// `operator` is `>=` or `<`. `bound` may be outside the range of the time's type.

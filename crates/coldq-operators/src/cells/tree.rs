@@ -15,7 +15,7 @@ pub fn is_cell_time_type(data_type: &DataType) -> bool {
     matches!(data_type, Int32 | Int64 | Date32 | Time64(_) | Timestamp(..))
 }
 
-/// A row with time `t` stands for the times `t + first ..= t + last`.
+/// A row with time `t` stands for the times `t + first ..= t + last`. For routing, `i64::MIN` and `i64::MAX` are infinite.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShiftRange {
     pub first: i64,
@@ -94,16 +94,37 @@ impl Nodes {
     }
 }
 
-/// Distinct keys in ascending order, in Arrow's row format.
+fn prune_subtree(nodes: &[(Cut, u32)], max_cell_count: usize) -> Vec<(Cut, u32)> {
+    let Some((&(cut, lower_count), descendants)) = nodes.split_first().filter(|_| nodes.len() >= max_cell_count) else {
+        return Vec::new();
+    };
+    let subtrees: [_; 2] = descendants.split_at(lower_count as usize - 1).into();
+    let [lower, upper] = subtrees.map(|nodes| prune_subtree(nodes, max_cell_count));
+    [vec![(cut, lower.len() as u32 + 1)], lower, upper].concat()
+}
+
+/// Adjacent keys that cuts treat as one key, in Arrow's row format.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct KeyRange {
+    pub first: Vec<u8>,
+    /// Inclusive. `None` if the range has one key.
+    pub last: Option<Vec<u8>>,
+}
+
+impl KeyRange {
+    pub fn get_last(&self) -> &[u8] {
+        self.last.as_ref().unwrap_or(&self.first)
+    }
+}
+
+/// Disjoint, and in ascending order.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub struct SortedKeys(pub Vec<Vec<u8>>);
+pub struct SortedKeys(pub Vec<KeyRange>);
 
 impl SortedKeys {
     pub fn get_position(&self, key: &[u8]) -> KeyPosition {
-        match self.0.binary_search_by(|other| other.as_slice().cmp(key)) {
-            Ok(index) => 2 * index as u32 + 1,
-            Err(index) => 2 * index as u32,
-        }
+        let index = self.0.partition_point(|range| range.get_last() < key);
+        2 * index as u32 + u32::from(self.0.get(index).is_some_and(|range| *range.first <= *key))
     }
 
     pub fn get_last_position(&self) -> KeyPosition {
@@ -129,6 +150,9 @@ pub struct Extents {
     pub row_counts: Vec<f64>,
     /// True if a reader can skip the pages of a group that are outside a range of keys.
     pub is_sorted_by_key: bool,
+    /// The groups whose last rows and the next group's first rows are in the order of time, not of their keys. For the key
+    /// `symbol || venue`, those are the rows of one symbol.
+    pub continued_indices: Vec<usize>,
 }
 
 impl Extents {
@@ -142,6 +166,7 @@ impl Extents {
             time_bounds: indices.iter().map(|&index| self.time_bounds[index]).collect(),
             row_counts: indices.iter().map(|&index| self.row_counts[index]).collect(),
             is_sorted_by_key: self.is_sorted_by_key,
+            continued_indices: Vec::new(),
         })
     }
 
@@ -173,14 +198,27 @@ impl CellTree {
         self.nodes.get_cell_count()
     }
 
+    fn count_cells_at(&self, position: KeyPosition) -> usize {
+        let mut cell_indices = Vec::new();
+        self.nodes.find_cells(&Region { keys: (position, position), times: (i64::MIN, i64::MAX) }, &mut cell_indices);
+        cell_indices.len()
+    }
+
     /// Returns the mean number of cells that the rows of one key can be in.
     pub fn count_cells_per_key(&self) -> f64 {
-        let mut cell_indices = Vec::new();
-        for position in (0..=self.keys.get_last_position()).step_by(2) {
-            self.nodes
-                .find_cells(&Region { keys: (position, position), times: (i64::MIN, i64::MAX) }, &mut cell_indices);
-        }
-        cell_indices.len() as f64 / (self.keys.0.len() + 1) as f64
+        let counts = (0..=self.keys.get_last_position()).step_by(2).map(|position| self.count_cells_at(position));
+        counts.sum::<usize>() as f64 / (self.keys.0.len() + 1) as f64
+    }
+
+    /// Returns the greatest such number, which is that of the most frequent key.
+    pub fn count_max_cells_per_key(&self) -> f64 {
+        (0..=self.keys.get_last_position()).map(|position| self.count_cells_at(position)).fold(1, usize::max) as f64
+    }
+
+    /// Returns the tree in which every subtree of at most `max_cell_count` cells is one cell.
+    pub fn merge_subtrees(&self, max_cell_count: u32) -> Self {
+        let nodes = Nodes(prune_subtree(&self.nodes.0, max_cell_count as usize));
+        Self { nodes, keys: self.keys.clone() }
     }
 
     /// Returns, for each cell, the extents that may have a row with a shifted time in it.
@@ -198,9 +236,11 @@ impl CellTree {
 
     /// Sets `cell_indices` to the distinct cells that `region` may meet under any of `shifts`.
     pub(super) fn find_shifted_cells(&self, region: &Region, shifts: &[ShiftRange], cell_indices: &mut Vec<u32>) {
+        let add_shift =
+            |time: i64, shift| if matches!(shift, i64::MIN | i64::MAX) { shift } else { time.saturating_add(shift) };
         cell_indices.clear();
         for shift in shifts {
-            let times = (region.times.0.saturating_add(shift.first), region.times.1.saturating_add(shift.last));
+            let times = (add_shift(region.times.0, shift.first), add_shift(region.times.1, shift.last));
             self.nodes.find_cells(&Region { times, ..*region }, cell_indices);
         }
         if shifts.len() > 1 {

@@ -7,6 +7,7 @@ use coldq_functions::AggregateId;
 use coldq_operators::cells::{CellColumns, CellTree, ShiftRange};
 use datafusion::error::Result;
 use datafusion::physical_expr::expressions::lit;
+use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::AggregateExec;
 
@@ -14,6 +15,7 @@ use crate::columns::{create_column, get_column_indices};
 use crate::cost::{MAX_TASK_INPUT_BYTES, MERGE_SECONDS_PER_ROW, estimate_row_bytes, estimate_transfer_seconds};
 use crate::distribute::cell_join::MIN_TIMES_PER_CELL;
 use crate::distribute::cells::{CellScan, CellSource, MAX_ROWS_PER_GROUP, PieceRows, build_cell_tree, choose_cell_key};
+use crate::distribute::partitioning::CellPlacement;
 use crate::distribute::relation::{Clustering, Fragment, Relation};
 use crate::distribute::scan::estimate_scan_seconds;
 use crate::distribute::{Demand, Distributor};
@@ -124,9 +126,11 @@ impl Distributor {
         let Some(source) = CellSource::detect(input)? else { return Ok(None) };
         let task_count = self.choose_cell_count(&[&source], row_count * demand.seconds_per_row);
         let byte_count = row_count * estimate_row_bytes(&aggregate.schema());
-        if task_count == 1 || byte_count > 2.0 * MAX_TASK_INPUT_BYTES * f64::from(task_count) {
+        let memory_task_count = (byte_count / (2.0 * MAX_TASK_INPUT_BYTES)).ceil() as u32;
+        if task_count == 1 || (memory_task_count > task_count && !has_small_groups) {
             return Ok(None);
         }
+        let task_count = memory_task_count.min(self.cost_model.max_task_count).max(task_count);
 
         let choose_key =
             |keys: &[Expression]| choose_cell_key(&source.table, keys).map(|index| Arc::clone(&keys[index]));
@@ -145,7 +149,12 @@ impl Distributor {
         for (columns, has_time) in candidates {
             let is_divisible = has_time && (has_small_groups || columns.time.data_type(&input.schema())?.is_temporal());
             let Some(scan) = CellScan::detect_computed_time(input, &columns)? else { continue };
-            if !(is_divisible || has_known_sizes) || !(has_time || scan.extents.is_sorted_by_key) {
+            let is_sorted_by_whole_key =
+                scan.extents.is_sorted_by_key && scan.scan_columns.key.iter().flat_map(collect_columns).count() == 1;
+            if !(is_divisible || has_known_sizes)
+                || !(has_time || is_sorted_by_whole_key)
+                || scan.is_scattered(task_count)?
+            {
                 continue;
             }
             let task_count = scan.limit_cell_count(task_count);
@@ -155,7 +164,9 @@ impl Distributor {
                 && scan.is_cheaper_in_place(&tree, &shifts, 1)?
                 && scan.select_rows_outside_cells()?.is_none()
             {
-                return self.scan_cells(&scan, &tree, &shifts, PieceRows::Whole).map(Some);
+                let mut rows = self.scan_cells(&scan, &tree, &shifts, PieceRows::Whole)?;
+                rows.declare_cells(CellPlacement::from_columns(&Arc::new(tree), &columns, 0));
+                return Ok(Some(rows));
             }
         }
         Ok(None)

@@ -19,6 +19,7 @@ use crate::distribute::cells::{
 use crate::distribute::join::Join;
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::self_join::SelfJoin;
+use crate::statistics::CardinalityEstimator;
 use crate::time_bounds::split_shift;
 
 /// A smaller input is cheap to broadcast, unless the other input is hardly larger.
@@ -27,6 +28,8 @@ const MIN_CELL_JOIN_BYTES: f64 = 2e6;
 pub(crate) const MIN_TIMES_PER_CELL: f64 = 10.0;
 /// A band that reaches more cells than this copies more rows than hash partitioning moves.
 const MAX_CELLS_PER_BAND: f64 = 4.0;
+/// A band join holds intervals of a fixed width instead of varying ones, unless they are this many times as many.
+const MAX_BUILD_SIZE_RATIO: f64 = 100.0;
 
 /// `times[1] - times[0]` is in `distance` for every matching pair.
 struct TimeCondition {
@@ -48,16 +51,18 @@ fn find_band_condition(band: &BandJoin, children: &[&Plan]) -> Option<TimeCondit
 }
 
 /// Returns the side whose intervals the band join should hold in memory. Intervals of varying width slow its searches.
-pub(crate) fn choose_band_build_side(band: &BandJoin, children: &[Plan], preferred_side: usize) -> usize {
+pub(crate) fn choose_band_build_side(band: &BandJoin, children: &[&Plan], preferred_side: usize) -> Result<usize> {
     let has_fixed_width = |side: usize| {
         let get_base = |bound| split_shift(bound, &children[side].schema()).0;
         *get_base(&band.sides[side].lower_bound) == *get_base(&band.sides[side].upper_bound)
     };
     if has_fixed_width(preferred_side) || !has_fixed_width(1 - preferred_side) {
-        preferred_side
-    } else {
-        1 - preferred_side
+        return Ok(preferred_side);
     }
+    let mut estimator = CardinalityEstimator::default();
+    let is_much_smaller = MAX_BUILD_SIZE_RATIO * estimator.estimate_row_count(children[preferred_side])?
+        < estimator.estimate_row_count(children[1 - preferred_side])?;
+    Ok(if is_much_smaller { preferred_side } else { 1 - preferred_side })
 }
 
 impl Distributor {
@@ -116,6 +121,9 @@ impl Distributor {
             let Some(scan) = CellScan::detect_computed_time(children[large_side], &get_columns(large_side))? else {
                 continue;
             };
+            if scan.is_scattered(task_count)? {
+                continue;
+            }
 
             let ShiftRange { first, last } = condition.distance;
             let copy_shifts = if owner == 1 { condition.distance } else { ShiftRange { first: -last, last: -first } };
@@ -125,8 +133,8 @@ impl Distributor {
                 columns: get_columns(side),
                 shifts: vec![if side == owner { ShiftRange::NONE } else { copy_shifts }],
             });
-            let is_band_narrow =
-                join.keys[0].is_empty() || scan.count_cells_in_span(&tree, last.abs_diff(first)) <= MAX_CELLS_PER_BAND;
+            let is_band_narrow = join.keys[0].is_empty()
+                || scan.count_cells_in_span(tree.count_cells_per_key(), last.abs_diff(first)) <= MAX_CELLS_PER_BAND;
             let is_readable = |scan: &CellScan, side: usize| -> Result<bool> {
                 let stage_count = if join.band.is_some() && side == large_side { SAMPLING_STAGE_COUNT } else { 1 };
                 Ok(scan.is_clustered(&tree)? && scan.is_cheaper_in_place(&tree, &routers[side].shifts, stage_count)?)

@@ -69,7 +69,7 @@ impl<'a> Join<'a> {
     /// Returns the join over `children`, with the rows of `build_side` held in memory where the node allows it.
     pub fn create_plan(&self, children: Vec<Plan>, build_side: usize) -> Result<Plan> {
         if let Some(mut band) = self.band.clone() {
-            band.build_side = choose_band_build_side(&band, &children, build_side);
+            band.build_side = choose_band_build_side(&band, &self.node.children(), build_side)?;
             return band.into_plan(children);
         }
         let plan = replace_children(self.node, children)?;

@@ -7,11 +7,13 @@ pub(crate) mod aggregate;
 mod asof;
 mod cell_aggregate;
 mod cell_join;
+mod cell_sort;
 pub(crate) mod cells;
 pub(crate) mod exchange;
 mod join;
 pub(crate) mod join_filter;
 mod join_inputs;
+mod lineage;
 pub(crate) mod partitioning;
 mod quantile;
 mod recursion;
@@ -29,7 +31,7 @@ use std::sync::Arc;
 
 use coldq_fragment::{Operator, Plan, replace_children};
 use coldq_operators::asof::AsofJoinExec;
-use coldq_operators::window::KeepTopRows;
+use coldq_operators::window::{KeepTopRows, get_window_expressions};
 use coldq_protocol::cost::CostModel;
 use coldq_scan::TableScanExec;
 use datafusion::error::Result;
@@ -47,7 +49,6 @@ use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::union::UnionExec;
 use datafusion::physical_plan::unnest::UnnestExec;
-use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 
 use crate::columns::get_column_index;
 use crate::cost::EXPRESSION_SECONDS_PER_ROW;
@@ -121,7 +122,9 @@ impl Distributor {
     pub fn distribute(&mut self, node: &Plan, demand: Demand) -> Result<Relation> {
         let relation = self.distribute_with_limit(node, demand)?;
         let Some(inspect_fragment) = self.inspect_fragment else { return Ok(relation) };
-        relation.map_fragments(|rows| Ok(Fragment { plan: inspect_fragment(rows.plan, &rows.partitioning), ..rows }))
+        relation.map_fragments(|rows| {
+            Ok(Fragment { plan: inspect_fragment(rows.plan, &rows.partitioning, &rows.order), ..rows })
+        })
     }
 
     fn distribute_with_limit(&mut self, node: &Plan, demand: Demand) -> Result<Relation> {
@@ -153,10 +156,8 @@ impl Distributor {
             self.distribute_aggregate(node, demand)
         } else if node.is::<HashJoinExec>() || node.is::<NestedLoopJoinExec>() || node.is::<CrossJoinExec>() {
             self.distribute_join(node, demand)
-        } else if let Some(window) = node.downcast_ref::<BoundedWindowAggExec>() {
-            self.distribute_window(node, window.window_expr(), demand)
-        } else if let Some(window) = node.downcast_ref::<WindowAggExec>() {
-            self.distribute_window(node, window.window_expr(), demand)
+        } else if get_window_expressions(node).is_some() {
+            self.distribute_window(node, demand)
         } else if let Some(operator) = KeepTopRows::find_in(node) {
             self.distribute_top_rows(node, operator)
         } else if let Some(join) = node.downcast_ref::<AsofJoinExec>() {

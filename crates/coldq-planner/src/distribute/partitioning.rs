@@ -1,12 +1,19 @@
-//! Which task of a fragment has each row. Results depend on it: an operator that trusts it skips an exchange.
+//! Which task of a fragment has each row, and how the tasks are ordered. Results depend on both: an operator that trusts
+//! them skips an exchange.
 
 use std::sync::Arc;
 
 use coldq_fragment::Plan;
-use coldq_operators::cells::CellTree;
+use coldq_operators::cells::{CellColumns, CellTree, Cut};
+use datafusion::arrow::compute::SortOptions;
 
-/// Returns a plan with the rows of its first argument. Tests use it to verify the declared partitioning on those rows.
-pub type FragmentInspector = fn(Plan, &Partitioning) -> Plan;
+use crate::columns::get_column_index;
+
+/// A column's index and its direction.
+pub type SortColumn = (usize, SortOptions);
+
+/// Returns a plan with the rows of its first argument. Tests use it to verify the declared properties on those rows.
+pub type FragmentInspector = fn(Plan, &Partitioning, &[SortColumn]) -> Plan;
 
 #[derive(Debug, Clone)]
 pub enum Partitioning {
@@ -24,6 +31,28 @@ pub struct CellPlacement {
     /// A row's time is this column plus `shift`.
     pub time_column: usize,
     pub shift: i64,
+}
+
+impl CellPlacement {
+    /// Returns `None` if the key or the time is computed.
+    pub(crate) fn from_columns(tree: &Arc<CellTree>, columns: &CellColumns, shift: i64) -> Option<Self> {
+        let key_column = columns.key.as_ref().and_then(get_column_index);
+        let time_column = get_column_index(&columns.time).filter(|_| key_column.is_some() == columns.key.is_some())?;
+        Some(Self { tree: Arc::clone(tree), key_column, time_column, shift })
+    }
+
+    /// Cells ascend if all their cuts are of one kind, and none divides several keys by time.
+    pub(crate) fn find_order(&self) -> Vec<SortColumn> {
+        let cuts = &self.tree.nodes.0;
+        let columns = match cuts.iter().filter(|(cut, _)| matches!(cut, Cut::Key(..))).count() {
+            0 => vec![self.time_column],
+            count if count == cuts.len() && self.tree.keys.0.iter().all(|range| range.last.is_none()) => {
+                self.key_column.into_iter().chain([self.time_column]).collect()
+            }
+            _ => Vec::new(),
+        };
+        columns.into_iter().map(|column| (column, SortOptions::new(false, false))).collect()
+    }
 }
 
 impl Partitioning {

@@ -3,9 +3,11 @@
 use coldq_fragment::Plan;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::error::Result;
+use datafusion::physical_expr::PhysicalSortExpr;
 
+use crate::columns::get_column_index;
 use crate::cost::estimate_row_bytes;
-use crate::distribute::partitioning::Partitioning;
+use crate::distribute::partitioning::{CellPlacement, Partitioning, SortColumn};
 
 /// A plan that `task_count` tasks run, each on its own rows. It becomes a stage when something consumes it.
 #[derive(Debug, Clone)]
@@ -19,6 +21,9 @@ pub(crate) struct Fragment {
     /// The time to produce the rows.
     pub work_seconds: f64,
     pub partitioning: Partitioning,
+    /// Unless empty, every row of a task strictly precedes those of the later tasks by these columns. `plan` declares the
+    /// order within a task.
+    pub order: Vec<SortColumn>,
     /// Set if each value of a column is in few tasks. Only estimates may rely on it.
     pub clustering: Option<Clustering>,
     /// True if running the plan on parts of a task's scanned rows, and concatenating the outputs, is a valid attempt.
@@ -53,6 +58,7 @@ impl Fragment {
             row_count,
             work_seconds: 0.0,
             partitioning: Partitioning::Unknown,
+            order: Vec::new(),
             clustering: None,
             is_splittable: false,
             stage_index: None,
@@ -64,14 +70,25 @@ impl Fragment {
     /// each. `source_columns` has, for each leading output column, the input column that it copies.
     pub fn extend(self, plan: Plan, row_fraction: f64, seconds_per_row: f64, source_columns: &[Option<usize>]) -> Self {
         let row_count = self.row_count * row_fraction;
+        let map_column = |&(column, options): &SortColumn| {
+            Some((source_columns.iter().position(|&source| source == Some(column))?, options))
+        };
         Self {
             byte_count: row_count * estimate_row_bytes(&plan.schema()),
             plan,
             row_count,
             work_seconds: self.work_seconds + self.row_count * seconds_per_row,
             partitioning: self.partitioning.map_columns(source_columns),
+            order: self.order.iter().map(map_column).collect::<Option<_>>().unwrap_or_default(),
             clustering: self.clustering.and_then(|clustering| clustering.map_column(source_columns)),
             ..self
+        }
+    }
+
+    /// Records that the rows are in the cells of `placement`, if there is one.
+    pub fn declare_cells(&mut self, placement: Option<CellPlacement>) {
+        if let Some(placement) = placement {
+            (self.order, self.partitioning) = (placement.find_order(), Partitioning::Cells(placement));
         }
     }
 
@@ -122,14 +139,27 @@ impl Relation {
 
     /// Returns true if rows that agree on all of `column_indices` are known to be in one task.
     pub fn is_partitioned_by(&self, column_indices: &[usize]) -> bool {
-        let has_key = |key_columns: &Vec<usize>| key_columns.iter().any(|index| column_indices.contains(index));
-        self.get_only_fragment().is_some_and(|fragment| {
-            fragment.task_count == 1
-                || matches!(&fragment.partitioning, Partitioning::Hash(keys) if keys.iter().all(has_key))
+        let has_column = |index: &usize| column_indices.contains(index);
+        self.get_only_fragment().is_some_and(|fragment| match &fragment.partitioning {
+            _ if fragment.task_count == 1 => true,
+            Partitioning::Hash(keys) => keys.iter().all(|key_columns| key_columns.iter().any(has_column)),
+            Partitioning::Cells(cells) => cells.key_column.iter().all(has_column) && has_column(&cells.time_column),
+            Partitioning::Unknown => !fragment.order.is_empty() && fragment.order.iter().all(|key| has_column(&key.0)),
         })
+    }
+
+    /// Returns true if sorting each task by `ordering` sorts the concatenation of the tasks.
+    pub fn are_tasks_ordered_by(&self, ordering: &[PhysicalSortExpr]) -> bool {
+        self.get_only_fragment()
+            .is_some_and(|rows| !rows.order.is_empty() && list_sort_columns(ordering).starts_with(&rows.order))
     }
 
     pub fn map_fragments(self, map_fragment: impl FnMut(Fragment) -> Result<Fragment>) -> Result<Self> {
         Ok(Self { fragments: self.fragments.into_iter().map(map_fragment).collect::<Result<_>>()? })
     }
+}
+
+/// Returns the leading keys of `ordering` that are columns.
+pub(crate) fn list_sort_columns(ordering: &[PhysicalSortExpr]) -> Vec<SortColumn> {
+    ordering.iter().map_while(|key| Some((get_column_index(&key.expr)?, key.options))).collect()
 }

@@ -43,7 +43,19 @@ impl Distributor {
         }
 
         let transfer_seconds = estimate_transfer_seconds(estimate_row_bytes(&sort.input().schema()));
-        let relation = self.distribute(sort.input(), Demand::unordered(transfer_seconds))?;
+        let relation = match self.scan_sort_input_in_cells(sort, demand)? {
+            Some(relation) => relation,
+            None => self.distribute(sort.input(), Demand::unordered(transfer_seconds))?,
+        };
+        let sort_each_task = |fragment: Fragment| {
+            let plan = add_sort(Arc::clone(&fragment.plan), ordering.clone())?;
+            Ok(Fragment { is_splittable: false, ..fragment.extend_in_place(plan, 1.0, SORT_SECONDS_PER_ROW) })
+        };
+        // A stage with a side output cannot be the result stage.
+        let can_be_result = demand.order == OrderDemand::AcrossTasks && relation.fragments[0].stage_index.is_none();
+        if can_be_result && relation.are_tasks_ordered_by(ordering) {
+            return relation.map_fragments(sort_each_task);
+        }
         let sort_seconds = relation.get_row_count() * (SORT_SECONDS_PER_ROW + demand.seconds_per_row);
         let task_count = self.cost_model.choose_consumer_count(relation.get_byte_count(), sort_seconds);
         // Range partitioning takes two more stages than a sort in one task. After a wide stage, a decision merges
@@ -58,8 +70,7 @@ impl Distributor {
             } else {
                 self.gather(relation, KEEP_ROWS)?
             };
-        let plan = add_sort(Arc::clone(&fragment.plan), ordering.clone())?;
-        Ok(fragment.extend_in_place(plan, 1.0, SORT_SECONDS_PER_ROW).into())
+        Ok(sort_each_task(fragment)?.into())
     }
 
     /// Keeps `fetch` rows after the first `skip`. An ordered `relation` is in one task already.

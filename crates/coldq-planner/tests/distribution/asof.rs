@@ -144,7 +144,7 @@ async fn random_joins_match_a_nested_loop_in_every_strategy() -> Result<()> {
         "HistoryScanExec",
         "AssignRangesExec",
         "probes_dictionaries=true",
-        "probe_index",
+        "DivideCellsExec",
     ];
     let mut seen_markers = BTreeSet::new();
     for seed in 0..seed_count {
@@ -346,6 +346,39 @@ async fn a_tolerance_may_be_any_bound_on_a_monotonic_distance() -> Result<()> {
         );
         let expected_rows = database.run_stages(&sql, Default::default(), 1).await?;
         assert_eq!(run_join(&format!("AND {condition}")).await?, expected_rows, "{condition}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn long_horizons_are_resolved_by_key_and_period() -> Result<()> {
+    for (layout, operator, filter) in
+        itertools::iproduct!([Layout::Sorted, Layout::Arrival], [">=", "<"], ["true", "day = 1"])
+    {
+        let (mut database, random) = (TestDatabase::new(), &mut StdRng::seed_from_u64(0));
+        let table = TickTable {
+            layout,
+            day_count: 3,
+            row_count: 12_000,
+            symbol_count: 10,
+            null_probability: 0.001,
+            row_group_size: 50,
+        };
+        table.add_to(&mut database, "quotes", random).await?;
+        TickTable { row_count: 6000, ..table }.add_to(&mut database, "trades", random).await?;
+        // With few quotes, most matches are in another cell than their probe.
+        for quotes in ["quotes", "(FROM quotes WHERE id % 40 <> 0 IS FALSE)"] {
+            let joins = [("a", 0), ("b", -25), ("c", 12)].map(|(name, seconds)| {
+                format!(
+                    "ASOF LEFT JOIN {quotes} {name} ON t.symbol = {name}.symbol \
+                     AND t.ts + INTERVAL '{seconds} seconds' {operator} {name}.ts"
+                )
+            });
+            let sql = format!("SELECT t.id, a.id, b.id, c.id FROM (FROM trades WHERE {filter}) t {}", joins.join(" "));
+            let stages = database.plan_stages(&sql, create_options(Some(70), None)).await?.describe_stages()?;
+            assert!(stages.contains("DivideCellsExec"), "{layout:?}, {sql}\n{stages}");
+            database.check_query(&sql).await?;
+        }
     }
     Ok(())
 }

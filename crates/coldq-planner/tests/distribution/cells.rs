@@ -1,7 +1,10 @@
 //! Windows, band joins and equi-joins on a time, whose keys span several cells.
 
+use std::sync::Arc;
+
 use anyhow::Result;
 use coldq_planner::PlanOptions;
+use datafusion::arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -329,6 +332,84 @@ async fn sliding_quantiles_equal_those_of_each_frame() -> Result<()> {
         (functions, "PARTITION BY symbol ORDER BY second RANGE BETWEEN 3 FOLLOWING AND 40 FOLLOWING"),
     ]) {
         database.check_query(&sql).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn totals_of_any_aggregate_are_joined_to_rows_that_stay_in_their_tasks() -> Result<()> {
+    let gaps = "SELECT *, second - lag(second) OVER (PARTITION BY symbol ORDER BY ts) AS gap FROM quotes";
+    let totals = "median(second) OVER w, count(day) FILTER (venue = 1) OVER w, round(stddev(id) OVER w, 3)";
+    let queries = [
+        format!("SELECT id, {totals} FROM quotes WINDOW w AS (PARTITION BY symbol)"),
+        format!("SELECT id, gap, {totals} FROM ({gaps}) WINDOW w AS ()"),
+        "SELECT id, sum(venue) OVER (PARTITION BY symbol ORDER BY ts), sum(venue) OVER (PARTITION BY symbol) \
+         FROM quotes SEMI JOIN (VALUES ('S020')) v(symbol) USING (symbol)"
+            .to_owned(),
+        "SELECT id, count(*) OVER () FROM quotes".to_owned(),
+        format!("SELECT id, gap - max(gap) OVER (PARTITION BY symbol) FROM ({gaps}) WHERE gap <> 1"),
+    ];
+    check_on_all_layouts(&queries).await?;
+    for layout in [Layout::Sorted, Layout::Arrival] {
+        let database = create_tick_database(layout, 20_000, 0.0).await?;
+        for sql in &queries[..4] {
+            let counts = database.count_rows(&format!("SELECT max(COLUMNS(*)) FROM ({sql})"), SEVEN_WORKERS).await?;
+            assert!(counts.exchanged < 2000, "{layout:?}, {counts:?}, {sql}");
+        }
+        let stages = describe_stages(&database, &queries[4]).await?;
+        assert!(stages.contains("HashJoinExec") && !stages.contains(" WindowAggExec"), "{stages}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn computed_keys_of_sorted_files_are_read_in_cells() -> Result<()> {
+    let keys = ["symbol || '.' || symbol", "concat(symbol, '_', venue)"];
+    let queries = keys.into_iter().flat_map(|key| {
+        let rows = format!("WITH q AS (SELECT {key} AS listing, * FROM quotes)");
+        [
+            format!("{rows} SELECT sum(id * p) FROM (SELECT id, lag(id) OVER (PARTITION BY listing ORDER BY ts) AS p FROM q)"),
+            format!("{rows} SELECT sum(a.id * b.venue) FROM q a JOIN q b USING (listing, ts)"),
+            format!("{rows} SELECT sum(a.id * b.id) FROM q a ASOF JOIN q b ON a.listing = b.listing AND a.ts > b.ts"),
+            format!("{rows} SELECT sum(n * n) FROM (SELECT count(*) AS n FROM q GROUP BY listing, epoch_ns(ts) // 1000, id // 9)"),
+        ]
+    });
+    let queries = Vec::from_iter(queries);
+    check_on_all_layouts(&queries).await?;
+    let database = create_tick_database(Layout::Sorted, 20_000, 0.0).await?;
+    for sql in &queries {
+        let counts = database.count_rows(sql, SEVEN_WORKERS).await?;
+        assert!(counts.exchanged < 2000 && counts.scanned < 50_000, "{counts:?}, {sql}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_window_exchanges_only_the_rows_with_a_null_key() -> Result<()> {
+    let keys: Int64Array = (0..20_000).map(|index| (index % 100 != 0).then_some(index / 900)).collect();
+    let columns: [(&str, ArrayRef); 2] =
+        [("key", Arc::new(keys)), ("id", Arc::new(Int64Array::from_iter_values(0..20_000)))];
+    let mut database = TestDatabase::new();
+    database.add_table("t", &[RecordBatch::try_from_iter(columns)?], 200).await?;
+    let sql = "SELECT sum(id * a), sum(id * b) FROM \
+               (SELECT id, lag(id) OVER w AS a, count(*) OVER w AS b FROM t WINDOW w AS (PARTITION BY key ORDER BY id))";
+    let counts = database.count_rows(sql, SEVEN_WORKERS).await?;
+    assert!(counts.exchanged < 2000, "{counts:?}");
+    database.check_query(sql).await
+}
+
+#[tokio::test]
+async fn statistics_prune_through_integer_kernels_and_concatenations() -> Result<()> {
+    let database = create_tick_database(Layout::Sorted, 20_000, 0.0).await?;
+    for filter in ["epoch_ns(ts) // 1000000 < 200000", "second // 7 IS NULL", "symbol || '.' || venue = 'S020.1'"] {
+        let [sql, opaque_sql] = [filter.to_owned(), format!("({filter})::VARCHAR = 'true'")]
+            .map(|filter| format!("SELECT sum(id) FROM quotes WHERE {filter}"));
+        let counts = database.count_rows(&sql, SEVEN_WORKERS).await?;
+        assert!(counts.scanned < 8000, "{counts:?}, {sql}");
+        assert_eq!(
+            database.run_stages(&sql, SEVEN_WORKERS, 1).await?,
+            database.run_stages(&opaque_sql, SEVEN_WORKERS, 1).await?
+        );
     }
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! Checks the partitioning that each fragment declares on the rows that its tasks emit, in all tests of this crate.
+//! Checks the partitioning and the order that each fragment declares on the rows that its tasks emit, in every test.
 //!
 //! The planner puts a marker above the fragment: a limit that no input reaches, whose value identifies the declaration.
 //! The executor replaces it by the check. Unlike a node with task parameters, it leaves the stage elastic.
@@ -9,10 +9,12 @@ use std::sync::Arc;
 
 use coldq_fragment::{BatchStream, Expression, Operator, Partitioner, Plan, Routing, evaluate_to_array};
 use coldq_operators::cells::{CellColumns, ShiftRange};
-use coldq_planner::{CellPlacement, Partitioning, PlanOptions};
+use coldq_planner::{CellPlacement, Partitioning, PlanOptions, SortColumn};
 use datafusion::arrow::array::{AsArray, RecordBatch};
 use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::arrow::row::{RowConverter, SortField};
 use datafusion::common::exec_err;
+use datafusion::common::float_semantics::normalize_floats;
 use datafusion::error::Result;
 use datafusion::execution::TaskContext;
 use datafusion::physical_expr::expressions::Column;
@@ -58,13 +60,26 @@ impl<T: Ord + Clone> TaskRanges<T> {
 #[derive(Debug)]
 pub struct Declaration {
     partitioning: Partitioning,
+    order: Vec<SortColumn>,
     hashes: TaskRanges<u32>,
+    sort_keys: TaskRanges<Vec<u8>>,
 }
 
 impl Declaration {
     fn is_satisfied_by(&self, task: &RunningTask, rows: &RecordBatch) -> Result<bool> {
         let get_column = |index: usize| Arc::new(Column::new(rows.schema().field(index).name(), index)) as Expression;
         let mut is_satisfied = true;
+        if !self.order.is_empty() {
+            let describe_key = |&(index, options): &SortColumn| {
+                (
+                    SortField::new_with_options(rows.column(index).data_type().clone(), options),
+                    normalize_floats(rows.column(index)),
+                )
+            };
+            let (fields, columns): (Vec<_>, Vec<_>) = self.order.iter().map(describe_key).unzip();
+            let keys = RowConverter::new(fields)?.convert_columns(&columns)?;
+            is_satisfied = self.sort_keys.add_values(task, keys.iter().map(|key| key.data().to_vec()));
+        }
         match &self.partitioning {
             Partitioning::Unknown => {}
             // At any width, a task has a range of the hashes.
@@ -89,13 +104,18 @@ impl Declaration {
     }
 }
 
-pub fn mark_fragment(plan: Plan, partitioning: &Partitioning) -> Plan {
-    if matches!(partitioning, Partitioning::Unknown) {
+pub fn mark_fragment(plan: Plan, partitioning: &Partitioning, order: &[SortColumn]) -> Plan {
+    if matches!(partitioning, Partitioning::Unknown) && order.is_empty() {
         return plan;
     }
     DECLARATIONS.with(|declarations| {
         let limit = FIRST_MARKER_LIMIT + declarations.borrow().len();
-        let declaration = Declaration { partitioning: partitioning.clone(), hashes: TaskRanges::default() };
+        let declaration = Declaration {
+            partitioning: partitioning.clone(),
+            order: order.to_vec(),
+            hashes: TaskRanges::default(),
+            sort_keys: TaskRanges::default(),
+        };
         declarations.borrow_mut().push(Arc::new(declaration));
         Arc::new(GlobalLimitExec::new(plan, 0, Some(limit)))
     })
@@ -144,8 +164,8 @@ impl Operator for VerifyPartitioning {
     }
 }
 
-/// Declares another key, or times that are 100 s later.
-fn mark_fragment_wrongly(plan: Plan, partitioning: &Partitioning) -> Plan {
+/// Declares another key or times that are 100 s later, and the reverse order.
+fn mark_fragment_wrongly(plan: Plan, partitioning: &Partitioning, order: &[SortColumn]) -> Plan {
     let partitioning = match partitioning.clone() {
         Partitioning::Hash(keys) => Partitioning::Hash([keys.clone(), keys].concat()),
         Partitioning::Cells(cells) => {
@@ -153,7 +173,7 @@ fn mark_fragment_wrongly(plan: Plan, partitioning: &Partitioning) -> Plan {
         }
         other => other,
     };
-    mark_fragment(plan, &partitioning)
+    mark_fragment(plan, &partitioning, &order.iter().map(|&(index, options)| (index, !options)).collect_vec())
 }
 
 /// The second run proves that the plan has a declaration, and that rows reach its check.
@@ -206,6 +226,31 @@ async fn operators_that_declare_cells_produce_them() -> anyhow::Result<()> {
         ] {
             check_declarations(&database, &sql).await?;
         }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_sort_keeps_the_order_of_cells_and_of_sampled_ranges() -> anyhow::Result<()> {
+    for (layout, sql, expected_sample_count) in [
+        (Layout::Arrival, "FROM quotes ORDER BY ts", 0),
+        (Layout::Sorted, "FROM quotes ORDER BY symbol, ts, venue DESC", 0),
+        (
+            Layout::Arrival,
+            "SELECT ts, id, sum(venue) OVER (PARTITION BY symbol ORDER BY ts) FROM quotes ORDER BY ts, id",
+            0,
+        ),
+        (
+            Layout::Unsorted,
+            "SELECT id, rank() OVER (ORDER BY symbol DESC, venue) FROM quotes ORDER BY symbol DESC, venue, id",
+            1,
+        ),
+    ] {
+        let database = create_tick_database(layout, 20_000, 0.0).await?;
+        let stages = database.plan_stages(sql, create_options(Some(6), None)).await?.describe_stages()?;
+        assert_eq!(stages.matches("AssignRangesExec").count(), expected_sample_count, "{stages}");
+        check_declarations(&database, sql).await?;
+        database.check_query(&format!("{sql} -- ordered")).await?;
     }
     Ok(())
 }

@@ -1,147 +1,161 @@
-//! Joins at horizons that are longer than a cell, such as one-minute markouts on 2,000 time slices of a day.
+//! Joins at horizons that are about as long as a cell, such as one-minute markouts on 300 time slices of a day.
 //!
-//! Nearly every left row then has probes in several cells. Resolving them all by key would give one task a frequent
-//! key's rows. Instead the cells look up each probe by itself. Each match then meets its left row in a task that is
-//! chosen by the hash of that row's key and time, which joins them again.
+//! Most left rows then have probes in several cells, and are deferred. Resolving them by key would give one task a frequent
+//! key's rows. They are resolved by key and *period* instead: a cell of a coarser tree, and so a union of cells.
+//!
+//! In a backward join, a left row goes to the period of its earliest probe, which is at most `span` before its others. A
+//! match that a cell has found is in the period of its probe, so it goes to the periods of the `span` up to its time. Any
+//! other match is the latest row of its key in its cell, which also goes to all later periods.
 
 use std::sync::Arc;
 
-use coldq_fragment::{Expression, Plan};
-use coldq_operators::asof::{AsofJoinExec, AsofSpecification, JoinMode, OutputColumn, Probe};
-use coldq_operators::cells::{CellColumns, CellTree, RouteToCells};
+use coldq_fragment::{Expression, Operator, Partitioner};
+use coldq_operators::asof::{Direction, INDEX_BYTES_PER_LOCAL_PROBE, INDEX_BYTES_PER_PROBE, JoinMode, SideOutput};
+use coldq_operators::cells::{CellTree, DivideCells, RouteToCells, ShiftRange};
 use coldq_scan::FREQUENT_VALUE_FRACTION;
-use datafusion::arrow::array::{ArrayRef, Int32Array, RecordBatch};
-use datafusion::arrow::datatypes::Schema;
-use datafusion::datasource::memory::MemorySourceConfig;
 use datafusion::error::Result;
-use datafusion::logical_expr::Operator;
-use datafusion::physical_expr::expressions::{BinaryExpr, CaseExpr, is_not_null, lit};
-use datafusion::physical_plan::ExecutionPlan;
-use datafusion::physical_plan::filter::FilterExec;
-use datafusion::physical_plan::joins::CrossJoinExec;
-use datafusion::physical_plan::projection::ProjectionExec;
 use itertools::Itertools;
 
-use super::{Join, NO_SHIFT, create_exchange_demand, estimate_byte_count};
-use crate::cost::{EXPRESSION_SECONDS_PER_ROW, estimate_transfer_seconds};
+use super::{Join, SECONDS_PER_CANDIDATE, Unresolved, estimate_byte_count};
 use crate::distribute::Distributor;
-use crate::distribute::cells::divide_routed_cells;
-use crate::distribute::exchange::KEEP_ROWS;
+use crate::distribute::cells::{CellScan, label_rows};
 use crate::distribute::relation::{Fragment, Relation};
-use crate::row_pipeline::{ScanSource, list_columns, project_columns, substitute_all, substitute_columns};
 
-/// This plan exchanges every left row, so the other must exchange at least this share of them.
-const MIN_DEFERRED_SHARE: f64 = 0.25;
-/// The stages that this plan adds.
-const STAGE_COUNT: f64 = 2.0;
+/// A cell reads its right rows once for each 350 MB of left rows and their index. Cells differ in size.
+const MAX_LEFT_BYTES_PER_CELL: f64 = 270e6;
+/// The shortest cells, at the open, have about this fraction of the mean duration.
+const MIN_CELL_DURATION_FRACTION: f64 = 0.5;
+/// A copy also costs its producer and the store, where a frequent key only delays one task.
+const COPY_COST_FACTOR: f64 = 4.0;
+/// Lets a decision balance the resolving tasks.
+const BUCKETS_PER_TASK: u32 = 8;
 
-/// Returns one row for each row of `left` and each probe: the keys, the first probe's time and the probe's own.
-fn expand_probes(specification: &AsofSpecification, left: &Plan) -> Result<Plan> {
-    let probe_indices: ArrayRef = Arc::new(Int32Array::from_iter_values(0..specification.probes.len() as i32));
-    let probe_indices = RecordBatch::try_from_iter([("probe_index", probe_indices)])?;
-    let probe_indices = MemorySourceConfig::try_new_exec(&[vec![probe_indices.clone()]], probe_indices.schema(), None)?;
-    let pairs: Plan = Arc::new(CrossJoinExec::new(probe_indices, Arc::clone(left)));
-    let mut left_columns = list_columns(&pairs.schema());
-    let probe_index = left_columns.remove(0);
-    let lower_time = |probe: &Probe| substitute_columns(&probe.left_time, &left_columns);
-    let times: Vec<Expression> = specification.probes.iter().map(lower_time).try_collect()?;
-    let create_branch = |(index, time): (i32, &Expression)| {
-        let is_probe: Expression = Arc::new(BinaryExpr::new(Arc::clone(&probe_index), Operator::Eq, lit(index)));
-        (is_probe, Arc::clone(time))
-    };
-    let own_time = CaseExpr::try_new(None, (0..).zip(&times).map(create_branch).collect(), None)?;
-
-    let mut columns = substitute_all(&specification.left_keys, &left_columns)?;
-    columns.extend([Arc::clone(&times[0]), Arc::new(own_time)]);
-    let columns = columns.into_iter().enumerate().map(|(index, column)| (column, format!("probe_{index}")));
-    Ok(Arc::new(ProjectionExec::try_new(columns, pairs)?))
+/// Estimates of the rows that the cells of a join pass on.
+pub(super) struct DeferredSizes {
+    /// The left rows with probes in several cells.
+    pub shifted_row_count: f64,
+    /// The latest right rows of all keys in all cells.
+    pub boundary_row_count: f64,
 }
 
-/// Returns the join of `probes`, from [`expand_probes`], that emits the match's columns and then the row's keys and time.
-fn create_probe_join(join: &Join<'_>, probes: &Plan) -> AsofJoinExec {
-    let (probe_schema, right) = (probes.schema(), join.node.get_right());
-    let mut left_keys = list_columns(&probe_schema);
-    let left_time = left_keys.pop().expect("the probe's time is the last column");
-    left_keys.pop();
-    let right_outputs = list_columns(&right.schema());
-    let right_columns =
-        (0..right_outputs.len()).map(|column_index| OutputColumn::Right { probe_index: 0, column_index });
-    let left_columns = (0..=left_keys.len()).map(|column_index| OutputColumn::Left { column_index });
-    let fields = [right.schema().fields().as_ref(), &probe_schema.fields()[..=left_keys.len()]].concat();
-    let fields = fields.into_iter().map(|field| Arc::unwrap_or_clone(field).with_nullable(true)).collect_vec();
-    let specification = AsofSpecification {
-        probes: vec![Probe { left_time, ..join.specification.probes[0] }],
-        output_columns: right_columns.chain(left_columns).collect(),
-        output_schema: Arc::new(Schema::new(fields)),
-        left_keys,
-        right_outputs,
-        ..AsofSpecification::clone(join.specification)
-    };
-    AsofJoinExec::new(Arc::clone(probes), Arc::clone(right), Arc::new(specification), JoinMode::Complete)
-        .with_history(join.node.get_history().cloned())
+impl Join<'_> {
+    fn list_sorted_shifts(&self) -> Vec<i64> {
+        self.get_left_columns().1.iter().map(|shift| shift.first).sorted().collect()
+    }
+
+    /// Returns the time from the earliest probe to the latest.
+    fn compute_span(&self) -> i64 {
+        let shifts = self.list_sorted_shifts();
+        shifts[shifts.len() - 1] - shifts[0]
+    }
+
+    /// Returns the number of cells of `scan` with which each holds all its left rows at once, if there are about `cell_count`.
+    pub(super) fn count_cells_for_memory(&self, scan: &CellScan, cell_count: u32) -> u32 {
+        if self.specification.is_left_larger {
+            return 1;
+        }
+        let cells_per_key = if scan.extents.is_sorted_by_key { 1.0 } else { f64::from(cell_count) };
+        let estimate_copied_share = |(earlier, later): (i64, i64)| {
+            (scan.count_cells_in_span(cells_per_key, later.abs_diff(earlier)) / MIN_CELL_DURATION_FRACTION).min(1.0)
+        };
+        let copy_count =
+            1.0 + self.list_sorted_shifts().into_iter().tuple_windows().map(estimate_copied_share).sum::<f64>();
+        let probe_count = self.specification.probes.len();
+        let copy_bytes = estimate_byte_count(self.node.get_left(), 1.0) + (INDEX_BYTES_PER_PROBE * probe_count) as f64;
+        let row_bytes = copy_count * copy_bytes + (INDEX_BYTES_PER_LOCAL_PROBE * probe_count) as f64;
+        (self.left_row_count * row_bytes / MAX_LEFT_BYTES_PER_CELL).ceil() as u32
+    }
+
+    /// Returns the left rows with probes in several cells of `tree`: all, and those of the most frequent key.
+    pub(super) fn count_shifted_rows(&self, scan: &CellScan, tree: &CellTree) -> [f64; 2] {
+        let span = self.compute_span() as u64;
+        if span == 0 {
+            return [0.0; 2];
+        }
+        let count_rows = |cell_count| self.left_row_count * scan.count_cells_in_span(cell_count, span).min(1.0);
+        let frequent_count =
+            count_rows(tree.count_max_cells_per_key()) * FREQUENT_VALUE_FRACTION.max(1.0 / self.key_count);
+        [count_rows(tree.count_cells_per_key()).max(frequent_count), frequent_count]
+    }
 }
 
 impl Distributor {
-    /// True if a frequent key would delay the stage that resolves `deferred_share` of the left rows by key.
-    pub(super) fn should_separate_probes(&self, join: &Join<'_>, deferred_share: f64) -> Result<bool> {
-        let (left, probes) = (join.node.get_left(), &join.specification.probes);
-        let row_bytes =
-            estimate_byte_count(left, 1.0) + estimate_byte_count(join.node.get_right(), probes.len() as f64);
-        let seconds =
-            join.left_row_count * deferred_share * (estimate_transfer_seconds(row_bytes) + join.seconds_per_left_row);
-        // The left input runs twice.
-        Ok(deferred_share >= MIN_DEFERRED_SHARE
-            && seconds * FREQUENT_VALUE_FRACTION.max(1.0 / join.key_count)
-                > STAGE_COUNT * self.cost_model.stage_latency_seconds
-            && probes.iter().map(|probe| probe.is_strict).all_equal()
-            && ScanSource::detect(left)?.is_some())
+    /// Returns the periods with which the rows that the cells of `tree` defer are resolved soonest, unless that is one.
+    pub(super) fn choose_periods(
+        &self,
+        join: &Join<'_>,
+        scan: &CellScan,
+        tree: &CellTree,
+        sizes: &DeferredSizes,
+    ) -> Option<CellTree> {
+        let probe_count = join.specification.probes.len() as f64;
+        let frequent_match_count = join.count_shifted_rows(scan, tree)[1] * probe_count;
+        // With a history, periods add a stage.
+        let stage_count = if join.node.get_history().is_some() { 4.0 } else { 2.0 };
+        if frequent_match_count * SECONDS_PER_CANDIDATE < stage_count * self.cost_model.stage_latency_seconds {
+            return None;
+        }
+        let count_largest_task = |periods: &CellTree| {
+            let copy_count = sizes.boundary_row_count * (periods.count_cells_per_key() - 1.0) / 2.0
+                + join.count_shifted_rows(scan, periods)[0] * probe_count;
+            frequent_match_count / periods.count_max_cells_per_key()
+                + COPY_COST_FACTOR * copy_count / f64::from(tree.get_cell_count())
+        };
+        let choices = (0..=tree.get_cell_count().ilog2() + 1).map(|exponent| tree.merge_subtrees(1 << exponent));
+        let choices = choices.map(|periods| (count_largest_task(&periods), periods));
+        let (_, periods) = choices.min_by(|left, right| left.0.total_cmp(&right.0))?;
+        (periods.count_max_cells_per_key() > 1.0).then_some(periods)
     }
 
-    /// `cells` has the left rows with a probe in each cell of `router`, and the right rows.
-    pub(super) fn join_separate_probes(
+    /// Resolves the rows that `cells` defer by their cell of `periods`, and within it by the hash of their keys.
+    pub(super) fn resolve_in_periods(
         &mut self,
         join: &Join<'_>,
-        [left, right]: [Fragment; 2],
-        router: &RouteToCells,
-        subtrees: &[CellTree],
-        boundary_row_count: f64,
+        cells: &mut Fragment,
+        periods: CellTree,
+        sizes: &DeferredSizes,
     ) -> Result<Relation> {
-        let (probes, probe_count) =
-            (expand_probes(join.specification, &left.plan)?, join.specification.probes.len() as f64);
-        let node = create_probe_join(join, &probes);
-        let probe_join = Join {
-            node: &node,
-            specification: node.get_specification(),
-            left_row_count: join.left_row_count * probe_count,
-            seconds_per_left_row: super::SECONDS_PER_PROBE,
-            ..*join
+        let (shifts, span, tree) = (join.list_sorted_shifts(), join.compute_span(), Arc::new(periods));
+        let (left_shift, match_shifts, latest_shifts) = match join.specification.direction {
+            Direction::Backward => (shifts[0], (-span, 0), (-span, i64::MAX)),
+            Direction::Forward => (shifts[0] + span, (0, span), (i64::MIN, span)),
         };
-        let columns: CellColumns = probe_join.get_left_columns().0;
-        let filters = router.tree.build_predicates(&columns, NO_SHIFT, &probes.schema())?;
-        let probe_router = RouteToCells { tree: Arc::clone(&router.tree), columns, shifts: NO_SHIFT.to_vec() };
-        let pieces = Some(divide_routed_cells(&probe_router, subtrees));
-        let mode = JoinMode::Cell { probe_filters: filters.into_iter().map(|filter| vec![filter]).collect(), pieces };
-        let left = left.extend(probes, probe_count, probe_count * EXPRESSION_SECONDS_PER_ROW, &[]);
-        let matches = self.join_cells(&probe_join, [left, right], mode, boundary_row_count, 0.0)?;
+        let mut create_output = |output, row_count, columns, (first, last)| {
+            let router = RouteToCells { tree: Arc::clone(&tree), columns, shifts: vec![ShiftRange { first, last }] };
+            label_rows(self.create_side_output(cells, output, row_count)?, &router)
+        };
+        let match_count = sizes.shifted_row_count * shifts.len() as f64;
+        let (left_columns, right_columns) = (join.get_left_columns().0, join.get_right_columns());
+        let left =
+            create_output(SideOutput::DeferredRows, sizes.shifted_row_count, left_columns, (left_shift, left_shift))?;
+        let fragments = vec![
+            create_output(SideOutput::MatchedRows, match_count, right_columns.clone(), match_shifts)?,
+            create_output(SideOutput::LatestRows, sizes.boundary_row_count, right_columns, latest_shifts)?,
+        ];
+        let rows = Unresolved { left: left.into(), right: Relation { fragments } };
 
-        let right_schema = join.node.get_right().schema();
-        let mut right_columns = list_columns(&node.schema());
-        let match_keys = right_columns.split_off(right_schema.fields().len());
-        // Scanned cells have a shifted column as their time, so it is NULL in exactly the probes without a match.
-        let right_time = &join.specification.right_time;
-        let matches = matches.map_fragments(|fragment| {
-            let plan = FilterExec::try_new(is_not_null(Arc::clone(right_time))?, Arc::clone(&fragment.plan))?;
-            Ok(fragment.extend_in_place(Arc::new(plan), 1.0, 0.0))
-        })?;
-        let left = self.distribute(join.node.get_left(), create_exchange_demand(join.node.get_left()))?;
-        let byte_count = left.get_byte_count() + matches.get_byte_count();
+        let byte_count = rows.left.get_byte_count() + rows.right.get_byte_count();
         let task_count =
-            self.cost_model.choose_consumer_count(byte_count, join.left_row_count * join.seconds_per_left_row);
-        let mut left_keys = join.specification.left_keys.clone();
-        left_keys.push(Arc::clone(&join.specification.probes[0].left_time));
-        let left = self.partition_by_hash(left, &left_keys, task_count, KEEP_ROWS)?;
-        let matches = self.partition_by_hash(matches, &match_keys, task_count, KEEP_ROWS)?;
-        let plan = project_columns(Arc::clone(&matches.plan), &right_columns, &right_schema)?;
-        Ok(self.join_partitions(join, [left, matches.extend(plan, 1.0, 0.0, &[])], JoinMode::Complete, None)?.into())
+            self.cost_model.choose_consumer_count(byte_count, sizes.shifted_row_count * join.seconds_per_left_row);
+        let task_count = self.choose_elastic_width(task_count, &[&rows.left, &rows.right]);
+        let bucket_count = (BUCKETS_PER_TASK * task_count).div_ceil(tree.get_cell_count()).next_power_of_two();
+        let mut partition_rows = |relation: Relation, keys: &[Expression]| {
+            let relation = relation.map_fragments(|rows| {
+                let plan = DivideCells { keys: keys.to_vec(), bucket_count }.into_plan(vec![Arc::clone(&rows.plan)])?;
+                Ok(rows.extend_in_place(plan, 1.0, 0.0))
+            })?;
+            self.route_by_last_column(relation, Partitioner::Range, tree.get_cell_count() * bucket_count, task_count)
+        };
+        let inputs = [
+            partition_rows(rows.left, &join.specification.left_keys)?,
+            partition_rows(rows.right, &join.specification.right_keys)?,
+        ];
+        if join.node.get_history().is_none() {
+            return Ok(self.join_partitions(join, inputs, JoinMode::Complete, None)?.into());
+        }
+        let mode = JoinMode::Cell { probe_filters: Arc::default(), pieces: None };
+        let resolved = self.join_partitions(join, inputs, mode, None)?;
+        let boundary_row_count = join.key_count * tree.count_cells_per_key();
+        self.resolve_deferred_rows(join, resolved, &DeferredSizes { shifted_row_count: 0.0, boundary_row_count }, None)
     }
 }

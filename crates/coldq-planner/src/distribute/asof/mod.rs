@@ -15,13 +15,14 @@ mod small_left;
 
 use std::sync::Arc;
 
+use self::horizons::DeferredSizes;
 use crate::columns::get_column_index;
 use crate::cost::{MAX_TASK_INPUT_BYTES, estimate_row_bytes, estimate_transfer_seconds};
 use crate::distribute::cells::{
     CellScan, CellSource, PieceRows, SAMPLING_STAGE_COUNT, build_subdivided_cells, choose_cell_key, divide_routed_cells,
 };
 use crate::distribute::exchange::KEEP_ROWS;
-use crate::distribute::partitioning::{CellPlacement, Partitioning};
+use crate::distribute::partitioning::CellPlacement;
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::{Demand, Distributor};
 use crate::physical::asof::get_right_scan;
@@ -35,7 +36,6 @@ use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::PhysicalSortExpr;
 use datafusion::physical_expr::expressions::BinaryExpr;
 use datafusion::physical_plan::empty::EmptyExec;
-use itertools::Itertools;
 
 const SECONDS_PER_PROBE: f64 = 60e-9;
 const SECONDS_PER_RIGHT_ROW: f64 = 6e-9;
@@ -74,6 +74,14 @@ impl Join<'_> {
         };
         let source_columns: Vec<_> = self.specification.output_columns.iter().map(get_source).collect();
         left.extend(Arc::new(plan), 1.0, self.get_probe_seconds(), &source_columns)
+    }
+
+    /// Joins task `i` of `left` to task `i` of `right`.
+    fn join_fragments(&self, [left, right]: [Fragment; 2], mode: JoinMode, history: Option<Plan>) -> Fragment {
+        let plan = self.create_plan(&left.plan, &right.plan, mode).with_history(history);
+        let mut fragment = self.extend_left(left, plan);
+        fragment.work_seconds += right.work_seconds + right.row_count * SECONDS_PER_RIGHT_ROW;
+        fragment
     }
 
     /// Describes the cells of the output, if it has the columns by which `router` places the left rows.
@@ -168,7 +176,9 @@ impl Distributor {
             let left_scan = CellScan::detect_computed_time(left, &join.get_left_columns().0)?
                 .filter(|left| 4.0 * left.get_row_count() >= scan.get_row_count());
             let extents: Vec<_> = left_scan.iter().chain([&scan]).map(|scan| &scan.extents).collect();
-            let (tree, subtrees) = build_subdivided_cells(&extents, scan.limit_cell_count(task_count))?;
+            let cell_count =
+                join.count_cells_for_memory(&scan, task_count).min(self.cost_model.max_task_count).max(task_count);
+            let (tree, subtrees) = build_subdivided_cells(&extents, scan.limit_cell_count(cell_count))?;
             // Sampled cells support one probe only.
             if specification.probes.len() > 1 || scan.is_cheaper_in_place(&tree, NO_SHIFT, SAMPLING_STAGE_COUNT)? {
                 return self.join_in_scanned_cells(&join, &scan, Arc::new(tree), &subtrees);
@@ -241,22 +251,16 @@ impl Distributor {
 
         let boundary_row_count =
             (join.key_count * tree.count_cells_per_key()).min(join.right_row_count) + f64::from(tree.get_cell_count());
-        let (first_shift, last_shift) =
-            left_router.shifts.iter().map(|shift| shift.first).minmax().into_option().unwrap_or_default();
-        let deferred_share = scan.count_cells_in_span(&tree, last_shift.abs_diff(first_shift)).min(1.0);
-        let left = Fragment { is_splittable, ..left };
-        if self.should_separate_probes(join, deferred_share)? {
-            return self.join_separate_probes(join, [left, right], &left_router, subtrees, boundary_row_count);
-        }
+        let sizes = DeferredSizes { shifted_row_count: join.count_shifted_rows(scan, &tree)[0], boundary_row_count };
         let pieces = Some(divide_routed_cells(&left_router, subtrees));
         let mode = JoinMode::Cell { probe_filters: build_probe_filters(&left_router, &left.plan)?, pieces };
-        let mut relation = self.join_cells(join, [left, right], mode, boundary_row_count, deferred_share)?;
+        let cells = join.join_fragments([Fragment { is_splittable, ..left }, right], mode, None);
+        let periods = self.choose_periods(join, scan, &tree, &sizes);
+        let mut relation = self.resolve_deferred_rows(join, cells, &sizes, periods)?;
 
         let outside_rows = left_scan.map(|scan| self.scan_rows_outside_cells(&scan)).transpose()?;
-        if outside_rows.as_ref().is_some_and(Vec::is_empty)
-            && let Some(placement) = join.describe_placement(&left_router)
-        {
-            relation.fragments[0].partitioning = Partitioning::Cells(placement);
+        if outside_rows.as_ref().is_some_and(Vec::is_empty) {
+            relation.fragments[0].declare_cells(join.describe_placement(&left_router));
         }
         for rows in outside_rows.unwrap_or_default() {
             let plan = join.create_plan(&rows.plan, &join.create_empty_right(), JoinMode::Complete);
@@ -279,27 +283,29 @@ impl Distributor {
             .try_into()
             .expect("there is one fragment for each input");
         let mode = JoinMode::Cell { probe_filters: Arc::default(), pieces: None };
-        self.join_cells(join, cells, mode, join.key_count + f64::from(task_count), 0.0)
+        let sizes =
+            DeferredSizes { shifted_row_count: 0.0, boundary_row_count: join.key_count + f64::from(task_count) };
+        self.resolve_deferred_rows(join, join.join_fragments(cells, mode, None), &sizes, None)
     }
 
-    /// Joins each cell, and then the rows that the cells defer.
-    fn join_cells(
+    /// Returns the rows that `cells` join, and then those that they defer, which are resolved in `periods` or by key.
+    fn resolve_deferred_rows(
         &mut self,
         join: &Join<'_>,
-        [left, right]: [Fragment; 2],
-        mode: JoinMode,
-        boundary_row_count: f64,
-        deferred_share: f64,
+        mut cells: Fragment,
+        sizes: &DeferredSizes,
+        periods: Option<CellTree>,
     ) -> Result<Relation> {
-        let plan = join.create_plan(&left.plan, &right.plan, mode);
-        let mut cells = join.extend_left(left, plan);
-        cells.work_seconds += right.work_seconds + right.row_count * SECONDS_PER_RIGHT_ROW;
-        let shifted_row_count = join.left_row_count * deferred_share;
-        let deferred_count = (shifted_row_count + boundary_row_count / 4.0).min(join.left_row_count);
-        let candidate_count = shifted_row_count * join.specification.probes.len() as f64 + boundary_row_count;
-        let rows = self.create_side_outputs(&mut cells, deferred_count, candidate_count)?;
-        let task_count = self.choose_resolver_count(join, &rows);
-        let mut relation = self.resolve_rows(join, rows, task_count)?;
+        let mut relation = if let Some(periods) = periods {
+            self.resolve_in_periods(join, &mut cells, periods, sizes)?
+        } else {
+            let &DeferredSizes { shifted_row_count, boundary_row_count } = sizes;
+            let deferred_count = (shifted_row_count + boundary_row_count / 4.0).min(join.left_row_count);
+            let candidate_count = shifted_row_count * join.specification.probes.len() as f64 + boundary_row_count;
+            let rows = self.create_side_outputs(&mut cells, deferred_count, candidate_count)?;
+            let task_count = self.choose_resolver_count(join, &rows);
+            self.resolve_rows(join, rows, task_count)?
+        };
         relation.fragments.insert(0, cells);
         Ok(relation)
     }
@@ -346,7 +352,7 @@ impl Distributor {
         ])
     }
 
-    /// Joins task `i` of `left` to task `i` of `right`.
+    /// Joins two inputs that an exchange has partitioned alike.
     fn join_partitions(
         &mut self,
         join: &Join<'_>,
@@ -358,10 +364,7 @@ impl Distributor {
         for input in [&mut left, &mut right].into_iter().filter(|input| input.stage_index.is_some()) {
             *input = self.merge_fragments(input.clone().into())?;
         }
-        let plan = join.create_plan(&left.plan, &right.plan, mode).with_history(history);
-        let mut fragment = join.extend_left(left, plan);
-        fragment.work_seconds += right.work_seconds + right.row_count * SECONDS_PER_RIGHT_ROW;
-        Ok(Fragment { is_splittable: false, ..fragment })
+        Ok(Fragment { is_splittable: false, ..join.join_fragments([left, right], mode, history) })
     }
 }
 

@@ -7,7 +7,7 @@
 use std::collections::HashSet;
 
 use coldq_operators::cells::{
-    CellTree, Cut, Extents, KeyPosition, Nodes, Region, SUBCELL_COUNT, SortedKeys, convert_keys,
+    CellTree, Cut, Extents, KeyPosition, KeyRange, Nodes, Region, SUBCELL_COUNT, SortedKeys, convert_keys,
 };
 use datafusion::arrow::array::Array;
 use datafusion::error::Result;
@@ -23,6 +23,8 @@ const RARE_OUTER_KEY_SHARE: f64 = 0.07;
 /// The least share of a region that a cut between keys leaves on each side. It exceeds [`OUTER_KEY_SHARE`], so that
 /// the assumed rows of an outer key cannot make a cut through files in arrival order look balanced.
 const MINIMUM_KEY_CUT_SHARE: f64 = 0.25;
+/// The least fraction of a cell's rows that any cut leaves on each side. A cut with an empty side would cost nothing.
+const MINIMUM_CELL_FILL: f64 = 0.5;
 const BISECTION_STEP_COUNT: usize = 20;
 /// An extent that is sorted by key gets this many possible cuts for each cell that it fills.
 const KEYS_PER_CELL: f64 = 20.0;
@@ -74,14 +76,21 @@ impl Block {
 /// Returns `cell_count` cells that hold about equal shares of the rows of `inputs`, whose keys have one type.
 pub fn build_cell_tree(inputs: &[&Extents], cell_count: u32) -> Result<CellTree> {
     let (blocks, keys) = create_blocks(inputs, cell_count)?;
-    Ok(remove_unused_keys(divide_blocks(blocks, cell_count, &keys, &drop).0, &keys))
+    Ok(Divider { keys: &keys, allows_time_cuts: true }.build_tree(blocks, cell_count))
+}
+
+/// Like [`build_cell_tree`], but if possible the cells ascend by key and then by time.
+pub fn build_ordered_cells(input: &Extents, cell_count: u32) -> Result<CellTree> {
+    let (blocks, keys) = create_blocks(&[input], cell_count)?;
+    Ok(Divider { keys: &keys, allows_time_cuts: keys.0.is_empty() }.build_tree(blocks, cell_count))
 }
 
 /// Like [`build_cell_tree`], but also returns the subcells of each cell.
 pub fn build_subdivided_cells(inputs: &[&Extents], cell_count: u32) -> Result<(CellTree, Vec<CellTree>)> {
     let (blocks, keys) = create_blocks(inputs, cell_count)?;
-    let divide_cell = |blocks| remove_unused_keys(divide_blocks(blocks, SUBCELL_COUNT, &keys, &drop).0, &keys);
-    let (nodes, subtrees) = divide_blocks(blocks, cell_count, &keys, &divide_cell);
+    let divider = Divider { keys: &keys, allows_time_cuts: true };
+    let (nodes, subtrees) =
+        divider.divide_blocks(blocks, cell_count, &|blocks| divider.build_tree(blocks, SUBCELL_COUNT));
     Ok((remove_unused_keys(nodes, &keys), subtrees))
 }
 
@@ -110,11 +119,29 @@ fn create_blocks(inputs: &[&Extents], cell_count: u32) -> Result<(Vec<Block>, So
         for keys in [minimums, maximums, &interpolate_keys(minimums, maximums, &part_counts)?] {
             let rows = convert_keys(keys)?;
             key_rows.extend(
-                (0..keys.len()).filter(|&index| keys.is_valid(index)).map(|index| rows.row(index).data().to_vec()),
+                (0..keys.len())
+                    .filter(|&index| keys.is_valid(index))
+                    .map(|index| KeyRange { first: rows.row(index).data().to_vec(), last: None }),
             );
         }
+        if !input.continued_indices.is_empty() {
+            let (first_keys, last_keys) = (convert_keys(minimums)?, convert_keys(maximums)?);
+            for &index in input.continued_indices.iter().filter(|&&index| minimums.is_valid(index + 1)) {
+                let (first, last) = (first_keys.row(index + 1), last_keys.row(index));
+                key_rows.push(KeyRange {
+                    first: first.data().to_vec(),
+                    last: (last > first).then(|| last.data().to_vec()),
+                });
+            }
+        }
     }
-    let mut keys = SortedKeys(key_rows.into_iter().sorted_unstable().dedup().collect());
+    let merge_ranges = |left: KeyRange, right: KeyRange| match left.get_last() {
+        last if *last < *right.first => Err((left, right)),
+        last if last < right.get_last() => Ok(KeyRange { last: right.last, ..left }),
+        _ => Ok(left),
+    };
+    key_rows.sort_unstable_by(|left, right| left.first.cmp(&right.first));
+    let mut keys = SortedKeys(key_rows.into_iter().coalesce(merge_ranges).collect());
     if inputs
         .iter()
         .map(|input| has_interleaved_keys(input, &keys))
@@ -159,57 +186,73 @@ fn create_blocks(inputs: &[&Extents], cell_count: u32) -> Result<(Vec<Block>, So
     Ok((blocks, keys))
 }
 
-/// Returns the cuts that divide `blocks` into `cell_count` cells, and the result of `finish_cell` for each cell's blocks.
-fn divide_blocks<T: Send>(
-    blocks: Vec<Block>,
-    cell_count: u32,
-    keys: &SortedKeys,
-    finish_cell: &(dyn Fn(Vec<Block>) -> T + Sync),
-) -> (Nodes, Vec<T>) {
-    if cell_count <= 1 {
-        return (Nodes::default(), vec![finish_cell(blocks)]);
-    }
-    let (cut, lower_count) = choose_cut(&blocks, cell_count, keys.0.len());
-    let (mut lower_blocks, mut upper_blocks) = (Vec::new(), Vec::new());
-    for [lower, upper] in blocks.into_iter().map(|block| block.divide_at(cut)) {
-        lower_blocks.extend(lower);
-        upper_blocks.extend(upper);
-    }
-    let divide_lower = || divide_blocks(lower_blocks, lower_count, keys, finish_cell);
-    let divide_upper = || divide_blocks(upper_blocks, cell_count - lower_count, keys, finish_cell);
-    let ((lower_nodes, mut results), (upper_nodes, upper_results)) = match cell_count > MAX_SERIAL_CELL_COUNT {
-        true => std::thread::scope(|scope| {
-            let upper = scope.spawn(divide_upper);
-            (divide_lower(), upper.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
-        }),
-        false => (divide_lower(), divide_upper()),
-    };
-    results.extend(upper_results);
-    (Nodes([vec![(cut, lower_count)], lower_nodes.0, upper_nodes.0].concat()), results)
+struct Divider<'a> {
+    keys: &'a SortedKeys,
+    allows_time_cuts: bool,
 }
 
-/// Returns the cheapest of a few cuts, and the number of cells below it.
-fn choose_cut(blocks: &[Block], cell_count: u32, key_count: usize) -> (Cut, u32) {
-    let total_weight: f64 = blocks.iter().map(|block| block.weight).sum();
-    let target_weight = total_weight * f64::from(cell_count / 2) / f64::from(cell_count);
-    let mut best = (f64::INFINITY, Cut::Time(0), cell_count / 2);
-    let time_cuts =
-        [Some(bisect_time(blocks, target_weight, Cut::Time)), find_time_gap(blocks, target_weight).map(Cut::Time)];
-    for cut in time_cuts.into_iter().flatten().chain(list_key_cuts(blocks, target_weight, key_count)) {
-        let lower_weight = compute_weight_below(blocks, cut);
-        let lower_share = lower_weight / total_weight;
-        let lower_count = ((lower_share * f64::from(cell_count)).round() as u32).clamp(1, cell_count - 1);
-        let largest_cell_share =
-            (lower_share / f64::from(lower_count)).max((1.0 - lower_share) / f64::from(cell_count - lower_count));
-        // An imbalance delays the whole stage, whatever the number of cells that it affects.
-        let excess_weight = (largest_cell_share - 1.0 / f64::from(cell_count)) * total_weight;
-        let cost = compute_cut_weight(blocks, cut) + 2.0 * excess_weight;
-        let is_allowed = matches!(cut, Cut::Time(_)) || lower_share.min(1.0 - lower_share) >= MINIMUM_KEY_CUT_SHARE;
-        if is_allowed && cost < best.0 * 0.999 {
-            best = (cost, cut, lower_count);
-        }
+impl Divider<'_> {
+    fn build_tree(&self, blocks: Vec<Block>, cell_count: u32) -> CellTree {
+        remove_unused_keys(self.divide_blocks(blocks, cell_count, &drop).0, self.keys)
     }
-    (best.1, best.2)
+
+    /// Returns the cuts that divide `blocks` into `cell_count` cells, and the result of `finish_cell` for each cell's blocks.
+    fn divide_blocks<T: Send>(
+        &self,
+        blocks: Vec<Block>,
+        cell_count: u32,
+        finish_cell: &(dyn Fn(Vec<Block>) -> T + Sync),
+    ) -> (Nodes, Vec<T>) {
+        if cell_count <= 1 {
+            return (Nodes::default(), vec![finish_cell(blocks)]);
+        }
+        let (cut, lower_count) = self.choose_cut(&blocks, cell_count);
+        let (mut lower_blocks, mut upper_blocks) = (Vec::new(), Vec::new());
+        for [lower, upper] in blocks.into_iter().map(|block| block.divide_at(cut)) {
+            lower_blocks.extend(lower);
+            upper_blocks.extend(upper);
+        }
+        let divide_lower = || self.divide_blocks(lower_blocks, lower_count, finish_cell);
+        let divide_upper = || self.divide_blocks(upper_blocks, cell_count - lower_count, finish_cell);
+        let ((lower_nodes, mut results), (upper_nodes, upper_results)) = match cell_count > MAX_SERIAL_CELL_COUNT {
+            true => std::thread::scope(|scope| {
+                let upper = scope.spawn(divide_upper);
+                (divide_lower(), upper.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+            }),
+            false => (divide_lower(), divide_upper()),
+        };
+        results.extend(upper_results);
+        (Nodes([vec![(cut, lower_count)], lower_nodes.0, upper_nodes.0].concat()), results)
+    }
+
+    /// Returns the cheapest of a few cuts, and the number of cells below it.
+    fn choose_cut(&self, blocks: &[Block], cell_count: u32) -> (Cut, u32) {
+        let total_weight: f64 = blocks.iter().map(|block| block.weight).sum();
+        let target_weight = total_weight * f64::from(cell_count / 2) / f64::from(cell_count);
+        let mut best = (f64::INFINITY, Cut::Time(0), cell_count / 2);
+        let time_cuts =
+            [Some(bisect_time(blocks, target_weight, Cut::Time)), find_time_gap(blocks, target_weight).map(Cut::Time)];
+        let time_cuts = time_cuts.into_iter().flatten().filter(|_| self.allows_time_cuts);
+        let is_sorted_by_key = blocks.iter().all(|block| block.is_sorted_by_key);
+        for cut in time_cuts.chain(list_key_cuts(blocks, target_weight, self.keys.0.len())) {
+            let lower_weight = compute_weight_below(blocks, cut);
+            let lower_share = lower_weight / total_weight;
+            let lower_count = ((lower_share * f64::from(cell_count)).round() as u32).clamp(1, cell_count - 1);
+            let largest_cell_share =
+                (lower_share / f64::from(lower_count)).max((1.0 - lower_share) / f64::from(cell_count - lower_count));
+            // An imbalance delays the whole stage, whatever the number of cells that it affects.
+            let excess_weight = (largest_cell_share - 1.0 / f64::from(cell_count)) * total_weight;
+            let cost = compute_cut_weight(blocks, cut) + 2.0 * excess_weight;
+            let min_share = match is_sorted_by_key || matches!(cut, Cut::Time(_)) {
+                true => MINIMUM_CELL_FILL / f64::from(cell_count),
+                false => MINIMUM_KEY_CUT_SHARE,
+            };
+            if lower_share.min(1.0 - lower_share) >= min_share && cost < best.0 * 0.999 {
+                best = (cost, cut, lower_count);
+            }
+        }
+        (best.1, best.2)
+    }
 }
 
 fn compute_weight_below(blocks: &[Block], cut: Cut) -> f64 {

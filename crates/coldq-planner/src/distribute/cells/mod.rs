@@ -12,18 +12,18 @@ use coldq_fragment::{Expression, Operator, Plan};
 use coldq_operators::cells::{CellColumns, CellTree, Extents, RouteToCells, SelectPiece, ShiftRange, Subcells};
 use coldq_protocol::cost::CostModel;
 use coldq_scan::{FREQUENT_VALUE_FRACTION, TableScanExec, TaskAssignment};
-use datafusion::arrow::array::{Array, AsArray};
-use datafusion::arrow::compute::cast;
+use datafusion::arrow::array::{Array, AsArray, make_comparator};
+use datafusion::arrow::compute::{SortOptions, cast};
 use datafusion::arrow::datatypes::{DataType, Int64Type};
 use datafusion::error::Result;
 use datafusion::physical_plan::ExecutionPlan;
-
 use itertools::Itertools;
 
-pub(crate) use self::builder::{build_cell_tree, build_subdivided_cells};
+pub(crate) use self::builder::{build_cell_tree, build_ordered_cells, build_subdivided_cells};
 pub(crate) use self::source::{CellSource, MAX_ROWS_PER_GROUP, replace_descendant};
 use crate::columns::get_column_index;
 use crate::cost::{EXPRESSION_SECONDS_PER_ROW, estimate_row_bytes, estimate_transfer_seconds};
+use crate::distribute::join_filter::{count_distinct_bounds, is_sorted_by};
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::scan::{estimate_scan_seconds, find_clustering};
 use crate::distribute::{Demand, Distributor};
@@ -38,21 +38,52 @@ const WASTED_TIME_WEIGHT: f64 = 3.0;
 pub(crate) const SAMPLING_STAGE_COUNT: u32 = 3;
 /// What each further stage of cells adds to the work: samples, boundary rows and uneven sizes.
 const WORK_SHARE_PER_STAGE: f64 = 0.2;
+/// If time slices would open more splits than this in all, a tree of a few cells is tried first.
+const MAX_UNTESTED_OPEN_COUNT: f64 = 100_000.0;
+const PILOT_CELL_COUNT: u32 = 8;
 const ROUTING_SECONDS_PER_ROW: f64 = 10.0 * EXPRESSION_SECONDS_PER_ROW;
 
-/// Returns the index of the one of `keys` by which cells of `source` should be cut: a column, if possible the one by
-/// which the files are sorted. Floats are left out, because their equality differs from their order.
+/// Returns the index of the one of `keys` by which cells of `source` should be cut: the column by which the files are
+/// sorted, a function of it that has bounds, or another column. Floats are left out, because their equality differs from
+/// their order.
 pub(crate) fn choose_cell_key(source: &ScanSource, keys: &[Expression]) -> Option<usize> {
     let (schema, sort_hint) = (source.scan.schema(), source.scan.get_sort_hint());
     let rank_key = |(key_index, key): (usize, &Expression)| {
-        let field = schema.field(get_column_index(&substitute_columns(key, &source.columns).ok()?)?);
-        let data_type = field.data_type();
+        let key = substitute_columns(key, &source.columns).ok()?;
+        let (column_index, data_type) = (find_leading_column(&key)?, key.data_type(&schema).ok()?);
+        let field = schema.field(column_index);
         let is_ordered = !data_type.is_floating()
             && !data_type.is_nested()
             && !matches!(data_type, DataType::Interval(_) | DataType::Null);
-        is_ordered.then(|| (sort_hint.iter().position(|name| name == field.name()).unwrap_or(usize::MAX), key_index))
+        let sort_index = sort_hint.iter().position(|name| name == field.name()).unwrap_or(usize::MAX);
+        let (is_sorted, is_computed) = (is_sort_key(&source.scan, column_index), get_column_index(&key).is_none());
+        let is_useful = !is_computed
+            || (is_sorted && !field.data_type().is_temporal() && source.scan.compute_bounds(&key).is_some());
+        (is_ordered && is_useful).then_some((!is_sorted, sort_index, is_computed, key_index))
     };
-    keys.iter().enumerate().filter_map(rank_key).min().map(|(_, key_index)| key_index)
+    keys.iter().enumerate().filter_map(rank_key).min().map(|(.., key_index)| key_index)
+}
+
+/// The sort hint names only the first ascending column, which may be a row number. A constant column does not count.
+fn is_sort_key(scan: &TableScanExec, column_index: usize) -> bool {
+    let (schema, sort_hint) = (scan.schema(), scan.get_sort_hint());
+    let field = schema.field(column_index);
+    sort_hint.first() == Some(&field.name().as_str())
+        || (!field.data_type().is_temporal()
+            && is_sorted_by(scan, column_index)
+            && count_distinct_bounds(scan, column_index) > (scan.get_splits().len() as f64).sqrt())
+}
+
+/// Returns the splits whose maximum of a column is the minimum of the next split.
+fn list_continued_splits(scan: &TableScanExec, column_index: usize) -> Option<Vec<usize>> {
+    let bounds = scan.get_bounds(column_index)?;
+    let compare_bounds = make_comparator(&bounds.maximums, &bounds.minimums, SortOptions::default()).ok()?;
+    Some((1..bounds.minimums.len()).positions(|index| compare_bounds(index - 1, index).is_eq()).collect())
+}
+
+/// Returns the first column that `expression` reads.
+fn find_leading_column(expression: &Expression) -> Option<usize> {
+    get_column_index(expression).or_else(|| expression.children().into_iter().find_map(find_leading_column))
 }
 
 fn has_file_splits(scan: &TableScanExec, column_index: usize) -> bool {
@@ -124,16 +155,22 @@ impl CellScan {
                 None => return Ok(None),
             },
         };
-        let key_index = key.as_ref().and_then(get_column_index);
-        if key.is_some() && key_index.is_none() {
+        let key_bounds = key.as_ref().and_then(|key| scan.compute_bounds(key));
+        if key.is_some() && key_bounds.is_none() {
             return Ok(None);
         }
-        let key_bounds = key_index.and_then(|index| scan.get_bounds(index));
+        let key_index = key.as_ref().and_then(find_leading_column);
         let is_sort_column =
             |index: usize| scan.get_sort_hint().first() == Some(&scan.schema().field(index).name().as_str());
+        let sorted_index = key_index.filter(|&index| is_sort_key(scan, index));
+        let is_computed = key.as_ref().and_then(get_column_index).is_none();
         let extents = Extents {
-            is_sorted_by_key: key_index.is_some_and(is_sort_column),
-            key_bounds: key_bounds.map(|bounds| (Arc::clone(&bounds.minimums), Arc::clone(&bounds.maximums))),
+            is_sorted_by_key: sorted_index.is_some(),
+            continued_indices: sorted_index
+                .filter(|_| is_computed)
+                .and_then(|index| list_continued_splits(scan, index))
+                .unwrap_or_default(),
+            key_bounds,
             time_bounds: time_bounds.into_iter().map(|bounds| shift_bounds(bounds, shift)).collect(),
             row_counts: scan.get_splits().iter().map(|split| split.row_count as f64).collect(),
         };
@@ -181,10 +218,24 @@ impl CellScan {
         task_count.min(page_range_count.max(self.extents.row_counts.len() as f64) as u32).max(1)
     }
 
+    /// Returns true if so many of `cell_count` cells would open each split that even planning them would take long.
+    pub fn is_scattered(&self, cell_count: u32) -> Result<bool> {
+        if self.extents.is_sorted_by_key
+            || self.count_overlapping_splits() * f64::from(cell_count) < MAX_UNTESTED_OPEN_COUNT
+        {
+            return Ok(false);
+        }
+        let tree = build_cell_tree(&[&self.extents], PILOT_CELL_COUNT)?;
+        Ok(self.count_opened_splits(&tree)? > 2 * self.extents.row_counts.len() && !self.has_page_pruning)
+    }
+
+    fn count_opened_splits(&self, tree: &CellTree) -> Result<usize> {
+        Ok(tree.assign_extents(&self.extents, &[ShiftRange::NONE])?.iter().map(Vec::len).sum())
+    }
+
     /// Returns false if most cells would open most splits, because the files are in no useful order.
     pub fn is_clustered(&self, tree: &CellTree) -> Result<bool> {
-        let opened_count: usize = tree.assign_extents(&self.extents, &[ShiftRange::NONE])?.iter().map(Vec::len).sum();
-        Ok(3 * opened_count <= 2 * self.extents.row_counts.len() * tree.get_cell_count() as usize
+        Ok(3 * self.count_opened_splits(tree)? <= 2 * self.extents.row_counts.len() * tree.get_cell_count() as usize
             || self.has_page_pruning)
     }
 
@@ -204,10 +255,10 @@ impl CellScan {
         periods.map(|(first, last)| last.abs_diff(first) as f64 + 1.0).collect()
     }
 
-    /// Returns the mean number of cell boundaries in a period of `duration` that has rows of one key.
-    pub fn count_cells_in_span(&self, tree: &CellTree, duration: u64) -> f64 {
+    /// Returns the mean number of cell boundaries in a period of `duration` that has rows of a key with `cell_count` cells.
+    pub fn count_cells_in_span(&self, cell_count: f64, duration: u64) -> f64 {
         let durations = self.list_covered_durations();
-        let inner_boundary_count = (tree.count_cells_per_key() - durations.len() as f64).max(0.0);
+        let inner_boundary_count = (cell_count - durations.len() as f64).max(0.0);
         duration as f64 * inner_boundary_count / durations.iter().sum::<f64>().max(1.0)
     }
 
@@ -245,6 +296,12 @@ impl CellScan {
 pub(crate) fn divide_routed_cells(router: &RouteToCells, subtrees: &[CellTree]) -> SelectPiece {
     let subcells = subtrees.iter().map(|tree| Subcells { tree: tree.clone(), split_masks: Vec::new() }).collect();
     SelectPiece { subcells, columns: router.columns.clone(), shifts: router.shifts.clone() }
+}
+
+/// Repeats each of `rows` for each of its cells, whose index becomes the last column.
+pub(crate) fn label_rows(rows: Fragment, router: &RouteToCells) -> Result<Fragment> {
+    let plan = router.clone().into_plan(vec![Arc::clone(&rows.plan)])?;
+    Ok(rows.extend_in_place(plan, 1.0, ROUTING_SECONDS_PER_ROW))
 }
 
 /// The rows of a cell that one piece of a split attempt reads.
@@ -312,10 +369,7 @@ impl Distributor {
     }
 
     pub fn route_relation(&mut self, relation: Relation, router: &RouteToCells) -> Result<Fragment> {
-        let labelled_relation = relation.map_fragments(|fragment| {
-            let plan = router.clone().into_plan(vec![Arc::clone(&fragment.plan)])?;
-            Ok(fragment.extend_in_place(plan, 1.0, ROUTING_SECONDS_PER_ROW))
-        })?;
+        let labelled_relation = relation.map_fragments(|fragment| label_rows(fragment, router))?;
         self.partition_by_last_column(labelled_relation, router.tree.get_cell_count())
     }
 

@@ -3,21 +3,23 @@
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, Operator, Plan};
-use coldq_operators::window::{KeepTopRows, get_window_expressions};
+use coldq_operators::window::KeepTopRows;
 use datafusion::common::internal_err;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::error::Result;
 use datafusion::physical_expr::expressions::UnKnownColumn;
+use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::joins::HashJoinExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
 
-use crate::columns::{create_column, get_column_indices};
 use crate::cost::{JOIN_PROBE_SECONDS_PER_ROW, MERGE_SECONDS_PER_ROW, SORT_SECONDS_PER_ROW};
 use crate::distribute::Distributor;
 use crate::distribute::aggregate::find_raw_aggregate;
 use crate::distribute::join::Join;
 use crate::distribute::join_inputs::replicate_plan;
+use crate::distribute::lineage::list_child_values;
 use crate::distribute::sort::find_window_sort;
-use crate::row_pipeline::{RowPipeline, ScanSource, list_columns, project_columns, substitute_all, substitute_columns};
+use crate::row_pipeline::{RowPipeline, ScanSource, project_columns, substitute_all, substitute_columns};
 use crate::statistics::CardinalityEstimator;
 
 /// With more rows in a group, partial states of a fixed size are so few that exchanging them costs little.
@@ -43,31 +45,26 @@ impl KeyedNode {
         };
         if let Some(aggregate) = find_raw_aggregate(node).filter(|aggregate| !aggregate.group_expr().has_grouping_set())
         {
-            let keys = aggregate.group_expr().input_exprs().into_iter().map(Some).collect();
+            let keys = list_child_values(&(Arc::new(aggregate.clone()) as Plan), 0);
             return Ok(Some(create_node(aggregate.input(), keys, MERGE_SECONDS_PER_ROW)));
         }
-        if let Some((windows, sort)) = get_window_expressions(node).zip(find_window_sort(node)) {
-            let (input, key_columns) = (sort.input(), get_column_indices(windows[0].partition_by()));
+        if let Some(input) = find_window_sort(node).map(SortExec::input) {
             let input = if KeepTopRows::find_in(input).is_some() { input.children()[0] } else { input };
-            let keys = (0..)
-                .zip(list_columns(&input.schema()))
-                .map(|(index, column)| key_columns.contains(&index).then_some(column));
-            return Ok(Some(create_node(input, keys.collect(), SORT_SECONDS_PER_ROW)));
+            return Ok(Some(create_node(input, list_child_values(node, 0), SORT_SECONDS_PER_ROW)));
         }
-        for side in (0..2).filter(|_| node.is::<HashJoinExec>() && node.fetch().is_none()) {
+        // Several cells or passes may compute one row.
+        let is_repeatable = node.downcast_ref::<HashJoinExec>().is_some_and(|join| {
+            node.fetch().is_none() && !join.filter().is_some_and(|filter| is_volatile(filter.expression()))
+        });
+        for side in (0..2).filter(|_| is_repeatable) {
             let (join, input) = (Join::try_new(node)?, node.children()[side]);
             if join.can_broadcast(1 - side)
                 && let Some(small_input) = replicate_plan(node.children()[1 - side])?
             {
-                let keys = join
-                    .columns
-                    .list_source_columns(side)
-                    .into_iter()
-                    .map(|index| Some(create_column(&input.schema(), index?)));
                 let mut children = vec![small_input];
                 children.insert(side, Arc::clone(input));
-                let node = join.create_plan(children, 1 - side)?;
-                return Ok(Some(Self { node, ..create_node(input, keys.collect(), JOIN_PROBE_SECONDS_PER_ROW) }));
+                let keyed = create_node(input, list_child_values(node, side), JOIN_PROBE_SECONDS_PER_ROW);
+                return Ok(Some(Self { node: join.create_plan(children, 1 - side)?, ..keyed }));
             }
         }
         Ok(None)
@@ -85,19 +82,26 @@ pub(crate) struct CellSource {
     base: (Plan, Vec<Expression>),
     /// The time of the nodes above `base`.
     pub compute_seconds: f64,
+    /// True if one of those is an aggregate or a window.
+    pub has_groups: bool,
 }
 
 impl CellSource {
     pub fn detect(plan: &Plan) -> Result<Option<Self>> {
         if let Some(table) = ScanSource::detect(plan)? {
             let base = (Arc::clone(plan), table.columns.clone());
-            return Ok(Some(Self { plan: Arc::clone(plan), table, base, compute_seconds: 0.0 }));
+            return Ok(Some(Self { plan: Arc::clone(plan), table, base, compute_seconds: 0.0, has_groups: false }));
         }
         let RowPipeline { source: node, columns, .. } = RowPipeline::decompose(plan)?;
         let Some(keyed) = KeyedNode::detect(&node)? else { return Ok(None) };
         let Some(mut source) = Self::detect(&keyed.input)? else { return Ok(None) };
         let mut estimator = CardinalityEstimator::default();
-        if estimator.estimate_row_count(&node)? * MAX_ROWS_PER_GROUP < estimator.estimate_row_count(&source.base.0)? {
+        // A join may select the most frequent keys, so its estimate says little.
+        source.has_groups |= !node.is::<HashJoinExec>();
+        if source.has_groups
+            && estimator.estimate_row_count(&node)? * MAX_ROWS_PER_GROUP
+                < estimator.estimate_row_count(&source.base.0)?
+        {
             return Ok(None);
         }
         let mut node_columns = vec![Arc::new(UnKnownColumn::new("value")) as Expression; node.schema().fields().len()];

@@ -62,6 +62,7 @@ fn compute_extents(points: &[Point], group_size: usize) -> Extents {
         time_bounds: groups().map(|group| group.iter().map(|point| point.1).minmax().into_option().unwrap()).collect(),
         row_counts: groups().map(|group| group.len() as f64).collect(),
         is_sorted_by_key: points[..points.len().min(100)].is_sorted(),
+        continued_indices: Vec::new(),
     }
 }
 
@@ -111,6 +112,8 @@ async fn predicates_router_and_extent_assignment_agree_on_one_cell_for_each_row(
         if seed % 5 == 0 {
             extents.time_bounds[0] = (i64::MIN, i64::MAX);
         }
+        extents.continued_indices =
+            (0..extents.row_counts.len() - 1).filter(|_| seed % 4 == 0 && random.random_bool(0.1)).collect();
         let tree = build_cell_tree(&[&extents], random.random_range(1..70)).unwrap();
         let shifts = [ShiftRange::from_shift(random.random_range(-DAY..DAY) / 10)];
 

@@ -11,8 +11,8 @@ use datafusion::logical_expr::Operator as Comparison;
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
 use itertools::Itertools;
 
-use super::lineage::{KeyAndTime, rewrite_source_scans};
 use crate::distribute::join::Join;
+use crate::distribute::lineage::{KeyAndTime, rewrite_source_scans};
 use crate::join_columns::{JoinColumns, LEFT, RIGHT};
 use crate::physical::asof::filter_times;
 use crate::time_bounds::{find_time_bounds, list_computed_bounds, shift_bounds, split_shift};

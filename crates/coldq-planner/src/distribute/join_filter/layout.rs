@@ -30,7 +30,7 @@ pub(super) fn is_filter_key_type(data_type: &DataType) -> bool {
 }
 
 /// Whether the files declare that order, or the bounds of most splits follow those of the previous split.
-pub(super) fn is_sorted_by(scan: &TableScanExec, column_index: usize) -> bool {
+pub(crate) fn is_sorted_by(scan: &TableScanExec, column_index: usize) -> bool {
     let has_ascending_bounds = |bounds: &ColumnBounds| {
         let compare = make_comparator(&bounds.maximums, &bounds.minimums, SortOptions::default());
         let split_count = bounds.minimums.len();
@@ -46,7 +46,7 @@ pub(super) fn is_sorted_by(scan: &TableScanExec, column_index: usize) -> bool {
 }
 
 /// The catalog may know only the distinct values of one row group, which in sorted files are few.
-pub(super) fn count_distinct_bounds(scan: &TableScanExec, column_index: usize) -> f64 {
+pub(crate) fn count_distinct_bounds(scan: &TableScanExec, column_index: usize) -> f64 {
     let arrays = scan.get_bounds(column_index).into_iter().flat_map(|bounds| [&bounds.minimums, &bounds.maximums]);
     let rows = arrays.filter_map(|array| convert_keys(array).ok()).collect_vec();
     rows.iter().flatten().unique().count() as f64

@@ -6,7 +6,6 @@
 mod conditions;
 mod connection;
 mod layout;
-mod lineage;
 
 use std::sync::Arc;
 
@@ -20,13 +19,13 @@ use itertools::Itertools;
 
 use self::conditions::list_match_conditions;
 pub(crate) use self::conditions::{MatchCondition, restrict_join_times};
-pub(crate) use self::layout::TimeLayout;
-use self::layout::{count_distinct_bounds, describe_times, is_filter_key_type, is_sorted_by};
-use self::lineage::{KeyAndTime, rewrite_source_scans};
+pub(crate) use self::layout::{TimeLayout, count_distinct_bounds, is_sorted_by};
+use self::layout::{describe_times, is_filter_key_type};
 use crate::columns::get_column_index;
 use crate::cost::MERGE_SECONDS_PER_ROW;
 use crate::distribute::exchange::KEEP_ROWS;
 use crate::distribute::join::Join;
+use crate::distribute::lineage::{KeyAndTime, rewrite_source_scans};
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::scan::{estimate_scan_seconds, summarize_scans};
 use crate::distribute::shared_rows::SharedRows;

@@ -18,14 +18,13 @@ use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{InputOrderMode, WindowExpr};
 
+use super::estimate_seconds_per_row;
 use super::summary::{Summary, combine_with_summaries};
 use crate::columns::create_column;
-use crate::cost::{SORT_SECONDS_PER_ROW, WINDOW_SECONDS_PER_ROW};
 use crate::distribute::Distributor;
 use crate::distribute::cells::{CellScan, PieceRows};
 use crate::distribute::exchange::KEEP_ROWS;
 use crate::distribute::relation::{Fragment, Relation};
-use crate::distribute::scan::estimate_scan_seconds;
 use crate::distribute::sort::{add_sort, find_window_sort};
 use crate::row_pipeline::{ScanSource, list_columns, project_columns};
 
@@ -37,7 +36,7 @@ pub(super) enum Method {
     Summarized(Summary),
 }
 
-/// The functions of one window node, which all have a [`Method`].
+/// The functions of one ordered window node, which all have a [`Method`].
 pub(super) struct CellWindows<'a> {
     pub node: &'a Plan,
     pub keys: &'a [Expression],
@@ -64,8 +63,7 @@ impl<'a> CellWindows<'a> {
                 .chain(keys.iter().cloned())
                 .chain(ordering.iter().map(|key| Arc::clone(&key.expr)));
             let is_repeatable = !expressions.into_iter().any(|expression| is_volatile(&expression));
-            let has_order = !ordering.is_empty() || !method.is_local();
-            (window.partition_by() == keys && window.order_by() == ordering && is_repeatable && has_order)
+            (window.partition_by() == keys && window.order_by() == ordering && is_repeatable && !ordering.is_empty())
                 .then_some((window, method))
         };
         let is_tie_breaker = |key: &PhysicalSortExpr| !keys.contains(&key.expr) && !ordering.contains(key);
@@ -153,26 +151,11 @@ impl Distributor {
         Ok(CellInput { source: ScanSource::detect(&rows.plan)?, rows, is_reversed, part_count })
     }
 
-    pub(super) fn scan_without_partitioning(
-        &mut self,
-        plan: &Plan,
-        source: &ScanSource,
-        task_count: u32,
-        part_count: f64,
-    ) -> Result<CellInput> {
-        let scan = source.scan.with_task_assignments(source.scan.assign_tasks(task_count as usize));
-        let source = ScanSource { scan, columns: source.columns.clone() };
-        let rows = project_columns(Arc::new(source.scan.clone()), &source.columns, &plan.schema())?;
-        let rows = Fragment::new(rows, task_count, self.estimator.estimate_row_count(plan)?);
-        let rows = Fragment { work_seconds: estimate_scan_seconds(&source.scan), ..rows };
-        Ok(CellInput { rows, source: Some(source), is_reversed: false, part_count })
-    }
-
     pub(super) fn compute_across_cells(&mut self, windows: &CellWindows<'_>, input: CellInput) -> Result<Relation> {
         let summaries = self.summarize_cells(windows, &input)?;
         let input_column_count = input.rows.plan.schema().fields().len();
         let local_windows = windows.select_windows(Method::is_local);
-        let seconds_per_row = SORT_SECONDS_PER_ROW + WINDOW_SECONDS_PER_ROW * local_windows.len() as f64;
+        let seconds_per_row = estimate_seconds_per_row(local_windows.len());
         let sort_keys = [windows.get_sort_keys(), windows.tie_breakers.clone()].concat();
         let plan = append_windows(Arc::clone(&input.rows.plan), sort_keys, local_windows)?;
         let mut cells = input.rows.extend_in_place(plan, 1.0, seconds_per_row);

@@ -1,127 +1,158 @@
-//! Distributes window functions: by hash of the partition keys, or over cells that may divide a partition.
+//! Distributes window functions: over cells that may divide a partition, as a join with totals, or by hash of the keys.
 
 mod across_cells;
 mod summary;
 mod top_rows;
+mod totals;
 
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, Plan};
 use coldq_operators::cells::{CellColumns, CellTree, RouteToCells, ShiftRange};
+use coldq_operators::window::get_window_expressions;
 use datafusion::error::Result;
 use datafusion::physical_expr::PhysicalSortExpr;
+use datafusion::physical_expr::expressions::is_null;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
+use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::union::UnionExec;
-use datafusion::physical_plan::{ExecutionPlan, WindowExpr};
 
 use self::across_cells::{CellInput, CellWindows};
 pub(crate) use self::top_rows::rewrite_rank_filters;
+use self::totals::{TOTALS_STAGE_COUNT, Totals};
 use crate::columns::{get_column_index, get_column_indices};
-use crate::cost::{SORT_SECONDS_PER_ROW, WINDOW_SECONDS_PER_ROW, estimate_row_bytes, estimate_transfer_seconds};
+use crate::cost::{estimate_row_bytes, estimate_transfer_seconds};
 use crate::distribute::cells::{
-    CellScan, CellSource, PieceRows, SAMPLING_STAGE_COUNT, build_subdivided_cells, choose_cell_key,
+    CellScan, CellSource, PieceRows, SAMPLING_STAGE_COUNT, build_subdivided_cells, choose_cell_key, replace_descendant,
 };
 use crate::distribute::exchange::KEEP_ROWS;
 use crate::distribute::partitioning::{CellPlacement, Partitioning};
-use crate::distribute::relation::{Fragment, Relation};
+use crate::distribute::relation::{Fragment, Relation, list_sort_columns};
 use crate::distribute::{Demand, Distributor};
 use crate::time_bounds::split_shift;
 
 /// Cells exchange a few rows for each partition that they divide, so partitions must have many more rows than that.
 const MAX_BOUNDARY_SHARE: f64 = 0.5;
+/// A window's sort groups the rows by key, and then mostly merges runs.
+const PARTITION_SORT_SECONDS_PER_ROW: f64 = 80e-9;
+const FUNCTION_SECONDS_PER_ROW: f64 = 40e-9;
+
+/// A window node with the estimates that every strategy uses.
+struct Window<'a> {
+    node: &'a Plan,
+    /// The partition keys that all its functions share.
+    keys: Vec<Expression>,
+    key_count: f64,
+    /// The time for a row in the node, and then in the later operators of its task.
+    own_seconds_per_row: f64,
+    seconds_per_row: f64,
+    cell_windows: Option<CellWindows<'a>>,
+    totals: Option<Totals<'a>>,
+}
 
 impl Distributor {
-    pub fn distribute_window(
-        &mut self,
-        node: &Plan,
-        windows: &[Arc<dyn WindowExpr>],
-        demand: Demand,
-    ) -> Result<Relation> {
-        let child = node.children()[0];
+    pub fn distribute_window(&mut self, node: &Plan, demand: Demand) -> Result<Relation> {
+        let window = self.describe_window(node, demand)?;
+        let relation = match (&window.totals, &window.cell_windows) {
+            (Some(totals), _) => self.join_scanned_totals(totals, demand)?,
+            (_, Some(windows)) => self.scan_window_cells(windows, window.seconds_per_row, demand)?,
+            _ => None,
+        };
+        relation.map_or_else(|| self.distribute_window_input(&window), Ok)
+    }
+
+    fn describe_window<'a>(&mut self, node: &'a Plan, demand: Demand) -> Result<Window<'a>> {
+        let windows = get_window_expressions(node).expect("the caller checked the type");
         let mut keys = windows[0].partition_by().to_vec();
         keys.retain(|key| !is_volatile(key) && windows.iter().all(|window| window.partition_by().contains(key)));
-        let seconds_per_row = SORT_SECONDS_PER_ROW + WINDOW_SECONDS_PER_ROW * windows.len() as f64;
-        let total_seconds_per_row = seconds_per_row + demand.seconds_per_row;
-        let key_count = self.estimator.estimate_distinct_count(&keys, child)?;
-        let cell_windows = CellWindows::classify(node, windows, key_count);
-        if let Some(cell_windows) = &cell_windows
-            && let Some(relation) = self.scan_window_cells(cell_windows, child, total_seconds_per_row)?
-        {
-            return Ok(relation);
-        }
-        let cell_windows = cell_windows.filter(|windows| !windows.ordering.is_empty());
-        if keys.is_empty() && cell_windows.is_none() {
+        let key_count = self.estimator.estimate_distinct_count(&keys, node.children()[0])?;
+        let own_seconds_per_row = estimate_seconds_per_row(windows.len());
+        Ok(Window {
+            node,
+            keys,
+            key_count,
+            own_seconds_per_row,
+            seconds_per_row: own_seconds_per_row + demand.seconds_per_row,
+            cell_windows: CellWindows::classify(node, windows, key_count),
+            totals: Totals::detect(node, windows, key_count),
+        })
+    }
+
+    /// Computes `window` above an input that is distributed in its own way.
+    fn distribute_window_input(&mut self, window: &Window<'_>) -> Result<Relation> {
+        let &Window { node, ref keys, key_count, seconds_per_row, .. } = window;
+        let child = node.children()[0];
+        if keys.is_empty() && window.cell_windows.is_none() && window.totals.is_none() {
             // A window without ORDER BY follows the order of an ordered subquery.
             return self.run_in_one_task(node);
         }
-
         let transfer_seconds = estimate_transfer_seconds(estimate_row_bytes(&child.schema()));
         let mut relation = self.distribute(child, Demand::unordered(transfer_seconds))?;
         let row_count = relation.get_row_count();
-        let task_count =
-            self.cost_model.choose_consumer_count(relation.get_byte_count(), row_count * total_seconds_per_row);
+        let task_count = self.cost_model.choose_consumer_count(relation.get_byte_count(), row_count * seconds_per_row);
         let is_partitioned =
-            relation.is_partitioned_by(&get_column_indices(&keys)) && 4 * relation.get_task_count() >= task_count;
-        if let Some(windows) = cell_windows.filter(|_| !is_partitioned) {
-            let seconds = row_count * (total_seconds_per_row + transfer_seconds);
-            let are_cells_cheaper =
-                |stage_count| self.are_cells_cheaper(seconds, row_count, key_count, task_count, stage_count);
-            let (is_keeping_cheaper, is_sampling_cheaper) =
-                (are_cells_cheaper(1), are_cells_cheaper(SAMPLING_STAGE_COUNT));
-            if let Some(router) = find_input_cells(&windows, &relation.fragments[0]).filter(|_| is_keeping_cheaper)
+            relation.is_partitioned_by(&get_column_indices(keys)) && 4 * relation.get_task_count() >= task_count;
+        let seconds = row_count * (seconds_per_row + transfer_seconds);
+        let [should_keep_cells, should_join_totals, should_sample] =
+            [1, TOTALS_STAGE_COUNT, SAMPLING_STAGE_COUNT].map(|stage_count| {
+                !is_partitioned && self.are_cells_cheaper(seconds, row_count, key_count, task_count, stage_count)
+            });
+        if let Some(totals) = window.totals.as_ref().filter(|_| should_join_totals)
+            && totals.can_broadcast(row_count, relation.get_task_count())
+        {
+            return self.join_committed_totals(totals, relation);
+        }
+        if let Some(windows) = &window.cell_windows {
+            if let Some(router) = find_input_cells(windows, &relation.fragments[0]).filter(|_| should_keep_cells)
                 && 2 * router.tree.get_cell_count() >= task_count
-                && count_parts(&windows, &router.tree) <= MAX_BOUNDARY_SHARE * row_count
+                && count_parts(windows, &router.tree) <= MAX_BOUNDARY_SHARE * row_count
             {
-                return self.keep_input_cells(&windows, relation, &router);
+                return self.keep_input_cells(windows, relation, &router);
             }
-            if is_sampling_cheaper {
-                let fragment =
-                    self.partition_by_range(vec![(relation, windows.get_sort_keys())], task_count, false)?.remove(0);
-                return self.compute_across_cells(&windows, CellInput::from_exchange(fragment, key_count));
+            if should_sample {
+                let sort_keys = windows.get_sort_keys();
+                let order = Some(list_sort_columns(&sort_keys)).filter(|order| order.len() == sort_keys.len());
+                let mut rows = self.partition_by_range(vec![(relation, sort_keys)], task_count, false)?.remove(0);
+                rows.order = order.unwrap_or_default();
+                return self.compute_across_cells(windows, CellInput::from_exchange(rows, key_count));
             }
         }
         let input = if is_partitioned {
             relation.fragments.remove(0)
         } else {
-            let task_count = task_count.min(self.estimator.estimate_useful_task_count(&keys, child)?);
+            let task_count = task_count.min(self.estimator.estimate_useful_task_count(keys, child)?);
             let task_count = if keys.is_empty() { 1 } else { self.choose_elastic_width(task_count, &[&relation]) };
-            self.partition_by_hash(relation, &keys, task_count, KEEP_ROWS)?
+            self.partition_by_hash(relation, keys, task_count, KEEP_ROWS)?
         };
-        let partitioning = input.partitioning.clone();
-        Ok(Fragment { partitioning, ..self.combine_fragments(node, vec![input], seconds_per_row)? }.into())
+        let (partitioning, order) = (input.partitioning.clone(), input.order.clone());
+        Ok(Fragment { partitioning, order, ..self.combine_fragments(node, vec![input], window.own_seconds_per_row)? }
+            .into())
     }
 
-    /// Computes `windows` if `child` is a table whose files let each task read its cell in place.
+    /// Computes `windows` if their input is a table whose files let each task read its cell in place.
     fn scan_window_cells(
         &mut self,
         windows: &CellWindows<'_>,
-        child: &Plan,
         seconds_per_row: f64,
+        demand: Demand,
     ) -> Result<Option<Relation>> {
-        let child = skip_sort(child);
+        let child = skip_sort(windows.node.children()[0]);
         let Some(source) = CellSource::detect(child)? else { return Ok(None) };
         let row_count = self.estimator.estimate_row_count(child)?;
         let task_count = self.choose_cell_count(&[&source], row_count * seconds_per_row);
         if task_count == 1 {
             return Ok(None);
         }
-        let Some(PhysicalSortExpr { expr: time, options }) = windows.ordering.first() else {
-            // Totals need no order, so any division of the rows serves.
-            let boundary_count = windows.key_count * f64::from(task_count);
-            return (source.is_row_pipeline()
-                && (boundary_count <= MAX_BOUNDARY_SHARE * row_count || windows.keys.is_empty()))
-            .then(|| {
-                let input = self.scan_without_partitioning(child, &source.table, task_count, boundary_count)?;
-                self.compute_across_cells(windows, input)
-            })
-            .transpose();
-        };
+        let PhysicalSortExpr { expr: time, options } = &windows.ordering[0];
         let key: Option<Expression> =
             choose_cell_key(&source.table, windows.keys).map(|index| Arc::clone(&windows.keys[index]));
         let columns = CellColumns { key, time: Arc::clone(time) };
         let Some(scan) = CellScan::detect_computed_time(child, &columns)? else { return Ok(None) };
+        if scan.is_scattered(task_count)? {
+            return Ok(None);
+        }
         let (tree, subtrees) = build_subdivided_cells(&[&scan.extents], scan.limit_cell_count(task_count))?;
         let tree = Arc::new(tree);
         let boundary_count = count_parts(windows, &tree);
@@ -131,14 +162,23 @@ impl Distributor {
         let is_suitable = boundary_count <= MAX_BOUNDARY_SHARE * scan.get_row_count()
             && (is_timestamp || scan.is_clustered(&tree)?)
             && scan.is_cheaper_in_place(&tree, &[ShiftRange::NONE], SAMPLING_STAGE_COUNT)?
-            && scan.select_rows_outside_cells()?.is_none();
+            && source.table.scan.with_filter(&is_null(Arc::clone(&scan.scan_columns.time))?)?.get_splits().is_empty();
         if !is_suitable {
             return Ok(None);
         }
         // A summary describes a whole cell.
         let pieces = if windows.has_summaries() { PieceRows::Whole } else { PieceRows::Subcells(&subtrees) };
         let input = self.scan_ordered_cells(&scan, &tree, pieces, boundary_count, options.descending)?;
-        Ok(Some(declare_cells(self.compute_across_cells(windows, input)?, &tree, &columns, 0)))
+        let mut relation = self.compute_across_cells(windows, input)?;
+        if let Some(rows) = scan.select_rows_outside_cells()? {
+            // Their key is NULL, so they share no partition with a row of a cell.
+            let node = replace_descendant(windows.node, child, source.replace_scan(Arc::new(rows))?)?;
+            let window = self.describe_window(&node, demand)?;
+            relation.fragments.extend(self.distribute_window_input(&window)?.fragments);
+        } else {
+            relation.fragments[0].declare_cells(CellPlacement::from_columns(&tree, &columns, 0));
+        }
+        Ok(Some(relation))
     }
 
     /// Leaves the rows of the first fragment of `relation` in their cells, and sends the others to theirs.
@@ -155,9 +195,23 @@ impl Distributor {
             rows.plan = Arc::new(CoalescePartitionsExec::new(union));
         }
         let (is_reversed, part_count) = (windows.ordering[0].options.descending, count_parts(windows, &router.tree));
-        let relation = self.compute_across_cells(windows, CellInput { rows, source: None, is_reversed, part_count })?;
-        Ok(declare_cells(relation, &router.tree, &router.columns, router.shifts[0].first))
+        let mut relation =
+            self.compute_across_cells(windows, CellInput { rows, source: None, is_reversed, part_count })?;
+        relation.fragments[0].declare_cells(CellPlacement::from_columns(
+            &router.tree,
+            &router.columns,
+            router.shifts[0].first,
+        ));
+        Ok(relation)
     }
+}
+
+fn estimate_seconds_per_row(function_count: usize) -> f64 {
+    PARTITION_SORT_SECONDS_PER_ROW + FUNCTION_SECONDS_PER_ROW * function_count as f64
+}
+
+fn name_columns(columns: impl IntoIterator<Item = Expression>, prefix: &str) -> Vec<(Expression, String)> {
+    columns.into_iter().enumerate().map(|(index, column)| (column, format!("{prefix}_{index}"))).collect()
 }
 
 fn skip_sort(plan: &Plan) -> &Plan {
@@ -167,18 +221,6 @@ fn skip_sort(plan: &Plan) -> &Plan {
 /// Returns the estimated number of pairs of a partition and a cell that has rows of it.
 fn count_parts(windows: &CellWindows<'_>, tree: &CellTree) -> f64 {
     windows.key_count * tree.count_cells_per_key() + f64::from(tree.get_cell_count())
-}
-
-/// Records that the first fragment of `relation` is in the cells of `columns`, which have no null.
-fn declare_cells(mut relation: Relation, tree: &Arc<CellTree>, columns: &CellColumns, shift: i64) -> Relation {
-    let key_column = columns.key.as_ref().and_then(get_column_index);
-    if let Some(time_column) = get_column_index(&columns.time)
-        && key_column.is_some() == columns.key.is_some()
-    {
-        relation.fragments[0].partitioning =
-            Partitioning::Cells(CellPlacement { tree: Arc::clone(tree), key_column, time_column, shift });
-    }
-    relation
 }
 
 /// Returns the cells of `input`, if they divide the partitions of `windows` in their order.

@@ -5,12 +5,12 @@
 
 use std::sync::Arc;
 
-use coldq_fragment::{Expression, Operator as _, Plan, replace_children};
+use coldq_fragment::{Expression, Operator as _, Plan};
 use coldq_functions::AggregateId;
 use coldq_operators::window::{AppendTaskIndex, WindowCall};
 use datafusion::arrow::compute::SortOptions;
 use datafusion::arrow::datatypes::{DataType, Schema};
-use datafusion::common::{JoinType, NullEquality, ScalarValue};
+use datafusion::common::ScalarValue;
 use datafusion::error::Result;
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::functions_window::lead_lag::lead_udwf;
@@ -19,19 +19,18 @@ use datafusion::functions_window::rank::dense_rank_udwf;
 use datafusion::logical_expr::WindowFrameBound::{self, Following, Preceding};
 use datafusion::logical_expr::{Operator, WindowFrame, WindowFrameUnits, WindowFunctionDefinition};
 use datafusion::physical_expr::PhysicalSortExpr;
-use datafusion::physical_expr::aggregate::AggregateExprBuilder;
 use datafusion::physical_expr::expressions::{BinaryExpr, CaseExpr, CastExpr, is_not_null, is_null, lit};
 use datafusion::physical_expr::utils::{collect_columns, reassign_expr_columns};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::WindowExpr;
-use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
 use datafusion::physical_plan::filter::FilterExec;
-use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode};
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::windows::create_window_expr;
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 
 use super::across_cells::{CellInput, CellWindows, Method, append_windows};
+use super::name_columns;
+use super::totals::{AggregateCall, group_rows, join_groups};
 use crate::columns::create_column;
 use crate::cost::{AGGREGATE_SECONDS_PER_ROW, SORT_SECONDS_PER_ROW};
 use crate::distribute::Distributor;
@@ -129,8 +128,7 @@ impl Summary {
             }
             _ => return None,
         };
-        let needs_order = matches!(function.definition, WindowFunctionDefinition::WindowUDF(_));
-        (!needs_order || !window.order_by().is_empty()).then_some(Self { span, function, merge })
+        Some(Self { span, function, merge })
     }
 
     /// True if all rows of a partition have one result, so that a cell computes nothing itself.
@@ -195,10 +193,6 @@ fn list_group_keys(windows: &CellWindows<'_>) -> Vec<Expression> {
     if windows.keys.is_empty() { vec![lit(true)] } else { windows.keys.to_vec() }
 }
 
-fn name_columns(columns: impl IntoIterator<Item = Expression>, prefix: &str) -> Vec<(Expression, String)> {
-    columns.into_iter().enumerate().map(|(index, column)| (column, format!("{prefix}_{index}"))).collect()
-}
-
 /// Returns `expressions` of the input's rows. A scan reads only the columns that they use.
 fn project_input(input: &CellInput, expressions: &[Expression]) -> Result<Plan> {
     let (mut plan, mut expressions) = (Arc::clone(&input.rows.plan), expressions.to_vec());
@@ -236,20 +230,12 @@ fn summarize_parts(windows: &CellWindows<'_>, input: &CellInput) -> Result<Plan>
     let filters = summaries.iter().map(|summary| summary.function.filter.as_ref().map(find_column)).collect_vec();
 
     let parts: Plan = if let Some(aggregates) = aggregates {
-        let create_aggregate = |(index, (aggregate, summary)): (usize, (_, &&Summary))| {
-            let builder = AggregateExprBuilder::new(aggregate, list_arguments(summary)).schema(rows.schema());
-            builder.alias(format!("part_{index}")).build().map(Arc::new)
-        };
-        let aggregates = std::iter::zip(aggregates, &summaries).enumerate().map(create_aggregate).try_collect()?;
-        let group_by = PhysicalGroupBy::new_single(name_columns(keys, "key"));
-        Arc::new(AggregateExec::try_new(
-            AggregateMode::Single,
-            group_by,
-            aggregates,
-            filters,
-            Arc::clone(&rows),
-            rows.schema(),
-        )?)
+        let calls = izip!(aggregates, &summaries, filters).map(|(function, summary, filter)| AggregateCall {
+            function,
+            arguments: list_arguments(summary),
+            filter,
+        });
+        group_rows(Arc::clone(&rows), keys, calls.collect())?
     } else {
         // The running results in a part's last row are those of the whole part.
         let ordering =
@@ -386,25 +372,8 @@ pub(super) fn combine_with_summaries(
     extra_columns: &[Expression],
 ) -> Result<Plan> {
     let Some(summaries) = summaries else { return Ok(rows) };
-    let (keys, row_schema) = (list_group_keys(windows), rows.schema());
-    let (summary_count, row_count) = (summaries.schema().fields().len(), row_schema.fields().len());
-    let on = list_columns(&summaries.schema()).into_iter().zip(keys.iter().cloned()).collect();
-    // The rows' columns stay first, so that expressions on them stay valid. Every row has a part.
-    let projection = (summary_count..summary_count + row_count).chain(keys.len()..summary_count).collect();
-    let (mode, null_equality) = (PartitionMode::CollectLeft, NullEquality::NullEqualsNull);
-    let join = HashJoinExec::try_new(
-        Arc::clone(summaries),
-        Arc::clone(&rows),
-        on,
-        None,
-        &JoinType::Inner,
-        Some(projection),
-        mode,
-        null_equality,
-        false,
-    )?;
-
-    let join = replace_children(&(Arc::new(join) as Plan), vec![Arc::clone(summaries), rows])?;
+    let (row_schema, join) = (rows.schema(), join_groups(rows, &list_group_keys(windows), summaries)?);
+    let row_count = row_schema.fields().len();
     let output_schema = windows.node.schema();
     let mut columns = list_columns(&join.schema());
     let mut merged_columns = columns.split_off(row_count).into_iter();

@@ -20,12 +20,13 @@ use datafusion::physical_plan::WindowExpr;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 
-use crate::columns::get_column_index;
+use crate::columns::{get_column_index, get_column_indices};
 use crate::cost::AGGREGATE_SECONDS_PER_ROW;
 use crate::distribute::cells::replace_descendant;
 use crate::distribute::relation::Relation;
+use crate::distribute::scan::find_clustering;
 use crate::distribute::{Demand, Distributor};
-use crate::row_pipeline::{RowPipeline, list_columns, substitute_columns};
+use crate::row_pipeline::{RowPipeline, ScanSource, list_columns, substitute_all, substitute_columns};
 use crate::statistics::CardinalityEstimator;
 
 /// Each key holds this many values, whatever its number of rows.
@@ -34,6 +35,8 @@ const MAX_RANK_LIMIT: i64 = 1000;
 const MAX_KEYLESS_RANK_LIMIT: i64 = 100_000;
 /// The top rows must be at most this share of all rows, or dropping the others costs more than it saves.
 const MAX_KEPT_SHARE: f64 = 0.25;
+/// Exchanging and sorting this many rows takes about as long as the stages of a first scan.
+const MAX_INTERLEAVED_ROW_COUNT: u64 = 30_000_000;
 
 pub(crate) fn rewrite_rank_filters(plan: Plan) -> Result<Plan> {
     let rewrite_node = |node: Plan| Ok(add_top_rows(&node)?.map_or(Transformed::no(node), Transformed::yes));
@@ -114,6 +117,15 @@ fn find_extreme_order(
     is_selected.then(|| PhysicalSortExpr::new(value, SortOptions::new(function == AggregateId::Max, false)))
 }
 
+/// True if `input` is a large table that is not sorted by one of `keys`. Each task then has a short period of a key, in
+/// which many rows tie at the extreme, so that finding the extremes by a first scan moves far fewer rows.
+fn has_keys_in_many_tasks(input: &Plan, keys: &[Expression]) -> Result<bool> {
+    let Some(ScanSource { scan, columns }) = ScanSource::detect(input)? else { return Ok(false) };
+    let key_columns = get_column_indices(&substitute_all(keys, &columns)?);
+    let is_clustered = find_clustering(&scan).is_some_and(|clustering| key_columns.contains(&clustering.column_index));
+    Ok(!keys.is_empty() && !is_clustered && scan.get_row_count() > MAX_INTERLEAVED_ROW_COUNT)
+}
+
 fn add_top_rows(node: &Plan) -> Result<Option<Plan>> {
     if !node.is::<FilterExec>() {
         return Ok(None);
@@ -122,9 +134,13 @@ fn add_top_rows(node: &Plan) -> Result<Option<Plan>> {
     let Some(windows) = get_window_expressions(&source) else { return Ok(None) };
     let Some(sort) = source.children()[0].downcast_ref::<SortExec>() else { return Ok(None) };
     let (input, keys) = (sort.input(), windows[0].partition_by());
-    let limit = find_rank_limit(windows, &filters, input.schema().fields().len())
-        .or_else(|| Some((find_extreme_order(windows, &filters, &input.schema())?, 1)));
-    let Some((order_key, rank_limit)) = limit else { return Ok(None) };
+    let (order_key, rank_limit) = match find_rank_limit(windows, &filters, input.schema().fields().len()) {
+        Some(limit) => limit,
+        None => match find_extreme_order(windows, &filters, &input.schema()) {
+            Some(order_key) if !has_keys_in_many_tasks(input, keys)? => (order_key, 1),
+            _ => return Ok(None),
+        },
+    };
 
     let mut estimator = CardinalityEstimator::default();
     let is_suitable = sort.fetch().is_none()

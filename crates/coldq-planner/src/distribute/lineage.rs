@@ -1,4 +1,4 @@
-//! Follows a join's key and time down to the scans that they come from.
+//! Follows a key and a time down to the scans that they come from, for join filters and for cells.
 //!
 //! Invariant: removing the rows of such a scan by their key and time changes only the output rows with those values.
 
@@ -38,7 +38,7 @@ pub(crate) struct KeyAndTime {
 type ScanRewriter<'a> = dyn FnMut(&TableScanExec, KeyAndTime) -> Result<Option<TableScanExec>> + 'a;
 
 /// Returns `plan` with the scans that `rewrite` has replaced, if there are any.
-pub(super) fn rewrite_source_scans(
+pub(crate) fn rewrite_source_scans(
     plan: &Plan,
     values: KeyAndTime,
     rewrite: &mut ScanRewriter<'_>,
@@ -74,7 +74,7 @@ fn lower_expression(expression: &Expression, columns: &[Option<Expression>]) -> 
 }
 
 /// Returns, for the leading output columns of `node`, the value by which the rows of a child may be filtered instead.
-fn list_child_values(node: &Plan, child_index: usize) -> Vec<Option<Expression>> {
+pub(crate) fn list_child_values(node: &Plan, child_index: usize) -> Vec<Option<Expression>> {
     let schema = node.children()[child_index].schema();
     let copy_columns = |indices: Vec<Option<usize>>| {
         indices.into_iter().map(|index| Some(create_column(&schema, index?))).collect_vec()
