@@ -26,6 +26,15 @@ QUERIES = {
         SELECT n, count(*) AS group_count, sum(ids) AS ids
         FROM (SELECT payload, count(*) AS n, sum(id) AS ids FROM events GROUP BY payload) GROUP BY n
     """,
+    "quantiles_of_a_large_group": """
+        SELECT symbol, quantile_disc(id * 7919 % 30000001 + copy * 3000017, [0.5, 0.99]) AS quantiles
+        FROM events, range(8) AS copies(copy) GROUP BY symbol
+    """,
+    "text_statistics_of_a_large_group": """
+        SELECT symbol, median(payload) AS payload, mode(if(id % 1000 < 80, 'frequent', payload)) AS frequent_payload,
+               count(DISTINCT account) AS account_count
+        FROM events GROUP BY symbol
+    """,
     "window": """
         SELECT symbol, count(*) AS n, count(*) FILTER (previous < payload) AS rise_count, max(total) AS total
         FROM (

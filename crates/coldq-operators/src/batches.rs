@@ -10,6 +10,55 @@ use datafusion::arrow::datatypes::{ByteViewType, DataType, SchemaRef};
 use datafusion::error::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::get_slice_memory_size;
+
+/// Operators copy a batch several times outside the memory pool, so one with long values has fewer rows.
+const MAX_BATCH_BYTES: usize = 16 << 20;
+/// A spilling operator fills 16 coalescers at once.
+const MAX_COALESCED_BYTES: usize = 1 << 20;
+
+/// Returns the rows of a batch, at most `batch_size`, if `row_count` rows have `byte_count` bytes.
+pub(crate) fn limit_batch_size(batch_size: usize, row_count: usize, byte_count: usize) -> usize {
+    (MAX_BATCH_BYTES * row_count.max(1) / byte_count.max(1)).clamp(1, batch_size)
+}
+
+/// Merges small batches, in order, up to a row count and a size.
+pub(crate) struct Coalescer {
+    coalescer: BatchCoalescer,
+    buffered_bytes: usize,
+    max_copied_row_count: usize,
+}
+
+impl Coalescer {
+    /// A batch of more than `max_copied_row_count` rows may pass without a copy.
+    pub fn new(schema: SchemaRef, batch_size: usize, max_copied_row_count: usize) -> Self {
+        let coalescer =
+            BatchCoalescer::new(schema, batch_size).with_biggest_coalesce_batch_size(Some(max_copied_row_count));
+        Self { coalescer, buffered_bytes: 0, max_copied_row_count }
+    }
+
+    /// Takes the next batch, or `None` after the last one. Returns the completed batches.
+    pub fn push_batch(&mut self, batch: Option<RecordBatch>) -> Result<Vec<RecordBatch>> {
+        let is_finished = batch.is_none();
+        if let Some(batch) = batch.filter(|batch| batch.num_rows() > 0) {
+            let (row_count, earlier_row_count) = (batch.num_rows(), self.coalescer.get_buffered_rows());
+            if earlier_row_count == 0 && row_count > self.max_copied_row_count {
+                return Ok(vec![batch]);
+            }
+            let byte_count = get_slice_memory_size(&batch)?;
+            self.coalescer.push_batch(batch)?;
+            self.buffered_bytes = match self.coalescer.get_buffered_rows() {
+                buffered_count if buffered_count > row_count => self.buffered_bytes + byte_count,
+                buffered_count => byte_count / row_count * buffered_count,
+            };
+        }
+        if is_finished || self.buffered_bytes >= MAX_COALESCED_BYTES {
+            self.coalescer.finish_buffered_batch()?;
+        }
+        Ok(std::iter::from_fn(|| self.coalescer.next_completed_batch()).collect())
+    }
+}
+
 pub(crate) fn split_into_batches(rows: RecordBatch, batch_size: usize) -> BatchStream {
     let offsets = (0..rows.num_rows()).step_by(batch_size);
     stream::iter(offsets.map(move |offset| Ok(rows.slice(offset, batch_size.min(rows.num_rows() - offset))))).boxed()
@@ -17,15 +66,9 @@ pub(crate) fn split_into_batches(rows: RecordBatch, batch_size: usize) -> BatchS
 
 /// Merges small batches, in order. Those of at least a quarter of `batch_size` rows are not copied.
 pub(crate) fn coalesce_batches(batches: BatchStream, schema: SchemaRef, batch_size: usize) -> BatchStream {
-    let mut coalescer = BatchCoalescer::new(schema, batch_size).with_biggest_coalesce_batch_size(Some(batch_size / 4));
-    let push_batch = move |batch: Option<RecordBatch>| {
-        let result = match batch {
-            Some(batch) => coalescer.push_batch(batch),
-            None => coalescer.finish_buffered_batch(),
-        };
-        let completed_batches: Vec<_> = std::iter::from_fn(|| coalescer.next_completed_batch()).collect();
-        std::future::ready(result.map(|()| stream::iter(completed_batches).map(Ok)).map_err(Into::into))
-    };
+    let mut coalescer = Coalescer::new(schema, batch_size, batch_size / 4);
+    let push_batch =
+        move |batch| std::future::ready(coalescer.push_batch(batch).map(|batches| stream::iter(batches).map(Ok)));
     batches.map_ok(Some).chain(stream::iter([Ok(None)])).and_then(push_batch).try_flatten().boxed()
 }
 
@@ -83,6 +126,19 @@ mod tests {
     use datafusion::arrow::array::StringViewArray;
 
     use super::*;
+
+    #[tokio::test]
+    async fn rows_with_long_values_are_coalesced_up_to_a_size() -> Result<()> {
+        let strings = StringViewArray::from_iter_values((0..100).map(|index| index.to_string().repeat(100_000)));
+        let rows = RecordBatch::try_from_iter([("payload", Arc::new(strings) as ArrayRef)])?;
+
+        let batches = coalesce_batches(split_into_batches(rows.clone(), 1), rows.schema(), 8192);
+        let batches: Vec<_> = batches.try_collect().await?;
+
+        assert_eq!(batches.iter().map(RecordBatch::num_rows).max(), Some(11));
+        assert_eq!(concatenate_batches(rows.schema(), batches)?, rows);
+        Ok(())
+    }
 
     #[test]
     fn a_compacted_slice_has_equal_rows_and_no_unused_strings() -> Result<()> {

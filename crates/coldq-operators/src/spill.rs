@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use coldq_fragment::{BatchStream, Expression, Operator, Plan, create_plan_properties, evaluate_expressions};
 use datafusion::arrow::array::{RecordBatch, UInt32Array};
-use datafusion::arrow::compute::{BatchCoalescer, take_record_batch};
+use datafusion::arrow::compute::take_record_batch;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::config::SpillCompression;
 use datafusion::common::hash_utils::{RandomState, create_hashes};
@@ -17,7 +17,7 @@ use datafusion::physical_plan::{PlanProperties, SpillManager};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
-use crate::batches::compact_batch;
+use crate::batches::{Coalescer, compact_batch};
 use crate::get_slice_memory_size;
 
 const PARTITION_COUNT: usize = 16;
@@ -115,7 +115,7 @@ pub(crate) async fn spill_partitions(
 ) -> Result<Vec<SpilledPartition>> {
     let manager = create_spill_manager(Arc::clone(&schema), context);
     let create_writer = |_| {
-        let coalescer = BatchCoalescer::new(Arc::clone(&schema), context.session_config().batch_size());
+        let coalescer = Coalescer::new(Arc::clone(&schema), context.session_config().batch_size(), usize::MAX);
         Ok((coalescer, manager.create_in_progress_file("spilling hash partitions")?, 0))
     };
     let mut writers = (0..PARTITION_COUNT).map(create_writer).collect::<Result<Vec<_>>>()?;
@@ -125,11 +125,7 @@ pub(crate) async fn spill_partitions(
         is_finished = parts.is_none();
         let mut parts = parts.into_iter().flatten();
         for (coalescer, file, byte_count) in &mut writers {
-            match parts.next() {
-                Some(part) => coalescer.push_batch(part)?,
-                None => coalescer.finish_buffered_batch()?,
-            }
-            while let Some(batch) = coalescer.next_completed_batch() {
+            for batch in coalescer.push_batch(parts.next())? {
                 *byte_count += file.append_batch(&batch)?;
             }
         }

@@ -39,6 +39,7 @@ use parking_lot::Mutex;
 
 pub use arg_extreme::ArgExtreme;
 pub use reducers::get_sum_type;
+pub use value_counts::mode::keep_modes;
 
 static AGGREGATES: LazyLock<Vec<Arc<AggregateUDF>>> = LazyLock::new(|| {
     let mut aggregates = vec![
@@ -240,7 +241,7 @@ fn iterate_runs(group_indices: &[usize]) -> impl Iterator<Item = Range<usize>> {
 }
 
 /// Copies gathered strings, which would otherwise keep every buffer of their sources alive.
-fn compact_strings(values: ArrayRef) -> ArrayRef {
+pub(crate) fn compact_strings(values: ArrayRef) -> ArrayRef {
     let strings = values.as_string_view_opt().filter(|strings| !strings.data_buffers().is_empty());
     strings.map_or_else(|| Arc::clone(&values), |strings| Arc::new(strings.gc()))
 }

@@ -25,6 +25,7 @@ use itertools::Itertools;
 use super::list::{build_lists, iterate_ranges};
 use super::list_statistics::{Fractions, build_histograms};
 use super::{Arguments, Evaluate};
+use crate::aggregates::compact_strings;
 
 /// The first two arguments are runs, except in `bracket_quantiles`. The last argument of a kernel that coarsens them
 /// selects its result: 0 for the values, and 1 for the counts.
@@ -105,7 +106,10 @@ fn coarsen_runs(arguments: &Arguments, cut_run: impl Fn(usize, &Run) -> Vec<Rang
         );
     }
     let elements = Int64Array::from(elements);
-    build_lists(if emits_counts { Arc::new(elements) } else { take(values.values(), &elements, None)? }, lengths, None)
+    match emits_counts {
+        true => build_lists(Arc::new(elements), lengths, None),
+        false => build_lists(compact_strings(take(values.values(), &elements, None)?), lengths, None),
+    }
 }
 
 fn compute_summary_errors(arguments: &Arguments) -> Result<ArrayRef> {

@@ -2,7 +2,9 @@
 //!
 //! Each state is split into one row for each *bucket* of its values. With the bucket as a further key, the states are
 //! merged, and each set is replaced by its size. Buckets share no value, so merging those states gives the count.
+//! A mode is divided in the same way, and keeps the most frequent value of each bucket.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use coldq_fragment::{BatchStream, DecodeContext, EncodeContext, Operator, Plan, decode_record, encode_record};
@@ -51,7 +53,7 @@ fn assign_buckets(values: &ArrayRef, &SplitSets { bucket_count, is_local, .. }: 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct SplitSets {
     key_count: usize,
-    set_columns: Vec<usize>,
+    set_columns: Vec<Range<usize>>,
     bucket_count: u32,
     /// Set where a task divides its own sets, which may be one bucket of an exchange.
     is_local: bool,
@@ -68,7 +70,7 @@ impl SplitSets {
     }
 
     fn split_batch(&self, states: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
-        let sets: Vec<_> = self.set_columns.iter().map(|&index| trim_lists(states.column(index))).try_collect()?;
+        let sets: Vec<_> = self.set_columns.iter().map(|columns| trim_lists(states.column(columns.start))).try_collect()?;
         let sets = sets.iter().map(|lists| lists.as_list::<i32>()).collect_vec();
         let buckets: Vec<_> = sets.iter().map(|lists| assign_buckets(lists.values(), self)).try_collect()?;
         let ranges = sets.iter().map(|lists| iterate_ranges(lists).collect_vec()).collect_vec();
@@ -96,14 +98,15 @@ impl SplitSets {
         let source_rows = UInt32Array::from(source_rows);
         let mut columns: Vec<ArrayRef> = vec![Arc::new(UInt32Array::from(row_buckets))];
         for (column_index, column) in states.columns().iter().enumerate() {
-            columns.push(match self.set_columns.iter().position(|&index| index == column_index) {
+            columns.push(match self.set_columns.iter().position(|columns| columns.contains(&column_index)) {
                 Some(set_index) => {
+                    let lists = column.as_list::<i32>();
                     let (indices, lengths) = sort_by_group(
                         &value_rows[set_index],
-                        ranges[set_index].iter().cloned().flatten().map(|index| index as u32),
+                        iterate_ranges(lists).flatten().map(|index| index as u32),
                         source_rows.len(),
                     );
-                    build_lists(take(sets[set_index].values(), &UInt32Array::from(indices), None)?, lengths, None)?
+                    build_lists(take(lists.values(), &UInt32Array::from(indices), None)?, lengths, None)?
                 }
                 None => take(column, if column_index < self.key_count { &source_rows } else { &first_rows }, None)?,
             });
@@ -193,9 +196,9 @@ pub(super) fn count_sets_in_buckets(
     states: BatchStream,
     context: Arc<TaskContext>,
 ) -> Result<BatchStream> {
-    const BUCKET_COUNT: u32 = 64;
+    const BUCKET_COUNT: u32 = 256;
     let mut bucket_merge = merge.create_merge(Some((0, &DataType::UInt32)))?;
-    bucket_merge.can_split_sets = false;
+    bucket_merge.can_shrink_states = false;
     let states =
         SplitSets::from_merge(merge, BUCKET_COUNT, true).split_states(states, Arc::clone(&bucket_merge.state_schema));
     count_sets(bucket_merge, states, Arc::clone(&merge.state_schema), context)

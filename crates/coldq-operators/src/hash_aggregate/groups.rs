@@ -1,9 +1,11 @@
 //! The groups of an aggregate in memory: a [`KeyTable`], and the aggregate functions' own accumulators.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, evaluate_expressions, evaluate_to_array, relabel_batch};
 use coldq_functions::AggregateId;
+use coldq_functions::aggregates::keep_modes;
 use datafusion::arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, new_null_array};
 use datafusion::arrow::buffer::BooleanBuffer;
 use datafusion::arrow::compute::is_null;
@@ -18,10 +20,8 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateInputMode, a
 use parking_lot::Mutex;
 
 use super::equality_filters::EqualityFilters;
+use crate::batches::limit_batch_size;
 use crate::key_table::{KeyTable, MAX_DECODED_BYTES};
-
-/// Readers copy a batch several times, so one with long lists has fewer rows.
-const MAX_BATCH_BYTES: usize = 16 << 20;
 
 pub(super) fn collects_values(function: &AggregateFunctionExpr) -> bool {
     AggregateId::identify_function(function.fun()).is_some_and(AggregateId::holds_values)
@@ -54,14 +54,13 @@ impl Function {
         std::iter::zip(&self.arguments, &mut *self.constants.lock()).map(evaluate_argument).collect()
     }
 
-    fn is_plain_count(&self) -> bool {
-        let is_count = AggregateId::identify_function(self.definition.fun()) == Some(AggregateId::Count)
-            && !self.definition.is_distinct();
-        is_count && self.arguments.len() == 1 && self.filter.is_none()
+    fn get_identifier(&self) -> Option<AggregateId> {
+        AggregateId::identify_function(self.definition.fun())
     }
 
-    fn has_set(&self) -> bool {
-        AggregateId::identify_function(self.definition.fun()) == Some(AggregateId::CountDistinct)
+    fn is_plain_count(&self) -> bool {
+        let is_count = self.get_identifier() == Some(AggregateId::Count) && !self.definition.is_distinct();
+        is_count && self.arguments.len() == 1 && self.filter.is_none()
     }
 
     fn create_accumulator(&self) -> Result<Box<dyn GroupsAccumulator>> {
@@ -81,9 +80,10 @@ pub(super) struct Aggregation {
     is_input_raw: bool,
     /// The keys, then the states.
     pub state_schema: SchemaRef,
-    /// The columns of `state_schema` that list the values of a distinct count.
-    pub set_columns: Vec<usize>,
-    pub can_split_sets: bool,
+    /// For each distinct count and mode, the column of `state_schema` that lists its values, and the parallel lists.
+    pub set_columns: Vec<Range<usize>>,
+    /// Whether sets can still be counted in buckets, or the runs of quantiles collapsed.
+    pub can_shrink_states: bool,
     equality_filters: Option<EqualityFilters>,
 }
 
@@ -114,9 +114,13 @@ impl Aggregation {
     ) -> Result<Self> {
         let mut fields: Vec<_> =
             key_types.iter().map(|data_type| Arc::new(Field::new("key", data_type.clone(), true))).collect();
-        let mut set_columns = Vec::new();
+        let (mut set_columns, mut has_quantiles) = (Vec::new(), false);
         for function @ Function { definition, .. } in &functions {
-            set_columns.extend(function.has_set().then_some(fields.len()));
+            match function.get_identifier() {
+                Some(AggregateId::CountDistinct) => set_columns.push(fields.len()..fields.len() + 1),
+                Some(AggregateId::Mode) => set_columns.push(fields.len()..fields.len() + 3),
+                other => has_quantiles |= other == Some(AggregateId::Quantiles),
+            }
             fields
                 .extend(definition.state_fields()?.iter().map(|field| Arc::new((**field).clone().with_nullable(true))));
         }
@@ -127,10 +131,14 @@ impl Aggregation {
             functions,
             is_input_raw,
             state_schema,
-            can_split_sets: !set_columns.is_empty(),
+            can_shrink_states: has_quantiles || !set_columns.is_empty(),
             set_columns,
             equality_filters: None,
         })
+    }
+
+    pub fn list_functions(&self) -> Vec<&Arc<AggregateFunctionExpr>> {
+        self.functions.iter().map(|function| &function.definition).collect()
     }
 
     /// Returns true if a state may hold every value of its group, so that merging states makes them no smaller.
@@ -151,7 +159,7 @@ impl Aggregation {
             let arguments = columns.by_ref().take(definition.state_fields()?.len()).collect();
             functions.push(Function::new(definition, arguments, None));
         }
-        Ok(Self { can_split_sets: self.can_split_sets, ..Self::from_parts(keys, key_types, functions, false)? })
+        Ok(Self { can_shrink_states: self.can_shrink_states, ..Self::from_parts(keys, key_types, functions, false)? })
     }
 }
 
@@ -159,7 +167,7 @@ impl Aggregation {
 pub(super) enum OutputKind {
     Results,
     States,
-    /// States in which each distinct count has only the size of its set.
+    /// States in which each distinct count has only the size of its set, and each mode only its most frequent value.
     CountedStates,
 }
 
@@ -281,7 +289,10 @@ impl Groups {
             match (row_counts.as_ref().filter(|_| function.is_plain_count()), output.kind) {
                 (Some(row_counts), _) => value_columns.push(sub(row_counts, &accumulator.evaluate(EmitTo::All)?)?),
                 (None, OutputKind::Results) => value_columns.push(accumulator.evaluate(EmitTo::All)?),
-                (None, OutputKind::CountedStates) if function.has_set() => {
+                (None, OutputKind::CountedStates) if function.get_identifier() == Some(AggregateId::Mode) => {
+                    value_columns.extend(keep_modes(&accumulator.state(EmitTo::All)?)?)
+                }
+                (None, OutputKind::CountedStates) if function.get_identifier() == Some(AggregateId::CountDistinct) => {
                     let no_values = new_null_array(function.definition.state_fields()?[0].data_type(), group_count);
                     value_columns.extend([no_values, accumulator.evaluate(EmitTo::All)?]);
                 }
@@ -290,7 +301,7 @@ impl Groups {
         }
         let Output { schema, batch_size, .. } = output.clone();
         let byte_count: usize = value_columns.iter().map(|column| column.get_buffer_memory_size()).sum();
-        let batch_size = (MAX_BATCH_BYTES * group_count / byte_count.max(1)).clamp(1, batch_size);
+        let batch_size = limit_batch_size(batch_size, group_count, byte_count);
         Ok((0..group_count).step_by(batch_size).map(move |offset| {
             let row_count = batch_size.min(group_count - offset);
             let mut columns =

@@ -4,6 +4,7 @@
 //! and starts a new table, or passes rows through for a while if grouping did not reduce them. A final aggregate
 //! partitions those states by key, in memory or else on disk, and merges each partition separately.
 
+mod brackets;
 mod distinct_sets;
 mod equality_filters;
 mod grouping_sets;
@@ -25,6 +26,7 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateInputMode, A
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
 
+pub use self::brackets::QuantileBrackets;
 pub use self::distinct_sets::{CountSets, SplitSets};
 use self::groups::{Aggregation, Groups, Output, OutputKind, collects_values};
 use self::growth::GrowthMonitor;
@@ -99,6 +101,11 @@ pub(crate) fn run_aggregate(node: Plan, context: Arc<TaskContext>) -> BatchStrea
     batches.try_flatten_stream().boxed()
 }
 
+/// Drops `batches` and `budget` after the last batch, even if the reader keeps the iterator.
+fn hold_until_end<T>(batches: impl Iterator<Item = T>, budget: MemoryBudget) -> impl Iterator<Item = T> {
+    std::iter::once(batches.inspect(move |_| _ = &budget)).flatten()
+}
+
 fn describe_states(aggregation: &Aggregation, batch_size: usize) -> Output {
     Output { kind: OutputKind::States, schema: Arc::clone(&aggregation.state_schema), batch_size }
 }
@@ -111,6 +118,8 @@ fn finish_groups(mut aggregator: Aggregator, output: Output, depth: u64, context
             return aggregator.into_group_stream(&output);
         }
         let has_long_lists = aggregator.has_long_lists();
+        // A few large groups may have shared a partition by chance.
+        let max_depth = MAX_SPILL_DEPTH * if aggregator.groups.get_group_count() > 1 { 2 } else { 1 };
         let merge = Arc::new(aggregator.aggregation.create_merge(None)?);
         let state_output = describe_states(&merge, output.batch_size);
         let mut states = aggregator.into_state_stream(state_output.clone(), Some(progress));
@@ -118,17 +127,18 @@ fn finish_groups(mut aggregator: Aggregator, output: Output, depth: u64, context
             let mut budget = MemoryBudget::new("partitions of an aggregate", &context);
             let (buffer, is_complete) = buffer_states(&mut states, &merge, &state_output, &mut budget).await?;
             if is_complete {
-                let groups = merge_partitions(buffer, merge, output)?.inspect(move |_| _ = &budget);
-                return Ok(stream::iter(groups).boxed());
+                return Ok(stream::iter(hold_until_end(merge_partitions(buffer, merge, output)?, budget)).boxed());
             }
             states = stream::iter(buffer.into_batches(output.batch_size)).map(Ok).chain(states).boxed();
         }
-        // Few groups that exceed the memory, or a spilled partition that does, suggest a large set.
-        if merge.can_split_sets && (has_long_lists || depth > 0) && depth < MAX_SPILL_DEPTH {
-            let counts = distinct_sets::count_sets_in_buckets(&merge, states, Arc::clone(&context))?;
-            return Ok(finish_groups(Aggregator::try_new(merge, counts, &context)?, output, depth + 1, context));
+        // Few groups that exceed the memory, or a spilled partition that does, suggest a large group.
+        if merge.can_shrink_states && (has_long_lists || depth > 0 || merge.keys.is_empty()) {
+            let states = shrink_states(&merge, states, &context).await?;
+            let mut merge = merge.create_merge(None)?;
+            merge.can_shrink_states = false;
+            return Ok(finish_groups(Aggregator::try_new(Arc::new(merge), states, &context)?, output, depth, context));
         }
-        if depth == MAX_SPILL_DEPTH || merge.keys.is_empty() {
+        if depth >= max_depth || merge.keys.is_empty() {
             return resources_err!("the aggregate state of one group exceeds a worker's memory");
         }
         let partitions = spill_partitions(states, state_output.schema, &merge.keys, depth, &context).await?;
@@ -139,6 +149,18 @@ fn finish_groups(mut aggregator: Aggregator, output: Output, depth: u64, context
         Ok(merges.try_flatten().boxed())
     };
     batches.try_flatten_stream().boxed()
+}
+
+/// Drops the values that the results do not need from `states`, which are all states of their groups.
+async fn shrink_states(merge: &Aggregation, mut states: BatchStream, context: &Arc<TaskContext>) -> Result<BatchStream> {
+    let brackets = QuantileBrackets::try_new(merge.list_functions(), merge.keys.len(), Arc::clone(&merge.state_schema))?;
+    if brackets.get_call_count() > 0 {
+        states = brackets.collapse_on_disk(states, Arc::clone(context)).await?;
+    }
+    if !merge.set_columns.is_empty() {
+        states = distinct_sets::count_sets_in_buckets(merge, states, Arc::clone(context))?;
+    }
+    Ok(states)
 }
 
 /// Reads `states` while they fit `budget`, and returns whether it read all.
@@ -254,8 +276,13 @@ impl Aggregator {
 
     fn into_group_stream(self, output: &Output) -> Result<BatchStream> {
         // Without keys, the accumulators of a table that has no rows have no group.
-        let batches = (self.row_count > 0).then(|| self.groups.into_batches(output)).transpose()?;
-        Ok(stream::iter(batches.into_iter().flatten()).boxed())
+        if self.row_count == 0 {
+            return Ok(stream::empty().boxed());
+        }
+        // The keys and the emitted columns stay in memory until the last batch.
+        let mut budget = self.budget;
+        budget.release_bytes(self.groups.get_memory_size() / 2);
+        Ok(stream::iter(hold_until_end(self.groups.into_batches(output)?, budget)).boxed())
     }
 
     /// Emits states, in which a group may appear several times. `progress` is that of a call of
@@ -279,7 +306,10 @@ impl Aggregator {
                     return Ok(Some((aggregator.into_group_stream(&output)?, None)));
                 }
                 let (group_count, row_count) = (aggregator.groups.get_group_count(), aggregator.row_count);
-                if group_count as f64 > BYPASS_GROUP_FRACTION * row_count as f64 {
+                // One large group among the others would get a list for each row, which no summary shrinks.
+                if group_count as f64 > BYPASS_GROUP_FRACTION * row_count as f64
+                    && !aggregator.aggregation.collects_values()
+                {
                     aggregator.bypass_row_count = BYPASS_ROW_FACTOR * row_count;
                 }
                 aggregator.row_count = 0;

@@ -21,7 +21,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::build_side::{KeyIndex, NO_MATCH, RowsByKey};
 use super::passes::Pass;
 use super::runtime_filters::RuntimeFilters;
-use crate::batches::{coalesce_batches, concatenate_batches};
+use crate::batches::{coalesce_batches, concatenate_batches, limit_batch_size, split_into_batches};
 use crate::spill::MemoryBudget;
 
 pub(super) struct BuildInput {
@@ -53,7 +53,9 @@ pub(super) fn join_in_memory(
     runtime_filters.set_keys(&build_keys, index.get_bitmap());
 
     let (_, join_columns) = build_join_schema(&join.left().schema(), &join.right().schema(), &join_type);
-    let batch_size = context.session_config().batch_size();
+    let batch_size = limit_taken_rows(&build_rows, context.session_config().batch_size())?;
+    // All passes must see the same probe batches.
+    let has_wide_rows = batch_size < context.session_config().batch_size() && input.pass.is_none();
     let emits_pairs = matches!(join_type, JoinType::Inner | JoinType::Left | JoinType::Right | JoinType::Full);
     let needs_pairs = emits_pairs || join.filter().is_some();
     let key_count = index.get_key_count();
@@ -80,7 +82,10 @@ pub(super) fn join_in_memory(
         pass: input.pass,
         _budget: input.budget,
     };
-    let probe_batches = join.right().execute(0, context)?;
+    let mut probe_batches = join.right().execute(0, context)?.boxed();
+    if has_wide_rows {
+        probe_batches = probe_batches.map_ok(move |rows| split_into_batches(rows, batch_size)).try_flatten().boxed();
+    }
     let no_probe_rows = RecordBatch::new_empty(join.right().schema());
     let state = (prober, probe_batches, Step::ReadBatch);
     let batches = stream::try_unfold(state, move |(mut prober, mut probe_batches, step)| {
@@ -110,6 +115,13 @@ pub(super) fn join_in_memory(
     Ok(coalesce_batches(batches.boxed(), join.schema(), batch_size))
 }
 
+/// Returns how many rows, at most `batch_size`, a batch may take from `rows`. That copies their nested values.
+fn limit_taken_rows(rows: &RecordBatch, batch_size: usize) -> Result<usize> {
+    let nested_columns = rows.columns().iter().filter(|column| column.data_type().is_nested());
+    let byte_count = nested_columns.map(|column| column.to_data().get_slice_memory_size()).sum::<Result<_, _>>()?;
+    Ok(limit_batch_size(batch_size, rows.num_rows(), byte_count))
+}
+
 enum Step {
     ReadBatch,
     Join(Cursor),
@@ -129,6 +141,8 @@ struct Cursor {
     key_ids: Vec<u32>,
     row_index: usize,
     match_index: usize,
+    /// For the output batches of `batch`.
+    batch_size: usize,
     /// Empty unless the join has a filter and emits probe rows by whether they have a pair.
     are_rows_matched: Vec<bool>,
 }
@@ -237,7 +251,8 @@ impl Prober {
         }
         let has_flags = self.emits_probe_rows() && self.filter.is_some();
         let are_rows_matched = vec![false; if has_flags { key_ids.len() } else { 0 }];
-        Ok(Cursor { batch, key_ids, row_index: 0, match_index: 0, are_rows_matched })
+        let batch_size = limit_taken_rows(&batch, self.batch_size)?;
+        Ok(Cursor { batch, key_ids, batch_size, row_index: 0, match_index: 0, are_rows_matched })
     }
 
     fn join_next_rows(&mut self, mut cursor: Cursor) -> Result<(Pairs, RecordBatch, Step)> {
@@ -288,14 +303,14 @@ impl Prober {
     fn list_matches(&self, cursor: &mut Cursor, offsets: &[u32], row_indices: &[u32]) -> Pairs {
         let unmatched_rows = if self.pads_in_place() { &[NO_MATCH][..] } else { &[] };
         let (mut build_indices, mut probe_indices) =
-            (Vec::with_capacity(self.batch_size + 64), Vec::with_capacity(self.batch_size + 64));
+            (Vec::with_capacity(cursor.batch_size + 64), Vec::with_capacity(cursor.batch_size + 64));
         let (mut row_index, mut match_index) = (cursor.row_index, cursor.match_index);
-        while row_index < cursor.key_ids.len() && build_indices.len() < self.batch_size {
+        while row_index < cursor.key_ids.len() && build_indices.len() < cursor.batch_size {
             let matches = match cursor.key_ids[row_index] {
                 NO_MATCH => unmatched_rows,
                 key_id => &row_indices[offsets[key_id as usize] as usize..offsets[key_id as usize + 1] as usize],
             };
-            let end_index = matches.len().min(match_index + self.batch_size);
+            let end_index = matches.len().min(match_index + cursor.batch_size);
             for &build_index in &matches[match_index..end_index] {
                 build_indices.push(build_index);
                 probe_indices.push(row_index as u32);

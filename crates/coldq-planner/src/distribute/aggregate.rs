@@ -87,8 +87,9 @@ impl Distributor {
                 Ok(Fragment { is_splittable: false, ..fragment })
             });
         }
-        let (row_count, set_size) =
-            (relation.get_row_count(), size.count_largest_group(AggregateId::CountDistinct, &relation));
+        let row_count = relation.get_row_count();
+        let set_size = size.count_largest_group(AggregateId::CountDistinct, &relation)
+            + size.count_largest_group(AggregateId::Mode, &relation);
         let mut states = self.compute_partial_states(aggregate, relation, &size)?;
         if should_bracket {
             states = self.collapse_runs(aggregate, states, row_count, &size)?;

@@ -151,3 +151,25 @@ async fn one_task_spills_a_set_that_exceeds_its_memory() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn quantiles_and_modes_of_a_group_that_exceeds_memory_equal_those_in_memory() -> Result<()> {
+    let mut database = TestDatabase::new();
+    database.add_random_table("large", 300_000, 1 << 40).await?;
+    let ample_limit_bytes = database.memory_limit_bytes;
+    let calls = [
+        "median(key), quantile_disc(key / 7, [0, 0.99, 1])",
+        "quantile_disc('an identifier ' || key, 0.3), count(DISTINCT key), sum(value)",
+        "mode(key % 1000003), mode(key)",
+    ];
+    for (calls, key) in itertools::iproduct!(calls, ["()", "least(id, 20000)", "ROLLUP (id % 2)"]) {
+        let sql = format!("SELECT {calls} FROM large GROUP BY {key} HAVING count(*) > 1 ORDER BY ALL");
+        database.memory_limit_bytes = ample_limit_bytes;
+        let expected_rows = database.run_stages(&sql, create_options(Some(1), None), 1).await?;
+        database.memory_limit_bytes = 4 << 20;
+        for options in [create_options(Some(1), None), create_options(Some(3), None)] {
+            assert_eq!(database.run_stages(&sql, options, 1).await?, expected_rows, "{sql}");
+        }
+    }
+    Ok(())
+}

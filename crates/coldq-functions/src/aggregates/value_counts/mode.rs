@@ -14,7 +14,7 @@ use itertools::Itertools;
 use smallvec::SmallVec;
 
 use super::keys::{Key, WideKey};
-use crate::aggregates::{Definition, OneGroup, convert_rows_to_states, select_rows};
+use crate::aggregates::{Definition, OneGroup, compact_strings, convert_rows_to_states, select_rows};
 use crate::kernels::list::{build_lists, iterate_ranges, trim_lists};
 use crate::sort_by_group;
 use crate::types::{BIGINT, create_list_type};
@@ -147,6 +147,27 @@ fn iterate_occurrences<'a>(
     })
 }
 
+/// Returns the index of each state's mode among the elements of the lists.
+fn find_modes(states: &[ArrayRef]) -> UInt32Array {
+    let (groups, mut modes) = ((0..states[0].len()).collect_vec(), vec![None; states[0].len()]);
+    for (group, index, count, sort_key) in iterate_occurrences(states, &groups) {
+        let candidate = (-count, sort_key, index as u32);
+        modes[group] = Some(candidate.min(modes[group].unwrap_or(candidate)));
+    }
+    modes.into_iter().map(|mode| Some(mode?.2)).collect()
+}
+
+/// Drops all values but the mode from `states`, as an accumulator has emitted them.
+pub fn keep_modes(states: &[ArrayRef]) -> Result<Vec<ArrayRef>> {
+    let modes = find_modes(states);
+    let indices = UInt32Array::from_iter_values(modes.iter().flatten());
+    let keep_mode = |lists: &ArrayRef| {
+        let lengths = modes.iter().map(|mode| usize::from(mode.is_some())).collect();
+        build_lists(compact_strings(take(lists.as_list::<i32>().values(), &indices, None)?), lengths, None)
+    };
+    states.iter().map(keep_mode).collect()
+}
+
 impl GroupsAccumulator for GroupedMode {
     fn update_batch(
         &mut self,
@@ -178,13 +199,7 @@ impl GroupsAccumulator for GroupedMode {
 
     fn evaluate(&mut self, emit_to: EmitTo) -> Result<ArrayRef> {
         let states = self.state(emit_to)?;
-        let (groups, mut modes) = ((0..states[0].len()).collect_vec(), vec![None; states[0].len()]);
-        for (group, index, count, sort_key) in iterate_occurrences(&states, &groups) {
-            let candidate = (-count, sort_key, index as u32);
-            modes[group] = Some(candidate.min(modes[group].unwrap_or(candidate)));
-        }
-        let indices: UInt32Array = modes.into_iter().map(|mode| Some(mode?.2)).collect();
-        Ok(take(states[0].as_list::<i32>().values(), &indices, None)?)
+        Ok(take(states[0].as_list::<i32>().values(), &find_modes(&states), None)?)
     }
 
     fn convert_to_state(&self, values: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
