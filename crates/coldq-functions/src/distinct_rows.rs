@@ -10,6 +10,7 @@ const SLOT_COUNT: usize = 8192;
 const MIN_ROW_COUNT: usize = 64;
 /// If this many first rows all differ, the others probably do too.
 const MAX_UNIQUE_ROW_COUNT: usize = 512;
+const SAMPLE_ROW_COUNT: usize = 2048;
 
 /// Groups of rows with equal values.
 pub struct DistinctRows {
@@ -49,6 +50,14 @@ impl DistinctRows {
 
     /// Groups rows that are equal in all of `columns`, which must be strings or have a fixed width.
     pub fn find_in_columns<'a>(columns: impl IntoIterator<Item = &'a ArrayRef>) -> Option<Self> {
+        let columns = Vec::from_iter(columns);
+        // One column of unique values would waste the work on all others.
+        let is_unique = |column: &&ArrayRef| {
+            column.len() > SAMPLE_ROW_COUNT && Self::find_in_column(&column.slice(0, SAMPLE_ROW_COUNT)).is_none()
+        };
+        if columns.iter().skip(1).any(is_unique) {
+            return None;
+        }
         let mut columns = columns.into_iter();
         let first_groups = Self::find_in_column(columns.next()?)?;
         columns.try_fold(first_groups, |groups, column| {

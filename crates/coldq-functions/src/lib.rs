@@ -15,7 +15,7 @@ mod vectorized;
 
 pub use aggregates::get_aggregate;
 pub use co_moment::CoMomentState;
-pub use counting_sort::sort_by_group;
+pub use counting_sort::{sort_by_group, sort_integers};
 pub use distinct_rows::DistinctRows;
 pub use excluding_aggregate::create_excluding_aggregate;
 pub use identifiers::{AggregateId, KernelId, parse_call};

@@ -15,8 +15,8 @@ use itertools::Itertools;
 
 use super::calendar::{NANOSECONDS_PER_SECOND, SECONDS_PER_DAY, Zone, convert_days_to_date, create_range_error};
 use super::infinity::{InfinityRule, convert_times};
+use super::integer_text::format_integers;
 use super::relabel_array;
-use super::string_writer::StringWriter;
 use crate::types::{VARCHAR, format_type, get_ticks_per_second};
 
 pub(super) fn format_array(array: &ArrayRef, zone: &Zone) -> Result<StringViewArray> {
@@ -85,14 +85,7 @@ fn format_finite_values(array: &ArrayRef, zone: &Zone) -> Result<StringViewArray
             })
         }
         DataType::Null | DataType::Boolean | DataType::Utf8View => Ok(cast(array, &VARCHAR)?.as_string_view().clone()),
-        _ if data_type.is_signed_integer() => {
-            let (mut writer, mut digits) = (StringWriter::new(array.len()), itoa::Buffer::new());
-            for &value in cast(array, &DataType::Int64)?.as_primitive::<Int64Type>().values() {
-                writer.append_text(digits.format(value));
-                writer.finish_string();
-            }
-            Ok(writer.into_array(array.nulls().cloned()))
-        }
+        _ if data_type.is_signed_integer() => Ok(format_integers(cast(array, &DataType::Int64)?.as_primitive())),
         _ if data_type.is_integer() => Ok(cast(array, &VARCHAR)?.as_string_view().clone()),
         _ => not_impl_err!("cannot cast {} to VARCHAR", format_type(data_type)),
     }

@@ -17,6 +17,7 @@ mod extremum;
 mod formatting;
 mod hash;
 pub mod infinity;
+mod integer_text;
 mod interval;
 mod lambda;
 pub mod list;

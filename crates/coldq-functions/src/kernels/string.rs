@@ -5,15 +5,13 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{
     Array, ArrayRef, AsArray, Int64Array, ListBuilder, MAX_INLINE_VIEW_LEN, StringViewArray, StringViewBuilder,
-    make_view,
 };
-use datafusion::arrow::buffer::Buffer;
 use datafusion::common::{Result, exec_datafusion_err, exec_err};
 use itertools::Itertools;
 use unicode_segmentation::UnicodeSegmentation;
 
 use super::arguments::{Row, RowResult};
-use super::string_writer::{MAX_BUFFER_BYTES, StringWriter};
+use super::string_writer::{Pieces, write_strings};
 use super::{Arguments, Evaluate};
 
 /// `repeat`, `lpad` and `rpad` refuse to build a longer string.
@@ -298,48 +296,40 @@ fn create_padding<'a>(row: &Row<'a>) -> Result<(&'a str, String)> {
 fn concatenate_strings(arguments: &Arguments) -> Result<ArrayRef> {
     let (left, right) = (arguments.get_compact_array(0)?, arguments.get_compact_array(1)?);
     let nulls = arguments.combine_nulls([left.as_ref(), right.as_ref()]);
-    let (left, right) = (left.as_string_view(), right.as_string_view());
-    let (left_views, right_views) = (&left.views()[..], &right.views()[..]);
-    let (mut buffers, mut bytes) = (Vec::new(), Vec::new());
-    let concatenate_row = |row_index: usize| {
-        let (left_index, right_index) = (row_index.min(left_views.len() - 1), row_index.min(right_views.len() - 1));
-        let (left_view, right_view) = (left_views[left_index], right_views[right_index]);
+    let (left, right) = (Pieces::new(left.as_string_view()), Pieces::new(right.as_string_view()));
+    let (row_count, mut views) = (arguments.row_count, Vec::with_capacity(arguments.row_count));
+    views.extend((0..row_count).map_while(|row| {
         // A view is a 32-bit length, followed by the bytes of a short string and zeros.
-        if u64::from(left_view as u32) + u64::from(right_view as u32) <= MAX_INLINE_VIEW_LEN.into() {
-            return left_view + u128::from(right_view as u32) + ((right_view >> 32) << (8 * left_view as u32) << 32);
-        }
-        if bytes.len() > MAX_BUFFER_BYTES {
-            buffers.push(std::mem::take(&mut bytes).into());
-        }
-        let offset = bytes.len();
-        bytes.extend_from_slice(left.value(left_index).as_bytes());
-        bytes.extend_from_slice(right.value(right_index).as_bytes());
-        make_view(&bytes[offset..], buffers.len() as u32, offset as u32)
-    };
-    let views = (0..arguments.row_count).map(concatenate_row).collect();
-    buffers.extend((!bytes.is_empty()).then(|| Buffer::from(bytes)));
-    // SAFETY: each view is inline or points into `buffers`, and holds two whole UTF-8 strings.
-    Ok(Arc::new(unsafe { StringViewArray::new_unchecked(views, buffers.into(), nulls) }))
+        let (left_view, right_view) = (left.get_view(row), right.get_view(row));
+        (u64::from(left_view as u32) + u64::from(right_view as u32) <= MAX_INLINE_VIEW_LEN.into())
+            .then(|| left_view + u128::from(right_view as u32) + ((right_view >> 32) << (8 * left_view as u32) << 32))
+    }));
+    if views.len() == row_count {
+        // SAFETY: each view is inline, and holds two whole UTF-8 strings.
+        return Ok(Arc::new(unsafe { StringViewArray::new_unchecked(views.into(), [].into(), nulls) }));
+    }
+    let byte_count = left.count_bytes(row_count) + right.count_bytes(row_count);
+    Ok(Arc::new(write_strings(row_count, byte_count, nulls, |writer, row| {
+        writer.append_piece(&left, row);
+        writer.append_piece(&right, row);
+    })))
 }
 
 /// Joins the other arguments that are not NULL with the first.
 fn join_strings(arguments: &Arguments) -> Result<ArrayRef> {
-    let arrays = arguments.get_arrays()?;
-    let columns: Vec<&StringViewArray> = arrays.iter().map(|array| array.as_string_view()).collect();
-    let columns: Vec<_> = columns.into_iter().map(|column| (column, &column.views()[..], column.nulls())).collect();
-    let ((separators, separator_views, nulls), mut writer) = (columns[0], StringWriter::new(arguments.row_count));
-    for (row, &separator_view) in separator_views.iter().enumerate() {
+    let arrays: Vec<_> = (0..arguments.get_count()).map(|index| arguments.get_compact_array(index)).try_collect()?;
+    let mut columns = arrays.iter().map(|array| Pieces::new(array.as_string_view())).collect_vec();
+    let (separators, row_count) = (columns.remove(0), arguments.row_count);
+    let separator_bytes = separators.count_bytes(row_count);
+    let byte_count = columns.iter().map(|column| column.count_bytes(row_count) + separator_bytes).sum();
+    Ok(Arc::new(write_strings(row_count, byte_count, arguments.combine_nulls([arrays[0].as_ref()]), |writer, row| {
         let mut needs_separator = false;
-        for &(column, views, _) in
-            columns[1..].iter().filter(|(_, _, nulls)| nulls.is_none_or(|nulls| nulls.is_valid(row)))
-        {
+        for column in columns.iter().filter(|column| column.is_valid(row)) {
             if needs_separator {
-                writer.append_view(separator_view, separators, row);
+                writer.append_piece(&separators, row);
             }
-            writer.append_view(views[row], column, row);
-            needs_separator = separator_view != 0;
+            writer.append_piece(column, row);
+            needs_separator = separator_bytes > 0;
         }
-        writer.finish_string();
-    }
-    Ok(Arc::new(writer.into_array(nulls.cloned())))
+    })))
 }

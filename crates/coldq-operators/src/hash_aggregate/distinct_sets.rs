@@ -70,7 +70,8 @@ impl SplitSets {
     }
 
     fn split_batch(&self, states: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
-        let sets: Vec<_> = self.set_columns.iter().map(|columns| trim_lists(states.column(columns.start))).try_collect()?;
+        let sets: Vec<_> =
+            self.set_columns.iter().map(|columns| trim_lists(states.column(columns.start))).try_collect()?;
         let sets = sets.iter().map(|lists| lists.as_list::<i32>()).collect_vec();
         let buckets: Vec<_> = sets.iter().map(|lists| assign_buckets(lists.values(), self)).try_collect()?;
         let ranges = sets.iter().map(|lists| iterate_ranges(lists).collect_vec()).collect_vec();

@@ -11,6 +11,7 @@ use datafusion::arrow::buffer::BooleanBuffer;
 use datafusion::arrow::compute::is_null;
 use datafusion::arrow::compute::kernels::numeric::sub;
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::common::float_semantics::normalize_floats;
 use datafusion::error::Result;
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 use datafusion::physical_expr::GroupsAccumulatorAdapter;
@@ -178,10 +179,17 @@ pub(super) struct Output {
     pub batch_size: usize,
 }
 
+enum GroupKeys<T> {
+    /// There is one group.
+    None,
+    Table(T),
+    /// Each row of these columns is a group.
+    Rows(Vec<ArrayRef>),
+}
+
 pub(super) struct Groups {
     aggregation: Arc<Aggregation>,
-    /// `None` without keys. There is one group then.
-    table: Option<KeyTable>,
+    keys: GroupKeys<KeyTable>,
     accumulators: Vec<Box<dyn GroupsAccumulator>>,
     /// Set if several functions count raw values, as `avg` does. It counts all rows, and those functions only NULLs.
     row_counter: Option<Box<dyn GroupsAccumulator>>,
@@ -190,18 +198,36 @@ pub(super) struct Groups {
 
 impl Groups {
     pub fn try_new(aggregation: &Arc<Aggregation>, expected_group_count: usize) -> Result<Self> {
-        let mut table =
-            (!aggregation.keys.is_empty()).then(|| KeyTable::try_new(&aggregation.key_types)).transpose()?;
-        table.iter_mut().for_each(|table| table.reserve_keys(expected_group_count));
+        if aggregation.keys.is_empty() {
+            return Self::from_keys(aggregation, GroupKeys::None);
+        }
+        let mut table = KeyTable::try_new(&aggregation.key_types)?;
+        table.reserve_keys(expected_group_count);
+        Self::from_keys(aggregation, GroupKeys::Table(table))
+    }
+
+    /// Each row of `states` must have its own key. The groups can take no further batch.
+    pub fn from_unique_states(merge: &Arc<Aggregation>, states: &RecordBatch) -> Result<Self> {
+        let keys = evaluate_expressions(&merge.keys, states)?.iter().map(normalize_floats).collect();
+        let mut groups = Self::from_keys(merge, GroupKeys::Rows(keys))?;
+        groups.consume_batch(states)?;
+        Ok(groups)
+    }
+
+    fn from_keys(aggregation: &Arc<Aggregation>, keys: GroupKeys<KeyTable>) -> Result<Self> {
         let accumulators = aggregation.functions.iter().map(Function::create_accumulator).collect::<Result<_>>()?;
         let mut counts = aggregation.functions.iter().filter(|function| function.is_plain_count());
         let row_counter =
             counts.nth(1).filter(|_| aggregation.is_input_raw).map(Function::create_accumulator).transpose()?;
-        Ok(Self { aggregation: Arc::clone(aggregation), table, accumulators, row_counter, group_indices: Vec::new() })
+        Ok(Self { aggregation: Arc::clone(aggregation), keys, accumulators, row_counter, group_indices: Vec::new() })
     }
 
     pub fn get_group_count(&self) -> usize {
-        self.table.as_ref().map_or(1, KeyTable::get_key_count)
+        match &self.keys {
+            GroupKeys::None => 1,
+            GroupKeys::Table(table) => table.get_key_count(),
+            GroupKeys::Rows(columns) => columns[0].len(),
+        }
     }
 
     /// Returns the group of each row of the last batch.
@@ -215,18 +241,20 @@ impl Groups {
             self.accumulators.iter().chain(&self.row_counter).map(|accumulator| accumulator.size()).sum();
         let group_bytes = self.aggregation.equality_filters.as_ref().map_or(0, EqualityFilters::estimate_group_bytes);
         let state_bytes = state_bytes.max(group_bytes * self.get_group_count());
-        match self.table.as_ref().map_or(0, KeyTable::get_memory_size) {
-            table_bytes if table_bytes > MAX_DECODED_BYTES => usize::MAX,
-            table_bytes => table_bytes + 2 * state_bytes,
+        match &self.keys {
+            GroupKeys::Table(table) if table.get_memory_size() > MAX_DECODED_BYTES => usize::MAX,
+            GroupKeys::Table(table) => table.get_memory_size() + 2 * state_bytes,
+            _ => 2 * state_bytes,
         }
     }
 
     pub fn consume_batch(&mut self, batch: &RecordBatch) -> Result<()> {
-        match &mut self.table {
-            Some(table) => {
+        match &mut self.keys {
+            GroupKeys::Table(table) => {
                 table.insert_keys(&evaluate_expressions(&self.aggregation.keys, batch)?, &mut self.group_indices)?
             }
-            None => self.group_indices.resize(batch.num_rows(), 0),
+            GroupKeys::None => self.group_indices.resize(batch.num_rows(), 0),
+            GroupKeys::Rows(_) => self.group_indices.extend(0..batch.num_rows()),
         }
         let group_count = self.get_group_count();
         let all_rows: [ArrayRef; 1] = [Arc::new(BooleanArray::new(BooleanBuffer::new_set(batch.num_rows()), None))];
@@ -282,7 +310,11 @@ impl Groups {
         if let Some(filters) = &self.aggregation.equality_filters {
             filters.resize_accumulators(&mut self.accumulators, group_count)?;
         }
-        let keys = self.table.map(KeyTable::into_keys);
+        let keys = match self.keys {
+            GroupKeys::None => GroupKeys::None,
+            GroupKeys::Table(table) => GroupKeys::Table(table.into_keys()),
+            GroupKeys::Rows(columns) => GroupKeys::Rows(columns),
+        };
         let mut value_columns: Vec<ArrayRef> = Vec::new();
         let row_counts = self.row_counter.map(|mut counter| counter.evaluate(EmitTo::All)).transpose()?;
         for (function, mut accumulator) in std::iter::zip(&self.aggregation.functions, self.accumulators) {
@@ -304,8 +336,11 @@ impl Groups {
         let batch_size = limit_batch_size(batch_size, group_count, byte_count);
         Ok((0..group_count).step_by(batch_size).map(move |offset| {
             let row_count = batch_size.min(group_count - offset);
-            let mut columns =
-                keys.as_ref().map_or(Ok(Vec::new()), |keys| keys.decode_keys(offset..offset + row_count))?;
+            let mut columns = match &keys {
+                GroupKeys::None => Vec::new(),
+                GroupKeys::Table(keys) => keys.decode_keys(offset..offset + row_count)?,
+                GroupKeys::Rows(columns) => columns.iter().map(|column| column.slice(offset, row_count)).collect(),
+            };
             columns.extend(value_columns.iter().map(|column| column.slice(offset, row_count)));
             Ok(RecordBatch::try_new(Arc::clone(&schema), columns)?)
         }))

@@ -2,7 +2,8 @@
 //!
 //! A table grows while its old groups receive rows and memory suffices. Otherwise a partial aggregate emits its states
 //! and starts a new table, or passes rows through for a while if grouping did not reduce them. A final aggregate
-//! partitions those states by key, in memory or else on disk, and merges each partition separately.
+//! partitions those states by key, in memory or else on disk, and merges each partition separately. In memory, the
+//! only state of a group needs neither.
 
 mod brackets;
 mod distinct_sets;
@@ -11,6 +12,7 @@ mod grouping_sets;
 mod groups;
 mod growth;
 mod partitions;
+mod state_buffer;
 #[cfg(test)]
 mod tests;
 
@@ -30,7 +32,7 @@ pub use self::brackets::QuantileBrackets;
 pub use self::distinct_sets::{CountSets, SplitSets};
 use self::groups::{Aggregation, Groups, Output, OutputKind, collects_values};
 use self::growth::GrowthMonitor;
-use self::partitions::PartitionBuffer;
+use self::state_buffer::{GroupStates, StateBuffer};
 use crate::spill::{MAX_SPILL_DEPTH, MemoryBudget, StreamSource, spill_partitions};
 
 /// If a table is emitted with more groups than this for each row, the next rows pass through.
@@ -127,9 +129,9 @@ fn finish_groups(mut aggregator: Aggregator, output: Output, depth: u64, context
             let mut budget = MemoryBudget::new("partitions of an aggregate", &context);
             let (buffer, is_complete) = buffer_states(&mut states, &merge, &state_output, &mut budget).await?;
             if is_complete {
-                return Ok(stream::iter(hold_until_end(merge_partitions(buffer, merge, output)?, budget)).boxed());
+                return Ok(stream::iter(hold_until_end(merge_buffer(buffer, merge, output), budget)).boxed());
             }
-            states = stream::iter(buffer.into_batches(output.batch_size)).map(Ok).chain(states).boxed();
+            states = stream::iter(buffer.into_batches()).map(Ok).chain(states).boxed();
         }
         // Few groups that exceed the memory, or a spilled partition that does, suggest a large group.
         if merge.can_shrink_states && (has_long_lists || depth > 0 || merge.keys.is_empty()) {
@@ -152,8 +154,13 @@ fn finish_groups(mut aggregator: Aggregator, output: Output, depth: u64, context
 }
 
 /// Drops the values that the results do not need from `states`, which are all states of their groups.
-async fn shrink_states(merge: &Aggregation, mut states: BatchStream, context: &Arc<TaskContext>) -> Result<BatchStream> {
-    let brackets = QuantileBrackets::try_new(merge.list_functions(), merge.keys.len(), Arc::clone(&merge.state_schema))?;
+async fn shrink_states(
+    merge: &Aggregation,
+    mut states: BatchStream,
+    context: &Arc<TaskContext>,
+) -> Result<BatchStream> {
+    let brackets =
+        QuantileBrackets::try_new(merge.list_functions(), merge.keys.len(), Arc::clone(&merge.state_schema))?;
     if brackets.get_call_count() > 0 {
         states = brackets.collapse_on_disk(states, Arc::clone(context)).await?;
     }
@@ -169,8 +176,8 @@ async fn buffer_states(
     merge: &Arc<Aggregation>,
     output: &Output,
     budget: &mut MemoryBudget,
-) -> Result<(PartitionBuffer, bool)> {
-    let create_buffer = || PartitionBuffer::new(Arc::clone(&output.schema), merge.keys.len());
+) -> Result<(StateBuffer, bool)> {
+    let create_buffer = || StateBuffer::new(Arc::clone(&output.schema), merge.keys.len());
     let (mut buffer, mut compacted_bytes) = (create_buffer(), 0);
     while let Some(batch) = states.try_next().await? {
         buffer.push_batch(batch)?;
@@ -181,14 +188,10 @@ async fn buffer_states(
         if budget.try_resize(buffer.get_memory_size() + spare_bytes) {
             continue;
         }
-        let sample = buffer.copy_first_partition()?;
-        let is_reducible = 3 * merge_states(&sample, merge, output)?.get_group_count() <= sample.num_rows();
-        if !is_reducible || buffer.get_memory_size() < 2 * compacted_bytes {
+        if 3.0 * buffer.estimate_group_fraction() > 1.0 || buffer.get_memory_size() < 2 * compacted_bytes {
             return Ok((buffer, false));
         }
-        for batch in
-            merge_partitions(std::mem::replace(&mut buffer, create_buffer()), Arc::clone(merge), output.clone())?
-        {
+        for batch in merge_buffer(std::mem::replace(&mut buffer, create_buffer()), Arc::clone(merge), output.clone()) {
             buffer.push_batch(batch?)?;
         }
         compacted_bytes = buffer.get_memory_size();
@@ -204,19 +207,17 @@ fn merge_states(states: &RecordBatch, merge: &Arc<Aggregation>, output: &Output)
     Ok(groups)
 }
 
-fn merge_partitions(
-    buffer: PartitionBuffer,
+fn merge_buffer(
+    buffer: StateBuffer,
     merge: Arc<Aggregation>,
     output: Output,
-) -> Result<impl Iterator<Item = Result<RecordBatch>>> {
-    let merge_partition =
-        move |states: Result<RecordBatch>| merge_states(&states?, &merge, &output)?.into_batches(&output);
-    Ok(buffer
-        .into_partitions()?
-        .filter_ok(|states| states.num_rows() > 0)
-        .map(merge_partition)
-        .flatten_ok()
-        .map(Result::flatten))
+) -> impl Iterator<Item = Result<RecordBatch>> {
+    let merge_part = move |states: Result<GroupStates>| match states? {
+        GroupStates::Unique(states) => Groups::from_unique_states(&merge, &states)?.into_batches(&output),
+        GroupStates::Unmerged(states) => merge_states(&states, &merge, &output)?.into_batches(&output),
+    };
+    let has_rows = |(GroupStates::Unique(states) | GroupStates::Unmerged(states)): &GroupStates| states.num_rows() > 0;
+    buffer.into_groups().filter_ok(has_rows).map(merge_part).flatten_ok().map(Result::flatten)
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

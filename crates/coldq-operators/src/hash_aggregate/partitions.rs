@@ -1,4 +1,4 @@
-//! Holds states in memory by the hash of their keys, so that the table of each partition fits the cache.
+//! Sorts states in memory by the hash of their keys, so that the table of each partition fits the cache.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -6,20 +6,21 @@ use std::sync::Arc;
 use datafusion::arrow::array::{RecordBatch, UInt32Array};
 use datafusion::arrow::compute::take;
 use datafusion::arrow::datatypes::SchemaRef;
-use datafusion::common::hash_utils::{RandomState, create_hashes};
 use datafusion::error::Result;
 
 use crate::batches::{concatenate_batches, release_unused_buffers};
 use crate::get_slice_memory_size;
 
 /// 10 million states give partitions of 40,000.
-const PARTITION_COUNT: usize = 256;
+pub(super) const PARTITION_COUNT: usize = 256;
 /// States are sorted by partition in chunks of this size, which fit the cache.
 const CHUNK_BYTES: usize = 3 << 20;
 /// Adjacent partitions are merged together up to this many states.
 const MIN_MERGED_ROW_COUNT: usize = 8192;
-/// Differs from the seeds of the exchange and of the spilled partitions.
-const HASH_SEED: u64 = 0x5EED;
+
+pub(super) fn select_partition(hash: u32) -> u8 {
+    (hash >> 24) as u8
+}
 
 /// Rows that are sorted by partition. Partition `i` has the rows `offsets[i]..offsets[i + 1]`.
 struct Chunk {
@@ -33,31 +34,21 @@ impl Chunk {
     }
 }
 
-pub(super) struct PartitionBuffer {
+pub(super) struct PartitionSorter {
     schema: SchemaRef,
-    key_count: usize,
     chunks: Vec<Chunk>,
-    chunk_bytes: usize,
     pending_batches: Vec<RecordBatch>,
     pending_bytes: usize,
     pending_partitions: Vec<u8>,
 }
 
-impl PartitionBuffer {
-    /// The keys are the first `key_count` columns of `schema`.
-    pub fn new(schema: SchemaRef, key_count: usize) -> Self {
+impl PartitionSorter {
+    pub fn new(schema: SchemaRef) -> Self {
         let (chunks, pending_batches, pending_partitions) = Default::default();
-        Self { schema, key_count, chunks, chunk_bytes: 0, pending_batches, pending_bytes: 0, pending_partitions }
+        Self { schema, chunks, pending_batches, pending_bytes: 0, pending_partitions }
     }
 
-    pub fn get_memory_size(&self) -> usize {
-        self.chunk_bytes + self.pending_bytes
-    }
-
-    pub fn push_batch(&mut self, batch: RecordBatch) -> Result<()> {
-        let mut hashes = vec![0; batch.num_rows()];
-        create_hashes(&batch.columns()[..self.key_count], &RandomState::with_seed(HASH_SEED), &mut hashes)?;
-        let select_partition = |hash: u64| (hash.wrapping_mul(0xD6E8_FEB8_6659_FD93) >> 56) as u8;
+    pub fn push_batch(&mut self, batch: RecordBatch, hashes: impl IntoIterator<Item = u32>) -> Result<()> {
         self.pending_partitions.extend(hashes.into_iter().map(select_partition));
         self.pending_bytes += get_slice_memory_size(&batch)?;
         self.pending_batches.push(batch);
@@ -79,14 +70,8 @@ impl PartitionBuffer {
         let columns = rows.columns().iter().map(|column| take(column, &row_indices, None).map(release_unused_buffers));
         let rows = RecordBatch::try_new(Arc::clone(&self.schema), columns.collect::<Result<_, _>>()?)?;
         self.chunks.push(Chunk { rows, offsets });
-        self.chunk_bytes += std::mem::take(&mut self.pending_bytes);
+        self.pending_bytes = 0;
         Ok(())
-    }
-
-    /// Returns the rows of the first partition, which are a sample of the groups with all their states.
-    pub fn copy_first_partition(&mut self) -> Result<RecordBatch> {
-        self.finish_chunk()?;
-        copy_rows(&self.chunks, &(0..1), &self.schema)
     }
 
     /// Returns batches that share no key. The rows of a key keep their order.
@@ -97,15 +82,6 @@ impl PartitionBuffer {
         let step = (MIN_MERGED_ROW_COUNT * PARTITION_COUNT).div_ceil(row_count.max(1));
         let starts = (0..PARTITION_COUNT).step_by(step);
         Ok(starts.map(move |start| copy_rows(&chunks, &(start..PARTITION_COUNT.min(start + step)), &schema)))
-    }
-
-    /// Returns all rows, and frees each chunk after its rows. The rows of a key keep their order.
-    pub fn into_batches(self, batch_size: usize) -> impl Iterator<Item = RecordBatch> {
-        let split_chunk = move |Chunk { rows, .. }| {
-            let offsets = (0..rows.num_rows()).step_by(batch_size);
-            offsets.map(move |offset| rows.slice(offset, batch_size.min(rows.num_rows() - offset)))
-        };
-        self.chunks.into_iter().flat_map(split_chunk).chain(self.pending_batches)
     }
 }
 

@@ -91,6 +91,7 @@ async fn many_groups_are_right_when_partitioned_in_memory_or_spilled() -> Result
     let mut random = StdRng::seed_from_u64(1);
     let all_rows = [
         create_rows(200_000, |index| index)?,
+        create_rows(200_000, |_| random.random_range(0..800_000))?,
         create_rows(300_000, |index| index / 3)?,
         create_rows(300_000, |_| random.random_range(0..100_000))?,
     ];

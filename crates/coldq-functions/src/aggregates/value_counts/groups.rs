@@ -160,25 +160,24 @@ impl<K: Key> GroupValues for Multisets<K> {
     }
 
     fn emit_runs(&mut self, emit_to: EmitTo, has_counts: bool) -> Result<[ArrayRef; 2]> {
-        let (mut keys, mut counts, mut key_lengths, mut count_lengths) =
-            (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        let capacity = self.pending_keys.len() + self.sets.iter().map(Multiset::count_stored_values).sum::<usize>();
+        let (mut keys, mut counts) = (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
+        let (mut key_lengths, mut count_lengths) = (Vec::new(), Vec::new());
         self.emit_sets(emit_to, |set, buffer| {
             let (key_start, count_start) = (keys.len(), counts.len());
+            keys.append(buffer);
             if !has_counts && !K::IS_CHEAP_TO_SORT && set.has_mostly_unique_values() {
-                keys.append(buffer);
                 set.append_values(&mut keys);
             } else {
-                set.visit_counts(buffer, |key, count| {
-                    if has_counts && count > 1 {
-                        counts.resize(count_start + keys.len() - key_start, 1);
-                        counts.push(count as i64);
-                    }
-                    keys.push(key);
-                });
+                set.sort_values(&mut keys, key_start, &mut counts);
+                let last_index = counts[count_start..].iter().rposition(|&count| has_counts && count > 1);
+                counts.truncate(count_start + last_index.map_or(0, |index| index + 1));
             }
             key_lengths.push(keys.len() - key_start);
             count_lengths.push(counts.len() - count_start);
         });
+        keys.shrink_to_fit();
+        counts.shrink_to_fit();
         Ok([
             build_lists(K::decode_keys(keys, &self.value_type)?, key_lengths, None)?,
             build_lists(Arc::new(Int64Array::from(counts)), count_lengths, None)?,
@@ -206,8 +205,9 @@ impl<K: Key> GroupValues for Multisets<K> {
     }
 
     fn get_memory_size(&self) -> usize {
+        // The caller allows for one copy of the values. A run also has their counts.
         self.sets.capacity() * size_of::<Multiset<K>>()
-            + self.set_bytes
+            + self.set_bytes * 3 / 2
             + self.pending_keys.capacity() * (size_of::<K>() + size_of::<u32>())
     }
 }

@@ -18,8 +18,8 @@ use smallvec::SmallVec;
 
 use super::call_kernel;
 use crate::kernels::relabel_array;
-use crate::map_values;
 use crate::types::{HUGEINT, INTERVAL};
+use crate::{map_values, sort_integers};
 
 pub(super) trait Key: Clone + Default + Ord + Send + Sync + 'static {
     type Keys: AsRef<[Self]>;
@@ -33,6 +33,11 @@ pub(super) trait Key: Clone + Default + Ord + Send + Sync + 'static {
     fn decode_keys(keys: Vec<Self>, data_type: &DataType) -> Result<ArrayRef>;
 
     fn compute_hash(&self) -> u64;
+
+    /// The stable sort merges the parts that are sorted already, such as states.
+    fn sort_keys(keys: &mut [Self]) {
+        keys.sort();
+    }
 
     fn get_heap_size(&self) -> usize {
         0
@@ -102,6 +107,10 @@ impl Key for i64 {
             _ if keys.is_empty() => new_empty_array(data_type),
             _ => cast(&keys, data_type)?,
         })
+    }
+
+    fn sort_keys(keys: &mut [Self]) {
+        sort_integers(keys);
     }
 
     #[inline(always)]

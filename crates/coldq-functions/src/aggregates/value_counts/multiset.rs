@@ -8,7 +8,8 @@ use super::keys::Key;
 /// Values are counted a block at a time, while the group's table is in the cache.
 const BLOCK_LENGTH: usize = 256;
 /// The table takes further blocks while it has at most this many entries, and one more for each `VALUES_PER_ENTRY`
-/// values. So unique values are rarely hashed, and a domain of `n` values stops the lists at `n * VALUES_PER_ENTRY`.
+/// values, or eight times as many while hardly any has repeated.
+/// So unique values are rarely hashed, and a domain of `n` values stops the lists at `n * VALUES_PER_ENTRY`.
 const FREE_ENTRY_COUNT: usize = 200;
 const VALUES_PER_ENTRY: usize = 16;
 /// A merged value with at most this count is listed that many times.
@@ -32,7 +33,17 @@ fn sum_heap_sizes<K: Key>(keys: &[K]) -> usize {
 
 impl<K: Key> EarlierValues<K> {
     fn can_count_block(&self) -> bool {
-        self.counts.get_key_count() <= FREE_ENTRY_COUNT + self.value_count / VALUES_PER_ENTRY
+        let values_per_entry = VALUES_PER_ENTRY * if self.has_mostly_unique_values() { 8 } else { 1 };
+        self.counts.get_key_count() <= FREE_ENTRY_COUNT + self.value_count / values_per_entry
+    }
+
+    fn has_mostly_unique_values(&self) -> bool {
+        10 * self.counts.get_key_count() > 9 * (self.value_count - self.blocks.len() * BLOCK_LENGTH)
+    }
+
+    /// Whether the counts save so little that their values are better listed.
+    fn should_list_counts(&self) -> bool {
+        2 * self.value_count <= 3 * (self.blocks.len() * BLOCK_LENGTH + self.counts.get_key_count())
     }
 
     fn count_keys(&mut self, keys: &[K]) {
@@ -98,8 +109,13 @@ impl<K: Key> Multiset<K> {
     }
 
     pub fn add_count(&mut self, key: &K, count: usize) {
-        if count <= MAX_LISTED_COUNT && self.rest.is_none() {
-            return (0..count).for_each(|_| self.extend_keys(std::slice::from_ref(key)));
+        if count <= MAX_LISTED_COUNT && self.rest.as_ref().is_none_or(|rest| !rest.blocks.is_empty()) {
+            for _ in 0..count {
+                if !self.push_key(key) {
+                    self.extend_keys(std::slice::from_ref(key));
+                }
+            }
+            return;
         }
         let rest = Self::get_rest(&mut self.rest);
         rest.value_count += count;
@@ -114,11 +130,10 @@ impl<K: Key> Multiset<K> {
 
     /// Appends the listed values to `keys`, and returns the counted ones. Counts that save little are listed too.
     fn into_counts(mut self, keys: &mut Vec<K>) -> Vec<(K, usize)> {
+        keys.reserve(self.count_stored_values());
         keys.append(&mut self.tail);
         let Some(rest) = self.rest else { return Vec::new() };
-        let counted_count = rest.value_count - rest.blocks.len() * BLOCK_LENGTH;
-        let is_listed = counted_count <= 2 * (rest.value_count - counted_count + rest.counts.get_key_count());
-        keys.reserve_exact(rest.value_count - if is_listed { 0 } else { counted_count });
+        let is_listed = rest.should_list_counts();
         rest.blocks.into_iter().for_each(|mut block| keys.append(&mut block));
         let mut counts = rest.counts.into_counts();
         if is_listed {
@@ -127,11 +142,20 @@ impl<K: Key> Multiset<K> {
         counts
     }
 
-    /// Calls `visit` with each distinct value and its count, in ascending order. Here and below, `keys` is a buffer with
-    /// further values of the group.
-    pub fn visit_counts(self, keys: &mut Vec<K>, visit: impl FnMut(K, usize)) {
-        let counts = self.into_counts(keys);
-        visit_sorted_counts(keys, counts, visit);
+    /// `keys[start..]` are further values of the group. Replaces them by all distinct values in ascending order, and
+    /// appends the counts of those to `counts`.
+    pub fn sort_values(self, keys: &mut Vec<K>, start: usize, counts: &mut Vec<i64>) {
+        let counted_keys = self.into_counts(keys);
+        sort_and_count(keys, start, counted_keys, counts);
+    }
+
+    /// Returns a bound on the values that any method here appends to a buffer.
+    pub fn count_stored_values(&self) -> usize {
+        let count_rest = |rest: &EarlierValues<K>| match rest.should_list_counts() {
+            true => rest.value_count,
+            false => rest.blocks.len() * BLOCK_LENGTH + rest.counts.get_key_count(),
+        };
+        self.tail.len() + self.rest.as_deref().map_or(0, count_rest)
     }
 
     /// Appends every value to `keys` at least once.
@@ -146,27 +170,25 @@ impl<K: Key> Multiset<K> {
     }
 
     pub fn has_mostly_unique_values(&self) -> bool {
-        self.rest.as_ref().is_some_and(|rest| {
-            10 * rest.counts.get_key_count() > 9 * (rest.value_count - rest.blocks.len() * BLOCK_LENGTH)
-        })
+        self.rest.as_ref().is_some_and(|rest| rest.has_mostly_unique_values())
     }
 
+    /// Here and below, `keys` is a buffer with further values of the group.
     pub fn count_distinct_values(mut self, keys: &mut Vec<K>) -> usize {
         if let Some(rest) = self.rest.as_mut().filter(|rest| rest.blocks.is_empty()) {
             rest.count_keys(&self.tail);
             rest.count_keys(keys);
             return rest.counts.get_key_count();
         }
+        self.append_values(keys);
         if !K::IS_CHEAP_TO_SORT {
-            self.append_values(keys);
             let mut hashes = keys.iter().map(|key| (key.compute_hash(), key)).collect_vec();
             hashes.sort_unstable_by_key(|&(hash, _)| hash);
             hashes.chunk_by_mut(|left, right| left.0 == right.0).for_each(<[_]>::sort_unstable);
             return hashes.into_iter().dedup().count();
         }
-        let mut distinct_count = 0;
-        self.visit_counts(keys, |_, _| distinct_count += 1);
-        distinct_count
+        K::sort_keys(keys);
+        keys.len() - keys.windows(2).filter(|pair| pair[0] == pair[1]).count()
     }
 
     /// Appends the value at each of `ranks`, which ascend, to `selected`.
@@ -182,28 +204,37 @@ impl<K: Key> Multiset<K> {
             }
             return;
         }
-        visit_sorted_counts(keys, counts, |key, count| {
-            passed_count += count;
+        let mut sorted_counts = Vec::new();
+        sort_and_count(keys, 0, counts, &mut sorted_counts);
+        for (key, count) in std::iter::zip(keys, sorted_counts) {
+            passed_count += count as usize;
             while ranks.first().is_some_and(|&rank| rank < passed_count) {
                 selected.push(key.clone());
                 ranks = &ranks[1..];
             }
-        });
+        }
     }
 }
 
-fn visit_sorted_counts<K: Key>(keys: &mut [K], mut counts: Vec<(K, usize)>, mut visit: impl FnMut(K, usize)) {
-    // The stable sort merges the parts that are sorted already: states, and the timestamps of a file.
-    keys.sort();
-    let listed_counts = keys
-        .chunk_by_mut(|left, right| left == right)
-        .map(|equal_keys| (std::mem::take(&mut equal_keys[0]), equal_keys.len()));
-    if counts.is_empty() {
-        return listed_counts.for_each(|(key, count)| visit(key, count));
+fn sort_and_count<K: Key>(keys: &mut Vec<K>, start: usize, mut counted_keys: Vec<(K, usize)>, counts: &mut Vec<i64>) {
+    counted_keys.sort_unstable_by(|left, right| left.0.cmp(&right.0));
+    keys.extend(counted_keys.iter().map(|(key, _)| key.clone()));
+    let (run_keys, count_start) = (&mut keys[start..], counts.len());
+    K::sort_keys(run_keys);
+    counts.resize(count_start + run_keys.len(), 1);
+    let run_counts = &mut counts[count_start..];
+    // Without a branch, whose outcome would be random if some values repeat.
+    let (mut length, mut count) = (run_keys.len().min(1), 1);
+    for index in 1..run_keys.len() {
+        let is_repeated = run_keys[index] == run_keys[length - 1];
+        (length, count) = (length + usize::from(!is_repeated), 1 + count * i64::from(is_repeated));
+        run_keys[length - 1] = std::mem::take(&mut run_keys[index]);
+        run_counts[length - 1] = count;
     }
-    counts.sort_unstable_by(|left, right| left.0.cmp(&right.0));
-    for pair in listed_counts.merge_join_by(counts, |left, right| left.0.cmp(&right.0)) {
-        let (key, count) = pair.reduce(|left, right| (left.0, left.1 + right.1));
-        visit(key, count);
+    let mut entries = std::iter::zip(&*run_keys, run_counts);
+    for (key, count) in counted_keys {
+        *entries.find(|entry| *entry.0 == key).expect("the run has each counted key").1 += count as i64 - 1;
     }
+    keys.truncate(start + length);
+    counts.truncate(count_start + length);
 }
