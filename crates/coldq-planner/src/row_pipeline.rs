@@ -55,7 +55,7 @@ pub(crate) fn project_columns(input: Plan, columns: &[Expression], schema: &Sche
     Ok(Arc::new(ProjectionExec::try_new(columns.iter().cloned().zip(names), input)?))
 }
 
-fn can_substitute(expression: &Expression) -> bool {
+pub(crate) fn can_substitute(expression: &Expression) -> bool {
     let mut node_count = 0;
     let count_node = |_: &Expression| {
         node_count += 1;

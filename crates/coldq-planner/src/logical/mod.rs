@@ -8,11 +8,8 @@ mod asof_lowering;
 mod filter_pushdown;
 mod group_keys;
 mod join_keys;
-mod join_order;
-mod key_reduction;
 mod local_time_bounds;
 mod materialized_tables;
-mod row_estimate;
 mod row_order;
 mod substituted_types;
 
@@ -36,8 +33,6 @@ use asof_lowering::lower_asof_joins;
 use filter_pushdown::{EliminateFilteredOuterJoin, PushDownSafeFilters};
 use group_keys::KeepGroupKeys;
 use join_keys::ExtractJoinKeys;
-use join_order::order_joins;
-use key_reduction::reduce_aggregation_inputs;
 use local_time_bounds::AddLocalTimeBounds;
 use materialized_tables::{filter_bodies, prune_bodies};
 use row_order::{add_window_sorts, limit_scans, remove_unobservable_tie_breakers, remove_unused_element_indices};
@@ -67,7 +62,6 @@ pub(crate) fn optimize_logical_plan(plan: LogicalPlan, session: &SessionState) -
     let prune_columns = |plan| column_optimizer.optimize(plan, session, |_, _| {});
     let plan = substituted_types::apply_substituted_types(plan)?;
     let plan = filter_bodies(push_down_filters(plan)?, push_down_filters)?;
-    let plan = order_joins(reduce_aggregation_inputs(plan)?)?;
     let prune_plan = |plan| prune_bodies(prune_columns(plan)?, prune_columns);
     let plan = remove_unused_element_indices(prune_plan(limit_scans(plan)?)?)?
         .transform_data(remove_unobservable_tie_breakers)?;

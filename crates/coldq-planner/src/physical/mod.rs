@@ -2,6 +2,9 @@
 
 pub(crate) mod asof;
 pub(crate) mod band;
+mod join_graph;
+mod join_order;
+mod key_reduction;
 mod requirements;
 
 use std::sync::Arc;
@@ -18,6 +21,7 @@ use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
 use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use datafusion::prelude::SessionConfig;
 
+use self::join_order::OrderJoins;
 use self::requirements::SatisfyRequirements;
 use crate::logical::AsofJoinPlanner;
 
@@ -28,6 +32,7 @@ pub(crate) fn create_session_state(time_zone: &str) -> SessionState {
         .with_physical_optimizer_rules(vec![
             Arc::new(SatisfyRequirements),
             Arc::new(CombinePartialFinalAggregate::new()),
+            Arc::new(OrderJoins),
             Arc::new(LimitPushdown::new()),
             Arc::new(ProjectionPushdown::new()),
         ])

@@ -1,4 +1,4 @@
-//! Estimates row counts and distinct counts, from which stages get their widths.
+//! Estimates row counts and distinct counts, from which joins get their order and stages their widths.
 //!
 //! An estimate that is too low overloads a few tasks, and one that is too high only launches idle ones. So joins and
 //! aggregates, where DataFusion's estimates can be far too low, use pessimistic rules here.
@@ -7,6 +7,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, Operator, Plan};
+use coldq_functions::AggregateId;
 use coldq_operators::window::KeepTopRows;
 use coldq_scan::{Assumption, LOW_SELECTIVITY, TableScanExec};
 use datafusion::arrow::array::{ArrayRef, Int64Array, RecordBatch, new_null_array};
@@ -73,6 +74,16 @@ impl CardinalityEstimator {
         let [low, high] = [Assumption::Low, Assumption::High]
             .map(|assumption| self.estimate_under(assumption, |estimator| estimator.estimate_row_count(node)));
         Ok([low?, high?])
+    }
+
+    /// Returns the rows of the largest table below `node`, or its own if they are more. A key has no more values.
+    #[recursive::recursive]
+    pub fn estimate_unfiltered_row_count(&mut self, node: &Plan) -> Result<f64> {
+        let table = node.downcast_ref::<TableScanExec>().and_then(TableScanExec::get_table);
+        let table_row_count = table.map_or(1.0, |table| table.get_record().get_row_count() as f64);
+        let row_count = self.estimate_row_count(node)?.max(table_row_count);
+        let add_child = |row_count: f64, child| Ok(row_count.max(self.estimate_unfiltered_row_count(child)?));
+        node.children().into_iter().try_fold(row_count, add_child)
     }
 
     /// Returns the rows of `node` for each row of `child`.
@@ -148,6 +159,19 @@ impl CardinalityEstimator {
             for (column, key) in std::iter::zip(&mut statistics.column_statistics, keys) {
                 column.distinct_count =
                     Precision::Inexact(self.estimate_distinct_count(&[key], aggregate.input())? as usize);
+            }
+            // `n` different counts need `n * (n - 1) / 2` rows.
+            let max_count = (2.0 * self.estimate_row_count(aggregate.input())?).sqrt();
+            let results = statistics.column_statistics.iter_mut().skip(group_by.num_group_exprs());
+            for (column, function) in results.zip(aggregate.aggr_expr()) {
+                let count = match AggregateId::identify_function(function.fun()) {
+                    Some(AggregateId::Count) => max_count,
+                    Some(AggregateId::CountDistinct) => {
+                        self.estimate_distinct_count(&function.expressions(), aggregate.input())?.min(max_count)
+                    }
+                    _ => continue,
+                };
+                column.distinct_count = Precision::Inexact(count as usize + 1);
             }
             row_count = Some(group_count.max(1.0));
         } else if let Some(operator) = KeepTopRows::find_in(node) {
