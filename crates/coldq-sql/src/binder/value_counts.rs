@@ -2,7 +2,7 @@
 //! does not matter. All quantiles of one value share an aggregate.
 
 use coldq_functions::AggregateId;
-use coldq_functions::types::{INTERVAL, create_list_type};
+use coldq_functions::types::{BIGINT, INTERVAL, create_list_type};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::logical_expr::{Expr, ExprSchemable, lit};
@@ -37,6 +37,12 @@ impl<'c> Collection<'c> {
         let kernel_name = kernel_name.as_literal()?.try_as_str()??;
         is_countable.then(|| Self { value, sort_key, is_distinct: *is_distinct == lit(true), kernel_name, parameter })
     }
+}
+
+/// Returns the options of `sort_key`, if it orders by `value` alone.
+fn find_own_order(value: &Typed, sort_key: &Typed) -> Option<Typed> {
+    let arguments = find_arguments(&sort_key.expr, "sort_key")?;
+    arguments.iter().step_by(2).all(|key| *key == value.expr).then(|| Typed::new(arguments[1].clone(), BIGINT))
 }
 
 /// The quantiles of one value.
@@ -77,7 +83,9 @@ impl Scope<'_, '_> {
                     new_calls.push((column, create_histogram()?))
                 }
                 ("list_mad", false) => new_calls.push((column, create_call(AggregateId::Mad, &[value], &call.filter)?)),
-                ("list_mode", false) if let Some(sort_key) = sort_key.filter(|_| value.data_type != INTERVAL) => {
+                ("list_mode", false)
+                    if let Some(sort_key) = sort_key.clone().filter(|_| value.data_type != INTERVAL) =>
+                {
                     let arguments = [resolver.get_sort_key(&value)?, sort_key];
                     new_calls.push((column, create_call(AggregateId::Mode, &arguments, &call.filter)?));
                 }
@@ -87,6 +95,30 @@ impl Scope<'_, '_> {
                     let sum = resolver.call_function("map_keys", &[map])?.apply(kernel_name, [], value.data_type)?;
                     definitions.push(sum.expr.alias(column.name));
                     new_calls.push((histogram_column, histogram));
+                }
+                ("identity" | "list_join", true)
+                    if let Some(options) = sort_key.as_ref().and_then(|key| find_own_order(&value, key)) =>
+                {
+                    let (histogram_column, histogram) = (self.binder.create_column("histogram"), create_histogram()?);
+                    let map = Typed::from_column(histogram_column.clone(), histogram.return_type.clone());
+                    let mut list = resolver.call_function("map_keys", &[map])?;
+                    new_calls.push((histogram_column, histogram));
+                    if kernel_name == "identity" {
+                        let filter = Some(call.filter.iter().cloned().fold(value.expr.is_null(), Expr::and));
+                        let null_count = self.binder.create_column("count");
+                        new_calls.push((
+                            null_count.clone(),
+                            create_call(AggregateId::Count, &[Typed::from_value(1_i64)], &filter)?,
+                        ));
+                        let padded = resolver
+                            .call_function("list_append", &[list.clone(), Typed::create_null(&value.data_type)?])?;
+                        list = resolver
+                            .create_case(vec![(Expr::Column(null_count).gt(lit(0_i64)), padded)], Some(list))?;
+                    }
+                    let list = list.apply("list_sort", [options], list.data_type.clone())?;
+                    let separator = fractions.into_iter().filter(|_| kernel_name == "list_join");
+                    definitions
+                        .push(list.apply(kernel_name, separator, call.return_type.clone())?.expr.alias(column.name));
                 }
                 ("list_quantile_cont" | "list_quantile_disc", false) if !fractions.is_empty() => {
                     let index = sets.iter().position(|set| set.value == value && set.filter == call.filter);
