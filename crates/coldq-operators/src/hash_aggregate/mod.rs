@@ -124,14 +124,14 @@ fn finish_groups(mut aggregator: Aggregator, output: Output, depth: u64, context
         let max_depth = MAX_SPILL_DEPTH * if aggregator.groups.get_group_count() > 1 { 2 } else { 1 };
         let merge = Arc::new(aggregator.aggregation.create_merge(None)?);
         let state_output = describe_states(&merge, output.batch_size);
-        let mut states = aggregator.into_state_stream(state_output.clone(), Some(progress));
+        let mut states = aggregator.into_state_stream(state_output.clone(), Some(progress)).fuse().boxed();
         if progress == Progress::Outgrown {
             let mut budget = MemoryBudget::new("partitions of an aggregate", &context);
-            let (buffer, is_complete) = buffer_states(&mut states, &merge, &state_output, &mut budget).await?;
-            if is_complete {
+            let (buffer, can_merge) = buffer_states(&mut states, &merge, &state_output, &mut budget).await?;
+            if can_merge {
                 return Ok(stream::iter(hold_until_end(merge_buffer(buffer, merge, output), budget)).boxed());
             }
-            states = stream::iter(buffer.into_batches()).map(Ok).chain(states).boxed();
+            states = stream::iter(buffer.into_batches()).chain(states).boxed();
         }
         // Few groups that exceed the memory, or a spilled partition that does, suggest a large group.
         if merge.can_shrink_states && (has_long_lists || depth > 0 || merge.keys.is_empty()) {
@@ -170,7 +170,7 @@ async fn shrink_states(
     Ok(states)
 }
 
-/// Reads `states` while they fit `budget`, and returns whether it read all.
+/// Reads `states` while they fit `budget`, and returns whether it read all and can merge them.
 async fn buffer_states(
     states: &mut BatchStream,
     merge: &Arc<Aggregation>,
@@ -179,16 +179,19 @@ async fn buffer_states(
 ) -> Result<(StateBuffer, bool)> {
     let create_buffer = || StateBuffer::new(Arc::clone(&output.schema), merge.keys.len());
     let (mut buffer, mut compacted_bytes) = (create_buffer(), 0);
+    // The rest is for the compacted states, or for merging one partition. That copies its collected values three
+    // times, and one group may have nearly all of them.
+    let add_spare_bytes = |byte_count: usize| if merge.collects_values() { 3 * byte_count } else { byte_count * 3 / 2 };
     while let Some(batch) = states.try_next().await? {
         buffer.push_batch(batch)?;
-        // The rest is for the compacted states, or for merging one partition. That copies its collected values three
-        // times, and one group may have nearly all of them.
-        let spare_bytes =
-            if merge.collects_values() { 2 * buffer.get_memory_size() } else { buffer.get_memory_size() / 2 };
-        if budget.try_resize(buffer.get_memory_size() + spare_bytes) {
+        if !budget.try_resize(add_spare_bytes(buffer.get_memory_size())) && !merge.collects_values() {
+            buffer.encode_unique_states()?;
+        }
+        if budget.try_resize(add_spare_bytes(buffer.get_memory_size())) {
             continue;
         }
-        if 3.0 * buffer.estimate_group_fraction() > 1.0 || buffer.get_memory_size() < 2 * compacted_bytes {
+        let is_reducible = !buffer.is_encoded() && 3.0 * buffer.estimate_group_fraction() <= 1.0;
+        if !is_reducible || buffer.get_memory_size() < 2 * compacted_bytes {
             return Ok((buffer, false));
         }
         for batch in merge_buffer(std::mem::replace(&mut buffer, create_buffer()), Arc::clone(merge), output.clone()) {
@@ -196,7 +199,9 @@ async fn buffer_states(
         }
         compacted_bytes = buffer.get_memory_size();
     }
-    Ok((buffer, true))
+    let can_merge = !buffer.is_encoded()
+        || budget.try_resize(buffer.get_memory_size() + add_spare_bytes(buffer.estimate_unmerged_bytes()));
+    Ok((buffer, can_merge))
 }
 
 fn merge_states(states: &RecordBatch, merge: &Arc<Aggregation>, output: &Output) -> Result<Groups> {

@@ -96,7 +96,7 @@ async fn many_groups_are_right_when_partitioned_in_memory_or_spilled() -> Result
         create_rows(300_000, |_| random.random_range(0..100_000))?,
     ];
     for rows in all_rows {
-        check_aggregate(&rows, &[[false, false]], &[1 << 30, 24 << 20, 3 << 20]).await?;
+        check_aggregate(&rows, &[[false, false]], &[1 << 30, 32 << 20, 24 << 20, 3 << 20]).await?;
     }
     Ok(())
 }
