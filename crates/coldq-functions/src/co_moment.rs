@@ -23,13 +23,19 @@ impl CoMomentState {
         if left.count == 0.0 || right.count == 0.0 {
             return if left.count == 0.0 { right } else { left };
         }
-        let count = left.count + right.count;
+        left.add_rows(right)
+    }
+
+    /// `right` must have rows. Without a branch, the states stay in registers.
+    #[inline(always)]
+    pub(crate) fn add_rows(self, right: Self) -> Self {
+        let (left, count) = (self, self.count + right.count);
         let (delta_x, delta_y, weight) = (right.mean_x - left.mean_x, right.mean_y - left.mean_y, right.count / count);
         Self {
             count,
             mean_x: left.mean_x + delta_x * weight,
             mean_y: left.mean_y + delta_y * weight,
-            moment: left.moment + right.moment + delta_x * delta_y * (left.count * weight),
+            moment: left.moment + right.moment + left.count * weight * delta_x * delta_y,
         }
     }
 }

@@ -1,6 +1,8 @@
-//! A loop that is compiled a second time for processors with AVX2, which also round and count bits in one instruction.
+//! Instructions that depend on the processor.
 
 /// Applies `operation` to each value. Also returns whether the flags that it gave are all true.
+///
+/// The loop is compiled a second time for processors with AVX2, which also round and count bits in one instruction.
 pub fn map_values<I: Copy, O>(values: &[I], operation: impl Fn(I) -> (O, bool)) -> (Vec<O>, bool) {
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("bmi2") && is_x86_feature_detected!("fma") {
@@ -28,4 +30,16 @@ fn run_loop<I: Copy, O>(values: &[I], operation: impl Fn(I) -> (O, bool)) -> (Ve
     // SAFETY: the loop has written one result for each value.
     unsafe { results.set_len(values.len()) };
     (results, are_all_true)
+}
+
+/// Starts to load `value` into the cache.
+#[inline(always)]
+pub fn prefetch_value<T>(value: &T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: SSE is part of x86-64, and a prefetch has no effect on the program's state.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(std::ptr::from_ref(value).cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = value;
 }

@@ -46,6 +46,11 @@ impl Reducer for CoMomentReducer {
         CoMomentState::merge_states(left, right)
     }
 
+    #[inline(always)]
+    fn add_row(state: &mut Self::State, row: Self::State) {
+        *state = state.add_rows(row);
+    }
+
     /// Sums deviations from the first state's means, which needs no division for each row.
     fn reduce_rows(mut rows: impl Iterator<Item = Self::State>) -> Self::State {
         let Some(first) = rows.next() else { return CoMomentState::default() };
@@ -122,6 +127,15 @@ impl<const ORDER: usize> Reducer for MomentReducer<ORDER> {
             return if left.sums[0] == 0.0 { right } else { left };
         }
         Self::reduce_rows([left, right].into_iter())
+    }
+
+    #[inline(always)]
+    fn add_row(state: &mut Self::State, row: Self::State) {
+        if state.sums[0] == 0.0 {
+            return *state = row;
+        }
+        let terms = shift_power_sums(row.sums, row.center - state.center);
+        (0..ORDER + 1).for_each(|index| state.sums[index] += terms[index]);
     }
 
     #[inline(always)]

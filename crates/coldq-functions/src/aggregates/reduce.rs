@@ -21,6 +21,12 @@ pub(super) trait Reducer: Debug + Send + Sync + 'static {
 
     fn merge(left: Self::State, right: Self::State) -> Self::State;
 
+    /// Like [`Self::merge`], for a `row` that is not the identity.
+    #[inline(always)]
+    fn add_row(state: &mut Self::State, row: Self::State) {
+        *state = Self::merge(*state, row);
+    }
+
     /// Reduces the states of consecutive rows.
     fn reduce_rows(rows: impl Iterator<Item = Self::State>) -> Self::State {
         rows.fold(Self::State::default(), Self::merge)
@@ -51,7 +57,7 @@ impl<R: Reducer> GroupedReduction<R> {
 
     fn accumulate(&mut self, read: impl Fn(usize) -> R::State, groups: &[usize], selection: Option<NullBuffer>) {
         let states = &mut self.states[..];
-        let mut add = |group: usize, state| states[group] = R::merge(states[group], state);
+        let mut add = |group: usize, state| R::add_row(&mut states[group], state);
         if let Some(selection) = selection {
             return selection.valid_indices().for_each(|row| add(groups[row], read(row)));
         }

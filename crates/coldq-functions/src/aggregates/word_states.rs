@@ -84,12 +84,14 @@ impl<S: WordStates> GroupsAccumulator for WordAccumulator<S> {
             let has_value = self.has_value.get_or_insert_with(|| vec![true; self.group_count]);
             has_value.resize(group_count, false);
             let mark_group = |has_value: &mut [bool], group: usize| has_value[group] = true;
-            rows.visit_values(
-                groups,
-                &mut has_value[..],
-                |has_value, group, _| mark_group(has_value, group),
-                |has_value, group, _| mark_group(has_value, group),
-            );
+            if group_count > groups.len() || has_value.contains(&false) {
+                rows.visit_values(
+                    groups,
+                    &mut has_value[..],
+                    |has_value, group, _| mark_group(has_value, group),
+                    |has_value, group, _| mark_group(has_value, group),
+                );
+            }
         }
         self.group_count = group_count;
         self.states.add_rows(&values[0], rows, group_count)

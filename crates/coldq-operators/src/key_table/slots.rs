@@ -4,6 +4,8 @@
 //! hash select the preferred slot. The lowest `n` bits of a slot are the identifier plus one, or zero if it is empty, and
 //! the others are the remaining bits of the hash.
 
+use coldq_functions::prefetch_value;
+
 const MIN_SLOT_COUNT: usize = 1024;
 /// A collision is a second look-up, so a table below this many slots (512 KiB) is at most a quarter full.
 const MAX_SPARSE_SLOT_COUNT: usize = 1 << 17;
@@ -107,15 +109,4 @@ impl Slots {
         self.slots[slot_index] = self.split_hash(hash).1 | self.used_count as u32;
         self.used_count - 1
     }
-}
-
-#[inline(always)]
-pub(super) fn prefetch_value<T>(value: &T) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: SSE is part of x86-64, and a prefetch has no effect on the program's state.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(std::ptr::from_ref(value).cast());
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = value;
 }

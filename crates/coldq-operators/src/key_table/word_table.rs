@@ -1,6 +1,8 @@
 //! A hash table from keys of a few words to consecutive identifiers.
 
-use super::slots::{Slots, prefetch_value};
+use coldq_functions::prefetch_value;
+
+use super::slots::Slots;
 
 /// The identifier of a key that was looked up and not found.
 pub(crate) const MISSING_KEY_ID: usize = usize::MAX;
