@@ -9,6 +9,7 @@ use bytes::Bytes;
 use coldq_aws::{CloudError, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, PutMode};
 use coldq_protocol::{TaskError, TaskExecutor, TaskIo, TaskMetrics, TaskRequest};
 use tokio::runtime::Handle;
+use tokio::task::JoinError;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -87,7 +88,12 @@ impl MainThreadStore {
 
     async fn run_request<T: Send + 'static>(&self, request: impl Future<Output = T> + Send + 'static) -> T {
         let result = AbortOnDropHandle::new(self.runtime.spawn(request)).await;
-        result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+        match result.map_err(JoinError::try_into_panic) {
+            Ok(response) => response,
+            Err(Ok(panic)) => std::panic::resume_unwind(panic),
+            // The main runtime has shut down, so the process is exiting.
+            Err(Err(_)) => std::future::pending().await,
+        }
     }
 }
 
