@@ -4,10 +4,10 @@
 
 use std::time::Duration;
 
-use crate::heartbeat::WorkerProgress;
+use crate::heartbeat::{FIRST_INTERVAL, WorkerProgress};
 
-/// The 99.9th percentile of a cold start, plus a heartbeat's PUT and a LIST.
-pub const START_TIMEOUT: Duration = Duration::from_millis(1100);
+/// The 99.9th percentile of a cold start, plus the first heartbeat's delay, its PUT and a LIST.
+pub const START_TIMEOUT: Duration = Duration::from_millis(1100).saturating_add(FIRST_INTERVAL);
 /// The 99.9th percentile of a hedged PUT, less the time by which the previous heartbeat was seen late.
 pub const HEARTBEAT_MARGIN: Duration = Duration::from_millis(150);
 /// If the peers get less, the work is not CPU-bound, and another worker would be no faster.

@@ -14,23 +14,24 @@ use crate::plan::TaskId;
 use crate::query::Query;
 use crate::scratch::NONCE_LENGTH;
 
-/// The second heartbeat is the first that shows a slow worker.
+/// The first heartbeat is written this long after the start, when it can show a slow worker.
 pub const FIRST_INTERVAL: Duration = Duration::from_millis(300);
 const MAX_INTERVAL: Duration = Duration::from_secs(10);
 /// A worker exits if one heartbeat takes this long to store, which bounds the time that it can run unobserved.
 pub const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(32);
-const LONG_INTERVAL_FACTOR: u32 = 3;
+/// A heartbeat announces the next one after this multiple of the interval.
+pub const INTERVAL_FACTORS: [u32; 4] = [1, 2, 4, 8];
 const MAX_NARROW_WORKER_COUNT: u32 = 1000;
 /// A CPU share is rounded down to one of these, which are half an octave apart.
 const CPU_PERCENTS: [u8; 8] = [0, 10, 14, 20, 28, 40, 56, 80];
 const PERCENT_CODE_COUNT: u64 = 1 + CPU_PERCENTS.len() as u64;
-/// Ages are rounded to steps of 6%, from 0.8 s to 20 minutes. Together the codes keep a heartbeat under 6 kB.
+/// Ages are rounded to steps of 6%, from 0.8 s to 20 minutes. Together the codes keep a heartbeat under 11 kB.
 const MIN_END_SECONDS: f64 = 0.8;
 const TIME_CODES_PER_OCTAVE: f64 = 12.0;
 const TIME_CODE_COUNT: u64 = 128;
-/// Two flags, or the stalled state.
-const CONDITION_CODE_COUNT: u64 = 5;
-const STALLED_CODE: u64 = 4;
+/// The contention flag and the interval, or else the stalled state.
+const CONDITION_CODE_COUNT: u64 = STALLED_CODE + 1;
+const STALLED_CODE: u64 = 2 * INTERVAL_FACTORS.len() as u64;
 /// The object's size modulo this is the code of the state.
 const STATE_CODE_COUNT: u64 = 1 + CONDITION_CODE_COUNT * PERCENT_CODE_COUNT * TIME_CODE_COUNT;
 
@@ -41,10 +42,10 @@ pub struct WorkerProgress {
     pub cpu_percent: Option<u8>,
     /// True if it lately waited for cores that other processes used. A replacement would only add to their load.
     pub is_contended: bool,
-    /// True if it lately did nothing but wait for a store request. The other flags are then not stored.
+    /// True if it lately neither computed nor moved data, although it had work. The contention and the interval are then not stored.
     pub is_stalled: bool,
-    /// True if its task has so long to run that a loss need not be noticed soon.
-    pub has_long_interval: bool,
+    /// An index into [`INTERVAL_FACTORS`].
+    pub interval_index: u8,
     /// The age of the query at which its latest splittable task was computed, or is predicted to be.
     pub end_age: Option<Duration>,
 }
@@ -52,7 +53,7 @@ pub struct WorkerProgress {
 impl WorkerProgress {
     /// Returns the longest time until the next heartbeat.
     pub fn scale_interval(self, interval: Duration) -> Duration {
-        if self.has_long_interval { interval * LONG_INTERVAL_FACTOR } else { interval }
+        interval * INTERVAL_FACTORS[usize::from(self.interval_index)]
     }
 }
 
@@ -100,7 +101,7 @@ pub fn encode_heartbeat(progress: Option<WorkerProgress>, body: &HeartbeatBody) 
                 let step_count = (age.as_secs_f64() / MIN_END_SECONDS).log2() * TIME_CODES_PER_OCTAVE;
                 (1 + step_count.round() as u64).min(TIME_CODE_COUNT - 1)
             });
-            let flags = u64::from(progress.is_contended) + 2 * u64::from(progress.has_long_interval);
+            let flags = u64::from(progress.is_contended) + 2 * u64::from(progress.interval_index);
             let condition_code = if progress.is_stalled { STALLED_CODE } else { flags };
             1 + condition_code + CONDITION_CODE_COUNT * (percent_code + PERCENT_CODE_COUNT * time_code)
         }
@@ -125,14 +126,14 @@ fn decode_state(object_size: u64) -> WorkerState {
         cpu_percent: (code % PERCENT_CODE_COUNT).checked_sub(1).map(|index| CPU_PERCENTS[index as usize]),
         end_age: decode_end_age(code / PERCENT_CODE_COUNT),
         is_contended: condition_code & 1 != 0,
-        has_long_interval: condition_code & 2 != 0,
+        interval_index: (condition_code % STALLED_CODE / 2) as u8,
         is_stalled: condition_code == STALLED_CODE,
     })
 }
 
 impl Query {
     /// The interval grows with the query's age, so that noticing a lost worker delays any query by a similar fraction.
-    /// A wide query has longer intervals: 8 s then take 9 heartbeats from each worker.
+    /// A wide query has longer intervals, because it has a request budget.
     pub fn get_heartbeat_interval(&self) -> Duration {
         self.compute_heartbeat_interval(self.get_age())
     }
@@ -197,11 +198,14 @@ impl Query {
         self.is_heartbeat_recent(progress, heartbeat.modified_unix_ms).then_some(progress)
     }
 
-    /// Decides from one observation, with a margin for S3's timestamps, which are in whole seconds.
-    pub fn is_heartbeat_recent(&self, progress: WorkerProgress, written_unix_ms: u64) -> bool {
+    /// Includes a margin for S3's timestamps, which are in whole seconds.
+    pub fn compute_max_heartbeat_age(&self, progress: WorkerProgress, written_unix_ms: u64) -> Duration {
         let interval = self.find_heartbeat_interval(written_unix_ms + 1000);
-        let max_age = progress.scale_interval(interval) + interval + Duration::from_secs(1);
-        self.platform.get_time_since(written_unix_ms) < max_age
+        progress.scale_interval(interval) + interval + Duration::from_secs(1)
+    }
+
+    pub fn is_heartbeat_recent(&self, progress: WorkerProgress, written_unix_ms: u64) -> bool {
+        self.platform.get_time_since(written_unix_ms) < self.compute_max_heartbeat_age(progress, written_unix_ms)
     }
 }
 

@@ -150,7 +150,7 @@ impl Query {
         encoded_plan.1.clone()
     }
 
-    /// It never uses `Event`, which the launcher retries for minutes after a refusal, also once the query has ended.
+    /// Only a watchdog is an `Event`, which the launcher retries for minutes after a refusal, also once the query has ended.
     pub async fn invoke_worker(
         &self,
         worker_index: u32,
@@ -164,6 +164,8 @@ impl Query {
         let piece_index = if let Role::Helper { piece, .. } = role { piece.index } else { 0 };
         let function_index = self.plan.query_id.get_random_bits().wrapping_add(worker_index + generation + piece_index);
         let function_name = Deployment::format_function_name(function_index);
-        self.platform.invoker.invoke_function(&function_name, InvocationType::RequestResponse, payload).await
+        let invocation_type =
+            if role == Role::Watchdog { InvocationType::Event } else { InvocationType::RequestResponse };
+        self.platform.invoker.invoke_function(&function_name, invocation_type, payload).await
     }
 }

@@ -13,7 +13,9 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::client::{FIRST_POLL_AGE, compute_poll_interval};
-use crate::plan::Phase;
+use crate::failure_detector::START_TIMEOUT;
+use crate::heartbeat::{FIRST_INTERVAL, INTERVAL_FACTORS};
+use crate::plan::{Phase, TaskId};
 use crate::platform::find_median;
 use crate::query::Query;
 use crate::supervisor::{LISTS_PER_HEARTBEAT, get_first_list_delay};
@@ -36,15 +38,20 @@ pub const fn create_usage(worker_seconds: f64, read_request_count: u64, write_re
 const QUERY_USAGE: Usage = create_usage(0.05, 0, 2);
 /// What a worker uses after its last report: the commit, and the last check for the outcome.
 const EXIT_USAGE: Usage = create_usage(0.09, 1, 1);
-/// A root also writes a last heartbeat.
-const ROOT_EXIT_USAGE: Usage = create_usage(0.05, 0, 1);
+const LAST_HEARTBEAT_USAGE: Usage = create_usage(0.05, 0, 1);
 /// Hedged PUTs, and heartbeats that fall due between the last report and the exit.
 const LATE_WRITES_PER_INVOCATION: f64 = 0.25;
 /// The slower invocation of the only worker often learns of the outcome before it has done all the work.
 const SINGLE_WORKER_DUPLICATE_USAGE_FRACTION: f64 = 0.85;
-/// A coordinator that loses the outcome's PUT and deletes scratch, and what it adds for each bucket.
-const CLEANUP_USAGE: Usage = create_usage(0.55, 3, 3);
-const BUCKET_CLEANUP_USAGE: Usage = create_usage(0.0, 0, 2);
+/// A coordinator that loses the outcome's PUT, and claims the deletion of scratch.
+const COORDINATOR_EXIT_USAGE: Usage = create_usage(0.15, 3, 2);
+/// That deletion, and what it adds for each bucket.
+const CLEANUP_USAGE: Usage = create_usage(0.45, 0, 1);
+const BUCKET_CLEANUP_USAGE: Usage = create_usage(0.0, 0, 1);
+/// An only worker needs no claim, and waits for no late write.
+const SINGLE_WORKER_CLEANUP_USAGE: Usage = create_usage(0.15, 1, 2);
+/// One second of the watchdog, which starts after the roots.
+const WATCHDOG_USAGE: Usage = create_usage(1.0, 1, 1);
 /// One second of waiting for producers. It counts for `WAITING_PRIOR_SECONDS` beside the measured wait.
 const WAITING_USAGE: Usage = create_usage(1.0, 60, 5);
 const WAITING_PRIOR_SECONDS: f64 = 0.2;
@@ -52,6 +59,9 @@ const WAITING_PRIOR_SECONDS: f64 = 0.2;
 const POLL_DELAY: Duration = Duration::from_millis(5);
 /// From the final report until the outcome is stored and the client has it.
 const OUTCOME_DELAY_MS: u32 = 60;
+/// From then until a worker whose tasks were overtaken has finished them, or has seen the outcome.
+const OVERTAKEN_DELAY_MS: u32 = 100;
+const LIST_LATENCY: Duration = Duration::from_millis(45);
 
 /// Two invocations of one worker and generation differ in their start.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -61,14 +71,6 @@ pub struct InvocationKey {
     pub start_ms: u32,
 }
 
-/// What an invocation does after it has sent the commit that carries its sample.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum NextActivity {
-    Task,
-    Supervision,
-    Exit,
-}
-
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct UsageSample {
     /// Since the start of the query, as are all times here.
@@ -76,7 +78,8 @@ pub struct UsageSample {
     pub usage: Usage,
     /// If the worker was invoked twice: the usage until the claim was decided, which the loser has too.
     pub twin_usage: Option<Usage>,
-    pub next_activity: NextActivity,
+    /// The task whose commit carries the sample.
+    pub task: TaskId,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -132,10 +135,15 @@ impl UsageLedger {
         }
         if !self.is_launch_throttled {
             projection.project_silent_workers(own_sample.usage, &mut parts);
+            let watchdog_duration = projection.get_age(projection.outcome_ms).saturating_sub(START_TIMEOUT);
+            parts.extend(query.plan.is_detached.then_some((WATCHDOG_USAGE, watchdog_duration.as_secs_f64())));
         }
         if query.plan.worker_count > 1 {
             let invocation_count = Usage::sum_scaled(&parts).invocation_count as f64;
             parts.push((create_usage(0.0, 0, 1), invocation_count * LATE_WRITES_PER_INVOCATION));
+            parts.extend([(CLEANUP_USAGE, 1.0), (BUCKET_CLEANUP_USAGE, query.plan.bucket_count.into())]);
+        } else if query.scratch.has_written() {
+            parts.push((SINGLE_WORKER_CLEANUP_USAGE, 1.0));
         }
         Usage::sum_scaled(&parts)
     }
@@ -162,33 +170,37 @@ fn count_repetitions(ages: Range<Duration>, get_interval: impl Fn(Duration) -> D
     count
 }
 
+/// A supervisor lists once in each interval, and more often the more of its children are due.
+fn count_lists(query: &Query, ages: Range<Duration>, child_count: usize) -> f64 {
+    let list_count = (child_count as u32 / 4).clamp(1, LISTS_PER_HEARTBEAT);
+    count_repetitions(ages, |age| query.compute_heartbeat_interval(age) / list_count + LIST_LATENCY)
+}
+
 /// Returns the requests of a client that has waited until the query's age is `end_age`.
 pub fn project_client_usage(query: &Query, end_age: Duration) -> Usage {
     let plan = &query.plan;
     let first_poll_age = if plan.is_only_worker_raced() { FIRST_POLL_AGE } else { Duration::ZERO };
     let read_count = count_repetitions(first_poll_age..end_age, |age| compute_poll_interval(age) + POLL_DELAY);
-    let list_count = count_repetitions(get_first_list_delay(plan.worker_count)..end_age, |age| {
-        query.compute_heartbeat_interval(age) / LISTS_PER_HEARTBEAT
-    });
+    let list_count = count_lists(query, get_first_list_delay(plan)..end_age, plan.list_children(None).len());
     let signal_count = plan.list_running_signals().len() as u64;
     create_usage(0.0, read_count.round() as u64, list_count.round() as u64 + signal_count)
 }
 
 impl Projection<'_> {
     fn get_age(&self, time_ms: u32) -> Duration {
-        let plan = &self.query.plan;
-        Duration::from_millis((plan.started_unix_ms + u64::from(time_ms)).saturating_sub(plan.launched_unix_ms))
+        self.query.convert_to_age(self.query.plan.started_unix_ms + u64::from(time_ms))
     }
 
-    fn count_heartbeats(&self, ages: Range<Duration>) -> f64 {
-        count_repetitions(ages, |age| self.query.compute_heartbeat_interval(age))
+    /// Only the final plan tells: a decision may have given the worker further tasks after it took the sample.
+    fn is_last_task(&self, worker_index: u32, task: TaskId) -> bool {
+        self.query.plan.list_tasks(worker_index).last().is_none_or(|&last_task| last_task == task)
     }
 
-    /// Returns when the last task of a worker was committed by any of its invocations, or else the time of the outcome.
+    /// Returns when the last task of a worker was committed by any of its invocations, or else when it has seen the outcome.
     fn find_end_ms(&self, worker_index: u32) -> u32 {
         let done_samples =
-            self.list_samples(worker_index).filter(|(_, sample)| sample.next_activity != NextActivity::Task);
-        done_samples.map(|(_, sample)| sample.time_ms).min().unwrap_or(self.outcome_ms)
+            self.list_samples(worker_index).filter(|(_, sample)| self.is_last_task(worker_index, sample.task));
+        done_samples.map(|(_, sample)| sample.time_ms).min().unwrap_or(self.outcome_ms + OVERTAKEN_DELAY_MS)
     }
 
     /// Returns the time until which a resident worker follows decisions and supervises their workers, or else 0.
@@ -211,32 +223,34 @@ impl Projection<'_> {
     fn project_remainder(&self, key: &InvocationKey, sample: &UsageSample, parts: &mut Vec<(Usage, f64)>) {
         let plan = &self.query.plan;
         let is_coordinator = key.worker_index < plan.count_coordinators();
-        let end_ms = match sample.next_activity {
-            _ if is_coordinator => self.outcome_ms,
-            NextActivity::Task => self.find_end_ms(key.worker_index),
-            NextActivity::Supervision => {
-                plan.list_children(Some(key.worker_index)).map(|index| self.find_end_ms(index)).max().unwrap_or(0)
-            }
-            NextActivity::Exit => 0,
+        let children = plan.list_children(Some(key.worker_index));
+        let (has_tasks_left, task_end_ms) = match is_coordinator {
+            true => (plan.phases.get_last_phase().is_last_task_raced, self.outcome_ms),
+            false => (false, self.find_end_ms(key.worker_index)),
         };
-        let end_ms = end_ms.max(sample.time_ms).max(self.find_residence_end_ms(key));
-        let seconds = f64::from(end_ms - sample.time_ms) / 1e3;
-        if sample.next_activity == NextActivity::Task
-            || is_coordinator && plan.phases.get_last_phase().is_last_task_raced
-        {
-            parts.push((self.waited_usage, seconds / self.waited_usage.worker_seconds));
+        let has_tasks_left = has_tasks_left || !self.is_last_task(key.worker_index, sample.task);
+        let idle_ms = if has_tasks_left { task_end_ms.max(sample.time_ms) } else { sample.time_ms };
+        parts.push((self.waited_usage, f64::from(idle_ms - sample.time_ms) / 1e3 / self.waited_usage.worker_seconds));
+        let child_ends = children.clone().map(|index| self.find_end_ms(index));
+        let end_ms = child_ends.chain([task_end_ms, self.find_residence_end_ms(key)]).fold(idle_ms, u32::max);
+        let idle_ages = self.get_age(idle_ms)..self.get_age(end_ms);
+        let heartbeat_count = count_repetitions(idle_ages.clone(), |age| {
+            self.query.compute_heartbeat_interval(age) * INTERVAL_FACTORS[1]
+        });
+        let list_count = if is_coordinator || !children.is_empty() {
+            count_lists(self.query, idle_ages, children.len())
         } else {
-            // Its own heartbeats, and its LISTs of those of its children or of the roots.
-            let list_count = if is_coordinator { 1 } else { LISTS_PER_HEARTBEAT };
-            let heartbeat_count = self.count_heartbeats(self.get_age(sample.time_ms)..self.get_age(end_ms));
-            parts.push((create_usage(0.0, 0, 1 + u64::from(list_count)), heartbeat_count));
-            parts.push((create_usage(1.0, 3, 0), seconds));
-        }
+            0.0
+        };
+        parts.push((create_usage(0.0, 0, 1), heartbeat_count + list_count));
+        parts.push((create_usage(1.0, 3, 0), f64::from(end_ms - idle_ms) / 1e3));
         if is_coordinator {
-            parts.extend([(CLEANUP_USAGE, 1.0), (BUCKET_CLEANUP_USAGE, plan.bucket_count.into())]);
+            parts.push((COORDINATOR_EXIT_USAGE, 1.0));
         } else {
-            let is_root = plan.find_parent(key.worker_index).is_none() || key.generation > 0;
-            parts.extend([(EXIT_USAGE, 1.0), (ROOT_EXIT_USAGE, f64::from(is_root))]);
+            let needs_last_heartbeat = plan.needs_last_heartbeat(key.worker_index, key.generation)
+                || sample.twin_usage.is_none()
+                    && u128::from(end_ms.saturating_sub(key.start_ms)) < FIRST_INTERVAL.as_millis();
+            parts.extend([(EXIT_USAGE, 1.0), (LAST_HEARTBEAT_USAGE, f64::from(needs_last_heartbeat))]);
         }
     }
 
@@ -244,7 +258,9 @@ impl Projection<'_> {
     /// a replacement has done their tasks or the query ends.
     fn project_silent_workers(&self, own_usage: Usage, parts: &mut Vec<(Usage, f64)>) {
         let keys = || self.ledger.samples.keys().chain([&self.own_key]);
-        let start_ms = find_median(keys().map(|key| key.start_ms)).unwrap_or_default();
+        let start_ms =
+            find_median(keys().filter(|key| key.worker_index < self.query.plan.worker_count).map(|key| key.start_ms))
+                .unwrap_or_default();
         let usages = self.ledger.samples.values().map(|sample| sample.usage).chain([own_usage]);
         let total_usage = usages.fold(Usage::default(), |sum, usage| sum.add_scaled(&usage, 1.0));
         let total_usage = Usage { invocation_count: 0, ..total_usage };
@@ -253,12 +269,17 @@ impl Projection<'_> {
             if is_planned(&self.own_key) || self.list_samples(worker_index).any(|(key, _)| is_planned(key)) {
                 continue;
             }
-            let (time_ms, next_activity) = (self.find_end_ms(worker_index).max(start_ms), NextActivity::Exit);
+            let plan = &self.query.plan;
+            let launch_delay_ms =
+                plan.get_launch_phase(worker_index).scheduled_unix_ms.saturating_sub(plan.launched_unix_ms);
+            let start_ms = start_ms + launch_delay_ms as u32;
+            let time_ms = self.find_end_ms(worker_index).max(start_ms);
+            let task = plan.list_tasks(worker_index).pop().unwrap_or(plan.phases.get_last_phase().get_last_task());
             let seconds = f64::from(time_ms - start_ms) / 1e3;
             let usage = Usage { invocation_count: 1, ..Usage::default() };
             parts.extend([(usage, 1.0), (total_usage, seconds / total_usage.worker_seconds.max(1e-3))]);
             let key = InvocationKey { worker_index, generation: 0, start_ms };
-            self.project_remainder(&key, &UsageSample { time_ms, usage, twin_usage: None, next_activity }, parts);
+            self.project_remainder(&key, &UsageSample { time_ms, usage, twin_usage: None, task }, parts);
         }
     }
 }

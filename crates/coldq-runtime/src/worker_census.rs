@@ -11,7 +11,7 @@ use coldq_protocol::Usage;
 use futures::future::try_join_all;
 use itertools::Itertools;
 
-use crate::heartbeat::{HEARTBEAT_TIMEOUT, Heartbeat, HeartbeatBody, WorkerState};
+use crate::heartbeat::{HEARTBEAT_TIMEOUT, Heartbeat, HeartbeatBody, WorkerProgress, WorkerState};
 use crate::plan::TaskId;
 use crate::query::Query;
 use crate::usage_ledger::{create_usage, project_client_usage};
@@ -178,7 +178,8 @@ pub async fn take_census(query: &Query, listing: &QueryListing) -> Result<Worker
         parts.push((body.usage, weight));
         is_launch_throttled |= body.is_launch_throttled;
         if state != WorkerState::Finished {
-            let is_recent = class < WorkerClass::Overdue;
+            // A replaced worker may have crashed early in a long interval.
+            let is_recent = query.is_heartbeat_recent(WorkerProgress::default(), body.written_unix_ms);
             let (worker_seconds, probability) = liveness.estimate_runtime(
                 heartbeat.worker_index,
                 heartbeat.generation,

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use coldq_aws::{CloudError, GetOutput, ObjectLocation};
@@ -15,6 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::progress::CommitCounts;
 use crate::RuntimeError;
 use crate::outcome::complete_outcome;
+use crate::plan::Role;
 use crate::platform::limit_duration;
 use crate::query::Query;
 use crate::scratch::delete_scratch;
@@ -131,6 +133,11 @@ impl SupervisedQuery {
                 () = others.supervise_children().then(|_| std::future::pending()) => {}
                 () = wait_until(|| !self.supervisor.is_child_starting() && !others.is_child_starting()) => {}
                 () = sleep(LAUNCH_TIMEOUT) => {}
+            }
+            // Under a concurrency limit, it would take the slot of a worker, or start long after the outcome.
+            if !query.is_launch_throttled.load(Ordering::Relaxed) {
+                let call = query.platform.retry_request(|| query.invoke_worker(0, 0, Role::Watchdog));
+                timeout(LAUNCH_TIMEOUT, call).await.ok();
             }
         };
         tokio::select! {

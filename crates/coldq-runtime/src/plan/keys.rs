@@ -12,6 +12,7 @@
 //! | `launch.WORKER` | `If-None-Match` | A launcher of a later phase is invoking its roots, from this one on |
 //! | `permit.KIND.N` | `If-None-Match` | One of the query's permits for further invocations is used |
 //! | `failure` | `If-None-Match` | A worker is about to commit a failure |
+//! | `cleanup` | `If-None-Match` | A worker is about to delete all of these |
 
 use std::fmt;
 
@@ -56,6 +57,10 @@ impl Plan {
 
     pub fn locate_failure_claim(&self) -> ObjectLocation {
         self.locate_scratch(0, format_args!("failure"))
+    }
+
+    pub fn locate_cleanup_claim(&self) -> ObjectLocation {
+        self.locate_scratch(0, format_args!("cleanup"))
     }
 
     pub fn locate_launch_claim(&self, first_worker_index: u32) -> ObjectLocation {

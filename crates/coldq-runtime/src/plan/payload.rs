@@ -40,6 +40,8 @@ pub enum Role {
     Worker,
     /// Computes one piece of one of the worker's tasks, and returns it in its response.
     Helper { task: TaskId, piece: Piece },
+    /// Replaces the coordinators of a detached query. It is an `Event`, which the launcher runs again if it is lost too.
+    Watchdog,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

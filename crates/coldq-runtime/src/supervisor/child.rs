@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::failure_detector::{HEARTBEAT_MARGIN, Observation, START_TIMEOUT, Tolerance, Verdict, classify_worker};
-use crate::heartbeat::{Heartbeat, WorkerProgress, WorkerState};
+use crate::heartbeat::{FIRST_INTERVAL, Heartbeat, WorkerProgress, WorkerState};
 use crate::platform::find_median;
 
 /// Added to every timeout once a peer waits for a core. An overloaded machine delays both a worker and its requests,
@@ -50,7 +50,12 @@ pub struct Child {
     pub phase: Phase,
     pub refusal_count: u32,
     pub crash_count: u32,
-    pub is_awaiting_permit: bool,
+    /// True while a call of this process to the latest generation is open.
+    pub is_response_awaited: bool,
+    /// True while the supervisor draws a permit for it, or looks for its last commit.
+    pub has_pending_request: bool,
+    /// True if the supervisor has looked for that commit since the latest heartbeat.
+    pub is_exit_checked: bool,
     start_delay: Option<Duration>,
     /// The most by which a heartbeat has exceeded its interval.
     max_lateness: Duration,
@@ -67,7 +72,9 @@ impl Child {
             phase: Phase::Starting { since },
             refusal_count: 0,
             crash_count: 0,
-            is_awaiting_permit: false,
+            is_response_awaited: false,
+            has_pending_request: false,
+            is_exit_checked: false,
             start_delay: None,
             max_lateness: Duration::ZERO,
             stalled_at: None,
@@ -76,7 +83,7 @@ impl Child {
     }
 
     pub fn start_generation(&mut self, generation: u32) {
-        (self.generation, self.progress) = (generation, WorkerProgress::default());
+        (self.generation, self.progress, self.is_response_awaited) = (generation, WorkerProgress::default(), false);
         self.phase = Phase::Starting { since: Instant::now() };
     }
 
@@ -91,6 +98,10 @@ impl Child {
             Phase::Running { due_at, .. } => due_at + HEARTBEAT_MARGIN - Instant::now(),
             Phase::Refused | Phase::Done => Duration::MAX,
         }
+    }
+
+    pub fn is_overdue(&self, time: Instant, margin: Duration) -> bool {
+        matches!(self.phase, Phase::Running { due_at, .. } if time > due_at + HEARTBEAT_MARGIN + margin)
     }
 
     pub fn is_done(&self) -> bool {
@@ -117,7 +128,9 @@ impl Child {
             (phase, WorkerState::Running(progress)) => {
                 let mut written_at = Instant::now();
                 match phase {
-                    Phase::Starting { since } => self.start_delay = Some(since.elapsed()),
+                    Phase::Starting { since } => {
+                        self.start_delay = Some(since.elapsed().saturating_sub(FIRST_INTERVAL))
+                    }
                     Phase::Running { due_at, .. } => {
                         self.max_lateness = self.max_lateness.max(due_at.elapsed().saturating_sub(list_period));
                         // A worker keeps to its schedule, so the delay until this LIST does not postpone its next heartbeat.
@@ -125,11 +138,12 @@ impl Child {
                     }
                     Phase::Refused | Phase::Done => {}
                 }
+                self.is_exit_checked = false;
                 self.progress =
                     WorkerProgress { cpu_percent: self.progress.cpu_percent.max(progress.cpu_percent), ..progress };
                 self.phase = Phase::Running {
                     etag: heartbeat.etag,
-                    due_at: Instant::now() + progress.scale_interval(heartbeat_interval),
+                    due_at: written_at + progress.scale_interval(heartbeat_interval),
                 };
             }
         }
@@ -141,6 +155,8 @@ pub struct ListConditions {
     pub listed_at: Instant,
     /// Added to every timeout.
     pub extra_margin: Duration,
+    /// The same, but a common cause does not multiply it.
+    pub standby_delay: Duration,
     pub own_progress: WorkerProgress,
 }
 
@@ -161,13 +177,14 @@ pub fn find_stragglers(children: &[Child], conditions: &ListConditions) -> Vec<u
         let mut tolerance = Tolerance { margin, timeout_factor, peer_cpu_percent: median_cpu_percent };
         let observation = match child.phase {
             Phase::Starting { since } => {
-                tolerance.margin += (start_delay * 3).saturating_sub(START_TIMEOUT);
+                tolerance.margin += (start_delay * 3 + FIRST_INTERVAL).saturating_sub(START_TIMEOUT);
                 tolerance.timeout_factor <<= child.generation.saturating_sub(1).min(3);
-                Observation::Starting { delay: conditions.listed_at - since }
+                Observation::Starting { delay: conditions.listed_at - (since + conditions.standby_delay) }
             }
-            Phase::Running { due_at, .. } => {
-                Observation::Running { lateness: conditions.listed_at - due_at, progress: child.progress }
-            }
+            Phase::Running { due_at, .. } => Observation::Running {
+                lateness: conditions.listed_at - (due_at + conditions.standby_delay),
+                progress: child.progress,
+            },
             Phase::Refused | Phase::Done => return Verdict::Healthy,
         };
         classify_worker(observation, tolerance)
@@ -177,7 +194,7 @@ pub fn find_stragglers(children: &[Child], conditions: &ListConditions) -> Vec<u
     let has_stalled = |child: &&Child| child.stalled_at.is_some_and(|time| time.elapsed() < COMMON_STALL_WINDOW);
     let are_stalls_common = children.iter().filter(has_stalled).count() > 2 + children.len() / 6;
     let is_straggler = |child: &Child| match classify_child(child, timeout_factor) {
-        _ if child.is_awaiting_permit => false,
+        _ if child.has_pending_request => false,
         Verdict::Healthy => false,
         Verdict::Silent => true,
         Verdict::Stalled => !are_stalls_common && child.generation < MAX_STALLED_GENERATION,
@@ -202,8 +219,12 @@ mod tests {
             [(500, false, vec![0]), (500, true, vec![]), (900, true, vec![0])]
         {
             let listed_at = now + Duration::from_millis(lateness_ms);
-            let conditions =
-                ListConditions { listed_at, extra_margin: Duration::ZERO, own_progress: WorkerProgress::default() };
+            let conditions = ListConditions {
+                listed_at,
+                extra_margin: Duration::ZERO,
+                standby_delay: Duration::ZERO,
+                own_progress: WorkerProgress::default(),
+            };
             let children = [create_child(now, false), create_child(listed_at, is_contended)];
             assert_eq!(find_stragglers(&children, &conditions), expected_indices, "lateness_ms={lateness_ms}");
         }

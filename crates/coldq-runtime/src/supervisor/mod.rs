@@ -22,9 +22,9 @@ use tokio::time::{Instant, sleep};
 use self::child::{Child, ListConditions, Phase, find_stragglers};
 use crate::error::convert_to_failure;
 use crate::failure_detector::{START_TIMEOUT, compute_overload_margin};
-use crate::heartbeat::Heartbeat;
+use crate::heartbeat::{FIRST_INTERVAL, Heartbeat};
 use crate::launch_limit::PermitKind;
-use crate::plan::{CLIENT_CALL_INTERVAL, Reply, Role, WORKER_CALL_INTERVAL};
+use crate::plan::{CLIENT_CALL_INTERVAL, Plan, Reply, Role, TaskId, WORKER_CALL_INTERVAL};
 use crate::query::Query;
 
 /// With 10% of all workers crashing, this many in a row happen to one worker in a hundred million.
@@ -35,13 +35,34 @@ const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(3);
 /// No child can have written a heartbeat earlier.
 const FIRST_LIST_DELAY: Duration = Duration::from_millis(350);
 const TWIN_EXIT_DELAY: Duration = Duration::from_millis(100);
+const STANDBY_DELAY: Duration = Duration::from_millis(500);
 pub const LISTS_PER_HEARTBEAT: u32 = 3;
 /// The budget of replacements grows by one in this time.
 const BUDGET_REFILL_INTERVAL: Duration = Duration::from_secs(2);
 
-/// A lone worker writes its first heartbeat late.
-pub fn get_first_list_delay(worker_count: u32) -> Duration {
-    FIRST_LIST_DELAY * if worker_count == 1 { 3 } else { 1 }
+/// A lone worker writes its first heartbeat late, and a coordinator at once.
+pub fn get_first_list_delay(plan: &Plan) -> Duration {
+    match plan.worker_count {
+        1 => FIRST_LIST_DELAY * 3,
+        _ if plan.is_detached => FIRST_LIST_DELAY,
+        _ => FIRST_LIST_DELAY + FIRST_INTERVAL,
+    }
+}
+
+impl Plan {
+    /// A supervisor that does not get a worker's response looks for its last commit. Only the roots always have such a
+    /// supervisor. Any other at worst launches a replacement that exits.
+    pub fn needs_last_heartbeat(&self, worker_index: u32, generation: u32) -> bool {
+        self.find_exit_task(worker_index).is_none() && (generation > 0 || self.find_parent(worker_index).is_none())
+    }
+
+    /// Returns the task after whose commit a worker exits, unless it may wait for children or for a decision. The answer
+    /// does not depend on later phases, which a supervisor may not know.
+    fn find_exit_task(&self, worker_index: u32) -> Option<TaskId> {
+        let phase = self.get_launch_phase(worker_index);
+        let may_wait = phase.is_resident(worker_index) || !self.list_children(Some(worker_index)).is_empty();
+        phase.list_tasks(worker_index).last().filter(|_| !may_wait && worker_index >= self.count_coordinators())
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -58,6 +79,13 @@ pub enum LaunchMode {
     Standby { delay: Duration },
 }
 
+impl LaunchMode {
+    /// The client replaces a root first, then each coordinator in turn, and then the watchdog.
+    pub fn for_standby(rank: u32) -> Self {
+        Self::Standby { delay: STANDBY_DELAY * (rank + 1) }
+    }
+}
+
 #[derive(Clone)]
 pub enum SupervisionEnd {
     ChildrenDone,
@@ -72,7 +100,7 @@ enum Event {
     RetryDue { child_index: usize, generation: u32, may_have_started: bool },
     PermitDrawn { child_index: usize, generation: u32, is_acquired: bool },
     Claimed { child_index: usize, generation: u32 },
-    Finished { child_index: usize },
+    ExitChecked { child_index: usize, has_exited: bool },
     Ignored,
 }
 
@@ -159,7 +187,7 @@ impl Supervisor {
             }
         }
         let first_delay = match self.mode {
-            _ if launches_all => get_first_list_delay(plan.worker_count),
+            _ if launches_all => get_first_list_delay(plan),
             // The holder of the claim may still be invoking them.
             LaunchMode::LaunchOnce => self
                 .query
@@ -209,13 +237,16 @@ impl Supervisor {
             }
             Event::PermitDrawn { child_index, generation, is_acquired } => {
                 let child = &mut state.children[child_index];
-                child.is_awaiting_permit = false;
+                child.has_pending_request = false;
                 if is_acquired && child.generation == generation && !child.is_done() {
                     events.push(self.claim_next_generation(child_index, child));
                 }
             }
             Event::Claimed { child_index, generation } => events.push(self.invoke_child(child_index, generation)),
-            Event::Finished { child_index } => state.children[child_index].phase = Phase::Done,
+            Event::ExitChecked { child_index, has_exited: true } => state.children[child_index].phase = Phase::Done,
+            Event::ExitChecked { child_index, has_exited: false } => {
+                state.children[child_index].has_pending_request = false
+            }
             Event::Ignored => {}
         }
         None
@@ -257,18 +288,19 @@ impl Supervisor {
                 }
             }
         }
-        if state.has_adopted_children {
-            let is_overdue = |(_, child): &(usize, &Child)| child.is_running() && child.get_time_until_due().is_zero();
-            for (child_index, child) in state.children.iter().enumerate().filter(is_overdue) {
-                events.push(self.check_has_finished(child_index, child.worker_index));
+        let standby_delay = if let LaunchMode::Standby { delay } = self.mode { delay } else { Duration::ZERO };
+        for (child_index, child) in state.children.iter_mut().enumerate() {
+            if !child.is_response_awaited && !child.is_exit_checked && child.is_overdue(listed_at, standby_delay) {
+                (child.is_exit_checked, child.has_pending_request) = (true, true);
+                events.push(self.check_has_exited(child_index, child.worker_index));
             }
         }
-        let standby_delay = if let LaunchMode::Standby { delay } = self.mode { delay } else { Duration::ZERO };
         let single_worker_margin =
             if self.query.plan.worker_count == 1 { Duration::from_secs(1) } else { Duration::ZERO };
-        let extra_margin = compute_overload_margin(list_duration) + standby_delay + single_worker_margin;
+        let extra_margin = compute_overload_margin(list_duration) + single_worker_margin;
         let is_launch_throttled = self.query.is_launch_throttled.load(Ordering::Relaxed);
-        let conditions = ListConditions { listed_at, extra_margin, own_progress: *self.query.progress.lock() };
+        let conditions =
+            ListConditions { listed_at, extra_margin, standby_delay, own_progress: *self.query.progress.lock() };
         let stragglers = find_stragglers(&state.children, &conditions);
         let refill_count = self.created_at.elapsed().div_duration_f64(BUDGET_REFILL_INTERVAL) as u32;
         let budget = 2 + state.children.len() as u32 / 8 + refill_count;
@@ -305,6 +337,7 @@ impl Supervisor {
         if child.generation != generation || child.is_done() {
             return None;
         }
+        child.is_response_awaited = false;
         if reply.as_ref().is_some_and(|reply| reply.needs_replacement) {
             events.push(self.claim_next_generation(child_index, child));
         } else if reply.is_some_and(|reply| !reply.is_superseded) {
@@ -344,6 +377,7 @@ impl Supervisor {
         state.last_launch_error = Some(error.message);
         // A child whose connection broke after it started keeps running, and its heartbeats show whether it does.
         let child = &mut state.children[child_index];
+        child.is_response_awaited &= child.generation != generation;
         if child.generation == generation && matches!(child.phase, Phase::Starting { .. }) {
             child.phase = Phase::Refused;
             // Coordinators retry sooner, because a query needs one of them to end.
@@ -371,7 +405,11 @@ impl Supervisor {
 
     fn invoke_child(&self, child_index: usize, generation: u32) -> BoxFuture<'_, Event> {
         Box::pin(async move {
-            let worker_index = self.state.lock().children[child_index].worker_index;
+            let worker_index = {
+                let child = &mut self.state.lock().children[child_index];
+                child.is_response_awaited |= child.generation == generation;
+                child.worker_index
+            };
             let result = self.query.invoke_worker(worker_index, generation, Role::Worker);
             Event::Returned { child_index, generation, result: result.await }
         })
@@ -386,18 +424,13 @@ impl Supervisor {
         self.invoke_child(child_index, 0).map(ignore_refusal).boxed()
     }
 
-    /// A child that an earlier run of the parent invoked has sent its response there, and exits without a last heartbeat.
-    fn check_has_finished(&self, child_index: usize, worker_index: u32) -> BoxFuture<'_, Event> {
+    /// A child that another process invoked sends its response there, and exits without a last heartbeat.
+    fn check_has_exited(&self, child_index: usize, worker_index: u32) -> BoxFuture<'_, Event> {
         let (platform, plan) = (&self.query.platform, &self.query.plan);
-        let last_task =
-            plan.list_tasks(worker_index).pop().filter(|_| plan.list_children(Some(worker_index)).is_empty());
-        Box::pin(async move {
-            let Some(task) = last_task else { return Event::Ignored };
-            match platform.find_object(&plan.locate_commit(task), Some(0..1)).await {
-                Ok(Some(_)) => Event::Finished { child_index },
-                _ => Event::Ignored,
-            }
-        })
+        let find_commit = async move {
+            platform.find_object(&plan.locate_commit(plan.find_exit_task(worker_index)?), Some(0..1)).await.ok()?
+        };
+        find_commit.map(move |commit| Event::ExitChecked { child_index, has_exited: commit.is_some() }).boxed()
     }
 
     fn replace_child(&self, child_index: usize, child: &mut Child) -> BoxFuture<'_, Event> {
@@ -405,7 +438,7 @@ impl Supervisor {
         if !self.query.needs_permit(child.worker_index, generation + 1) {
             return self.claim_next_generation(child_index, child);
         }
-        child.is_awaiting_permit = true;
+        child.has_pending_request = true;
         let permit = self.query.acquire_permit(PermitKind::Replacement);
         permit.map(move |is_acquired| Event::PermitDrawn { child_index, generation, is_acquired }).boxed()
     }

@@ -9,7 +9,8 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::context::Worker;
-use crate::heartbeat::{HeartbeatBody, WorkerProgress};
+use super::forecast::Forecast;
+use crate::heartbeat::{HeartbeatBody, INTERVAL_FACTORS, WorkerProgress};
 use crate::plan::TaskId;
 
 /// A shorter sample of the CPU share says more about request latency than about the machine.
@@ -19,6 +20,8 @@ const MIN_CPU_SAMPLE_DURATION: Duration = Duration::from_millis(200);
 const STALL_DURATION: Duration = Duration::from_millis(1000);
 /// If heartbeats are slow too, the store is overloaded. A request must then take this many times as long as they do.
 const STALL_LATENCY_FACTOR: u32 = 10;
+/// A task that waits for no request stalls after this many times as long. That finds a slow worker without busy peers.
+const COMPUTATION_STALL_FACTOR: u32 = 4;
 /// Heartbeats, polls and retries stay below these rates.
 const MIN_ACTIVE_BYTES_PER_SECOND: f64 = 256e3;
 const MIN_ACTIVE_CPU_FRACTION: f64 = 0.15;
@@ -60,12 +63,20 @@ pub struct ActivityMonitor {
     /// The start of the current measurement of the CPU share.
     cpu_sample: Sample,
     active_at: Instant,
+    /// When the worker last had no task, or waited for a producer.
+    waited_at: Instant,
 }
 
 impl ActivityMonitor {
     pub fn new(worker: &Worker) -> Self {
         let sample = worker.take_sample();
-        Self { progress: WorkerProgress::default(), previous: sample, cpu_sample: sample, active_at: sample.time }
+        Self {
+            progress: WorkerProgress::default(),
+            previous: sample,
+            cpu_sample: sample,
+            active_at: sample.time,
+            waited_at: sample.time,
+        }
     }
 
     /// `heartbeat_latency` is how long the previous heartbeat took to store.
@@ -91,20 +102,31 @@ impl ActivityMonitor {
         {
             self.active_at = sample.time;
         }
+        let is_waiting = sample.busy_time.saturating_sub(previous.busy_time).as_secs_f64() <= seconds / 2.0;
+        if is_waiting {
+            self.waited_at = sample.time;
+        }
         let upload_time = Duration::from_secs_f64(sample.uploading_bytes as f64 / MIN_UPLOAD_BYTES_PER_SECOND);
         let stall_duration = STALL_DURATION.max(heartbeat_latency * STALL_LATENCY_FACTOR);
         let oldest_request = worker.query.platform.request_meter.pending_requests.find_oldest_request();
-        progress.is_stalled =
-            oldest_request.is_some_and(|(_, age)| age.min(self.active_at.elapsed()) >= stall_duration + upload_time);
+        progress.is_stalled = oldest_request
+            .is_some_and(|(_, age)| age.min(self.active_at.elapsed()) >= stall_duration + upload_time)
+            || self.active_at.max(self.waited_at).elapsed() >= stall_duration * COMPUTATION_STALL_FACTOR + upload_time;
         let forecast = worker.forecast.lock().clone();
         let mut forecast = forecast.lock();
         // A split keeps the scanned rows, so it gets one heartbeat interval before the parent learns of the stall.
         progress.is_stalled = progress.is_stalled && !forecast.record_stall();
         let (age, interval) = (worker.query.get_age(), worker.query.get_heartbeat_interval());
         progress.end_age = forecast.predict_end_age(age);
-        let long_interval = WorkerProgress { has_long_interval: true, ..*progress }.scale_interval(interval);
-        progress.has_long_interval =
-            !progress.is_stalled && progress.end_age > Some(age + long_interval + RECOVERY_DURATION);
+        let list_intervals = || INTERVAL_FACTORS.iter().map(|&factor| interval * factor);
+        progress.interval_index = match progress.end_age.and_then(|end_age| end_age.checked_sub(age)) {
+            _ if progress.is_stalled => 0,
+            // A loss delays nothing if it is noticed one recovery before the end.
+            Some(remaining_time) => {
+                list_intervals().rposition(|interval| interval + RECOVERY_DURATION <= remaining_time).unwrap_or(0) as u8
+            }
+            None => u8::from(is_waiting || matches!(*forecast, Forecast::Running(_))),
+        };
         *progress
     }
 }

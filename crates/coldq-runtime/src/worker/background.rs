@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::future::pending;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use coldq_aws::CloudError;
@@ -21,13 +22,14 @@ const COORDINATOR_OUTCOME_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const SINGLE_WORKER_HEARTBEAT_DELAY: Duration = Duration::from_secs(1);
 /// The loser of a claim exits about this long after its PUT has returned, when it has checked for the outcome.
 const LOST_CLAIM_DELAY: Duration = Duration::from_millis(35);
-/// A heartbeat is written early if the predicted end has moved by this fraction.
-const MAX_END_ERROR: f64 = 0.15;
+/// A heartbeat is written early if the predicted end has grown by this factor.
+const MAX_END_FACTOR: f64 = 1.3;
 
 /// Returns true if a parent or a peer would act differently on `current`.
 fn has_changed(written: WorkerProgress, current: WorkerProgress) -> bool {
-    let end_ratio = current.end_age.zip(written.end_age).map(|(current, written)| current.div_duration_f64(written));
-    current.is_stalled || !end_ratio.is_some_and(|ratio| (1.0 - MAX_END_ERROR..1.0 + MAX_END_ERROR).contains(&ratio))
+    current.is_stalled
+        || current.end_age > written.end_age.map(|age| age.mul_f64(MAX_END_FACTOR)) && current.interval_index > 0
+        || current.cpu_percent.map(|percent| percent / 2) > written.cpu_percent
 }
 
 impl Worker {
@@ -57,6 +59,7 @@ impl Worker {
     /// `progress` is `None` for the last heartbeat.
     pub async fn write_heartbeat(&self, progress: Option<WorkerProgress>) -> Result<(), CloudError> {
         let location = self.query.locate_heartbeat(self.index, self.generation);
+        self.has_heartbeat.store(true, Ordering::Relaxed);
         self.query
             .scratch
             .write_object(&location, vec![encode_heartbeat(progress, &self.create_heartbeat_body())])
@@ -75,24 +78,25 @@ impl Worker {
     }
 
     async fn write_heartbeats(&self) -> Result<Infallible, CloudError> {
-        if matches!(self.role, Role::Helper { .. }) {
+        if self.role != Role::Worker {
             return pending().await;
         }
-        let (mut first_interval, mut monitor) = (Some(FIRST_INTERVAL), ActivityMonitor::new(self));
+        let (mut due_at, mut monitor) = (Instant::now() + FIRST_INTERVAL, ActivityMonitor::new(self));
         if self.query.plan.worker_count == 1 {
             sleep(SINGLE_WORKER_HEARTBEAT_DELAY).await;
         } else if self.has_twin() {
-            let next_write_at = Instant::now() + first_interval.take().unwrap_or_default();
             self.claim_worker().await?;
             let write_request_count = self.measure_usage().write_request_count;
             sleep(LOST_CLAIM_DELAY).await;
             self.twin_usage.get_or_init(|| Usage { write_request_count, ..self.measure_usage() });
-            sleep_until(next_write_at).await;
+        } else if self.is_coordinator() {
+            // A detaching client waits for it.
+            due_at = Instant::now();
         }
-        let (mut written, mut due_at, mut latency) = (WorkerProgress::default(), Instant::now(), Duration::ZERO);
+        sleep_until(due_at).await;
+        let (mut written, mut latency) = (WorkerProgress::default(), Duration::ZERO);
         loop {
-            let (measured_at, interval) =
-                (Instant::now(), first_interval.take().unwrap_or(self.query.get_heartbeat_interval()));
+            let (measured_at, interval) = (Instant::now(), self.query.get_heartbeat_interval());
             let progress = monitor.measure_progress(self, latency);
             *self.query.progress.lock() = progress;
             if Instant::now() >= due_at || has_changed(written, progress) {

@@ -19,31 +19,25 @@ use crate::commit_object::{COMMITTER_LENGTH, Committer, SliceRecord, encode_comm
 use crate::error::classify_cloud_error;
 use crate::plan::{InputSource, TaskId};
 use crate::report::Report;
-use crate::usage_ledger::{InvocationKey, NextActivity, UsageSample};
+use crate::usage_ledger::{InvocationKey, UsageSample};
 
 /// The first check of whether an attempt that takes longer than its peers has been overtaken.
 const MIN_OVERTAKEN_CHECK_DELAY: Duration = Duration::from_secs(1);
 
 impl Worker {
     /// Returns this invocation's usage so far.
-    fn sample_usage(&self, next_activity: NextActivity) -> (InvocationKey, UsageSample) {
+    fn sample_usage(&self, task: TaskId) -> (InvocationKey, UsageSample) {
         let (worker_index, generation, start_ms) = (self.index, self.generation, self.start_timeline_ms);
         let usage = self.measure_usage();
         let twin_usage = self.has_twin().then(|| self.twin_usage.get().copied().unwrap_or(usage));
         let usage = usage.add_scaled(&self.estimate_helper_usage(), 1.0);
-        let sample = UsageSample { time_ms: self.query.get_timeline_ms(), usage, twin_usage, next_activity };
+        let sample = UsageSample { time_ms: self.query.get_timeline_ms(), usage, twin_usage, task };
         (InvocationKey { worker_index, generation, start_ms }, sample)
     }
 
     /// `task` is the one whose output carries `report`.
     fn add_usage_to_report(&self, task: TaskId, report: &mut Report) {
-        let next_activity = match self.query.plan.list_tasks(self.index).last() {
-            last_task if last_task != Some(&task) => NextActivity::Task,
-            _ if self.is_resident(self.query.plan.phases.get_last_phase()) => NextActivity::Supervision,
-            _ if self.children.is_done() => NextActivity::Exit,
-            _ => NextActivity::Supervision,
-        };
-        let (key, sample) = self.sample_usage(next_activity);
+        let (key, sample) = self.sample_usage(task);
         report.ledger.insert_sample(key, sample);
         report.ledger.is_launch_throttled |= self.query.is_launch_throttled.load(Ordering::Relaxed);
     }
@@ -51,7 +45,7 @@ impl Worker {
     pub async fn commit_task(&self, task: TaskId, mut output: AttemptOutput) -> Result<(), TaskError> {
         let plan = &self.query.plan;
         if Some(task) == plan.get_final_task() {
-            return self.commit_result(output.outputs, output.report).await;
+            return self.commit_result(task, output.outputs, output.report).await;
         }
         self.add_usage_to_report(task, &mut output.report);
         let (own_tasks, task_ms) = (plan.list_tasks(self.index), output.task_ms);
@@ -118,9 +112,14 @@ impl Worker {
     }
 
     /// The final task's commit is the query's outcome.
-    async fn commit_result(&self, outputs: Vec<Vec<SliceRecord>>, mut report: Report) -> Result<(), TaskError> {
+    async fn commit_result(
+        &self,
+        task: TaskId,
+        outputs: Vec<Vec<SliceRecord>>,
+        mut report: Report,
+    ) -> Result<(), TaskError> {
         let plan = &self.query.plan;
-        let (mut ledger, (key, sample)) = (std::mem::take(&mut report.ledger), self.sample_usage(NextActivity::Exit));
+        let (mut ledger, (key, sample)) = (std::mem::take(&mut report.ledger), self.sample_usage(task));
         ledger.is_launch_throttled |= self.query.is_launch_throttled.load(Ordering::Relaxed);
         let parts = outputs.into_iter().flatten().flat_map(|record| record.header.result_parts).collect();
         let result_stage = &plan.graph.stages[plan.graph.stages.len() - 1];

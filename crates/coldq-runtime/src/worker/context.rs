@@ -29,8 +29,6 @@ use crate::{Platform, RuntimeError};
 
 /// An invocation that starts this long after its call may be a duplicate or a retry.
 const STALE_PAYLOAD_AGE: Duration = Duration::from_millis(1200);
-/// The client replaces a root first. Coordinator `i` does so `i + 1` times this much later.
-const STANDBY_DELAY: Duration = Duration::from_millis(500);
 
 /// Why an invocation stops.
 pub enum WorkerEnd {
@@ -82,6 +80,7 @@ pub struct Worker {
     pub steal_lock: tokio::sync::Mutex<()>,
     /// `None` until a heartbeat check finds a lost worker. Then the number of healthy ones that were found since the last.
     pub healthy_owner_count: Mutex<Option<u32>>,
+    pub has_heartbeat: AtomicBool,
     is_superseded: AtomicBool,
     task_durations_ms: Mutex<BTreeMap<u32, Vec<u32>>>,
     pub started_at: Instant,
@@ -108,7 +107,7 @@ impl Worker {
             _ => LaunchMode::ReplaceMissing,
         };
         let is_coordinator = index < query.plan.count_coordinators() && role == Role::Worker;
-        let standby_mode = LaunchMode::Standby { delay: STANDBY_DELAY * (index + 1) };
+        let standby_mode = LaunchMode::for_standby(index);
         let other_roots = query.plan.list_children(None).filter(|&root_index| root_index != index);
         Ok(Self {
             executor,
@@ -132,6 +131,7 @@ impl Worker {
 
             steal_lock: tokio::sync::Mutex::default(),
             healthy_owner_count: Mutex::default(),
+            has_heartbeat: AtomicBool::new(false),
             is_superseded: AtomicBool::new(false),
             task_durations_ms: Mutex::default(),
             started_at: Instant::now(),

@@ -48,6 +48,9 @@ impl ProgressHistory {
         let (now, fraction) = (Instant::now(), Some(self.meter.compute_fraction()).filter(|&fraction| fraction > 0.0)?);
         let running_time = now - *self.started_at.get_or_insert(now);
         self.samples.push_back((now, fraction));
+        // A stop shows in the mean rate only late. It is expected to last as long again.
+        let unchanged_samples = self.samples.iter().rev().take_while(|sample| sample.1 == fraction);
+        let idle_time = unchanged_samples.last().map_or(Duration::ZERO, |&(time, _)| now - time);
         let window = (running_time / 2).max(MIN_OBSERVATION_DURATION * 2);
         while self.samples.get(1).is_some_and(|&(time, _)| now - time >= window) {
             self.samples.pop_front();
@@ -56,7 +59,7 @@ impl ProgressHistory {
         let duration = Some(now - first_time).filter(|&duration| duration >= MIN_OBSERVATION_DURATION)?;
         let seconds =
             duration.as_secs_f64() * (1.0 - fraction).max(0.0) / (fraction - first_fraction).max(f64::EPSILON);
-        Some(Duration::from_secs_f64(seconds.min(running_time.as_secs_f64() * MAX_EXTRAPOLATION_FACTOR)))
+        Some(idle_time + Duration::from_secs_f64(seconds.min(running_time.as_secs_f64() * MAX_EXTRAPOLATION_FACTOR)))
     }
 }
 
@@ -65,7 +68,11 @@ impl Forecast {
     pub fn predict_end_age(&mut self, age: Duration) -> Option<Duration> {
         match self {
             Self::Unknown | Self::Split => None,
-            Self::Running(history) => Some(age + history.predict_remaining_time()?),
+            Self::Running(history) => {
+                // Peers would take a lower bound for an early end, and conclude that they lag.
+                let max_time = history.started_at.map(|time| time.elapsed().mul_f64(MAX_EXTRAPOLATION_FACTOR - 1.0));
+                Some(age + history.predict_remaining_time().filter(|&time| Some(time) < max_time)?)
+            }
             Self::Finished { end_age } => Some(*end_age),
         }
     }

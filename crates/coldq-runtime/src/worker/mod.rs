@@ -112,7 +112,7 @@ async fn run_worker(worker: &Arc<Worker>) -> WorkerEnd {
 
 /// A coordinator never counts as one: its first run may have crashed a moment ago, and a query needs a coordinator.
 async fn is_duplicate(worker: &Worker) -> bool {
-    if worker.is_coordinator() || matches!(worker.role, Role::Helper { .. }) {
+    if worker.is_coordinator() || worker.role != Role::Worker {
         return false;
     }
     match worker.query.read_heartbeat(worker.index, worker.generation).await {
@@ -127,6 +127,11 @@ async fn is_duplicate(worker: &Worker) -> bool {
 async fn run_role(worker: &Arc<Worker>) -> WorkerEnd {
     if let Role::Helper { task, piece } = worker.role {
         return worker.run_helper(task, piece).await;
+    } else if worker.role == Role::Watchdog {
+        let coordinators = 0..worker.query.plan.count_coordinators();
+        let mode = LaunchMode::for_standby(coordinators.end);
+        supervise_workers(worker, &Supervisor::new(worker.query.clone(), None, coordinators, mode)).await;
+        return WorkerEnd::WorkDone;
     }
     let (phase_sender, mut phase_receiver) = unbounded();
     let supervisors = Mutex::new(Vec::new());

@@ -1,5 +1,6 @@
 //! The end of an invocation: commits a failure, and leaves no scratch behind.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,16 +17,16 @@ use crate::outcome::read_outcome;
 use crate::plan::{Reply, Role};
 use crate::platform::limit_duration;
 use crate::result_files::delete_unnamed_files;
-use crate::scratch::delete_scratch;
+use crate::scratch::{delete_locations, delete_scratch};
 
 /// Bounds each step if the store does not answer. `gc` completes what is left.
 const STEP_TIMEOUT: Duration = Duration::from_secs(20);
 /// A diagnosis, the commit, and the delay until other workers see the outcome.
 const FAILURE_CLAIM_DURATION: Duration = Duration::from_millis(1500);
 const ABANDONED_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
-/// The slower of two hedged PUTs can take effect after its writer has exited. A second deletion catches it.
-const SECOND_PASS_DELAY: Duration = Duration::from_millis(400);
-/// After a failure, workers write until their next poll for the outcome. The second deletion follows this much later.
+/// The slower of two hedged PUTs can take effect after its writer has exited. The deletion waits for it.
+const LATE_WRITE_DELAY: Duration = Duration::from_millis(400);
+/// After a failure, workers write until their next poll for the outcome. The deletion follows this much later.
 const LAST_WRITE_MARGIN: Duration = Duration::from_millis(200);
 /// A worker exits this fraction of the function's time limit early. Coordinator `i` takes `i + 2` times that margin, so
 /// that the others are there to replace it.
@@ -112,10 +113,10 @@ impl Worker {
     async fn exit_running_query(&self) -> Result<(), RuntimeError> {
         let scratch = &self.query.scratch;
         timeout(ABANDONED_WRITE_TIMEOUT, scratch.finish_abandoned_writes()).await.ok();
-        // A leaf's parent gets its response. A parent that did not invoke it at worst launches a replacement that
-        // exits.
-        let is_response_awaited = self.generation == 0 && self.query.plan.find_parent(self.index).is_some();
-        if self.role == Role::Worker && !self.is_superseded() && !is_response_awaited {
+        // A worker without any heartbeat would be taken for one that has not started.
+        let has_heartbeat = self.has_twin() || self.has_heartbeat.load(Ordering::Relaxed);
+        let needs_heartbeat = !has_heartbeat || self.query.plan.needs_last_heartbeat(self.index, self.generation);
+        if self.role == Role::Worker && !self.is_superseded() && needs_heartbeat {
             self.write_heartbeat(None).await?;
         }
         if scratch.has_unconfirmed_writes() && self.query.check_has_ended().await? {
@@ -144,20 +145,31 @@ impl Worker {
 
     async fn delete_query_garbage(&self) -> Result<(), RuntimeError> {
         let (platform, plan, started_at) = (&self.query.platform, &self.query.plan, Instant::now());
-        let result_prefix = plan.deployment.locate_result_file(plan.query_id, "");
-        let ((), result_files, outcome) = futures::try_join!(
-            delete_scratch(platform, plan).err_into(),
-            platform.list_objects(&result_prefix).err_into(),
+        let claim =
+            async { Ok(plan.worker_count == 1 || self.query.scratch.acquire_key(&plan.locate_cleanup_claim()).await) };
+        let (is_claimed, (), outcome) = futures::try_join!(
+            claim,
+            delete_locations(platform, plan.list_running_signals()).err_into(),
             read_outcome(platform, &plan.deployment, plan.query_id),
         )?;
-        let outcome = outcome.ok_or(RuntimeError::UnknownQuery(plan.query_id))?;
-        delete_unnamed_files(platform, &plan.deployment, plan.query_id, &outcome, result_files).await?;
-        if plan.worker_count > 1 {
-            let failure_delay = self.query.get_outcome_poll_interval() + LAST_WRITE_MARGIN;
-            sleep_until(started_at + if outcome.result.is_ok() { SECOND_PASS_DELAY } else { failure_delay }).await;
-            delete_scratch(platform, plan).await?;
+        if !is_claimed {
+            return Ok(());
         }
-        Ok(())
+        let outcome = outcome.ok_or(RuntimeError::UnknownQuery(plan.query_id))?;
+        let delete_result_files = async {
+            let files = platform.list_objects(&plan.deployment.locate_result_file(plan.query_id, "")).await?;
+            Ok(delete_unnamed_files(platform, &plan.deployment, plan.query_id, &outcome, files).await?)
+        };
+        let write_duration = match &outcome.result {
+            _ if plan.worker_count == 1 => Duration::ZERO,
+            Ok(_) => LATE_WRITE_DELAY,
+            Err(_) => self.query.get_outcome_poll_interval() + LAST_WRITE_MARGIN,
+        };
+        let delete_all_scratch = async {
+            sleep_until(started_at + write_duration).await;
+            Ok(delete_scratch(platform, plan).await?)
+        };
+        futures::try_join!(delete_result_files, delete_all_scratch).map(drop)
     }
 }
 

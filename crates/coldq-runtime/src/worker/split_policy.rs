@@ -9,14 +9,13 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use coldq_protocol::AttemptKind;
-use futures::FutureExt;
-use futures::future::{OptionFuture, try_join_all};
+use futures::future::{join_all, try_join_all};
 use itertools::Itertools;
 use tokio::time::sleep;
 
 use super::context::Worker;
 use super::forecast::{Forecast, SharedForecast};
-use crate::heartbeat::{FIRST_INTERVAL, Heartbeat, WorkerState};
+use crate::heartbeat::{FIRST_INTERVAL, Heartbeat, WorkerProgress, WorkerState};
 use crate::launch_limit::{HELPERS_PER_PERMIT, PermitKind};
 use crate::plan::TaskId;
 use crate::platform::find_median;
@@ -36,6 +35,7 @@ const MIN_GAIN_FACTOR: f64 = 1.25;
 const CONTENTION_FACTOR: u32 = 2;
 /// With fewer siblings in its stage, a worker also reads the heartbeats of another parent's children.
 const MIN_PEER_COUNT: usize = 8;
+const PEER_SAMPLE_SIZE: u32 = 2;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct SplitPlan {
@@ -52,6 +52,8 @@ struct TaskEstimate {
     /// What the task took before its first row, and every piece repeats.
     setup_time: Duration,
     has_stalled: bool,
+    /// True if the worker waits for a core.
+    is_contended: bool,
 }
 
 impl TaskEstimate {
@@ -87,9 +89,14 @@ impl Peers {
         let max_end_age = median_end_age.mul_f64(MIN_LAG_FACTOR).max(median_end_age + HELPER_OVERHEAD);
         let count_ended = |age| self.end_ages.partition_point(|&end_age| end_age <= age) as u32;
         let (peer_count, duration) = (self.end_ages.len() as u32, estimate.plan_split(max_piece_count)?.duration);
-        let spare_count = if self.are_contended || estimate.repeated_time > estimate.remaining_time {
-            // The first peers that end only free their cores for the others.
+        // The first peers that end only free their cores and links for the others.
+        let spare_count = if self.are_contended && estimate.is_contended {
+            count_ended(age).saturating_sub(peer_count * 3 / 4)
+        } else if estimate.repeated_time > estimate.remaining_time {
             count_ended(age).saturating_sub(peer_count / 2)
+        } else if self.are_contended {
+            // It does not wait for a core, so it gains nothing when its neighbors end.
+            count_ended(age + HELPER_OVERHEAD).saturating_sub(peer_count / 4)
         } else if age + duration >= median_end_age || estimate.has_stalled {
             peer_count.max(max_piece_count)
         } else {
@@ -124,23 +131,22 @@ impl Worker {
                 // Peers that started with this worker publish their first prediction one interval after it has its own.
                 let listed_age = if kind == AttemptKind::Planned { age } else { Duration::ZERO };
                 let peers = peers.get_or_insert(Peers { listed_age, ..Peers::default() });
-                let is_split_expected = peers.plan_split(estimate, age, max_piece_count).is_some();
-                let is_list_due = age >= peers.listed_age + query.get_heartbeat_interval()
+                let is_sample_due = age >= peers.listed_age + query.get_heartbeat_interval()
                     && (peers.find_median_end_age().is_none_or(|end_age| age >= end_age)
-                        || age >= peers.listed_age * 3)
-                    || age >= peers.listed_age + FIRST_INTERVAL && is_split_expected;
+                        || age >= peers.listed_age * 3);
+                if is_sample_due && kind == AttemptKind::Planned {
+                    let earlier_end_age = peers.find_median_end_age().filter(|&end_age| end_age > age);
+                    *peers = Peers { listed_age: age, ..self.sample_peers(task, earlier_end_age).await };
+                }
+                let is_list_due = is_sample_due && kind != AttemptKind::Planned
+                    || (is_sample_due || age >= peers.listed_age + FIRST_INTERVAL)
+                        && peers.plan_split(estimate, age, max_piece_count).is_some();
                 if is_list_due {
-                    let permit_count = query.count_unused_permits(PermitKind::Helpers).shared();
-                    let prefetch = OptionFuture::from(
-                        (is_split_expected || kind != AttemptKind::Planned).then(|| permit_count.clone()),
-                    );
-                    *peers = Peers {
-                        listed_age: age,
-                        ..futures::join!(self.list_peers(task), prefetch).0.unwrap_or_default()
-                    };
+                    let (listed_peers, permit_count) =
+                        futures::join!(self.list_peers(task), query.count_unused_permits(PermitKind::Helpers));
+                    *peers = Peers { listed_age: age, ..listed_peers.unwrap_or_default() };
                     // Other tasks may be about to take permits too.
-                    if peers.plan_split(estimate, age, max_piece_count).is_some()
-                        && let helper_count @ 1.. = permit_count.await.div_ceil(2) * HELPERS_PER_PERMIT
+                    if let helper_count @ 1.. = permit_count.div_ceil(2) * HELPERS_PER_PERMIT
                         && let Some(plan) = peers.plan_split(estimate, age, max_piece_count.min(helper_count))
                     {
                         tracing::debug!(?task, ?estimate, ?plan, "splitting a task");
@@ -174,14 +180,49 @@ impl Worker {
             Forecast::Unknown => {}
             Forecast::Split | Forecast::Finished { .. } => return None,
         }
-        let speedup = if self.query.progress.lock().is_contended { CONTENTION_FACTOR } else { 1 };
+        let is_contended = self.query.progress.lock().is_contended;
+        let speedup = if is_contended { CONTENTION_FACTOR } else { 1 };
         let remaining_time = remaining_time.map(|time| time / speedup);
         // A backup is late from its start, and cannot wait for a prediction.
         let expected_time =
             self.get_typical_duration(task.stage_index).min(self.query.get_age()).saturating_sub(busy_time);
         let remaining_time = remaining_time
             .or((kind != AttemptKind::Planned && !self.wait_time.is_running()).then_some(expected_time))?;
-        Some(TaskEstimate { remaining_time, repeated_time, setup_time: *setup_time, has_stalled })
+        Some(TaskEstimate { remaining_time, repeated_time, setup_time: *setup_time, has_stalled, is_contended })
+    }
+
+    /// Most tasks do not lag, and learn that from two GETs, which cost a sixth of a LIST. A LIST confirms a lag, so the sample
+    /// errs toward one: it keeps the earliest end, and takes a silent peer for ended.
+    async fn sample_peers(&self, task: TaskId, earlier_end_age: Option<Duration>) -> Peers {
+        let (query, task_count) = (&self.query, self.query.plan.get_stage(task.stage_index).task_count);
+        let read_progress = |_| async move {
+            let offset = 1 + query.platform.draw_random_bits() as u32 % (task_count - 1);
+            let owner_index =
+                query.plan.get_owner(TaskId { task_index: (task.task_index + offset) % task_count, ..task });
+            match query.read_heartbeat(owner_index, 0).await {
+                Ok(Some((WorkerState::Running(progress), body)))
+                    if query.is_heartbeat_recent(progress, body.written_unix_ms) =>
+                {
+                    progress
+                }
+                Ok(Some((_, body))) => {
+                    WorkerProgress { end_age: Some(query.convert_to_age(body.written_unix_ms)), ..Default::default() }
+                }
+                _ => WorkerProgress::default(),
+            }
+        };
+        let samples = join_all((0..PEER_SAMPLE_SIZE).map(read_progress)).await;
+        Peers {
+            end_ages: samples
+                .iter()
+                .filter_map(|progress| progress.end_age)
+                .chain(earlier_end_age)
+                .min()
+                .into_iter()
+                .collect(),
+            are_contended: samples.iter().all(|progress| progress.is_contended),
+            ..Peers::default()
+        }
     }
 
     /// Never returns if this worker has been replaced, since its replacement splits the task.
@@ -218,7 +259,10 @@ impl Worker {
                     progress.end_age
                 }
                 WorkerState::Running(progress) => {
-                    progress.end_age.filter(|_| !progress.has_long_interval && !progress.is_stalled)
+                    let due_age = written_age + query.compute_max_heartbeat_age(progress, heartbeat.modified_unix_ms);
+                    progress
+                        .end_age
+                        .filter(|&end_age| end_age < due_age && !progress.is_stalled && !progress.is_contended)
                 }
                 WorkerState::Finished => Some(written_age),
             }
@@ -265,8 +309,14 @@ mod tests {
             [(900, 0, None), (2000, 0, Some(8)), (60_000, 0, Some(16)), (6000, 2000, Some(3)), (3000, 2000, None)]
         {
             let [remaining_time, setup_time] = [remaining_ms, setup_ms].map(Duration::from_millis);
-            let plan = TaskEstimate { remaining_time, repeated_time: Duration::ZERO, setup_time, has_stalled: false }
-                .plan_split(16);
+            let plan = TaskEstimate {
+                remaining_time,
+                repeated_time: Duration::ZERO,
+                setup_time,
+                has_stalled: false,
+                is_contended: false,
+            }
+            .plan_split(16);
             assert_eq!(
                 plan.map(|plan| plan.piece_count),
                 expected_count,

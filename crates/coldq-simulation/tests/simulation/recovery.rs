@@ -55,6 +55,24 @@ fn query_finishes_without_any_client() {
 }
 
 #[test]
+fn detached_query_survives_the_loss_of_all_workers() {
+    for shape in [Shape::Aggregate, Shape::ElasticShuffle] {
+        let workload = build_workload(shape, 20, 8.0);
+        run_with_seeds("standard", 10, async |world| {
+            let request = QueryRequest { is_detached: true, ..world.create_request(TIMEOUT) };
+            let query_id = world.start_client().submit_query(request, &workload.graph).await?.get_record().query_id;
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            world.kill_workers(0..u64::MAX);
+            world.wait_until_idle().await;
+            ensure!(world.get_outcome_time(query_id).is_some(), "the workers left the query unfinished");
+            let outcome = world.start_client().open_query(query_id).await?.wait_for_outcome().await?;
+            outcome.result.as_ref().map_err(Clone::clone)?;
+            check_result(&world, &workload, query_id, &outcome).await
+        });
+    }
+}
+
+#[test]
 fn query_finishes_with_every_speed_mechanism_off() {
     let workload = build_workload(Shape::Shuffle, 16, 1.0);
     let policy = Policy {
