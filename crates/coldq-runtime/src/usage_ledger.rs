@@ -52,7 +52,9 @@ const BUCKET_CLEANUP_USAGE: Usage = create_usage(0.0, 0, 1);
 const SINGLE_WORKER_CLEANUP_USAGE: Usage = create_usage(0.15, 1, 2);
 /// One second of the watchdog, which starts after the roots.
 const WATCHDOG_USAGE: Usage = create_usage(1.0, 1, 1);
-/// One second of waiting for producers. It counts for `WAITING_PRIOR_SECONDS` beside the measured wait.
+/// One second of a worker that waits for a decision or for producers.
+const CONSUMER_USAGE: Usage = create_usage(1.0, 15, 3);
+/// One second of a coordinator that waits for producers. It counts for `WAITING_PRIOR_SECONDS` beside the measured wait.
 const WAITING_USAGE: Usage = create_usage(1.0, 60, 5);
 const WAITING_PRIOR_SECONDS: f64 = 0.2;
 /// The mean time that a poll of the client waits for an earlier one to return.
@@ -224,13 +226,18 @@ impl Projection<'_> {
         let plan = &self.query.plan;
         let is_coordinator = key.worker_index < plan.count_coordinators();
         let children = plan.list_children(Some(key.worker_index));
-        let (has_tasks_left, task_end_ms) = match is_coordinator {
-            true => (plan.phases.get_last_phase().is_last_task_raced, self.outcome_ms),
-            false => (false, self.find_end_ms(key.worker_index)),
-        };
-        let has_tasks_left = has_tasks_left || !self.is_last_task(key.worker_index, sample.task);
-        let idle_ms = if has_tasks_left { task_end_ms.max(sample.time_ms) } else { sample.time_ms };
-        parts.push((self.waited_usage, f64::from(idle_ms - sample.time_ms) / 1e3 / self.waited_usage.worker_seconds));
+        let task_end_ms = if is_coordinator { self.outcome_ms } else { self.find_end_ms(key.worker_index) };
+        let next_task =
+            plan.list_tasks(key.worker_index).into_iter().find(|task| task.stage_index > sample.task.stage_index);
+        let idle_ms = if next_task.is_some() { task_end_ms.max(sample.time_ms) } else { sample.time_ms };
+        let task_seconds = f64::from(idle_ms - sample.time_ms) / 1e3;
+        if is_coordinator {
+            parts.push((self.waited_usage, task_seconds / self.waited_usage.worker_seconds));
+        } else if let Some(task) = next_task {
+            // A local completion or a backup has overtaken the task, which has read its inputs by then.
+            let read_count = plan.list_inputs(task).iter().map(|source| source.producers.len() as u64).sum();
+            parts.extend([(create_usage(0.0, read_count, 0), 1.0), (CONSUMER_USAGE, task_seconds)]);
+        }
         let child_ends = children.clone().map(|index| self.find_end_ms(index));
         let end_ms = child_ends.chain([task_end_ms, self.find_residence_end_ms(key)]).fold(idle_ms, u32::max);
         let idle_ages = self.get_age(idle_ms)..self.get_age(end_ms);

@@ -74,12 +74,18 @@ struct MeasureArgs {
     /// Workers share this number of machines with two cores. With 0, each has its own core.
     #[arg(long, default_value_t = 0)]
     machines: usize,
+    /// The slowest machine takes this many times as long as the fastest.
+    #[arg(long, default_value_t = 1.0, requires = "machines")]
+    max_slow_factor: f64,
     /// Each task that waits for a core adds this to the mean latency of its machine's store requests.
     #[arg(long, default_value_t = 0, requires = "machines")]
     congestion_ms: u64,
     /// The fraction of workers whose store requests get no response during their first 1 to 4 s.
     #[arg(long, default_value_t = 0.0)]
     slow_connections: f64,
+    /// The fraction of workers that cannot read half of the commits.
+    #[arg(long, default_value_t = 0.0)]
+    partitioned_workers: f64,
     /// A split repeats the whole task, as in an ASOF join.
     #[arg(long)]
     unstoppable_scans: bool,
@@ -138,10 +144,11 @@ fn measure_shape(arguments: &MeasureArgs) -> Result<()> {
         run_simulation(profile.clone(), seed, async |mut world| {
             std::sync::Arc::get_mut(&mut world).expect("it is new").deployment.scratch_bucket_count =
                 arguments.scratch_buckets;
-            world.limit_machines(arguments.machines);
+            world.limit_machines(arguments.machines, arguments.max_slow_factor);
             world.change_faults(|faults| {
                 faults.are_scans_unstoppable = arguments.unstoppable_scans;
                 faults.congestion_delay = Duration::from_millis(arguments.congestion_ms);
+                faults.partition_probability = arguments.partitioned_workers;
                 faults.slow_connection_probability = arguments.slow_connections;
             });
             measure_query(&world, &workload, policy.clone(), arguments.detach).await

@@ -21,13 +21,15 @@ const CPU_QUANTUM: Duration = Duration::from_millis(20);
 #[derive(Debug)]
 pub struct Machine {
     cores: Semaphore,
+    /// Any work takes this multiple of its CPU time.
+    slow_factor: f64,
     /// Each task that waits for a core holds a reference.
     run_queue: Arc<()>,
 }
 
 impl Machine {
-    pub fn new(core_count: usize) -> Self {
-        Self { cores: Semaphore::new(core_count), run_queue: Arc::default() }
+    pub fn new(core_count: usize, slow_factor: f64) -> Self {
+        Self { slow_factor, cores: Semaphore::new(core_count), run_queue: Arc::default() }
     }
 
     async fn acquire_core(&self) -> SemaphorePermit<'_> {
@@ -164,7 +166,9 @@ impl Process {
         self.resources.invocations.as_ref().map_or(Duration::ZERO, |bucket| bucket.lock().reserve(1.0, Instant::now()))
     }
 
-    pub async fn consume_cpu_time(&self, mut cpu_time: Duration) {
+    pub async fn consume_cpu_time(&self, cpu_time: Duration) {
+        let mut cpu_time =
+            self.resources.machine.as_ref().map_or(cpu_time, |machine| cpu_time.mul_f64(machine.slow_factor));
         while !cpu_time.is_zero() {
             let quantum = cpu_time.min(CPU_QUANTUM);
             let _cpu = self.resources.cpu.lock().await;

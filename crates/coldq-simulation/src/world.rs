@@ -160,9 +160,11 @@ impl World {
         self.kill_signal.send_replace(worker_indices);
     }
 
-    /// Makes all later workers share `machine_count` machines of two cores.
-    pub fn limit_machines(&self, machine_count: usize) {
-        self.lock_state().faults.machines = (0..machine_count).map(|_| Arc::new(Machine::new(2))).collect();
+    /// Makes all later workers share `machine_count` machines of two cores. They are 1 to `max_slow_factor` times slower
+    /// than a core of one's own.
+    pub fn limit_machines(&self, machine_count: usize, max_slow_factor: f64) {
+        let slow_factors = (0..machine_count).map(|index| max_slow_factor.powf(index as f64 / machine_count as f64));
+        self.lock_state().faults.machines = slow_factors.map(|factor| Arc::new(Machine::new(2, factor))).collect();
     }
 
     pub fn get_counters(&self) -> Counters {

@@ -62,9 +62,10 @@ pub struct ActivityMonitor {
     previous: Sample,
     /// The start of the current measurement of the CPU share.
     cpu_sample: Sample,
-    active_at: Instant,
-    /// When the worker last had no task, or waited for a producer.
-    waited_at: Instant,
+    transferred_at: Instant,
+    computed_at: Instant,
+    /// Since when a task has had its inputs, and has hardly used the CPU.
+    blocked_since: Instant,
 }
 
 impl ActivityMonitor {
@@ -74,8 +75,9 @@ impl ActivityMonitor {
             progress: WorkerProgress::default(),
             previous: sample,
             cpu_sample: sample,
-            active_at: sample.time,
-            waited_at: sample.time,
+            transferred_at: sample.time,
+            computed_at: sample.time,
+            blocked_since: sample.time,
         }
     }
 
@@ -95,23 +97,27 @@ impl ActivityMonitor {
         let (usage, seconds) =
             (sample.usage.add_scaled(&previous.usage, -1.0), (sample.time - previous.time).as_secs_f64());
         // A replacement would be throttled too, or wait for a core too.
-        let run_queue_seconds = sample.run_queue_time.saturating_sub(previous.run_queue_time).as_secs_f64();
         if usage.throttled_request_count > 0
-            || usage.cpu_seconds + run_queue_seconds >= MIN_ACTIVE_CPU_FRACTION * seconds
             || (usage.bytes_read + usage.bytes_written) as f64 >= MIN_ACTIVE_BYTES_PER_SECOND * seconds
         {
-            self.active_at = sample.time;
+            self.transferred_at = sample.time;
+        }
+        let run_queue_seconds = sample.run_queue_time.saturating_sub(previous.run_queue_time).as_secs_f64();
+        let is_computing = usage.cpu_seconds + run_queue_seconds >= MIN_ACTIVE_CPU_FRACTION * seconds;
+        // A worker that cannot read its producers' commits runs those producers itself, which is no progress.
+        if is_computing && worker.steal_lock.try_lock().is_ok() {
+            self.computed_at = sample.time;
         }
         let is_waiting = sample.busy_time.saturating_sub(previous.busy_time).as_secs_f64() <= seconds / 2.0;
-        if is_waiting {
-            self.waited_at = sample.time;
+        if is_waiting || is_computing {
+            self.blocked_since = sample.time;
         }
         let upload_time = Duration::from_secs_f64(sample.uploading_bytes as f64 / MIN_UPLOAD_BYTES_PER_SECOND);
-        let stall_duration = STALL_DURATION.max(heartbeat_latency * STALL_LATENCY_FACTOR);
+        let stall_duration = STALL_DURATION.max(heartbeat_latency * STALL_LATENCY_FACTOR) + upload_time;
+        let inactive_time = self.transferred_at.max(self.computed_at).elapsed();
         let oldest_request = worker.query.platform.request_meter.pending_requests.find_oldest_request();
-        progress.is_stalled = oldest_request
-            .is_some_and(|(_, age)| age.min(self.active_at.elapsed()) >= stall_duration + upload_time)
-            || self.active_at.max(self.waited_at).elapsed() >= stall_duration * COMPUTATION_STALL_FACTOR + upload_time;
+        progress.is_stalled = oldest_request.is_some_and(|(_, age)| age.min(inactive_time) >= stall_duration)
+            || self.transferred_at.max(self.blocked_since).elapsed() >= stall_duration * COMPUTATION_STALL_FACTOR;
         let forecast = worker.forecast.lock().clone();
         let mut forecast = forecast.lock();
         // A split keeps the scanned rows, so it gets one heartbeat interval before the parent learns of the stall.

@@ -59,7 +59,10 @@ impl ProgressHistory {
         let duration = Some(now - first_time).filter(|&duration| duration >= MIN_OBSERVATION_DURATION)?;
         let seconds =
             duration.as_secs_f64() * (1.0 - fraction).max(0.0) / (fraction - first_fraction).max(f64::EPSILON);
-        Some(idle_time + Duration::from_secs_f64(seconds.min(running_time.as_secs_f64() * MAX_EXTRAPOLATION_FACTOR)))
+        Some(
+            idle_time.saturating_sub(MIN_OBSERVATION_DURATION)
+                + Duration::from_secs_f64(seconds.min(running_time.as_secs_f64() * MAX_EXTRAPOLATION_FACTOR)),
+        )
     }
 }
 

@@ -33,6 +33,8 @@ const MIN_PIECE_DURATION: Duration = Duration::from_millis(250);
 const MIN_GAIN_FACTOR: f64 = 1.25;
 /// A worker that waits for a core speeds up by about this factor when its neighbors end.
 const CONTENTION_FACTOR: u32 = 2;
+/// A task that ends this much later than a quarter of its peers is on a slower or fuller machine than they were.
+const MIN_OUTLIER_FACTOR: f64 = 1.5;
 /// With fewer siblings in its stage, a worker also reads the heartbeats of another parent's children.
 const MIN_PEER_COUNT: usize = 8;
 const PEER_SAMPLE_SIZE: u32 = 2;
@@ -88,11 +90,18 @@ impl Peers {
         let median_end_age = self.find_median_end_age()?;
         let max_end_age = median_end_age.mul_f64(MIN_LAG_FACTOR).max(median_end_age + HELPER_OVERHEAD);
         let count_ended = |age| self.end_ages.partition_point(|&end_age| end_age <= age) as u32;
-        let (peer_count, duration) = (self.end_ages.len() as u32, estimate.plan_split(max_piece_count)?.duration);
+        let peer_count = self.end_ages.len() as u32;
+        let is_outlier = estimate.repeated_time.is_zero()
+            && age + estimate.remaining_time > self.end_ages[self.end_ages.len() / 4].mul_f64(MIN_OUTLIER_FACTOR);
+        let speedup = if estimate.is_contended && !is_outlier { CONTENTION_FACTOR } else { 1 };
+        let estimate = TaskEstimate { remaining_time: estimate.remaining_time / speedup, ..estimate };
+        let duration = estimate.plan_split(max_piece_count)?.duration;
+        let lagging_count = 1 + peer_count - count_ended(max_end_age.max(age + duration));
         // The first peers that end only free their cores and links for the others.
-        let spare_count = if self.are_contended && estimate.is_contended {
-            count_ended(age).saturating_sub(peer_count * 3 / 4)
-        } else if estimate.repeated_time > estimate.remaining_time {
+        let spare_count = if self.are_contended && is_outlier {
+            // Its scan stops, so each lagging task frees one more core.
+            (count_ended(age) + lagging_count) * u32::from(count_ended(age) * 4 >= peer_count)
+        } else if self.are_contended && estimate.is_contended || estimate.repeated_time > estimate.remaining_time {
             count_ended(age).saturating_sub(peer_count / 2)
         } else if self.are_contended {
             // It does not wait for a core, so it gains nothing when its neighbors end.
@@ -102,7 +111,6 @@ impl Peers {
         } else {
             0
         };
-        let lagging_count = 1 + peer_count - count_ended(max_end_age.max(age + duration));
         estimate
             .plan_split(max_piece_count.min(spare_count / lagging_count))
             .filter(|_| age + estimate.remaining_time > max_end_age)
@@ -181,8 +189,6 @@ impl Worker {
             Forecast::Split | Forecast::Finished { .. } => return None,
         }
         let is_contended = self.query.progress.lock().is_contended;
-        let speedup = if is_contended { CONTENTION_FACTOR } else { 1 };
-        let remaining_time = remaining_time.map(|time| time / speedup);
         // A backup is late from its start, and cannot wait for a prediction.
         let expected_time =
             self.get_typical_duration(task.stage_index).min(self.query.get_age()).saturating_sub(busy_time);
@@ -212,14 +218,9 @@ impl Worker {
             }
         };
         let samples = join_all((0..PEER_SAMPLE_SIZE).map(read_progress)).await;
+        let end_age = samples.iter().filter_map(|progress| progress.end_age).chain(earlier_end_age).min();
         Peers {
-            end_ages: samples
-                .iter()
-                .filter_map(|progress| progress.end_age)
-                .chain(earlier_end_age)
-                .min()
-                .into_iter()
-                .collect(),
+            end_ages: end_age.map_or_else(Vec::new, |end_age| vec![end_age; MIN_PEER_COUNT]),
             are_contended: samples.iter().all(|progress| progress.is_contended),
             ..Peers::default()
         }

@@ -14,7 +14,7 @@ const WORKER_COUNT: u32 = 140;
 
 /// Ten workers share each core, and a store request then takes seconds.
 fn congest_machines(world: &World, delay_ms: u64) {
-    world.limit_machines(WORKER_COUNT as usize / 20);
+    world.limit_machines(WORKER_COUNT as usize / 20, 1.0);
     world.change_faults(|faults| faults.congestion_delay = Duration::from_millis(delay_ms));
 }
 

@@ -167,11 +167,24 @@ fn progress_shows_commits_workers_and_cost() {
 }
 
 #[test]
+fn tasks_of_slow_machines_move_to_idle_ones() {
+    let workload = build_workload(Shape::Aggregate, 64, 2.5);
+    let [without_splits, with_splits] = [1, Policy::default().max_piece_count].map(|max_piece_count| {
+        let runs = run_with_seeds("fault-free", 4, async |world| {
+            world.limit_machines(16, 3.0);
+            measure_query(&world, &workload, Policy { max_piece_count, ..Policy::default() }, false).await
+        });
+        runs.iter().map(|run| run.latency).sum::<Duration>()
+    });
+    assert!(with_splits < without_splits.mul_f64(0.85), "{with_splits:?} against {without_splits:?}");
+}
+
+#[test]
 fn splits_do_not_slow_a_query_down_on_saturated_machines() {
     let workload = build_workload(Shape::Aggregate, 75, 2.0);
     let [without_splits, with_splits] = [1, Policy::default().max_piece_count].map(|max_piece_count| {
         let runs = run_with_seeds("fault-free", 8, async |world| {
-            world.limit_machines(16);
+            world.limit_machines(16, 1.0);
             world.change_faults(|faults| faults.are_scans_unstoppable = true);
             measure_query(&world, &workload, Policy { max_piece_count, ..Policy::default() }, false).await
         });
