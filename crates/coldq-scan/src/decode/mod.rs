@@ -14,6 +14,7 @@ mod library;
 mod mask;
 mod pages;
 mod physical;
+mod snappy;
 mod source;
 mod values;
 mod vectorize;

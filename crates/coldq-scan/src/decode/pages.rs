@@ -16,6 +16,7 @@ use zstd::zstd_safe::{DCtx, get_error_name, get_frame_content_size};
 
 use super::ChunkSource;
 use super::bit_packing::create_truncation_error;
+use super::snappy::decompress_snappy;
 
 /// A page header holds its size in 32 signed bits.
 const MAX_PAGE_BYTES: usize = i32::MAX as usize;
@@ -83,6 +84,7 @@ impl ChunkPages {
             Ok(Self { reader: source.open_page_reader(leaf.clone(), codec)?, decompress })
         };
         open_pages(match source.location.get_codec() {
+            CompressionCodec::SNAPPY => Some(decompress_snappy),
             CompressionCodec::ZSTD => Some(decompress_zstd),
             // Writers have given this codec three different framings.
             CompressionCodec::LZ4 if open_pages(Some(decompress_hadoop_lz4))?.get_next_page().is_ok() => {
