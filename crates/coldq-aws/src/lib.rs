@@ -5,6 +5,7 @@
 
 mod account;
 mod cloud;
+mod concurrent_listing;
 mod config;
 mod error;
 mod function_runtime;
@@ -29,6 +30,7 @@ mod store_clock;
 mod unix_time;
 
 pub use cloud::{Cloud, wrap_store};
+pub use concurrent_listing::list_objects_concurrently;
 pub use config::{CloudConfig, ConfigError};
 pub use error::{CloudError, CloudErrorKind};
 pub use function_runtime::{FunctionEvent, FunctionRuntime};

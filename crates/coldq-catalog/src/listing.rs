@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary};
+use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary, list_objects_concurrently};
 use glob::{MatchOptions, Pattern};
 
 use crate::table_formats::{find_enclosing_logs, find_logs, refuse_logged_files};
@@ -108,7 +108,7 @@ pub async fn list_candidate_files(
     let directory = named_log.as_ref().map_or_else(|| url.join(""), |log| log.root.clone());
     let wildcard_index = url.key.find(['*', '?', '[']);
     let prefix = wildcard_index.map_or(directory.clone(), |index| ObjectLocation::new(&url.bucket, &url.key[..index]));
-    let (objects, logs) = futures::join!(store.list_objects(&directory), find_enclosing_logs(store, &prefix));
+    let (objects, logs) = futures::join!(list_objects_concurrently(store, &directory), find_enclosing_logs(store, &prefix));
     let (objects, mut logs) = (objects?, logs?);
     let inner_logs = find_logs(store, &url.bucket, &objects).await?;
     let format = selection.format.or(named_log.as_ref().map(|log| log.format));
@@ -143,7 +143,7 @@ pub async fn list_candidate_files(
     let pattern = Pattern::new(&url.key).map_err(|error| CatalogError::InvalidPattern(url.clone(), error.msg))?;
     let options = MatchOptions { require_literal_separator: true, ..MatchOptions::new() };
     let directory_length = prefix.key.rfind('/').map_or(0, |index| index + 1);
-    let objects = store.list_objects(&prefix).await?;
+    let objects = list_objects_concurrently(store, &prefix).await?;
     let candidates = select_candidates(&objects, directory_length, |key| pattern.matches_with(key, options));
     logs.extend(find_logs(store, &url.bucket, &objects).await?);
     refuse_logged_files(logs, &candidates.objects).map(|()| candidates)
