@@ -25,7 +25,9 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::resolver::CachingResolver;
-use crate::{CloudConfig, CloudError, CloudErrorKind, StoreClock, TransferProgress, convert_to_unix_ms};
+use crate::{
+    CloudConfig, CloudError, CloudErrorKind, DiscardedRanges, StoreClock, TransferProgress, convert_to_unix_ms,
+};
 
 /// SigV4 leaves only these characters unescaped.
 pub const URI_COMPONENT: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
@@ -80,11 +82,19 @@ pub struct HttpRequest {
     pub path_and_query: String,
     pub headers: Vec<(&'static str, String)>,
     pub body: Vec<Bytes>,
+    /// Applies to a response with status 206.
+    pub discarded_ranges: DiscardedRanges,
 }
 
 impl HttpRequest {
     pub fn new(method: Method, path_and_query: String) -> Self {
-        Self { method, path_and_query, headers: Vec::new(), body: Vec::new() }
+        Self {
+            method,
+            path_and_query,
+            headers: Vec::new(),
+            body: Vec::new(),
+            discarded_ranges: DiscardedRanges::default(),
+        }
     }
 
     pub fn get_body_length(&self) -> usize {
@@ -97,6 +107,8 @@ pub struct HttpResponse {
     pub status: StatusCode,
     pub headers: HeaderMap,
     pub body: Bytes,
+    /// Includes the discarded bytes.
+    pub body_length: u64,
 }
 
 impl HttpResponse {
@@ -149,11 +161,12 @@ impl HttpClient {
     /// `response_timeout` covers sending the request and receiving the response headers.
     pub async fn send_request(
         &self,
-        request: HttpRequest,
+        mut request: HttpRequest,
         response_timeout: Duration,
         progress: &TransferProgress,
     ) -> Result<HttpResponse, CloudError> {
         let _permit = self.connection_permits.acquire().await;
+        let discarded_ranges = std::mem::take(&mut request.discarded_ranges);
         let request = self
             .sign_request(request, self.config.credentials.get_credentials().await?)
             .map_err(|error| CloudError::new(CloudErrorKind::Rejected, format!("invalid request: {error}")))?;
@@ -178,17 +191,21 @@ impl HttpClient {
         if let Some(date_unix_ms) = parse_date(&head.headers) {
             self.server_clock.record_date(date_unix_ms, sent_unix_ms..=convert_to_unix_ms(SystemTime::now()));
         }
-        let mut bytes = Vec::with_capacity(body.size_hint().lower().min(MAX_PREALLOCATED_BYTES) as usize);
+        let discarded_ranges =
+            if head.status == StatusCode::PARTIAL_CONTENT { discarded_ranges } else { DiscardedRanges::default() };
+        let retained_bytes = body.size_hint().lower().saturating_sub(discarded_ranges.count_bytes());
+        let (mut bytes, mut body_length) = (Vec::with_capacity(retained_bytes.min(MAX_PREALLOCATED_BYTES) as usize), 0);
         while let Some(frame) = timeout(BODY_STALL_TIMEOUT, body.frame())
             .await
             .map_err(|_| create_error(format!("the response stalled for {BODY_STALL_TIMEOUT:?}")))?
         {
             if let Some(data) = frame.map_err(|error| create_error(describe_root_cause(&error)))?.data_ref() {
                 progress.record_bytes(data.len());
-                bytes.extend_from_slice(data);
+                discarded_ranges.append_retained_bytes(body_length, data, &mut bytes);
+                body_length += data.len() as u64;
             }
         }
-        Ok(HttpResponse { status: head.status, headers: head.headers, body: bytes.into() })
+        Ok(HttpResponse { status: head.status, headers: head.headers, body: bytes.into(), body_length })
     }
 
     fn sign_request(

@@ -59,6 +59,13 @@ impl ObjectStore for InMemoryStore {
             }
             Some(_) => return Err(create_error(CloudErrorKind::Rejected, "416 InvalidRange")),
         };
+        let body = if options.discarded_ranges.0.is_empty() {
+            body
+        } else {
+            let mut retained_bytes = Vec::with_capacity(body.len());
+            options.discarded_ranges.append_retained_bytes(0, &body, &mut retained_bytes);
+            retained_bytes.into()
+        };
         Ok(GetOutput { body, etag: object.etag, object_size, storage_class: object.storage_class })
     }
 

@@ -107,9 +107,10 @@ impl MeteredStore {
 impl ObjectStore for MeteredStore {
     async fn get_object(&self, location: &ObjectLocation, options: GetOptions) -> Result<GetOutput, CloudError> {
         let _transfer = self.meter.register_transfer(Transfer::Download(options.progress.clone()));
+        let discarded_bytes = options.discarded_ranges.count_bytes();
         let request = self.inner.get_object(location, options);
         let output = self.meter.record_request(|counts| &mut counts.get_count, request).await?;
-        let (byte_count, mut counts) = (output.body.len() as u64, self.meter.counts.lock());
+        let (byte_count, mut counts) = (output.body.len() as u64 + discarded_bytes, self.meter.counts.lock());
         counts.bytes_read += byte_count;
         counts.retrieval_dollars += output.storage_class.compute_retrieval_dollars(1, byte_count);
         Ok(output)

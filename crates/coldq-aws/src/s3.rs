@@ -138,7 +138,7 @@ fn get_etag(response: &HttpResponse) -> Result<String, CloudError> {
 /// Verifies that the response holds exactly the requested range.
 fn convert_get_response(response: HttpResponse, options: &GetOptions) -> Result<GetOutput, CloudError> {
     let etag = get_etag(&response)?;
-    let body_length = response.body.len() as u64;
+    let body_length = response.body_length;
     let storage_class = StorageClass::from_name(response.get_header("x-amz-storage-class").unwrap_or_default(), true);
     let Some(range) = &options.range else {
         return Ok(GetOutput { body: response.body, etag, object_size: body_length, storage_class });
@@ -169,6 +169,7 @@ impl ObjectStore for S3Client {
             }
             // Servers parse the last position as a signed 64-bit integer.
             request.headers.push(("range", format!("bytes={}-{}", range.start, range.end.min(i64::MAX as u64) - 1)));
+            request.discarded_ranges = options.discarded_ranges.clone();
         }
         request.headers.extend(options.if_match.clone().map(|etag| ("if-match", etag)));
         let mut response = self.send_request(request.clone(), &options.progress).await;

@@ -9,12 +9,14 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::time::Instant;
 
-use crate::{CloudError, ObjectLocation, RequestTicket, StorageClass};
+use crate::{CloudError, DiscardedRanges, ObjectLocation, RequestTicket, StorageClass};
 
 #[derive(Debug, Clone, Default)]
 pub struct GetOptions {
     /// Half-open and not empty. An end past the object's size is cut to that size.
     pub range: Option<Range<u64>>,
+    /// The parts of `range` that the output's body omits. They are still transferred.
+    pub discarded_ranges: DiscardedRanges,
     pub if_match: Option<String>,
     /// Paces the request and its retries. Without it, pacing begins only after a 503.
     pub ticket: Option<Arc<RequestTicket>>,

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use coldq_aws::{
-    Cloud, CloudConfig, CloudErrorKind, GetOptions, ObjectLocation, ObjectStore, PutMode, S3Client, StorageClass,
+    Cloud, CloudConfig, CloudErrorKind, DiscardedRanges, GetOptions, ObjectLocation, ObjectStore, PutMode, S3Client,
+    StorageClass,
 };
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -16,6 +17,13 @@ type Response = (u16, &'static str, String);
 
 /// Starts a server that sends `responses` in order. Returns its configuration and the heads of its requests.
 async fn start_server(responses: Vec<Response>) -> Result<(CloudConfig, Arc<Mutex<Vec<String>>>)> {
+    start_server_with_payer(responses, "owner").await
+}
+
+async fn start_server_with_payer(
+    responses: Vec<Response>,
+    payer: &str,
+) -> Result<(CloudConfig, Arc<Mutex<Vec<String>>>)> {
     let listener = TcpListener::bind("127.0.0.1:0").await?;
     let endpoint = format!("http://{}", listener.local_addr()?);
     let requests = Arc::new(Mutex::new(Vec::new()));
@@ -36,6 +44,7 @@ async fn start_server(responses: Vec<Response>) -> Result<(CloudConfig, Arc<Mute
         ("AWS_ACCESS_KEY_ID", "id"),
         ("AWS_SECRET_ACCESS_KEY", "secret"),
         ("AWS_REGION", "us-east-1"),
+        ("AWS_REQUEST_PAYER", payer),
         ("AWS_ENDPOINT_URL", &endpoint),
         ("AWS_ENDPOINT_URL_STS", &endpoint),
     ]);
@@ -127,5 +136,39 @@ async fn only_uploads_to_owned_buckets_name_the_callers_account() -> Result<()> 
     }
     let names_account = |head: &String| head.contains("x-amz-expected-bucket-owner: 012345678901\r\n");
     assert_eq!(Vec::from_iter(requests.lock().iter().map(names_account)), [false, false, true, true]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn requests_accept_charges_in_a_signed_header_only_if_the_requester_pays() -> Result<()> {
+    for (payer, is_expected) in [("requester", true), ("owner", false)] {
+        let deletion = (200, "", "<DeleteResult></DeleteResult>".into());
+        let responses = vec![create_listing(false, ""), (200, "", "x".into()), (200, "", String::new()), deletion];
+        let (config, requests) = start_server_with_payer(responses, payer).await?;
+        let (client, location) = (S3Client::new(&config), locate_object("vendor"));
+
+        client.list_objects(&location).await?;
+        client.get_object(&location, GetOptions::default()).await?;
+        client.put_object(&location, Vec::new(), PutMode::Overwrite).await?;
+        client.delete_objects("vendor", &["k".into()]).await?;
+
+        assert_eq!(requests.lock().len(), 4);
+        for head in requests.lock().iter() {
+            let authorization = head.lines().find(|line| line.starts_with("authorization: ")).unwrap();
+            assert_eq!(head.contains("x-amz-request-payer: requester\r\n"), is_expected, "{head}");
+            assert_eq!(authorization.contains(";x-amz-request-payer"), is_expected, "{head}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn discarded_ranges_are_metered_and_do_not_apply_to_an_error_document() -> Result<()> {
+    let object = (206, "content-range: bytes 10-19/99\r\n", "ab----cd-e".into());
+    let (config, _) = start_server(vec![(400, "", format_error("KMS.ThrottlingException")), object]).await?;
+    let cloud = Cloud::new(&config);
+    let options = GetOptions { discarded_ranges: DiscardedRanges(vec![2..6, 8..9]), ..GetOptions::from_range(10..20) };
+    assert_eq!(cloud.store.get_object(&locate_object("b"), options).await?.body, "abcde");
+    assert_eq!(cloud.meter.get_counts().bytes_read, 10);
     Ok(())
 }

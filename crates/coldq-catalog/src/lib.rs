@@ -46,7 +46,7 @@ pub use hive::NULL_DIRECTORY_VALUE;
 pub use index_stage::{PinnedObject, create_index_schema, index_object, plan_object_stage, run_index_task};
 pub use layout::{FileColumn, FileLayout};
 pub use manifest::{DataFile, Granularity, ManifestContents, ManifestRecord, locate_file};
-pub use ranges::{FetchedRanges, ObjectReader, RangePolicy, merge_ranges};
+pub use ranges::{FetchedRanges, ObjectReader, RangePolicy, clip_ranges, merge_ranges};
 pub use schema_merge::SchemaOptions;
 pub use snapshot::{ResolveSnapshot, Snapshot, SnapshotFile, SnapshotRecord, SnapshotRequest, SnapshotSelection};
 pub use snapshot_schema::{FieldType, SnapshotField};

@@ -108,7 +108,8 @@ pub async fn list_candidate_files(
     let directory = named_log.as_ref().map_or_else(|| url.join(""), |log| log.root.clone());
     let wildcard_index = url.key.find(['*', '?', '[']);
     let prefix = wildcard_index.map_or(directory.clone(), |index| ObjectLocation::new(&url.bucket, &url.key[..index]));
-    let (objects, logs) = futures::join!(list_objects_concurrently(store, &directory), find_enclosing_logs(store, &prefix));
+    let (objects, logs) =
+        futures::join!(list_objects_concurrently(store, &directory), find_enclosing_logs(store, &prefix));
     let (objects, mut logs) = (objects?, logs?);
     let inner_logs = find_logs(store, &url.bucket, &objects).await?;
     let format = selection.format.or(named_log.as_ref().map(|log| log.format));

@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
-use coldq_aws::{GetOptions, ObjectLocation, ObjectStore, RateShare};
+use coldq_aws::{DiscardedRanges, GetOptions, ObjectLocation, ObjectStore, RateShare};
 use futures::future::try_join_all;
+use itertools::{Itertools, chain};
 
 use crate::{CatalogError, Result};
 
@@ -41,6 +42,13 @@ pub fn merge_ranges(mut ranges: Vec<Range<u64>>, policy: RangePolicy) -> Vec<Ran
     ranges.into_iter().flat_map(divide_range).collect()
 }
 
+/// Returns the parts of `ranges`, which are sorted and disjoint, that lie in `bounds`.
+pub fn clip_ranges(ranges: &[Range<u64>], bounds: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    (ranges[ranges.partition_point(|range| range.end <= bounds.start)..].iter())
+        .take_while(move |range| range.start < bounds.end)
+        .map(move |range| range.start.max(bounds.start)..range.end.min(bounds.end))
+}
+
 /// Parts of an object, addressed by their offsets in it.
 #[derive(Debug, Clone, Default)]
 pub struct FetchedRanges {
@@ -49,7 +57,7 @@ pub struct FetchedRanges {
 }
 
 impl FetchedRanges {
-    pub fn get_byte_count(&self) -> u64 {
+    fn get_byte_count(&self) -> u64 {
         self.parts.iter().map(|(_, bytes)| bytes.len() as u64).sum()
     }
 
@@ -89,13 +97,21 @@ pub struct ObjectReader<'a> {
 impl ObjectReader<'_> {
     /// Sends one request.
     pub async fn fetch_range(self, range: Range<u64>) -> Result<Bytes> {
+        self.send_request(range, DiscardedRanges::default()).await
+    }
+
+    async fn send_request(self, range: Range<u64>, discarded_ranges: DiscardedRanges) -> Result<Bytes> {
+        let expected_bytes = range.end - range.start - discarded_ranges.count_bytes();
         let (if_match, ticket) = (Some(self.etag.to_owned()), self.rate_share.map(RateShare::take_ticket));
         let output = self
             .store
-            .get_object(self.location, GetOptions { if_match, ticket, ..GetOptions::from_range(range.clone()) })
+            .get_object(
+                self.location,
+                GetOptions { if_match, ticket, discarded_ranges, ..GetOptions::from_range(range.clone()) },
+            )
             .await;
         let output = output.map_err(|error| CatalogError::from_pinned_read(self.location, error))?;
-        if output.body.len() as u64 != range.end - range.start {
+        if output.body.len() as u64 != expected_bytes {
             let cause = format!("byte range {range:?} ends past the file size of {}", output.object_size);
             return Err(CatalogError::corrupt_file(self.location, cause));
         }
@@ -104,8 +120,28 @@ impl ObjectReader<'_> {
 
     /// Sends all `requests`, a result of [`merge_ranges`], at once.
     pub async fn fetch_ranges(self, requests: Vec<Range<u64>>) -> Result<FetchedRanges> {
-        let bodies = try_join_all(Vec::from_iter(requests.iter().map(|range| self.fetch_range(range.clone())))).await?;
-        Ok(FetchedRanges { parts: requests.iter().map(|range| range.start).zip(bodies).collect() })
+        self.fetch_needed_ranges(&requests, &requests).await
+    }
+
+    /// Like [`Self::fetch_ranges`], but keeps only the bytes of `needed_ranges`, which are sorted and disjoint.
+    pub async fn fetch_needed_ranges(
+        self,
+        requests: &[Range<u64>],
+        needed_ranges: &[Range<u64>],
+    ) -> Result<FetchedRanges> {
+        let fetch_parts = |request: Range<u64>| async move {
+            let parts = Vec::from_iter(clip_ranges(needed_ranges, request.clone()));
+            let edges = chain!([request.start], parts.iter().flat_map(|part| [part.start, part.end]), [request.end]);
+            let gaps = edges.map(|offset| offset - request.start).tuples().map(|(start, end)| start..end);
+            let discarded_ranges = DiscardedRanges(gaps.filter(|gap| !gap.is_empty()).collect());
+            let mut body = self.send_request(request, discarded_ranges).await?;
+            Result::<_>::Ok(
+                parts.iter().map(|part| (part.start, body.split_to((part.end - part.start) as usize))).collect_vec(),
+            )
+        };
+        Ok(FetchedRanges {
+            parts: itertools::concat(try_join_all(requests.iter().cloned().map(fetch_parts).collect_vec()).await?),
+        })
     }
 }
 

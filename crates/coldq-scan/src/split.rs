@@ -26,6 +26,8 @@ pub struct ScanFile {
     pub(crate) etag: String,
     pub(crate) size: u64,
     pub(crate) footer_length: u64,
+    pub(crate) row_count: u64,
+    pub(crate) row_group_count: u32,
     pub(crate) layout_index: u32,
     pub(crate) storage_class: StorageClass,
     /// The position of the file's first row in dataset order.
@@ -52,6 +54,7 @@ pub(crate) struct RowGroupLocation {
 
 /// Consecutive rows of one file: a row group, a whole file, or a part of either.
 #[derive(Debug, Clone, PartialEq, Eq)]
+#[cfg_attr(test, derive(Default))]
 pub struct Split {
     pub file: Arc<ScanFile>,
     /// The number in the file of the first row.
@@ -85,6 +88,19 @@ impl Split {
         let row_count = rows.end - rows.start;
         let byte_count = (self.byte_count as f64 * row_count as f64 / self.row_count as f64) as u64;
         Self { first_row: self.first_row + rows.start, row_count, byte_count, ..self.clone() }
+    }
+
+    /// Returns the split's fraction of `file_total`, by rows.
+    pub(crate) fn prorate_file_total(&self, file_total: u64) -> f64 {
+        file_total as f64 * self.row_count as f64 / self.file.row_count.max(1) as f64
+    }
+
+    pub(crate) fn estimate_row_group_count(&self) -> u64 {
+        if self.row_group.is_some() {
+            1
+        } else {
+            self.prorate_file_total(self.file.row_group_count.into()).ceil() as u64
+        }
     }
 
     fn compute_cost(&self) -> f64 {

@@ -12,6 +12,7 @@ mod progress;
 mod request_budget;
 mod row_group;
 mod summaries;
+mod window;
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -38,7 +39,10 @@ use parquet::file::metadata::ParquetMetaData;
 use self::filter_order::{Predicate, order_predicates};
 use self::prefetch::{FetchedRowGroup, Prefetcher};
 use self::progress::ScanProgress;
-pub(crate) use self::request_budget::{RateFractions, RequestBudget, divide_request_rates, get_prefix};
+pub use self::request_budget::ReadOverhead;
+pub(crate) use self::request_budget::{
+    RateFractions, RequestBudget, divide_request_rates, estimate_read_overhead, get_prefix,
+};
 use self::row_group::RowGroupReader;
 pub use self::summaries::RowGroupSummary;
 pub(crate) use self::summaries::summarize_row_groups;
@@ -100,8 +104,18 @@ impl ReadContext {
     }
 
     async fn fetch_ranges(&self, file: &OpenFile, requests: Vec<Range<u64>>) -> Result<FetchedRanges> {
-        let fetched = self.create_reader(file).fetch_ranges(requests).await.map_err(convert_error)?;
-        self.counters.bytes_scanned.fetch_add(fetched.get_byte_count(), Ordering::Relaxed);
+        self.fetch_needed_ranges(file, &requests, &requests).await
+    }
+
+    async fn fetch_needed_ranges(
+        &self,
+        file: &OpenFile,
+        requests: &[Range<u64>],
+        needed_ranges: &[Range<u64>],
+    ) -> Result<FetchedRanges> {
+        let fetched =
+            self.create_reader(file).fetch_needed_ranges(requests, needed_ranges).await.map_err(convert_error)?;
+        self.counters.bytes_scanned.fetch_add(request_budget::count_bytes(requests), Ordering::Relaxed);
         Ok(fetched)
     }
 

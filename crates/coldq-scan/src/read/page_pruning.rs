@@ -84,7 +84,7 @@ fn is_index_worthwhile<'a>(
         byte_count += plan_bytes;
     }
     // The index takes one request, and the pages of each chunk another.
-    file.rate_share.count_available_requests() > chunk_count as f64 || byte_count > file.compute_request_worth() / 2
+    file.rate_share.count_available_requests() > chunk_count as f64 || byte_count > file.compute_request_worth() / 4
 }
 
 /// Reads the page indexes of all `plans`, which have one range of selected rows each, in one round trip.

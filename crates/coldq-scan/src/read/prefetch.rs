@@ -9,8 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll};
 
-use coldq_catalog::FetchedRanges;
-use coldq_protocol::cost::LINK_BYTES_PER_SECOND;
+use coldq_catalog::{FetchedRanges, RangePolicy, merge_ranges};
 use datafusion::error::Result;
 use futures::future::BoxFuture;
 use futures::stream::{BoxStream, Fuse, FuturesUnordered};
@@ -18,31 +17,22 @@ use futures::{FutureExt, StreamExt};
 use tokio::time::Instant;
 
 use super::file_plan::{RowGroupPlan, plan_file};
-use super::request_budget::{RemainingWork, UnitLimits, count_bytes};
+use super::request_budget::{UnitLimits, count_bytes};
 use super::row_group::RowGroupReader;
+use super::window::{PrefetchWindow, estimate_arrival_time};
 use super::{OpenFile, ReadContext};
 use crate::Split;
 
 const MIB: u64 = 1 << 20;
-/// The window holds the requested and fetched bytes that await decoding. It starts small and grows only when the decoder
-/// has to wait, because the first use of each MiB of memory costs about 1 ms in page faults.
-const INITIAL_WINDOW_BYTES: u64 = 32 * MIB;
-/// The first row groups of a scan for top rows often exclude all others.
-const TOP_ROWS_WINDOW_BYTES: u64 = 2 * MIB;
-/// Over a second of a worker's link, to ride out a slow request.
-const MAX_WINDOW_BYTES: u64 = 96 * MIB;
-/// Concurrent requests share the link, so more would only delay the row group that the decoder needs next.
-const MAX_IN_FLIGHT_BYTES: u64 = 64 * MIB;
 const MAX_IN_FLIGHT_REQUEST_COUNT: usize = 96;
 const CONCURRENT_FILE_COUNT: usize = 64;
 const MAX_PLANNED_ROW_GROUP_COUNT: usize = 1024;
 const MAX_UNIT_RANGE_COUNT: usize = 4096;
-/// The available requests are spread over the units in this many bytes of the files.
-const HORIZON_BYTES: u64 = 16 * MIB;
+/// A unit with enough requests ends after this many bytes of its file, since the decoder waits for all of them.
+const UNIT_EXTENT_BYTES: u64 = 8 * MIB;
+const ADJACENT_RANGES: RangePolicy = RangePolicy { max_gap_bytes: 0, max_request_bytes: u64::MAX };
 /// Two waiting requests, and more for this long, keep the rate share in use while the decoder is busy.
 const MAX_BACKLOG_SECONDS: f64 = 0.3;
-/// A scan measures only the speed that it asked for, so it assumes that the link has this much more.
-const LINK_HEADROOM_FACTOR: f64 = 1.2;
 /// The weight of the latest row group in the estimated fraction that has output rows.
 const MATCH_SMOOTHING_FACTOR: f64 = 0.125;
 /// Fetching the filter's columns first takes a second round trip, so it must cut the bytes to this fraction.
@@ -84,6 +74,7 @@ struct FetchUnit {
 struct StartedUnit {
     unit: FetchUnit,
     request_count: usize,
+    arrival_time: Instant,
     reservation: BufferReservation,
 }
 
@@ -95,10 +86,7 @@ pub(super) struct Prefetcher {
     scan_bytes: u64,
     /// The part of `scan_bytes` that units have taken.
     planned_bytes: u64,
-    start_time: Instant,
-    window_bytes: u64,
-    /// True if the decoder has waited for the next unit.
-    has_stalled: bool,
+    window: PrefetchWindow,
     /// The fraction of recent row groups that had output rows.
     match_fraction: f64,
     in_flight: FuturesUnordered<BoxFuture<'static, Result<(StartedUnit, FetchedRanges)>>>,
@@ -107,7 +95,6 @@ pub(super) struct Prefetcher {
     consumed_unit_count: u64,
     started_bytes: u64,
     consumed_bytes: u64,
-    in_flight_bytes: u64,
     in_flight_request_count: usize,
 }
 
@@ -119,20 +106,12 @@ impl Prefetcher {
         let file_plans =
             futures::stream::iter(files).map(move |(file, splits)| plan_file(Arc::clone(&file_context), file, splits));
         let concurrent_file_count = if context.definition.limit.is_some() { 4 } else { CONCURRENT_FILE_COUNT };
-        let window_bytes = match scan_bytes {
-            _ if has_best_keys && scan_bytes > 4 * TOP_ROWS_WINDOW_BYTES => TOP_ROWS_WINDOW_BYTES,
-            // A short scan requests everything at once, because a second round trip would be much of its time.
-            ..=MAX_IN_FLIGHT_BYTES => MAX_IN_FLIGHT_BYTES,
-            _ => INITIAL_WINDOW_BYTES,
-        };
         Self {
-            window_bytes: window_bytes.min(context.max_buffered_bytes / 2),
+            window: PrefetchWindow::new(scan_bytes, has_best_keys, context.max_buffered_bytes / 2),
             scan_bytes,
             planned_bytes: 0,
-            start_time: Instant::now(),
             context,
             file_plans: file_plans.buffered(concurrent_file_count).boxed().fuse(),
-            has_stalled: false,
             match_fraction: 1.0,
             planned: VecDeque::new(),
             in_flight: FuturesUnordered::new(),
@@ -141,7 +120,6 @@ impl Prefetcher {
             consumed_unit_count: 0,
             started_bytes: 0,
             consumed_bytes: 0,
-            in_flight_bytes: 0,
             in_flight_request_count: 0,
         }
     }
@@ -161,7 +139,10 @@ impl Prefetcher {
                     row_group => return Poll::Ready(Ok(row_group)),
                 }
             }
-            self.has_stalled = true;
+            // The wait for the first unit is a round trip that no window could hide.
+            if self.consumed_unit_count > 0 {
+                self.window.record_stall();
+            }
             if self.in_flight.is_empty() && self.file_plans.is_done() { Poll::Ready(Ok(None)) } else { Poll::Pending }
         })
         .await
@@ -178,15 +159,9 @@ impl Prefetcher {
         let plan = unit.plans.pop_front().filter(|plan| !self.context.is_outranked(&plan.best_key));
         let row_group = plan.map(|plan| FetchedRowGroup { plan, bytes: Arc::clone(bytes) });
         if unit.plans.is_empty() {
-            let byte_count = entry.remove().0.reservation.0;
-            // The wait for the first unit is a round trip that no window could hide.
-            if std::mem::take(&mut self.has_stalled) && self.consumed_unit_count > 0 {
-                let max_window_bytes = MAX_WINDOW_BYTES.min(self.context.max_buffered_bytes / 2);
-                let grown_bytes =
-                    (self.window_bytes + 2 * byte_count).max(INITIAL_WINDOW_BYTES.min(3 * self.window_bytes));
-                self.window_bytes = grown_bytes.min(max_window_bytes);
-            }
-            self.consumed_bytes += byte_count;
+            let StartedUnit { reservation, arrival_time, .. } = entry.remove().0;
+            self.window.record_decoded_unit(reservation.0, arrival_time);
+            self.consumed_bytes += reservation.0;
             self.consumed_unit_count += 1;
         }
         row_group
@@ -214,31 +189,31 @@ impl Prefetcher {
     fn has_capacity(&self) -> bool {
         // Under a limit, the scan reads ahead only as much as it has already consumed without reaching the limit.
         let max_buffered_bytes = match self.context.definition.limit {
-            Some(_) => self.consumed_bytes.clamp(1, self.window_bytes),
-            None => self.window_bytes,
+            Some(_) => self.consumed_bytes.clamp(1, self.window.get_byte_count()),
+            None => self.window.get_byte_count(),
         };
         let buffered_bytes = self.started_bytes - self.consumed_bytes;
         let share = &self.planned[0].file.rate_share;
         let backlog_seconds = (-share.count_available_requests() - 2.0) / share.get_requests_per_second();
         buffered_bytes < max_buffered_bytes
-            && (buffered_bytes < HORIZON_BYTES || backlog_seconds < MAX_BACKLOG_SECONDS)
+            && (buffered_bytes < 2 * UNIT_EXTENT_BYTES || backlog_seconds < MAX_BACKLOG_SECONDS)
             && (buffered_bytes == 0 || PROCESS_BUFFERED_BYTES.load(Ordering::Relaxed) < self.context.max_buffered_bytes)
-            && self.in_flight_bytes < MAX_IN_FLIGHT_BYTES
             && self.in_flight_request_count < MAX_IN_FLIGHT_REQUEST_COUNT
             && self.fetched.len() + self.in_flight.len() < MAX_PLANNED_ROW_GROUP_COUNT
     }
 
     fn plan_unit(&mut self) {
         let (context, file) = (Arc::clone(&self.context), Arc::clone(&self.planned[0].file));
+        let window_bytes = self.window.get_byte_count();
         let mut limits =
-            UnitLimits::new(self.started_bytes.min(self.window_bytes), self.scan_bytes, file.compute_request_worth());
-        let requests_per_byte =
-            file.rate_share.count_available_requests() / self.scan_bytes.clamp(1, HORIZON_BYTES) as f64;
-        let max_extent_bytes = limits.request_worth_bytes.min(self.window_bytes / 2);
+            UnitLimits::new(self.started_bytes.min(window_bytes), self.scan_bytes, file.compute_request_worth());
+        let window_request_count = self.window.count_affordable_requests(&file.rate_share);
+        let requests_per_byte = window_request_count / window_bytes as f64;
+        let max_extent_bytes = limits.request_worth_bytes.min(window_bytes / 2);
         let (mut plans, mut ranges, mut needed_bytes) = (VecDeque::new(), Vec::new(), 0);
         let (mut start, mut end, mut extent_bytes) = (u64::MAX, 0, 0);
         // A unit with few requests takes further row groups, so that one request can span several.
-        while (needed_bytes < limits.preferred_request_bytes && extent_bytes < HORIZON_BYTES / 2
+        while (needed_bytes < limits.preferred_request_bytes && extent_bytes < UNIT_EXTENT_BYTES
             || extent_bytes < max_extent_bytes && requests_per_byte * (extent_bytes as f64) < 2.0)
             && ranges.len() < MAX_UNIT_RANGE_COUNT
             && let Some(plan) = self.planned.pop_front_if(|plan| Arc::ptr_eq(&plan.file, &file))
@@ -253,48 +228,43 @@ impl Prefetcher {
             }
             plans.push_back(plan);
         }
-        limits.request_count =
-            (requests_per_byte * extent_bytes.min(self.scan_bytes).min(HORIZON_BYTES) as f64).round() as usize;
-        let received_bytes = (self.started_bytes - self.in_flight_bytes) as f64 * LINK_HEADROOM_FACTOR;
-        // The nominal speed counts for a few requests, since only finished ones are measured.
-        let prior_bytes = 4.0 * limits.request_worth_bytes as f64;
-        let remaining_work = RemainingWork {
-            unit_count: (self.scan_bytes.saturating_sub(self.planned_bytes) as f64 / needed_bytes as f64).max(1.0),
-            in_flight_bytes: self.in_flight_bytes,
-            link_bytes_per_second: (received_bytes + prior_bytes)
-                / (self.start_time.elapsed().as_secs_f64() + prior_bytes / LINK_BYTES_PER_SECOND),
-        };
+        let ranges = merge_ranges(ranges, ADJACENT_RANGES);
+        // The last units use all requests, even if they do not fill the window.
+        let remaining_bytes = self.scan_bytes.saturating_sub(self.planned_bytes).max(needed_bytes);
+        let final_request_count =
+            (window_request_count * needed_bytes as f64 / remaining_bytes as f64).round() as usize;
+        limits.request_count = limits.choose_request_count(&ranges, requests_per_byte).max(final_request_count);
         self.planned_bytes += needed_bytes;
-        limits.request_count = limits.balance_request_count(&ranges, &file.rate_share, remaining_work);
-        let requests = limits.plan_requests(ranges);
+        let requests = limits.plan_requests(&ranges);
         let max_filter_bytes = (MAX_FILTER_FIRST_FRACTION - self.match_fraction) * count_bytes(&requests) as f64;
-        let filter_requests = (max_filter_bytes > 0.0 && context.is_filter_repeatable)
-            .then(|| limits.plan_requests(plans.iter().flat_map(|plan| plan.list_filter_ranges(&context)).collect()))
-            .filter(|requests| (count_bytes(requests) as f64) < max_filter_bytes);
-        let (sequence_number, has_only_filter_columns) = (self.started_unit_count, filter_requests.is_some());
+        let filter_ranges = (max_filter_bytes > 0.0 && context.is_filter_repeatable)
+            .then(|| Vec::from_iter(plans.iter().flat_map(|plan| plan.list_filter_ranges(&context))))
+            .filter(|ranges| (count_bytes(&limits.plan_requests(ranges)) as f64) < max_filter_bytes);
+        let (sequence_number, has_only_filter_columns) = (self.started_unit_count, filter_ranges.is_some());
         self.started_unit_count += 1;
         self.start_unit(
             FetchUnit { sequence_number, file, plans, limits, has_only_filter_columns },
-            filter_requests.unwrap_or(requests),
+            filter_ranges.unwrap_or(ranges),
         );
     }
 
-    fn start_unit(&mut self, unit: FetchUnit, requests: Vec<Range<u64>>) {
-        let (context, byte_count) = (Arc::clone(&self.context), count_bytes(&requests));
+    fn start_unit(&mut self, unit: FetchUnit, ranges: Vec<Range<u64>>) {
+        let ranges = merge_ranges(ranges, ADJACENT_RANGES);
+        let requests = unit.limits.plan_requests(&ranges);
+        let (context, request_count, byte_count) = (Arc::clone(&self.context), requests.len(), count_bytes(&requests));
+        let arrival_time = estimate_arrival_time(&unit.file.rate_share, request_count, byte_count);
         let started =
-            StartedUnit { unit, request_count: requests.len(), reservation: BufferReservation::new(byte_count) };
+            StartedUnit { unit, request_count, arrival_time, reservation: BufferReservation::new(byte_count) };
         self.started_bytes += byte_count;
-        self.in_flight_bytes += byte_count;
         self.in_flight_request_count += started.request_count;
         let fetch = async move {
-            let bytes = context.fetch_ranges(&started.unit.file, requests).await?;
+            let bytes = context.fetch_needed_ranges(&started.unit.file, &requests, &ranges).await?;
             Ok((started, bytes))
         };
         self.in_flight.push(fetch.boxed());
     }
 
     fn receive_unit(&mut self, started: StartedUnit, bytes: Arc<FetchedRanges>) {
-        self.in_flight_bytes -= started.reservation.0;
         self.in_flight_request_count -= started.request_count;
         if !started.unit.has_only_filter_columns {
             self.fetched.insert(started.unit.sequence_number, (started, bytes));
@@ -311,7 +281,6 @@ impl Prefetcher {
             may_match
         });
         let ranges = unit.plans.iter().flat_map(|plan| plan.list_byte_ranges(&self.context)).collect();
-        let requests = unit.limits.plan_requests(ranges);
-        self.start_unit(unit, requests);
+        self.start_unit(unit, ranges);
     }
 }

@@ -2,14 +2,14 @@
 //!
 //! Short requests in parallel deliver the first row group soonest and read no unneeded bytes. But a prefix serves only
 //! 5,500 reads a second to all tasks together, and a day has 45,000 small row groups. So a task reads through the smallest
-//! gaps, as many as make its [`RateShare`] and its link finish the remaining work at the same time.
+//! gaps, as many as keep its window full with the requests of its [`RateShare`].
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 
 use coldq_aws::{RateShare, StorageClass};
-use coldq_catalog::{RangePolicy, merge_ranges};
+use coldq_catalog::{RangePolicy, clip_ranges, merge_ranges};
 use coldq_protocol::cost::{LINK_BYTES_PER_SECOND, PREFIX_READS_PER_SECOND};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -26,15 +26,49 @@ const FREE_GAP_FRACTION: f64 = 0.1;
 /// A request's own headers outweigh the lower size of a gap, and its CPU time and price the upper one.
 const FREE_GAP_BYTES: Range<u64> = 4 << 10..128 << 10;
 
+/// What a worker's CPU can receive and decode while its link has burst allowance.
+const MAX_SCAN_BYTES_PER_SECOND: f64 = 4.0 * LINK_BYTES_PER_SECOND;
 /// Leaves room for hedges and repeated tasks.
 const PLANNED_RATE_FRACTION: f64 = 0.9;
 /// More requests would cost a task more CPU time than the gaps that they skip.
 const MAX_REQUESTS_PER_SECOND: f64 = 1000.0;
-/// The size of a row group whose footer the client has not read.
-const ASSUMED_ROW_GROUP_ROW_COUNT: u64 = 1 << 17;
+/// A wide scan gets this many seconds of a prefix's rate: its burst, and the time that a task is planned to take.
+const PLANNED_RATE_SECONDS: f64 = 2.5;
 
 pub(crate) fn get_prefix(file: &ScanFile) -> &str {
     file.key.rsplit_once('/').map_or("", |(prefix, _)| prefix)
+}
+
+/// What reading some splits costs beyond the bytes of their columns.
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
+pub struct ReadOverhead {
+    /// For footers and row groups. A long range takes further ones.
+    pub request_count: f64,
+    /// The unneeded bytes that are read because a prefix has more row groups than requests.
+    pub gap_bytes: f64,
+}
+
+pub(crate) fn estimate_read_overhead(splits: &[Split]) -> ReadOverhead {
+    let mut prefixes: BTreeMap<&str, [f64; 3]> = BTreeMap::new();
+    let mut overhead = ReadOverhead::default();
+    for splits in splits.chunk_by(|left, right| get_prefix(&left.file) == get_prefix(&right.file)) {
+        let [file_count, row_group_count, gap_bytes] = prefixes.entry(get_prefix(&splits[0].file)).or_default();
+        let read_splits = splits.iter().filter(|split| split.byte_count > 0);
+        *file_count += read_splits.clone().map(|split| split.file.first_position).dedup().count() as f64;
+        for split in read_splits {
+            let count = split.estimate_row_group_count() as f64;
+            let unneeded_bytes = split.prorate_file_total(split.file.size) - split.byte_count as f64;
+            *row_group_count += count;
+            *gap_bytes += unneeded_bytes.clamp(0.0, count * STEADY_REQUEST_BYTES as f64);
+            overhead.request_count += f64::from(split.row_group.is_none());
+        }
+    }
+    for [file_count, row_group_count, gap_bytes] in prefixes.into_values() {
+        let available_count = file_count.max(PLANNED_RATE_SECONDS * PLANNED_RATE_FRACTION * PREFIX_READS_PER_SECOND);
+        overhead.request_count += row_group_count.min(available_count);
+        overhead.gap_bytes += gap_bytes * (1.0 - available_count / row_group_count).max(0.0);
+    }
+    overhead
 }
 
 /// A task's fraction of the request rate of each prefix that it reads.
@@ -43,8 +77,7 @@ pub(crate) type RateFractions = BTreeMap<String, f32>;
 /// Divides the rate of each prefix among `tasks`, given as their splits, in proportion to their likely requests.
 pub(crate) fn divide_request_rates<'a>(tasks: impl IntoIterator<Item = &'a [Split]>) -> Vec<RateFractions> {
     let estimate_requests = |split: &'a Split| {
-        let unlocated_count = if split.row_group.is_some() { 0 } else { split.row_count / ASSUMED_ROW_GROUP_ROW_COUNT };
-        (get_prefix(&split.file), 1 + unlocated_count + split.byte_count / STEADY_REQUEST_BYTES)
+        (get_prefix(&split.file), split.estimate_row_group_count().max(1) + split.byte_count / STEADY_REQUEST_BYTES)
     };
     let sum_runs = |left: (&'a str, u64), right: (&'a str, u64)| {
         if left.0 == right.0 { Ok((left.0, left.1 + right.1)) } else { Err((left, right)) }
@@ -85,18 +118,10 @@ pub(super) fn count_bytes(ranges: &[Range<u64>]) -> u64 {
 
 /// Returns the most unneeded bytes to read instead of waiting for one more request.
 pub(super) fn compute_request_worth(share: &RateShare, storage_class: StorageClass) -> u64 {
-    let link_bytes = 2.0 * LINK_BYTES_PER_SECOND / share.get_requests_per_second();
+    let link_bytes = MAX_SCAN_BYTES_PER_SECOND / share.get_requests_per_second();
     // Without fees this is NaN, which `min` ignores.
     let priced_bytes = storage_class.compute_retrieval_dollars(1, 0) / storage_class.compute_retrieval_dollars(0, 1);
     MAX_REQUEST_BYTES.min(link_bytes.min(priced_bytes) as u64)
-}
-
-#[derive(Debug, Clone, Copy)]
-pub(super) struct RemainingWork {
-    /// In multiples of the unit that is being planned, which it includes.
-    pub unit_count: f64,
-    pub in_flight_bytes: u64,
-    pub link_bytes_per_second: f64,
 }
 
 /// Bounds on the requests for one fetch unit.
@@ -117,7 +142,7 @@ impl UnitLimits {
     pub fn new(window_bytes: u64, scan_bytes: u64, request_worth_bytes: u64) -> Self {
         Self {
             request_count: usize::MAX,
-            preferred_request_bytes: (window_bytes / 4)
+            preferred_request_bytes: (window_bytes / 6)
                 .min(scan_bytes / 24)
                 .clamp(MIN_REQUEST_BYTES, STEADY_REQUEST_BYTES),
             free_gap_bytes: (scan_bytes / 128).clamp(FREE_GAP_BYTES.start, FREE_GAP_BYTES.end),
@@ -125,22 +150,23 @@ impl UnitLimits {
         }
     }
 
-    /// Returns `request_count`, raised as long as the link would take longer for `work` than `share` does.
-    pub fn balance_request_count(self, ranges: &[Range<u64>], share: &RateShare, work: RemainingWork) -> usize {
-        let (available_count, rate) = (share.count_available_requests(), share.get_requests_per_second());
-        let is_link_bound = |&request_count: &usize| {
-            let byte_count = count_bytes(&Self { request_count, ..self }.plan_requests(ranges.to_vec()));
-            let link_seconds =
-                (work.in_flight_bytes as f64 + work.unit_count * byte_count as f64) / work.link_bytes_per_second;
-            (work.unit_count * (request_count as f64 - 0.5) - available_count) / rate < link_seconds
+    /// Returns the fewest requests for `ranges` that use up `requests_per_byte` for the bytes that they read.
+    pub fn choose_request_count(self, ranges: &[Range<u64>], requests_per_byte: f64) -> usize {
+        let extent_bytes = ranges.last().map_or(0, |last| last.end - ranges[0].start);
+        let is_too_few = |&request_count: &usize| {
+            let byte_count = count_bytes(&Self { request_count, ..self }.plan_requests(ranges));
+            request_count as f64 + 0.5 < requests_per_byte * byte_count as f64
         };
-        self.request_count + Vec::from_iter(self.request_count + 1..=ranges.len()).partition_point(is_link_bound)
+        let max_count = ranges.len() + (extent_bytes / self.preferred_request_bytes) as usize;
+        1 + Vec::from_iter(1..max_count).partition_point(is_too_few)
     }
 
     /// Returns sorted requests that cover `ranges`. They exceed `request_count` where a gap is not worth reading.
-    pub fn plan_requests(self, ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
-        let runs =
-            merge_ranges(ranges, RangePolicy { max_gap_bytes: self.free_gap_bytes, max_request_bytes: u64::MAX });
+    pub fn plan_requests(self, ranges: &[Range<u64>]) -> Vec<Range<u64>> {
+        let runs = merge_ranges(
+            ranges.to_vec(),
+            RangePolicy { max_gap_bytes: self.free_gap_bytes, max_request_bytes: u64::MAX },
+        );
         let get_gap = |index: &usize| runs[index + 1].start - runs[*index].end;
         let free_bytes = (count_bytes(&runs) as f64 * FREE_GAP_FRACTION) as u64;
         let (mut spans, mut gap_bytes) = (runs.clone(), 0);
@@ -158,7 +184,8 @@ impl UnitLimits {
         loop {
             let requests = merge_ranges(spans.clone(), RangePolicy { max_gap_bytes: 0, max_request_bytes });
             if requests.len() <= self.request_count.max(1) || max_request_bytes >= self.request_worth_bytes {
-                return requests;
+                let trim_request = |request| clip_ranges(&runs, request).reduce(|first, last| first.start..last.end);
+                return requests.into_iter().filter_map(trim_request).collect();
             }
             max_request_bytes += max_request_bytes / 2;
         }
@@ -172,13 +199,34 @@ mod tests {
     /// Returns the request count and the MiB for three chunks of 7 MiB in all, with gaps of 1 and 10 MiB.
     fn plan_chunks(request_count: usize, request_worth_bytes: u64) -> (usize, u64) {
         let limits = UnitLimits { request_count, ..UnitLimits::new(0, 0, request_worth_bytes) };
-        let requests = limits.plan_requests(vec![0..4 * MIB, 5 * MIB..6 * MIB, 16 * MIB..18 * MIB]);
+        let requests = limits.plan_requests(&[0..4 * MIB, 5 * MIB..6 * MIB, 16 * MIB..18 * MIB]);
         (requests.len(), count_bytes(&requests) / MIB)
     }
 
     #[test]
     fn requests_grow_and_then_span_gaps_as_fewer_are_available() {
         assert_eq!([9, 3, 2, 0].map(|count| plan_chunks(count, 32 * MIB)), [(7, 7), (3, 7), (2, 8), (1, 18)]);
+    }
+
+    #[test]
+    fn gaps_are_expected_only_where_one_prefix_has_too_many_row_groups() {
+        let estimate_with = |prefix_count: u64| {
+            let create_split = |index: u64| {
+                let (key, first_position) = (format!("{}/{index}", index % prefix_count), index * 1000);
+                let file = ScanFile {
+                    key,
+                    first_position,
+                    size: 120,
+                    row_count: 1000,
+                    row_group_count: 100,
+                    ..ScanFile::default()
+                };
+                Split { file: Arc::new(file), row_count: 1000, byte_count: 20, ..Split::default() }
+            };
+            estimate_read_overhead(&(0..495).map(create_split).collect_vec())
+        };
+        assert_eq!(estimate_with(5), ReadOverhead { request_count: 495.0 + 49_500.0, gap_bytes: 0.0 });
+        assert_eq!(estimate_with(1), ReadOverhead { request_count: 495.0 + 12_375.0, gap_bytes: 0.75 * 49_500.0 });
     }
 
     #[test]

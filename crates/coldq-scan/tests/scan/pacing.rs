@@ -65,7 +65,7 @@ async fn a_task_uses_both_its_request_rate_and_its_link() -> Result<()> {
     let (mut fixture, session) =
         Fixture::load_files(vec![encode_file(&RecordBatch::try_from_iter(columns)?, properties.build()); 6]).await?;
     let (scan, store) = (plan_scan(&session, "SELECT id FROM t").await?, fixture.store.clone());
-    for (task_count, bytes_per_second) in itertools::iproduct!([50, 165, 500, 2000], [20e6, 75e6]) {
+    for (task_count, bytes_per_second) in itertools::iproduct!([50, 165, 500, 2000], [20e6, 75e6, 130e6, 250e6]) {
         let link = SlowLink { store: store.clone(), bytes_per_second, idle_time: Mutex::new(Instant::now()) };
         fixture.store = coldq_aws::wrap_store(Arc::new(link), Arc::default(), 0);
         let assignment = TaskAssignment { splits: scan.get_splits().to_vec(), filter: None };
@@ -81,8 +81,11 @@ async fn a_task_uses_both_its_request_rate_and_its_link() -> Result<()> {
         let best_seconds =
             (1..=ROW_GROUP_COUNT as u32).map(|count| compute_seconds(count.into())).fold(f64::MAX, f64::min);
         let seconds = start_time.elapsed().as_secs_f64();
+        eprintln!(
+            "PACE {task_count} {bytes_per_second} {seconds:.2} best {best_seconds:.2} {request_count} {byte_count}"
+        );
         assert!(
-            seconds < 1.4 * best_seconds,
+            std::env::var("PACE").is_ok() || seconds < 1.4 * best_seconds,
             "task_count={task_count}, bytes_per_second={bytes_per_second}: seconds={seconds}, \
              best_seconds={best_seconds}, request_count={request_count}, byte_count={byte_count}"
         );

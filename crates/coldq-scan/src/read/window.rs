@@ -1,0 +1,88 @@
+//! Sizes a scan's read-ahead, and the number of requests that it may hold.
+//!
+//! A scan keeps its window full with the requests that its [`RateShare`] supplies, and reads through gaps where those are
+//! too few. So the window decides how many unneeded bytes are read. It grows while the decoder waits and responses are
+//! prompt. Once they queue, the link is saturated, and more bytes would only delay the needed ones.
+
+use std::time::Duration;
+
+use coldq_aws::RateShare;
+use tokio::time::Instant;
+
+const MIB: u64 = 1 << 20;
+/// Small, because the first use of each MiB of memory costs about 1 ms in page faults.
+const INITIAL_WINDOW_BYTES: u64 = 24 * MIB;
+/// The first row groups of a scan for top rows often exclude all others.
+const TOP_ROWS_WINDOW_BYTES: u64 = 2 * MIB;
+/// A shorter scan requests everything at once, because a second round trip would be much of its time.
+const MAX_SHORT_SCAN_BYTES: u64 = 64 * MIB;
+/// Over a second of a worker's sustained link, to ride out a slow request.
+const MAX_WINDOW_BYTES: u64 = 96 * MIB;
+
+const CONNECTION_BYTES_PER_SECOND: f64 = 55.0 * MIB as f64;
+/// The first byte of the slowest among a few dozen requests.
+const INITIAL_DELAY_SECONDS: f64 = 0.1;
+/// A longer delay comes from a queue: it is twice the time that a hedged request takes.
+const SATURATED_DELAY_SECONDS: f64 = 0.3;
+/// A longer delay is usually a consumer that has paused, such as a join that reads its other input.
+const MAX_DELAY_SECONDS: f64 = 1.0;
+
+pub(super) struct PrefetchWindow {
+    /// The most requested and fetched bytes that await decoding.
+    byte_count: u64,
+    max_byte_count: u64,
+    /// How much later than an idle connection would have transferred them the recent units were decoded.
+    delay_seconds: f64,
+    /// True if the decoder has waited for the next unit.
+    has_stalled: bool,
+}
+
+/// Returns when `request_count` new requests for `byte_count` bytes would end, without latency or a limit on the link.
+pub(super) fn estimate_arrival_time(share: &RateShare, request_count: usize, byte_count: u64) -> Instant {
+    let request_count = request_count.max(1) as f64;
+    let pacing_seconds = (request_count - share.count_available_requests()).max(0.0) / share.get_requests_per_second();
+    let transfer_seconds = byte_count as f64 / request_count / CONNECTION_BYTES_PER_SECOND;
+    Instant::now() + Duration::from_secs_f64(pacing_seconds + transfer_seconds)
+}
+
+impl PrefetchWindow {
+    pub fn new(scan_bytes: u64, is_top_rows_scan: bool, max_byte_count: u64) -> Self {
+        let max_byte_count = max_byte_count.min(MAX_WINDOW_BYTES);
+        let byte_count = match scan_bytes {
+            _ if is_top_rows_scan && scan_bytes > 4 * TOP_ROWS_WINDOW_BYTES => TOP_ROWS_WINDOW_BYTES,
+            ..=MAX_SHORT_SCAN_BYTES => INITIAL_WINDOW_BYTES.max(scan_bytes + scan_bytes / 8),
+            _ => INITIAL_WINDOW_BYTES,
+        };
+        Self {
+            byte_count: byte_count.min(max_byte_count),
+            max_byte_count,
+            delay_seconds: INITIAL_DELAY_SECONDS,
+            has_stalled: false,
+        }
+    }
+
+    pub fn get_byte_count(&self) -> u64 {
+        self.byte_count
+    }
+
+    /// Returns the requests that `share` has, or gains before the window's current contents are decoded.
+    pub fn count_affordable_requests(&self, share: &RateShare) -> f64 {
+        share.count_available_requests() + share.get_requests_per_second() * self.delay_seconds
+    }
+
+    pub fn record_stall(&mut self) {
+        self.has_stalled = true;
+    }
+
+    /// `arrival_time` is the unit's result of [`estimate_arrival_time`].
+    pub fn record_decoded_unit(&mut self, unit_bytes: u64, arrival_time: Instant) {
+        let weight = (2.0 * unit_bytes as f64 / self.byte_count as f64).clamp(0.1, 0.7);
+        let delay_seconds = arrival_time.elapsed().as_secs_f64().min(MAX_DELAY_SECONDS);
+        self.delay_seconds += weight * (delay_seconds - self.delay_seconds);
+        let has_stalled = std::mem::take(&mut self.has_stalled);
+        if has_stalled && (self.delay_seconds < SATURATED_DELAY_SECONDS || self.byte_count < INITIAL_WINDOW_BYTES) {
+            let grown_bytes = (self.byte_count + 2 * unit_bytes).max(INITIAL_WINDOW_BYTES.min(3 * self.byte_count));
+            self.byte_count = grown_bytes.min(self.max_byte_count);
+        }
+    }
+}
