@@ -147,6 +147,17 @@ Resources:
                 Effect: Allow
                 Action: [s3:GetObject, s3:PutObject]
                 Resource: !Sub ${MainBucket.Arn}/catalog/data/*
+              - Sid: CreateManifests
+                Effect: Allow
+                Action: s3:PutObject
+                Resource: !Sub ${MainBucket.Arn}/catalog/manifests/*
+                Condition:
+                  "Null":
+                    s3:if-none-match: "false"
+              - Sid: ReadManifests
+                Effect: Allow
+                Action: s3:GetObject
+                Resource: !Sub ${MainBucket.Arn}/catalog/manifests/*
               - Sid: WriteLogs
                 Effect: Allow
                 Action: [logs:CreateLogStream, logs:PutLogEvents]

@@ -3,22 +3,24 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use arrow::array::{AsArray, RecordBatch};
+use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
 use bytes::Bytes;
-use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary, PutMode, StorageClass};
+use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary, StorageClass};
 use coldq_protocol::StageGraph;
 use futures::future::{OptionFuture, try_join_all};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 
-use crate::index_stage::{PinnedObject, plan_index_stage};
+use crate::index_stage::{PinnedObject, list_index_outputs, plan_index_stage};
 use crate::listing::{Candidates, list_candidate_files};
 use crate::manifest::{ManifestFormat, ManifestStorage};
-use crate::table_builder::{CONCURRENT_MANIFEST_COUNT, IndexedFile, PreviousTable, TableBuilder, read_indexes};
+use crate::table_builder::{
+    CONCURRENT_MANIFEST_COUNT, IndexSource, IndexedFile, PreviousTable, TableBuilder, read_indexes,
+};
 use crate::table_files::{OrphanedCopy, RetainedFile};
 use crate::{
-    Catalog, CatalogError, DataFile, DatasetVersion, ResolveSnapshot, Result, SchemaOptions, Snapshot,
+    Catalog, CatalogError, DataFile, DatasetVersion, ManifestRecord, ResolveSnapshot, Result, SchemaOptions, Snapshot,
     SnapshotSelection, TableLog, TableRecord, locate_file,
 };
 
@@ -113,7 +115,7 @@ pub async fn add_tables<E: From<CatalogError>>(
         }
         let mut tables = Vec::new();
         for listing in listings {
-            tables.push(build_table(catalog, listing, &cache).await?);
+            tables.push(build_table(catalog, listing, &cache, &run_graph).await?);
         }
         if let Some(version_number) = commit_tables(catalog, &base, &tables).await? {
             return Ok(AddedTables { version_number, tables, read_footer_count });
@@ -164,7 +166,7 @@ pub async fn index_urls(
         return Err(CatalogError::TooManyFiles { url, file_count, limit });
     }
     let files = read_indexes(store.as_ref(), &urls[0], all_objects).await?;
-    TableBuilder::from_listing(urls[0].clone(), files, only_snapshot, options)?.build_record(store.as_ref(), None).await
+    TableBuilder::from_listing(urls[0].clone(), files, only_snapshot, options)?.build_record(store.as_ref()).await
 }
 
 fn check_not_archived<'a>(url: &ObjectLocation, objects: impl Iterator<Item = &'a ObjectSummary>) -> Result<()> {
@@ -246,7 +248,7 @@ async fn list_source<'a>(
         Some(IndexedFile {
             file: DataFile { storage_class: object.storage_class, ..file.clone() },
             layout: record?.layouts[file.layout_index as usize].clone(),
-            encoded_index: None,
+            index: IndexSource::PreviousManifest,
         })
     };
     let known = objects.iter().map(recognize_object).collect_vec();
@@ -268,24 +270,25 @@ async fn list_source<'a>(
 }
 
 fn cache_indexes(objects: Vec<PinnedObject>, batches: &[RecordBatch], cache: &mut IndexCache) -> Result<()> {
-    let indexes = batches.iter().flat_map(|batch| batch.column(0).as_binary::<i32>()).collect_vec();
-    if indexes.len() != objects.len() {
-        let message = format!("workers returned {} indexes for {} files", indexes.len(), objects.len());
-        return Err(CatalogError::CorruptRecord(message));
-    }
+    let indexes = list_index_outputs(batches, objects.len())?;
     cache.extend(objects.into_iter().zip(indexes.into_iter().map(|index| index.map(Bytes::copy_from_slice))));
     Ok(())
 }
 
-async fn build_table(catalog: &Catalog, listing: Listing<'_>, cache: &IndexCache) -> Result<AddedTable> {
+async fn build_table<E: From<CatalogError>>(
+    catalog: &Catalog,
+    listing: Listing<'_>,
+    cache: &IndexCache,
+    run_graph: &impl AsyncFn(StageGraph) -> Result<Vec<RecordBatch>, E>,
+) -> Result<AddedTable, E> {
     let Listing { orphaned_copies, source, objects, retained_files, ignored_keys, changes, previous, snapshot } =
         listing;
     let (mut files, mut skipped_keys) = (Vec::new(), Vec::new());
     for (object, known) in objects {
         if let Some(file) = known {
             files.push(file);
-        } else if let Some(encoded_index) = &cache[&PinnedObject::new(&source.url.bucket, &object)] {
-            files.push(IndexedFile::new(object, encoded_index.clone())?);
+        } else if let Some(description) = &cache[&PinnedObject::new(&source.url.bucket, &object)] {
+            files.push(IndexedFile::new(object, description)?);
         } else {
             skipped_keys.push(object.key);
         }
@@ -301,13 +304,19 @@ async fn build_table(catalog: &Catalog, listing: Listing<'_>, cache: &IndexCache
         .filter(|column| column.is_declared && snapshot.is_none());
     let earlier_types = columns.map(|column| (column.name.clone(), column.data_type.clone()));
     let declared_types = earlier_types.chain(source.declared_types.clone()).collect();
-    let builder = TableBuilder::from_listing(
+    let mut builder = TableBuilder::from_listing(
         source.url.clone(),
         files,
         snapshot,
         &SchemaOptions { declared_types, ignores_partitions: false },
     )?;
-    let mut record = builder.build_record(catalog.store.as_ref(), previous.as_ref()).await?;
+    if let Some(previous) = &previous {
+        builder.reuse_manifests(catalog.store.as_ref(), previous).await?;
+    }
+    if let Some(graph) = builder.plan_manifest_stage(&catalog.root)? {
+        builder.add_stored_manifests(&run_graph(graph).await?)?;
+    }
+    let mut record = builder.build_record(catalog.store.as_ref()).await?;
     catalog.check_added_files(&record, &changes.added_keys, &orphaned_copies).await?;
     store_manifests(catalog, &mut record).await?;
     Ok(AddedTable { name: source.name.clone(), record: Arc::new(record), skipped_keys, ignored_keys, changes })
@@ -315,19 +324,14 @@ async fn build_table(catalog: &Catalog, listing: Listing<'_>, cache: &IndexCache
 
 /// Moves the inline manifests of `record` into objects, unless there is only one small one.
 pub(crate) async fn store_manifests(catalog: &Catalog, record: &mut TableRecord) -> Result<()> {
-    let mut uploads = Vec::new();
-    let has_one_manifest = record.manifests.len() == 1;
-    for manifest in &mut record.manifests {
-        let ManifestStorage::Inline(bytes) = manifest.storage.clone() else { continue };
-        if has_one_manifest && bytes.len() <= MAX_INLINE_MANIFEST_BYTES {
-            continue;
-        }
-        let location = catalog.root.join(&format!("manifests/{:032x}", xxhash_rust::xxh3::xxh3_128(&bytes)));
-        manifest.storage = ManifestStorage::Object(location.clone());
-        uploads.push(async move { catalog.store.put_object(&location, vec![bytes], PutMode::Overwrite).await });
+    if let [ManifestRecord { storage: ManifestStorage::Inline(bytes), .. }] = &record.manifests[..]
+        && bytes.len() <= MAX_INLINE_MANIFEST_BYTES
+    {
+        return Ok(());
     }
-    futures::stream::iter(uploads).buffer_unordered(CONCURRENT_MANIFEST_COUNT).try_collect::<Vec<_>>().await?;
-    Ok(())
+    let uploads =
+        record.manifests.iter_mut().map(|manifest| manifest.move_to_object(catalog.store.as_ref(), &catalog.root));
+    futures::stream::iter(uploads.collect_vec()).buffer_unordered(CONCURRENT_MANIFEST_COUNT).try_collect().await
 }
 
 /// Returns `None` if another writer has changed one of the tables, whose files a commit could drop.

@@ -16,9 +16,9 @@ use coldq_aws::{GetOptions, ObjectLocation, ObjectStore, StorageClass};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{decode_arrays, decode_record, encode_arrays, encode_record};
+use crate::encoding::{decode_record, encode_record};
 use crate::value_traits::ValueTrait;
-use crate::{CatalogError, ColumnStatistics, Containers, RangePolicy, Result, format_1, merge_ranges};
+use crate::{CatalogError, Containers, RangePolicy, Result, create_object, format_1, merge_ranges};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DataFile {
@@ -97,15 +97,11 @@ impl ManifestRecord {
         row_groups: &Containers,
         encoded_indexes: &[&Bytes],
     ) -> Result<Self> {
-        let mut sections = vec![encode_record(&files)?];
-        for column in &file_statistics.columns {
-            sections.push(encode_arrays(column.to_arrays())?);
-        }
-        sections.push(encode_record(&row_groups.row_counts)?);
-        for column in &row_groups.columns {
-            sections.push(encode_arrays(column.to_arrays())?);
-        }
-        sections.push(encode_record(&encoded_indexes)?);
+        let mut sections = vec![Bytes::from(encode_record(&files)?)];
+        sections.extend(file_statistics.encode_columns()?);
+        sections.push(encode_record(&row_groups.row_counts)?.into());
+        sections.extend(row_groups.encode_columns()?);
+        sections.push(encode_record(&encoded_indexes)?.into());
         Ok(Self {
             file_count: files.len() as u64,
             row_group_count: row_groups.get_container_count() as u64,
@@ -114,6 +110,21 @@ impl ManifestRecord {
             storage: ManifestStorage::Inline(sections.concat().into()),
             format: ManifestFormat::Version2,
         })
+    }
+
+    /// Stores an inline manifest under the hash of its contents. Workers may create such objects, but not overwrite them.
+    pub(crate) async fn move_to_object(
+        &mut self,
+        store: &dyn ObjectStore,
+        catalog_root: &ObjectLocation,
+    ) -> Result<()> {
+        let ManifestStorage::Inline(bytes) = &self.storage else { return Ok(()) };
+        let location = catalog_root.join(&format!("manifests/{:032x}", xxhash_rust::xxh3::xxh3_128(bytes)));
+        if create_object(store, &location, bytes.clone()).await? != bytes {
+            return Err(CatalogError::CorruptRecord(format!("`{location}` exists with other contents")));
+        }
+        self.storage = ManifestStorage::Object(location);
+        Ok(())
     }
 
     /// If false, the bounds of all but partition columns may be wrong, and only the files' footers can prune.
@@ -172,9 +183,7 @@ impl ManifestRecord {
             Granularity::File => files.iter().map(|file| file.row_count).collect(),
             Granularity::RowGroup => decode_record(&sections[1])?,
         };
-        let decode_column = |section: &Bytes| Ok(ColumnStatistics::from_arrays(&decode_arrays(section)?));
-        let columns = sections[2..].iter().map(decode_column).collect::<Result<_>>()?;
-        Ok(ManifestContents { files, containers: Containers { row_counts, columns } })
+        Ok(ManifestContents { files, containers: Containers::decode_columns(row_counts, &sections[2..])? })
     }
 
     /// Returns each file with its postcard-encoded [`crate::FileIndex`].

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::column_types::HUGEINT;
 use crate::hive::format_directory;
 use crate::snapshot_schema::rename_layout;
+use crate::table_builder::IndexSource;
 use crate::value_traits::ValueTrait;
 use crate::{
     CatalogError, FileLayout, IndexedFile, Result, SnapshotField, TableColumn, TableFormat, TableLog, locate_file,
@@ -164,7 +165,7 @@ impl Snapshot {
                 .remove(location)
                 .ok_or_else(|| CatalogError::corrupt_file(location, "it has no Parquet footer"))?;
             // The layout of a file from the previous record is renamed already.
-            let key = (indexed.layout.clone(), indexed.encoded_index.is_none());
+            let key = (indexed.layout.clone(), indexed.index == IndexSource::PreviousManifest);
             if !layouts.contains_key(&key) {
                 let renamed =
                     if key.1 { key.0.clone() } else { rename_layout(&key.0, &self.fields).map_err(create_error)? };

@@ -7,7 +7,9 @@ use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, UInt32Array, UInt64Arr
 use arrow::compute::{SortOptions, concat, take};
 use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
+use bytes::Bytes;
 
+use crate::encoding::{decode_arrays, encode_arrays};
 use crate::footer::ColumnEntry;
 use crate::{FileIndex, FileLayout, Result, TableColumn, decode_bounds};
 
@@ -127,6 +129,18 @@ impl Containers {
             row_counts: groups.iter().map(|group| self.row_counts[group.clone()].iter().sum()).collect(),
             columns: self.columns.iter().map(merge_column).collect::<Result<_, _>>()?,
         })
+    }
+
+    pub(crate) fn encode_columns(&self) -> Result<Vec<Bytes>> {
+        self.columns.iter().map(|column| encode_arrays(column.to_arrays()).map(Bytes::from)).collect()
+    }
+
+    pub(crate) fn decode_columns<'a>(
+        row_counts: Vec<u64>,
+        columns: impl IntoIterator<Item = &'a Bytes>,
+    ) -> Result<Self> {
+        let decode_column = |bytes: &Bytes| Ok(ColumnStatistics::from_arrays(&decode_arrays(bytes)?));
+        Ok(Self { row_counts, columns: columns.into_iter().map(decode_column).collect::<Result<_>>()? })
     }
 
     pub fn merge_all(&self) -> Result<Self, ArrowError> {

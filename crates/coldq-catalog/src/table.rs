@@ -7,8 +7,7 @@ use bytes::Bytes;
 use coldq_aws::ObjectLocation;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::encoding::decode_arrays;
-use crate::{ColumnStatistics, Containers, ManifestRecord, Result, SnapshotRecord};
+use crate::{Containers, ManifestRecord, Result, SnapshotRecord};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableColumn {
@@ -82,11 +81,7 @@ impl TableRecord {
 
     /// Returns one container for each manifest.
     pub fn describe_manifests(&self, column_indices: &[usize]) -> Result<Containers> {
-        let decode_column =
-            |&index: &usize| Ok(ColumnStatistics::from_arrays(&decode_arrays(&self.manifest_statistics[index])?));
-        Ok(Containers {
-            row_counts: self.manifests.iter().map(|manifest| manifest.row_count).collect(),
-            columns: column_indices.iter().map(decode_column).collect::<Result<_>>()?,
-        })
+        let row_counts = self.manifests.iter().map(|manifest| manifest.row_count).collect();
+        Containers::decode_columns(row_counts, column_indices.iter().map(|&index| &self.manifest_statistics[index]))
     }
 }

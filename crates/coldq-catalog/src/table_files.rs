@@ -12,7 +12,7 @@ use itertools::Itertools;
 
 use crate::add_tables::store_manifests;
 use crate::manifest::ManifestFormat;
-use crate::table_builder::{CONCURRENT_MANIFEST_COUNT, PreviousTable, TableBuilder};
+use crate::table_builder::{CONCURRENT_MANIFEST_COUNT, IndexSource, PreviousTable, TableBuilder};
 use crate::{
     Catalog, CatalogError, Containers, DataFile, Granularity, IndexedFile, Result, SchemaOptions, TableRecord,
     WriteRecord,
@@ -48,7 +48,7 @@ impl Catalog {
         schema: &Schema,
     ) -> Result<Arc<TableRecord>> {
         let options = SchemaOptions::for_own_files(schema);
-        let mut record = TableBuilder::new(directory, files, &options)?.build_record(self.store.as_ref(), None).await?;
+        let mut record = TableBuilder::new(directory, files, &options)?.build_record(self.store.as_ref()).await?;
         store_manifests(self, &mut record).await?;
         Ok(Arc::new(record))
     }
@@ -144,14 +144,15 @@ impl TableFiles<'_> {
 
     fn reuse_file(&self, file: &DataFile) -> IndexedFile {
         let layout = self.table.record.layouts[file.layout_index as usize].clone();
-        IndexedFile { file: file.clone(), layout, encoded_index: None }
+        IndexedFile { file: file.clone(), layout, index: IndexSource::PreviousManifest }
     }
 
     async fn build_record(&self, files: Vec<IndexedFile>) -> Result<TableRecord> {
         let record = self.table.record;
         record.check_is_writable()?;
-        let builder = TableBuilder::with_columns(record.url.clone(), files, &record.columns)?;
-        builder.build_record(self.catalog.store.as_ref(), Some(&self.table)).await
+        let mut builder = TableBuilder::with_columns(record.url.clone(), files, &record.columns)?;
+        builder.reuse_manifests(self.catalog.store.as_ref(), &self.table).await?;
+        builder.build_record(self.catalog.store.as_ref()).await
     }
 
     /// Returns a table of the files with `keys` and of all columns. Nothing is stored.

@@ -99,7 +99,7 @@ impl WrittenFile {
     pub fn to_indexed_file(&self) -> Result<IndexedFile, CatalogError> {
         let PinnedObject { location, etag, size } = self.object.clone();
         let object = ObjectSummary { key: location.to_string(), etag, size, ..ObjectSummary::default() };
-        IndexedFile::new(object, self.description.clone())
+        IndexedFile::new(object, &self.description)
     }
 }
 

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use coldq_aws::StorageClass;
+use coldq_catalog::{Granularity, TableRecord, index_objects};
 use futures::future::try_join_all;
 
 use crate::fixture::{BUCKET, Fixture, encode_id_file, list_ids, plan_scan, run_query};
@@ -26,6 +27,37 @@ async fn adding_again_reads_only_new_footers_and_keeps_old_versions() -> Result<
     assert_eq!(fixture.add_table("t").await?.read_footer_count, 1);
     assert_eq!(read_ids(&fixture, None).await?, [7, 4, 5]);
     assert_eq!(read_ids(&fixture, Some(4)).await.unwrap_err().to_string(), "dataset version 4 does not exist");
+    Ok(())
+}
+
+#[tokio::test]
+async fn manifests_that_workers_store_equal_those_of_the_client() -> Result<()> {
+    // Among 5,000 files, the index of one with 200 row groups is too large to return to the client.
+    let (small_file, large_file) = (encode_id_file(0..1, 1), encode_id_file(100..300, 1));
+    let files = (0..5000).map(|index| if [7, 2500, 4999].contains(&index) { &large_file } else { &small_file }.clone());
+    let (fixture, session) = Fixture::load_files(files).await?;
+    let get_count = fixture.meter.get_counts().get_count;
+    let (other_fixture, _) = Fixture::load_files(vec![small_file; 5000]).await?;
+    assert_eq!(get_count - other_fixture.meter.get_counts().get_count, 3, "each large footer is read twice");
+
+    let url = coldq_aws::ObjectLocation::new(BUCKET, "t/");
+    let objects = fixture.store.list_objects(&url).await?;
+    let expected = index_objects(fixture.store.as_ref(), &url, objects, &Default::default()).await?;
+    let describe_table = async |table: &TableRecord| {
+        let mut text = format!("{:?}", (&table.columns, &table.sort_hint, table.describe_manifests(&[0, 1])?));
+        for manifest in &table.manifests {
+            text +=
+                &format!("{:?}", manifest.read_contents(fixture.store.as_ref(), Granularity::RowGroup, &[0, 1]).await?);
+        }
+        anyhow::Ok(text)
+    };
+    let actual = &fixture.catalog.load_version(None).await?.tables["t"];
+    assert!(describe_table(actual).await? == describe_table(&expected).await?);
+    assert_eq!(list_ids(&run_query(&session, "SELECT id FROM t WHERE id = 250").await?), [250; 3]);
+
+    fixture.store.delete_objects(BUCKET, &["t/000000.parquet".into()]).await?;
+    assert_eq!(fixture.add_table("t").await?.read_footer_count, 0);
+    assert_eq!(read_ids(&fixture, None).await?.len(), 4996 + 600);
     Ok(())
 }
 

@@ -45,7 +45,7 @@ impl TaskIo for CollectingIo {
 pub struct Fixture {
     pub store: Arc<dyn ObjectStore>,
     pub catalog: Catalog,
-    meter: Arc<RequestMeter>,
+    pub meter: Arc<RequestMeter>,
     objects: Arc<InMemoryStore>,
 }
 

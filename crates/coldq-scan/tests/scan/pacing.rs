@@ -27,8 +27,10 @@ struct SlowLink {
 #[async_trait]
 impl ObjectStore for SlowLink {
     async fn get_object(&self, location: &ObjectLocation, options: GetOptions) -> Result<GetOutput, CloudError> {
+        let discarded_bytes = options.discarded_ranges.count_bytes();
         let output = self.store.get_object(location, options).await?;
-        let (start_time, byte_count) = (Instant::now() + Duration::from_millis(30), output.body.len() as f64);
+        let (start_time, byte_count) =
+            (Instant::now() + Duration::from_millis(30), output.body.len() as f64 + discarded_bytes as f64);
         let mut idle_time = self.idle_time.lock().await;
         *idle_time = start_time.max(*idle_time) + Duration::from_secs_f64(byte_count / self.bytes_per_second);
         let end_time = (start_time + Duration::from_secs_f64(byte_count / 55e6)).max(*idle_time);

@@ -1,6 +1,8 @@
 //! Builds a table's record from its files, reusing the manifests of its previous record that have not changed.
 
-use std::collections::HashMap;
+mod manifest_stage;
+
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::panic::resume_unwind;
 
@@ -8,14 +10,15 @@ use bytes::Bytes;
 use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 
-use crate::encoding::encode_arrays;
+pub(crate) use self::manifest_stage::{ManifestFiles, ManifestProgram};
 use crate::hints::HintCollector;
-use crate::index_stage::{PinnedObject, index_object};
+use crate::index_stage::{FileDescription, PinnedObject, index_object};
 use crate::schema_merge::merge_columns;
 use crate::{
-    CatalogError, ColumnStatistics, Containers, DataFile, FileIndex, FileLayout, ManifestRecord, Result, SchemaOptions,
-    Snapshot, SnapshotRecord, TableColumn, TableRecord, describe_row_groups,
+    CatalogError, Containers, DataFile, FileLayout, ManifestRecord, Result, SchemaOptions, Snapshot, SnapshotRecord,
+    TableColumn, TableRecord, describe_row_groups, locate_file, read_footer,
 };
 
 /// A query on one day reads the row groups of one or two manifests: about 100 kB for each column.
@@ -34,28 +37,27 @@ pub struct IndexedFile {
     /// Its `layout_index` is not yet assigned.
     pub file: DataFile,
     pub layout: Bytes,
-    /// A postcard-encoded [`FileIndex`], or `None` if it is in a manifest of the previous record.
-    pub encoded_index: Option<Bytes>,
+    pub(crate) index: IndexSource,
 }
+
+/// Where a file's postcard-encoded [`crate::FileIndex`] is.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) enum IndexSource {
+    Encoded(Bytes),
+    PreviousManifest,
+    /// It was too large to return to the client.
+    Footer,
+}
+
+/// A manifest, and its statistics as one container.
+type BuiltManifest = (ManifestRecord, Containers);
 
 impl IndexedFile {
     /// `description` is a result of [`index_object`].
-    pub fn new(object: ObjectSummary, description: Bytes) -> Result<Self> {
-        let (value_traits, encoded_index) = postcard::take_from_bytes(&description)?;
-        let encoded_index = description.slice_ref(encoded_index);
-        let index: FileIndex = postcard::from_bytes(&encoded_index)?;
-        let file = DataFile {
-            key: object.key,
-            etag: object.etag,
-            size: object.size,
-            footer_length: index.footer_length,
-            row_count: index.get_row_count(),
-            row_group_count: index.row_groups.len() as u32,
-            storage_class: object.storage_class,
-            value_traits,
-            ..DataFile::default()
-        };
-        Ok(Self { file, layout: index.layout, encoded_index: Some(encoded_index) })
+    pub fn new(object: ObjectSummary, description: &[u8]) -> Result<Self> {
+        let FileDescription { file, layout, index } = postcard::from_bytes(description)?;
+        let ObjectSummary { key, etag, size, storage_class, .. } = object;
+        Ok(Self { file: DataFile { key, etag, size, storage_class, ..file }, layout, index })
     }
 }
 
@@ -69,11 +71,13 @@ pub(crate) struct PreviousTable<'a> {
 pub(crate) struct TableBuilder {
     url: ObjectLocation,
     files: Vec<DataFile>,
-    encoded_indexes: Vec<Option<Bytes>>,
+    indexes: Vec<IndexSource>,
     encoded_layouts: Vec<Bytes>,
     layouts: Vec<FileLayout>,
     columns: Vec<TableColumn>,
     snapshot: Option<SnapshotRecord>,
+    /// The finished manifests, by the index of their first file.
+    manifests: BTreeMap<usize, BuiltManifest>,
 }
 
 impl TableBuilder {
@@ -106,52 +110,52 @@ impl TableBuilder {
     pub fn with_columns(url: ObjectLocation, indexed_files: Vec<IndexedFile>, columns: &[TableColumn]) -> Result<Self> {
         let encoded_layouts = indexed_files.iter().map(|indexed| &indexed.layout).unique().cloned().collect_vec();
         let layout_indices: HashMap<&Bytes, u32> = encoded_layouts.iter().zip(0..).collect();
-        let (files, encoded_indexes): (Vec<_>, _) = (indexed_files.into_iter())
-            .map(|indexed| {
-                (DataFile { layout_index: layout_indices[&indexed.layout], ..indexed.file }, indexed.encoded_index)
-            })
+        let (files, indexes): (Vec<_>, _) = (indexed_files.into_iter())
+            .map(|indexed| (DataFile { layout_index: layout_indices[&indexed.layout], ..indexed.file }, indexed.index))
             .unzip();
-        let layouts = encoded_layouts.iter().map(|bytes| FileLayout::decode(bytes)).collect::<Result<Vec<_>, _>>();
-        let layouts = layouts.map_err(|error| CatalogError::CorruptRecord(error.to_string()))?;
+        let layouts = decode_layouts(&encoded_layouts)?;
         let columns = columns.iter().map(remove_hint).collect();
-        Ok(Self { url, files, encoded_indexes, encoded_layouts, layouts, columns, snapshot: None })
+        Ok(Self { url, files, indexes, encoded_layouts, layouts, columns, snapshot: None, manifests: BTreeMap::new() })
     }
 
-    /// Returns a record whose new manifests are inline.
-    pub async fn build_record(
-        mut self,
-        store: &dyn ObjectStore,
-        previous: Option<&PreviousTable<'_>>,
-    ) -> Result<TableRecord> {
-        let file_ranges = divide_into_manifests(&self.files);
-        let first_hint_manifest = file_ranges.len().saturating_sub(HINT_MANIFEST_COUNT);
-        let (mut manifests, mut summaries) = (Vec::new(), Vec::new());
-        if let Some(previous) = previous {
-            let reused_count = self.count_unchanged_manifests(previous, &file_ranges[..first_hint_manifest]);
-            self.load_indexes(store, &previous.record.manifests[reused_count..]).await?;
-            if reused_count > 0 {
-                let previous_summaries = previous.record.describe_manifests(&(0..self.columns.len()).collect_vec())?;
-                summaries.push(previous_summaries.take_containers(&(0..reused_count as u32).collect_vec())?);
-                manifests.extend_from_slice(&previous.record.manifests[..reused_count]);
-            }
+    /// Returns the files of each manifest, and separately those of the last ones, which give the hints.
+    fn divide_files(&self) -> (Vec<Range<usize>>, Vec<Range<usize>>) {
+        let mut file_ranges = divide_into_manifests(&self.files);
+        let hint_ranges = file_ranges.split_off(file_ranges.len().saturating_sub(HINT_MANIFEST_COUNT));
+        (file_ranges, hint_ranges)
+    }
+
+    /// Takes over the unchanged manifests of `previous`, and the indexes in its others.
+    pub async fn reuse_manifests(&mut self, store: &dyn ObjectStore, previous: &PreviousTable<'_>) -> Result<()> {
+        let (file_ranges, _) = self.divide_files();
+        let (reused, replaced) =
+            previous.record.manifests.split_at(self.count_unchanged_manifests(previous, &file_ranges));
+        let summaries = previous.record.describe_manifests(&(0..previous.record.columns.len()).collect_vec())?;
+        for (index, manifest) in reused.iter().enumerate() {
+            self.manifests
+                .insert(file_ranges[index].start, (manifest.clone(), summaries.take_containers(&[index as u32])?));
         }
-        let mut built = self.build_manifests_in_parallel(&file_ranges[manifests.len()..first_hint_manifest])?;
+        self.load_indexes(store, replaced).await
+    }
+
+    /// Builds the missing manifests, which are inline in the returned record.
+    pub async fn build_record(mut self, store: &dyn ObjectStore) -> Result<TableRecord> {
+        let (mut file_ranges, hint_ranges) = self.divide_files();
+        file_ranges.retain(|range| !self.manifests.contains_key(&range.start));
+        let built = self.build_manifests_in_parallel(&file_ranges)?;
+        self.manifests.extend(file_ranges.iter().map(|range| range.start).zip(built));
         let mut hints = HintCollector::new(self.columns.len());
-        for file_range in &file_ranges[first_hint_manifest..] {
-            built.push(self.build_manifest(file_range.clone(), Some(&mut hints))?);
+        self.read_footers(store, hint_ranges[0].start..self.files.len()).await?;
+        for file_range in hint_ranges {
+            self.manifests.insert(file_range.start, self.build_manifest(file_range, Some(&mut hints))?);
         }
-        for (manifest, summary) in built {
-            manifests.push(manifest);
-            summaries.push(summary);
-        }
+        let (manifests, summaries): (Vec<_>, Vec<_>) = self.manifests.into_values().unzip();
         let Self { url, files, encoded_layouts, mut columns, snapshot, .. } = self;
         let sort_hint = hints.infer_sort_columns(&columns);
         for (index, column) in columns.iter_mut().enumerate() {
             column.distinct_count_hint = hints.estimate_distinct_count(index, sort_hint.first() == Some(&index));
         }
-        let encode_column = |column: &ColumnStatistics| encode_arrays(column.to_arrays()).map(Bytes::from);
-        let manifest_statistics =
-            Containers::concatenate(&summaries)?.columns.iter().map(encode_column).try_collect()?;
+        let manifest_statistics = Containers::concatenate(&summaries)?.encode_columns()?;
         let byte_count = files.iter().map(|file| file.size).sum();
         Ok(TableRecord {
             url,
@@ -179,15 +183,32 @@ impl TableBuilder {
         let file_indices: HashMap<&str, usize> = self.files.iter().map(|file| file.key.as_str()).zip(0..).collect();
         while let Some(files) = reads.try_next().await? {
             for (file, encoded_index) in files {
-                if let Some(&file_index) = file_indices.get(file.key.as_str()) {
-                    self.encoded_indexes[file_index].get_or_insert(encoded_index);
+                if let Some(&file_index) = file_indices.get(file.key.as_str())
+                    && self.indexes[file_index] == IndexSource::PreviousManifest
+                {
+                    self.indexes[file_index] = IndexSource::Encoded(encoded_index);
                 }
             }
         }
         Ok(())
     }
 
-    fn build_manifests_in_parallel(&self, file_ranges: &[Range<usize>]) -> Result<Vec<(ManifestRecord, Containers)>> {
+    /// Fills in the indexes in `file_range` that only footers hold.
+    async fn read_footers(&mut self, store: &dyn ObjectStore, file_range: Range<usize>) -> Result<()> {
+        let mut reads = Vec::new();
+        for (file, index) in std::iter::zip(&self.files[file_range.clone()], &mut self.indexes[file_range]) {
+            let location = locate_file(&self.url.bucket, &file.key);
+            reads.extend((*index == IndexSource::Footer).then_some(async move {
+                let object = PinnedObject { location, etag: file.etag.clone(), size: file.size };
+                let (file_index, _) = read_footer(object.create_reader(store), Some(file.footer_length)).await?;
+                *index = IndexSource::Encoded(postcard::to_stdvec(&file_index)?.into());
+                Ok(())
+            }));
+        }
+        futures::stream::iter(reads).buffer_unordered(CONCURRENT_FOOTER_COUNT).try_collect().await
+    }
+
+    fn build_manifests_in_parallel(&self, file_ranges: &[Range<usize>]) -> Result<Vec<BuiltManifest>> {
         let thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREAD_COUNT);
         let build_manifests = |file_ranges: &[Range<usize>]| -> Result<Vec<_>> {
             file_ranges.iter().map(|file_range| self.build_manifest(file_range.clone(), None)).collect()
@@ -201,15 +222,13 @@ impl TableBuilder {
     }
 
     /// Returns the manifest, and its statistics as one container.
-    fn build_manifest(
-        &self,
-        file_range: Range<usize>,
-        mut hints: Option<&mut HintCollector>,
-    ) -> Result<(ManifestRecord, Containers)> {
-        let encoded_indexes: Option<Vec<&Bytes>> =
-            self.encoded_indexes[file_range.clone()].iter().map(Option::as_ref).collect();
-        let encoded_indexes = encoded_indexes
-            .ok_or_else(|| CatalogError::CorruptRecord("a manifest lacks the index of a file".into()))?;
+    fn build_manifest(&self, file_range: Range<usize>, mut hints: Option<&mut HintCollector>) -> Result<BuiltManifest> {
+        let encoded_indexes: Vec<&Bytes> = (self.indexes[file_range.clone()].iter())
+            .map(|index| match index {
+                IndexSource::Encoded(bytes) => Ok(bytes),
+                _ => Err(CatalogError::CorruptRecord("a manifest lacks the index of a file".into())),
+            })
+            .try_collect()?;
         let files = &self.files[file_range];
         let mut parts = vec![Containers::create_empty(self.columns.iter().map(|column| &column.data_type))];
         let mut row_group_ranges: Vec<Range<usize>> = Vec::new();
@@ -234,6 +253,11 @@ impl TableBuilder {
             file_statistics.merge_all()?,
         ))
     }
+}
+
+fn decode_layouts(encoded_layouts: &[Bytes]) -> Result<Vec<FileLayout>> {
+    let layouts = encoded_layouts.iter().map(|bytes| FileLayout::decode(bytes)).try_collect();
+    layouts.map_err(|error| CatalogError::CorruptRecord(error.to_string()))
 }
 
 fn remove_hint(column: &TableColumn) -> TableColumn {
@@ -269,7 +293,7 @@ pub async fn index_objects(
     objects: Vec<ObjectSummary>,
     options: &SchemaOptions,
 ) -> Result<TableRecord> {
-    TableBuilder::new(url.clone(), read_indexes(store, url, objects).await?, options)?.build_record(store, None).await
+    TableBuilder::new(url.clone(), read_indexes(store, url, objects).await?, options)?.build_record(store).await
 }
 
 /// Skips the objects that are not Parquet files.
@@ -280,7 +304,5 @@ pub(crate) async fn read_indexes(
 ) -> Result<Vec<IndexedFile>> {
     let reads = objects.iter().map(|object| index_object(store, PinnedObject::new(&url.bucket, object))).collect_vec();
     let indexes: Vec<_> = futures::stream::iter(reads).buffered(CONCURRENT_FOOTER_COUNT).try_collect().await?;
-    std::iter::zip(objects, indexes)
-        .filter_map(|(object, index)| Some(IndexedFile::new(object, index?.into())))
-        .collect()
+    std::iter::zip(objects, indexes).filter_map(|(object, index)| Some(IndexedFile::new(object, &index?))).collect()
 }
