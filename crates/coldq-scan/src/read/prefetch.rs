@@ -24,6 +24,8 @@ use super::{OpenFile, ReadContext};
 use crate::Split;
 
 const MIB: u64 = 1 << 20;
+/// A shorter scan requests everything at once, because a second round trip would be much of its time.
+const MAX_SHORT_SCAN_BYTES: u64 = 64 * MIB;
 const MAX_IN_FLIGHT_REQUEST_COUNT: usize = 96;
 const CONCURRENT_FILE_COUNT: usize = 64;
 const MAX_PLANNED_ROW_GROUP_COUNT: usize = 1024;
@@ -74,6 +76,7 @@ struct FetchUnit {
 struct StartedUnit {
     unit: FetchUnit,
     request_count: usize,
+    needed_bytes: u64,
     arrival_time: Instant,
     reservation: BufferReservation,
 }
@@ -86,6 +89,7 @@ pub(super) struct Prefetcher {
     scan_bytes: u64,
     /// The part of `scan_bytes` that units have taken.
     planned_bytes: u64,
+    is_short: bool,
     window: PrefetchWindow,
     /// The fraction of recent row groups that had output rows.
     match_fraction: f64,
@@ -102,14 +106,16 @@ impl Prefetcher {
     pub fn new(context: Arc<ReadContext>, files: Vec<(Arc<OpenFile>, Vec<Split>)>) -> Self {
         let scan_bytes = files.iter().flat_map(|(_, splits)| splits).map(|split| split.byte_count).sum();
         let has_best_keys = files.iter().flat_map(|(_, splits)| splits).all(|split| split.best_key.is_some());
+        let request_worth_bytes = files.first().map_or(0, |(file, _)| file.compute_request_worth());
         let file_context = Arc::clone(&context);
         let file_plans =
             futures::stream::iter(files).map(move |(file, splits)| plan_file(Arc::clone(&file_context), file, splits));
         let concurrent_file_count = if context.definition.limit.is_some() { 4 } else { CONCURRENT_FILE_COUNT };
         Self {
-            window: PrefetchWindow::new(scan_bytes, has_best_keys, context.max_buffered_bytes / 2),
+            window: PrefetchWindow::new(scan_bytes, has_best_keys, request_worth_bytes, context.max_buffered_bytes / 2),
             scan_bytes,
             planned_bytes: 0,
+            is_short: !has_best_keys && scan_bytes <= MAX_SHORT_SCAN_BYTES.min(context.max_buffered_bytes / 2),
             context,
             file_plans: file_plans.buffered(concurrent_file_count).boxed().fuse(),
             match_fraction: 1.0,
@@ -159,8 +165,8 @@ impl Prefetcher {
         let plan = unit.plans.pop_front().filter(|plan| !self.context.is_outranked(&plan.best_key));
         let row_group = plan.map(|plan| FetchedRowGroup { plan, bytes: Arc::clone(bytes) });
         if unit.plans.is_empty() {
-            let StartedUnit { reservation, arrival_time, .. } = entry.remove().0;
-            self.window.record_decoded_unit(reservation.0, arrival_time);
+            let StartedUnit { reservation, needed_bytes, arrival_time, .. } = entry.remove().0;
+            self.window.record_decoded_unit(reservation.0, needed_bytes, arrival_time);
             self.consumed_bytes += reservation.0;
             self.consumed_unit_count += 1;
         }
@@ -190,6 +196,8 @@ impl Prefetcher {
         // Under a limit, the scan reads ahead only as much as it has already consumed without reaching the limit.
         let max_buffered_bytes = match self.context.definition.limit {
             Some(_) => self.consumed_bytes.clamp(1, self.window.get_byte_count()),
+            // The window then limits only the gaps.
+            None if self.is_short && self.consumed_bytes == 0 => self.window.get_byte_count() + self.planned_bytes,
             None => self.window.get_byte_count(),
         };
         let buffered_bytes = self.started_bytes - self.consumed_bytes;
@@ -253,8 +261,13 @@ impl Prefetcher {
         let requests = unit.limits.plan_requests(&ranges);
         let (context, request_count, byte_count) = (Arc::clone(&self.context), requests.len(), count_bytes(&requests));
         let arrival_time = estimate_arrival_time(&unit.file.rate_share, request_count, byte_count);
-        let started =
-            StartedUnit { unit, request_count, arrival_time, reservation: BufferReservation::new(byte_count) };
+        let started = StartedUnit {
+            unit,
+            request_count,
+            needed_bytes: count_bytes(&ranges),
+            arrival_time,
+            reservation: BufferReservation::new(byte_count),
+        };
         self.started_bytes += byte_count;
         self.in_flight_request_count += started.request_count;
         let fetch = async move {

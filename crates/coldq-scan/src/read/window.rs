@@ -11,21 +11,22 @@ use tokio::time::Instant;
 
 const MIB: u64 = 1 << 20;
 /// Small, because the first use of each MiB of memory costs about 1 ms in page faults.
-const INITIAL_WINDOW_BYTES: u64 = 24 * MIB;
+const INITIAL_WINDOW_BYTES: u64 = 16 * MIB;
 /// The first row groups of a scan for top rows often exclude all others.
 const TOP_ROWS_WINDOW_BYTES: u64 = 2 * MIB;
-/// A shorter scan requests everything at once, because a second round trip would be much of its time.
-const MAX_SHORT_SCAN_BYTES: u64 = 64 * MIB;
+const MIN_WINDOW_BYTES: u64 = 8 * MIB;
 /// Over a second of a worker's sustained link, to ride out a slow request.
 const MAX_WINDOW_BYTES: u64 = 96 * MIB;
 
 const CONNECTION_BYTES_PER_SECOND: f64 = 55.0 * MIB as f64;
 /// The first byte of the slowest among a few dozen requests.
 const INITIAL_DELAY_SECONDS: f64 = 0.1;
-/// A longer delay comes from a queue: it is twice the time that a hedged request takes.
-const SATURATED_DELAY_SECONDS: f64 = 0.3;
+/// A longer delay comes from a queue: it is three times the time that a hedged request takes.
+const SATURATED_DELAY_SECONDS: f64 = 0.4;
 /// A longer delay is usually a consumer that has paused, such as a join that reads its other input.
-const MAX_DELAY_SECONDS: f64 = 1.0;
+const MAX_DELAY_SECONDS: f64 = 2.0;
+/// A longer backlog would make a [`RateShare`] exceed its planned rate.
+const MAX_CREDIT_SECONDS: f64 = 0.45;
 
 pub(super) struct PrefetchWindow {
     /// The most requested and fetched bytes that await decoding.
@@ -46,13 +47,10 @@ pub(super) fn estimate_arrival_time(share: &RateShare, request_count: usize, byt
 }
 
 impl PrefetchWindow {
-    pub fn new(scan_bytes: u64, is_top_rows_scan: bool, max_byte_count: u64) -> Self {
+    pub fn new(scan_bytes: u64, is_top_rows_scan: bool, request_worth_bytes: u64, max_byte_count: u64) -> Self {
         let max_byte_count = max_byte_count.min(MAX_WINDOW_BYTES);
-        let byte_count = match scan_bytes {
-            _ if is_top_rows_scan && scan_bytes > 4 * TOP_ROWS_WINDOW_BYTES => TOP_ROWS_WINDOW_BYTES,
-            ..=MAX_SHORT_SCAN_BYTES => INITIAL_WINDOW_BYTES.max(scan_bytes + scan_bytes / 8),
-            _ => INITIAL_WINDOW_BYTES,
-        };
+        let is_small = is_top_rows_scan && scan_bytes > 4 * TOP_ROWS_WINDOW_BYTES;
+        let byte_count = if is_small { TOP_ROWS_WINDOW_BYTES } else { INITIAL_WINDOW_BYTES.max(request_worth_bytes) };
         Self {
             byte_count: byte_count.min(max_byte_count),
             max_byte_count,
@@ -67,7 +65,7 @@ impl PrefetchWindow {
 
     /// Returns the requests that `share` has, or gains before the window's current contents are decoded.
     pub fn count_affordable_requests(&self, share: &RateShare) -> f64 {
-        share.count_available_requests() + share.get_requests_per_second() * self.delay_seconds
+        share.count_available_requests() + share.get_requests_per_second() * self.delay_seconds.min(MAX_CREDIT_SECONDS)
     }
 
     pub fn record_stall(&mut self) {
@@ -75,14 +73,21 @@ impl PrefetchWindow {
     }
 
     /// `arrival_time` is the unit's result of [`estimate_arrival_time`].
-    pub fn record_decoded_unit(&mut self, unit_bytes: u64, arrival_time: Instant) {
+    pub fn record_decoded_unit(&mut self, unit_bytes: u64, needed_bytes: u64, arrival_time: Instant) {
         let weight = (2.0 * unit_bytes as f64 / self.byte_count as f64).clamp(0.1, 0.7);
         let delay_seconds = arrival_time.elapsed().as_secs_f64().min(MAX_DELAY_SECONDS);
         self.delay_seconds += weight * (delay_seconds - self.delay_seconds);
         let has_stalled = std::mem::take(&mut self.has_stalled);
-        if has_stalled && (self.delay_seconds < SATURATED_DELAY_SECONDS || self.byte_count < INITIAL_WINDOW_BYTES) {
-            let grown_bytes = (self.byte_count + 2 * unit_bytes).max(INITIAL_WINDOW_BYTES.min(3 * self.byte_count));
-            self.byte_count = grown_bytes.min(self.max_byte_count);
-        }
+        let headroom = 1.0 - delay_seconds.max(self.delay_seconds) / SATURATED_DELAY_SECONDS;
+        let byte_count = if has_stalled && self.byte_count < MIN_WINDOW_BYTES {
+            3 * self.byte_count
+        } else if has_stalled && headroom > 0.0 {
+            self.byte_count + (2.0 * headroom * unit_bytes as f64) as u64
+        } else {
+            // A queue of needed bytes does no harm.
+            let gap_bytes = (-headroom).clamp(0.0, 1.0) * (unit_bytes - needed_bytes) as f64;
+            self.byte_count.saturating_sub(gap_bytes as u64).max(MIN_WINDOW_BYTES.min(self.byte_count))
+        };
+        self.byte_count = byte_count.min(self.max_byte_count);
     }
 }

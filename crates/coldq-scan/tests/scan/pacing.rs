@@ -27,7 +27,7 @@ struct SlowLink {
 #[async_trait]
 impl ObjectStore for SlowLink {
     async fn get_object(&self, location: &ObjectLocation, options: GetOptions) -> Result<GetOutput, CloudError> {
-        let discarded_bytes = options.discarded_ranges.count_bytes();
+        let (discarded_bytes, progress) = (options.discarded_ranges.count_bytes(), Arc::clone(&options.progress));
         let output = self.store.get_object(location, options).await?;
         let (start_time, byte_count) =
             (Instant::now() + Duration::from_millis(30), output.body.len() as f64 + discarded_bytes as f64);
@@ -35,7 +35,12 @@ impl ObjectStore for SlowLink {
         *idle_time = start_time.max(*idle_time) + Duration::from_secs_f64(byte_count / self.bytes_per_second);
         let end_time = (start_time + Duration::from_secs_f64(byte_count / 55e6)).max(*idle_time);
         drop(idle_time);
-        sleep_until(end_time).await;
+        sleep_until(start_time).await;
+        // Without progress, the request would be hedged.
+        while Instant::now() < end_time {
+            progress.record_bytes(1);
+            sleep_until(end_time.min(Instant::now() + Duration::from_millis(100))).await;
+        }
         Ok(output)
     }
 
@@ -80,14 +85,12 @@ async fn a_task_uses_both_its_request_rate_and_its_link() -> Result<()> {
             let byte_count = ROW_GROUP_COUNT * needed_bytes + (ROW_GROUP_COUNT - request_count) * gap_bytes;
             (request_count * f64::from(task_count) / 4950.0 - 1.0).max(byte_count / bytes_per_second)
         };
+        // Fewer requests would exceed 32 MiB each.
         let best_seconds =
-            (1..=ROW_GROUP_COUNT as u32).map(|count| compute_seconds(count.into())).fold(f64::MAX, f64::min);
+            (13..=ROW_GROUP_COUNT as u32).map(|count| compute_seconds(count.into())).fold(f64::MAX, f64::min);
         let seconds = start_time.elapsed().as_secs_f64();
-        eprintln!(
-            "PACE {task_count} {bytes_per_second} {seconds:.2} best {best_seconds:.2} {request_count} {byte_count}"
-        );
         assert!(
-            std::env::var("PACE").is_ok() || seconds < 1.4 * best_seconds,
+            seconds < 1.4 * best_seconds,
             "task_count={task_count}, bytes_per_second={bytes_per_second}: seconds={seconds}, \
              best_seconds={best_seconds}, request_count={request_count}, byte_count={byte_count}"
         );
