@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use coldq_profile::Impairment;
 use futures::StreamExt;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
@@ -35,10 +36,10 @@ const ADOPTION_TIMEOUT: Duration = Duration::from_secs(30);
 /// Few, so that repair leaves most of a small machine to the clients.
 const CONCURRENT_COPY_COUNT: usize = 4;
 const MAX_ADOPTION_ATTEMPTS: usize = 8;
-/// At full speed, rebuilding one node takes a third of its group's network. While the network is busy, a block that
-/// survives this many further losses therefore waits for `BUSY_MOVE_DELAY`, which leaves a tenth of that traffic.
+/// At full speed, rebuilding one node takes a third of its group's network. A block that survives this many further
+/// losses therefore waits for `MOVE_DELAY`, unless its node is unreachable and the network is idle.
 const MIN_SPARE_FILES_FOR_DELAY: usize = 2;
-const BUSY_MOVE_DELAY: Duration = Duration::from_secs(1);
+const MOVE_DELAY: Duration = Duration::from_secs(1);
 
 pub async fn reconcile_periodically(node: Arc<BlockNode>, interval: Duration) {
     let mut retry_interval = MIN_RECONCILE_INTERVAL;
@@ -213,8 +214,10 @@ impl BlockNode {
         blocks.retain(|located| is_readable(old_node) || count_spare_files(located).is_some());
         blocks.sort_by_cached_key(count_spare_files);
         let move_shard = async |index: usize| {
-            if self.health.is_network_busy() && count_spare_files(&blocks[index]) >= Some(MIN_SPARE_FILES_FOR_DELAY) {
-                sleep(BUSY_MOVE_DELAY).await;
+            let is_unreachable = self.health.get_impairment(old_node) == Some(Impairment::Unreachable);
+            let can_wait = !is_unreachable || self.health.is_network_busy();
+            if can_wait && count_spare_files(&blocks[index]) >= Some(MIN_SPARE_FILES_FOR_DELAY) {
+                sleep(MOVE_DELAY).await;
             }
             self.move_shard(&blocks[index], old_node).await
         };
