@@ -25,8 +25,8 @@ from benchmarks.report import write_json
 from benchmarks.workload import Workload
 from harness.cloud import Cloud
 
-# About five files, or 10 s of one core.
-QUOTES_PER_LOAD_ITEM = 40_000_000
+# Three files, or 7 s of one core.
+QUOTES_PER_LOAD_ITEM = 24_000_000
 # One generator encodes while the other starts or waits for its last upload.
 LOAD_THREAD_COUNT = 2
 
