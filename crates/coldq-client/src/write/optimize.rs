@@ -15,6 +15,11 @@ use super::optimize_units::divide_into_units;
 use crate::session::text::quote_name;
 use crate::{Change, ClientError, Connection, PreparedStatement, QueryOptions, QueryWatcher, Result};
 
+/// Each task writes its own files, so it gets as many rows as it can sort in memory: this many values take about 700 MB.
+const TASK_VALUE_COUNT: u64 = 40_000_000;
+/// Bounds the rows of a task whose values are long.
+const TASK_INPUT_BYTES: u64 = 128 << 20;
+
 pub struct TableOptimizer<'a> {
     pub connection: &'a Connection,
     pub table_name: &'a str,
@@ -38,6 +43,11 @@ fn find_column(table: &TableRecord, name: &str) -> Result<usize> {
         let names = table.columns.iter().map(|column| &column.name).join(", ");
         ClientError::Planning(format!("the table has no column `{name}`; its columns are: {names}"))
     })
+}
+
+fn choose_task_count(input: &TableRecord) -> u64 {
+    let value_count = input.get_row_count() * input.columns.len() as u64;
+    value_count.div_ceil(TASK_VALUE_COUNT).max(input.byte_count.div_ceil(TASK_INPUT_BYTES))
 }
 
 impl TableOptimizer<'_> {
@@ -108,8 +118,11 @@ impl TableOptimizer<'_> {
         let query = format!("SELECT {select_list} FROM {} ORDER BY {keys}", quote_name(self.table_name));
         let (sql, table) = (label_query("table optimize", &query), Arc::new(table));
         version.insert_table(self.table_name, Arc::clone(&table));
+        let mut connection = self.connection.clone();
+        let max_task_count = &mut connection.cost_model.max_task_count;
+        *max_task_count = choose_task_count(&table).min((*max_task_count).into()) as u32;
         let statement =
-            self.connection.prepare_query(&sql, &self.options, Some(&version), Some(&sink), self.watcher).await?;
+            connection.prepare_query(&sql, &self.options, Some(&version), Some(&sink), self.watcher).await?;
         Ok(OptimizeStep { statement, input_files, sink, record, table })
     }
 
