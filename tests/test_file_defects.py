@@ -218,6 +218,7 @@ def test_a_stored_column_decides_whether_a_plus_sign_is_a_space(cloud, tmp_path)
     [
         ("t/metadata/00001-a.metadata.json", b"{}", "t/data"),
         ("t/metadata/v1.metadata.json", b"{}", "t/data/day=1"),
+        ("metadata/snap-1.avro", b"", "t/data/day=1"),
         (f"t/data/_delta_log/{1:020}.json", b"{}", "t/data/day=1"),
         (f"t/data/_delta_log/{1:020}.json", b"{}", ""),
         (f"t/data/_delta_log/{0:020}.json", b'{"metaData":{"schemaString":""}}', "t/data/day=1"),

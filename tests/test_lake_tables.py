@@ -5,8 +5,10 @@ import json
 import struct
 import uuid
 import zlib
-from datetime import UTC, date, datetime
+from datetime import UTC, date, datetime, time
 from decimal import Decimal
+from pathlib import Path
+from urllib.parse import quote
 
 import duckdb
 import pyarrow as pa
@@ -189,6 +191,35 @@ def test_delta_column_mapping_follows_swapped_and_recreated_names(lake, mode):
     assert_tables_equal(lake.run_query("FROM t"), lake.read_delta().select(expected[0]))
 
 
+def test_delta_files_of_spark_and_of_narrower_types_get_the_types_of_the_log(lake):
+    stored = TYPED_ROWS.select(["id", "ratio", "price", "day", "ts"])
+    stored = stored.append_column("event", pa.StructArray.from_arrays([stored["ts"].chunk(0)], ["ts"]))
+    widened_types = {"id": pa.int64(), "ratio": pa.float64(), "price": pa.decimal128(20, 4), "day": pa.timestamp("us")}
+    expected = stored.cast(
+        pa.schema((field.name, widened_types.get(field.name, field.type)) for field in stored.schema)
+    )
+    write_deltalake(lake.path, expected)
+    parquet.write_table(stored, lake.path / lake.find_delta_action("add")["path"], use_deprecated_int96_timestamps=True)
+    assert_tables_equal(lake.run_query("FROM '@'"), expected)
+    sql = "SELECT id FROM '@' WHERE price = 12.25 AND day < '1960-01-01 01:00' AND ts > '2026-01-05 09:30:00+00'"
+    assert lake.run_query(sql)["id"].to_pylist() == [2]
+
+
+def test_delta_table_at_the_root_of_a_bucket_is_read_from_its_checkpoint_alone(lake):
+    """Like a shallow clone, it also has a file in another bucket."""
+    write_deltalake(lake.path, pa.table({"id": [1]}))
+    lake.upload_table()
+    added = lake.find_delta_action("add")
+    lake.commit_delta(1, {"add": {**added, "path": f"s3a://{quote(lake.url.removeprefix('s3://'))}/{added['path']}"}})
+    DeltaTable(lake.path).create_checkpoint()
+    (lake.path / "_delta_log" / f"{0:020}.json").unlink()
+    client, bucket = lake.cloud.create_client(), uuid.uuid4().hex
+    client.create_bucket(Bucket=bucket)
+    for path in lake.path.rglob("*.*"):
+        client.upload_file(str(path), bucket, str(path.relative_to(lake.path)))
+    assert lake.run_query(f"CREATE VIEW v AS FROM delta_scan('s3://{bucket}'); FROM v")["id"].to_pylist() == [1, 1]
+
+
 def test_delta_deletion_vectors_are_applied(lake):
     write_deltalake(lake.path, NUMBERS.slice(100, 1))
     parquet.write_table(NUMBERS, lake.path / "numbers.parquet", row_group_size=1000, write_page_index=True)
@@ -268,6 +299,26 @@ def test_iceberg_columns_are_matched_by_field_id(lake):
     expected = [{"ask": 1, "bid": 10, "size": sizes[0].as_py(), "legs": [{"x": 2}], "note": None}]
     assert lake.run_query("FROM t WHERE bid = 10 AND note IS NULL").to_pylist() == expected
     assert table.scan().to_arrow().to_pylist() == expected
+
+
+def test_iceberg_table_that_is_written_in_the_store_may_have_its_data_elsewhere(lake, monkeypatch):
+    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+    variables = lake.cloud.loader_variables
+    settings = {
+        "s3.endpoint": variables["AWS_ENDPOINT_URL_S3"],
+        "s3.access-key-id": variables["AWS_ACCESS_KEY_ID"],
+        "s3.secret-access-key": variables["AWS_SECRET_ACCESS_KEY"],
+        "s3.region": variables["AWS_REGION"],
+        "s3.resolve-region": "false",
+    }
+    catalog = SqlCatalog("test", uri=f"sqlite:///{lake.path.parent}/catalog.db", **settings)
+    catalog.create_namespace("test")
+    row = {"key": uuid.uuid4(), "clock": time(9, 30), "total": Decimal(10**37), "code": b"ab"}
+    types = {"key": pa.uuid(), "clock": pa.time64("us"), "total": pa.decimal128(38, 0), "code": pa.binary(2)}
+    rows, url = pa.Table.from_pylist([row], pa.schema(types)), f"s3://{lake.cloud.bucket}/{row['key']}"
+    catalog.create_table("test.t", rows.schema, f"{url}/t", properties={"write.data.path": f"{url}/files"}).append(rows)
+    actual = lake.cloud.run_query(f"FROM '{url}/t' WHERE key = '{row['key']}'").table
+    assert actual.to_pylist() == [{**row, "key": str(row["key"])}]
 
 
 class DeleteManifestWriter(ManifestWriterV2):
@@ -352,19 +403,39 @@ def test_iceberg_deletion_vectors_are_applied_and_verified(lake, numbers_table):
         lake.run_query("FROM '@'")
 
 
+def upgrade_metadata(table, old_text, new_text):
+    """pyiceberg does not write format version 3."""
+    path = Path(table.metadata_location.removeprefix("file://"))
+    metadata = json.dumps({**json.loads(path.read_text()), "format-version": 3, "next-row-id": 0})
+    path.write_text(metadata.replace(old_text, new_text))
+
+
+def test_iceberg_format_version_3_has_nanosecond_timestamps_and_its_variants_are_refused(lake):
+    table = lake.create_iceberg(pa.schema({"ts": pa.timestamp("us", "UTC")}))
+    table.append(TYPED_ROWS.select(["ts"]))
+    field = pa.field("ts", pa.timestamp("ns", "UTC"), metadata={"PARQUET:field_id": "1"})
+    expected = pa.table([range(4)], pa.schema([field]))
+    parquet.write_table(expected, next(lake.path.rglob("*.parquet")))
+    upgrade_metadata(table, '"timestamptz"', '"timestamptz_ns"')
+    assert_tables_equal(lake.run_query("FROM '@'"), expected)
+    upgrade_metadata(table, '"timestamptz_ns"', '"variant"')
+    with pytest.raises(CommandError, match="column `ts` has the unsupported type variant"):
+        lake.run_query("FROM '@'")
+
+
 def test_column_that_an_iceberg_file_lacks_has_its_partition_value_or_initial_default(lake):
-    table = lake.create_iceberg(TYPED_ROWS.schema)
+    rows = TYPED_ROWS.select(["id", *PARTITION_COLUMNS])
+    table = lake.create_iceberg(rows.schema)
     partition_columns = [name for name in PARTITION_COLUMNS if name != "ratio"]
     with table.update_spec() as spec:
         for name in partition_columns:
             spec.add_identity(name)
-    table.append(TYPED_ROWS)
+    table.append(rows)
     table.update_schema().add_column("venue", StringType()).commit()
     for path in lake.path.rglob("*.parquet"):
         parquet.write_table(parquet.ParquetFile(path).read().drop_columns(partition_columns), path)
-    path = lake.path / "metadata" / table.metadata_location.rpartition("/")[2]
-    path.write_text(path.read_text().replace('"name":"venue"', '"name":"venue","initial-default":"N"'))
-    assert_tables_equal(lake.run_query("FROM '@'"), TYPED_ROWS.append_column("venue", [["N"] * 4]))
+    upgrade_metadata(table, '"name": "venue"', '"name": "venue", "initial-default": "N"')
+    assert_tables_equal(lake.run_query("FROM '@'"), rows.append_column("venue", [["N"] * 4]))
 
 
 def test_iceberg_equality_deletes_are_refused(lake, numbers_table):

@@ -172,6 +172,9 @@ def test_optimize_keeps_the_order_of_ties_and_rewrites_only_new_days(archive):
     assert "2 steps" in cloud.run_command(*OPTIMIZE, "--dry-run").stdout
     assert cloud.run_command(*OPTIMIZE, "--workers", 2).stdout == "3\n"
     assert run_sql(cloud, "FROM ticks ORDER BY rowid") == expected
+    key = next(key for key in list_keys(cloud, f"{archive.name}/catalog/data/") if key.endswith(".parquet"))
+    metadata = parquet.read_metadata(io.BytesIO(archive.client.get_object(Bucket=cloud.bucket, Key=key)["Body"].read()))
+    assert metadata.row_group(0).sorting_columns == (parquet.SortingColumn(1), parquet.SortingColumn(2))
     assert "0 steps" in cloud.run_command(*OPTIMIZE, "--dry-run").stdout
 
     archive.put_file(DAYS[1], "Z", 400)
@@ -254,3 +257,19 @@ def test_reported_cost_of_copy_includes_its_publishing_query(cloud, tmp_path):
     run_sql(cloud, f"COPY (SELECT 1 AS x) TO 's3://{cloud.bucket}/out-{tmp_path.name}'", "--stats", path)
     costs = [float(row["cost_dollars"]) for row in csv.DictReader(io.StringIO(cloud.run_command("history").stdout))]
     assert len(costs) == 2 and json.loads(path.read_text())["cost_dollars"] == pytest.approx(sum(costs), abs=2e-6)
+
+
+def test_interrupted_expiration_is_completed_by_the_next_run(cloud, tmp_path):
+    """The tables are wide enough for their manifests to be objects."""
+    cloud, prefix = cloud.with_catalog(tmp_path.name), f"{tmp_path.name}/catalog"
+    columns = ", ".join(f"{index} AS c{index}" for index in range(200))
+    run_sql(cloud, f"CREATE TABLE t AS SELECT {columns}; CREATE OR REPLACE TABLE t AS FROM t; INSERT INTO t FROM t")
+    assert len(list_keys(cloud, f"{prefix}/manifests/")) == 3
+    cloud.run_command("gc", "--version-retention", "0s")
+    assert len(list_keys(cloud, f"{prefix}/manifests/")) == 2
+    cloud.create_client().put_object(Bucket=cloud.bucket, Key=f"{prefix}/retained/{1:020}", Body=b"")
+
+    assert "expired 2 dataset versions" in cloud.run_command("gc", "--version-retention", "1h").stderr
+
+    assert list_keys(cloud, f"{prefix}/retained/") == [f"{prefix}/retained/{3:020}"]
+    assert run_sql(cloud, "SELECT sum(c199) FROM t") == ["398"]

@@ -7,9 +7,13 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use crate::listing::has_parquet_extension;
 use crate::{CatalogError, Result};
 
 const FIRST_DELTA_COMMIT: &str = "_delta_log/00000000000000000000.json";
+/// The first page of a log's whole directory could hold only checksums or manifests.
+const LOG_PREFIXES: [&str; 3] = ["_delta_log/0", "metadata/snap-", ".hoodie/"];
+const LISTED_ENTRY_COUNT: usize = 100;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TableFormat {
@@ -53,6 +57,7 @@ impl TableLog {
         let (format, log_directory) = match parent {
             "_delta_log/" if name.split('.').next()?.parse::<u64>().is_ok() => (TableFormat::DeltaLake, parent),
             "metadata/" if name.trim_end_matches(".gz").ends_with(".metadata.json") => (TableFormat::Iceberg, parent),
+            "metadata/" if name.starts_with("snap-") && name.ends_with(".avro") => (TableFormat::Iceberg, parent),
             ".hoodie/" => (TableFormat::Hudi, parent),
             _ if name.starts_with(".hoodie_partition_metadata") => (TableFormat::Hudi, ""),
             _ => return None,
@@ -81,15 +86,21 @@ pub async fn find_logs(store: &dyn ObjectStore, bucket: &str, objects: &[ObjectS
 
 /// Returns the logs of the tables that contain `prefix`, apart from those that a listing of `prefix` shows.
 pub async fn find_enclosing_logs(store: &dyn ObjectStore, prefix: &ObjectLocation) -> Result<Vec<TableLog>> {
+    // Such a URL usually names one file, of which a query may list thousands. No table format names a directory so.
+    if prefix.key.rsplit('/').nth(1).is_some_and(|name| has_parquet_extension(name) && !name.contains('='))
+        && prefix.key.ends_with('/')
+    {
+        return Ok(Vec::new());
+    }
     let mut log_prefixes = Vec::new();
     for root_length in std::iter::once(0).chain(prefix.key.match_indices('/').map(|(index, _)| index + 1)) {
         let (root, path) = prefix.key.split_at(root_length);
         let may_be_in_iceberg_data = path.starts_with("data/") || "data".starts_with(path);
-        let names = ["_delta_log/", ".hoodie"].into_iter().chain(may_be_in_iceberg_data.then_some("metadata/"));
+        let names = LOG_PREFIXES.into_iter().chain(may_be_in_iceberg_data.then_some("metadata/"));
         log_prefixes.extend(names.filter(|_| !path.is_empty()).map(|name| format!("{root}{name}")));
     }
     let list_log = |key| async move {
-        match store.list_page(&ObjectLocation::new(&prefix.bucket, key), None, 1000).await {
+        match store.list_page(&ObjectLocation::new(&prefix.bucket, key), None, LISTED_ENTRY_COUNT).await {
             // A policy may allow listing only `prefix`.
             Err(error) if error.kind == CloudErrorKind::Rejected => Ok(Vec::new()),
             page => find_logs(store, &prefix.bucket, &page?.objects).await,
