@@ -55,4 +55,3 @@ cost limit also holds after a transition. The fees per GiB were checked against 
 
 - A pattern reads all its footers on the client, even if a partition filter keeps one file, because the schema is the union of all.
 - A lone worker's twin doubles the retrieval fee of a look-up. The estimate includes that.
-- A one-commit Delta Lake table may hold uncommitted files, which are read.
