@@ -51,6 +51,13 @@ def test_csv_keeps_nanoseconds_offsets_and_long_identifiers(tables, tmp_path):
     assert completed.stdout == "ts,id\n2026-01-05T14:30:00.000000001Z,98765432109876543210\n"
 
 
+@pytest.mark.parametrize("row", ["2026/01/15;1.234,5;1.500", "15 Jan 2026;1\xa0234,5;1\xa0500", "January 15, 2026;1234,5;1500"])
+def test_csv_with_regional_formats_gives_the_same_values(tables, tmp_path, row):
+    (tmp_path / "t.csv").write_text(f"day;price;size\n{row}\n")
+    completed = tables.run_command("query", "FROM t", f"--table=t={tmp_path}/t.csv")
+    assert completed.stdout == "day,price,size\n2026-01-15,1234.5,1500\n"
+
+
 @pytest.mark.parametrize(
     ("contents", "message"),
     [
@@ -59,6 +66,9 @@ def test_csv_keeps_nanoseconds_offsets_and_long_identifiers(tables, tmp_path):
         (b"a,b\n1,2\n3\n", "line 3 has 1 fields"),
         (b'a,b\n1,"x\n2,y\n', "closing quote"),
         (b"a;b\n1,234;x\n", "thousands or decimals"),
+        (b"a;b\n1.234;x\n", "thousands or decimals"),
+        (b"Orders,,\na,b,c\n1,2,3\n", "does not name column 2"),
+        (b"a,b,c\nx,y,3\nTotal,,3\n", "line 3 is a row of totals"),
         (b"day\n1/5/2026\n", "is ambiguous"),
         (b"a\n\xe9\n", "not UTF-8"),
     ],

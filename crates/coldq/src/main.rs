@@ -1,5 +1,6 @@
 //! The `coldq` command line.
 
+mod csv_columns;
 mod demo;
 mod local_table;
 mod maintenance;
