@@ -8,6 +8,7 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::error::Result;
 use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::expressions::{BinaryExpr, Column, InListExpr, Literal};
+use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::displayable;
 use itertools::Itertools;
 
@@ -22,6 +23,14 @@ pub(crate) fn describe_node(node: &Plan) -> Result<String> {
         replacements.extend(create_replacement(expression));
         Ok(TreeNodeRecursion::Continue)
     })?;
+    if let Some(aggregate) = node.downcast_ref::<AggregateExec>() {
+        for (call, filter) in std::iter::zip(aggregate.aggr_expr(), aggregate.filter_expr()) {
+            let filter = filter.iter().map(|filter| format!(" FILTER (WHERE {})", format_expression(filter))).join("");
+            let arguments = call.expressions().iter().map(format_expression).join(", ");
+            let text = format!("{}({arguments}){filter}", call.fun().name());
+            replacements.extend(call.human_display().map(|display| (display.to_owned(), text)));
+        }
+    }
     for schema in node.children().into_iter().chain([node]).map(|plan| plan.schema()) {
         for (index, field) in schema.fields().iter().enumerate() {
             let texts = [format!("{}@{index}", field.name()), field.name().clone()];
