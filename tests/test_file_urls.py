@@ -1,6 +1,8 @@
 """Files that a query names by URL, patterns, and the removal of tables."""
 
 import uuid
+from datetime import datetime
+from decimal import Decimal
 
 import duckdb
 import pyarrow as pa
@@ -44,6 +46,21 @@ def test_files_named_by_url_give_the_reference_answer(files, tmp_path):
         expected = duckdb.cursor().sql(sql.replace("@", f"{tmp_path}/")).to_arrow_table()
         assert_tables_equal(cloud.run_query(sql.replace("@", url)).table, expected)
     assert cloud.run_query(f"SELECT sum(x) FROM '{url}x [1].parquet'").table.column(0).to_pylist() == [18]
+
+
+def test_footer_functions_describe_files_whose_schemas_conflict(cloud, tmp_path):
+    row = {"x": 1, "s": "a", "price": Decimal("1.25"), "levels": [1.5], "ts": datetime(2026, 1, 5)}
+    parquet.write_table(pa.Table.from_pylist([row, {}, row]), tmp_path / "a.parquet", row_group_size=2)
+    parquet.write_table(pa.table({"x": [True]}), tmp_path / "b.parquet", compression="zstd", write_page_index=True)
+    url = cloud.upload_directory(tmp_path, f"data/{uuid.uuid4().hex}")
+    for function in ["parquet_schema", "parquet_metadata", "parquet_file_metadata"]:
+        actual = cloud.run_query(f"SELECT * REPLACE (file_name[-9:] AS file_name) FROM {function}('{url}*')").table
+        names = [name for name in actual.column_names if name not in ("logical_type", "encodings")]
+        sql = f"SELECT * REPLACE (file_name[-9:] AS file_name) FROM {function}('{tmp_path}/*.parquet')"
+        if function == "parquet_schema":
+            # The format gives the root no repetition, although pyarrow writes one.
+            sql = f"SELECT * REPLACE (if(column_id > 0, repetition_type, NULL) AS repetition_type) FROM ({sql})"
+        assert_tables_equal(actual.select(names), duckdb.cursor().sql(sql).to_arrow_table().select(names))
 
 
 def test_unreadable_url_is_an_error_that_names_the_cause(files):

@@ -51,7 +51,9 @@ def test_csv_keeps_nanoseconds_offsets_and_long_identifiers(tables, tmp_path):
     assert completed.stdout == "ts,id\n2026-01-05T14:30:00.000000001Z,98765432109876543210\n"
 
 
-@pytest.mark.parametrize("row", ["2026/01/15;1.234,5;1.500", "15 Jan 2026;1\xa0234,5;1\xa0500", "January 15, 2026;1234,5;1500"])
+@pytest.mark.parametrize(
+    "row", ["2026/01/15;1.234,5;1.500", "15 Jan 2026;1\xa0234,5;1\xa0500", "January 15, 2026;1234,5;1500"]
+)
 def test_csv_with_regional_formats_gives_the_same_values(tables, tmp_path, row):
     (tmp_path / "t.csv").write_text(f"day;price;size\n{row}\n")
     completed = tables.run_command("query", "FROM t", f"--table=t={tmp_path}/t.csv")

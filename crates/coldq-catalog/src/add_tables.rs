@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
 use bytes::Bytes;
-use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary, StorageClass};
+use coldq_aws::{ObjectLocation, ObjectSummary, StorageClass};
 use coldq_protocol::StageGraph;
 use futures::future::{OptionFuture, try_join_all};
 use futures::{StreamExt, TryStreamExt};
@@ -15,19 +15,15 @@ use itertools::Itertools;
 use crate::index_stage::{PinnedObject, list_index_outputs, plan_index_stage};
 use crate::listing::{Candidates, list_candidate_files};
 use crate::manifest::{ManifestFormat, ManifestStorage};
-use crate::table_builder::{
-    CONCURRENT_MANIFEST_COUNT, IndexSource, IndexedFile, PreviousTable, TableBuilder, read_indexes,
-};
+use crate::table_builder::{CONCURRENT_MANIFEST_COUNT, IndexSource, IndexedFile, PreviousTable, TableBuilder};
 use crate::table_files::{OrphanedCopy, RetainedFile};
 use crate::{
     Catalog, CatalogError, DataFile, DatasetVersion, ManifestRecord, ResolveSnapshot, Result, SchemaOptions, Snapshot,
-    SnapshotSelection, TableLog, TableRecord, locate_file,
+    SnapshotSelection, TableRecord, locate_file,
 };
 
 /// Every query reads the version record, and 32 KiB adds 0.6 ms to that at 50 MiB/s.
 const MAX_INLINE_MANIFEST_BYTES: usize = 32 << 10;
-/// At the client's link speed, this many footers of 50 kB take 10 s.
-const MAX_UNINDEXED_FILE_COUNT: usize = 10_000;
 
 #[derive(Debug, Clone)]
 pub struct TableSource {
@@ -136,40 +132,10 @@ pub async fn remove_tables(catalog: &Catalog, names: &[String]) -> Result<u64> {
     Ok(number.expect("the edit returns a version or an error"))
 }
 
-/// Builds a table that is not in the catalog from the files that `urls`, which is not empty, name now.
-pub async fn index_urls(
-    store: &Arc<dyn ObjectStore>,
-    urls: &[ObjectLocation],
-    options: &SchemaOptions,
-    selection: SnapshotSelection,
-    resolve_snapshot: ResolveSnapshot,
-) -> Result<TableRecord> {
-    let listings =
-        try_join_all(urls.iter().map(|url| list_candidate_files(store, url, selection, resolve_snapshot))).await?;
-    let (mut all_objects, mut only_snapshot) = (Vec::new(), None);
-    for (url, Candidates { mut objects, snapshot, .. }) in urls.iter().zip(listings) {
-        only_snapshot = match snapshot {
-            None if objects.is_empty() => return Err(CatalogError::NoFiles(url.clone())),
-            Some(snapshot) if urls.len() > 1 => {
-                return Err(CatalogError::LoggedFiles(TableLog { format: snapshot.record.format, root: url.clone() }));
-            }
-            snapshot => snapshot,
-        };
-        check_not_archived(url, objects.iter())?;
-        for object in objects.iter_mut().filter(|_| url.bucket != urls[0].bucket) {
-            object.key = ObjectLocation::new(&url.bucket, &object.key).to_string();
-        }
-        all_objects.extend(objects);
-    }
-    if all_objects.len() > MAX_UNINDEXED_FILE_COUNT {
-        let (url, file_count, limit) = (urls[0].clone(), all_objects.len(), MAX_UNINDEXED_FILE_COUNT);
-        return Err(CatalogError::TooManyFiles { url, file_count, limit });
-    }
-    let files = read_indexes(store.as_ref(), &urls[0], all_objects).await?;
-    TableBuilder::from_listing(urls[0].clone(), files, only_snapshot, options)?.build_record(store.as_ref()).await
-}
-
-fn check_not_archived<'a>(url: &ObjectLocation, objects: impl Iterator<Item = &'a ObjectSummary>) -> Result<()> {
+pub(crate) fn check_not_archived<'a>(
+    url: &ObjectLocation,
+    objects: impl Iterator<Item = &'a ObjectSummary>,
+) -> Result<()> {
     let archived = objects.filter(|object| object.storage_class == StorageClass::Archived);
     CatalogError::refuse_archived_files(&url.bucket, archived.map(|object| (object.key.as_str(), object.size)))
 }

@@ -7,17 +7,18 @@ use std::time::{Duration, SystemTime};
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
 use coldq_aws::{ObjectLocation, PutMode, convert_to_unix_ms};
-use coldq_catalog::{DatasetVersion, SchemaOptions, index_urls};
+use coldq_catalog::{DatasetVersion, SchemaOptions, index_urls, map_footers};
 use coldq_encoding::{
     ExchangeError, ResultFile, ResultFileWriter, convert_batch, get_storage_schema, get_table_schema,
 };
 use coldq_protocol::QueryId;
 use coldq_runtime::RuntimeError;
 use coldq_scan::{ParquetTable, open_tables};
-use coldq_sql::{FileSource, References, SharedDefinitions, Tables, list_file_sources};
+use coldq_sql::{FileSource, References, SharedDefinitions, Tables};
 use futures::future::try_join_all;
 use itertools::Itertools;
 
+use crate::footer_tables::describe_footer;
 use crate::{ClientError, Connection, QueryOptions, QueryWatcher, Result};
 
 pub(crate) const RESULT_TABLE_PREFIX: &str = "result_";
@@ -95,6 +96,10 @@ impl Uploads {
     }
 }
 
+fn parse_urls(source: &FileSource) -> Result<Vec<ObjectLocation>> {
+    source.urls.iter().map(|url| url.parse()).try_collect().map_err(ClientError::Planning)
+}
+
 impl Connection {
     pub(crate) async fn open_snapshot(
         &self,
@@ -110,20 +115,29 @@ impl Connection {
                 None => Ok(self.get_catalog().load_version(options.dataset_version).await?),
             }
         };
-        let (version, mut file_tables, mut result_tables, local_tables) = tokio::try_join!(
+        let open_referenced_tables = async |references: &References| {
+            tokio::try_join!(self.open_file_tables(references), self.open_result_tables(&references.table_names))
+        };
+        let local_tables = options.local_tables.iter();
+        let local_tables =
+            local_tables.filter(|table| references.table_names.contains(&table.name.to_lowercase())).cloned().collect();
+        let (version, (mut file_tables, mut result_tables), local_tables) = tokio::try_join!(
             load_version,
-            self.open_file_tables(sql),
-            self.open_result_tables(&references.table_names),
-            self.open_local_tables(&references.table_names, &options.local_tables, uploads),
+            open_referenced_tables(&references),
+            self.upload_tables(local_tables, uploads),
         )?;
         let view_names = version.views.keys().cloned().collect();
-        let statements = references.select_definitions(version.views.clone(), version.macros.clone())?;
-        for statement in &statements {
-            file_tables.extend(self.open_file_tables(statement).await?);
-            result_tables.extend(self.open_result_tables(&References::from_sql(statement)?.table_names).await?);
-        }
+        let (statements, shared_references) =
+            references.select_definitions(version.views.clone(), version.macros.clone())?;
+        let (shared_file_tables, shared_result_tables) = open_referenced_tables(&shared_references).await?;
+        file_tables.extend(shared_file_tables);
+        result_tables.extend(shared_result_tables);
         let (mut tables, mut original_schemas) = (open_tables(&self.cloud.store, &version), BTreeMap::new());
         tables.extend(file_tables.into_iter().map(|(url, table)| (url, table as _)));
+        for references in [&references, &shared_references] {
+            let footer_tables = self.upload_tables(self.read_footer_tables(references).await?, uploads).await?;
+            tables.extend(footer_tables.into_iter().map(|table| (table.name, table.files as _)));
+        }
         let mut shared = SharedDefinitions { statements, view_names, tables: tables.clone() };
         shared.tables.extend(result_tables.iter().map(|table| (table.name.clone(), table.files.clone() as _)));
         for table in result_tables.into_iter().chain(local_tables) {
@@ -134,18 +148,10 @@ impl Connection {
         Ok(Snapshot { dataset_version: version.number, tables, shared, original_schemas })
     }
 
-    /// Uploads the tables that `table_names` has, and adds their objects to `uploads` first.
-    async fn open_local_tables(
-        &self,
-        table_names: &BTreeSet<String>,
-        local_tables: &[LocalTable],
-        uploads: &mut Uploads,
-    ) -> Result<Vec<ExtraTable>> {
+    /// Adds the objects to `uploads` before it writes them.
+    async fn upload_tables(&self, local_tables: Vec<LocalTable>, uploads: &mut Uploads) -> Result<Vec<ExtraTable>> {
         let mut tables = Vec::new();
         for table in local_tables {
-            if !table_names.contains(&table.name.to_lowercase()) {
-                continue;
-            }
             let schema = get_table_schema(&table.schema);
             let files = table.encode_files(&schema)?;
             let unix_ms = convert_to_unix_ms(SystemTime::now());
@@ -157,7 +163,7 @@ impl Connection {
             let writes = std::iter::zip(&locations, files)
                 .map(|(location, file)| self.cloud.store.put_object(location, vec![file.bytes], PutMode::Overwrite));
             try_join_all(writes).await?;
-            tables.push(self.open_files(table.name.clone(), locations, schema).await?);
+            tables.push(self.open_files(table.name, locations, schema).await?);
         }
         Ok(tables)
     }
@@ -183,16 +189,32 @@ impl Connection {
         Ok(tables)
     }
 
-    /// Opens the files that `sql` names by URL. The query reads the versions of them that exist now.
-    async fn open_file_tables(&self, sql: &str) -> Result<Vec<(String, Arc<ParquetTable>)>> {
-        let open_source = async |FileSource { table_name, urls, declared_types, ignores_partitions, snapshot }| {
-            let urls: Vec<_> = urls.iter().map(|url| url.parse()).try_collect().map_err(ClientError::Planning)?;
+    /// Opens the files that `references` has by URL. The query reads the versions of them that exist now.
+    async fn open_file_tables(&self, references: &References) -> Result<Vec<(String, Arc<ParquetTable>)>> {
+        let open_source = async |source: FileSource| {
+            let (urls, FileSource { table_name, declared_types, ignores_partitions, snapshot, .. }) =
+                (parse_urls(&source)?, source);
             let options = SchemaOptions { declared_types, ignores_partitions };
             let record = index_urls(&self.cloud.store, &urls, &options, snapshot, coldq_lake::resolve_snapshot).await?;
             let table = ParquetTable::new(self.cloud.store.clone(), &table_name, Arc::new(record));
             Ok((table_name, Arc::new(table)))
         };
-        try_join_all(list_file_sources(sql)?.into_iter().map(open_source).collect_vec()).await
+        let sources = references.file_sources.values().filter(|source| source.footer_view.is_none());
+        try_join_all(sources.cloned().map(open_source).collect_vec()).await
+    }
+
+    async fn read_footer_tables(&self, references: &References) -> Result<Vec<LocalTable>> {
+        let mut tables = Vec::new();
+        for source in references.file_sources.values() {
+            let Some(view) = source.footer_view else { continue };
+            let batches =
+                map_footers(&self.cloud.store, &parse_urls(source)?, coldq_lake::resolve_snapshot, |footer| {
+                    describe_footer(view, footer)
+                })
+                .await?;
+            tables.push(LocalTable { name: source.table_name.clone(), schema: batches[0].schema(), batches });
+        }
+        Ok(tables)
     }
 
     /// `locations` is not empty, and has one bucket.

@@ -8,6 +8,7 @@ mod connection;
 mod error;
 mod explain;
 mod extra_tables;
+mod footer_tables;
 mod history;
 mod planning_thread;
 mod query;

@@ -1,21 +1,15 @@
-//! Tables that a statement names by URL: `FROM 's3://bucket/path'` and the functions `read_parquet`, `delta_scan` and
-//! `iceberg_scan`.
+//! Tables that a statement names by URL: `FROM 's3://bucket/path'` and the functions `read_parquet`, `delta_scan`,
+//! `iceberg_scan` and those that list footers.
 //!
-//! The caller opens each result of [`list_file_sources`], and adds it to the tables under its `table_name`.
-
-use std::ops::ControlFlow;
+//! The caller opens each file source of [`crate::References`], and adds it to the tables under its `table_name`.
 
 use coldq_catalog::{SnapshotSelection, TableFormat};
 use coldq_functions::row_order::VirtualColumn;
 use coldq_functions::types::parse_type;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, not_impl_datafusion_err, plan_err};
-use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, FunctionArg, FunctionArgExpr, TableFactor, Value, Visit, Visitor,
-};
+use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, FunctionArg, FunctionArgExpr, TableFactor, Value};
 use itertools::Itertools;
-
-use crate::parser::parse_statements;
 
 const URL_SCHEME: &str = "s3://";
 const FUNCTIONS: [(&str, Option<TableFormat>); 4] = [
@@ -25,7 +19,21 @@ const FUNCTIONS: [(&str, Option<TableFormat>); 4] = [
     ("iceberg_scan", Some(TableFormat::Iceberg)),
 ];
 
-#[derive(Debug, Default)]
+const FOOTER_FUNCTIONS: [(&str, FooterView); 3] = [
+    ("parquet_schema", FooterView::Schema),
+    ("parquet_metadata", FooterView::ColumnChunks),
+    ("parquet_file_metadata", FooterView::Files),
+];
+
+/// The part of the files' footers that a table lists.
+#[derive(Debug, Clone, Copy)]
+pub enum FooterView {
+    Schema,
+    ColumnChunks,
+    Files,
+}
+
+#[derive(Debug, Clone, Default)]
 pub struct FileSource {
     /// The URL, or the text of the function's arguments.
     pub table_name: String,
@@ -34,6 +42,8 @@ pub struct FileSource {
     pub declared_types: Vec<(String, DataType)>,
     pub ignores_partitions: bool,
     pub snapshot: SnapshotSelection,
+    /// If set, the table describes the files instead of having their rows.
+    pub footer_view: Option<FooterView>,
 }
 
 #[derive(Default)]
@@ -59,6 +69,15 @@ impl<'a> FileTable<'a> {
                 let file_name = name.value.rsplit('/').find(|part| !part.is_empty()).unwrap_or_default();
                 table.default_name = file_name.split('.').next().unwrap_or_default();
                 (table.source.table_name, table.source.urls) = (name.value.clone(), vec![name.value.clone()]);
+            }
+            Some(args)
+                if let Some((function, view)) =
+                    FOOTER_FUNCTIONS.into_iter().find(|(known, _)| known.eq_ignore_ascii_case(&name.value))
+                    && let [argument] = &args.args[..]
+                    && let Some(urls) = parse_urls(argument) =>
+            {
+                let table_name = format!("{function}({argument})");
+                table.source = FileSource { table_name, urls, footer_view: Some(view), ..FileSource::default() };
             }
             Some(args) => {
                 let Some((function, format)) =
@@ -153,26 +172,4 @@ fn parse_boolean(expression: &Expr) -> Option<bool> {
         "false" | "0" => Some(false),
         _ => None,
     }
-}
-
-#[derive(Default)]
-struct SourceCollector(Vec<FileSource>);
-
-impl Visitor for SourceCollector {
-    type Break = ();
-
-    /// Binding reports an invalid reference.
-    fn pre_visit_table_factor(&mut self, factor: &TableFactor) -> ControlFlow<()> {
-        self.0.extend(FileTable::from_factor(factor).ok().flatten().map(|table| table.source));
-        ControlFlow::Continue(())
-    }
-}
-
-/// Returns the distinct sets of files that `sql` reads as tables.
-pub fn list_file_sources(sql: &str) -> Result<Vec<FileSource>> {
-    let mut collector = SourceCollector::default();
-    if sql.contains(URL_SCHEME) {
-        let _ = parse_statements(sql)?.visit(&mut collector);
-    }
-    Ok(collector.0.into_iter().unique_by(|source| source.table_name.clone()).collect())
 }

@@ -11,7 +11,7 @@ mod parser;
 mod references;
 mod statement;
 
-pub use file_tables::{FileSource, list_file_sources};
+pub use file_tables::{FileSource, FooterView};
 pub use references::References;
 pub use statement::{
     InsertColumns, InsertTarget, PlannedQuery, PlannedStatement, SharedDefinitions, SqlOptions, Tables, plan_sql,

@@ -28,7 +28,7 @@ const MAX_MANIFEST_FILE_COUNT: usize = 1024;
 const HINT_MANIFEST_COUNT: usize = 2;
 /// Building the manifests of a million row groups takes about 15 s of CPU time.
 const MAX_THREAD_COUNT: usize = 16;
-const CONCURRENT_FOOTER_COUNT: usize = 128;
+pub(crate) const CONCURRENT_FOOTER_COUNT: usize = 128;
 pub(crate) const CONCURRENT_MANIFEST_COUNT: usize = 32;
 
 /// A file whose footer has been read, now or for an earlier version.
