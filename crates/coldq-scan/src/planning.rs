@@ -3,9 +3,12 @@
 use std::sync::Arc;
 
 use arrow::array::new_null_array;
+use arrow::datatypes::DataType;
 use bytes::Bytes;
 use coldq_aws::ObjectStore;
-use coldq_catalog::{ColumnStatistics, Containers, Granularity, ManifestContents, ManifestRecord, TableRecord};
+use coldq_catalog::{
+    ColumnStatistics, Containers, Granularity, ManifestContents, ManifestRecord, TableColumn, TableRecord,
+};
 use coldq_functions::row_order::VirtualColumn;
 use datafusion::error::Result;
 use futures::{StreamExt, TryStreamExt};
@@ -20,6 +23,11 @@ use crate::{ScanFile, Split, convert_error};
 /// Above this, splits are whole files and workers read footers. A row group costs about 100 bytes to download and 100
 /// to upload in task parameters, so this many take 0.15 s on the client's link. A footer takes a worker 0.05 s.
 const MAX_PLANNED_ROW_GROUP_COUNT: u64 = 40_000;
+/// Up to this many, a table that is sorted by a key gets runs of row groups as its splits, at the cost of the download only.
+/// The bounds of a whole file do not show which of its keys have most of its rows, so cells of 8 million rows were up to
+/// 2.5 times as large as planned.
+const MAX_MERGED_ROW_GROUP_COUNT: u64 = 100_000;
+const ROW_GROUPS_PER_RUN: usize = 16;
 const CONCURRENT_MANIFEST_COUNT: usize = 256;
 
 /// Splits in dataset order. The split at index `i` is described by container `i`.
@@ -72,6 +80,26 @@ impl SplitSet {
         }
     }
 
+    /// Replaces the splits, which are row groups, by runs of adjacent ones. Workers find those in the footers.
+    fn merge_row_groups(&self) -> Result<Self> {
+        let are_adjacent = |left: &Split, right: &Split| {
+            Arc::ptr_eq(&left.file, &right.file) && left.get_rows().end == right.first_row
+        };
+        let (mut splits, mut groups) = (Vec::new(), Vec::new());
+        for run in self.splits.chunk_by(are_adjacent).flat_map(|splits| splits.chunks(ROW_GROUPS_PER_RUN)) {
+            groups.push(run[0].bounds_index..run[0].bounds_index + run.len());
+            splits.push(Split {
+                row_count: run.iter().map(|split| split.row_count).sum(),
+                byte_count: run.iter().map(|split| split.byte_count).sum(),
+                satisfied: run.iter().map(|split| split.satisfied).fold(run[0].satisfied, ConjunctSet::intersect),
+                bounds_index: splits.len(),
+                row_group: None,
+                ..run[0].clone()
+            });
+        }
+        Ok(Self { splits, containers: self.containers.merge_groups(&groups)? })
+    }
+
     fn concatenate(definition: &ScanDefinition, parts: Vec<Self>) -> Result<Self> {
         let mut splits = Vec::new();
         let mut containers = vec![Containers::create_empty(definition.columns.iter().map(|column| &column.data_type))];
@@ -121,7 +149,7 @@ impl SplitPlanner<'_> {
                 missing_row_count = missing_row_count.saturating_sub(summaries.row_counts[index]);
             }
         }
-        if !self.can_plan_row_groups(&manifests) {
+        if !self.can_plan_row_groups(&manifests, MAX_PLANNED_ROW_GROUP_COUNT) {
             let parts = self.read_manifests(&manifests, Granularity::File).await?;
             manifests = manifests
                 .into_iter()
@@ -129,7 +157,11 @@ impl SplitPlanner<'_> {
                 .filter(|(_, part)| !part.splits.is_empty())
                 .map(|pair| pair.0)
                 .collect();
-            if !self.can_plan_row_groups(&manifests) {
+            if !self.can_plan_row_groups(&manifests, MAX_PLANNED_ROW_GROUP_COUNT) {
+                if self.emits_sort_key_and_time() && self.can_plan_row_groups(&manifests, MAX_MERGED_ROW_GROUP_COUNT) {
+                    let parts = self.read_manifests(&manifests, Granularity::RowGroup).await?;
+                    return self.join_parts(parts.iter().map(SplitSet::merge_row_groups).try_collect()?);
+                }
                 return self.join_parts(parts);
             }
         }
@@ -145,10 +177,19 @@ impl SplitPlanner<'_> {
         Ok(splits)
     }
 
-    fn can_plan_row_groups(&self, manifests: &[ManifestReference]) -> bool {
+    /// True if the planner may cut the scan into ranges of a key and a time.
+    fn emits_sort_key_and_time(&self) -> bool {
+        let ScanDefinition { columns, projection, sort_hint, .. } = self.definition;
+        let is_time = |column: &TableColumn| matches!(column.data_type, DataType::Timestamp(..));
+        let mut columns = projection.iter().map(|&index| &columns[index]);
+        columns.clone().any(is_time)
+            && columns.any(|column| sort_hint.first() == Some(&column.name) && !is_time(column))
+    }
+
+    fn can_plan_row_groups(&self, manifests: &[ManifestReference], max_count: u64) -> bool {
         let row_group_count: u64 =
             manifests.iter().map(|(index, _)| self.table.manifests[*index].row_group_count).sum();
-        row_group_count <= MAX_PLANNED_ROW_GROUP_COUNT && self.has_valid_bounds()
+        row_group_count <= max_count && self.has_valid_bounds()
     }
 
     fn has_valid_bounds(&self) -> bool {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use coldq_planner::PlanOptions;
-use datafusion::arrow::array::{ArrayRef, Int64Array, RecordBatch};
+use datafusion::arrow::array::{ArrayRef, Int64Array, RecordBatch, TimestampNanosecondArray};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -411,5 +411,20 @@ async fn statistics_prune_through_integer_kernels_and_concatenations() -> Result
             database.run_stages(&opaque_sql, SEVEN_WORKERS, 1).await?
         );
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn files_with_too_many_row_groups_are_cut_between_runs_of_them() -> Result<()> {
+    let keys = Int64Array::from_iter_values((0..82_000_i64).map(|index| (index * index) >> 26));
+    let times = TimestampNanosecondArray::from_iter_values(0..82_000);
+    let batch = RecordBatch::try_from_iter([("key", Arc::new(keys) as ArrayRef), ("ts", Arc::new(times))])?;
+    let mut database = TestDatabase::new();
+    database.add_table("t", &Vec::from_iter((0..82).map(|index| batch.slice(1000 * index, 1000))), 2).await?;
+    let sql = "SELECT count(*), sum(epoch_ns(ts) - epoch_ns(previous_ts)), count(previous_ts) FROM \
+               (SELECT ts, lag(ts) OVER (PARTITION BY key ORDER BY ts) AS previous_ts FROM t WHERE key <> 1)";
+    // Key 1 has the rows 8,192 to 11,585, and the other keys are 0 to 100.
+    assert_eq!(database.run_stages(sql, SEVEN_WORKERS, 2).await?, ["78606 | 78506 | 78506"]);
+    assert!(describe_stages(&database, sql).await?.contains("files=80/82, rows=78606"));
     Ok(())
 }

@@ -67,7 +67,8 @@ async fn summarize_plan(sql: &str, tables: &Tables) -> Result<String> {
     Ok(text)
 }
 
-/// With the row groups of a feed recorder, one day has so many that the planner sees only the files' bounds.
+/// With the row groups of a feed recorder, one day has so many that the planner sees only the bounds of files or
+/// of runs of row groups.
 #[tokio::test]
 async fn plans_match_their_snapshots() -> Result<()> {
     let mut archives = Vec::new();

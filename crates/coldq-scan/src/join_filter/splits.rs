@@ -29,7 +29,7 @@ use crate::pruning::Evaluator;
 use crate::read::{RateFractions, RequestBudget, divide_request_rates};
 use crate::{Split, TableScanExec, TaskAssignment, convert_error};
 
-/// What one key and time costs in a split that is a whole file: the footer, and a row group of up to a million rows.
+/// What one key and time costs in a split of many row groups: the footer, and one or two of those.
 const FILE_FRACTION_PER_RANGE: f64 = 0.125;
 
 impl TableScanExec {
@@ -63,7 +63,7 @@ async fn read_domains(plans: &[Plan], context: &Arc<TaskContext>) -> Result<Vec<
 /// Emits the splits that may have a row in all domains, which are its children, with their partitions.
 ///
 /// The scan gets its width from the number of output rows. So a row has the work of one whole split: a row group, or
-/// several files of which the task will skip most row groups.
+/// several larger splits of which the task will skip most row groups.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ListSplits {
     splits: Arc<FileRecords>,
