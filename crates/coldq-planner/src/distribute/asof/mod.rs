@@ -38,7 +38,12 @@ use datafusion::physical_expr::expressions::BinaryExpr;
 use datafusion::physical_plan::empty::EmptyExec;
 
 const SECONDS_PER_PROBE: f64 = 60e-9;
+/// Applies if the left rows are few, so that their index stays in the cache.
 const SECONDS_PER_RIGHT_ROW: f64 = 6e-9;
+/// What a large index adds for each probe, and for each right row of files that are sorted by the key or are not.
+const INDEX_SECONDS_PER_PROBE: f64 = 200e-9;
+const INDEX_SECONDS_PER_SORTED_ROW: f64 = 12e-9;
+const INDEX_SECONDS_PER_INTERLEAVED_ROW: f64 = 40e-9;
 /// Overstates the time to match one candidate row, so that the resolving stage, which is on the critical path, is wide.
 const SECONDS_PER_CANDIDATE: f64 = 800e-9;
 const NO_SHIFT: &[ShiftRange] = &[ShiftRange::NONE];
@@ -65,6 +70,17 @@ impl Join<'_> {
 
     fn estimate_compute_seconds(&self) -> f64 {
         self.left_row_count * self.seconds_per_left_row + self.right_row_count * SECONDS_PER_RIGHT_ROW
+    }
+
+    /// Returns the time that indexing the left rows adds in the cells of `scan`, the right input.
+    fn estimate_index_seconds(&self, scan: &CellScan) -> f64 {
+        let seconds_per_right_row = match scan.extents.is_sorted_by_key {
+            _ if self.specification.is_left_larger => return 0.0,
+            true => INDEX_SECONDS_PER_SORTED_ROW,
+            false => INDEX_SECONDS_PER_INTERLEAVED_ROW,
+        };
+        let probe_count = self.left_row_count * self.specification.probes.len() as f64;
+        probe_count * INDEX_SECONDS_PER_PROBE + self.right_row_count * seconds_per_right_row
     }
 
     /// Replaces the plan of `left` by `plan`, which joins it to some right rows.
@@ -155,7 +171,7 @@ impl Distributor {
         };
         let left_byte_count = estimate_byte_count(left, join.left_row_count);
         let right_byte_count = estimate_byte_count(right, join.right_row_count);
-        let task_count = self.choose_asof_task_count(&join, &sources, left_byte_count + right_byte_count);
+        let task_count = self.choose_asof_task_count(&join, &sources, join.estimate_compute_seconds());
 
         let [_, max_right_row_count] = self.estimator.estimate_row_range(right)?;
         let max_right_byte_count = estimate_byte_count(right, max_right_row_count);
@@ -176,6 +192,8 @@ impl Distributor {
             let left_scan = CellScan::detect_computed_time(left, &join.get_left_columns().0)?
                 .filter(|left| 4.0 * left.get_row_count() >= scan.get_row_count());
             let extents: Vec<_> = left_scan.iter().chain([&scan]).map(|scan| &scan.extents).collect();
+            let seconds = join.estimate_compute_seconds() + join.estimate_index_seconds(&scan);
+            let task_count = self.choose_asof_task_count(&join, &sources, seconds);
             let cell_count =
                 join.count_cells_for_memory(&scan, task_count).min(self.cost_model.max_task_count).max(task_count);
             let (tree, subtrees) = build_subdivided_cells(&extents, scan.limit_cell_count(cell_count))?;
@@ -204,13 +222,15 @@ impl Distributor {
         }
     }
 
-    fn choose_asof_task_count(&self, join: &Join<'_>, sources: &[Option<CellSource>; 2], input_byte_count: f64) -> u32 {
-        let compute_seconds = join.estimate_compute_seconds();
+    fn choose_asof_task_count(&self, join: &Join<'_>, sources: &[Option<CellSource>; 2], compute_seconds: f64) -> u32 {
+        let left_byte_count = estimate_byte_count(join.node.get_left(), join.left_row_count);
         match sources {
-            [_, None] => self.cost_model.choose_consumer_count(input_byte_count, compute_seconds),
+            [_, None] => {
+                let right_byte_count = estimate_byte_count(join.node.get_right(), join.right_row_count);
+                self.cost_model.choose_consumer_count(left_byte_count + right_byte_count, compute_seconds)
+            }
             [Some(left), Some(right)] => self.choose_cell_count(&[left, right], compute_seconds),
             [None, Some(right)] => {
-                let left_byte_count = estimate_byte_count(join.node.get_left(), join.left_row_count);
                 self.choose_cell_count(&[right], estimate_transfer_seconds(left_byte_count) + compute_seconds)
             }
         }
@@ -254,7 +274,8 @@ impl Distributor {
         let sizes = DeferredSizes { shifted_row_count: join.count_shifted_rows(scan, &tree)[0], boundary_row_count };
         let pieces = Some(divide_routed_cells(&left_router, subtrees));
         let mode = JoinMode::Cell { probe_filters: build_probe_filters(&left_router, &left.plan)?, pieces };
-        let cells = join.join_fragments([Fragment { is_splittable, ..left }, right], mode, None);
+        let mut cells = join.join_fragments([Fragment { is_splittable, ..left }, right], mode, None);
+        cells.work_seconds += join.estimate_index_seconds(scan);
         let periods = self.choose_periods(join, scan, &tree, &sizes);
         let mut relation = self.resolve_deferred_rows(join, cells, &sizes, periods)?;
 

@@ -195,6 +195,8 @@ impl CellScan {
         let transfer_seconds =
             estimate_transfer_seconds(cell_row_count * estimate_row_bytes(&self.source.plan.schema()));
         let exchange_seconds = transfer_seconds + f64::from(stage_count) * CostModel::DEFAULT.stage_latency_seconds;
+        // An exchange would also send a row to the cell of each of several shifts.
+        let shifts = &shifts[..1];
         Ok(WASTED_TIME_WEIGHT * self.estimate_wasted_seconds(tree, shifts)? <= exchange_seconds)
     }
 
