@@ -37,7 +37,7 @@ const MIN_SCAN_STAGE_COUNT: f64 = 40.0;
 /// The same for a filter on keys alone, with which the join itself skips pages.
 const MIN_KEY_FILTER_STAGE_COUNT: f64 = 160.0;
 /// The same for a scan whose rows are grouped, sorted or joined before they reach the join.
-const MIN_OPERATOR_INPUT_STAGE_COUNT: f64 = 10.0;
+const MIN_OPERATOR_INPUT_STAGE_COUNT: f64 = 5.0;
 /// The work of the small input's largest scan, as a fraction of the filtered scan's, if pruning is unlikely.
 const MAX_SOURCE_WORK_FRACTION: f64 = 0.3;
 /// A filter is planned if, by a low estimate, it passes at most this fraction of the scan.
