@@ -39,9 +39,10 @@ The kernel's engine fetches a presigned HTTPS URL in a log by itself.
 
 ## Which Iceberg metadata file is current
 
-Only the table's catalog knows. Requiring the metadata file's URL would make `table refresh` useless, so a directory takes the highest version, and
-refuses the ambiguous cases that can be seen: a tie, and a recreated table. A metadata file whose writer crashed before the catalog's commit
-cannot be seen from S3. A client for Glue and REST catalogs would close that gap.
+Only the table's catalog knows. Requiring the metadata file's URL would make `table refresh` useless, so a directory first took the highest version, and
+refused the ambiguous cases that can be seen: a tie, and a recreated table. But a file whose writer crashed before the catalog's commit
+looks like any other, so that default could return uncommitted rows. Now the user asks for the highest version with a pattern, which a refresh keeps.
+A client for Glue and REST catalogs would be both exact and refreshable.
 
 ## Patterns
 

@@ -51,6 +51,7 @@ TYPED_ROWS = pa.table(
         "tags": pa.array([[("k", {"x": 1})], None, [], []], pa.map_(pa.string(), pa.struct([("x", pa.int64())]))),
     }
 )
+HIGHEST_VERSION_PATTERN = "/metadata/*.metadata.json"
 PARTITION_COLUMNS = ["symbol", "day", "ts", "local", "price", "ratio", "flag"]
 # These include the first and the last row, a whole row group of 1,000 rows, and the only row whose text is no number.
 DELETED_ROWS = sorted({0, 1, 29_999, *range(2000, 3000), *range(5, 30_000, 7)})
@@ -89,6 +90,7 @@ class Lake:
     def create_iceberg(self, schema, **properties):
         catalog = SqlCatalog("test", uri=f"sqlite:///{self.path.parent}/catalog.db")
         catalog.create_namespace("test")
+        self.url += HIGHEST_VERSION_PATTERN
         return catalog.create_table("test.t", schema, location=f"file://{self.path}", properties=properties)
 
 
@@ -277,6 +279,7 @@ def test_each_iceberg_snapshot_matches_pyiceberg_across_partition_evolution(lake
 
     assert f"Iceberg snapshot {table.current_snapshot().snapshot_id}" in lake.run_table_command("refresh")
     assert_tables_equal(lake.run_query("FROM t"), table.scan().to_arrow())
+    lake.url = lake.url.removesuffix(HIGHEST_VERSION_PATTERN)
     assert_tables_equal(lake.run_query(f"FROM '@/metadata/{first_metadata_name}'"), first_rows)
     for snapshot_id in (snapshot.snapshot_id for snapshot in table.snapshots()):
         actual = lake.run_query(f"FROM iceberg_scan('@', snapshot_from_id = {snapshot_id}, allow_moved_paths = true)")
@@ -317,7 +320,7 @@ def test_iceberg_table_that_is_written_in_the_store_may_have_its_data_elsewhere(
     types = {"key": pa.uuid(), "clock": pa.time64("us"), "total": pa.decimal128(38, 0), "code": pa.binary(2)}
     rows, url = pa.Table.from_pylist([row], pa.schema(types)), f"s3://{lake.cloud.bucket}/{row['key']}"
     catalog.create_table("test.t", rows.schema, f"{url}/t", properties={"write.data.path": f"{url}/files"}).append(rows)
-    actual = lake.cloud.run_query(f"FROM '{url}/t' WHERE key = '{row['key']}'").table
+    actual = lake.cloud.run_query(f"FROM '{url}/t{HIGHEST_VERSION_PATTERN}' WHERE key = '{row['key']}'").table
     assert actual.to_pylist() == [{**row, "key": str(row["key"])}]
 
 
@@ -448,6 +451,9 @@ def test_iceberg_equality_deletes_are_refused(lake, numbers_table):
 
 def test_ambiguous_iceberg_metadata_is_refused_unless_the_url_or_a_hint_names_it(lake, numbers_table):
     directory, current_name = lake.path / "metadata", numbers_table.metadata_location.rpartition("/")[2]
+    lake.url = lake.url.removesuffix(HIGHEST_VERSION_PATTERN)
+    with pytest.raises(CommandError, match=f"only its catalog knows whether .*{current_name}`, was committed"):
+        lake.run_query("FROM '@'")
     earlier_metadata = next(directory.glob("00001-*")).read_bytes()
     (directory / "00002-lost.gz.metadata.json").write_bytes(gzip.compress(earlier_metadata))
     with pytest.raises(CommandError, match="the current one is ambiguous"):
@@ -457,3 +463,6 @@ def test_ambiguous_iceberg_metadata_is_refused_unless_the_url_or_a_hint_names_it
     assert lake.run_query("FROM '@/metadata/00002-lost.gz.metadata.json'").num_rows == 30_000
     (directory / "version-hint.text").write_text(current_name.removesuffix(".metadata.json"))
     assert lake.run_query("FROM '@'").num_rows == 30_001
+    (directory / "v3.metadata.json").write_bytes(earlier_metadata)
+    (directory / "version-hint.text").write_text("2")
+    assert lake.run_query("FROM '@'").num_rows == 30_000

@@ -10,6 +10,7 @@ use itertools::Itertools;
 
 use crate::parse_location;
 
+const HIGHEST_VERSION_PATTERN: &str = "metadata/*.metadata.json";
 const GZIP_MAGIC: [u8; 2] = [0x1F, 0x8B];
 
 pub struct IcebergTable<'a> {
@@ -20,8 +21,8 @@ pub struct IcebergTable<'a> {
 impl<'a> IcebergTable<'a> {
     pub async fn open(request: &'a SnapshotRequest) -> Result<Self> {
         let key = match &request.metadata_key {
-            Some(key) => key.clone(),
-            None => find_current_metadata(request).await?,
+            Some(key) if !key.ends_with(HIGHEST_VERSION_PATTERN) => key.clone(),
+            _ => find_current_metadata(request).await?,
         };
         let location = ObjectLocation::new(&request.log.root.bucket, key);
         let body = request.store.get_object(&location, GetOptions::default()).await?.body;
@@ -80,6 +81,16 @@ async fn find_current_metadata(request: &SnapshotRequest) -> Result<String> {
         {
             bail!("`{left}` and `{right}` have the same version, so the current one is ambiguous; {advice}");
         }
+    }
+    // Creating `v7.metadata.json` is a commit. A file of any other name exists before the catalog accepts or rejects it.
+    let is_committed = last.key.starts_with(&root.join("metadata/v").key);
+    if !is_committed && request.metadata_key.is_none() && request.snapshot_id.is_none() {
+        bail!(
+            "only its catalog knows whether the newest metadata file, `{}`, was committed; {advice}, or `{}` for the \
+             highest version, committed or not",
+            ObjectLocation::new(&root.bucket, &last.key),
+            root.join(HIGHEST_VERSION_PATTERN)
+        );
     }
     Ok(last.key.clone())
 }
