@@ -231,6 +231,8 @@ def test_writes_are_exact_when_workers_crash_and_run_twice(tmp_path, tick_direct
 def test_version_retention_deletes_only_the_written_files_of_expired_versions(archive):
     cloud, prefix = archive.cloud, f"{archive.name}/catalog/data/"
     run_sql(cloud, "CREATE TABLE kept AS FROM ticks; INSERT INTO kept FROM ticks")
+    wait_until(lambda: cloud.get_status()["running_worker_count"] == 0, "losing attempts have stored their files")
+    cloud.run_command("gc")
     kept_keys = list_keys(cloud, prefix)
     run_sql(cloud, "CREATE TABLE t AS FROM ticks; CREATE OR REPLACE TABLE t AS SELECT 1; DROP TABLE t")
     cloud.run_command(*OPTIMIZE)

@@ -15,7 +15,6 @@ use itertools::Itertools;
 
 use crate::manifest::ManifestStorage;
 use crate::table_builder::CONCURRENT_MANIFEST_COUNT;
-use crate::write_record::RECORD_NAME;
 use crate::{Catalog, CatalogError, DatasetVersion, Granularity, ManifestRecord, Result};
 
 fn iterate_manifests(version: &DatasetVersion) -> impl Iterator<Item = &ManifestRecord> {
@@ -69,7 +68,7 @@ impl Catalog {
         let retained_files =
             futures::stream::iter(reads).buffer_unordered(CONCURRENT_MANIFEST_COUNT).try_concat().await?;
         let retained_keys: HashSet<_> =
-            retained_files.iter().flat_map(|file| [file.key.clone(), self.get_record_key(file)]).collect();
+            retained_files.iter().flat_map(|file| [file.key.clone(), self.get_write_directory(file).key]).collect();
 
         let loads = expired_numbers.clone().map(|number| self.load_numbered_version(number));
         let mut versions = futures::stream::iter(loads).buffer_unordered(CONCURRENT_MANIFEST_COUNT);
@@ -95,10 +94,15 @@ impl Catalog {
             }
             files.extend(listed_files.into_iter().filter(|file| keys.insert(file.key.clone())));
         }
-        let record_keys = files.iter().map(|file| self.get_record_key(file)).filter(|key| !retained_keys.contains(key));
+        // A directory also has the write's record, and any file that a losing attempt stored late.
+        let directories = files.iter().map(|file| self.get_write_directory(file)).unique();
+        let directories = directories.filter(|directory| !retained_keys.contains(&directory.key)).collect_vec();
+        let listings = directories.iter().map(|directory| self.store.list_objects(directory)).collect_vec();
+        let objects = futures::stream::iter(listings).buffer_unordered(CONCURRENT_MANIFEST_COUNT).try_concat().await?;
+        keys.extend(objects.into_iter().map(|object| object.key));
         let old_markers = markers.into_iter().filter(|number| expired_numbers.contains(number));
         let marker_keys = old_markers.map(|number| self.locate_marker(number).key).collect();
-        for keys in [Vec::from_iter(keys), record_keys.unique().collect(), manifest_keys, marker_keys] {
+        for keys in [Vec::from_iter(keys), manifest_keys, marker_keys] {
             self.store.delete_all_objects(&self.root.bucket, &keys).await?;
         }
         Ok((expired_numbers.end - expired_numbers.start, files))
@@ -113,8 +117,8 @@ impl Catalog {
             .collect())
     }
 
-    fn get_record_key(&self, file: &ObjectSummary) -> String {
+    fn get_write_directory(&self, file: &ObjectSummary) -> ObjectLocation {
         let directory = self.find_write_directory(&ObjectLocation::new(&self.root.bucket, &file.key));
-        directory.expect("the file was written by coldq").join(RECORD_NAME).key
+        directory.expect("the file was written by coldq")
     }
 }
