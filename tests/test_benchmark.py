@@ -154,7 +154,7 @@ def test_cluster_benchmark_runs_every_phase_on_three_loopback_machines(tmp_path)
     (tmp_path / "secret").write_text("the secret of the test cluster")
     options = ["--hosts", ",".join(hosts), "--secret-file", tmp_path / "secret", "--base-port", find_port_range(5)]
     options += ["--profile", "zero-latency", "--quotes-per-day", 50_000, "--symbols", 50, "--days", 2, "--runs", 1]
-    options += ["--queries", "symbol_bars", "feed_latency", "effective_spread", "--layouts", "sorted"]
+    options += ["--queries", "symbol_trades_with_quotes", "quote_quality", "effective_spread", "--layouts", "sorted"]
     options += ["--tpch-scale-factor", 0.01, "--archive-days", 4, "--phase-timeout", 120]
     options += ["--wide-workers", 4, "--probe-seconds", 0.1]
 
