@@ -22,7 +22,7 @@ pub use identifiers::{AggregateId, KernelId, parse_call};
 pub use kernels::get_kernel;
 pub use session::{configure_session, create_task_context};
 pub use variable_lead::create_variable_lead;
-pub use vectorized::{map_values, prefetch_value};
+pub use vectorized::{map_values, prefetch_indices, prefetch_value};
 
 /// Clears the sign of a NaN, so that Arrow orders it above every number. Every float that is computed must pass this.
 #[inline]

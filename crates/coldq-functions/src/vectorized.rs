@@ -43,3 +43,13 @@ pub fn prefetch_value<T>(value: &T) {
     #[cfg(not(target_arch = "x86_64"))]
     let _ = value;
 }
+
+/// Starts to load `values` at `indices`. The columns of a batch evict a table of a few thousand groups from the cache,
+/// and this loop keeps more loads in flight than one that also updates them.
+pub fn prefetch_indices<T>(values: &[T], indices: impl ExactSizeIterator<Item = usize>) {
+    const CACHE_LINE_BYTES: usize = 64;
+    match size_of_val(values) / CACHE_LINE_BYTES <= indices.len() / 2 {
+        true => values.iter().step_by((CACHE_LINE_BYTES / size_of::<T>()).max(1)).for_each(prefetch_value),
+        false => indices.for_each(|index| prefetch_value(&values[index])),
+    }
+}

@@ -21,7 +21,7 @@ use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
 
 use super::{
     Definition, compact_strings, convert_rows_to_states, convert_to_scalars, get_constant, get_types, has_long_runs,
-    iterate_runs, select_rows,
+    iterate_runs, prefetch_states, select_rows,
 };
 use crate::kernels::list::decode_sort_options;
 
@@ -271,6 +271,7 @@ impl GroupsAccumulator for GroupedExtreme {
         group_count: usize,
     ) -> Result<()> {
         self.groups.resize(group_count, BestRow::default());
+        prefetch_states(&self.groups, group_indices);
         let mut columns = arguments[..self.ranking.empty_row.len()].to_vec();
         let (ranking, groups, keys) = (&self.ranking, &mut self.groups[..], get_keys(arguments));
         let (batches, batch_index) = (&self.batches, self.batches.len() as u32);

@@ -9,7 +9,7 @@ use datafusion::functions_aggregate::count;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::{Accumulator, AggregateUDFImpl, EmitTo, GroupsAccumulator, Signature};
 
-use super::{convert_rows_to_states, has_long_runs, iterate_runs, select_rows};
+use super::{convert_rows_to_states, has_long_runs, iterate_runs, prefetch_states, select_rows};
 
 #[derive(Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Count(count::Count);
@@ -71,6 +71,7 @@ impl GroupsAccumulator for GroupedCount {
     ) -> Result<()> {
         self.counts.resize(group_count, 0);
         let counts = &mut self.counts[..];
+        prefetch_states(counts, groups);
         match (select_rows(values, filter), has_long_runs(groups)) {
             (Some(selection), true) => iterate_runs(groups).for_each(|run| {
                 counts[groups[run.start]] += selection.inner().slice(run.start, run.len()).count_set_bits() as i64

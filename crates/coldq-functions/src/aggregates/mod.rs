@@ -225,6 +225,12 @@ fn has_long_runs(group_indices: &[usize]) -> bool {
     sample.chunk_by(PartialEq::eq).count() * 8 <= sample.len()
 }
 
+fn prefetch_states<T>(states: &[T], group_indices: &[usize]) {
+    if !has_long_runs(group_indices) {
+        crate::prefetch_indices(states, group_indices.iter().copied());
+    }
+}
+
 fn iterate_runs(group_indices: &[usize]) -> impl Iterator<Item = Range<usize>> {
     let mut start = 0;
     std::iter::from_fn(move || {

@@ -8,7 +8,7 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
 
-use super::{convert_rows_to_states, convert_to_scalars, has_long_runs, iterate_runs, select_rows};
+use super::{convert_rows_to_states, convert_to_scalars, has_long_runs, iterate_runs, prefetch_states, select_rows};
 
 /// An associative operation on states. The default state is its identity. Rows with a NULL argument are skipped.
 pub(super) trait Reducer: Debug + Send + Sync + 'static {
@@ -57,6 +57,7 @@ impl<R: Reducer> GroupedReduction<R> {
 
     fn accumulate(&mut self, read: impl Fn(usize) -> R::State, groups: &[usize], selection: Option<NullBuffer>) {
         let states = &mut self.states[..];
+        prefetch_states(states, groups);
         let mut add = |group: usize, state| R::add_row(&mut states[group], state);
         if let Some(selection) = selection {
             return selection.valid_indices().for_each(|row| add(groups[row], read(row)));

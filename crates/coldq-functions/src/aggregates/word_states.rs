@@ -14,7 +14,7 @@ use datafusion::common::Result;
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 
 use super::reducers::check_sum;
-use super::{convert_rows_to_states, has_long_runs, iterate_runs, select_rows};
+use super::{convert_rows_to_states, has_long_runs, iterate_runs, prefetch_states, select_rows};
 use crate::canonicalize_nan;
 use crate::kernels::relabel_array;
 use crate::types::MAX_NARROW_PRECISION;
@@ -193,6 +193,7 @@ fn add_carry(carries: &mut Vec<i128>, group: usize, value: i128, word: i64) -> b
 impl WordStates for ExactSums {
     fn add_rows(&mut self, values: &ArrayRef, rows: GroupedRows, group_count: usize) -> Result<()> {
         self.words.resize(group_count, 0);
+        prefetch_states(&self.words, rows.groups);
         let Self { words, carries, has_overflowed } = self;
         let writer = SumWriter { words, carries, has_overflowed };
         match values.data_type() {
@@ -223,6 +224,7 @@ pub(super) struct DoubleSums(Vec<f64>);
 impl WordStates for DoubleSums {
     fn add_rows(&mut self, values: &ArrayRef, rows: GroupedRows, group_count: usize) -> Result<()> {
         self.0.resize(group_count, 0.0);
+        prefetch_states(&self.0, rows.groups);
         let add_run = |sums: &mut [f64], group: usize, values: &[f64]| {
             // One chain of additions would wait for the latency of each.
             let (blocks, rest) = values.as_chunks::<8>();
@@ -282,6 +284,7 @@ impl<const IS_MAX: bool> Extremes<IS_MAX> {
 impl<const IS_MAX: bool> WordStates for Extremes<IS_MAX> {
     fn add_rows(&mut self, values: &ArrayRef, rows: GroupedRows, group_count: usize) -> Result<()> {
         self.0.resize(group_count, if IS_MAX { i64::MIN } else { i64::MAX });
+        prefetch_states(&self.0, rows.groups);
         let integers = match values.data_type().primitive_width() {
             Some(4) => relabel_array(values, &DataType::Int32)?,
             Some(8) => relabel_array(values, &DataType::Int64)?,

@@ -4,7 +4,7 @@
 //! hash select the preferred slot. The lowest `n` bits of a slot are the identifier plus one, or zero if it is empty, and
 //! the others are the remaining bits of the hash.
 
-use coldq_functions::prefetch_value;
+use coldq_functions::{prefetch_indices, prefetch_value};
 
 const MIN_SLOT_COUNT: usize = 1024;
 /// A collision is a second look-up, so a table below this many slots (512 KiB) is at most a quarter full.
@@ -76,6 +76,7 @@ impl Slots {
         let (slots, index_bit_count, used_count) = (&self.slots[..], self.index_bit_count, self.used_count as u32);
         let mask = slots.len().checked_sub(1).expect("there are slots");
         std::iter::zip(&mut *ids, hashes).for_each(|(bits, hash)| *bits = (hash as usize) << index_bit_count);
+        prefetch_indices(slots, ids.iter().map(|bits| bits >> 32));
         for id in ids {
             let (slot_index, tag) = (*id >> 32, *id as u32);
             // A slot with another tag gives a difference above every identifier, and so does an empty one.

@@ -1,6 +1,6 @@
 //! A hash table from keys of a few words to consecutive identifiers.
 
-use coldq_functions::prefetch_value;
+use coldq_functions::prefetch_indices;
 
 use super::slots::Slots;
 
@@ -9,8 +9,6 @@ pub(crate) const MISSING_KEY_ID: usize = usize::MAX;
 pub(super) const MAX_WORD_COUNT: usize = 8;
 /// Runs are searched in blocks of this many rows, without a branch for each row.
 const BLOCK_ROW_COUNT: usize = 16;
-/// Larger keys are prefetched.
-const MAX_CACHED_KEY_BYTES: usize = 1 << 20;
 const CACHE_ENTRY_COUNT: usize = 4096;
 const MAX_INITIAL_MISS_COUNT: usize = 96;
 const CACHE_RETRY_CALL_COUNT: u32 = 8;
@@ -210,13 +208,8 @@ impl WordTable {
     ) {
         let (rows, keys) = (KeyRows::new(rows.0, key_ids.len()), self.keys.as_chunks::<WORD_COUNT>().0);
         self.slots.guess_ids((0..key_ids.len()).map(|row_index| hash_key(&rows.get_key(row_index))), key_ids);
+        prefetch_indices(keys, key_ids.iter().copied());
         for start in (0..key_ids.len()).step_by(64) {
-            if size_of_val(keys) > MAX_CACHED_KEY_BYTES {
-                for key in key_ids.iter().skip(start + 64).take(64).map(|&key_id| &keys[key_id]) {
-                    prefetch_value(&key[0]);
-                    prefetch_value(&key[WORD_COUNT - 1]);
-                }
-            }
             let mut missed_bits = 0_u64;
             for row_index in (start..key_ids.len().min(start + 64)).rev() {
                 let is_hit = are_equal(&rows.get_key(row_index), &keys[key_ids[row_index]]);
