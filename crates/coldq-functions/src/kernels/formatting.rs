@@ -1,10 +1,10 @@
 //! The text of values, as `CAST(value AS VARCHAR)` gives it.
 
-use std::fmt::{LowerExp, Write};
+use std::fmt::{Debug, Write};
 use std::sync::Arc;
 
 use chrono::Datelike;
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, StringViewArray};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, StringViewArray, StringViewBuilder};
 use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, Float32Type, Float64Type, Int64Type, IntervalMonthDayNano,
@@ -15,7 +15,7 @@ use itertools::Itertools;
 
 use super::calendar::{NANOSECONDS_PER_SECOND, SECONDS_PER_DAY, Zone, convert_days_to_date, create_range_error};
 use super::infinity::{InfinityRule, convert_times};
-use super::integer_text::format_integers;
+use super::integer_text::{format_digits, format_integers};
 use super::relabel_array;
 use crate::types::{VARCHAR, format_type, get_ticks_per_second};
 
@@ -25,9 +25,23 @@ pub(super) fn format_array(array: &ArrayRef, zone: &Zone) -> Result<StringViewAr
     Ok(texts?.as_string_view().clone())
 }
 
+/// Calls `write_row` with each row that is not NULL, and an empty string for its text.
+fn write_rows(
+    array: &ArrayRef,
+    mut write_row: impl FnMut(usize, &mut String) -> Result<()>,
+) -> Result<StringViewArray> {
+    let (mut builder, mut text) = (StringViewBuilder::with_capacity(array.len()), String::new());
+    for row in 0..array.len() {
+        text.clear();
+        let is_valid = array.is_valid(row).then(|| write_row(row, &mut text)).transpose()?;
+        builder.append_option(is_valid.map(|()| &text));
+    }
+    Ok(builder.finish())
+}
+
 fn format_finite_values(array: &ArrayRef, zone: &Zone) -> Result<StringViewArray> {
     let format_rows = |format_row: &dyn Fn(usize) -> Result<String>| {
-        (0..array.len()).map(|row| array.is_valid(row).then(|| format_row(row)).transpose()).collect()
+        write_rows(array, |row, text| format_row(row).map(|row_text| *text = row_text))
     };
     let data_type = array.data_type();
     let ticks_per_second = get_ticks_per_second(data_type);
@@ -48,14 +62,22 @@ fn format_finite_values(array: &ArrayRef, zone: &Zone) -> Result<StringViewArray
         }
         DataType::Timestamp(_, zone_name) => {
             let ticks = relabel_array(array, &DataType::Int64)?;
-            let ticks_per_day = ticks_per_second * SECONDS_PER_DAY;
-            format_rows(&|row| {
-                let ticks = ticks.as_primitive::<Int64Type>().value(row);
-                let offset = zone_name.as_ref().map(|_| zone.get_offset(ticks.div_euclid(ticks_per_second)));
-                let ticks = ticks.saturating_add(offset.unwrap_or(0) * ticks_per_second);
-                let date = format_date(ticks.div_euclid(ticks_per_day))?;
-                let time = format_time(ticks.rem_euclid(ticks_per_day) * nanoseconds_per_tick);
-                Ok(format!("{date} {time}{}", offset.map(format_offset).unwrap_or_default()))
+            let ticks = ticks.as_primitive::<Int64Type>().values();
+            // Neighboring rows mostly differ only in the fraction of their second.
+            let (mut last_second, mut prefix, mut suffix) = (None, String::new(), String::new());
+            write_rows(array, |row, text| {
+                let second = ticks[row].div_euclid(ticks_per_second);
+                if last_second.replace(second) != Some(second) {
+                    let offset = zone_name.as_ref().map(|_| zone.get_offset(second));
+                    let local_second = second + offset.unwrap_or(0);
+                    let time = format_time(local_second.rem_euclid(SECONDS_PER_DAY) * NANOSECONDS_PER_SECOND);
+                    prefix = format_date(local_second.div_euclid(SECONDS_PER_DAY))? + " " + &time;
+                    suffix = offset.map(format_offset).unwrap_or_default();
+                }
+                text.push_str(&prefix);
+                append_fraction(text, (ticks[row].rem_euclid(ticks_per_second) * nanoseconds_per_tick) as u32);
+                text.push_str(&suffix);
+                Ok(())
             })
         }
         DataType::Interval(_) => {
@@ -107,15 +129,12 @@ fn format_nested_values(array: &ArrayRef, zone: &Zone) -> Result<Vec<String>> {
 }
 
 /// Gives the shortest digits that identify the value, in positional notation from 1e-4 up to 1e16.
-pub(super) fn format_float(value: impl LowerExp + std::fmt::Display) -> String {
-    let scientific = format!("{value:e}");
-    let Some((mantissa, exponent)) = scientific.split_once('e') else { return scientific.to_lowercase() };
-    let exponent: i32 = exponent.parse().expect("Rust formats exponents as integers");
-    if !(-4..16).contains(&exponent) {
-        return format!("{mantissa}e{exponent:+03}");
-    }
-    let positional = value.to_string();
-    if positional.contains('.') { positional } else { positional + ".0" }
+pub(super) fn format_float(value: impl Debug) -> String {
+    // `Debug` has the same limits for the notations.
+    let mut text = format!("{value:?}");
+    text.make_ascii_lowercase();
+    let Some((mantissa, exponent)) = text.split_once('e') else { return text };
+    format!("{mantissa}e{:+03}", exponent.parse::<i32>().expect("Rust formats exponents as integers"))
 }
 
 /// Where a `FLOAT` is halfway between two shortest texts, gives its exact value, as DuckDB does.
@@ -133,9 +152,19 @@ fn format_date(days: i64) -> Result<String> {
 fn format_time(nanoseconds: i64) -> String {
     let sign = if nanoseconds < 0 { "-" } else { "" };
     let seconds = (nanoseconds / NANOSECONDS_PER_SECOND).abs();
-    let fraction = format!(".{:09}", (nanoseconds % NANOSECONDS_PER_SECOND).abs());
-    let fraction = fraction.trim_end_matches('0').trim_end_matches('.');
-    format!("{sign}{:02}:{:02}:{:02}{fraction}", seconds / 3600, seconds / 60 % 60, seconds % 60)
+    let mut text = format!("{sign}{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60);
+    append_fraction(&mut text, (nanoseconds % NANOSECONDS_PER_SECOND).unsigned_abs() as u32);
+    text
+}
+
+/// Appends the fraction of a second without trailing zeros, unless it is zero.
+fn append_fraction(text: &mut String, nanoseconds: u32) {
+    if nanoseconds > 0 {
+        let digits = format_digits(nanoseconds / 10).to_le_bytes().into_iter().chain([b'0' + (nanoseconds % 10) as u8]);
+        text.push('.');
+        text.extend(digits.map(char::from));
+        text.truncate(text.trim_end_matches('0').len());
+    }
 }
 
 pub(super) fn format_offset(offset_seconds: i64) -> String {

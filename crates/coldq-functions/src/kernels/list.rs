@@ -216,7 +216,8 @@ pub fn select_first_elements(
             entries.select_nth_unstable_by(max_length, compare);
             entries.truncate(max_length);
         }
-        entries.sort_unstable_by(compare);
+        // The stable sort merges the runs that each file has in order.
+        entries.sort_by(compare);
         entries.into_iter().map(|(.., index)| index as usize).collect()
     })
 }
