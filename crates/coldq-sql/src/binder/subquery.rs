@@ -56,6 +56,10 @@ impl Subquery {
     }
 }
 
+fn test_any_null(fields: &[Typed]) -> Expr {
+    fields.iter().map(|field| field.expr.clone().is_null()).fold(lit(false), Expr::or)
+}
+
 impl Scope<'_, '_> {
     pub fn bind_scalar_subquery(&mut self, query: &ast::Query) -> Result<Typed> {
         let subquery = self.bind_subquery(Kind::Scalar, query, Vec::new())?;
@@ -249,10 +253,11 @@ impl Scope<'_, '_> {
         let mut input = self.prepare_operands(input, &mut subquery, clause)?;
         let mut conditions = Vec::new();
         if let Kind::Any(operator) = subquery.kind {
-            let mut condition = self.compare_rows(&subquery.operands, operator, &subquery.list_values())?;
+            let condition = self.compare_rows(&subquery.operands, operator, &subquery.list_values())?;
             let is_negated = is_negated && operator == Operator::Eq;
             if is_negated && subquery.operands.len() > 1 {
-                condition = condition.is_not_false();
+                subquery.relation.plan = self.binder.share_plan("subquery", subquery.relation.plan)?;
+                input = self.drop_unknown_tuples(input, &subquery, &condition)?;
             } else if is_negated {
                 let has_unknown = self.binder.create_column("has_unknown");
                 subquery.relation.plan = self.binder.share_plan("subquery", subquery.relation.plan)?;
@@ -268,6 +273,26 @@ impl Scope<'_, '_> {
             if is_negated { JoinType::LeftAnti } else { JoinType::LeftSemi },
             conditions,
         )
+    }
+
+    /// Drops the rows of `input` for which `comparison` with some row of the subquery is NULL. Only a pair with a NULL
+    /// field can give that, so the other pairs are not compared.
+    fn drop_unknown_tuples(
+        &mut self,
+        mut input: LogicalPlan,
+        subquery: &Subquery,
+        comparison: &Expr,
+    ) -> Result<LogicalPlan> {
+        let [is_operand_partial, is_value_partial] =
+            [&subquery.operands, &subquery.list_values()].map(|fields| test_any_null(fields));
+        // The equality is a join key, on which complete operands find only the few partial values.
+        for condition in [is_value_partial.clone(), is_operand_partial.eq(!is_value_partial)] {
+            self.binder.charge_expansion(&subquery.relation.plan)?;
+            let mut conditions = vec![condition, comparison.clone().is_null()];
+            let rows = inline_projections(subquery.relation.plan.clone(), &mut conditions)?;
+            input = self.binder.join_laterally(input, rows, JoinType::LeftAnti, conditions)?;
+        }
+        Ok(input)
     }
 
     /// Adds the value of `subquery` to `input` as `column`.
@@ -332,7 +357,18 @@ impl Scope<'_, '_> {
         };
         plan = match operands.len() {
             1 => self.join_unknown_test(plan, subquery, &has_unknown)?,
-            _ => self.join_nonempty_test(plan, plan::filter(rows, [comparison.is_null()])?, &has_unknown)?,
+            _ => {
+                // Only a pair with a NULL field can give NULL, so one side of each join has few rows.
+                let mut tests = Vec::new();
+                for fields in [&values, &operands] {
+                    self.binder.charge_expansion(&rows)?;
+                    let pairs = plan::filter(rows.clone(), [test_any_null(fields), comparison.clone().is_null()])?;
+                    let test = self.binder.create_column("has_unknown");
+                    plan = self.join_nonempty_test(plan, pairs, &test)?;
+                    tests.push(Expr::Column(test));
+                }
+                plan::extend(plan, vec![tests.into_iter().fold(lit(false), Expr::or).alias(&has_unknown.name)])?
+            }
         };
         let branches = vec![
             (Expr::Column(has_match), Typed::from_value(true)),
