@@ -32,6 +32,10 @@ const MAX_BROADCAST_BYTES: f64 = MAX_TASK_INPUT_BYTES / 3.0;
 /// With this many rows for each key on average, one key may overload its task.
 const MIN_ROWS_PER_SKEWED_KEY: f64 = 100.0;
 
+/// Of two inputs of similar expected size, the one whose filter may select outliers is likely the smaller. Its low
+/// estimate counts down to this fraction of the expected one.
+const MIN_LIKELY_FRACTION: f64 = 0.25;
+
 /// What the three join nodes have in common. Arrays are indexed by side.
 pub(crate) struct Join<'a> {
     pub node: &'a Plan,
@@ -93,7 +97,12 @@ impl Distributor {
         let row_counts =
             [self.estimator.estimate_row_count(children[LEFT])?, self.estimator.estimate_row_count(children[RIGHT])?];
         let byte_counts = [LEFT, RIGHT].map(|side| row_counts[side] * estimate_row_bytes(&children[side].schema()));
-        let small_side = if byte_counts[LEFT] <= byte_counts[RIGHT] { LEFT } else { RIGHT };
+        let mut likely_bytes = byte_counts;
+        for (bytes, child, row_count) in itertools::izip!(&mut likely_bytes, children, row_counts) {
+            *bytes *=
+                (self.estimator.estimate_row_range(child)?[0] / row_count.max(1.0)).clamp(MIN_LIKELY_FRACTION, 1.0);
+        }
+        let small_side = if likely_bytes[LEFT] <= likely_bytes[RIGHT] { LEFT } else { RIGHT };
         let output_row_count = self.estimator.estimate_row_count(node)?;
         let match_seconds = match join.is_hashed {
             true => (row_counts[1 - small_side] + output_row_count) * JOIN_PROBE_SECONDS_PER_ROW / 2.0,
@@ -144,7 +153,11 @@ impl Distributor {
             // The other input waits for the measurement, which pays only if the wrong choice would be far slower.
             let is_uncertain = match byte_counts[side] <= max_bytes {
                 true => high_bytes > 4.0 * max_bytes,
-                false => low_bytes <= max_bytes && byte_counts[1 - side] >= 4.0 * byte_counts[side],
+                false => {
+                    low_bytes <= max_bytes
+                        && (byte_counts[1 - side] >= 4.0 * byte_counts[side]
+                            || likely_bytes[1 - side] >= 3.0 * likely_bytes[side])
+                }
             };
             let is_probe_unplaced = relations[1 - side].fragments.iter().all(|fragment| fragment.stage_index.is_none());
             if is_uncertain
