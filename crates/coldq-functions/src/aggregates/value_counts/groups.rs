@@ -132,7 +132,7 @@ impl<K: Key> GroupValues for Multisets<K> {
                 self.pending_groups.extend(selection.valid_indices().map(|row| groups[row] as u32));
             }
         }
-        let key_bytes = size_of::<K>() + self.pending_keys.last().map_or(0, K::get_heap_size);
+        let key_bytes = size_of::<K>() + self.pending_keys.last().map_or(0, Key::get_heap_size);
         if self.pending_keys.len() >= self.sets.len().max(MAX_PENDING_BYTES / key_bytes) {
             self.flush_pending_keys();
         }

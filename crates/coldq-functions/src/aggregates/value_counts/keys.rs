@@ -21,27 +21,7 @@ use crate::kernels::relabel_array;
 use crate::types::{HUGEINT, INTERVAL};
 use crate::{map_values, sort_integers};
 
-pub(super) trait HashedKey: Clone + Default + Eq {
-    fn compute_hash(&self) -> u64;
-
-    fn get_heap_size(&self) -> usize {
-        0
-    }
-}
-
-/// A group and one of its values.
-impl<K: HashedKey> HashedKey for (u32, K) {
-    #[inline(always)]
-    fn compute_hash(&self) -> u64 {
-        (self.1.compute_hash() as i64 ^ i64::from(self.0) << 20).compute_hash()
-    }
-
-    fn get_heap_size(&self) -> usize {
-        self.1.get_heap_size()
-    }
-}
-
-pub(super) trait Key: HashedKey + Ord + Send + Sync + 'static {
+pub(super) trait Key: Clone + Default + Ord + Send + Sync + 'static {
     type Keys: AsRef<[Self]>;
 
     /// Whether sorting a partial set, to drop its duplicates, costs less than exchanging them.
@@ -52,9 +32,15 @@ pub(super) trait Key: HashedKey + Ord + Send + Sync + 'static {
 
     fn decode_keys(keys: Vec<Self>, data_type: &DataType) -> Result<ArrayRef>;
 
+    fn compute_hash(&self) -> u64;
+
     /// The stable sort merges the parts that are sorted already, such as states.
     fn sort_keys(keys: &mut [Self]) {
         keys.sort();
+    }
+
+    fn get_heap_size(&self) -> usize {
+        0
     }
 }
 
@@ -126,9 +112,7 @@ impl Key for i64 {
     fn sort_keys(keys: &mut [Self]) {
         sort_integers(keys);
     }
-}
 
-impl HashedKey for i64 {
     #[inline(always)]
     fn compute_hash(&self) -> u64 {
         let product = u128::from(*self as u64) * 0x9E37_79B9_7F4A_7C15;
@@ -137,7 +121,7 @@ impl HashedKey for i64 {
 }
 
 /// Any value, as bytes. Without `IS_ORDERED` the keys are in an arbitrary order, in which they compare faster.
-#[derive(Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct WideKey<const IS_ORDERED: bool> {
     /// The first bytes, or without `IS_ORDERED` the hash of all.
     prefix: u64,
@@ -195,9 +179,7 @@ impl<const IS_ORDERED: bool> Key for WideKey<IS_ORDERED> {
         let parser = converter.parser();
         Ok(converter.convert_rows(keys.map(|key| parser.parse(key)))?.pop().expect("a row has a column"))
     }
-}
 
-impl<const IS_ORDERED: bool> HashedKey for WideKey<IS_ORDERED> {
     fn compute_hash(&self) -> u64 {
         if IS_ORDERED { FixedState::default().hash_one(&self.bytes[..]) } else { self.prefix }
     }

@@ -7,13 +7,12 @@ use std::sync::Arc;
 use datafusion::arrow::array::{ArrayRef, AsArray, BinaryArray, BooleanArray, Int64Array, UInt32Array};
 use datafusion::arrow::compute::take;
 use datafusion::arrow::datatypes::{DataType, Int64Type};
-use datafusion::common::Result;
+use datafusion::common::{HashMap, Result};
 use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
 use itertools::Itertools;
 use smallvec::SmallVec;
 
-use super::count_table::CountTable;
 use super::keys::{Key, WideKey};
 use crate::aggregates::{Definition, OneGroup, compact_strings, convert_rows_to_states, select_rows};
 use crate::kernels::list::{build_lists, iterate_ranges, trim_lists};
@@ -41,9 +40,8 @@ impl Definition for Mode {
     }
 }
 
-type SortKey = SmallVec<[u8; 16]>;
-
-const PREFETCH_DISTANCE: usize = 16;
+/// A count, and the smallest sort key.
+type Frequency = (i64, SmallVec<[u8; 16]>);
 
 /// A group, the index of a value, its count and its sort key.
 type Occurrence<'a> = (usize, usize, i64, &'a [u8]);
@@ -58,38 +56,28 @@ fn is_less(left: &[u8], right: &[u8]) -> bool {
     }
 }
 
+#[derive(Default)]
 struct Frequencies<K> {
-    /// For each group and value, the count and the smallest sort key.
-    entries: CountTable<(u32, K), SortKey>,
-    sort_key_bytes: usize,
+    entries: HashMap<(u32, K), Frequency>,
+    heap_bytes: usize,
 }
 
-impl<K: Key> Frequencies<K> {
-    fn new() -> Self {
-        Self { entries: CountTable::new(), sort_key_bytes: 0 }
-    }
-
-    fn get_memory_size(&self) -> usize {
-        self.entries.get_memory_size() + self.sort_key_bytes
-    }
-
+impl<K: Key + std::hash::Hash> Frequencies<K> {
     /// Returns false, and adds nothing, if a value does not fit `K`.
     fn add_occurrences<'a>(
         &mut self,
         values: &ArrayRef,
-        occurrences: impl Iterator<Item = Occurrence<'a>> + Clone,
+        occurrences: impl Iterator<Item = Occurrence<'a>>,
     ) -> Result<bool> {
         let Some(keys) = K::encode_values(values)? else { return Ok(false) };
-        let mut later_occurrences = occurrences.clone().skip(PREFETCH_DISTANCE);
         for (group, index, count, sort_key) in occurrences {
-            if let Some((group, index, ..)) = later_occurrences.next() {
-                self.entries.prefetch_slot(&(group as u32, keys.as_ref()[index].clone()));
-            }
-            let (total, smallest) =
-                self.entries.add_count(&(group as u32, keys.as_ref()[index].clone()), count as usize);
-            let is_new = total == count as usize;
-            if is_new || is_less(sort_key, smallest) {
-                self.sort_key_bytes += usize::from(is_new) * sort_key.len();
+            let key = &keys.as_ref()[index];
+            let (total, smallest) = self.entries.entry((group as u32, key.clone())).or_insert_with(|| {
+                self.heap_bytes += key.get_heap_size() + sort_key.len();
+                (0, SmallVec::from_slice(sort_key))
+            });
+            *total += count;
+            if is_less(sort_key, smallest) {
                 *smallest = SmallVec::from_slice(sort_key);
             }
         }
@@ -97,15 +85,16 @@ impl<K: Key> Frequencies<K> {
     }
 
     fn emit_states(&mut self, group_count: usize, value_type: &DataType) -> Result<Vec<ArrayRef>> {
-        let (mut groups, mut entries) = (Vec::new(), Vec::new());
-        for ((group, key), count, sort_key) in std::mem::replace(&mut self.entries, CountTable::new()).into_counts() {
+        let (mut groups, mut entries, mut kept) = (Vec::new(), Vec::new(), HashMap::new());
+        for ((group, key), (count, sort_key)) in std::mem::take(&mut self.entries) {
             if let Some(new_group) = group.checked_sub(group_count as u32) {
-                *self.entries.add_count(&(new_group, key), count).1 = sort_key;
+                kept.insert((new_group, key), (count, sort_key));
             } else {
                 groups.push(group);
-                entries.push((key, count as i64, sort_key));
+                entries.push((key, count, sort_key));
             }
         }
+        self.entries = kept;
         let (entries, lengths) = sort_by_group(&groups, entries, group_count);
         let (keys, counts, sort_keys): (_, Vec<_>, Vec<_>) = entries.into_iter().multiunzip();
         let columns: [ArrayRef; 3] = [
@@ -127,7 +116,7 @@ struct GroupedMode {
 
 impl GroupedMode {
     fn new(value_type: &DataType) -> Self {
-        Self { narrow: Frequencies::new(), wide: None, group_count: 0, value_type: value_type.clone() }
+        Self { narrow: Frequencies::default(), wide: None, group_count: 0, value_type: value_type.clone() }
     }
 
     fn add_occurrences<'a>(
@@ -137,7 +126,7 @@ impl GroupedMode {
     ) -> Result<()> {
         if self.wide.is_none() && !self.narrow.add_occurrences(values, occurrences.clone())? {
             let states = self.narrow.emit_states(self.group_count, &self.value_type)?;
-            self.wide = Some(Frequencies::new());
+            self.wide = Some(Frequencies::default());
             self.merge_batch(&states, &(0..self.group_count).collect_vec(), self.group_count)?;
         }
         self.wide.as_mut().map_or(Ok(()), |wide| wide.add_occurrences(values, occurrences).map(drop))
@@ -218,6 +207,7 @@ impl GroupsAccumulator for GroupedMode {
     }
 
     fn size(&self) -> usize {
-        self.narrow.get_memory_size() + self.wide.as_ref().map_or(0, Frequencies::get_memory_size)
+        let wide_bytes = self.wide.as_ref().map_or(0, |wide| wide.entries.allocation_size() + wide.heap_bytes);
+        self.narrow.entries.allocation_size() + self.narrow.heap_bytes + wide_bytes
     }
 }

@@ -28,7 +28,7 @@ struct EarlierValues<K> {
 }
 
 fn sum_heap_sizes<K: Key>(keys: &[K]) -> usize {
-    keys.iter().map(K::get_heap_size).sum()
+    keys.iter().map(Key::get_heap_size).sum()
 }
 
 impl<K: Key> EarlierValues<K> {
@@ -47,7 +47,7 @@ impl<K: Key> EarlierValues<K> {
     }
 
     fn count_keys(&mut self, keys: &[K]) {
-        keys.iter().for_each(|key| _ = self.counts.add_count(key, 1));
+        keys.iter().for_each(|key| self.counts.add_count(key, 1));
     }
 
     fn add_block(&mut self, block: &[K]) {
@@ -71,7 +71,7 @@ impl<K: Key> Multiset<K> {
 
     pub fn get_memory_size(&self) -> usize {
         // Counting the bytes of each key in the tail would slow `push_key`.
-        let tail_bytes = self.tail.capacity() * (size_of::<K>() + self.tail.first().map_or(0, K::get_heap_size));
+        let tail_bytes = self.tail.capacity() * (size_of::<K>() + self.tail.first().map_or(0, Key::get_heap_size));
         self.rest.as_ref().map_or(tail_bytes, |rest| {
             let block_bytes = rest.blocks.len() * BLOCK_LENGTH * size_of::<K>();
             tail_bytes + size_of_val(&**rest) + rest.counts.get_memory_size() + block_bytes + rest.heap_bytes
@@ -129,7 +129,7 @@ impl<K: Key> Multiset<K> {
     }
 
     /// Appends the listed values to `keys`, and returns the counted ones. Counts that save little are listed too.
-    fn into_counts(mut self, keys: &mut Vec<K>) -> Vec<(K, usize, ())> {
+    fn into_counts(mut self, keys: &mut Vec<K>) -> Vec<(K, usize)> {
         keys.reserve(self.count_stored_values());
         keys.append(&mut self.tail);
         let Some(rest) = self.rest else { return Vec::new() };
@@ -137,7 +137,7 @@ impl<K: Key> Multiset<K> {
         rest.blocks.into_iter().for_each(|mut block| keys.append(&mut block));
         let mut counts = rest.counts.into_counts();
         if is_listed {
-            keys.extend(counts.drain(..).flat_map(|(key, count, ())| std::iter::repeat_n(key, count)));
+            keys.extend(counts.drain(..).flat_map(|(key, count)| std::iter::repeat_n(key, count)));
         }
         counts
     }
@@ -164,7 +164,7 @@ impl<K: Key> Multiset<K> {
         if let Some(rest) = self.rest {
             keys.reserve(rest.blocks.len() * BLOCK_LENGTH + rest.counts.get_key_count());
             keys.extend(
-                rest.blocks.into_iter().flatten().chain(rest.counts.into_counts().into_iter().map(|(key, ..)| key)),
+                rest.blocks.into_iter().flatten().chain(rest.counts.into_counts().into_iter().map(|(key, _)| key)),
             );
         }
     }
@@ -216,14 +216,9 @@ impl<K: Key> Multiset<K> {
     }
 }
 
-fn sort_and_count<K: Key>(
-    keys: &mut Vec<K>,
-    start: usize,
-    mut counted_keys: Vec<(K, usize, ())>,
-    counts: &mut Vec<i64>,
-) {
+fn sort_and_count<K: Key>(keys: &mut Vec<K>, start: usize, mut counted_keys: Vec<(K, usize)>, counts: &mut Vec<i64>) {
     counted_keys.sort_unstable_by(|left, right| left.0.cmp(&right.0));
-    keys.extend(counted_keys.iter().map(|(key, ..)| key.clone()));
+    keys.extend(counted_keys.iter().map(|(key, _)| key.clone()));
     let (run_keys, count_start) = (&mut keys[start..], counts.len());
     K::sort_keys(run_keys);
     counts.resize(count_start + run_keys.len(), 1);
@@ -237,7 +232,7 @@ fn sort_and_count<K: Key>(
         run_counts[length - 1] = count;
     }
     let mut entries = std::iter::zip(&*run_keys, run_counts);
-    for (key, count, ()) in counted_keys {
+    for (key, count) in counted_keys {
         *entries.find(|entry| *entry.0 == key).expect("the run has each counted key").1 += count as i64 - 1;
     }
     keys.truncate(start + length);
