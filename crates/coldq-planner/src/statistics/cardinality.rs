@@ -19,7 +19,7 @@ use datafusion::common::{ColumnStatistics, JoinType, ScalarValue, Statistics};
 use datafusion::datasource::source::DataSourceExec;
 use datafusion::error::Result;
 use datafusion::logical_expr::Operator as Comparison;
-use datafusion::physical_expr::expressions::{BinaryExpr, CaseExpr, IsNotNullExpr, Literal};
+use datafusion::physical_expr::expressions::{BinaryExpr, CaseExpr, IsNotNullExpr, IsNullExpr, Literal};
 use datafusion::physical_expr::split_conjunction;
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
@@ -123,14 +123,21 @@ impl CardinalityEstimator {
 
         if let Some(join) = JoinColumns::detect(node) {
             let copy_column = |source: Option<(usize, usize)>| {
-                source.map(|(side, index)| inputs[side].column_statistics[index].clone())
+                let (side, index) = source?;
+                let column = inputs[side].column_statistics[index].clone();
+                Some(if join.is_preserved(1 - side) { column.with_null_count(Precision::Absent) } else { column })
             };
             statistics.column_statistics =
-                join.sources.into_iter().map(|source| copy_column(source).unwrap_or_default()).collect();
+                join.sources.iter().map(|&source| copy_column(source).unwrap_or_default()).collect();
         }
         let has_assumption = self.assumption != Assumption::Expected;
         if let Some(scan) = node.downcast_ref::<TableScanExec>().filter(|_| has_assumption) {
             row_count = Some(scan.estimate_row_count(self.assumption)?);
+        } else if let Some(filter) = node.downcast_ref::<FilterExec>()
+            && self.assumption != Assumption::High
+            && let Some(null_count) = count_selected_nulls(filter.predicate(), &inputs[0])
+        {
+            row_count = Some(input_row_counts[0].min(null_count.max(1) as f64));
         } else if let Some(filter) = node.downcast_ref::<FilterExec>().filter(|_| has_assumption) {
             let selectivity =
                 if self.assumption == Assumption::Low { estimate_low_selectivity(filter.predicate()) } else { 1.0 };
@@ -216,6 +223,16 @@ fn estimate_low_selectivity(predicate: &Expression) -> f64 {
         }
     };
     split_conjunction(predicate).into_iter().map(estimate_conjunct).product::<f64>().max(LOW_SELECTIVITY)
+}
+
+/// Returns the NULLs in the columns of a predicate such as `a IS NULL OR b IS NULL`, if they are known.
+fn count_selected_nulls(predicate: &Expression, statistics: &Statistics) -> Option<usize> {
+    let binary = predicate.downcast_ref::<BinaryExpr>();
+    if binary.is_some_and(|binary| *binary.op() == Comparison::Or) {
+        return predicate.children().into_iter().map(|child| count_selected_nulls(child, statistics)).sum();
+    }
+    let column_index = get_column_index(predicate.downcast_ref::<IsNullExpr>()?.arg())?;
+    statistics.column_statistics.get(column_index)?.null_count.get_value().copied()
 }
 
 fn count_join_rows(join_type: JoinType, left_row_count: f64, right_row_count: f64, pair_count: f64) -> f64 {
