@@ -39,6 +39,9 @@ async fn partly_cut_off_node_is_named_read_through_relays_emptied_and_taken_back
     assert_eq!(cluster.wait_for_impaired_nodes(&[Node::Store(0)]).await?, [Impairment::PartlyCutOff]);
     wait_for_state(&cluster, Node::Store(0), NodeState::Impaired).await?;
     assert!(cluster.admin.get_status().await.blocks.relayed_bytes >= 5 << 20);
+    // A shard that is planned for a link not yet known to be broken has only node 0 itself left as a spare.
+    let has_relay = |peer| cluster.read_log(Node::Store(0)).contains(&format!("store node {peer} is now Relayed"));
+    wait_until("the node has found all its broken links", async || Ok((6..12).all(has_relay))).await?;
     write_samples(&cluster, 0, "during").await?;
     assert_eq!(cluster.count_block_files([0]), file_count);
     wait_until("the node's files have moved", async || {
