@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pyarrow as pa
 import pytest
 
-from checks.promises.client import QUERY_ID_PATTERN, find_query_id, record_command_with_output
+from checks.promises.client import QUERY_ID_PATTERN, find_query_id, read_history, record_command_with_output
 from checks.promises.node_faults import control_nodes
 from harness.cloud import start_cloud
 from harness.dataset import load_dataset, write_tables
@@ -160,3 +160,17 @@ def test_detach_returns_while_the_query_runs_with_one_concurrent_worker(tmp_path
             query_id = cloud.run_command("query", sql, "--workers", 32, "--timeout", "120s", "--detach").stdout.strip()
             cloud.run_command("cancel", query_id)
             assert cloud.run_command("result", query_id, check=False).returncode == 130
+
+
+def test_detached_query_without_a_client_survives_the_loss_of_all_its_workers(tmp_path, table_directories):
+    sql = "SELECT sum(levenshtein(repeat(n::VARCHAR, 20), repeat((7 * n)::VARCHAR, 20))) AS total FROM numbers"
+    with start_cloud(tmp_path / "cloud", node_count=1) as cloud, control_nodes(cloud) as controller:
+        cloud = load_dataset(cloud, table_directories).cloud
+        [node] = [node for node in controller.nodes if node["role"] == "launcher"]
+        cloud.run_command("query", sql, "--workers", 2, "--timeout", "200s", "--detach")
+        controller.kill_nodes([node])
+        assert read_history(cloud)[0]["status"] == "running"
+
+        controller.start_node(node)
+
+        wait_until(lambda: read_history(cloud)[0]["status"] == "succeeded", "the workers have ended the query", 200, 1)

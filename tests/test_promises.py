@@ -7,7 +7,7 @@ import pyarrow as pa
 from pyarrow import parquet
 
 from checks.promises import tables
-from checks.promises.record import NodeFault, Scenario
+from checks.promises.record import NodeFault, Scenario, WriteKind
 from checks.promises.recording import RunOptions, record_run
 from checks.promises.verification import TimeLimits, Verifier
 
@@ -115,12 +115,24 @@ def fail_query(record, _):
 
 
 def lose_confirmed_batch(record, _):
-    record.table_writes[0].command.exit_code = 0
+    next(write for write in record.table_writes if write.kind == WriteKind.INSERT).command.exit_code = 0
     record.batch_checksums.clear()
 
 
 def double_batches(record, _):
     record.batch_checksums *= 2
+
+
+def double_exported_files(record, _):
+    record.export_paths = {batch_index: paths * 2 for batch_index, paths in record.export_paths.items()}
+
+
+def lose_exported_files(record, _):
+    record.export_paths.clear()
+
+
+def leave_batches_unsorted(record, _):
+    record.unsorted_batch_indices = [write.batch_index for write in record.table_writes]
 
 
 ALTERATIONS = {
@@ -142,6 +154,9 @@ ALTERATIONS = {
     fail_query: "success-rate",
     lose_confirmed_batch: "table-write",
     double_batches: "table-write",
+    double_exported_files: "table-write",
+    lose_exported_files: "table-write",
+    leave_batches_unsorted: "table-write",
 }
 
 

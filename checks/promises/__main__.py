@@ -38,9 +38,10 @@ def summarize_record(record: Record) -> dict[str, object]:
             f"{query.scenario}={query.get_reporting_command().exit_code}" for query in record.queries
         ),
         "split_task_query_count": sum(query.has_split_task for query in record.queries),
+        "default_cost_model_query_count": sum(query.uses_default_cost_model for query in record.queries),
         "decision_query_count": count_queries_with_stage(record, "deci"),
         "pruned_join_query_count": count_queries_with_stage(record, "prune"),
-        "table_write_exit_codes": Counter(write.command.exit_code for write in record.table_writes),
+        "table_write_exit_codes": Counter(f"{write.kind}={write.command.exit_code}" for write in record.table_writes),
         "stored_batch_count": len(record.batch_checksums),
         "index_recovery_wait_count": sum(bool(fault.recovery_waits) for fault in record.node_faults),
         "version_count": len(record.version_row_counts),
@@ -63,7 +64,7 @@ def check_profile(options: RunOptions, directory: Path, is_recorded: bool) -> bo
         lines.append(f"{record.profile}: failed: {describe_query(query)}: {query.get_reporting_command().stderr!r}")
     for write in record.table_writes:
         if write.command.exit_code > 0:
-            lines.append(f"{record.profile}: failed: batch {write.batch_index}: {write.command.stderr!r}")
+            lines.append(f"{record.profile}: failed: {write.kind} {write.batch_index}: {write.command.stderr!r}")
     lines += [f"{record.profile}: VIOLATION ({violation.check}): {violation.description}" for violation in violations]
     print("\n".join(lines), flush=True)
     return not violations
@@ -79,6 +80,13 @@ def main() -> None:
         type=float,
         default=RunOptions.archive_query_share,
         help="further queries on the large tables, as a multiple of --queries (default: %(default)s)",
+    )
+    parser.add_argument(
+        "--default-cost-model-share",
+        type=float,
+        default=RunOptions.default_cost_model_share,
+        help="the fraction of queries that are planned as for users, not as if their tables were large "
+        "(default: %(default)s)",
     )
     parser.add_argument(
         "--directory",
@@ -104,6 +112,7 @@ def main() -> None:
                     arguments.queries or QUERY_COUNTS[profile],
                     arguments.analysts or ANALYST_COUNTS[profile],
                     archive_query_share=arguments.archive_share,
+                    default_cost_model_share=arguments.default_cost_model_share,
                     node_count=arguments.nodes,
                     has_index_outages=arguments.index_outages,
                 ),

@@ -1,11 +1,13 @@
 """Runs `coldq` processes and records what they return."""
 
+import json
 import re
 import subprocess
 import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 from checks.promises.record import Command
 from harness.cloud import Cloud
@@ -58,6 +60,10 @@ def record_command_with_output(
     command.output_path = str(output_path.relative_to(directory)) if output_path.exists() else None
     command.other_file_names = [path.name for path in output_path.parent.iterdir() if path != output_path]
     return command
+
+
+def read_history(cloud: Cloud) -> list[dict[str, Any]]:
+    return list(json.loads(cloud.run_command("history", "--format", "json", "--limit", 1_000_000).stdout))
 
 
 def find_query_id(command: Command) -> str | None:

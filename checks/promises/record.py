@@ -6,7 +6,7 @@ from enum import StrEnum
 from pathlib import Path
 from typing import Any
 
-RECORD_FORMAT_VERSION = 3
+RECORD_FORMAT_VERSION = 4
 
 
 class Scenario(StrEnum):
@@ -48,6 +48,8 @@ class Query:
     worker_count: int
     exchange_level_count: int | None
     timeout_seconds: float
+    uses_default_cost_model: bool = False
+    """Otherwise small tables get the plans of large ones. On the archive, the planner then also chooses the width."""
     requested_version: int | None = None
     catalog_name: str | None = None
     """None for the catalog that the writers change. Any other has one version: the archive, or the initial files."""
@@ -84,10 +86,17 @@ class Write:
     commit: Command
 
 
+class WriteKind(StrEnum):
+    INSERT = "insert"
+    CREATE = "create"
+    COPY = "copy"
+    OPTIMIZE = "optimize"
+    """Sorts the inserted batches, and adds none."""
+
+
 @dataclass
 class TableWrite:
-    """One `INSERT` or `CREATE TABLE AS`."""
-
+    kind: WriteKind
     batch_index: int
     command: Command
 
@@ -125,6 +134,10 @@ class Record:
     table_writes: list[TableWrite] = field(default_factory=list)
     batch_checksums: list[tuple[int, ...]] = field(default_factory=list)
     """Of the written tables, after the restart. The first element is the batch's index."""
+    unsorted_batch_indices: list[int] = field(default_factory=list)
+    """The inserted batches that are not in the order of `table optimize`, after the restart."""
+    export_paths: dict[int, list[str]] = field(default_factory=dict)
+    """The files that `COPY` left, downloaded after the restart, by batch index."""
     node_faults: list[NodeFault] = field(default_factory=list)
     stop_probes: list[StopProbe] = field(default_factory=list)
     garbage_collections: list[Command] = field(default_factory=list)

@@ -1,6 +1,5 @@
 """One run under one profile: the load with its faults, a crash of the whole cluster, and reading everything again."""
 
-import json
 import math
 import re
 import threading
@@ -10,6 +9,7 @@ from pathlib import Path
 from random import Random
 
 from checks.promises import archive, table_writes, tables
+from checks.promises.client import read_history
 from checks.promises.node_faults import NodeController, control_nodes
 from checks.promises.record import Query, Record, Scenario
 from checks.promises.stop_probe import STOP_METHODS, run_stop_probe
@@ -36,6 +36,7 @@ class RunOptions:
     archive_query_share: float = 0.08
     """Queries on the archive, in addition to `query_count`."""
     archive_quote_count: int = 20_000_000
+    default_cost_model_share: float = 0.2
     node_count: int = 3
     has_index_outages: bool = False
 
@@ -47,6 +48,9 @@ def record_run(options: RunOptions, directory: Path) -> Record:
     archive_query_count = math.ceil(options.archive_query_share * options.query_count)
     archive_random = Random(f"{options.seed} {options.profile} archive")
     archive.insert_queries(archive_random, record.queries, archive_query_count, options.timeout_seconds)
+    cost_model_random = Random(f"{options.seed} {options.profile} cost model")
+    for query in record.queries:
+        query.uses_default_cost_model = cost_model_random.random() < options.default_cost_model_share
     tables.write_table_files(directory, options.seed)
     archive.write_table_files(directory, options.seed, options.archive_quote_count)
     cloud_directory = directory / "cloud"
@@ -64,7 +68,7 @@ def record_run(options: RunOptions, directory: Path) -> Record:
             method = STOP_METHODS[index % len(STOP_METHODS)]
             record.stop_probes.append(run_stop_probe(cloud, method, worker_count, random.uniform(0, 2)))
         run_load(users, controller, options, random)
-        table_writes.wait_for_unconfirmed_writes(cloud, record)
+        table_writes.wait_for_unconfirmed_writes(cloud)
         record_leftovers(cloud, record)
 
     with start_cloud(
@@ -128,9 +132,9 @@ def record_stored_state(users: Users) -> None:
     for line in cloud.run_command("table", "versions", "--limit", 1_000_000).stdout.splitlines():
         row_counts = {name: int(count) for name, count in re.findall(r"(\w+) \((\d+) rows\)", line)}
         record.version_row_counts[int(line.split()[0])] = row_counts
-    history = json.loads(cloud.run_command("history", "--format", "json", "--limit", 1_000_000).stdout)
-    record.history = {entry["query_id"]: entry for entry in history}
+    record.history = {entry["query_id"]: entry for entry in read_history(cloud)}
     table_writes.record_checksums(cloud, record)
+    table_writes.download_exports(cloud, record, users.directory)
 
     def retrieve_result(query: Query) -> None:
         query.retrieval_after_restart = users.retrieve_result(query, "result-after-restart")

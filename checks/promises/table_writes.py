@@ -1,26 +1,32 @@
-"""Concurrent `INSERT` and `CREATE TABLE AS` statements, in a catalog of their own. Each writes one numbered batch."""
+"""Concurrent writes in a catalog of their own. Each statement writes one numbered batch."""
 
 import itertools
 import re
 import subprocess
 import threading
 import time
+from collections import Counter
 from collections.abc import Iterator
 from functools import partial
+from pathlib import Path
 from random import Random
 
 from duckdb import DuckDBPyConnection
 
-from checks.promises.client import find_query_id, record_command
-from checks.promises.record import Record, TableWrite
+from checks.promises.client import read_history, record_command
+from checks.promises.record import Record, TableWrite, WriteKind
 from harness.cloud import Cloud
 
 CATALOG_NAME = "table-writes"
 SOURCE_TABLE_NAME = "archive_trades"
+EXPORT_PREFIX = "exports/"
 WRITER_COUNT = 2
-CREATE_PROBABILITY = 0.25
+KIND_WEIGHTS = {WriteKind.INSERT: 4, WriteKind.CREATE: 1, WriteKind.COPY: 2, WriteKind.OPTIMIZE: 1}
 KILL_PROBABILITY = 0.2
 CHECKSUM_SQL = "SELECT batch, count(*) AS n, sum(id) AS ids, sum(id * position) AS positions FROM {source} GROUP BY 1"
+UNSORTED_BATCHES_SQL = (
+    "SELECT DISTINCT batch FROM batches QUALIFY id < lag(id) OVER (PARTITION BY batch ORDER BY rowid)"
+)
 
 
 def build_batch_sql(batch_index: int) -> str:
@@ -39,26 +45,45 @@ def kill_client(delay_seconds: float, process: subprocess.Popen[str], _query_id:
     process.kill()
 
 
+def build_write_arguments(cloud: Cloud, kind: WriteKind, batch_index: int, random: Random) -> list[str]:
+    sql, worker_count = build_batch_sql(batch_index), random.choice([1, 3, 20])
+    match kind:
+        case WriteKind.INSERT:
+            statement = f"INSERT INTO batches {sql}"
+        case WriteKind.CREATE:
+            statement = f"CREATE TABLE batch_{batch_index} AS {sql}"
+        case WriteKind.COPY:
+            url = f"s3://{cloud.bucket}/{EXPORT_PREFIX}{batch_index}/rows"
+            targets = [f"'{url}'", f"'{url}.parquet'", f"'{url}' (PARTITION_BY (batch), WRITE_PARTITION_COLUMNS)"]
+            statement = f"COPY ({sql}) TO {random.choice(targets)}"
+        case WriteKind.OPTIMIZE:
+            return ["table", "optimize", "batches", "--partition-by", "batch", "--sort-by", "id"]
+    return ["query", statement, "--workers", str(worker_count)]
+
+
 def run_writer(cloud: Cloud, record: Record, writer_index: int, timeout_seconds: float, stop: threading.Event) -> None:
     """Runs `gc` after each statement, and so during those of the other writer."""
     cloud, random = cloud.with_catalog(CATALOG_NAME), Random(f"{record.seed} {CATALOG_NAME} {writer_index}")
+    # Each kind runs once without a kill, however short the run is.
+    first_kinds = list(WriteKind)
     for batch_index in itertools.count(writer_index, WRITER_COUNT):
-        is_creation = random.random() < CREATE_PROBABILITY
-        prefix = f"CREATE TABLE batch_{batch_index} AS" if is_creation else "INSERT INTO batches"
-        options = ["--workers", str(random.choice([1, 3, 20])), "--timeout", f"{timeout_seconds:g}s"]
-        action = partial(kill_client, random.uniform(0, 3)) if random.random() < KILL_PROBABILITY else None
-        command = record_command(cloud, "query", f"{prefix} {build_batch_sql(batch_index)}", *options, on_launch=action)
-        record.table_writes.append(TableWrite(batch_index, command))
+        is_killed = not first_kinds and random.random() < KILL_PROBABILITY
+        kind = first_kinds.pop(0) if first_kinds else random.choices(list(KIND_WEIGHTS), list(KIND_WEIGHTS.values()))[0]
+        arguments = build_write_arguments(cloud, kind, batch_index, random)
+        action = partial(kill_client, random.uniform(0, 3)) if is_killed else None
+        command = record_command(cloud, *arguments, "--timeout", f"{timeout_seconds:g}s", on_launch=action)
+        record.table_writes.append(TableWrite(kind, batch_index, command))
         record.garbage_collections.append(record_command(cloud, "gc"))
-        if stop.wait(random.uniform(0, 2)):
+        if stop.wait(random.uniform(0, 2)) and not first_kinds:
             return
 
 
-def wait_for_unconfirmed_writes(cloud: Cloud, record: Record) -> None:
+def wait_for_unconfirmed_writes(cloud: Cloud) -> None:
     """The query of a killed client can be without workers and without an outcome, and then `gc` keeps its scratch."""
-    for write in record.table_writes:
-        if write.command.exit_code != 0 and (query_id := find_query_id(write.command)):
-            record_command(cloud.with_catalog(CATALOG_NAME), "result", query_id)
+    cloud = cloud.with_catalog(CATALOG_NAME)
+    for entry in read_history(cloud):
+        if entry["status"] != "succeeded":
+            record_command(cloud, "result", entry["query_id"])
 
 
 def record_checksums(cloud: Cloud, record: Record) -> None:
@@ -66,12 +91,49 @@ def record_checksums(cloud: Cloud, record: Record) -> None:
     for table_name in set(re.findall(r"\bbatch(?:es|_\d+)\b", cloud.run_command("table", "list").stdout)):
         rows = cloud.run_query(CHECKSUM_SQL.format(source=table_name)).table.to_pylist()
         record.batch_checksums += [tuple(map(int, row.values())) for row in rows]
+    record.unsorted_batch_indices = cloud.run_query(UNSORTED_BATCHES_SQL).table["batch"].to_pylist()
 
 
-def check_batches(record: Record, connection: DuckDBPyConnection) -> Iterator[str]:
-    """A confirmed batch is stored exactly once. Any other is stored exactly once or not at all."""
+def download_exports(cloud: Cloud, record: Record, directory: Path) -> None:
+    client = cloud.create_client()
+    for page in client.get_paginator("list_objects_v2").paginate(Bucket=cloud.bucket, Prefix=EXPORT_PREFIX):
+        for key in (item["Key"] for item in page.get("Contents", [])):
+            (directory / key).parent.mkdir(parents=True, exist_ok=True)
+            client.download_file(cloud.bucket, key, directory / key)
+            record.export_paths.setdefault(int(key.split("/")[1]), []).append(key)
+
+
+def check_export(write: TableWrite, paths: list[str], connection: DuckDBPyConnection) -> Iterator[str]:
+    """A confirmed export has every row once, and a failed one has no file. A killed client may leave some rows."""
+    sql, exit_code = build_batch_sql(write.batch_index), write.command.exit_code
+    expected_rows = Counter(connection.sql(sql).fetchall())
+    actual_rows = Counter(connection.read_parquet(paths, hive_partitioning=False).fetchall() if paths else [])
+    if actual_rows - expected_rows or (exit_code == 0 and actual_rows != expected_rows) or (exit_code > 0 and paths):
+        yield f"an export with exit_code={exit_code} has {actual_rows.total()} of {expected_rows.total()} rows: {paths}"
+
+
+def check_order(optimization: TableWrite, record: Record) -> Iterator[str]:
+    """A confirmed `table optimize` has sorted every batch that was confirmed before its start."""
     for write in record.table_writes:
-        expected = connection.sql(CHECKSUM_SQL.format(source=f"({build_batch_sql(write.batch_index)})")).fetchall()
-        actual = [checksum for checksum in record.batch_checksums if checksum[0] == write.batch_index]
-        if actual != expected and (actual or write.command.exit_code == 0):
-            yield f"a write with exit_code={write.command.exit_code} has the checksums {actual}, expected {expected}"
+        is_earlier = write.command.exit_code == 0 and write.command.end_time < optimization.command.start_time
+        if optimization.command.exit_code == 0 and is_earlier and write.batch_index in record.unsorted_batch_indices:
+            yield f"batch {write.batch_index} is not sorted after `table optimize`"
+
+
+def check_batch(write: TableWrite, record: Record, connection: DuckDBPyConnection) -> Iterator[str]:
+    """A confirmed batch is stored exactly once. Any other is stored exactly once or not at all."""
+    expected = connection.sql(CHECKSUM_SQL.format(source=f"({build_batch_sql(write.batch_index)})")).fetchall()
+    actual = [checksum for checksum in record.batch_checksums if checksum[0] == write.batch_index]
+    if actual != expected and (actual or write.command.exit_code == 0):
+        yield f"a write with exit_code={write.command.exit_code} has the checksums {actual}, expected {expected}"
+
+
+def check_writes(record: Record, directory: Path, connection: DuckDBPyConnection) -> Iterator[str]:
+    for write in record.table_writes:
+        if write.kind == WriteKind.COPY:
+            paths = [str(directory / path) for path in record.export_paths.get(write.batch_index, [])]
+            yield from check_export(write, paths, connection)
+        elif write.kind == WriteKind.OPTIMIZE:
+            yield from check_order(write, record)
+        else:
+            yield from check_batch(write, record, connection)

@@ -6,6 +6,7 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable
+from dataclasses import replace
 from pathlib import Path
 from random import Random
 
@@ -42,7 +43,8 @@ class Users:
         return f"s3://{self.cloud.bucket}/data/{table_name}/"
 
     def get_query_cloud(self, query: Query) -> Cloud:
-        return self.cloud if query.catalog_name is None else self.cloud.with_catalog(query.catalog_name)
+        cloud = replace(self.cloud, scales_plans=not query.uses_default_cost_model)
+        return cloud if query.catalog_name is None else cloud.with_catalog(query.catalog_name)
 
     def upload_file(self, key: str, content: bytes) -> None:
         retry_request(lambda: self.s3_client.put_object(Bucket=self.cloud.bucket, Key=f"data/{key}", Body=content))
@@ -165,8 +167,9 @@ class Users:
 
 
 def build_query_arguments(query: Query) -> list[Argument]:
-    arguments: list[Argument] = ["query", query.sql, "--workers", query.worker_count]
-    arguments += ["--timeout", f"{query.timeout_seconds:g}s"]
+    arguments: list[Argument] = ["query", query.sql, "--timeout", f"{query.timeout_seconds:g}s"]
+    if not query.uses_default_cost_model or query.catalog_name != archive.CATALOG_NAME:
+        arguments += ["--workers", query.worker_count]
     if query.exchange_level_count is not None:
         arguments += ["--exchange-levels", query.exchange_level_count]
     if query.requested_version is not None:

@@ -91,7 +91,8 @@ class Verifier:
                 violations += [Violation(name, f"{describe_query(query)}: {text}") for text in check(query)]
         violations += [Violation("outcome", text) for text in self.check_unreported_queries()]
         violations += [
-            Violation("table-write", text) for text in table_writes.check_batches(self.record, self.connection)
+            Violation("table-write", text)
+            for text in table_writes.check_writes(self.record, self.directory, self.connection)
         ]
         violations += [Violation("worker-stop", text) for text in self.check_worker_stops()]
         violations += [Violation("scratch", f"{key} remains after gc") for key in self.record.scratch_keys]

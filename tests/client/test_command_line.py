@@ -5,6 +5,7 @@ import io
 import json
 import re
 import signal
+from collections import Counter
 from decimal import Decimal
 
 import duckdb
@@ -252,14 +253,17 @@ COST_QUERIES = [
 
 
 def test_reported_cost_is_within_a_tenth_of_the_metered_cost(tick_directories, tmp_path):
+    reported_dollars, metered_dollars = Counter(), Counter()
     with start_cloud(tmp_path, profile="fault-free") as cloud:
         cloud = load_dataset(cloud, tick_directories["sorted"]).cloud
-        reported_costs, metered_costs = [], []
-        for sql, worker_count in COST_QUERIES * 4:
+        for sql, worker_count in COST_QUERIES * 5:
             initial_dollars = read_metered_usage(cloud)["cost_dollars"]
-            reported_costs.append(cloud.run_query(sql, worker_count=worker_count).statistics["cost_dollars"])
-            metered_costs.append(read_metered_usage(cloud)["cost_dollars"] - initial_dollars)
-        assert sum(reported_costs) == pytest.approx(sum(metered_costs), rel=0.1), (reported_costs, metered_costs)
+            reported_dollars[sql] += cloud.run_query(sql, worker_count=worker_count).statistics["cost_dollars"]
+            metered_dollars[sql] += read_metered_usage(cloud)["cost_dollars"] - initial_dollars
+    assert reported_dollars.total() == pytest.approx(metered_dollars.total(), rel=0.1)
+    # One PUT of a look-up's second invocation is an eighth of its cost, and is sent after the outcome or not at all.
+    ratios = {sql: reported_dollars[sql] / metered_dollars[sql] for sql, worker_count in COST_QUERIES if worker_count}
+    assert ratios == pytest.approx(dict.fromkeys(ratios, 1), abs=0.1)
 
 
 def test_demo_runs_its_queries_and_removes_its_directory(tmp_path):

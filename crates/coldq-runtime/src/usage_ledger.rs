@@ -54,6 +54,8 @@ const SINGLE_WORKER_CLEANUP_USAGE: Usage = create_usage(0.15, 1, 2);
 const WATCHDOG_USAGE: Usage = create_usage(1.0, 1, 1);
 /// One second of a worker that waits for a decision or for producers.
 const CONSUMER_USAGE: Usage = create_usage(1.0, 15, 3);
+/// The polls of single producers that find no commit.
+const MAX_PROBE_COUNT: u64 = 6;
 /// One second of a coordinator that waits for producers. It counts for `WAITING_PRIOR_SECONDS` beside the measured wait.
 const WAITING_USAGE: Usage = create_usage(1.0, 60, 5);
 const WAITING_PRIOR_SECONDS: f64 = 0.2;
@@ -234,9 +236,9 @@ impl Projection<'_> {
         if is_coordinator {
             parts.push((self.waited_usage, task_seconds / self.waited_usage.worker_seconds));
         } else if let Some(task) = next_task {
-            // A local completion or a backup has overtaken the task, which has read its inputs by then.
+            // A local completion or a backup has overtaken the task, which still reads its inputs and commits.
             let read_count = plan.list_inputs(task).iter().map(|source| source.producers.len() as u64).sum();
-            parts.extend([(create_usage(0.0, read_count, 0), 1.0), (CONSUMER_USAGE, task_seconds)]);
+            parts.extend([(create_usage(0.0, read_count + read_count.min(MAX_PROBE_COUNT), 1), 1.0), (CONSUMER_USAGE, task_seconds)]);
         }
         let child_ends = children.clone().map(|index| self.find_end_ms(index));
         let end_ms = child_ends.chain([task_end_ms, self.find_residence_end_ms(key)]).fold(idle_ms, u32::max);
