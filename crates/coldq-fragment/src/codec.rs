@@ -47,13 +47,14 @@ pub struct ScanCounters {
 }
 
 impl ScanCounters {
-    /// Returns the finished fraction of the scans, of which fetching and decoding each make up half.
+    /// Returns the finished fraction of the scans, of which fetching makes up a tenth. It runs far ahead of decoding,
+    /// so with more weight, the rate of a task that is short of CPU time would predict too early an end.
     pub fn compute_progress(&self) -> f64 {
         let divide = |part: &AtomicU64, total: &AtomicU64| {
             (part.load(Ordering::Relaxed) as f64 / total.load(Ordering::Relaxed).max(1) as f64).min(1.0)
         };
         let row_fraction = divide(&self.passed_row_count, &self.assigned_row_count);
-        row_fraction.midpoint(divide(&self.bytes_scanned, &self.assigned_bytes).max(row_fraction))
+        row_fraction + 0.1 * (divide(&self.bytes_scanned, &self.assigned_bytes) - row_fraction).max(0.0)
     }
 }
 

@@ -198,14 +198,11 @@ impl Query {
         self.is_heartbeat_recent(progress, heartbeat.modified_unix_ms).then_some(progress)
     }
 
-    /// Includes a margin for S3's timestamps, which are in whole seconds.
-    pub fn compute_max_heartbeat_age(&self, progress: WorkerProgress, written_unix_ms: u64) -> Duration {
-        let interval = self.find_heartbeat_interval(written_unix_ms + 1000);
-        progress.scale_interval(interval) + interval + Duration::from_secs(1)
-    }
-
+    /// Decides from one observation, with a margin for S3's timestamps, which are in whole seconds.
     pub fn is_heartbeat_recent(&self, progress: WorkerProgress, written_unix_ms: u64) -> bool {
-        self.platform.get_time_since(written_unix_ms) < self.compute_max_heartbeat_age(progress, written_unix_ms)
+        let interval = self.find_heartbeat_interval(written_unix_ms + 1000);
+        let max_age = progress.scale_interval(interval) + interval + Duration::from_secs(1);
+        self.platform.get_time_since(written_unix_ms) < max_age
     }
 }
 

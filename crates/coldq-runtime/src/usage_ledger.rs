@@ -237,8 +237,11 @@ impl Projection<'_> {
             parts.push((self.waited_usage, task_seconds / self.waited_usage.worker_seconds));
         } else if let Some(task) = next_task {
             // A local completion or a backup has overtaken the task, which still reads its inputs and commits.
-            let read_count = plan.list_inputs(task).iter().map(|source| source.producers.len() as u64).sum();
-            parts.extend([(create_usage(0.0, read_count + read_count.min(MAX_PROBE_COUNT), 1), 1.0), (CONSUMER_USAGE, task_seconds)]);
+            let read_count: u64 = plan.list_inputs(task).iter().map(|source| source.producers.len() as u64).sum();
+            parts.extend([
+                (create_usage(0.0, read_count + read_count.min(MAX_PROBE_COUNT), 1), 1.0),
+                (CONSUMER_USAGE, task_seconds),
+            ]);
         }
         let child_ends = children.clone().map(|index| self.find_end_ms(index));
         let end_ms = child_ends.chain([task_end_ms, self.find_residence_end_ms(key)]).fold(idle_ms, u32::max);

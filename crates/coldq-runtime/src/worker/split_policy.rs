@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use coldq_protocol::AttemptKind;
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use itertools::Itertools;
 use tokio::time::sleep;
 
@@ -35,9 +35,12 @@ const MIN_GAIN_FACTOR: f64 = 1.25;
 const CONTENTION_FACTOR: u32 = 2;
 /// A task that ends this much later than a quarter of its peers is on a slower or fuller machine than they were.
 const MIN_OUTLIER_FACTOR: f64 = 1.5;
+/// If a GET and a LIST take longer, the store is overloaded, and helpers would read the rest of the task from it again.
+const MAX_COMPARISON_DURATION: Duration = Duration::from_millis(1000);
 /// With fewer siblings in its stage, a worker also reads the heartbeats of another parent's children.
 const MIN_PEER_COUNT: usize = 8;
-const PEER_SAMPLE_SIZE: u32 = 2;
+/// The peers in further shards of commits are left out.
+const MAX_LISTED_SHARD_COUNT: usize = 3;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct SplitPlan {
@@ -81,6 +84,16 @@ struct Peers {
 }
 
 impl Peers {
+    /// A LIST confirms a lag, so this errs toward one: all peers are taken to end with the earliest of `samples`.
+    fn from_samples(samples: &[WorkerProgress], listed_age: Duration) -> Self {
+        let end_age = samples.iter().filter_map(|progress| progress.end_age).min();
+        Self {
+            end_ages: end_age.map_or_else(Vec::new, |end_age| vec![end_age; MIN_PEER_COUNT]),
+            are_contended: samples.iter().all(|progress| progress.is_contended),
+            listed_age,
+        }
+    }
+
     fn find_median_end_age(&self) -> Option<Duration> {
         find_median(&self.end_ages).copied().filter(|&end_age| end_age < Duration::MAX)
     }
@@ -127,6 +140,7 @@ impl Worker {
         let (query, initial_busy_time) = (&self.query, self.get_busy_time());
         let max_piece_count = query.plan.policy.max_piece_count;
         let (mut setup_time, mut peers, mut throttled_count) = (Duration::ZERO, None::<Peers>, 0);
+        let mut samples = [WorkerProgress::default(); 2];
         loop {
             let (age, estimate) =
                 (query.get_age(), self.estimate_task(task, kind, forecast, initial_busy_time, &mut setup_time));
@@ -139,12 +153,10 @@ impl Worker {
                 // Peers that started with this worker publish their first prediction one interval after it has its own.
                 let listed_age = if kind == AttemptKind::Planned { age } else { Duration::ZERO };
                 let peers = peers.get_or_insert(Peers { listed_age, ..Peers::default() });
-                let is_sample_due = age >= peers.listed_age + query.get_heartbeat_interval()
-                    && (peers.find_median_end_age().is_none_or(|end_age| age >= end_age)
-                        || age >= peers.listed_age * 3);
+                let is_sample_due = age >= peers.listed_age + query.get_heartbeat_interval();
                 if is_sample_due && kind == AttemptKind::Planned {
-                    let earlier_end_age = peers.find_median_end_age().filter(|&end_age| end_age > age);
-                    *peers = Peers { listed_age: age, ..self.sample_peers(task, earlier_end_age).await };
+                    samples = [samples[1], self.sample_peer(task).await];
+                    *peers = Peers::from_samples(&samples, age);
                 }
                 let is_list_due = is_sample_due && kind != AttemptKind::Planned
                     || (is_sample_due || age >= peers.listed_age + FIRST_INTERVAL)
@@ -153,8 +165,10 @@ impl Worker {
                     let (listed_peers, permit_count) =
                         futures::join!(self.list_peers(task), query.count_unused_permits(PermitKind::Helpers));
                     *peers = Peers { listed_age: age, ..listed_peers.unwrap_or_default() };
+                    tracing::trace!(?task, ?estimate, ?peers, "compared a task with its peers");
                     // Other tasks may be about to take permits too.
-                    if let helper_count @ 1.. = permit_count.div_ceil(2) * HELPERS_PER_PERMIT
+                    if query.get_age() < age + MAX_COMPARISON_DURATION
+                        && let helper_count @ 1.. = permit_count.div_ceil(2) * HELPERS_PER_PERMIT
                         && let Some(plan) = peers.plan_split(estimate, age, max_piece_count.min(helper_count))
                     {
                         tracing::debug!(?task, ?estimate, ?plan, "splitting a task");
@@ -197,32 +211,21 @@ impl Worker {
         Some(TaskEstimate { remaining_time, repeated_time, setup_time: *setup_time, has_stalled, is_contended })
     }
 
-    /// Most tasks do not lag, and learn that from two GETs, which cost a sixth of a LIST. A LIST confirms a lag, so the sample
-    /// errs toward one: it keeps the earliest end, and takes a silent peer for ended.
-    async fn sample_peers(&self, task: TaskId, earlier_end_age: Option<Duration>) -> Peers {
+    /// Most tasks do not lag, and learn that from GETs, which cost a twelfth of a LIST.
+    async fn sample_peer(&self, task: TaskId) -> WorkerProgress {
         let (query, task_count) = (&self.query, self.query.plan.get_stage(task.stage_index).task_count);
-        let read_progress = |_| async move {
-            let offset = 1 + query.platform.draw_random_bits() as u32 % (task_count - 1);
-            let owner_index =
-                query.plan.get_owner(TaskId { task_index: (task.task_index + offset) % task_count, ..task });
-            match query.read_heartbeat(owner_index, 0).await {
-                Ok(Some((WorkerState::Running(progress), body)))
-                    if query.is_heartbeat_recent(progress, body.written_unix_ms) =>
-                {
-                    progress
-                }
-                Ok(Some((_, body))) => {
-                    WorkerProgress { end_age: Some(query.convert_to_age(body.written_unix_ms)), ..Default::default() }
-                }
-                _ => WorkerProgress::default(),
+        let offset = 1 + query.platform.draw_random_bits() as u32 % (task_count - 1);
+        let owner_index = query.plan.get_owner(TaskId { task_index: (task.task_index + offset) % task_count, ..task });
+        match query.read_heartbeat(owner_index, 0).await {
+            Ok(Some((WorkerState::Running(progress), body)))
+                if query.is_heartbeat_recent(progress, body.written_unix_ms) =>
+            {
+                progress
             }
-        };
-        let samples = join_all((0..PEER_SAMPLE_SIZE).map(read_progress)).await;
-        let end_age = samples.iter().filter_map(|progress| progress.end_age).chain(earlier_end_age).min();
-        Peers {
-            end_ages: end_age.map_or_else(Vec::new, |end_age| vec![end_age; MIN_PEER_COUNT]),
-            are_contended: samples.iter().all(|progress| progress.is_contended),
-            ..Peers::default()
+            Ok(Some((_, body))) => {
+                WorkerProgress { end_age: Some(query.convert_to_age(body.written_unix_ms)), ..Default::default() }
+            }
+            _ => WorkerProgress::default(),
         }
     }
 
@@ -237,8 +240,17 @@ impl Worker {
         let has_few_siblings = child_counts.remove(&own_parent) <= Some(MIN_PEER_COUNT);
         let other_parent = child_counts.into_iter().max_by_key(|&(_, count)| count).filter(|_| has_few_siblings);
         let parents = other_parent.map(|(parent, _)| parent).into_iter().chain([own_parent]);
-        let mut heartbeats =
-            try_join_all(parents.map(|parent| query.list_heartbeats(parent, None))).await.ok()?.concat();
+        let parents = parents.collect_vec();
+        let get_task = |worker_index| TaskId { task_index: worker_index - first_owner_index, ..task };
+        let peer_indices = owner_indices.clone().filter(|&index| parents.contains(&plan.find_parent(index)));
+        let shards = peer_indices
+            .map(|index| plan.locate_shard(get_task(index)))
+            .dedup()
+            .take(MAX_LISTED_SHARD_COUNT)
+            .collect_vec();
+        let lists = try_join_all(parents.into_iter().map(|parent| query.list_heartbeats(parent, None)));
+        let (heartbeats, commits) = futures::try_join!(lists, list_commits(query, &shards)).ok()?;
+        let mut heartbeats = heartbeats.concat();
         if heartbeats
             .iter()
             .any(|heartbeat| heartbeat.worker_index == self.index && heartbeat.generation > self.generation)
@@ -246,48 +258,22 @@ impl Worker {
             return pending().await;
         }
         heartbeats.retain(|heartbeat| {
-            heartbeat.worker_index != self.index && owner_indices.contains(&heartbeat.worker_index)
+            heartbeat.worker_index != self.index
+                && owner_indices.contains(&heartbeat.worker_index)
+                && shards.contains(&plan.locate_shard(get_task(heartbeat.worker_index)))
         });
         heartbeats.sort_by_key(|heartbeat| heartbeat.generation);
         let latest = BTreeMap::from_iter(heartbeats.iter().map(|heartbeat| (heartbeat.worker_index, heartbeat)));
-        // A worker exits without a last heartbeat, but an overloaded store silences it too. It has ended if it predicted
-        // to do so before its next heartbeat, or if its task is committed.
-        let predict_end_age = |heartbeat: &Heartbeat| {
-            let written_age = query.convert_to_age(heartbeat.modified_unix_ms);
-            match heartbeat.state {
-                WorkerState::Claimed => None,
-                WorkerState::Running(progress) if query.is_heartbeat_recent(progress, heartbeat.modified_unix_ms) => {
-                    progress.end_age
-                }
-                WorkerState::Running(progress) => {
-                    let due_age = written_age + query.compute_max_heartbeat_age(progress, heartbeat.modified_unix_ms);
-                    progress
-                        .end_age
-                        .filter(|&end_age| end_age < due_age && !progress.is_stalled && !progress.is_contended)
-                }
-                WorkerState::Finished => Some(written_age),
+        // Heartbeats do not show an end: a worker exits without a last one, and an overloaded store silences it too.
+        let get_end_age = |heartbeat: &Heartbeat| match commits.get(&get_task(heartbeat.worker_index)) {
+            Some(commit) => {
+                // S3 truncates its timestamps to whole seconds.
+                let [earliest_age, latest_age] =
+                    [0, 999].map(|ms| query.convert_to_age(commit.modified_unix_ms + ms).min(query.get_age()));
+                let WorkerState::Running(progress) = heartbeat.state else { return Some(latest_age) };
+                Some(progress.end_age.map_or(latest_age, |end_age| end_age.min(latest_age).max(earliest_age)))
             }
-        };
-        let get_task =
-            |heartbeat: &Heartbeat| TaskId { task_index: heartbeat.worker_index - first_owner_index, ..task };
-        let is_unexplained = |heartbeat: &&Heartbeat| {
-            query.find_recent_progress(heartbeat).is_none() && predict_end_age(heartbeat).is_none()
-        };
-        let mut shards = latest
-            .values()
-            .copied()
-            .filter(is_unexplained)
-            .map(|heartbeat| plan.locate_shard(get_task(heartbeat)))
-            .collect_vec();
-        // A few unknown ends do not move the median.
-        if shards.len() * 8 <= latest.len() {
-            shards.clear();
-        }
-        shards.dedup();
-        let commits = list_commits(query, &shards).await.ok()?;
-        let get_end_age = |heartbeat: &Heartbeat| {
-            predict_end_age(heartbeat)
-                .or_else(|| Some(query.convert_to_age(commits.get(&get_task(heartbeat))?.modified_unix_ms)))
+            None => Some(query.find_recent_progress(heartbeat)?.end_age?.max(query.get_age() + CHECK_INTERVAL)),
         };
         let is_contended = |state| matches!(state, WorkerState::Running(progress) if progress.is_contended);
         let contended_count = latest.values().filter(|heartbeat| is_contended(heartbeat.state)).count();
