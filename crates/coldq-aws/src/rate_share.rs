@@ -23,6 +23,9 @@ const DECREASE_SECONDS: f64 = 0.3;
 const MIN_DECREASE_FACTOR: f64 = 0.5;
 /// The part of the peak rate that is regained in a second.
 const RECOVERY_FRACTION: f64 = 0.04;
+/// More answers than this without a 503 suggest that a concurrent query has ended, and recovery accelerates.
+const MAX_CONTENDED_SUCCESS_COUNT: f64 = 8.0;
+const MAX_RECOVERY_FRACTION: f64 = 0.5;
 /// With more requests waiting than this, and than half a second's worth, the plan has underestimated the task.
 const MIN_BACKLOG_COUNT: f64 = 6.0;
 /// Such a task's rate doubles in this time, until its first 503.
@@ -38,6 +41,8 @@ struct State {
     update_time: Instant,
     /// The rate at the first 503.
     peak_rate: Option<f64>,
+    /// Since the last 503.
+    success_count: f64,
 }
 
 #[derive(Debug)]
@@ -60,8 +65,14 @@ impl RateShare {
     pub fn new(requests_per_second: f64) -> Arc<Self> {
         let requests_per_second = requests_per_second.max(MIN_REQUESTS_PER_SECOND);
         let supply = count_burst_requests(requests_per_second);
-        let state =
-            State { requests_per_second, supply, ticket_count: 0.0, update_time: Instant::now(), peak_rate: None };
+        let state = State {
+            requests_per_second,
+            supply,
+            ticket_count: 0.0,
+            update_time: Instant::now(),
+            peak_rate: None,
+            success_count: 0.0,
+        };
         Arc::new(Self { state: Mutex::new(state) })
     }
 
@@ -87,7 +98,9 @@ impl RateShare {
         let rate = state.requests_per_second;
         state.supply = (state.supply + rate * seconds).min(state.ticket_count + count_burst_requests(rate));
         if let Some(peak_rate) = state.peak_rate {
-            state.requests_per_second = peak_rate.min(rate + peak_rate * RECOVERY_FRACTION * seconds);
+            let acceleration = (state.success_count / MAX_CONTENDED_SUCCESS_COUNT).max(1.0).powi(2);
+            let fraction = MAX_RECOVERY_FRACTION.min(RECOVERY_FRACTION * acceleration);
+            state.requests_per_second = peak_rate.min(rate + peak_rate * fraction * seconds);
         } else if state.ticket_count - state.supply > MIN_BACKLOG_COUNT.max(rate / 2.0) {
             state.requests_per_second *= (seconds / DOUBLING_SECONDS).exp2();
         }
@@ -103,6 +116,7 @@ impl RateShare {
         let number = state.supply.min(state.ticket_count);
         (state.requests_per_second, state.supply) = (min_rate.max(rate * factor), number - 1.0);
         state.peak_rate.get_or_insert(rate);
+        state.success_count = 0.0;
         number
     }
 }
@@ -126,6 +140,8 @@ impl RequestTicket {
         let result = attempt.await;
         if result.as_ref().is_err_and(|error| error.kind == CloudErrorKind::Throttled) {
             *self.number.lock() = self.share.record_throttling(sending_rate);
+        } else {
+            self.share.update_state().success_count += 1.0;
         }
         result
     }

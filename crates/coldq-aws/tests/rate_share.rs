@@ -111,3 +111,11 @@ async fn a_plan_that_is_wrong_by_a_factor_of_twenty_is_corrected() {
         assert!(seconds < 16.0 && store.compute_throttled_fraction() < 0.6);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_query_regains_the_rate_after_short_ones_have_ended() {
+    let store = LimitedStore::new();
+    let short_queries = futures::future::join_all((0..3).map(|_| store.run_query(25, 750, 0.9 * RATE, 4)));
+    let (seconds, _) = tokio::join!(store.run_query(25, 4000, 0.9 * RATE, 4), short_queries);
+    assert!(seconds < 1.3 * 6250.0 / RATE, "seconds={seconds}");
+}
