@@ -44,7 +44,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
 const BODY_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Each connection's buffer is fresh memory, whose page faults cost more than additional reads.
-const MAX_READ_BUFFER_BYTES: usize = 128 << 10;
+const MAX_READ_BUFFER_BYTES: usize = 64 << 10;
 /// A Content-Length above this is not trusted with an allocation up front.
 const MAX_PREALLOCATED_BYTES: u64 = 1 << 30;
 

@@ -21,9 +21,7 @@ use itertools::Itertools;
 use crate::definition::{ScanDefinition, create_schema};
 use crate::estimates::{Assumption, estimate_statistics};
 use crate::planning::SplitSet;
-use crate::read::{
-    ReadContext, ReadOverhead, RowGroupSummary, estimate_read_overhead, read_splits, summarize_row_groups,
-};
+use crate::read::{ReadContext, RowGroupSummary, read_splits, summarize_row_groups};
 use crate::{ColumnBounds, ParquetTable, Split, TopRows, convert_error, divide_splits};
 
 pub(crate) const NODE_NAME: &str = "TableScanExec";
@@ -127,13 +125,6 @@ impl TableScanExec {
     /// Returns the compressed bytes to fetch, before page pruning.
     pub fn get_byte_count(&self) -> u64 {
         self.splits.iter().map(|split| split.byte_count).sum()
-    }
-
-    pub fn estimate_read_overhead(&self) -> ReadOverhead {
-        let overhead = estimate_read_overhead(&self.splits);
-        let may_stop_early =
-            self.definition.limit.is_some() || self.splits.iter().all(|split| split.best_key.is_some());
-        if may_stop_early { ReadOverhead { gap_bytes: 0.0, ..overhead } } else { overhead }
     }
 
     /// Returns the fees that the files' storage classes add for reading each split once.

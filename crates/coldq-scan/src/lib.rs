@@ -29,7 +29,7 @@ pub use join_filter::{
 };
 pub use provider::{ParquetTable, open_tables};
 pub use pruning::is_nondecreasing;
-pub use read::{ReadOverhead, RowGroupSummary};
+pub use read::RowGroupSummary;
 pub use runtime_filter::RuntimeFilter;
 pub use split::{ScanFile, Split, divide_splits};
 pub use top_rows::TopRows;

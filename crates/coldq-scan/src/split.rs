@@ -54,7 +54,6 @@ pub(crate) struct RowGroupLocation {
 
 /// Consecutive rows of one file: a row group, a whole file, or a part of either.
 #[derive(Debug, Clone, PartialEq, Eq)]
-#[cfg_attr(test, derive(Default))]
 pub struct Split {
     pub file: Arc<ScanFile>,
     /// The number in the file of the first row.
@@ -90,17 +89,9 @@ impl Split {
         Self { first_row: self.first_row + rows.start, row_count, byte_count, ..self.clone() }
     }
 
-    /// Returns the split's fraction of `file_total`, by rows.
-    pub(crate) fn prorate_file_total(&self, file_total: u64) -> f64 {
-        file_total as f64 * self.row_count as f64 / self.file.row_count.max(1) as f64
-    }
-
     pub(crate) fn estimate_row_group_count(&self) -> u64 {
-        if self.row_group.is_some() {
-            1
-        } else {
-            self.prorate_file_total(self.file.row_group_count.into()).ceil() as u64
-        }
+        let file_fraction = self.row_count as f64 / self.file.row_count.max(1) as f64;
+        if self.row_group.is_some() { 1 } else { (file_fraction * f64::from(self.file.row_group_count)).ceil() as u64 }
     }
 
     fn compute_cost(&self) -> f64 {

@@ -39,10 +39,7 @@ use parquet::file::metadata::ParquetMetaData;
 use self::filter_order::{Predicate, order_predicates};
 use self::prefetch::{FetchedRowGroup, Prefetcher};
 use self::progress::ScanProgress;
-pub use self::request_budget::ReadOverhead;
-pub(crate) use self::request_budget::{
-    RateFractions, RequestBudget, divide_request_rates, estimate_read_overhead, get_prefix,
-};
+pub(crate) use self::request_budget::{RateFractions, RequestBudget, divide_request_rates, get_prefix};
 use self::row_group::RowGroupReader;
 pub use self::summaries::RowGroupSummary;
 pub(crate) use self::summaries::summarize_row_groups;

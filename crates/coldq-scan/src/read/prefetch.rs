@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use super::file_plan::{RowGroupPlan, plan_file};
 use super::request_budget::{UnitLimits, count_bytes};
 use super::row_group::RowGroupReader;
-use super::window::{PrefetchWindow, estimate_arrival_time};
+use super::window::{PrefetchWindow, UnitArrival, estimate_arrival_time};
 use super::{OpenFile, ReadContext};
 use crate::Split;
 
@@ -94,7 +94,7 @@ pub(super) struct Prefetcher {
     /// The fraction of recent row groups that had output rows.
     match_fraction: f64,
     in_flight: FuturesUnordered<BoxFuture<'static, Result<(StartedUnit, FetchedRanges)>>>,
-    fetched: BTreeMap<u64, (StartedUnit, Arc<FetchedRanges>)>,
+    fetched: BTreeMap<u64, (StartedUnit, Arc<FetchedRanges>, UnitArrival)>,
     started_unit_count: u64,
     consumed_unit_count: u64,
     started_bytes: u64,
@@ -161,12 +161,12 @@ impl Prefetcher {
     /// Returns `None` if the next row group has turned out to be unnecessary.
     fn take_row_group(&mut self) -> Option<FetchedRowGroup> {
         let mut entry = self.fetched.first_entry()?;
-        let (StartedUnit { unit, .. }, bytes) = entry.get_mut();
+        let (StartedUnit { unit, .. }, bytes, _) = entry.get_mut();
         let plan = unit.plans.pop_front().filter(|plan| !self.context.is_outranked(&plan.best_key));
         let row_group = plan.map(|plan| FetchedRowGroup { plan, bytes: Arc::clone(bytes) });
         if unit.plans.is_empty() {
-            let StartedUnit { reservation, needed_bytes, arrival_time, .. } = entry.remove().0;
-            self.window.record_decoded_unit(reservation.0, needed_bytes, arrival_time);
+            let (StartedUnit { reservation, needed_bytes, .. }, _, arrival) = entry.remove();
+            self.window.record_decoded_unit(reservation.0, needed_bytes, arrival);
             self.consumed_bytes += reservation.0;
             self.consumed_unit_count += 1;
         }
@@ -213,8 +213,11 @@ impl Prefetcher {
     fn plan_unit(&mut self) {
         let (context, file) = (Arc::clone(&self.context), Arc::clone(&self.planned[0].file));
         let window_bytes = self.window.get_byte_count();
-        let mut limits =
-            UnitLimits::new(self.started_bytes.min(window_bytes), self.scan_bytes, file.compute_request_worth());
+        let mut limits = UnitLimits::new(
+            self.started_bytes.min(window_bytes.max(2 * UNIT_EXTENT_BYTES)),
+            self.scan_bytes,
+            file.compute_request_worth(),
+        );
         let window_request_count = self.window.count_affordable_requests(&file.rate_share);
         let requests_per_byte = window_request_count / window_bytes as f64;
         let max_extent_bytes = limits.request_worth_bytes.min(window_bytes / 2);
@@ -280,7 +283,8 @@ impl Prefetcher {
     fn receive_unit(&mut self, started: StartedUnit, bytes: Arc<FetchedRanges>) {
         self.in_flight_request_count -= started.request_count;
         if !started.unit.has_only_filter_columns {
-            self.fetched.insert(started.unit.sequence_number, (started, bytes));
+            let arrival = self.window.describe_arrival(started.arrival_time);
+            self.fetched.insert(started.unit.sequence_number, (started, bytes, arrival));
             return;
         }
         self.consumed_bytes += started.reservation.0;

@@ -32,43 +32,9 @@ const MAX_SCAN_BYTES_PER_SECOND: f64 = 4.0 * LINK_BYTES_PER_SECOND;
 const PLANNED_RATE_FRACTION: f64 = 0.9;
 /// More requests would cost a task more CPU time than the gaps that they skip.
 const MAX_REQUESTS_PER_SECOND: f64 = 1000.0;
-/// A wide scan gets this many seconds of a prefix's rate: its burst, and the time that a task is planned to take.
-const PLANNED_RATE_SECONDS: f64 = 2.5;
 
 pub(crate) fn get_prefix(file: &ScanFile) -> &str {
     file.key.rsplit_once('/').map_or("", |(prefix, _)| prefix)
-}
-
-/// What reading some splits costs beyond the bytes of their columns.
-#[derive(Debug, Clone, Copy, Default, PartialEq)]
-pub struct ReadOverhead {
-    /// For footers and row groups. A long range takes further ones.
-    pub request_count: f64,
-    /// The unneeded bytes that are read because a prefix has more row groups than requests.
-    pub gap_bytes: f64,
-}
-
-pub(crate) fn estimate_read_overhead(splits: &[Split]) -> ReadOverhead {
-    let mut prefixes: BTreeMap<&str, [f64; 3]> = BTreeMap::new();
-    let mut overhead = ReadOverhead::default();
-    for splits in splits.chunk_by(|left, right| get_prefix(&left.file) == get_prefix(&right.file)) {
-        let [file_count, row_group_count, gap_bytes] = prefixes.entry(get_prefix(&splits[0].file)).or_default();
-        let read_splits = splits.iter().filter(|split| split.byte_count > 0);
-        *file_count += read_splits.clone().map(|split| split.file.first_position).dedup().count() as f64;
-        for split in read_splits {
-            let count = split.estimate_row_group_count() as f64;
-            let unneeded_bytes = split.prorate_file_total(split.file.size) - split.byte_count as f64;
-            *row_group_count += count;
-            *gap_bytes += unneeded_bytes.clamp(0.0, count * STEADY_REQUEST_BYTES as f64);
-            overhead.request_count += f64::from(split.row_group.is_none());
-        }
-    }
-    for [file_count, row_group_count, gap_bytes] in prefixes.into_values() {
-        let available_count = file_count.max(PLANNED_RATE_SECONDS * PLANNED_RATE_FRACTION * PREFIX_READS_PER_SECOND);
-        overhead.request_count += row_group_count.min(available_count);
-        overhead.gap_bytes += gap_bytes * (1.0 - available_count / row_group_count).max(0.0);
-    }
-    overhead
 }
 
 /// A task's fraction of the request rate of each prefix that it reads.
@@ -206,27 +172,6 @@ mod tests {
     #[test]
     fn requests_grow_and_then_span_gaps_as_fewer_are_available() {
         assert_eq!([9, 3, 2, 0].map(|count| plan_chunks(count, 32 * MIB)), [(7, 7), (3, 7), (2, 8), (1, 18)]);
-    }
-
-    #[test]
-    fn gaps_are_expected_only_where_one_prefix_has_too_many_row_groups() {
-        let estimate_with = |prefix_count: u64| {
-            let create_split = |index: u64| {
-                let (key, first_position) = (format!("{}/{index}", index % prefix_count), index * 1000);
-                let file = ScanFile {
-                    key,
-                    first_position,
-                    size: 120,
-                    row_count: 1000,
-                    row_group_count: 100,
-                    ..ScanFile::default()
-                };
-                Split { file: Arc::new(file), row_count: 1000, byte_count: 20, ..Split::default() }
-            };
-            estimate_read_overhead(&(0..495).map(create_split).collect_vec())
-        };
-        assert_eq!(estimate_with(5), ReadOverhead { request_count: 495.0 + 49_500.0, gap_bytes: 0.0 });
-        assert_eq!(estimate_with(1), ReadOverhead { request_count: 495.0 + 12_375.0, gap_bytes: 0.75 * 49_500.0 });
     }
 
     #[test]

@@ -14,7 +14,7 @@ const MIB: u64 = 1 << 20;
 const INITIAL_WINDOW_BYTES: u64 = 16 * MIB;
 /// The first row groups of a scan for top rows often exclude all others.
 const TOP_ROWS_WINDOW_BYTES: u64 = 2 * MIB;
-const MIN_WINDOW_BYTES: u64 = 8 * MIB;
+const MIN_WINDOW_BYTES: u64 = 4 * MIB;
 /// Over a second of a worker's sustained link, to ride out a slow request.
 const MAX_WINDOW_BYTES: u64 = 96 * MIB;
 
@@ -23,6 +23,8 @@ const CONNECTION_BYTES_PER_SECOND: f64 = 55.0 * MIB as f64;
 const INITIAL_DELAY_SECONDS: f64 = 0.1;
 /// A longer delay comes from a queue: it is three times the time that a hedged request takes.
 const SATURATED_DELAY_SECONDS: f64 = 0.4;
+/// Above this, the window shrinks even without gaps, because the requests of other queries wait in the same queue.
+const CONGESTED_DELAY_SECONDS: f64 = 0.7;
 /// A longer delay is usually a consumer that has paused, such as a join that reads its other input.
 const MAX_DELAY_SECONDS: f64 = 2.0;
 /// A longer backlog would make a [`RateShare`] exceed its planned rate.
@@ -36,6 +38,14 @@ pub(super) struct PrefetchWindow {
     delay_seconds: f64,
     /// True if the decoder has waited for the next unit.
     has_stalled: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct UnitArrival {
+    arrival_time: Instant,
+    fetch_delay_seconds: f64,
+    /// True if the unit came promptly, while the decoder was waiting.
+    is_prompt: bool,
 }
 
 /// Returns when `request_count` new requests for `byte_count` bytes would end, without latency or a limit on the link.
@@ -73,9 +83,15 @@ impl PrefetchWindow {
     }
 
     /// `arrival_time` is the unit's result of [`estimate_arrival_time`].
-    pub fn record_decoded_unit(&mut self, unit_bytes: u64, needed_bytes: u64, arrival_time: Instant) {
+    pub fn describe_arrival(&self, arrival_time: Instant) -> UnitArrival {
+        let fetch_delay_seconds = arrival_time.elapsed().as_secs_f64();
+        let is_prompt = self.has_stalled && fetch_delay_seconds < CONGESTED_DELAY_SECONDS;
+        UnitArrival { arrival_time, fetch_delay_seconds, is_prompt }
+    }
+
+    pub fn record_decoded_unit(&mut self, unit_bytes: u64, needed_bytes: u64, arrival: UnitArrival) {
         let weight = (2.0 * unit_bytes as f64 / self.byte_count as f64).clamp(0.1, 0.7);
-        let delay_seconds = arrival_time.elapsed().as_secs_f64().min(MAX_DELAY_SECONDS);
+        let delay_seconds = arrival.arrival_time.elapsed().as_secs_f64().min(MAX_DELAY_SECONDS);
         self.delay_seconds += weight * (delay_seconds - self.delay_seconds);
         let has_stalled = std::mem::take(&mut self.has_stalled);
         let headroom = 1.0 - delay_seconds.max(self.delay_seconds) / SATURATED_DELAY_SECONDS;
@@ -83,10 +99,14 @@ impl PrefetchWindow {
             3 * self.byte_count
         } else if has_stalled && headroom > 0.0 {
             self.byte_count + (2.0 * headroom * unit_bytes as f64) as u64
+        } else if arrival.is_prompt && delay_seconds - arrival.fetch_delay_seconds > SATURATED_DELAY_SECONDS {
+            // The link was idle behind one slow request.
+            self.byte_count + needed_bytes
         } else {
-            // A queue of needed bytes does no harm.
             let gap_bytes = (-headroom).clamp(0.0, 1.0) * (unit_bytes - needed_bytes) as f64;
-            self.byte_count.saturating_sub(gap_bytes as u64).max(MIN_WINDOW_BYTES.min(self.byte_count))
+            let is_congested = arrival.fetch_delay_seconds.min(self.delay_seconds) > CONGESTED_DELAY_SECONDS;
+            let excess_bytes = gap_bytes as u64 + if is_congested { needed_bytes / 2 } else { 0 };
+            self.byte_count.saturating_sub(excess_bytes).max(MIN_WINDOW_BYTES.min(self.byte_count))
         };
         self.byte_count = byte_count.min(self.max_byte_count);
     }
