@@ -145,6 +145,9 @@ pub struct AttemptRecord {
     /// Time during which the executor waited for a producer to commit.
     pub wait_ms: u32,
     pub cpu_ms: u32,
+    /// Time for which the worker's threads were ready to run, but had no core.
+    #[serde(default)]
+    pub run_queue_ms: u32,
     pub bytes_read: u64,
     pub output_row_count: u64,
     pub output_byte_count: u64,

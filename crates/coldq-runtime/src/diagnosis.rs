@@ -119,6 +119,7 @@ fn create_unfinished_record(
         finish_ms: end_ms,
         wait_ms: 0,
         cpu_ms: 0,
+        run_queue_ms: 0,
         bytes_read: 0,
         output_row_count: 0,
         output_byte_count: 0,

@@ -175,6 +175,7 @@ impl Worker {
     ) -> Result<AttemptOutput, TaskError> {
         let plan = &self.query.plan;
         let (start_ms, initial_usage) = (self.query.get_timeline_ms(), self.measure_usage());
+        let initial_queue_time = (self.query.platform.run_queue_meter)();
         let io = Arc::new(AttemptIo {
             forecast,
             inputs: AttemptInputs::new(self, task, local_outputs),
@@ -222,6 +223,7 @@ impl Worker {
             finish_ms: self.query.get_timeline_ms(),
             wait_ms: io.inputs.get_wait_time().as_millis() as u32,
             cpu_ms: (usage.cpu_seconds * 1e3) as u32,
+            run_queue_ms: (self.query.platform.run_queue_meter)().saturating_sub(initial_queue_time).as_millis() as u32,
             bytes_read: usage.bytes_read,
             output_row_count: written.row_count,
             output_byte_count: written.byte_count,
