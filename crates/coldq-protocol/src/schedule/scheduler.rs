@@ -6,7 +6,9 @@ use super::observations::Observations;
 use super::partition_ranges::{PartitionRange, balance_partitions, divide_by_weight, divide_evenly};
 use super::sizing::{Source, StageSize};
 use super::slices::merge_slices;
-use super::timing::{MIN_RESIDENT_COUNT, are_sizes_known, count_staying_workers, is_launch_early};
+use super::timing::{
+    MAX_NARROW_TASK_COUNT, MIN_RESIDENT_COUNT, are_sizes_known, count_staying_workers, is_launch_early,
+};
 use super::{InputRead, ScheduledInput, ScheduledOutput, ScheduledStage, StageKind};
 use crate::{Distribution, SizeCondition, Stage, StageGraph, StageInput};
 
@@ -99,10 +101,11 @@ impl<'a> Scheduler<'a> {
     }
 
     /// Returns true if a phase without tasks is worth committing, because most workers wait for its decision in vain. One
-    /// such phase never follows another.
+    /// such phase never follows another. In a narrow query it would save less than it delays the real decision.
     fn should_release_workers(&self) -> bool {
         let [.., previous, decision] = self.earlier_stages else { return false };
         !previous.is_decision()
+            && self.earlier_stages.iter().any(|stage| stage.task_count > MAX_NARROW_TASK_COUNT)
             && matches!(decision.kind, StageKind::Decision { resident_count, .. } if resident_count >= 2 * self.resident_count)
     }
 

@@ -14,7 +14,7 @@ use futures::channel::mpsc::unbounded;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryFutureExt};
 use itertools::Itertools;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::attempt::TaskMode;
 use super::context::Worker;
@@ -27,6 +27,10 @@ use crate::plan::{Phase, TaskId, encode_blob};
 const MAX_CONCURRENT_READ_COUNT: usize = 128;
 /// Scheduling takes up to a few ms, and is repeated for each batch of commits.
 const MAX_BATCH_COMMIT_COUNT: usize = 4096;
+/// The least time between two proposals, for each worker. It leaves the CPU to the coordinator's own task.
+const PROPOSAL_INTERVAL_PER_WORKER: Duration = Duration::from_micros(15);
+/// A launcher that is still computing pauses this long between polls, or for a twentieth of the query's age.
+const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(150);
 /// A resident worker polls for a decision at this interval, plus a hundredth of the query's age.
 const DECISION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Keeps the polls of one decision below 2,500 a second.
@@ -65,7 +69,11 @@ impl Worker {
             let mut observations = Observations::default();
             let phases_with_tasks = plan.phases.list_phases().filter(|phase| phase.stages.len() > 1);
             let scheduled_unix_ms = phases_with_tasks.map(|phase| phase.scheduled_unix_ms).fold(0, u64::max);
-            while let Some(batch) = batches.next().await {
+            let mut next_proposal_at = Instant::now();
+            while let Some(mut batch) = batches.next().await {
+                while let Ok(Some(later_batch)) = timeout_at(next_proposal_at, batches.next()).await {
+                    batch.extend(later_batch);
+                }
                 for result in batch {
                     let (producer, summaries) = result?;
                     observations.record_commit(producer.stage_index, producer.task_index, &summaries);
@@ -75,6 +83,7 @@ impl Worker {
                 if let Some(phase) = plan.propose_phase(task.stage_index + 1, &observations, now_unix_ms) {
                     return Ok(phase);
                 }
+                next_proposal_at = Instant::now() + PROPOSAL_INTERVAL_PER_WORKER * plan.get_width();
             }
             Err(TaskError::Deterministic(format!("internal error: stage {} has nothing to decide", task.stage_index)))
         };
@@ -132,7 +141,8 @@ impl Worker {
             }
             let poll_decision = async {
                 // Only a launcher has anything to do with the next phase before its current task ends.
-                while !is_launcher && self.execution_time.is_running() {
+                let busy_poll_at = Instant::now() + BUSY_POLL_INTERVAL.max(self.query.get_age() / 20);
+                while self.execution_time.is_running() && !(is_launcher && Instant::now() >= busy_poll_at) {
                     sleep(DECISION_POLL_INTERVAL * 2).await;
                 }
                 let result = self.query.read_decision(decision).await;

@@ -34,6 +34,8 @@ const MAX_HEAD_BYTES: usize = 2 * MAX_PREFETCHED_BYTES as usize;
 const POLL_INTERVAL_UNIT: Duration = Duration::from_millis(9);
 /// Weight of a GET in the poller count; a LIST has weight 1.
 const PROBE_WEIGHT: f64 = 0.6;
+/// Polls by GET need no longer interval: a worker is billed the price of 14 GETs in this time.
+const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// Random producers that are polled with GETs until the stage has a commit.
 const IDLE_PROBE_COUNT: u32 = 2;
 /// LISTs of a shard in the duration of a task while all producers are missing. They get more frequent as fewer are.
@@ -342,8 +344,11 @@ impl Worker {
         let consumer_count = plan.get_stage(source.consumer.stage_index).task_count;
         let group_count = plan.get_stage(source.stage_index).task_count.div_ceil(source.producers.len() as u32);
         let weight: f64 = targets.iter().map(|target| if target.is_shard() { 1.0 } else { PROBE_WEIGHT }).sum();
-        let interval = compute_list_interval(consumer_count).mul_f64(weight.sqrt());
-        let prefix_interval = Duration::from_secs(1) * consumer_count.div_ceil(group_count) / MAX_PREFIX_POLL_RATE;
+        let max_interval = if targets.iter().any(PollTarget::is_shard) { Duration::MAX } else { MAX_PROBE_INTERVAL };
+        let interval = compute_list_interval(consumer_count).mul_f64(weight.sqrt()).min(max_interval);
+        let prefix_count =
+            if let [PollTarget::CommitList(_)] = targets { plan.count_coordinators() } else { group_count };
+        let prefix_interval = Duration::from_secs(1) * consumer_count.div_ceil(prefix_count) / MAX_PREFIX_POLL_RATE;
         // The longer the query has run, or nothing has committed, the less a further delay matters.
         let age = self.query.get_age();
         let backoff =
