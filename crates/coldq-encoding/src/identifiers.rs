@@ -7,15 +7,14 @@
 use arrow::buffer::Buffer;
 
 use crate::error::Result;
-use crate::integers::{decode_integers, decode_integers_with, encode_integers};
+use crate::integers::{decode_integers, encode_integers};
 use crate::wire::WireReader;
 
 pub const MAX_IDENTIFIER_LENGTH: usize = 64;
 const WORD_LENGTH: usize = 8;
 /// Multiplying a byte by this repeats it in a word.
 const EACH_BYTE: u64 = u64::from_ne_bytes([1; _]);
-/// The trailing number is in this many words, each of which holds a value below `WORD_RADIX`.
-const NUMBER_WORD_COUNT: usize = 2;
+/// The trailing number is in the last two words, each of which holds a value below this.
 const WORD_RADIX: u64 = 100_000_000;
 
 /// The bits of a word that vary, as runs that each start at a byte boundary.
@@ -57,11 +56,19 @@ fn parse_digits(digits: u64) -> u64 {
     quads - (quads >> 32) * (0x1_0000_0000 - 10_000)
 }
 
-/// The inverse of [`parse_digits`]. The multiplications and shifts divide each group by 100 and by 10.
-fn format_digits(number: u32) -> u64 {
-    let quads = u64::from(number) + u64::from(number / 10_000) * (0x1_0000_0000 - 10_000);
-    let pairs = quads + ((quads * 10_486) >> 20 & 0x0000_007f_0000_007f) * (0x1_0000 - 100);
-    pairs + ((pairs * 103) >> 10 & 0x000f_000f_000f_000f) * (0x100 - 10)
+/// The inverse of [`parse_digits`], for the last eight digits of `number`.
+fn format_digits(number: u64) -> u64 {
+    static DIGIT_GROUPS: [u32; 10_000] = {
+        let (mut groups, mut value) = ([0; _], 0);
+        while value < 10_000 {
+            groups[value as usize] =
+                (value / 1000) << 24 | (value / 100 % 10) << 16 | (value / 10 % 10) << 8 | (value % 10);
+            value += 1;
+        }
+        groups
+    };
+    let number = (number % WORD_RADIX) as usize;
+    u64::from(DIGIT_GROUPS[number / 10_000]) << 32 | u64::from(DIGIT_GROUPS[number % 10_000])
 }
 
 /// Returns each value's trailing number, and replaces its digits by zeros. The last word is the first of `columns`.
@@ -83,11 +90,11 @@ fn extract_numbers(columns: &mut [Vec<u64>], value_count: usize) -> Vec<i64> {
 
 /// `values` is not empty, and `max_length` is the length of the longest. The reader must know each length.
 pub fn encode_identifiers(values: &[&[u8]], max_length: usize, output: &mut Vec<u8>) {
-    let read_words = |end_offset| values.iter().map(|value| read_word(value, end_offset)).collect();
+    let read_words = |end_offset| values.iter().map(move |value| read_word(value, end_offset)).collect();
     let mut columns: Vec<Vec<u64>> = (0..max_length).step_by(WORD_LENGTH).map(read_words).collect();
     let mut integers = extract_numbers(&mut columns, values.len());
     encode_integers(&mut integers, output);
-    for words in columns {
+    for words in columns.into_iter().rev() {
         let varying_bits = words.iter().fold(0, |bits, word| bits | word ^ words[0]);
         output.extend_from_slice(&words[0].to_le_bytes());
         output.extend_from_slice(&varying_bits.to_le_bytes());
@@ -107,20 +114,21 @@ pub fn encode_identifiers(values: &[&[u8]], max_length: usize, output: &mut Vec<
 /// Returns the concatenated values, of which value `i` ends at `offsets[i + 1]`.
 pub fn decode_identifiers(reader: &mut WireReader, offsets: &[i64], max_length: usize) -> Result<Buffer> {
     let (value_count, word_count) = (offsets.len() - 1, max_length.div_ceil(WORD_LENGTH));
-    let numbers = decode_integers_with(reader, value_count, |number| number as u64)?;
-    let mut columns = (0..word_count).map(|_| decode_words(reader, value_count)).collect::<Result<Vec<_>>>()?;
-    for (word_index, words) in columns.iter_mut().take(NUMBER_WORD_COUNT).enumerate() {
-        for (word, number) in words.iter_mut().zip(&numbers) {
-            *word |= format_digits(if word_index == 0 { number % WORD_RADIX } else { number / WORD_RADIX } as u32);
-        }
-    }
-    // A value's padding overwrites the end of its predecessor, so the last value is written first.
+    let numbers = decode_integers(reader, value_count)?;
     let padded_length = word_count * WORD_LENGTH;
     let mut text = vec![0u8; padded_length + offsets[value_count] as usize];
-    for (value_index, &end) in offsets[1..].iter().enumerate().rev() {
-        let (words, _) = text[end as usize..][..padded_length].as_chunks_mut();
-        for (word, column) in words.iter_mut().rev().zip(&columns) {
-            *word = column[value_index].to_be_bytes();
+    // A word's padding overwrites only the same or later words of earlier values, which are written after it.
+    for word_index in 0..word_count {
+        let mut words = decode_words(reader, value_count)?;
+        let pairs = words.iter_mut().zip(&numbers);
+        match word_count - word_index {
+            1 => pairs.for_each(|(word, &number)| *word |= format_digits(number as u64)),
+            2 => pairs.for_each(|(word, &number)| *word |= format_digits(number as u64 / WORD_RADIX)),
+            _ => {}
+        }
+        let text = &mut text[word_index * WORD_LENGTH..];
+        for (word, &end) in words.iter().zip(&offsets[1..]).rev() {
+            text[end as usize..][..WORD_LENGTH].copy_from_slice(&word.to_be_bytes());
         }
     }
     Ok(Buffer::from_vec(text).slice(padded_length))
