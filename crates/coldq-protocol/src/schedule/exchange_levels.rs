@@ -9,8 +9,8 @@ use crate::cost::{CostModel, SLICE_READ_SECONDS, estimate_transfer_seconds};
 
 pub const MAX_EXCHANGE_LEVEL_COUNT: u32 = 3;
 
-/// What a slice read adds to the whole exchange: its price, if a second of the query's latency is worth $0.10.
-const SHARED_SECONDS_PER_READ: f64 = 4e-6;
+/// What a slice read adds to the whole exchange: its price, if a second of the query's latency is worth $0.08.
+const SHARED_SECONDS_PER_READ: f64 = 5e-6;
 /// The same for a task: its commit, its polls, and its chance of being a straggler.
 const SHARED_SECONDS_PER_TASK: f64 = 5e-5;
 
@@ -26,11 +26,13 @@ pub(super) struct ExchangeLevel {
     pub reader_count: u32,
 }
 
-/// Returns the cheapest levels for `byte_count` bytes of rows in memory. The readers of the last are the consumers.
+/// Returns the cheapest levels for `byte_count` bytes of rows in memory. The readers of the last are the consumers, in
+/// each of `pass_count` stages.
 pub(super) fn choose_levels(
     cost_model: CostModel,
     (producer_count, consumer_count): (u32, u32),
     byte_count: f64,
+    pass_count: u32,
     level_counts: RangeInclusive<u32>,
 ) -> Vec<ExchangeLevel> {
     let max_reader_count = producer_count.max(consumer_count);
@@ -38,7 +40,7 @@ pub(super) fn choose_levels(
         .flat_map(|level_count| enumerate_group_sizes(producer_count, level_count))
         .map(|group_sizes| create_levels(producer_count, consumer_count, &group_sizes))
         .filter(|levels| levels.iter().all(|level| level.reader_count <= max_reader_count))
-        .map(|levels| (estimate_seconds(cost_model, &levels, byte_count), levels))
+        .map(|levels| (estimate_seconds(cost_model, &levels, byte_count, pass_count), levels))
         .min_by(|left, right| left.0.total_cmp(&right.0))
         .expect("merging all producers in the first level never needs more readers than consumers")
         .1
@@ -76,15 +78,15 @@ fn create_levels(producer_count: u32, consumer_count: u32, group_sizes: &[u32]) 
     (0..).zip(group_sizes).map(create_level).collect()
 }
 
-fn estimate_seconds(cost_model: CostModel, levels: &[ExchangeLevel], byte_count: f64) -> f64 {
+fn estimate_seconds(cost_model: CostModel, levels: &[ExchangeLevel], byte_count: f64, pass_count: u32) -> f64 {
     let consumer_count = levels.last().map_or(1.0, |level| f64::from(level.reader_count));
     let latency_seconds = cost_model.stage_latency_seconds * (1.0 + TAIL_FRACTION_PER_DOUBLING * consumer_count.log2());
     let estimate_level_seconds = |(level_index, level): (usize, &ExchangeLevel)| {
         let (group_size, reader_count) = (f64::from(level.group_size), f64::from(level.reader_count));
         // An intermediate task both receives and sends its rows.
-        let transfer_count = if level_index + 1 < levels.len() { 2.0 } else { 1.0 };
+        let (transfer_count, pass_count) = if level_index + 1 < levels.len() { (2.0, 1) } else { (1.0, pass_count) };
         latency_seconds
-            + group_size * (SLICE_READ_SECONDS + reader_count * SHARED_SECONDS_PER_READ)
+            + f64::from(pass_count) * group_size * (SLICE_READ_SECONDS + reader_count * SHARED_SECONDS_PER_READ)
             + reader_count * SHARED_SECONDS_PER_TASK
             + transfer_count * estimate_transfer_seconds(byte_count / reader_count)
     };
@@ -97,7 +99,7 @@ mod tests {
 
     #[test]
     fn small_exchanges_are_direct_and_the_widest_take_two_levels() {
-        let choose = |task_counts, byte_count| choose_levels(CostModel::DEFAULT, task_counts, byte_count, 1..=3);
+        let choose = |task_counts, byte_count| choose_levels(CostModel::DEFAULT, task_counts, byte_count, 1, 1..=3);
         assert_eq!(choose((64, 64), 64.0 * 100e6).len(), 1);
         assert_eq!(choose((2000, 1), 1e6).len(), 2);
         assert_eq!(choose((2000, 2000), 1e9).len(), 2);

@@ -45,7 +45,11 @@ impl Source<'_> {
             None if is_prefetched || is_sparse => min_level_count..=min_level_count,
             None => min_level_count..=MAX_EXCHANGE_LEVEL_COUNT,
         };
-        let mut levels = choose_levels(graph.cost_model, task_counts, estimate_memory_bytes(size), level_counts);
+        let pass_count =
+            graph.stages.iter().filter(|stage| !stage.is_elastic && stage.inputs.contains(self.input)).count().max(1)
+                as u32;
+        let mut levels =
+            choose_levels(graph.cost_model, task_counts, estimate_memory_bytes(size), pass_count, level_counts);
         levels.pop();
         levels
     }

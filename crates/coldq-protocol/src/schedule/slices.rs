@@ -69,7 +69,7 @@ fn choose_slice_length(
         return Some(1);
     }
     let byte_count = estimate_memory_bytes(producer.outputs[output_index as usize].estimated_size);
-    let levels = choose_levels(graph.cost_model, (producer.task_count, consumer.task_count), byte_count, 1..=2);
+    let levels = choose_levels(graph.cost_model, (producer.task_count, consumer.task_count), byte_count, 1, 1..=2);
     let may_be_direct = levels.len() == 1 || input.has_key_ranges;
     let slice_count = MIN_UNDECIDED_SLICE_COUNT.max(if may_be_direct { consumer.task_count } else { 0 });
     Some(1 << (output.partition_count / slice_count).max(1).ilog2())
