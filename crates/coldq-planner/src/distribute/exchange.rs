@@ -17,11 +17,8 @@ use datafusion::physical_plan::union::UnionExec;
 use crate::columns::{create_column, get_column_index};
 use crate::cost::{EXPRESSION_SECONDS_PER_ROW, estimate_transfer_seconds};
 use crate::distribute::Distributor;
-use crate::distribute::join_inputs::scan_keys;
 use crate::distribute::partitioning::Partitioning;
 use crate::distribute::relation::{Fragment, Relation};
-use crate::distribute::scan::summarize_scans;
-use crate::row_pipeline::{ScanSource, list_columns};
 
 /// Shrinks the rows of an intermediate level without changing their schema or the final result.
 pub(crate) type Combiner<'a> = &'a dyn Fn(Fragment) -> Result<Fragment>;
@@ -184,7 +181,7 @@ impl Distributor {
         for (relation, keys) in inputs {
             let sampled_relation = relation.map_fragments(|fragment| {
                 let sample_row_count = f64::from(sample_count * fragment.task_count);
-                if let Some(sample_scan) = sample_from_scan(&fragment, &keys, sample_count)? {
+                if let Some(sample_scan) = self.sample_from_scan(&fragment, &keys, sample_count, task_count)? {
                     samples.push(sample_scan);
                     return Ok(fragment);
                 }
@@ -245,23 +242,6 @@ impl Distributor {
         let plan = Arc::new(ProjectionExec::try_new(columns, Arc::clone(&fragment.plan))?);
         Ok(fragment.extend(plan, 1.0, 0.0, &[]))
     }
-}
-
-/// Returns a fragment that samples `keys` from a second scan of only their columns, if that is cheaper than committing
-/// the rows of `fragment` and reading them again. Any samples give a right result.
-fn sample_from_scan(fragment: &Fragment, keys: &[PhysicalSortExpr], sample_count: u32) -> Result<Option<Fragment>> {
-    let Some(source) = ScanSource::detect(&fragment.plan)? else { return Ok(None) };
-    let key_scan = scan_keys(&source, &keys.iter().map(|key| Arc::clone(&key.expr)).collect::<Vec<_>>())?;
-    let work_seconds = summarize_scans(&key_scan)?.largest_scan_seconds;
-    if fragment.stage_index.is_some() || work_seconds > 2.0 * estimate_transfer_seconds(fragment.byte_count) {
-        return Ok(None);
-    }
-    let keys = std::iter::zip(list_columns(&key_scan.schema()), keys);
-    let keys = keys.map(|(column, key)| PhysicalSortExpr::new(column, key.options)).collect();
-    let sampler = SampleKeys::new(keys, sample_count as usize).into_plan(vec![key_scan])?;
-    let plan = ReadSamples { is_side_output: false }.into_plan(vec![sampler])?;
-    let samples = Fragment::new(plan, fragment.task_count, f64::from(sample_count * fragment.task_count));
-    Ok(Some(Fragment { work_seconds, is_splittable: fragment.is_splittable, ..samples }))
 }
 
 /// Returns the least product of `task_count` and a power of 2 that is at least `min_partition_count`.

@@ -18,6 +18,7 @@ pub(crate) mod partitioning;
 mod quantile;
 mod recursion;
 pub(crate) mod relation;
+mod sample_scan;
 pub(crate) mod scan;
 mod self_join;
 pub(crate) mod shared_rows;
