@@ -196,7 +196,7 @@ mod tests {
     fn every_group_of_four_digits_converts_both_ways() {
         for number in (0..10_000).flat_map(|group| [group * 10_001, group * 10_000 + 9999, 99_990_000 + group]) {
             let digits = read_word(format!("{number:08}").as_bytes(), 0) & (EACH_BYTE * 0x0f);
-            assert_eq!((format_digits(number), parse_digits(digits)), (digits, number.into()));
+            assert_eq!((format_digits(number), parse_digits(digits)), (digits, number));
         }
     }
 
