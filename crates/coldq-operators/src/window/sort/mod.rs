@@ -16,7 +16,7 @@ mod tests;
 
 use std::sync::Arc;
 
-use coldq_fragment::{Expression, Plan};
+use coldq_fragment::{BatchStream, Expression, Plan};
 use datafusion::arrow::array::{Array, ArrayRef, RecordBatch, RecordBatchOptions, UInt32Array};
 use datafusion::arrow::compute::{SortOptions, take, take_arrays};
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
@@ -102,11 +102,54 @@ impl PartitionSort {
         context: Arc<TaskContext>,
     ) -> Result<KeyedBatchStream> {
         let sort = node.downcast_ref::<SortExec>().expect("detect takes a sort");
-        let mut budget = MemoryBudget::new("WindowSort", &context);
-        let mut remaining_batches = sort.input().execute(0, Arc::clone(&context))?.fuse();
+        let mut batches = sort.input().execute(0, Arc::clone(&context))?.fuse();
+        let first_batch = batches.try_next().await?;
+        let coarse_sort = first_batch
+            .as_ref()
+            .filter(|batch| batch.num_rows() > 0)
+            .map(|batch| self.find_coarse_sort(sort, batch))
+            .transpose()?
+            .flatten();
+        let batches = stream::iter(first_batch.map(Ok)).chain(batches).boxed();
+        let Some((coarse_sort, coarse_keys)) = coarse_sort else {
+            return self.sort_batches(batches, sort, keys, context).await;
+        };
+        let sorted_batches = coarse_sort.sort_batches(batches, sort, coarse_keys, context).await?;
+        Ok(find_partition_starts(sorted_batches.map_ok(|batch| batch.rows).boxed(), keys))
+    }
+
+    /// If a timestamp makes most keys of `batch` distinct, as in `PARTITION BY symbol, ts`, returns the same sort with only
+    /// the keys before it. Sorting by the timestamp is much faster than giving each row an identifier and ranking those.
+    fn find_coarse_sort(&self, sort: &SortExec, batch: &RecordBatch) -> Result<Option<(Self, Vec<Expression>)>> {
+        let keys = self.get_key_columns(batch);
+        let time_index = keys.iter().position(|key| matches!(key.data_type(), DataType::Timestamp(..)));
+        let Some((time_index, mut table)) = time_index.zip(self.create_key_table()?) else { return Ok(None) };
+        table.insert_keys(&keys, &mut Vec::new())?;
+        let coarse_keys = Vec::from_iter(sort.expr()[..time_index].iter().map(|key| Arc::clone(&key.expr)));
+        let has_small_partitions = 4 * table.get_key_count() > 3 * batch.num_rows();
+        Ok(Self::detect(sort, &coarse_keys).filter(|_| has_small_partitions).zip(Some(coarse_keys)))
+    }
+
+    fn get_key_columns(&self, batch: &RecordBatch) -> Vec<ArrayRef> {
+        self.partition_columns.iter().map(|&(index, _)| Arc::clone(batch.column(index))).collect()
+    }
+
+    /// Returns `None` if there is no partition key.
+    fn create_key_table(&self) -> Result<Option<KeyTable>> {
         let key_types: Vec<DataType> =
             self.partition_columns.iter().map(|&(index, _)| self.schema.field(index).data_type().clone()).collect();
-        let mut table = (!key_types.is_empty()).then(|| KeyTable::try_new(&key_types)).transpose()?;
+        (!key_types.is_empty()).then(|| KeyTable::try_new(&key_types)).transpose()
+    }
+
+    async fn sort_batches(
+        self,
+        batches: BatchStream,
+        sort: &SortExec,
+        keys: Vec<Expression>,
+        context: Arc<TaskContext>,
+    ) -> Result<KeyedBatchStream> {
+        let mut budget = MemoryBudget::new("WindowSort", &context);
+        let (mut remaining_batches, mut table) = (batches.fuse(), self.create_key_table()?);
         let mut input = SortInput {
             batches: Vec::new(),
             key_batches: Vec::new(),
@@ -151,8 +194,7 @@ impl PartitionSort {
         if row_count == 0 {
             return Ok(());
         }
-        let keys: Vec<ArrayRef> =
-            self.partition_columns.iter().map(|&(index, _)| Arc::clone(batch.column(index))).collect();
+        let keys = self.get_key_columns(&batch);
         let mut key_ids = Vec::new();
         let known_key_count = input.key_row_counts.len();
         let key_count = match table {

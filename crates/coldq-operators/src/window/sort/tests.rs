@@ -2,6 +2,7 @@
 
 use datafusion::arrow::array::{Float64Array, Int64Array};
 use datafusion::arrow::compute::{LexicographicalComparator, cast, concat_batches, take_record_batch};
+use datafusion::arrow::datatypes::TimeUnit;
 use datafusion::common::float_semantics::normalize_floats;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::physical_expr::LexOrdering;
@@ -36,6 +37,7 @@ fn create_column(random: &mut StdRng, row_count: usize) -> ArrayRef {
         DataType::Utf8View,
         DataType::Boolean,
         DataType::Decimal128(30, 1),
+        DataType::Timestamp(TimeUnit::Nanosecond, None),
     ];
     match random.random_range(0..6) {
         0 => Arc::new(integers.unary(|value| floats[value.rem_euclid(7) as usize])) as Arc<Float64Array>,
