@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, DynComparator, RecordBatch, RecordBatchOptions};
+use datafusion::arrow::array::{ArrayRef, DynComparator, RecordBatch, RecordBatchOptions};
 use datafusion::arrow::compute::interleave;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::HashMap;
@@ -100,11 +100,13 @@ impl RowStore {
         let compacted = if indices.is_empty() {
             RecordBatch::new_empty(Arc::clone(&self.schema))
         } else {
-            let gather_column = |column_index| {
-                let arrays: Vec<&dyn Array> = sources.iter().map(|batch| batch.column(column_index).as_ref()).collect();
-                Ok(release_unused_buffers(interleave(&arrays, &indices)?))
+            // Each column's memory is free for the next one.
+            let mut sources: Vec<_> = sources.into_iter().map(|batch| batch.into_parts().1.into_iter()).collect();
+            let gather_column = |_| {
+                let arrays: Vec<ArrayRef> = sources.iter_mut().filter_map(Iterator::next).collect();
+                Ok(release_unused_buffers(interleave(&Vec::from_iter(arrays.iter().map(AsRef::as_ref)), &indices)?))
             };
-            let columns = (0..self.schema.fields().len()).map(gather_column).collect::<Result<_>>()?;
+            let columns = self.schema.fields().iter().map(gather_column).collect::<Result<_>>()?;
             let options = RecordBatchOptions::new().with_row_count(Some(indices.len()));
             RecordBatch::try_new_with_options(Arc::clone(&self.schema), columns, &options)?
         };
