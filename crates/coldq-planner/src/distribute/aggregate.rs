@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use coldq_fragment::{Expression, Operator, Plan, replace_children};
+use coldq_fragment::{Expression, Operator, Plan, Relabel, replace_children};
 use coldq_functions::AggregateId;
 use coldq_operators::hash_aggregate::{CountSets, SplitSets};
 use datafusion::error::Result;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::Literal;
+use datafusion::physical_plan::ExecutionPlanProperties;
 use datafusion::physical_plan::aggregates::{
     AggregateExec, AggregateInputMode, AggregateMode, AggregateOutputMode, PhysicalGroupBy,
 };
@@ -253,7 +254,11 @@ pub(crate) fn create_aggregate(aggregate: &AggregateExec, mode: AggregateMode, i
         AggregateInputMode::Raw => (aggregate.group_expr().clone(), aggregate.filter_expr().to_vec()),
         AggregateInputMode::Partial => (aggregate.group_expr().as_final(), vec![None; functions.len()]),
     };
-    let child = Arc::clone(input);
+    // On an ordered input it would declare an ordering, which only DataFusion's slower implementation keeps.
+    let child = match input.output_ordering() {
+        Some(_) => Relabel { schema: input.schema() }.into_plan(vec![Arc::clone(input)])?,
+        None => Arc::clone(input),
+    };
     let plan: Plan = Arc::new(AggregateExec::try_new(
         mode,
         group_by,
