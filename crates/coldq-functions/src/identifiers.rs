@@ -46,6 +46,7 @@ define_identifiers!(
         IntervalSeconds = "interval_seconds",
         MonotonicCast = "monotonic_cast",
         Relabel = "relabel",
+        Round = "round",
         Subtract = "subtract",
         SubtractTimestamps = "subtract_timestamps",
         ToLocal = "to_local",

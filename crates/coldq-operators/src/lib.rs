@@ -46,6 +46,7 @@ pub const NODE_CODECS: &[&dyn NodeCodec] = &[
     OperatorCodec::<capture::ReadCapturedColumns>::INSTANCE,
     OperatorCodec::<cells::DivideCells>::INSTANCE,
     OperatorCodec::<cells::RouteToCells>::INSTANCE,
+    OperatorCodec::<cells::SelectCell>::INSTANCE,
     OperatorCodec::<hash_aggregate::CountSets>::INSTANCE,
     OperatorCodec::<hash_aggregate::SplitSets>::INSTANCE,
     OperatorCodec::<recursive_union::RecursionInput>::INSTANCE,

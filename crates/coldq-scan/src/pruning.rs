@@ -13,6 +13,7 @@ use arrow::compute::{SortOptions, nullif, take};
 use arrow::datatypes::{DataType, Field, Schema};
 use coldq_catalog::Containers;
 use coldq_fragment::Expression;
+use coldq_functions::{KernelId, parse_call};
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::error::Result;
@@ -401,6 +402,9 @@ pub fn is_nondecreasing(expression: &Expression, argument_index: usize, argument
         let offset_type = get_literal(binary.left()).or(get_literal(binary.right())).map(ScalarValue::data_type);
         let is_shift = *binary.op() == Operator::Plus || (*binary.op() == Operator::Minus && argument_index == 0);
         return is_shift && offset_type.is_some_and(|offset| is_exact_number(&offset) || matches!(offset, Duration(_)));
+    }
+    if let Some((KernelId::Round, _)) = parse_call(expression) {
+        return argument_index == 0 && is_exact_number(argument_type);
     }
     let Some(function) = expression.downcast_ref::<ScalarFunctionExpr>() else { return false };
     if is_volatile(expression) {

@@ -7,6 +7,7 @@ mod buckets;
 mod pieces;
 mod predicate;
 mod router;
+mod selection;
 mod tree;
 
 pub use buckets::DivideCells;
@@ -14,6 +15,7 @@ pub(crate) use pieces::{PieceSelection, SelectPieceCodec};
 pub use pieces::{SUBCELL_COUNT, SelectPiece, Subcells};
 pub use predicate::{CellColumns, create_time_literal};
 pub use router::RouteToCells;
+pub use selection::SelectCell;
 pub use tree::{
     CellTree, Cut, Extents, KeyPosition, KeyRange, Nodes, Region, ShiftRange, SortedKeys, convert_keys,
     is_cell_time_type,

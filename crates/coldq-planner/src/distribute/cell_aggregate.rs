@@ -1,8 +1,8 @@
-//! Runs an aggregate in cells if its keys decide a row's cell. Every group is then in one task, and nothing is exchanged.
+//! Runs an aggregate or a window in cells if its keys decide a row's cell. Every group is then in one task.
 
 use std::sync::Arc;
 
-use coldq_fragment::Expression;
+use coldq_fragment::{Expression, Plan};
 use coldq_functions::AggregateId;
 use coldq_operators::cells::{CellColumns, CellTree, ShiftRange};
 use datafusion::error::Result;
@@ -10,17 +10,17 @@ use datafusion::physical_expr::expressions::lit;
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::AggregateExec;
+use itertools::Itertools;
 
 use crate::columns::{create_column, get_column_indices};
 use crate::cost::{MAX_TASK_INPUT_BYTES, MERGE_SECONDS_PER_ROW, estimate_row_bytes, estimate_transfer_seconds};
 use crate::distribute::cell_join::MIN_TIMES_PER_CELL;
 use crate::distribute::cells::{CellScan, CellSource, MAX_ROWS_PER_GROUP, PieceRows, build_cell_tree, choose_cell_key};
-use crate::distribute::partitioning::CellPlacement;
 use crate::distribute::relation::{Clustering, Fragment, Relation};
 use crate::distribute::scan::estimate_scan_seconds;
 use crate::distribute::{Demand, Distributor};
-use crate::row_pipeline::{ScanSource, project_columns};
-use crate::time_bounds::list_computed_bounds;
+use crate::row_pipeline::{ScanSource, project_columns, substitute_columns};
+use crate::time_bounds::{list_computed_bounds, split_shift};
 
 /// Cells cannot divide a large group, or without a time a frequent key. The largest may have this many times the mean number of rows.
 const MAX_CELL_IMBALANCE: f64 = 1.5;
@@ -34,6 +34,15 @@ const MIN_STATE_TIME_SHARE: f64 = 0.005;
 const MAX_WASTED_SCAN_SHARE: f64 = 0.3;
 /// With fewer files for each period, runs of row groups are time slices already.
 const MIN_STREAM_COUNT: f64 = 2.0;
+
+/// The groups of an aggregate, or the partitions of a window.
+pub(crate) struct Groups<'a> {
+    pub input: &'a Plan,
+    pub keys: &'a [Expression],
+    pub has_small_groups: bool,
+    /// False if only cells with a time are to be considered.
+    pub allows_key_ranges: bool,
+}
 
 /// Returns the largest share of the rows in one cell, if each split's rows are divided evenly among its cells.
 fn estimate_largest_share(scan: &CellScan, tree: &CellTree) -> Result<f64> {
@@ -131,12 +140,29 @@ impl Distributor {
             return Ok(None);
         }
         let task_count = memory_task_count.min(self.cost_model.max_task_count).max(task_count);
+        let groups = Groups { input, keys: &keys, has_small_groups, allows_key_ranges: true };
+        self.scan_whole_groups(groups, &source, task_count)
+    }
 
+    /// Returns `source`, the input of `groups`, in at most `task_count` cells that divide no group, if the files let each
+    /// task read its cell in place.
+    pub fn scan_whole_groups(
+        &mut self,
+        groups: Groups<'_>,
+        source: &CellSource,
+        task_count: u32,
+    ) -> Result<Option<Fragment>> {
+        let Groups { input, keys, has_small_groups, allows_key_ranges } = groups;
         let choose_key =
             |keys: &[Expression]| choose_cell_key(&source.table, keys).map(|index| Arc::clone(&keys[index]));
         let mut candidates = Vec::new();
         for (index, time) in keys.iter().enumerate() {
-            let time_count = self.estimator.estimate_distinct_count(&keys[index..=index], input)?;
+            let scan_time =
+                split_shift(&substitute_columns(time, &source.table.columns)?, &source.table.scan.schema()).0;
+            let Some((_, bounds)) = list_computed_bounds(&source.table.scan, &scan_time)? else { continue };
+            // The estimate may be that of one row group.
+            let bound_count = bounds.iter().map(|bounds| bounds.0).sorted_unstable().dedup().count() as f64;
+            let time_count = self.estimator.estimate_distinct_count(&keys[index..=index], input)?.max(bound_count);
             let is_bucket = time.data_type(&input.schema())?.is_temporal();
             let min_time_count = if is_bucket { MIN_BUCKETS_PER_CELL } else { MIN_TIMES_PER_CELL };
             if time_count >= min_time_count * f64::from(task_count) {
@@ -144,7 +170,11 @@ impl Distributor {
                 candidates.push((CellColumns { key, time: Arc::clone(time) }, true));
             }
         }
-        candidates.extend(choose_key(&keys).map(|key| (CellColumns { key: Some(key), time: lit(0_i64) }, false)));
+        candidates.extend(
+            choose_key(keys)
+                .filter(|_| allows_key_ranges)
+                .map(|key| (CellColumns { key: Some(key), time: lit(0_i64) }, false)),
+        );
         let has_known_sizes = source.table.scan.get_splits().len() >= MIN_SPLITS_PER_CELL * task_count as usize;
         for (columns, has_time) in candidates {
             let is_divisible = has_time && (has_small_groups || columns.time.data_type(&input.schema())?.is_temporal());
@@ -165,7 +195,7 @@ impl Distributor {
                 && scan.select_rows_outside_cells()?.is_none()
             {
                 let mut rows = self.scan_cells(&scan, &tree, &shifts, PieceRows::Whole)?;
-                rows.declare_cells(CellPlacement::from_columns(&Arc::new(tree), &columns, 0));
+                rows.declare_cells(scan.describe_placement(&Arc::new(tree), &columns));
                 return Ok(Some(rows));
             }
         }

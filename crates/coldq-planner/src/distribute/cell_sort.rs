@@ -39,7 +39,7 @@ impl Distributor {
                 continue;
             }
             let tree = Arc::new(build_ordered_cells(&scan.extents, scan.limit_cell_count(task_count))?);
-            let placement = CellPlacement::from_columns(&tree, &columns, 0);
+            let placement = scan.describe_placement(&tree, &columns);
             let order = placement.as_ref().map(CellPlacement::find_order).unwrap_or_default();
             if !order.is_empty()
                 && list_sort_columns(sort.expr()).starts_with(&order)

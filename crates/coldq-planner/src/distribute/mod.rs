@@ -54,12 +54,13 @@ use datafusion::physical_plan::unnest::UnnestExec;
 use crate::columns::get_column_index;
 use crate::cost::EXPRESSION_SECONDS_PER_ROW;
 use crate::distribute::exchange::KEEP_ROWS;
-use crate::distribute::partitioning::FragmentInspector;
+use crate::distribute::partitioning::{FragmentInspector, Partitioning};
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::shared_rows::SharedRows;
 use crate::distribute::sort::add_required_sorts;
 use crate::stages::{CommittedOutput, StageBuilder};
 use crate::statistics::CardinalityEstimator;
+use crate::time_bounds::split_shift;
 
 /// How the rows of a node must be ordered, if the node has an order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -196,7 +197,10 @@ impl Distributor {
             Demand { seconds_per_row: seconds_per_row + row_fraction * demand.seconds_per_row, ..demand };
         self.distribute(child, child_demand)?.map_fragments(|fragment| {
             let plan = replace_children(node, vec![Arc::clone(&fragment.plan)])?;
-            Ok(fragment.extend(plan, row_fraction, seconds_per_row, &source_columns))
+            let cells =
+                fragment.partitioning.get_cells().and_then(|cells| cells.map_columns(&list_relabeled_columns(node)));
+            let fragment = fragment.extend(plan, row_fraction, seconds_per_row, &source_columns);
+            Ok(Fragment { partitioning: cells.map_or(fragment.partitioning, Partitioning::Cells), ..fragment })
         })
     }
 
@@ -236,6 +240,14 @@ impl Distributor {
         let row_count = self.estimator.estimate_row_count(node)?;
         Ok(Fragment { work_seconds, stage_index, ..Fragment::new(plan, task_count, row_count) })
     }
+}
+
+/// If `node` is a projection, returns the input column whose values or ticks each output column has. A `RANGE` frame orders
+/// by a timestamp's ticks.
+fn list_relabeled_columns(node: &Plan) -> Vec<Option<usize>> {
+    let columns = node.downcast_ref::<ProjectionExec>().into_iter().flat_map(ProjectionExec::expr);
+    let times = columns.map(|column| split_shift(&column.expr, &node.children()[0].schema()));
+    times.map(|(base, shift)| get_column_index(&base).filter(|_| shift == 0)).collect()
 }
 
 /// Returns the input column of each output column of `node`, which has an embedded `projection`.

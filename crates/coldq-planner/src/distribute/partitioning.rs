@@ -4,10 +4,8 @@
 use std::sync::Arc;
 
 use coldq_fragment::Plan;
-use coldq_operators::cells::{CellColumns, CellTree, Cut};
+use coldq_operators::cells::{CellTree, Cut};
 use datafusion::arrow::compute::SortOptions;
-
-use crate::columns::get_column_index;
 
 /// A column's index and its direction.
 pub type SortColumn = (usize, SortOptions);
@@ -28,26 +26,29 @@ pub enum Partitioning {
 pub struct CellPlacement {
     pub tree: Arc<CellTree>,
     pub key_column: Option<usize>,
-    /// A row's time is this column plus `shift`.
-    pub time_column: usize,
+    /// A row's time is each of these columns plus `shift`. There is at least one, and their types may differ.
+    pub time_columns: Vec<usize>,
     pub shift: i64,
 }
 
 impl CellPlacement {
-    /// Returns `None` if the key or the time is computed.
-    pub(crate) fn from_columns(tree: &Arc<CellTree>, columns: &CellColumns, shift: i64) -> Option<Self> {
-        let key_column = columns.key.as_ref().and_then(get_column_index);
-        let time_column = get_column_index(&columns.time).filter(|_| key_column.is_some() == columns.key.is_some())?;
-        Some(Self { tree: Arc::clone(tree), key_column, time_column, shift })
+    /// Like [`Partitioning::map_columns`].
+    pub(crate) fn map_columns(&self, source_columns: &[Option<usize>]) -> Option<Self> {
+        let key_column = match self.key_column {
+            Some(column) => Some(*list_copies(&[column], source_columns).first()?),
+            None => None,
+        };
+        let time_columns = list_copies(&self.time_columns, source_columns);
+        (!time_columns.is_empty()).then(|| Self { key_column, time_columns, ..self.clone() })
     }
 
     /// Cells ascend if all their cuts are of one kind, and none divides several keys by time.
     pub(crate) fn find_order(&self) -> Vec<SortColumn> {
         let cuts = &self.tree.nodes.0;
         let columns = match cuts.iter().filter(|(cut, _)| matches!(cut, Cut::Key(..))).count() {
-            0 => vec![self.time_column],
+            0 => vec![self.time_columns[0]],
             count if count == cuts.len() && self.tree.keys.0.iter().all(|range| range.last.is_none()) => {
-                self.key_column.into_iter().chain([self.time_column]).collect()
+                self.key_column.into_iter().chain([self.time_columns[0]]).collect()
             }
             _ => Vec::new(),
         };
@@ -66,20 +67,18 @@ impl Partitioning {
         if let Self::Hash(keys) = self { keys } else { &[] }
     }
 
+    pub(crate) fn get_cells(&self) -> Option<&CellPlacement> {
+        if let Self::Cells(cells) = self { Some(cells) } else { None }
+    }
+
     /// Renumbers the columns for a node whose output column `i` copies `source_columns[i]`.
     pub(crate) fn map_columns(&self, source_columns: &[Option<usize>]) -> Self {
-        let find_copy = |column: usize| source_columns.iter().position(|&source| source == Some(column));
         match self {
             Self::Unknown => Self::Unknown,
             Self::Hash(keys) => {
                 Self::from_hash_columns(keys.iter().map(|columns| list_copies(columns, source_columns)).collect())
             }
-            Self::Cells(cells) => match (cells.key_column.map(find_copy), find_copy(cells.time_column)) {
-                (Some(None), _) | (_, None) => Self::Unknown,
-                (key_column, Some(time_column)) => {
-                    Self::Cells(CellPlacement { key_column: key_column.flatten(), time_column, ..cells.clone() })
-                }
-            },
+            Self::Cells(cells) => cells.map_columns(source_columns).map_or(Self::Unknown, Self::Cells),
         }
     }
 }

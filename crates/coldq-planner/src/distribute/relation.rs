@@ -1,6 +1,9 @@
 //! A relation that is spread over tasks.
 
-use coldq_fragment::Plan;
+use std::sync::Arc;
+
+use coldq_fragment::{Expression, Plan};
+use coldq_operators::cells::{CellColumns, RouteToCells, ShiftRange};
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::error::Result;
 use datafusion::physical_expr::PhysicalSortExpr;
@@ -8,6 +11,7 @@ use datafusion::physical_expr::PhysicalSortExpr;
 use crate::columns::get_column_index;
 use crate::cost::estimate_row_bytes;
 use crate::distribute::partitioning::{CellPlacement, Partitioning, SortColumn};
+use crate::time_bounds::split_shift;
 
 /// A plan that `task_count` tasks run, each on its own rows. It becomes a stage when something consumes it.
 #[derive(Debug, Clone)]
@@ -92,6 +96,21 @@ impl Fragment {
         }
     }
 
+    /// Returns the cells of the rows, if they are cut by `time` and by at most one of `keys`.
+    pub fn find_cells(&self, keys: &[Expression], time: &Expression) -> Option<RouteToCells> {
+        let cells = self.partitioning.get_cells()?;
+        let key = match cells.key_column {
+            Some(column) => Some(keys.iter().find(|key| get_column_index(key) == Some(column)).cloned()?),
+            None => None,
+        };
+        let (base_time, own_shift) = split_shift(time, &self.plan.schema());
+        cells.time_columns.contains(&get_column_index(&base_time)?).then(|| RouteToCells {
+            tree: Arc::clone(&cells.tree),
+            columns: CellColumns { key, time: Arc::clone(time) },
+            shifts: vec![ShiftRange::from_shift(cells.shift - own_shift)],
+        })
+    }
+
     /// Like [`Self::extend`], for a plan that keeps every column at its index.
     pub fn extend_in_place(self, plan: Plan, row_fraction: f64, seconds_per_row: f64) -> Self {
         let source_columns: Vec<_> = (0..self.plan.schema().fields().len()).map(Some).collect();
@@ -143,7 +162,9 @@ impl Relation {
         self.get_only_fragment().is_some_and(|fragment| match &fragment.partitioning {
             _ if fragment.task_count == 1 => true,
             Partitioning::Hash(keys) => keys.iter().all(|key_columns| key_columns.iter().any(has_column)),
-            Partitioning::Cells(cells) => cells.key_column.iter().all(has_column) && has_column(&cells.time_column),
+            Partitioning::Cells(cells) => {
+                cells.key_column.iter().all(has_column) && cells.time_columns.iter().any(has_column)
+            }
             Partitioning::Unknown => !fragment.order.is_empty() && fragment.order.iter().all(|key| has_column(&key.0)),
         })
     }

@@ -216,7 +216,7 @@ async fn ordered_files_are_read_in_cells_without_an_exchange_of_their_rows() -> 
             ("SELECT lag(id) OVER (PARTITION BY symbol ORDER BY ts) FROM quotes", "SplitBoundaryRowsExec"),
             (
                 "SELECT sum(id) OVER (PARTITION BY symbol ORDER BY ts RANGE INTERVAL 1 SECOND PRECEDING) FROM quotes",
-                "SplitBoundaryRowsExec",
+                "SelectCellExec",
             ),
             ("SELECT row_number() OVER (PARTITION BY symbol ORDER BY ts) FROM quotes", "AppendTaskIndexExec"),
             (
@@ -356,7 +356,8 @@ async fn totals_of_any_aggregate_are_joined_to_rows_that_stay_in_their_tasks() -
             let counts = database.count_rows(&format!("SELECT max(COLUMNS(*)) FROM ({sql})"), SEVEN_WORKERS).await?;
             assert!(counts.exchanged < 2000, "{layout:?}, {counts:?}, {sql}");
         }
-        let stages = describe_stages(&database, &queries[4]).await?;
+        // With fewer cells, the frequent symbol fits in one.
+        let stages = database.plan_stages(&queries[4], create_options(Some(30), None)).await?.describe_stages()?;
         assert!(stages.contains("HashJoinExec") && !stages.contains(" WindowAggExec"), "{stages}");
     }
     Ok(())
@@ -382,6 +383,24 @@ async fn computed_keys_of_sorted_files_are_read_in_cells() -> Result<()> {
         assert!(counts.exchanged < 2000 && counts.scanned < 50_000, "{counts:?}, {sql}");
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn a_key_that_includes_a_joined_or_aggregated_column_is_not_a_cell_key() -> Result<()> {
+    let inputs = [
+        "quotes JOIN (VALUES (0, 'a'), (1, 'b'), (2, 'a')) AS v(venue, name) USING (venue)",
+        "(SELECT symbol, ts, id, max(venue)::VARCHAR AS name FROM quotes GROUP BY ALL)",
+    ];
+    let queries = inputs.into_iter().flat_map(|input| {
+        let rows = format!("WITH q AS (SELECT symbol || name AS listing, ts, id FROM {input})");
+        [
+            format!("{rows} SELECT sum(id * p) FROM (SELECT id, lag(id) OVER (PARTITION BY listing ORDER BY ts) AS p FROM q)"),
+            format!("{rows} SELECT sum(a.id * b.id) FROM q a JOIN q b USING (listing, ts)"),
+            format!("{rows} SELECT sum(a.id * b.id) FROM q a ASOF JOIN q b ON a.listing = b.listing AND a.ts > b.ts"),
+            format!("{rows} SELECT sum(n * n) FROM (SELECT count(*) AS n FROM q GROUP BY listing, ts)"),
+        ]
+    });
+    check_on_all_layouts(&Vec::from_iter(queries)).await
 }
 
 #[tokio::test]
@@ -426,5 +445,60 @@ async fn files_with_too_many_row_groups_are_cut_between_runs_of_them() -> Result
     // Key 1 has the rows 8,192 to 11,585, and the other keys are 0 to 100.
     assert_eq!(database.run_stages(sql, SEVEN_WORKERS, 2).await?, ["78606 | 78506 | 78506"]);
     assert!(describe_stages(&database, sql).await?.contains("files=80/82, rows=78606"));
+    Ok(())
+}
+
+#[tokio::test]
+async fn windows_by_a_time_key_or_over_short_ranges_finish_in_their_cells() -> Result<()> {
+    let (by_symbol, sparse) = ("PARTITION BY symbol ORDER BY ts", "CASE WHEN id % 97 = 0 THEN id END IGNORE NULLS");
+    let functions = [
+        "row_number() OVER (PARTITION BY symbol, ts ORDER BY venue)".to_owned(),
+        "median(id) OVER (PARTITION BY symbol, date_trunc('second', ts) ORDER BY id)".to_owned(),
+        "sum(id) OVER (PARTITION BY symbol, epoch_ms(ts), id // 9)".to_owned(),
+        format!("sum(id) OVER ({by_symbol} RANGE BETWEEN INTERVAL 3 SECOND PRECEDING AND INTERVAL 1 SECOND FOLLOWING)"),
+        format!(
+            "max(id) OVER ({by_symbol} DESC RANGE BETWEEN INTERVAL 1 SECOND FOLLOWING AND INTERVAL 3 SECOND FOLLOWING)"
+        ),
+        format!("count(*) OVER ({by_symbol} RANGE INTERVAL 2 SECOND PRECEDING) * lag(id) OVER ({by_symbol})"),
+        format!("lag({sparse}) OVER ({by_symbol}) - 2 * lead({sparse}) OVER ({by_symbol})"),
+    ];
+    let queries =
+        functions.map(|function| format!("SELECT count(*), sum(id * x) FROM (SELECT id, {function} AS x FROM quotes)"));
+    check_on_all_layouts(&queries).await?;
+    for layout in [Layout::Sorted, Layout::Arrival] {
+        let database = create_tick_database(layout, 20_000, 0.0).await?;
+        for sql in &queries {
+            let counts = database.count_rows(sql, SEVEN_WORKERS).await?;
+            assert!(counts.exchanged < 2000, "{layout:?}, {counts:?}, {sql}");
+            database.check_query(sql).await?;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn range_frames_and_asof_joins_keep_the_cells_of_a_window() -> Result<()> {
+    let select_window = |function: &str, frame: &str| {
+        format!("(SELECT *, {function} OVER (PARTITION BY symbol ORDER BY ts {frame}) AS x FROM quotes)")
+    };
+    let (previous, sums) =
+        (select_window("lag(id)", ""), select_window("sum(id)", "RANGE INTERVAL 2 SECOND PRECEDING"));
+    let queries = [
+        format!(
+            "SELECT sum(x) OVER (PARTITION BY symbol ORDER BY ts RANGE INTERVAL 9 SECOND PRECEDING) FROM {previous}"
+        ),
+        format!("SELECT t.id, q.x FROM trades t ASOF LEFT JOIN {previous} q USING (symbol, ts)"),
+        format!(
+            "SELECT t.id, q.x FROM trades t ASOF JOIN {sums} q ON t.symbol = q.symbol AND t.ts + INTERVAL 40 SECOND < q.ts"
+        ),
+    ];
+    for layout in [Layout::Sorted, Layout::Arrival] {
+        let database = create_tick_database(layout, 20_000, 0.0).await?;
+        for sql in &queries {
+            let stages = describe_stages(&database, sql).await?;
+            assert!(stages.contains("RouteToCellsExec") && !stages.contains("AssignRangesExec"), "{sql}\n{stages}");
+            database.check_query(sql).await?;
+        }
+    }
     Ok(())
 }

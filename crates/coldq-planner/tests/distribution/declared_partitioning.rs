@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use coldq_fragment::{BatchStream, Expression, Operator, Partitioner, Plan, Routing, evaluate_to_array};
 use coldq_operators::cells::{CellColumns, ShiftRange};
-use coldq_planner::{CellPlacement, Partitioning, PlanOptions, SortColumn};
+use coldq_planner::{CellPlacement, FragmentInspector, Partitioning, PlanOptions, SortColumn};
 use datafusion::arrow::array::{AsArray, RecordBatch};
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::arrow::row::{RowConverter, SortField};
@@ -92,12 +92,14 @@ impl Declaration {
                         self.hashes.add_values(task, routing.compute_partitions(rows)?.unwrap().iter().copied());
                 }
             }
-            Partitioning::Cells(CellPlacement { tree, key_column, time_column, shift }) => {
-                let columns = CellColumns { key: key_column.map(get_column), time: get_column(*time_column) };
-                let predicates =
-                    tree.build_predicates(&columns, &[ShiftRange::from_shift(*shift)], rows.schema_ref())?;
-                let is_in_cell = evaluate_to_array(&predicates[task.task_index as usize], rows)?;
-                is_satisfied &= is_in_cell.as_boolean().true_count() == rows.num_rows();
+            Partitioning::Cells(CellPlacement { tree, key_column, time_columns, shift }) => {
+                for time_column in time_columns {
+                    let columns = CellColumns { key: key_column.map(get_column), time: get_column(*time_column) };
+                    let predicates =
+                        tree.build_predicates(&columns, &[ShiftRange::from_shift(*shift)], rows.schema_ref())?;
+                    let is_in_cell = evaluate_to_array(&predicates[task.task_index as usize], rows)?;
+                    is_satisfied &= is_in_cell.as_boolean().true_count() == rows.num_rows();
+                }
             }
         }
         Ok(is_satisfied)
@@ -164,25 +166,28 @@ impl Operator for VerifyPartitioning {
     }
 }
 
-/// Declares another key or times that are 100 s later, and the reverse order.
-fn mark_fragment_wrongly(plan: Plan, partitioning: &Partitioning, order: &[SortColumn]) -> Plan {
-    let partitioning = match partitioning.clone() {
-        Partitioning::Hash(keys) => Partitioning::Hash([keys.clone(), keys].concat()),
-        Partitioning::Cells(cells) => {
-            Partitioning::Cells(CellPlacement { shift: cells.shift + 100_000_000_000, ..cells })
-        }
-        other => other,
-    };
-    mark_fragment(plan, &partitioning, &order.iter().map(|&(index, options)| (index, !options)).collect_vec())
+fn mark_wrong_hash(plan: Plan, partitioning: &Partitioning, _: &[SortColumn]) -> Plan {
+    let Partitioning::Hash(keys) = partitioning else { return plan };
+    mark_fragment(plan, &Partitioning::Hash([&keys[..], keys].concat()), &[])
 }
 
-/// The second run proves that the plan has a declaration, and that rows reach its check.
-async fn check_declarations(database: &TestDatabase, sql: &str) -> anyhow::Result<()> {
+/// Declares times that are 10,000 s later.
+fn mark_wrong_cells(plan: Plan, partitioning: &Partitioning, _: &[SortColumn]) -> Plan {
+    let Partitioning::Cells(cells) = partitioning else { return plan };
+    mark_fragment(plan, &Partitioning::Cells(CellPlacement { shift: 10_i64.pow(13), ..cells.clone() }), &[])
+}
+
+fn mark_reverse_order(plan: Plan, _: &Partitioning, order: &[SortColumn]) -> Plan {
+    mark_fragment(plan, &Partitioning::Unknown, &order.iter().map(|&(index, options)| (index, !options)).collect_vec())
+}
+
+/// The run with `mark_wrongly` proves that the plan has such a declaration, and that rows reach its check.
+async fn check_declarations(database: &TestDatabase, sql: &str, mark_wrongly: FragmentInspector) -> anyhow::Result<()> {
     let options = create_options(Some(6), None);
     database.run_stages(sql, options, 3).await?;
-    let result =
-        database.run_stages(sql, PlanOptions { inspect_fragment: Some(mark_fragment_wrongly), ..options }, 3).await;
-    assert!(result.is_err_and(|error| format!("{error:#}").contains("violates the declared partitioning")), "{sql}");
+    let result = database.run_stages(sql, PlanOptions { inspect_fragment: Some(mark_wrongly), ..options }, 3).await;
+    let is_rejected = result.is_err_and(|error| format!("{error:#}").contains("violates the declared partitioning"));
+    assert!(is_rejected, "{sql}\n{}", database.plan_stages(sql, options).await?.describe_stages()?);
     Ok(())
 }
 
@@ -200,7 +205,7 @@ async fn operators_that_declare_hash_partitions_produce_them() -> anyhow::Result
         "SELECT key, list(id) OVER (PARTITION BY key) FROM a",
         "SELECT a.key, b.key FROM a ASOF LEFT JOIN b ON a.key = b.key AND a.value / 2 > b.value / 2",
     ] {
-        check_declarations(&database, sql).await?;
+        check_declarations(&database, sql, mark_wrong_hash).await?;
     }
     Ok(())
 }
@@ -218,13 +223,14 @@ async fn operators_that_declare_cells_produce_them() -> anyhow::Result<()> {
         for sql in [
             gaps.to_owned(),
             markouts.to_owned(),
+            "SELECT *, count(*) OVER (PARTITION BY symbol ORDER BY ts DESC RANGE INTERVAL 2 SECOND PRECEDING) FROM quotes".to_owned(),
             format!("SELECT ts, symbol, sum(gap) OVER (PARTITION BY symbol ORDER BY ts DESC) FROM ({gaps})"),
             format!("SELECT ts, symbol, lag(a + b) OVER (PARTITION BY venue, symbol ORDER BY ts) FROM ({markouts})"),
             format!(
                 "SELECT name, ts, symbol, gap FROM ({gaps}) LEFT JOIN (VALUES (1, 'a')) v(venue, name) USING (venue)"
             ),
         ] {
-            check_declarations(&database, &sql).await?;
+            check_declarations(&database, &sql, mark_wrong_cells).await?;
         }
     }
     Ok(())
@@ -249,7 +255,7 @@ async fn a_sort_keeps_the_order_of_cells_and_of_sampled_ranges() -> anyhow::Resu
         let database = create_tick_database(layout, 20_000, 0.0).await?;
         let stages = database.plan_stages(sql, create_options(Some(6), None)).await?.describe_stages()?;
         assert_eq!(stages.matches("AssignRangesExec").count(), expected_sample_count, "{stages}");
-        check_declarations(&database, sql).await?;
+        check_declarations(&database, sql, mark_reverse_order).await?;
         database.check_query(&format!("{sql} -- ordered")).await?;
     }
     Ok(())

@@ -6,6 +6,7 @@
 //! | Broadcast right | the right input is small | the right rows |
 //! | Reduce right | the left input is small | the left rows and their matches |
 //! | Scanned cells | the right input is a table with useful statistics | rows at cell boundaries, perhaps the left rows |
+//! | Kept cells | a window has left the right rows in cells | the left rows; the right rows are committed in place |
 //! | Sampled cells | a frequent key would overload its hash partition | both inputs |
 //! | Hash partitions | otherwise | both inputs |
 
@@ -111,7 +112,12 @@ impl Join<'_> {
             None => None,
         };
         let (tree, time_column) = (Arc::clone(&router.tree), find_output(&router.columns.time)?);
-        Some(CellPlacement { tree, key_column, time_column, shift: router.shifts[0].first })
+        Some(CellPlacement { tree, key_column, time_columns: vec![time_column], shift: router.shifts[0].first })
+    }
+
+    /// Returns the estimated number of pairs of a key and a cell of `tree` that has right rows of it.
+    fn count_boundary_rows(&self, tree: &CellTree) -> f64 {
+        (self.key_count * tree.count_cells_per_key()).min(self.right_row_count) + f64::from(tree.get_cell_count())
     }
 
     fn get_probe_seconds(&self) -> f64 {
@@ -213,7 +219,15 @@ impl Distributor {
         };
         let rows = Unresolved { left: left_rows, right: right_rows };
         let seconds = estimate_transfer_seconds(left_byte_count + right_byte_count) + join.estimate_compute_seconds();
-        if specification.probes.len() == 1
+        if let Some(router) = rows.right.fragments[0].find_cells(&specification.right_keys, &specification.right_time)
+            && specification.probes.len() == 1
+            && router.tree.get_cell_count() > 1
+            && 2 * router.tree.get_cell_count()
+                >= self.cost_model.choose_consumer_count(left_byte_count, join.estimate_compute_seconds())
+            && join.count_boundary_rows(&router.tree) <= join.right_row_count / 2.0
+        {
+            self.join_in_right_cells(&join, rows, &router)
+        } else if specification.probes.len() == 1
             && self.are_cells_cheaper(seconds, join.right_row_count, join.key_count, task_count, SAMPLING_STAGE_COUNT)
         {
             self.join_in_sampled_cells(&join, rows, task_count)
@@ -269,8 +283,7 @@ impl Distributor {
             self.place_in_cells(join.node.get_right(), &right_router, pieces, SAMPLING_STAGE_COUNT)?;
         let is_splittable = left_scan.is_some() || right_scan.is_some();
 
-        let boundary_row_count =
-            (join.key_count * tree.count_cells_per_key()).min(join.right_row_count) + f64::from(tree.get_cell_count());
+        let boundary_row_count = join.count_boundary_rows(&tree);
         let sizes = DeferredSizes { shifted_row_count: join.count_shifted_rows(scan, &tree)[0], boundary_row_count };
         let pieces = Some(divide_routed_cells(&left_router, subtrees));
         let mode = JoinMode::Cell { probe_filters: build_probe_filters(&left_router, &left.plan)?, pieces };
@@ -290,6 +303,17 @@ impl Distributor {
         Ok(relation)
     }
 
+    /// Sends the left rows to the cells in which an operator has left the right rows. `router` describes those.
+    fn join_in_right_cells(&mut self, join: &Join<'_>, rows: Unresolved, router: &RouteToCells) -> Result<Relation> {
+        let specification = join.specification;
+        let key_index = specification.right_keys.iter().position(|key| Some(key) == router.columns.key.as_ref());
+        let key = key_index.map(|index| Arc::clone(&specification.left_keys[index]));
+        let columns = CellColumns { key, time: Arc::clone(&specification.probes[0].left_time) };
+        let left = self.route_relation(rows.left, &RouteToCells { columns, ..router.clone() })?;
+        let right = self.complete_cells(rows.right, router, false)?;
+        self.join_exchanged_cells(join, [left, right], join.count_boundary_rows(&router.tree))
+    }
+
     fn join_in_sampled_cells(&mut self, join: &Join<'_>, rows: Unresolved, task_count: u32) -> Result<Relation> {
         let specification = join.specification;
         let create_ordering = |keys: &[Expression], time: &Expression| {
@@ -303,9 +327,18 @@ impl Distributor {
             .partition_by_range(inputs, task_count, false)?
             .try_into()
             .expect("there is one fragment for each input");
+        self.join_exchanged_cells(join, cells, join.key_count + f64::from(task_count))
+    }
+
+    /// `cells` has each left row of a join with one probe in the cell of that probe.
+    fn join_exchanged_cells(
+        &mut self,
+        join: &Join<'_>,
+        cells: [Fragment; 2],
+        boundary_row_count: f64,
+    ) -> Result<Relation> {
         let mode = JoinMode::Cell { probe_filters: Arc::default(), pieces: None };
-        let sizes =
-            DeferredSizes { shifted_row_count: 0.0, boundary_row_count: join.key_count + f64::from(task_count) };
+        let sizes = DeferredSizes { shifted_row_count: 0.0, boundary_row_count };
         self.resolve_deferred_rows(join, join.join_fragments(cells, mode, None), &sizes, None)
     }
 

@@ -17,6 +17,8 @@ use datafusion::arrow::compute::{SortOptions, cast};
 use datafusion::arrow::datatypes::{DataType, Int64Type};
 use datafusion::error::Result;
 use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
+use datafusion::physical_plan::union::UnionExec;
 use itertools::Itertools;
 
 pub(crate) use self::builder::{build_cell_tree, build_ordered_cells, build_subdivided_cells};
@@ -24,6 +26,7 @@ pub(crate) use self::source::{CellSource, MAX_ROWS_PER_GROUP, replace_descendant
 use crate::columns::get_column_index;
 use crate::cost::{EXPRESSION_SECONDS_PER_ROW, estimate_row_bytes, estimate_transfer_seconds};
 use crate::distribute::join_filter::{count_distinct_bounds, is_sorted_by};
+use crate::distribute::partitioning::CellPlacement;
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::scan::{estimate_scan_seconds, find_clustering};
 use crate::distribute::{Demand, Distributor};
@@ -49,7 +52,7 @@ const ROUTING_SECONDS_PER_ROW: f64 = 10.0 * EXPRESSION_SECONDS_PER_ROW;
 pub(crate) fn choose_cell_key(source: &ScanSource, keys: &[Expression]) -> Option<usize> {
     let (schema, sort_hint) = (source.scan.schema(), source.scan.get_sort_hint());
     let rank_key = |(key_index, key): (usize, &Expression)| {
-        let key = substitute_columns(key, &source.columns).ok()?;
+        let key = substitute_columns(key, &source.columns).ok().filter(source::is_determined_by_scan)?;
         let (column_index, data_type) = (find_leading_column(&key)?, key.data_type(&schema).ok()?);
         let field = schema.field(column_index);
         let is_ordered = !data_type.is_floating()
@@ -148,6 +151,9 @@ impl CellScan {
         let ScanSource { scan, columns: definitions } = &source.table;
         let key = columns.key.as_ref().map(|key| substitute_columns(key, definitions)).transpose()?;
         let (time, shift) = split_shift(&substitute_columns(&columns.time, definitions)?, &scan.schema());
+        if !key.iter().chain([&time]).all(source::is_determined_by_scan) {
+            return Ok(None);
+        }
         let (time_index, time_bounds) = match get_integer_literal(&columns.time, &DataType::Int64) {
             Some(constant) => (None, vec![(constant, constant); scan.get_splits().len()]),
             None => match list_computed_bounds(scan, &time)? {
@@ -189,6 +195,17 @@ impl CellScan {
         self.source.table.scan.get_row_count() as f64
     }
 
+    /// Describes the cells of `tree` on the source's output. `None` if the key or the time of `columns` is computed.
+    pub fn describe_placement(&self, tree: &Arc<CellTree>, columns: &CellColumns) -> Option<CellPlacement> {
+        let key_column = columns.key.as_ref().and_then(get_column_index);
+        let time_column = get_column_index(&columns.time).filter(|_| key_column.is_some() == columns.key.is_some())?;
+        let ScanSource { scan, columns: definitions } = &self.source.table;
+        let time = (Arc::clone(&self.scan_columns.time), self.shift);
+        let copies = definitions.iter().positions(|definition| split_shift(definition, &scan.schema()) == time);
+        let time_columns = [time_column].into_iter().chain(copies).unique().collect();
+        Some(CellPlacement { tree: Arc::clone(tree), key_column, time_columns, shift: 0 })
+    }
+
     /// Returns true if the cells read their rows sooner in place than through an exchange of `stage_count` stages.
     pub fn is_cheaper_in_place(&self, tree: &CellTree, shifts: &[ShiftRange], stage_count: u32) -> Result<bool> {
         let cell_row_count = self.get_row_count() / f64::from(tree.get_cell_count());
@@ -228,16 +245,18 @@ impl CellScan {
             return Ok(false);
         }
         let tree = build_cell_tree(&[&self.extents], PILOT_CELL_COUNT)?;
-        Ok(self.count_opened_splits(&tree)? > 2 * self.extents.row_counts.len() && !self.has_page_pruning)
+        Ok(self.count_opened_splits(&tree, ShiftRange::NONE)? > 2 * self.extents.row_counts.len()
+            && !self.has_page_pruning)
     }
 
-    fn count_opened_splits(&self, tree: &CellTree) -> Result<usize> {
-        Ok(tree.assign_extents(&self.extents, &[ShiftRange::NONE])?.iter().map(Vec::len).sum())
+    pub fn count_opened_splits(&self, tree: &CellTree, shifts: ShiftRange) -> Result<usize> {
+        Ok(tree.assign_extents(&self.extents, &[shifts])?.iter().map(Vec::len).sum())
     }
 
     /// Returns false if most cells would open most splits, because the files are in no useful order.
     pub fn is_clustered(&self, tree: &CellTree) -> Result<bool> {
-        Ok(3 * self.count_opened_splits(tree)? <= 2 * self.extents.row_counts.len() * tree.get_cell_count() as usize
+        Ok(3 * self.count_opened_splits(tree, ShiftRange::NONE)?
+            <= 2 * self.extents.row_counts.len() * tree.get_cell_count() as usize
             || self.has_page_pruning)
     }
 
@@ -373,6 +392,27 @@ impl Distributor {
     pub fn route_relation(&mut self, relation: Relation, router: &RouteToCells) -> Result<Fragment> {
         let labelled_relation = relation.map_fragments(|fragment| label_rows(fragment, router))?;
         self.partition_by_last_column(labelled_relation, router.tree.get_cell_count())
+    }
+
+    /// Leaves the rows of the first fragment of `relation` in their cells, and sends the others to theirs. The rows are
+    /// committed if there are such others, or if `is_read_twice`.
+    pub fn complete_cells(
+        &mut self,
+        mut relation: Relation,
+        router: &RouteToCells,
+        is_read_twice: bool,
+    ) -> Result<Fragment> {
+        let cells = relation.fragments.remove(0);
+        if relation.fragments.is_empty() && cells.stage_index.is_none() && !is_read_twice {
+            return Ok(Fragment { is_splittable: false, ..cells });
+        }
+        let mut rows = self.merge_fragments(cells.into())?;
+        if !relation.fragments.is_empty() {
+            let late_rows = self.route_relation(relation, router)?;
+            let union = UnionExec::try_new(vec![rows.plan, late_rows.plan])?;
+            rows.plan = Arc::new(CoalescePartitionsExec::new(union));
+        }
+        Ok(rows)
     }
 
     /// Returns true if cells that take `stage_count` more stages finish `seconds` of work sooner than hash partitions.

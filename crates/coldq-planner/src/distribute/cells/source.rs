@@ -127,6 +127,11 @@ impl CellSource {
     }
 }
 
+/// Whether the scanned row alone determines `expression`, which was built from the columns of a [`CellSource`].
+pub(super) fn is_determined_by_scan(expression: &Expression) -> bool {
+    !is_volatile(expression) && matches!(expression.exists(|node| Ok(node.is::<UnKnownColumn>())), Ok(false))
+}
+
 /// Replaces `descendant`, which is found below `root` by its address.
 pub(crate) fn replace_descendant(root: &Plan, descendant: &Plan, replacement: Plan) -> Result<Plan> {
     let result = Arc::clone(root).transform_down(|node| {

@@ -90,6 +90,25 @@ impl<'a> CellWindows<'a> {
         self.functions.iter().any(|(_, method)| !method.is_bounded())
     }
 
+    /// Returns how far the bounded frames reach, if there are any.
+    pub fn merge_extents(&self) -> Option<FrameExtent> {
+        let get_extent =
+            |(_, method): &(_, Method)| if let Method::Bounded(extent) = method { Some(*extent) } else { None };
+        self.functions.iter().filter_map(get_extent).reduce(FrameExtent::merge_extents)
+    }
+
+    /// Sorts each task of `rows`, and appends the functions that it evaluates on its own rows.
+    pub fn append_local_windows(&self, rows: Fragment) -> Result<Fragment> {
+        let windows = self.select_windows(Method::is_local);
+        let seconds_per_row = estimate_seconds_per_row(windows.len());
+        let plan = append_windows(
+            Arc::clone(&rows.plan),
+            [self.get_sort_keys(), self.tie_breakers.clone()].concat(),
+            windows,
+        )?;
+        Ok(rows.extend_in_place(plan, 1.0, seconds_per_row))
+    }
+
     fn select_windows(&self, is_selected: fn(&Method) -> bool) -> Vec<Arc<dyn WindowExpr>> {
         self.functions.iter().filter(|(_, method)| is_selected(method)).map(|&(window, _)| Arc::clone(window)).collect()
     }
@@ -154,20 +173,12 @@ impl Distributor {
     pub(super) fn compute_across_cells(&mut self, windows: &CellWindows<'_>, input: CellInput) -> Result<Relation> {
         let summaries = self.summarize_cells(windows, &input)?;
         let input_column_count = input.rows.plan.schema().fields().len();
-        let local_windows = windows.select_windows(Method::is_local);
-        let seconds_per_row = estimate_seconds_per_row(local_windows.len());
-        let sort_keys = [windows.get_sort_keys(), windows.tie_breakers.clone()].concat();
-        let plan = append_windows(Arc::clone(&input.rows.plan), sort_keys, local_windows)?;
-        let mut cells = input.rows.extend_in_place(plan, 1.0, seconds_per_row);
+        let mut cells = windows.append_local_windows(input.rows)?;
         let finish_rows = |rows: Fragment, extra_columns: &[Expression]| {
             let plan = combine_with_summaries(windows, Arc::clone(&rows.plan), summaries.as_ref(), extra_columns)?;
             Result::<_>::Ok(rows.extend_in_place(plan, 1.0, 0.0))
         };
-        let extents = windows
-            .functions
-            .iter()
-            .filter_map(|(_, method)| if let Method::Bounded(extent) = method { Some(*extent) } else { None });
-        let Some(extent) = extents.reduce(FrameExtent::merge_extents) else {
+        let Some(extent) = windows.merge_extents() else {
             return Ok(finish_rows(cells, &[])?.into());
         };
 
@@ -180,6 +191,7 @@ impl Distributor {
         let marker_columns = list_columns(&side_plan.schema()).split_off(cells.plan.schema().fields().len());
         let side = finish_rows(self.stages.create_side_output(&mut cells, side_plan, side_row_count), &marker_columns)?;
 
+        let seconds_per_row = estimate_seconds_per_row(windows.functions.len());
         let task_count = self.cost_model.choose_consumer_count(side.byte_count, side.row_count * seconds_per_row);
         let side = self.partition_by_hash(
             side.into(),

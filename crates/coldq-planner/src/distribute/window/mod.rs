@@ -1,37 +1,37 @@
 //! Distributes window functions: over cells that may divide a partition, as a join with totals, or by hash of the keys.
 
 mod across_cells;
+mod overlap;
 mod summary;
 mod top_rows;
 mod totals;
 
 use std::sync::Arc;
 
-use coldq_fragment::{Expression, Plan};
+use coldq_fragment::{Expression, Operator, Plan, replace_children};
 use coldq_operators::cells::{CellColumns, CellTree, RouteToCells, ShiftRange};
-use coldq_operators::window::get_window_expressions;
+use coldq_operators::window::{KeepTopRows, get_window_expressions};
 use datafusion::error::Result;
 use datafusion::physical_expr::PhysicalSortExpr;
 use datafusion::physical_expr::expressions::is_null;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::ExecutionPlan;
-use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
-use datafusion::physical_plan::union::UnionExec;
 
 use self::across_cells::{CellInput, CellWindows};
 pub(crate) use self::top_rows::rewrite_rank_filters;
 use self::totals::{TOTALS_STAGE_COUNT, Totals};
-use crate::columns::{get_column_index, get_column_indices};
+use crate::columns::get_column_indices;
 use crate::cost::{estimate_row_bytes, estimate_transfer_seconds};
+use crate::distribute::cell_aggregate::Groups;
 use crate::distribute::cells::{
-    CellScan, CellSource, PieceRows, SAMPLING_STAGE_COUNT, build_subdivided_cells, choose_cell_key, replace_descendant,
+    CellScan, CellSource, MAX_ROWS_PER_GROUP, PieceRows, SAMPLING_STAGE_COUNT, build_subdivided_cells, choose_cell_key,
+    replace_descendant,
 };
 use crate::distribute::exchange::KEEP_ROWS;
-use crate::distribute::partitioning::{CellPlacement, Partitioning};
 use crate::distribute::relation::{Fragment, Relation, list_sort_columns};
+use crate::distribute::sort::add_required_sorts;
 use crate::distribute::{Demand, Distributor};
-use crate::time_bounds::split_shift;
 
 /// Cells exchange a few rows for each partition that they divide, so partitions must have many more rows than that.
 const MAX_BOUNDARY_SHARE: f64 = 0.5;
@@ -55,12 +55,20 @@ struct Window<'a> {
 impl Distributor {
     pub fn distribute_window(&mut self, node: &Plan, demand: Demand) -> Result<Relation> {
         let window = self.describe_window(node, demand)?;
-        let relation = match (&window.totals, &window.cell_windows) {
-            (Some(totals), _) => self.join_scanned_totals(totals, demand)?,
-            (_, Some(windows)) => self.scan_window_cells(windows, window.seconds_per_row, demand)?,
-            _ => None,
-        };
-        relation.map_or_else(|| self.distribute_window_input(&window), Ok)
+        if let Some(totals) = &window.totals
+            && let Some(relation) = self.join_scanned_totals(totals, demand)?
+        {
+            return Ok(relation);
+        }
+        if let Some(relation) = self.scan_whole_partitions(&window)? {
+            return Ok(relation);
+        }
+        if let Some(windows) = &window.cell_windows
+            && let Some(relation) = self.scan_window_cells(windows, window.seconds_per_row, demand)?
+        {
+            return Ok(relation);
+        }
+        self.distribute_window_input(&window)
     }
 
     fn describe_window<'a>(&mut self, node: &'a Plan, demand: Demand) -> Result<Window<'a>> {
@@ -78,6 +86,30 @@ impl Distributor {
             cell_windows: CellWindows::classify(node, windows, key_count),
             totals: Totals::detect(node, windows, key_count),
         })
+    }
+
+    /// Computes `window` in cells that divide no partition, as for `PARTITION BY symbol, ts`.
+    fn scan_whole_partitions(&mut self, window: &Window<'_>) -> Result<Option<Relation>> {
+        let child = skip_sort(window.node.children()[0]);
+        let input = if KeepTopRows::find_in(child).is_some() { child.children()[0] } else { child };
+        let Some(source) = CellSource::detect(input)? else { return Ok(None) };
+        let row_count = self.estimator.estimate_row_count(input)?;
+        let task_count = self.choose_cell_count(&[&source], row_count * window.seconds_per_row);
+        // Few top rows are cheap to exchange.
+        if task_count == 1 || self.estimator.estimate_row_count(child)? * f64::from(task_count) < row_count {
+            return Ok(None);
+        }
+        let groups = Groups {
+            input,
+            keys: &window.keys,
+            has_small_groups: window.key_count * MAX_ROWS_PER_GROUP >= row_count,
+            allows_key_ranges: window.cell_windows.is_none(),
+        };
+        let Some(rows) = self.scan_whole_groups(groups, &source, task_count)? else { return Ok(None) };
+        let plan = replace_descendant(child, input, Arc::clone(&rows.plan))?;
+        let plan = replace_children(window.node, add_required_sorts(window.node, vec![plan])?)?;
+        let row_fraction = self.estimator.estimate_row_fraction(child, input)?;
+        Ok(Some(rows.extend_in_place(plan, row_fraction, window.own_seconds_per_row).into()))
     }
 
     /// Computes `window` above an input that is distributed in its own way.
@@ -105,7 +137,8 @@ impl Distributor {
             return self.join_committed_totals(totals, relation);
         }
         if let Some(windows) = &window.cell_windows {
-            if let Some(router) = find_input_cells(windows, &relation.fragments[0]).filter(|_| should_keep_cells)
+            if let Some(router) =
+                relation.fragments[0].find_cells(keys, &windows.ordering[0].expr).filter(|_| should_keep_cells)
                 && 2 * router.tree.get_cell_count() >= task_count
                 && count_parts(windows, &router.tree) <= MAX_BOUNDARY_SHARE * row_count
             {
@@ -166,42 +199,39 @@ impl Distributor {
         if !is_suitable {
             return Ok(None);
         }
-        // A summary describes a whole cell.
-        let pieces = if windows.has_summaries() { PieceRows::Whole } else { PieceRows::Subcells(&subtrees) };
-        let input = self.scan_ordered_cells(&scan, &tree, pieces, boundary_count, options.descending)?;
-        let mut relation = self.compute_across_cells(windows, input)?;
+        let mut relation = if let Some(shifts) = windows.find_overlap(&scan, &tree)? {
+            let router = RouteToCells { tree: Arc::clone(&tree), columns: columns.clone(), shifts: vec![shifts] };
+            self.compute_in_overlapping_cells(windows, &scan, &router, &subtrees)?.into()
+        } else {
+            // A summary describes a whole cell.
+            let pieces = if windows.has_summaries() { PieceRows::Whole } else { PieceRows::Subcells(&subtrees) };
+            let input = self.scan_ordered_cells(&scan, &tree, pieces, boundary_count, options.descending)?;
+            self.compute_across_cells(windows, input)?
+        };
         if let Some(rows) = scan.select_rows_outside_cells()? {
             // Their key is NULL, so they share no partition with a row of a cell.
             let node = replace_descendant(windows.node, child, source.replace_scan(Arc::new(rows))?)?;
             let window = self.describe_window(&node, demand)?;
             relation.fragments.extend(self.distribute_window_input(&window)?.fragments);
         } else {
-            relation.fragments[0].declare_cells(CellPlacement::from_columns(&tree, &columns, 0));
+            relation.fragments[0].declare_cells(scan.describe_placement(&tree, &columns));
         }
         Ok(Some(relation))
     }
 
-    /// Leaves the rows of the first fragment of `relation` in their cells, and sends the others to theirs.
+    /// Computes `windows` in the cells of the first fragment of `relation`, which `router` describes.
     fn keep_input_cells(
         &mut self,
         windows: &CellWindows<'_>,
-        mut relation: Relation,
+        relation: Relation,
         router: &RouteToCells,
     ) -> Result<Relation> {
-        let mut rows = self.merge_fragments(relation.fragments.remove(0).into())?;
-        if !relation.fragments.is_empty() {
-            let late_rows = self.route_relation(relation, router)?;
-            let union = UnionExec::try_new(vec![rows.plan, late_rows.plan])?;
-            rows.plan = Arc::new(CoalescePartitionsExec::new(union));
-        }
+        let placement = relation.fragments[0].partitioning.get_cells().cloned();
+        let rows = self.complete_cells(relation, router, windows.has_summaries())?;
         let (is_reversed, part_count) = (windows.ordering[0].options.descending, count_parts(windows, &router.tree));
         let mut relation =
             self.compute_across_cells(windows, CellInput { rows, source: None, is_reversed, part_count })?;
-        relation.fragments[0].declare_cells(CellPlacement::from_columns(
-            &router.tree,
-            &router.columns,
-            router.shifts[0].first,
-        ));
+        relation.fragments[0].declare_cells(placement);
         Ok(relation)
     }
 }
@@ -221,20 +251,4 @@ fn skip_sort(plan: &Plan) -> &Plan {
 /// Returns the estimated number of pairs of a partition and a cell that has rows of it.
 fn count_parts(windows: &CellWindows<'_>, tree: &CellTree) -> f64 {
     windows.key_count * tree.count_cells_per_key() + f64::from(tree.get_cell_count())
-}
-
-/// Returns the cells of `input`, if they divide the partitions of `windows` in their order.
-fn find_input_cells(windows: &CellWindows<'_>, input: &Fragment) -> Option<RouteToCells> {
-    let Partitioning::Cells(cells) = &input.partitioning else { return None };
-    let key = match cells.key_column {
-        Some(column) => Some(windows.keys.iter().find(|key| get_column_index(key) == Some(column)).cloned()?),
-        None => None,
-    };
-    let time = Arc::clone(&windows.ordering[0].expr);
-    let (base_time, own_shift) = split_shift(&time, &input.plan.schema());
-    (get_column_index(&base_time) == Some(cells.time_column)).then(|| RouteToCells {
-        tree: Arc::clone(&cells.tree),
-        columns: CellColumns { key, time },
-        shifts: vec![ShiftRange::from_shift(cells.shift - own_shift)],
-    })
 }

@@ -115,6 +115,14 @@ impl Summary {
                 let function = create_function(get_edge_function(is_last), vec![Arc::clone(value)]);
                 (span, function, Merge::Edge { is_last, ignores_nulls })
             }
+            WindowCall::Shift { value, offset: offset @ (-1 | 1), default: None, ignores_nulls: true } => {
+                let (span, is_last) = if offset < 0 { (Span::Earlier, true) } else { (Span::Later, false) };
+                (
+                    span,
+                    create_function(get_edge_function(is_last), vec![Arc::clone(value)]),
+                    Merge::Edge { is_last, ignores_nulls: true },
+                )
+            }
             WindowCall::Aggregate { aggregate, filter } if !filter.is_some_and(is_volatile) => {
                 let merge = match AggregateId::identify_function(aggregate.fun())? {
                     AggregateId::Count => Merge::Count,
