@@ -145,8 +145,8 @@ impl Prefetcher {
                     row_group => return Poll::Ready(Ok(row_group)),
                 }
             }
-            // The wait for the first unit is a round trip that no window could hide.
-            if self.consumed_unit_count > 0 {
+            // A scan for top rows often needs only its first unit.
+            if self.consumed_unit_count > 0 || self.context.top_rows.is_none() {
                 self.window.record_stall();
             }
             if self.in_flight.is_empty() && self.file_plans.is_done() { Poll::Ready(Ok(None)) } else { Poll::Pending }

@@ -97,7 +97,7 @@ impl PrefetchWindow {
         let headroom = 1.0 - delay_seconds.max(self.delay_seconds) / SATURATED_DELAY_SECONDS;
         let byte_count = if has_stalled && self.byte_count < MIN_WINDOW_BYTES {
             3 * self.byte_count
-        } else if has_stalled && headroom > 0.0 {
+        } else if (has_stalled || arrival.is_prompt) && headroom > 0.0 {
             self.byte_count + (2.0 * headroom * unit_bytes as f64) as u64
         } else if arrival.is_prompt && delay_seconds - arrival.fetch_delay_seconds > SATURATED_DELAY_SECONDS {
             // The link was idle behind one slow request.
