@@ -163,7 +163,12 @@ pub struct ListConditions {
 /// Returns the indices of the children that should be replaced.
 pub fn find_stragglers(children: &[Child], conditions: &ListConditions) -> Vec<usize> {
     let start_delay = find_median(children.iter().filter_map(|child| child.start_delay)).unwrap_or_default();
-    let lateness = find_median(children.iter().filter(|child| child.is_running()).map(|child| child.max_lateness));
+    // A child that has ended no longer adds to the load.
+    let lateness = find_median(children.iter().filter_map(|child| match child.phase {
+        Phase::Running { .. } => Some(child.max_lateness),
+        Phase::Done => Some(Duration::ZERO),
+        Phase::Starting { .. } | Phase::Refused => None,
+    }));
     let is_contended = conditions.own_progress.is_contended
         || children.iter().any(|child| child.progress.is_contended && child.is_running());
     let margin =

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::context::Worker;
-use super::forecast::Forecast;
+use super::forecast::{CONTENTION_FACTOR, Forecast};
 use crate::heartbeat::{HeartbeatBody, INTERVAL_FACTORS, WorkerProgress};
 use crate::plan::TaskId;
 
@@ -124,13 +124,14 @@ impl ActivityMonitor {
         progress.is_stalled = progress.is_stalled && !forecast.record_stall();
         let (age, interval) = (worker.query.get_age(), worker.query.get_heartbeat_interval());
         progress.end_age = forecast.predict_end_age(age);
+        let speedup = if progress.is_contended { CONTENTION_FACTOR } else { 1 };
         let list_intervals = || INTERVAL_FACTORS.iter().map(|&factor| interval * factor);
         progress.interval_index = match progress.end_age.and_then(|end_age| end_age.checked_sub(age)) {
             _ if progress.is_stalled => 0,
             // A loss delays nothing if it is noticed one recovery before the end.
-            Some(remaining_time) => {
-                list_intervals().rposition(|interval| interval + RECOVERY_DURATION <= remaining_time).unwrap_or(0) as u8
-            }
+            Some(remaining_time) => list_intervals()
+                .rposition(|interval| interval + RECOVERY_DURATION <= remaining_time / speedup)
+                .unwrap_or(0) as u8,
             None => u8::from(is_waiting || matches!(*forecast, Forecast::Running(_))),
         };
         *progress

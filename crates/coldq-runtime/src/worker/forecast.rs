@@ -12,6 +12,8 @@ use tokio::time::Instant;
 const MIN_OBSERVATION_DURATION: Duration = Duration::from_millis(500);
 /// A task without progress is taken to need this multiple of the time for which it has run.
 const MAX_EXTRAPOLATION_FACTOR: f64 = 10.0;
+/// A worker that waits for a core speeds up by about this factor when its neighbors end.
+pub const CONTENTION_FACTOR: u32 = 2;
 
 pub type SharedForecast = Arc<Mutex<Forecast>>;
 

@@ -14,7 +14,7 @@ use itertools::Itertools;
 use tokio::time::sleep;
 
 use super::context::Worker;
-use super::forecast::{Forecast, SharedForecast};
+use super::forecast::{CONTENTION_FACTOR, Forecast, SharedForecast};
 use crate::heartbeat::{FIRST_INTERVAL, Heartbeat, WorkerProgress, WorkerState};
 use crate::launch_limit::{HELPERS_PER_PERMIT, PermitKind};
 use crate::plan::TaskId;
@@ -31,8 +31,6 @@ const HELPER_OVERHEAD: Duration = Duration::from_millis(550);
 const MIN_PIECE_DURATION: Duration = Duration::from_millis(250);
 /// The remaining time must exceed the helpers' by this factor, which covers the error of both predictions.
 const MIN_GAIN_FACTOR: f64 = 1.25;
-/// A worker that waits for a core speeds up by about this factor when its neighbors end.
-const CONTENTION_FACTOR: u32 = 2;
 /// A task that ends this much later than a quarter of its peers is on a slower or fuller machine than they were.
 const MIN_OUTLIER_FACTOR: f64 = 1.5;
 /// If a GET and a LIST take longer, the store is overloaded, and helpers would read the rest of the task from it again.
