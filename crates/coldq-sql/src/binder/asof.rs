@@ -83,14 +83,24 @@ impl Binder<'_> {
         left: LogicalPlan,
         right: &LogicalPlan,
         keys: &mut Vec<(Expr, Expr)>,
-        filter: Expr,
+        mut filter: Expr,
         join_type: JoinType,
     ) -> Result<(LogicalPlan, Vec<Expr>)> {
         if filter.is_volatile() {
             return not_impl_err!("random() in a part of an ASOF JOIN condition that reads both inputs");
         }
         let right_columns = filter.column_refs().into_iter().filter(|column| plan::has_column(right, column));
-        let right_columns = right_columns.sorted().cloned().map(Expr::Column).collect_vec();
+        let mut right_columns = right_columns.sorted().cloned().map(Expr::Column).collect_vec();
+        // Floats are compared by their bits, because `filter` may tell -0.0 from 0.0.
+        for column in &mut right_columns {
+            let value = Typed::new(column.clone(), column.get_type(right.schema())?);
+            if value.data_type.is_floating() {
+                let bits = value.read_bits()?;
+                let restored = bits.relabel(value.data_type)?.expr;
+                filter = plan::replace_subexpressions(filter, |node| (node == column).then(|| restored.clone()))?;
+                *column = bits.expr;
+            }
+        }
         let values = keys.iter().map(|(_, key)| key).chain(&right_columns).unique();
         let copies = values.map(|value| (value.clone(), self.create_column("candidate"))).collect_vec();
         let find_copy = |value: &Expr| {

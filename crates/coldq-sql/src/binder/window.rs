@@ -237,13 +237,15 @@ impl Scope<'_, '_> {
     fn bind_interpolation(&mut self, value: &Typed, key: &Typed, window: &WindowDefinition) -> Result<Typed> {
         // DuckDB truncates an exact number between two values, and beyond them rounds its distance from the smaller one.
         // `u` is the number of units in 1.
-        const EXACT_LINE: &str = "CASE WHEN d BETWEEN 0 AND 1 THEN trunc(y0 * u + (y1 * u - y0 * u) * d) \
-            ELSE least(y0, y1) * u + round_even(abs(y1 * u - y0 * u) * if(y0 > y1, 1 - d, d), 0) END / u";
+        const OFFSET: &str = "abs(y1 * u - y0 * u) * if(y0 > y1, 1 - d, d)";
+        let exact_line = format!(
+            "if(d BETWEEN 0 AND 1, trunc(least(y0, y1) * u + {OFFSET}), least(y0, y1) * u + round_even({OFFSET}, 0)) / u"
+        );
         let resolver = self.resolver;
         let (line, scale) = match &value.data_type {
             DataType::Float32 | DataType::Float64 => ("y0 + (y1::DOUBLE - y0) * d", 0),
-            DataType::Decimal128(..=18, scale) => (EXACT_LINE, *scale as u32),
-            integer if integer.is_integer() => (EXACT_LINE, 0),
+            DataType::Decimal128(..=18, scale) => (&*exact_line, *scale as u32),
+            integer if integer.is_integer() => (&*exact_line, 0),
             other => return not_impl_err!("fill of {}; cast it to {}", format_type(other), format_type(&DOUBLE)),
         };
         let key = match key.data_type {
