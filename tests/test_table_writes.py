@@ -254,6 +254,13 @@ def test_version_retention_deletes_only_the_written_files_of_expired_versions(ar
     assert list_keys(cloud, prefix) == []
 
 
+def test_pattern_cannot_add_the_written_files_of_another_table(cloud, tmp_path):
+    cloud = cloud.with_catalog(tmp_path.name)
+    run_sql(cloud, "CREATE TABLE a AS SELECT 1 AS x")
+    pattern = f"s3://{cloud.bucket}/{tmp_path.name}/*/data/**/*.parquet"
+    assert "contains coldq's own objects" in cloud.run_command("table", "add", "b", pattern, check=False).stderr
+
+
 def test_reported_cost_of_copy_includes_its_publishing_query(cloud, tmp_path):
     cloud, path = cloud.with_catalog(tmp_path.name), tmp_path / "stats.json"
     run_sql(cloud, f"COPY (SELECT 1 AS x) TO 's3://{cloud.bucket}/out-{tmp_path.name}'", "--stats", path)

@@ -173,6 +173,10 @@ async fn list_source<'a>(
         list_candidate_files(&catalog.store, &source.url, source.snapshot, resolve_snapshot),
         load_files
     )?;
+    // A pattern or a log may reach another table's written files, which expire with that table's versions.
+    if objects.iter().any(|object| catalog.is_written(&locate_file(&source.url.bucket, &object.key))) {
+        return Err(CatalogError::TableContainsCatalog { url: source.url.clone(), catalog: catalog.root.clone() });
+    }
     let (retained_files, orphaned_copies) = match &files {
         Some(files) if files.table.record.url.join("") == source.url.join("") && snapshot.is_none() => {
             files.retain_written_files(&mut objects)?

@@ -3,6 +3,7 @@
 use std::time::SystemTime;
 
 use coldq_aws::convert_to_unix_ms;
+use coldq_catalog::find_enclosing_logs;
 use coldq_write::{FileSink, MAX_JOINED_FILE_BYTES, Publication, WrittenFile, plan_publication};
 use itertools::Itertools;
 
@@ -55,9 +56,14 @@ impl StatementContext<'_> {
         if own_prefixes.iter().any(|own| own.bucket == prefix.bucket && prefix.key.starts_with(&own.key)) {
             return Err(copy.create_error("coldq keeps its own records there"));
         }
+        let store = self.connection.cloud.store.as_ref();
+        let file = if copy.is_one_file() { copy.url.clone() } else { copy.url.join("data_") };
         // The first key may be the marker of an empty directory.
-        let objects = self.connection.cloud.store.list_page(&prefix, None, 2).await?.objects;
-        match objects.iter().find(|object| (object.key == prefix.key) == copy.is_one_file()) {
+        let (page, logs) = futures::join!(store.list_page(&prefix, None, 2), find_enclosing_logs(store, &file));
+        if let Some(log) = logs?.first() {
+            return Err(copy.create_error(&format!("it is in {log}, and coldq does not write it")));
+        }
+        match page?.objects.iter().find(|object| (object.key == prefix.key) == copy.is_one_file()) {
             Some(_) if copy.is_one_file() => Err(copy.create_error("it exists already, and coldq overwrites no file")),
             Some(_) if !copy.may_append => {
                 Err(copy.create_error("the directory is not empty; the option APPEND adds files to it"))
