@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use coldq_functions::row_order::attach_tie_breakers;
+use coldq_functions::types::DOUBLE;
 use datafusion::common::{JoinConstraint, JoinType, Result, not_impl_err};
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{AsOfJoin, Expr, ExprSchemable, LogicalPlan, Operator, SortExpr, Window, lit, when};
@@ -95,8 +96,8 @@ impl Binder<'_> {
         for column in &mut right_columns {
             let value = Typed::new(column.clone(), column.get_type(right.schema())?);
             if value.data_type.is_floating() {
-                let bits = value.read_bits()?;
-                let restored = bits.relabel(value.data_type)?.expr;
+                let bits = self.resolver.cast(&value, &DOUBLE)?.read_bits()?;
+                let restored = self.resolver.cast(&bits.apply("identity", [], DOUBLE)?, &value.data_type)?.expr;
                 filter = plan::replace_subexpressions(filter, |node| (node == column).then(|| restored.clone()))?;
                 *column = bits.expr;
             }
