@@ -14,7 +14,6 @@ use crate::get_slice_memory_size;
 
 /// Operators copy a batch several times outside the memory pool, so one with long values has fewer rows.
 const MAX_BATCH_BYTES: usize = 16 << 20;
-/// A spilling operator fills 16 coalescers at once.
 const MAX_COALESCED_BYTES: usize = 1 << 20;
 
 /// Returns the rows of a batch, at most `batch_size`, if `row_count` rows have `byte_count` bytes.
@@ -23,22 +22,22 @@ pub(crate) fn limit_batch_size(batch_size: usize, row_count: usize, byte_count: 
 }
 
 /// Merges small batches, in order, up to a row count and a size.
-pub(crate) struct Coalescer {
+struct Coalescer {
     coalescer: BatchCoalescer,
     buffered_bytes: usize,
     max_copied_row_count: usize,
 }
 
 impl Coalescer {
-    /// A batch of more than `max_copied_row_count` rows may pass without a copy.
-    pub fn new(schema: SchemaRef, batch_size: usize, max_copied_row_count: usize) -> Self {
+    fn new(schema: SchemaRef, batch_size: usize) -> Self {
+        let max_copied_row_count = batch_size / 4;
         let coalescer =
             BatchCoalescer::new(schema, batch_size).with_biggest_coalesce_batch_size(Some(max_copied_row_count));
         Self { coalescer, buffered_bytes: 0, max_copied_row_count }
     }
 
     /// Takes the next batch, or `None` after the last one. Returns the completed batches.
-    pub fn push_batch(&mut self, batch: Option<RecordBatch>) -> Result<Vec<RecordBatch>> {
+    fn push_batch(&mut self, batch: Option<RecordBatch>) -> Result<Vec<RecordBatch>> {
         let is_finished = batch.is_none();
         if let Some(batch) = batch.filter(|batch| batch.num_rows() > 0) {
             let (row_count, earlier_row_count) = (batch.num_rows(), self.coalescer.get_buffered_rows());
@@ -66,7 +65,7 @@ pub(crate) fn split_into_batches(rows: RecordBatch, batch_size: usize) -> BatchS
 
 /// Merges small batches, in order. Those of at least a quarter of `batch_size` rows are not copied.
 pub(crate) fn coalesce_batches(batches: BatchStream, schema: SchemaRef, batch_size: usize) -> BatchStream {
-    let mut coalescer = Coalescer::new(schema, batch_size, batch_size / 4);
+    let mut coalescer = Coalescer::new(schema, batch_size);
     let push_batch =
         move |batch| std::future::ready(coalescer.push_batch(batch).map(|batches| stream::iter(batches).map(Ok)));
     batches.map_ok(Some).chain(stream::iter([Ok(None)])).and_then(push_batch).try_flatten().boxed()

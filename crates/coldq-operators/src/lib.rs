@@ -17,6 +17,7 @@ pub mod recursive_union;
 mod sort;
 mod specialize;
 mod spill;
+mod spilled_partitions;
 mod time_encoding;
 mod time_index;
 pub mod window;

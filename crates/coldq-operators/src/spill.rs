@@ -2,12 +2,10 @@
 
 use std::sync::Arc;
 
-use coldq_fragment::{BatchStream, Expression, Operator, Plan, create_plan_properties, evaluate_expressions};
-use datafusion::arrow::array::{RecordBatch, UInt32Array};
-use datafusion::arrow::compute::take_record_batch;
+use coldq_fragment::{BatchStream, Operator, Plan, create_plan_properties};
+use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::config::SpillCompression;
-use datafusion::common::hash_utils::{RandomState, create_hashes};
 use datafusion::common::internal_datafusion_err;
 use datafusion::error::Result;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryReservation};
@@ -17,10 +15,9 @@ use datafusion::physical_plan::{PlanProperties, SpillManager};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
-use crate::batches::{Coalescer, compact_batch};
+use crate::batches::compact_batch;
 use crate::get_slice_memory_size;
 
-const PARTITION_COUNT: usize = 16;
 /// Partitioning again cannot shrink the rows of one key.
 pub(crate) const MAX_SPILL_DEPTH: u64 = 2;
 
@@ -98,57 +95,6 @@ pub(crate) async fn buffer_input(
         }
     }
     Ok(BufferedInput::Complete(batches, budget))
-}
-
-pub(crate) struct SpilledPartition {
-    pub batches: BatchStream,
-    pub byte_count: usize,
-}
-
-/// Writes `batches` to one temporary file for each hash partition of `keys`. Each `depth` has its own hash function.
-pub(crate) async fn spill_partitions(
-    mut batches: BatchStream,
-    schema: SchemaRef,
-    keys: &[Expression],
-    depth: u64,
-    context: &TaskContext,
-) -> Result<Vec<SpilledPartition>> {
-    let manager = create_spill_manager(Arc::clone(&schema), context);
-    let create_writer = |_| {
-        let coalescer = Coalescer::new(Arc::clone(&schema), context.session_config().batch_size(), usize::MAX);
-        Ok((coalescer, manager.create_in_progress_file("spilling hash partitions")?, 0))
-    };
-    let mut writers = (0..PARTITION_COUNT).map(create_writer).collect::<Result<Vec<_>>>()?;
-    let mut is_finished = false;
-    while !is_finished {
-        let parts = batches.try_next().await?.map(|batch| split_batch(&batch, keys, depth)).transpose()?;
-        is_finished = parts.is_none();
-        let mut parts = parts.into_iter().flatten();
-        for (coalescer, file, byte_count) in &mut writers {
-            for batch in coalescer.push_batch(parts.next())? {
-                *byte_count += file.append_batch(&batch)?;
-            }
-        }
-    }
-    let mut partitions = Vec::new();
-    for (_, mut file, byte_count) in writers {
-        let batches = match file.finish()? {
-            Some(file) => manager.read_spill_as_stream_unbuffered(file, None)?.boxed(),
-            None => stream::empty().boxed(),
-        };
-        partitions.push(SpilledPartition { batches, byte_count });
-    }
-    Ok(partitions)
-}
-
-fn split_batch(batch: &RecordBatch, keys: &[Expression], depth: u64) -> Result<Vec<RecordBatch>> {
-    let mut hashes = vec![0; batch.num_rows()];
-    create_hashes(&evaluate_expressions(keys, batch)?, &RandomState::with_seed(depth + 1), &mut hashes)?;
-    let mut row_indices = vec![Vec::new(); PARTITION_COUNT];
-    for (row_index, hash) in (0..).zip(hashes) {
-        row_indices[(hash >> 32) as usize % PARTITION_COUNT].push(row_index);
-    }
-    row_indices.into_iter().map(|indices| Ok(take_record_batch(batch, &UInt32Array::from(indices))?)).collect()
 }
 
 /// A leaf that emits one stream, once.

@@ -34,9 +34,8 @@ use super::right_index::RightIndex;
 use crate::batch_buffer::BatchBuffer;
 use crate::batches::{compact_batch, concatenate_batches};
 use crate::get_slice_memory_size;
-use crate::spill::{
-    BufferedInput, MAX_SPILL_DEPTH, SpilledPartition, StreamSource, buffer_input, get_memory_share, spill_partitions,
-};
+use crate::spill::{BufferedInput, MAX_SPILL_DEPTH, StreamSource, buffer_input, get_memory_share};
+use crate::spilled_partitions::{SpilledPartition, spill_partitions};
 use crate::time_encoding::EncodedTime;
 
 /// The index's bytes for each probe of a left row, while it is built.
@@ -272,9 +271,9 @@ impl ChunkReader {
         let right_parts = spill_partitions(right_batches, right.schema(), right_keys, spill_depth, &context).await?;
         let join_parts = move |(left_part, right_part): (SpilledPartition, SpilledPartition)| {
             Result::<_>::Ok(join_inputs::<T>(JoinInputs {
-                left_batches: left_part.batches,
+                left_batches: left_part.read_batches(),
                 left_schema: Arc::clone(&left_schema),
-                right: StreamSource::create_plan(right_part.batches, right.schema())?,
+                right: StreamSource::create_plan(right_part.read_batches(), right.schema())?,
                 history: history.clone(),
                 specification: Arc::clone(&specification),
                 probe_filters: probe_filters.clone(),

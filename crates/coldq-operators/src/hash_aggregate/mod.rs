@@ -33,7 +33,8 @@ pub use self::distinct_sets::{CountSets, SplitSets};
 use self::groups::{Aggregation, Groups, Output, OutputKind, collects_values};
 use self::growth::GrowthMonitor;
 use self::state_buffer::{GroupStates, StateBuffer};
-use crate::spill::{MAX_SPILL_DEPTH, MemoryBudget, StreamSource, spill_partitions};
+use crate::spill::{MAX_SPILL_DEPTH, MemoryBudget, StreamSource};
+use crate::spilled_partitions::spill_partitions;
 
 /// If a table is emitted with more groups than this for each row, the next rows pass through.
 const BYPASS_GROUP_FRACTION: f64 = 0.8;
@@ -145,7 +146,7 @@ fn finish_groups(mut aggregator: Aggregator, output: Output, depth: u64, context
         }
         let partitions = spill_partitions(states, state_output.schema, &merge.keys, depth, &context).await?;
         let merges = stream::iter(partitions).map(move |partition| -> Result<_> {
-            let aggregator = Aggregator::try_new(Arc::clone(&merge), partition.batches, &context)?;
+            let aggregator = Aggregator::try_new(Arc::clone(&merge), partition.read_batches(), &context)?;
             Ok(finish_groups(aggregator, output.clone(), depth + 1, Arc::clone(&context)))
         });
         Ok(merges.try_flatten().boxed())

@@ -11,12 +11,13 @@ use datafusion::arrow::buffer::BooleanBuffer;
 use datafusion::arrow::compute::filter_record_batch;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::hash_utils::{RandomState, create_hashes};
-use datafusion::error::{DataFusionError, Result};
+use datafusion::error::Result;
 use itertools::Itertools;
 
 use super::partitions::{PARTITION_COUNT, PartitionSorter, select_partition};
 use crate::batches::{compact_batch, concatenate_batches};
 use crate::get_slice_memory_size;
+use crate::spilled_partitions::convert_encoding_error;
 
 /// Differs from the seeds of the exchange and of the spilled partitions.
 const HASH_SEED: u64 = 0x5EED;
@@ -59,10 +60,6 @@ enum StoredRows {
     Encoded(EncodedSlice),
 }
 
-fn convert_error(error: ExchangeError) -> DataFusionError {
-    DataFusionError::External(error.into())
-}
-
 impl StoredRows {
     /// Returns the size of the encoded rows.
     fn encode_rows(&mut self, schema: &SchemaRef) -> Result<usize, ExchangeError> {
@@ -84,7 +81,7 @@ impl StoredRows {
             Self::Plain(rows) => Ok(rows),
             Self::Encoded(slice) => concatenate_batches(
                 Arc::clone(schema),
-                decode_slice(Arc::clone(schema), slice.bytes).map_err(convert_error)?,
+                decode_slice(Arc::clone(schema), slice.bytes).map_err(convert_encoding_error)?,
             ),
         }
     }
@@ -141,7 +138,7 @@ impl StateBuffer {
     pub fn encode_unique_states(&mut self) -> Result<()> {
         if self.estimate_group_fraction() >= MIN_FILTERED_GROUP_FRACTION {
             let sizes = self.batches.iter_mut().map(|batch| batch.rows.encode_rows(&self.schema));
-            self.encoded_bytes = Some(sizes.sum::<Result<_, _>>().map_err(convert_error)?);
+            self.encoded_bytes = Some(sizes.sum::<Result<_, _>>().map_err(convert_encoding_error)?);
         }
         Ok(())
     }
@@ -162,7 +159,7 @@ impl StateBuffer {
         self.plain_bytes += get_slice_memory_size(&batch)?;
         let mut rows = StoredRows::Plain(compact_batch(batch)?);
         if let Some(encoded_bytes) = &mut self.encoded_bytes {
-            *encoded_bytes += rows.encode_rows(&self.schema).map_err(convert_error)?;
+            *encoded_bytes += rows.encode_rows(&self.schema).map_err(convert_encoding_error)?;
         }
         self.batches.push(HashedBatch { rows, hashes });
         Ok(())

@@ -14,7 +14,7 @@ mod shared_input;
 
 use std::sync::Arc;
 
-use coldq_fragment::{BatchStream, Plan, replace_children};
+use coldq_fragment::{BatchStream, Operator, Plan, replace_children};
 use coldq_scan::TableScanExec;
 use datafusion::common::JoinType;
 use datafusion::error::Result;
@@ -28,8 +28,9 @@ use self::key_filter::KeyFilter;
 use self::probe::BuildInput;
 use self::runtime_filters::RuntimeFilters;
 pub(crate) use self::runtime_filters::replace_source_scan;
-use self::shared_input::{buffer_shared_input, find_pipeline_leaf};
-use crate::spill::{BufferedInput, MAX_SPILL_DEPTH, SpilledPartition, StreamSource, buffer_input, spill_partitions};
+use self::shared_input::{SharedInput, find_pipeline_leaf, read_shared_input, replace_leaf};
+use crate::spill::{BufferedInput, MAX_SPILL_DEPTH, StreamSource, buffer_input};
+use crate::spilled_partitions::{SpilledPartition, spill_partitions};
 
 const HASH_TABLE_BYTES_PER_ROW: usize = 48;
 
@@ -72,7 +73,10 @@ async fn read_build_side(node: &Plan, context: &Arc<TaskContext>) -> Result<(Pla
 
 fn run_at_depth(node: Plan, depth: u64, context: Arc<TaskContext>) -> BatchStream {
     let batches = async move {
-        let (node, has_probe_keys) = buffer_shared_input(node, &context).await?;
+        let (node, has_probe_keys) = match read_shared_input(&node, depth, &context).await? {
+            SharedInput::Join { node, has_same_keys } => (node, has_same_keys),
+            SharedInput::Partitions(partitions) => return Ok(join_shared_partitions(node, partitions, depth, context)),
+        };
         let (runtime_filters, probe) = RuntimeFilters::attach(get_hash_join(&node))?;
         let node = replace_children(&node, vec![Arc::clone(get_hash_join(&node).left()), probe])?;
         let (node, build_input) = read_build_side(&node, &context).await?;
@@ -88,6 +92,33 @@ fn run_at_depth(node: Plan, depth: u64, context: Arc<TaskContext>) -> BatchStrea
         }
     };
     batches.try_flatten_stream().boxed()
+}
+
+fn replace_inputs(join: &Plan, children: Vec<Plan>) -> Result<Plan> {
+    // Without the reset, every copy of the join would share the hash table of the first partition.
+    replace_children(join, children)?.reset_state()
+}
+
+/// `partition` is a part of `byte_count` bytes.
+fn choose_next_depth(depth: u64, partition: &SpilledPartition, byte_count: usize) -> u64 {
+    // Partitioning again would not divide the key that fills this partition.
+    if 2 * partition.byte_count > byte_count { MAX_SPILL_DEPTH } else { depth + 1 }
+}
+
+/// Joins each partition of the input of a self-join with itself.
+fn join_shared_partitions(
+    node: Plan,
+    partitions: Vec<SpilledPartition>,
+    depth: u64,
+    context: Arc<TaskContext>,
+) -> BatchStream {
+    let byte_count = partitions.iter().map(|partition| partition.byte_count).sum();
+    let join_partition = move |partition: SpilledPartition| -> Result<BatchStream> {
+        let (depth, leaf) = (choose_next_depth(depth, &partition, byte_count), partition.into_plan(Vec::new())?);
+        let children = node.children().into_iter().map(|side| replace_leaf(side, Arc::clone(&leaf)));
+        Ok(run_at_depth(replace_inputs(&node, children.collect::<Result<_>>()?)?, depth, Arc::clone(&context)))
+    };
+    stream::iter(partitions).map(join_partition).try_flatten().boxed()
 }
 
 async fn join_on_disk(
@@ -107,14 +138,9 @@ async fn join_on_disk(
 
     let build_byte_count: usize = build_partitions.iter().map(|partition| partition.byte_count).sum();
     let join_partitions = move |(build, probe): (SpilledPartition, SpilledPartition)| -> Result<BatchStream> {
-        let children = vec![
-            StreamSource::create_plan(build.batches, Arc::clone(&build_schema))?,
-            StreamSource::create_plan(probe.batches, Arc::clone(&probe_schema))?,
-        ];
-        // Without the reset, every copy of the join would share the hash table of the first partition.
-        let mut plan = replace_children(&node, children)?.reset_state()?;
-        // Partitioning again would not divide the key that fills this partition.
-        let depth = if 2 * build.byte_count > build_byte_count { MAX_SPILL_DEPTH } else { depth + 1 };
+        let mut plan =
+            replace_inputs(&node, vec![build.clone().into_plan(Vec::new())?, probe.clone().into_plan(Vec::new())?])?;
+        let depth = choose_next_depth(depth, &build, build_byte_count);
         if probe.byte_count < build.byte_count {
             plan = get_hash_join(&plan).swap_inputs(PartitionMode::CollectLeft)?;
         }

@@ -13,7 +13,8 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use futures::{StreamExt, stream};
 
 use super::{HASH_TABLE_BYTES_PER_ROW, get_hash_join};
-use crate::spill::{BufferedInput, StreamSource, buffer_input};
+use crate::spill::{BufferedInput, MAX_SPILL_DEPTH, StreamSource, buffer_input};
+use crate::spilled_partitions::{SpilledPartition, spill_partitions};
 
 /// Returns the leaf below the projections, filters and relabelings at the top of `plan`.
 pub(super) fn find_pipeline_leaf(plan: &Plan) -> Option<&Plan> {
@@ -50,19 +51,26 @@ fn lower_to_leaf(plan: &Plan, expression: &Expression) -> Option<Expression> {
     }
 }
 
-/// If both sides read the same leaf and its rows fit in memory, returns a copy of `join` that replays them to each.
-/// Also returns whether both sides then have the same keys in the same order.
-pub(super) async fn buffer_shared_input(join: Plan, context: &Arc<TaskContext>) -> Result<(Plan, bool)> {
+pub(super) enum SharedInput {
+    /// A join with the same rows, and whether its sides have the same keys in the same order.
+    Join { node: Plan, has_same_keys: bool },
+    /// The rows of the shared leaf, by the keys of both sides.
+    Partitions(Vec<SpilledPartition>),
+}
+
+/// If both sides of `join` read the same leaf, replays its rows to each from memory, or else partitions them.
+pub(super) async fn read_shared_input(join: &Plan, depth: u64, context: &Arc<TaskContext>) -> Result<SharedInput> {
     let (left, right) = (join.children()[0], join.children()[1]);
     let leaves = find_pipeline_leaf(left).zip(find_pipeline_leaf(right));
     let Some((leaf, _)) = leaves.filter(|(left_leaf, right_leaf)| Arc::ptr_eq(left_leaf, right_leaf)) else {
-        return Ok((join, false));
+        return Ok(SharedInput::Join { node: Arc::clone(join), has_same_keys: false });
     };
     let replay_leaf =
         |side: &Plan, batches: BatchStream| replace_leaf(side, StreamSource::create_plan_like(batches, leaf)?);
-    let is_same_key = |(left_key, right_key): &(Expression, Expression)| {
-        lower_to_leaf(left, left_key).is_some_and(|key| Some(key) == lower_to_leaf(right, right_key))
+    let find_shared_key = |(left_key, right_key): &(Expression, Expression)| {
+        lower_to_leaf(left, left_key).filter(|key| Some(key) == lower_to_leaf(right, right_key).as_ref())
     };
+    let shared_keys: Option<Vec<_>> = get_hash_join(join).on().iter().map(find_shared_key).collect();
     let (children, has_same_keys) = match buffer_input(leaf, HASH_TABLE_BYTES_PER_ROW, context).await? {
         // The build side's reservation covers two copies of its rows, of which the join keeps only one.
         BufferedInput::Complete(batches, _) => (
@@ -70,9 +78,15 @@ pub(super) async fn buffer_shared_input(join: Plan, context: &Arc<TaskContext>) 
                 replay_leaf(left, stream::iter(batches.clone()).map(Ok).boxed())?,
                 replay_leaf(right, stream::iter(batches).map(Ok).boxed())?,
             ],
-            get_hash_join(&join).on().iter().all(is_same_key),
+            shared_keys.is_some(),
         ),
+        BufferedInput::TooLarge(batches)
+            if depth < MAX_SPILL_DEPTH
+                && let Some(keys) = &shared_keys =>
+        {
+            return spill_partitions(batches, leaf.schema(), keys, depth, context).await.map(SharedInput::Partitions);
+        }
         BufferedInput::TooLarge(batches) => (vec![replay_leaf(left, batches)?, Arc::clone(right)], false),
     };
-    Ok((replace_children(&join, children)?, has_same_keys))
+    Ok(SharedInput::Join { node: replace_children(join, children)?, has_same_keys })
 }
