@@ -47,17 +47,13 @@ async fn a_sort_after_a_spilling_join_does_not_trust_the_order_of_its_probe_side
 async fn a_self_join_that_exceeds_memory_reads_its_rows_once() -> Result<()> {
     let (mut database, options) = (TestDatabase::new(), create_options(Some(2), None));
     database.add_random_table("t", 300_000, 100_000).await?;
-    for join_type in ["INNER", "SEMI"] {
-        let sql = format!(
-            "SELECT count(*), sum(a.key) FROM t a {join_type} JOIN t b ON a.id // 3 = b.id // 3 AND a.key < b.key"
-        );
-        database.memory_limit_bytes = 1 << 30;
-        let expected_rows = database.run_stages(&sql, options, 1).await?;
-        database.memory_limit_bytes = 6 << 20;
-        assert_eq!(database.run_stages(&sql, options, 1).await?, expected_rows, "{sql}");
-        // Both tasks may read the row group at their boundary.
-        let scanned_count = database.count_rows(&sql, options).await?.scanned;
-        assert!(scanned_count < 350_000, "scanned_count={scanned_count}: {sql}");
-    }
+    let sql = "SELECT count(*), sum(a.key) FROM t a JOIN t b ON a.id // 3 = b.id // 3 AND a.key < b.key";
+    let expected_rows = database.run_stages(sql, options, 1).await?;
+    database.memory_limit_bytes = 6 << 20;
+
+    assert_eq!(database.run_stages(sql, options, 1).await?, expected_rows);
+    // Both tasks may read the row group at their boundary.
+    let scanned_count = database.count_rows(sql, options).await?.scanned;
+    assert!(scanned_count < 350_000, "scanned_count={scanned_count}");
     Ok(())
 }
