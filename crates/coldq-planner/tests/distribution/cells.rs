@@ -363,19 +363,21 @@ async fn totals_of_any_aggregate_are_joined_to_rows_that_stay_in_their_tasks() -
     Ok(())
 }
 
+/// Returns a window, a join, an ASOF join and an aggregate by the expression `key` on `input`.
+fn list_queries_by_key(key: &str, input: &str) -> [String; 4] {
+    [
+        "SELECT sum(id * p) FROM (SELECT id, lag(id) OVER (PARTITION BY listing ORDER BY ts) AS p FROM q)",
+        "SELECT sum(a.id * b.venue) FROM q a JOIN q b USING (listing, ts)",
+        "SELECT sum(a.id * b.id) FROM q a ASOF JOIN q b ON a.listing = b.listing AND a.ts > b.ts",
+        "SELECT sum(n * n) FROM (SELECT count(*) AS n FROM q GROUP BY listing, epoch_ns(ts) // 1000, id // 9)",
+    ]
+    .map(|query| format!("WITH q AS (SELECT {key} AS listing, * FROM {input}) {query}"))
+}
+
 #[tokio::test]
 async fn computed_keys_of_sorted_files_are_read_in_cells() -> Result<()> {
     let keys = ["symbol || '.' || symbol", "concat(symbol, '_', venue)"];
-    let queries = keys.into_iter().flat_map(|key| {
-        let rows = format!("WITH q AS (SELECT {key} AS listing, * FROM quotes)");
-        [
-            format!("{rows} SELECT sum(id * p) FROM (SELECT id, lag(id) OVER (PARTITION BY listing ORDER BY ts) AS p FROM q)"),
-            format!("{rows} SELECT sum(a.id * b.venue) FROM q a JOIN q b USING (listing, ts)"),
-            format!("{rows} SELECT sum(a.id * b.id) FROM q a ASOF JOIN q b ON a.listing = b.listing AND a.ts > b.ts"),
-            format!("{rows} SELECT sum(n * n) FROM (SELECT count(*) AS n FROM q GROUP BY listing, epoch_ns(ts) // 1000, id // 9)"),
-        ]
-    });
-    let queries = Vec::from_iter(queries);
+    let queries = keys.map(|key| list_queries_by_key(key, "quotes")).concat();
     check_on_all_layouts(&queries).await?;
     let database = create_tick_database(Layout::Sorted, 20_000, 0.0).await?;
     for sql in &queries {
@@ -389,18 +391,9 @@ async fn computed_keys_of_sorted_files_are_read_in_cells() -> Result<()> {
 async fn a_key_that_includes_a_joined_or_aggregated_column_is_not_a_cell_key() -> Result<()> {
     let inputs = [
         "quotes JOIN (VALUES (0, 'a'), (1, 'b'), (2, 'a')) AS v(venue, name) USING (venue)",
-        "(SELECT symbol, ts, id, max(venue)::VARCHAR AS name FROM quotes GROUP BY ALL)",
+        "(SELECT symbol, ts, id, venue, max(venue)::VARCHAR AS name FROM quotes GROUP BY ALL)",
     ];
-    let queries = inputs.into_iter().flat_map(|input| {
-        let rows = format!("WITH q AS (SELECT symbol || name AS listing, ts, id FROM {input})");
-        [
-            format!("{rows} SELECT sum(id * p) FROM (SELECT id, lag(id) OVER (PARTITION BY listing ORDER BY ts) AS p FROM q)"),
-            format!("{rows} SELECT sum(a.id * b.id) FROM q a JOIN q b USING (listing, ts)"),
-            format!("{rows} SELECT sum(a.id * b.id) FROM q a ASOF JOIN q b ON a.listing = b.listing AND a.ts > b.ts"),
-            format!("{rows} SELECT sum(n * n) FROM (SELECT count(*) AS n FROM q GROUP BY listing, ts)"),
-        ]
-    });
-    check_on_all_layouts(&Vec::from_iter(queries)).await
+    check_on_all_layouts(&inputs.map(|input| list_queries_by_key("symbol || name", input)).concat()).await
 }
 
 #[tokio::test]

@@ -224,6 +224,7 @@ async fn operators_that_declare_cells_produce_them() -> anyhow::Result<()> {
             gaps.to_owned(),
             markouts.to_owned(),
             "SELECT *, count(*) OVER (PARTITION BY symbol ORDER BY ts DESC RANGE INTERVAL 2 SECOND PRECEDING) FROM quotes".to_owned(),
+            "SELECT *, median(id) OVER (PARTITION BY symbol, ts ORDER BY venue) FROM quotes".to_owned(),
             format!("SELECT ts, symbol, sum(gap) OVER (PARTITION BY symbol ORDER BY ts DESC) FROM ({gaps})"),
             format!("SELECT ts, symbol, lag(a + b) OVER (PARTITION BY venue, symbol ORDER BY ts) FROM ({markouts})"),
             format!(
