@@ -73,12 +73,10 @@ seconds. The exchanges are larger than the estimates above.
 
 ## Left
 
-- The rank limit of `trades_at_daily_high` keeps 61 million rows for a result of 163,000, probably because most prices in a short
-  time slice tie at their maximum. Summaries may be the better plan for a scan in arrival order. They were not compared at that size.
-- In arrival order, `markouts` and `markout_curve` still plan exchanges of 21 and 39 GB, because their horizons are longer than
-  a cell. Letting each cell read the quotes at each horizon would trade that for more scanning.
+[Windows and markouts at real size](cells-at-real-size.md) has the later work on `trades_at_daily_high` and `markouts`.
+
 - A cell reads at least one row group of every venue, also of a venue whose row group spans many cells.
-- A window exchanges all rows if the table may have a null key or time.
+- A window exchanges all rows if the table may have a null time.
 - A cell whose window needs summaries, such as a running sum, cannot be split.
 - A table with too many row groups has whole files as splits. Files of consecutive periods are assumed to be pruned by their
   row groups in the worker. No run at that size has checked the assumption.

@@ -64,10 +64,9 @@ Dividing a frequent key among tasks is tested for its answers, but its gain was 
 
 ## What remains
 
-- Above 40,000 row groups, splits are whole files. The pruned scan is then sized as if it read them whole: 146 tasks for 230 MB, and 488 for 3.6 GB.
-  The task that lists the splits should read the row group index of the surviving files.
+- Where splits are whole files, the pruned scan was sized as if it read them whole: 146 tasks for 230 MB, and 488 for 3.6 GB.
+  A task now takes several such files. The gain has not been measured.
 - A pruned scan cannot be split when it lags; it is replaced whole. It also loses the hash join's Bloom filter.
 - A stage has one condition, so of several uncertain joins on one probe scan only the first is chosen at run time.
 - In arrival order, one left row whose key is silent for over 1/32 of the period makes the last round read everything before it.
-- `join_filter/lineage.rs` and `cells/source.rs` both follow keys through aggregates and windows, and should share that.
 - A hash join still fails if its spilled inputs exceed the worker's disk.
