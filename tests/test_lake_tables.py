@@ -454,6 +454,7 @@ def test_iceberg_equality_deletes_are_refused(lake, numbers_table):
 def test_ambiguous_iceberg_metadata_is_refused_unless_the_url_or_a_hint_names_it(lake, numbers_table):
     directory, current_name = lake.path / "metadata", numbers_table.metadata_location.rpartition("/")[2]
     lake.url = lake.url.removesuffix(HIGHEST_VERSION_PATTERN)
+    (directory / "version-hint.text").write_text(next(directory.glob("00001-*")).name)
     with pytest.raises(CommandError, match=f"only its catalog knows whether .*{current_name}`, was committed"):
         lake.run_query("FROM '@'")
     earlier_metadata = next(directory.glob("00001-*")).read_bytes()

@@ -57,15 +57,6 @@ fn parse_version(object: &ObjectSummary) -> Option<u64> {
 
 async fn find_current_metadata(request: &SnapshotRequest) -> Result<String> {
     let TableLog { root, .. } = &request.log;
-    let hint_location = root.join("metadata/version-hint.text");
-    // A hint that is a bare number may lag, and names no file here. Such tables commit by creating the next number.
-    if request.find_object(&hint_location).is_some() {
-        let hint = request.store.get_object(&hint_location, GetOptions::default()).await?.body;
-        let stem = String::from_utf8_lossy(&hint).trim().trim_end_matches(".metadata.json").to_owned();
-        if let Some(object) = request.find_object(&root.join(&format!("metadata/{stem}.metadata.json"))) {
-            return Ok(object.key.clone());
-        }
-    }
     let is_metadata =
         |object: &&ObjectSummary| TableLog::from_key(&root.bucket, &object.key).as_ref() == Some(&request.log);
     let files = request.objects.iter().filter(is_metadata);
@@ -75,6 +66,17 @@ async fn find_current_metadata(request: &SnapshotRequest) -> Result<String> {
         .iter()
         .max_by_key(|(version, _)| version)
         .with_context(|| format!("no metadata file has a version; {advice}"))?;
+    let hint_location = root.join("metadata/version-hint.text");
+    // A hint may lag, so it can only confirm the last version.
+    if request.metadata_key.is_none() && request.find_object(&hint_location).is_some() {
+        let hint = request.store.get_object(&hint_location, GetOptions::default()).await?.body;
+        let stem = String::from_utf8_lossy(&hint).trim().trim_end_matches(".metadata.json").to_owned();
+        if let Some(object) = request.find_object(&root.join(&format!("metadata/{stem}.metadata.json")))
+            && parse_version(object) == Some(last_version)
+        {
+            return Ok(object.key.clone());
+        }
+    }
     // A commit that lost a race leaves a second last version, and a table that was dropped and created a second first.
     for version in [last_version, 0] {
         if let Some((left, right)) = files.iter().filter(|file| file.0 == version).map(|file| &file.1.key).next_tuple()
