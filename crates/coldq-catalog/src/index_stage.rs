@@ -22,8 +22,8 @@ const MAX_TASK_COUNT: usize = 256;
 const CONCURRENT_FILE_COUNT: usize = 32;
 const ESTIMATED_FILE_SECONDS: f64 = 0.1 / CONCURRENT_FILE_COUNT as f64;
 const ESTIMATED_INDEX_BYTES: usize = 8 << 10;
-/// The client builds and uploads manifests from this many bytes of indexes as fast as a second stage would.
-const MAX_RETURNED_INDEX_BYTES: usize = 16 << 20;
+/// The client builds and uploads manifests from this many bytes of row group entries as fast as a second stage would.
+const MAX_RETURNED_INDEX_BYTES: usize = 64 << 20;
 
 /// A task's parameters are a list of items, and its output has one row for each, in order.
 #[derive(Serialize, Deserialize)]
@@ -145,7 +145,7 @@ async fn describe_object(
             };
             let (bytes, layout) = (postcard::to_stdvec(&index)?, index.layout);
             let index =
-                if bytes.len() <= max_index_bytes { IndexSource::Encoded(bytes.into()) } else { IndexSource::Footer };
+                if bytes.len() - layout.len() <= max_index_bytes { IndexSource::Encoded(bytes.into()) } else { IndexSource::Footer };
             Ok(Some(postcard::to_stdvec(&FileDescription { file, layout, index })?))
         }
         Err(error @ CatalogError::CorruptFile { .. }) if !has_parquet_extension(&object.location.key) => {

@@ -32,8 +32,8 @@ async fn adding_again_reads_only_new_footers_and_keeps_old_versions() -> Result<
 
 #[tokio::test]
 async fn manifests_that_workers_store_equal_those_of_the_client() -> Result<()> {
-    // Among 5,000 files, the index of one with 200 row groups is too large to return to the client.
-    let (small_file, large_file) = (encode_id_file(0..1, 1), encode_id_file(100..300, 1));
+    // Among 5,000 files, the index of one with 250 row groups is too large to return to the client.
+    let (small_file, large_file) = (encode_id_file(0..1, 1), encode_id_file(100..350, 1));
     let files = (0..5000).map(|index| if [7, 2500, 4999].contains(&index) { &large_file } else { &small_file }.clone());
     let (fixture, session) = Fixture::load_files(files).await?;
     let get_count = fixture.meter.get_counts().get_count;
@@ -57,7 +57,7 @@ async fn manifests_that_workers_store_equal_those_of_the_client() -> Result<()> 
 
     fixture.store.delete_objects(BUCKET, &["t/000000.parquet".into()]).await?;
     assert_eq!(fixture.add_table("t").await?.read_footer_count, 0);
-    assert_eq!(read_ids(&fixture, None).await?.len(), 4996 + 600);
+    assert_eq!(read_ids(&fixture, None).await?.len(), 4996 + 750);
     Ok(())
 }
 
