@@ -1,12 +1,16 @@
-//! Unpacks bit-packed groups with AVX2.
+//! Unpacks bit-packed groups, and drops filtered values, with AVX2.
 //!
 //! A byte shuffle moves the bytes of each value into its lane, and a shift and a mask cut the value out. The shuffles
 //! and shifts come from tables, so a change of width, which is frequent in delta encoding, mispredicts no branch.
-//! Each function appends a prefix of the requested values, and leaves wide values and the end of a page to its caller.
+//! Each unpacking function appends a prefix of the requested values, and leaves wide values and the end of a page to its caller.
 
 use std::arch::x86_64::*;
 
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::ArrowNativeType;
+
 use super::bit_packing::{GROUP_LENGTH, RunningSum};
+use super::mask::SET_BIT_INDICES;
 
 /// A shuffle cannot cross a half of a vector, so each half is loaded by itself.
 const HALF_BYTES: usize = 16;
@@ -131,4 +135,33 @@ pub(super) fn unpack_sums(bytes: &[u8], width: usize, count: usize, state: &mut 
     state.sum = _mm256_extract_epi64::<0>(base);
     // SAFETY: the loop has initialized `group_count` groups of the reserved capacity.
     unsafe { output.set_len(output.len() + group_count * GROUP_LENGTH) };
+}
+
+/// Returns the `values`, of 4 or 8 bytes each, whose `bits` are set. A permutation moves them to the front of each vector.
+#[target_feature(enable = "avx2,popcnt")]
+pub(super) fn compact_values<T: ArrowNativeType>(values: &[T], bits: &BooleanBuffer) -> Vec<T> {
+    /// Doubles each bit of a nibble, since a value of 8 bytes has two lanes.
+    const LANE_PAIRS: [u8; 16] = [0, 3, 12, 15, 48, 51, 60, 63, 192, 195, 204, 207, 240, 243, 252, 255];
+    assert!(matches!(size_of::<T>(), 4 | 8));
+    let (mut output, mut lane_count) = (Vec::<T>::with_capacity(values.len()), 0);
+    let (groups, last_values) = values.as_chunks::<GROUP_LENGTH>();
+    let target = output.as_mut_ptr().cast::<u32>();
+    for (group, &byte) in groups.iter().zip(bits.sliced().iter()) {
+        for vector_index in 0..size_of::<T>() / 4 {
+            let lanes =
+                if size_of::<T>() == 4 { byte } else { LANE_PAIRS[usize::from(byte >> (4 * vector_index)) % 16] };
+            // SAFETY: the load lies in `group`, and the store at no greater offset in an equally long allocation.
+            unsafe {
+                let vector = _mm256_loadu_si256(group.as_ptr().cast::<__m256i>().add(vector_index));
+                let permutation = _mm256_loadu_si256(SET_BIT_INDICES[usize::from(lanes)].as_ptr().cast());
+                _mm256_storeu_si256(target.add(lane_count).cast(), _mm256_permutevar8x32_epi32(vector, permutation));
+            }
+            lane_count += lanes.count_ones() as usize;
+        }
+    }
+    // SAFETY: the loop has initialized `lane_count` lanes with whole values.
+    unsafe { output.set_len(lane_count * 4 / size_of::<T>()) };
+    let last_indices = values.len() - last_values.len()..values.len();
+    output.extend(last_indices.filter(|&index| bits.value(index)).map(|index| values[index]));
+    output
 }

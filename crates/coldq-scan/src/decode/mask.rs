@@ -8,11 +8,11 @@ use arrow::array::{
 };
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use arrow::compute::{filter, take};
-use arrow::datatypes::{ArrowPrimitiveType, DataType};
+use arrow::datatypes::{ArrowNativeType, ArrowPrimitiveType, DataType};
 use arrow::error::ArrowError;
 
 /// For each byte, the indices of its set bits, followed by zeros.
-static SET_BIT_INDICES: [[u32; 8]; 256] = {
+pub(super) static SET_BIT_INDICES: [[u32; 8]; 256] = {
     let mut table = [[0; 8]; 256];
     let mut position = 0;
     while position < 256 * 8 {
@@ -121,8 +121,17 @@ impl RowMask {
         self.selected_count * 256 > self.bits.len() * 255
     }
 
-    pub fn gather_values<T: Copy>(&self, values: &[T]) -> Vec<T> {
+    pub fn gather_values<T: ArrowNativeType>(&self, values: &[T]) -> Vec<T> {
         assert_eq!(values.len(), self.bits.len());
+        #[cfg(target_arch = "x86_64")]
+        if matches!(size_of::<T>(), 4 | 8)
+            && self.selected_count * 4 > values.len()
+            && is_x86_feature_detected!("avx2")
+            && is_x86_feature_detected!("popcnt")
+        {
+            // SAFETY: the processor has both features.
+            return unsafe { super::avx2::compact_values(values, &self.bits) };
+        }
         if !self.has_long_runs() {
             // SAFETY: the indices are those of `bits`, which is as long as `values`.
             return unsafe { gather_unchecked(values, self.get_indices()) };
@@ -145,6 +154,26 @@ impl RowMask {
             let nulls = array.nulls().map(|nulls| NullBuffer::new(self.gather_bits(nulls.inner())));
             // SAFETY: the indices are those of `bits`, which is as long as `array`.
             unsafe { gather_array(array, self.get_indices(), nulls) }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mask_at_any_offset_selects_values_of_each_width() {
+        for (length, offset, modulus) in itertools::iproduct!(0..70, [0, 3], [1, 2, 7, 1000]) {
+            let bits =
+                BooleanBuffer::collect_bool(100, |index| index * index % 13 % modulus != 1).slice(offset, length);
+            let (mask, expected) = (RowMask::new(bits.clone()), Vec::from_iter(bits.set_indices_u32()));
+            assert_eq!(mask.gather_values(&Vec::from_iter(0..length as u32)), expected);
+            assert!(
+                mask.gather_values(&Vec::from_iter(0..length as u64))
+                    .into_iter()
+                    .eq(expected.into_iter().map(u64::from))
+            );
         }
     }
 }
