@@ -144,8 +144,11 @@ async fn describe_object(
                 ..DataFile::default()
             };
             let (bytes, layout) = (postcard::to_stdvec(&index)?, index.layout);
-            let index =
-                if bytes.len() - layout.len() <= max_index_bytes { IndexSource::Encoded(bytes.into()) } else { IndexSource::Footer };
+            let index = if bytes.len() - layout.len() <= max_index_bytes {
+                IndexSource::Encoded(bytes.into())
+            } else {
+                IndexSource::Footer
+            };
             Ok(Some(postcard::to_stdvec(&FileDescription { file, layout, index })?))
         }
         Err(error @ CatalogError::CorruptFile { .. }) if !has_parquet_extension(&object.location.key) => {

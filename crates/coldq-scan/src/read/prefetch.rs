@@ -35,10 +35,10 @@ const UNIT_EXTENT_BYTES: u64 = 8 * MIB;
 const ADJACENT_RANGES: RangePolicy = RangePolicy { max_gap_bytes: 0, max_request_bytes: u64::MAX };
 /// Two waiting requests, and more for this long, keep the rate share in use while the decoder is busy.
 const MAX_BACKLOG_SECONDS: f64 = 0.3;
-/// The weight of the latest row group in the estimated fraction that has output rows.
-const MATCH_SMOOTHING_FACTOR: f64 = 0.125;
+/// The estimated fraction of row groups with output rows is a mean over about this many.
+const MAX_MATCH_SAMPLE_COUNT: f64 = 32.0;
 /// Fetching the filter's columns first takes a second round trip, so it must cut the bytes to this fraction.
-const MAX_FILTER_FIRST_FRACTION: f64 = 0.75;
+const MAX_FILTER_FIRST_FRACTION: f64 = 0.85;
 
 static PROCESS_BUFFERED_BYTES: AtomicU64 = AtomicU64::new(0);
 
@@ -69,7 +69,15 @@ struct FetchUnit {
     file: Arc<OpenFile>,
     plans: VecDeque<RowGroupPlan>,
     limits: UnitLimits,
-    has_only_filter_columns: bool,
+    phase: FetchPhase,
+}
+
+#[derive(PartialEq)]
+enum FetchPhase {
+    AllColumns,
+    FilterColumns,
+    /// All columns of the row groups in which the filter's columns had a match.
+    MatchedRowGroups,
 }
 
 /// A unit whose requests have been sent.
@@ -93,6 +101,9 @@ pub(super) struct Prefetcher {
     window: PrefetchWindow,
     /// The fraction of recent row groups that had output rows.
     match_fraction: f64,
+    match_sample_count: f64,
+    /// True if `match_fraction` already includes the row group that is being decoded.
+    is_match_recorded: bool,
     in_flight: FuturesUnordered<BoxFuture<'static, Result<(StartedUnit, FetchedRanges)>>>,
     fetched: BTreeMap<u64, (StartedUnit, Arc<FetchedRanges>, UnitArrival)>,
     started_unit_count: u64,
@@ -119,6 +130,8 @@ impl Prefetcher {
             context,
             file_plans: file_plans.buffered(concurrent_file_count).boxed().fuse(),
             match_fraction: 1.0,
+            match_sample_count: 3.0,
+            is_match_recorded: false,
             planned: VecDeque::new(),
             in_flight: FuturesUnordered::new(),
             fetched: BTreeMap::new(),
@@ -155,7 +168,14 @@ impl Prefetcher {
     }
 
     pub fn record_row_group(&mut self, has_output_rows: bool) {
-        self.match_fraction += (f64::from(has_output_rows) - self.match_fraction) * MATCH_SMOOTHING_FACTOR;
+        if !self.is_match_recorded {
+            self.record_match(has_output_rows);
+        }
+    }
+
+    fn record_match(&mut self, has_output_rows: bool) {
+        self.match_sample_count = MAX_MATCH_SAMPLE_COUNT.min(self.match_sample_count + 1.0);
+        self.match_fraction += (f64::from(has_output_rows) - self.match_fraction) / self.match_sample_count;
     }
 
     /// Returns `None` if the next row group has turned out to be unnecessary.
@@ -163,6 +183,7 @@ impl Prefetcher {
         let mut entry = self.fetched.first_entry()?;
         let (StartedUnit { unit, .. }, bytes, _) = entry.get_mut();
         let plan = unit.plans.pop_front().filter(|plan| !self.context.is_outranked(&plan.best_key));
+        self.is_match_recorded = unit.phase == FetchPhase::MatchedRowGroups;
         let row_group = plan.map(|plan| FetchedRowGroup { plan, bytes: Arc::clone(bytes) });
         if unit.plans.is_empty() {
             let (StartedUnit { reservation, needed_bytes, .. }, _, arrival) = entry.remove();
@@ -251,12 +272,10 @@ impl Prefetcher {
         let filter_ranges = (max_filter_bytes > 0.0 && context.is_filter_repeatable)
             .then(|| Vec::from_iter(plans.iter().flat_map(|plan| plan.list_filter_ranges(&context))))
             .filter(|ranges| (count_bytes(&limits.plan_requests(ranges)) as f64) < max_filter_bytes);
-        let (sequence_number, has_only_filter_columns) = (self.started_unit_count, filter_ranges.is_some());
+        let phase = if filter_ranges.is_some() { FetchPhase::FilterColumns } else { FetchPhase::AllColumns };
+        let sequence_number = self.started_unit_count;
         self.started_unit_count += 1;
-        self.start_unit(
-            FetchUnit { sequence_number, file, plans, limits, has_only_filter_columns },
-            filter_ranges.unwrap_or(ranges),
-        );
+        self.start_unit(FetchUnit { sequence_number, file, plans, limits, phase }, filter_ranges.unwrap_or(ranges));
     }
 
     fn start_unit(&mut self, unit: FetchUnit, ranges: Vec<Range<u64>>) {
@@ -282,19 +301,17 @@ impl Prefetcher {
 
     fn receive_unit(&mut self, started: StartedUnit, bytes: Arc<FetchedRanges>) {
         self.in_flight_request_count -= started.request_count;
-        if !started.unit.has_only_filter_columns {
+        if started.unit.phase != FetchPhase::FilterColumns {
             let arrival = self.window.describe_arrival(started.arrival_time);
             self.fetched.insert(started.unit.sequence_number, (started, bytes, arrival));
             return;
         }
         self.consumed_bytes += started.reservation.0;
-        let mut unit = FetchUnit { has_only_filter_columns: false, ..started.unit };
+        let mut unit = FetchUnit { phase: FetchPhase::MatchedRowGroups, ..started.unit };
         unit.plans.retain(|plan| {
             let row_group = FetchedRowGroup { plan: plan.clone(), bytes: Arc::clone(&bytes) };
             let may_match = RowGroupReader::new(Arc::clone(&self.context), row_group).may_have_output_rows();
-            if !may_match {
-                self.record_row_group(false);
-            }
+            self.record_match(may_match);
             may_match
         });
         let ranges = unit.plans.iter().flat_map(|plan| plan.list_byte_ranges(&self.context)).collect();
