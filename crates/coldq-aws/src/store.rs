@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::time::Instant;
 
-use crate::{CloudError, DiscardedRanges, ObjectLocation, RequestTicket, StorageClass};
+use crate::{CloudError, CloudErrorKind, DiscardedRanges, ObjectLocation, RequestTicket, StorageClass};
 
 #[derive(Debug, Clone, Default)]
 pub struct GetOptions {
@@ -107,6 +107,28 @@ pub trait ObjectStore: Debug + Send + Sync {
 
     /// Deletes at most 1,000 keys. A missing key is not an error.
     async fn delete_objects(&self, bucket: &str, keys: &[String]) -> Result<(), CloudError>;
+
+    /// Creates a key that has at most one value. Returns `None` if this call is known to have created it, and otherwise
+    /// `range` of the stored value, which may still be the caller's own: a PUT can take effect and report an error.
+    /// A key that is missing after an error decides nothing, so the caller must repeat the call after `Conflict`.
+    async fn create_object(
+        &self,
+        location: &ObjectLocation,
+        chunks: Vec<Bytes>,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<GetOutput>, CloudError> {
+        let error = match self.put_object(location, chunks, PutMode::Create).await {
+            Ok(_) => return Ok(None),
+            Err(error) if error.kind == CloudErrorKind::Rejected => return Err(error),
+            Err(error) => error,
+        };
+        match self.get_object(location, GetOptions { range, ..GetOptions::default() }).await {
+            Err(read_error) if read_error.kind == CloudErrorKind::NotFound => {
+                Err(CloudError::new(CloudErrorKind::Conflict, error.message))
+            }
+            stored => stored.map(Some),
+        }
+    }
 
     async fn delete_all_objects(&self, bucket: &str, keys: &[String]) -> Result<(), CloudError> {
         for keys in keys.chunks(1000) {

@@ -18,7 +18,6 @@ use tokio::time::{Instant, sleep, timeout};
 
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(25);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
-const MAX_DELETE_KEY_COUNT: usize = 1000;
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 
 #[derive(Clone)]
@@ -198,33 +197,18 @@ impl Platform {
         self.retry_request(|| self.store.put_object(location, chunks.to_vec(), PutMode::Overwrite)).await.map(drop)
     }
 
-    /// Creates a key that has at most one value. Returns `None` if this call is known to have created it, and otherwise
-    /// `range` of the stored value, which may still be the caller's own: a PUT can take effect and report an error.
+    /// See [`ObjectStore::create_object`].
     pub(crate) async fn create_object(
         &self,
         location: &ObjectLocation,
         chunks: &[Bytes],
         range: Option<Range<u64>>,
     ) -> Result<Option<GetOutput>, CloudError> {
-        self.retry_request(|| async {
-            let error = match self.store.put_object(location, chunks.to_vec(), PutMode::Create).await {
-                Ok(_) => return Ok(None),
-                Err(error) if error.kind == CloudErrorKind::Rejected => return Err(error),
-                Err(error) => error,
-            };
-            match self.find_object(location, range.clone()).await? {
-                Some(stored) => Ok(Some(stored)),
-                None => Err(CloudError::new(CloudErrorKind::Conflict, error.message)),
-            }
-        })
-        .await
+        self.retry_request(|| self.store.create_object(location, chunks.to_vec(), range.clone())).await
     }
 
     pub(crate) async fn delete_objects(&self, bucket: &str, keys: &[String]) -> Result<(), CloudError> {
-        for keys in keys.chunks(MAX_DELETE_KEY_COUNT) {
-            self.retry_request(|| self.store.delete_objects(bucket, keys)).await?;
-        }
-        Ok(())
+        self.retry_request(|| self.store.delete_all_objects(bucket, keys)).await
     }
 }
 
