@@ -89,7 +89,7 @@ impl Split {
         Self { first_row: self.first_row + rows.start, row_count, byte_count, ..self.clone() }
     }
 
-    pub(crate) fn estimate_row_group_count(&self) -> u64 {
+    pub fn estimate_row_group_count(&self) -> u64 {
         let file_fraction = self.row_count as f64 / self.file.row_count.max(1) as f64;
         if self.row_group.is_some() { 1 } else { (file_fraction * f64::from(self.file.row_group_count)).ceil() as u64 }
     }

@@ -15,20 +15,30 @@ use crate::distribute::relation::Fragment;
 use crate::distribute::scan::summarize_scans;
 use crate::row_pipeline::{ScanSource, list_columns};
 
-/// A range has at least this many of the sampled splits. If each split has only one key, and their order is random, the
+/// A range has at least this many of the sampled row groups. If each has only one key, and their order is random, the
 /// size of a range then deviates from the mean by 25%.
-const MIN_SPLITS_PER_RANGE: u64 = 16;
+const MIN_ROW_GROUPS_PER_RANGE: u64 = 16;
 
-/// Returns one of every few adjacent `splits`, or all if there are not enough for `range_count` ranges.
-fn select_splits(splits: &[Split], range_count: u32) -> Vec<Split> {
-    let row_counts = splits.iter().map(|split| split.row_count);
-    let max_row_count = row_counts.clone().fold(1, u64::max);
-    let stride = row_counts.sum::<u64>() / (max_row_count * MIN_SPLITS_PER_RANGE * u64::from(range_count));
-    // A fixed offset could select the same part of every file.
-    let select_split = |(group_index, group): (u32, &[Split])| {
-        group[(group_index.wrapping_mul(0x9E37_79B9) as usize * group.len()) >> 32].clone()
+/// Returns how many adjacent row groups of `splits` one sampled row group may stand for.
+fn choose_stride(splits: &[Split], range_count: u32) -> usize {
+    let row_count: u64 = splits.iter().map(|split| split.row_count).sum();
+    let group_sizes = splits.iter().map(|split| split.row_count / split.estimate_row_group_count().max(1));
+    (row_count / (group_sizes.fold(1, u64::max) * MIN_ROW_GROUPS_PER_RANGE * u64::from(range_count))).max(1) as usize
+}
+
+/// Returns the middle quarter of one in every `stride` row groups. The boundaries within a whole file are estimates, so
+/// more of its rows would often take a second row group.
+fn select_row_groups(splits: &[Split], stride: usize) -> Vec<Split> {
+    let row_groups =
+        splits.iter().flat_map(|split| (0..split.estimate_row_group_count()).map(move |index| (split, index)));
+    let select_rows = |(run_index, run): (u32, &[(&Split, u64)])| {
+        // A fixed offset could select the same part of every file.
+        let (split, index) = run[(run_index.wrapping_mul(0x9E37_79B9) as usize * run.len()) >> 32];
+        let eighth_count = 8 * split.estimate_row_group_count();
+        let [start, end] = [3, 5].map(|eighth_index| split.row_count * (8 * index + eighth_index));
+        split.slice_rows(start / eighth_count..end.div_ceil(eighth_count))
     };
-    (0..).zip(splits.chunks(stride.max(1) as usize)).map(select_split).collect()
+    (0..).zip(row_groups.collect_vec().chunks(stride)).map(select_rows).collect()
 }
 
 impl Distributor {
@@ -43,15 +53,15 @@ impl Distributor {
     ) -> Result<Option<Fragment>> {
         let Some(mut source) = ScanSource::detect(&fragment.plan)? else { return Ok(None) };
         let expressions = keys.iter().map(|key| Arc::clone(&key.expr)).collect_vec();
-        let splits = select_splits(source.scan.get_splits(), range_count);
-        let is_reduced = splits.len() < source.scan.get_splits().len();
-        let fraction = if is_reduced { splits.len() as f64 / source.scan.get_splits().len() as f64 } else { 1.0 };
+        let stride = choose_stride(source.scan.get_splits(), range_count);
+        let fraction = 1.0 / stride as f64;
         let work_seconds = fraction * summarize_scans(&scan_keys(&source, &expressions)?)?.largest_scan_seconds;
         if fragment.stage_index.is_some() || work_seconds > 2.0 * estimate_transfer_seconds(fragment.byte_count) {
             return Ok(None);
         }
         let mut task_count = fragment.task_count;
-        if is_reduced {
+        if stride > 1 {
+            let splits = select_row_groups(source.scan.get_splits(), stride);
             let max_task_count = self.cost_model.choose_task_count(fraction * fragment.work_seconds).min(task_count);
             let parts = splits.chunks(splits.len().div_ceil(max_task_count as usize));
             task_count = parts.len() as u32;

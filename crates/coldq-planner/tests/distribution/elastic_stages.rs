@@ -4,6 +4,7 @@ use anyhow::Result;
 
 use crate::operators::create_database;
 use crate::test_database::create_options;
+use crate::ticks::{Layout, create_tick_database};
 
 /// Returns the planned and the actual task counts of the stages, after checking the result.
 async fn compare_task_counts(sql: &str) -> Result<(Vec<u32>, Vec<u32>)> {
@@ -31,5 +32,15 @@ async fn aggregate_after_a_filter_that_keeps_everything_becomes_wide() -> Result
         planned_counts[1] == 2 && task_counts[1] > 10,
         "planned_counts={planned_counts:?}, task_counts={task_counts:?}"
     );
+    Ok(())
+}
+
+#[tokio::test]
+async fn sort_of_many_row_groups_samples_only_some() -> Result<()> {
+    let (database, sql) =
+        (create_tick_database(Layout::Unsorted, 4000, 0.05).await?, "FROM quotes ORDER BY -id -- ordered");
+    database.check_query(sql).await?;
+    let counts = database.count_rows(sql, create_options(Some(3), None)).await?;
+    assert!((4001..5000).contains(&counts.scanned), "counts={counts:?}");
     Ok(())
 }
