@@ -83,11 +83,24 @@ Three queries account for most of the saving: `daily_bid_bars`, `closing_quotes`
 - At 1.5% of a real day, no query took over 3.2 s. These figures say nothing about plans, failures or times at full size.
 - During the new binary's first round, the virtual CPUs waited 19 s in total for the host; during the other rounds, 0.5 to 6 s.
 
-## Remaining work
+## Causes
 
-The regressions have not been diagnosed. Compare both builds' timelines and stage statistics, in this order:
+| Query | Cause | Remedy |
+|---|---|---|
+| `same_microsecond_quotes`, sorted | The join started only after a decision that waited for 90% of the scan, and 104 slices instead of 26 took 14% more bytes | [An earlier decision](adaptive-execution.md#when-to-decide). The join now also runs in cells, without that exchange |
+| `bid_value_distribution` | The final sort by a row number had the row's position as a tie breaker, which the window then exchanged and sorted: 81 MB instead of 49 | Keys after a row number are dropped: 13.4 to 7.5 CPU seconds |
+| `closing_quotes`, `most_traded` | None found: the plans are alike, and neither takes a decision | |
 
-1. `same_microsecond_quotes` on sorted files takes 0.67 s longer with about the same CPU time, which suggests added latency.
-2. `bid_value_distribution` takes 47% more CPU time on sorted files, and 35% more in arrival order.
-3. On sorted files, `closing_quotes` takes 0.31 s longer, and `most_traded` 0.15 s longer on a single worker.
-4. The look-up `symbol_trades_with_quotes` in arrival order went from $0.0012 to $0.0014, against a target of $0.001.
+The same queries on one day of 44 million quotes in the generator's files, alternately, on a machine at a load of 30 to 150. New is the main branch just after 669833d.
+Medians and ranges of three runs, or of nine for `most_traded`; both builds printed the same answers.
+
+| Query | Sorted, old s | New s | Arrival order, old s | New s |
+|---|---|---|---|---|
+| `same_microsecond_quotes` | 2.22 (1.84–2.40) | 1.58 (1.32–1.67) | 1.92 (1.64–2.63) | 1.49 (1.27–1.61) |
+| `bid_value_distribution` | 2.02 (1.93–2.90) | 1.94 (1.88–2.14) | 2.81 (2.70–3.08) | 2.21 (2.07–2.55) |
+| `quote_bursts` | 2.75 (2.62–4.23) | 2.22 (1.70–3.00) | 3.32 (3.02–4.87) | 2.42 (1.85–3.18) |
+| `closing_quotes` | 0.96 (0.94–1.15) | 1.01 (0.99–1.21) | 1.24 (1.16–1.85) | 1.17 (1.10–1.30) |
+| `most_traded` | 0.71 (0.56–0.95) | 0.57 (0.50–0.76) | 0.66 (0.46–1.29) | 0.64 (0.53–0.74) |
+
+Three earlier runs of `most_traded` in arrival order gave 0.64 and 0.88 s, which shows the noise. The look-up `symbol_trades_with_quotes` in arrival order,
+which went from $0.0012 to $0.0014, was not examined.

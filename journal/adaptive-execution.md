@@ -51,6 +51,11 @@ Exchanges with at most 16 producers and consumers take no decision. Simulated un
 
 The last row is the price of a decision that changes little: it waits for 90% of the producers.
 
+Waiting that long put a decision of about 0.2 s behind the last commits of every medium query. A narrow stage is now decided as early as a wide one
+if two independent signs agree: nine tenths of the measured producers have rows, and the measured width is within a factor of 2 of the planner's. With the first sign
+alone, a single task needs 90% of the commits. `elastic-shuffle --workers 24 --task-seconds 0.4 --runs 60` went from 1.84 to 1.77 s, together with decisions
+that name the commits they have seen. A query without a wide stage no longer releases workers, because that PUT delayed its real decision by up to 80 ms.
+
 ## Workers that stay, or a late launch
 
 Both designs are in one build: `COLDQ_POLICY={"max_resident_count":3}` is the late launch.

@@ -71,6 +71,12 @@ decimals. `distinct_messages` went from 31 and 26 to 24 and 20 CPU seconds. Thre
 **Wrong guess.** Separate loops for a block's minimum and maximum were meant to vectorize. Baseline x86-64 has no 64-bit
 comparison of vectors, the compiler turned them into branches, and encoding quotes went from 42 to 70 ns.
 
+## Trailing digits
+
+With four bits per digit, a carry turns a small difference of two timestamps into a large one. Up to 16 digits at the end of all strings
+are now one integer. The keys of `distinct_messages` went from 8.4 to 7.1 bytes in eight slices. I expected 6, and a larger gain in CPU time
+than the 6% measured: reading each string's words costs more than packing them did.
+
 ## Forwarding at an intermediate level
 
 A level that merges nothing could forward frames without decoding them, if producers cut frames for all 2,000 final consumers.
@@ -91,3 +97,8 @@ Two levels as built cost twice the first figures, 300 ns for keys and 155 for qu
 Page faults are a fifth of a shuffle's CPU time. Touching 400 MB took 290 to 430 ms in small pages. In huge pages it took
 17 ms if they had just been freed, but 1,300 to 1,550 ms after a pause of 4 s, because this virtual machine returns free 2 MB
 pages to its host. A cold worker is the second case, so they stay off.
+
+Tests of whole queries with `MIMALLOC_ALLOW_THP=1` show nothing, because the allocator of the launcher disables huge pages for its process, and
+workers inherit that. With the flag cleared in the workers, a two-level shuffle had 24,000 page faults instead of 834,000, and took 25.1 CPU seconds
+instead of 19.5; 38% of its samples were in the kernel's clearing of pages. On 40 machines of two cores, `trade_bursts` took 195, 185 and 173 CPU seconds with them,
+and then 167 and 157 without.

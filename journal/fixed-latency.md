@@ -64,10 +64,32 @@ from the planner, and covers every operator. It is safe because only the outcome
 
 | Option | Expected gain | Why not |
 |---|---|---|
-| Launch while the client plans | About 100 ms on every query, less one GET for the plan | Errors and the cost limit are promised to come before any launch, and the width is unknown |
+| Launch while the client plans | See below | Errors and the cost limit are promised to come before any launch, and the width is unknown |
 | A pool of spare workers that claim tasks | 60 ms more than twins at the same count | Each lost claim is a serial PUT of 41 ms |
 | Three invocations of a look-up | 20 ms at the median | Half as much CPU time again |
 | Outputs in invocation responses | One poll | A consumer may read only committed output, and a worker with a later task has not responded yet |
+
+## A wide query
+
+`trade_value_histogram` at 669833d, with 125 workers on 40 machines of two cores under `standard`, took 1.55 s. Its median task took 0.18 s.
+
+| Until | Seconds after the start |
+|---|---|
+| The plan exists (`--dry-run`) | 0.16 |
+| The first, the median and the last worker run | 0.48, 0.77, 1.28 |
+| The last scan sends its commit | 1.43 |
+| The outcome is sent, after four more stages | 1.50 |
+
+Deciding those stages [before the last commit](adaptive-execution.md#when-to-decide) leaves one PUT and one poll at the end. The launch is most of the rest: 0.4 s of
+calls at the platform's rates, and the slowest of 125 cold starts.
+
+**Launching during planning was not built.** Early workers would poll for the query's record, which holds the plan. On 43,000 row groups and a loaded machine, medians of
+15 dry runs took 88 ms for `SELECT 1`, which only loads the dataset version, 171 for a look-up, 195 for an aggregate and 358 for an ASOF join. Less the GET of the record, a
+launch after binding could so gain 55, 80 and 245 ms. But a refusal for cost, for archived files or for an unsupported operator comes later, and is documented to launch nothing. The width is
+unknown then too, so a look-up would pay for a wide query's early workers, or a wide query would gain nothing.
+
+Wider small scans were simulated instead (`aggregate`, 200 runs, equal total work). 10 workers instead of 7 gain 46 ms at the median, 15 instead of 11 gain 49, and 28 instead of 22 gain 95.
+Each costs 16 to 21% more, and loses where cores are scarce (expected, not measured), so the widths stay.
 
 ## Cancellation
 
