@@ -19,6 +19,7 @@ use crate::cost::{EXPRESSION_SECONDS_PER_ROW, estimate_transfer_seconds};
 use crate::distribute::Distributor;
 use crate::distribute::partitioning::Partitioning;
 use crate::distribute::relation::{Fragment, Relation};
+use crate::distribute::sample_scan::sample_from_scan;
 
 /// Shrinks the rows of an intermediate level without changing their schema or the final result.
 pub(crate) type Combiner<'a> = &'a dyn Fn(Fragment) -> Result<Fragment>;
@@ -181,7 +182,7 @@ impl Distributor {
         for (relation, keys) in inputs {
             let sampled_relation = relation.map_fragments(|fragment| {
                 let sample_row_count = f64::from(sample_count * fragment.task_count);
-                if let Some(sample_scan) = self.sample_from_scan(&fragment, &keys, sample_count, task_count)? {
+                if let Some(sample_scan) = sample_from_scan(&fragment, &keys, sample_count, task_count)? {
                     samples.push(sample_scan);
                     return Ok(fragment);
                 }

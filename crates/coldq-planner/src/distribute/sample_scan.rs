@@ -9,7 +9,6 @@ use datafusion::physical_expr::PhysicalSortExpr;
 use itertools::Itertools;
 
 use crate::cost::estimate_transfer_seconds;
-use crate::distribute::Distributor;
 use crate::distribute::join_inputs::scan_keys;
 use crate::distribute::relation::Fragment;
 use crate::distribute::scan::summarize_scans;
@@ -41,39 +40,34 @@ fn select_row_groups(splits: &[Split], stride: usize) -> Vec<Split> {
     (0..).zip(row_groups.collect_vec().chunks(stride)).map(select_rows).collect()
 }
 
-impl Distributor {
-    /// Returns `sample_count` samples of `keys` for each task of `fragment`, enough for `range_count` ranges. Returns
-    /// `None` if that costs more than committing the rows of `fragment` and reading them again.
-    pub(super) fn sample_from_scan(
-        &self,
-        fragment: &Fragment,
-        keys: &[PhysicalSortExpr],
-        sample_count: u32,
-        range_count: u32,
-    ) -> Result<Option<Fragment>> {
-        let Some(mut source) = ScanSource::detect(&fragment.plan)? else { return Ok(None) };
-        let expressions = keys.iter().map(|key| Arc::clone(&key.expr)).collect_vec();
-        let stride = choose_stride(source.scan.get_splits(), range_count);
-        let fraction = 1.0 / stride as f64;
-        let work_seconds = fraction * summarize_scans(&scan_keys(&source, &expressions)?)?.largest_scan_seconds;
-        if fragment.stage_index.is_some() || work_seconds > 2.0 * estimate_transfer_seconds(fragment.byte_count) {
-            return Ok(None);
-        }
-        let mut task_count = fragment.task_count;
-        if stride > 1 {
-            let splits = select_row_groups(source.scan.get_splits(), stride);
-            let max_task_count = self.cost_model.choose_task_count(fraction * fragment.work_seconds).min(task_count);
-            let parts = splits.chunks(splits.len().div_ceil(max_task_count as usize));
-            task_count = parts.len() as u32;
-            let assignments = parts.map(|splits| TaskAssignment { splits: splits.to_vec(), filter: None });
-            source.scan = source.scan.with_task_assignments(assignments.collect());
-        }
-        let (key_scan, row_count) = (scan_keys(&source, &expressions)?, sample_count * fragment.task_count);
-        let keys = std::iter::zip(list_columns(&key_scan.schema()), keys);
-        let keys = keys.map(|(column, key)| PhysicalSortExpr::new(column, key.options)).collect();
-        let sampler = SampleKeys::new(keys, row_count.div_ceil(task_count) as usize).into_plan(vec![key_scan])?;
-        let plan = ReadSamples { is_side_output: false }.into_plan(vec![sampler])?;
-        let samples = Fragment::new(plan, task_count, f64::from(row_count));
-        Ok(Some(Fragment { work_seconds, is_splittable: fragment.is_splittable, ..samples }))
+/// Returns `sample_count` samples of `keys` for each task of `fragment`, enough for `range_count` ranges. Returns
+/// `None` if that costs more than committing the rows of `fragment` and reading them again.
+pub(super) fn sample_from_scan(
+    fragment: &Fragment,
+    keys: &[PhysicalSortExpr],
+    sample_count: u32,
+    range_count: u32,
+) -> Result<Option<Fragment>> {
+    let Some(mut source) = ScanSource::detect(&fragment.plan)? else { return Ok(None) };
+    let expressions = keys.iter().map(|key| Arc::clone(&key.expr)).collect_vec();
+    let stride = choose_stride(source.scan.get_splits(), range_count);
+    let work_seconds = summarize_scans(&scan_keys(&source, &expressions)?)?.largest_scan_seconds / stride as f64;
+    if fragment.stage_index.is_some() || work_seconds > 2.0 * estimate_transfer_seconds(fragment.byte_count) {
+        return Ok(None);
     }
+    let mut task_count = fragment.task_count;
+    if stride > 1 {
+        let splits = select_row_groups(source.scan.get_splits(), stride);
+        let parts = splits.chunks(splits.len().div_ceil(task_count as usize));
+        task_count = parts.len() as u32;
+        let assignments = parts.map(|splits| TaskAssignment { splits: splits.to_vec(), filter: None });
+        source.scan = source.scan.with_task_assignments(assignments.collect());
+    }
+    let (key_scan, row_count) = (scan_keys(&source, &expressions)?, sample_count * fragment.task_count);
+    let keys = std::iter::zip(list_columns(&key_scan.schema()), keys);
+    let keys = keys.map(|(column, key)| PhysicalSortExpr::new(column, key.options)).collect();
+    let sampler = SampleKeys::new(keys, row_count.div_ceil(task_count) as usize).into_plan(vec![key_scan])?;
+    let plan = ReadSamples { is_side_output: false }.into_plan(vec![sampler])?;
+    let samples = Fragment::new(plan, task_count, f64::from(row_count));
+    Ok(Some(Fragment { work_seconds, is_splittable: fragment.is_splittable, ..samples }))
 }
