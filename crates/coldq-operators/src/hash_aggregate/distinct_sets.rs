@@ -10,7 +10,7 @@ use std::sync::Arc;
 use coldq_fragment::{BatchStream, DecodeContext, EncodeContext, Operator, Plan, decode_record, encode_record};
 use coldq_functions::kernels::list::{build_lists, iterate_ranges, trim_lists};
 use coldq_functions::sort_by_group;
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array, new_null_array};
 use datafusion::arrow::compute::{cast, take};
 use datafusion::arrow::datatypes::{DataType, Decimal128Type, Field, Int64Type, Schema, SchemaRef};
 use datafusion::common::hash_utils::{RandomState, create_hashes};
@@ -18,12 +18,13 @@ use datafusion::common::internal_datafusion_err;
 use datafusion::error::Result;
 use datafusion::execution::TaskContext;
 use datafusion::physical_plan::aggregates::AggregateExec;
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::groups::{Aggregation, Output, OutputKind};
 use super::{Aggregator, describe_states, finish_groups};
+use crate::batch_buffer::BatchBuffer;
 use crate::specialize::get_specialized_node;
 
 /// Integers that differ only in these low bits share a bucket. The prices of one symbol then need few rows.
@@ -203,4 +204,26 @@ pub(super) fn count_sets_in_buckets(
     let states =
         SplitSets::from_merge(merge, BUCKET_COUNT, true).split_states(states, Arc::clone(&bucket_merge.state_schema));
     count_sets(bucket_merge, states, Arc::clone(&merge.state_schema), context)
+}
+
+/// Like [`count_sets_in_buckets`], but the states of the other functions, which may be large too, follow unmerged.
+pub(super) async fn count_sets_alone(
+    merge: &Aggregation,
+    mut states: BatchStream,
+    context: Arc<TaskContext>,
+) -> Result<BatchStream> {
+    let [mut sets, mut others] = [(); 2].map(|()| BatchBuffer::new(Arc::clone(&merge.state_schema), &context));
+    while let Some(batch) = states.try_next().await? {
+        for (buffer, keeps_sets) in [(&mut sets, true), (&mut others, false)] {
+            let mut columns = batch.columns().to_vec();
+            for (index, column) in columns.iter_mut().enumerate().skip(merge.keys.len()) {
+                if merge.set_columns.iter().any(|columns| columns.contains(&index)) != keeps_sets {
+                    *column = new_null_array(column.data_type(), column.len());
+                }
+            }
+            buffer.push_batch(RecordBatch::try_new(Arc::clone(&merge.state_schema), columns)?)?;
+        }
+    }
+    let states = count_sets_in_buckets(merge, sets.read_batches(), context)?.chain(others.read_batches());
+    Ok(states.inspect(move |_| _ = (&sets, &others)).boxed())
 }

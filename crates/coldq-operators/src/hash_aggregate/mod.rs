@@ -136,6 +136,10 @@ fn finish_groups(mut aggregator: Aggregator, output: Output, depth: u64, context
         }
         // Few groups that exceed the memory, or a spilled partition that does, suggest a large group.
         if merge.can_shrink_states && (has_long_lists || depth > 0 || merge.keys.is_empty()) {
+            if matches!(output.kind, OutputKind::CountedStates) {
+                // A bucket has only some runs of a quantile, so it must not collapse them. A later stage merges all.
+                return distinct_sets::count_sets_alone(&merge, states, context).await;
+            }
             let states = shrink_states(&merge, states, &context).await?;
             let mut merge = merge.create_merge(None)?;
             merge.can_shrink_states = false;

@@ -173,3 +173,16 @@ async fn quantiles_and_modes_of_a_group_that_exceeds_memory_equal_those_in_memor
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_bucket_that_exceeds_memory_keeps_its_part_of_the_values_of_a_quantile() -> Result<()> {
+    let mut database = TestDatabase::new();
+    database.add_random_table("large", 300_000, 1 << 40).await?;
+    database.memory_limit_bytes = 6 << 20;
+    let sql = "SELECT median(id), count(DISTINCT 'an identifier ' || id), count(DISTINCT id) FROM large";
+    for worker_count in [2, 3] {
+        let rows = database.run_stages(sql, create_options(Some(worker_count), None), 1).await?;
+        assert_eq!(rows, ["149999.5 | 300000 | 300000"]);
+    }
+    Ok(())
+}
