@@ -26,7 +26,7 @@ const READS_PER_TASK: f64 = 14.0;
 /// The commit, the first heartbeat and the listing of producers.
 const WRITES_PER_TASK: f64 = 2.5;
 /// Heartbeats and their listings. They are half as frequent above 1,000 workers.
-const WRITES_PER_WORKER_SECOND: f64 = 3.0;
+const WRITES_PER_WORKER_SECOND: f64 = 2.0;
 /// The polls and listings of the client and the coordinators.
 const READS_PER_QUERY_SECOND: f64 = 120.0;
 const WRITES_PER_QUERY_SECOND: f64 = 15.0;

@@ -6,6 +6,7 @@
 //! [`crate::launch_limit`] bounds the replacements of all supervisors together.
 
 mod child;
+mod exit;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -24,7 +25,7 @@ use crate::error::convert_to_failure;
 use crate::failure_detector::{START_TIMEOUT, compute_overload_margin};
 use crate::heartbeat::{FIRST_INTERVAL, Heartbeat};
 use crate::launch_limit::PermitKind;
-use crate::plan::{CLIENT_CALL_INTERVAL, Plan, Reply, Role, TaskId, WORKER_CALL_INTERVAL};
+use crate::plan::{CLIENT_CALL_INTERVAL, Plan, Reply, Role, WORKER_CALL_INTERVAL};
 use crate::query::Query;
 
 /// With 10% of all workers crashing, this many in a row happen to one worker in a hundred million.
@@ -46,22 +47,6 @@ pub fn get_first_list_delay(plan: &Plan) -> Duration {
         1 => FIRST_LIST_DELAY * 3,
         _ if plan.is_detached => FIRST_LIST_DELAY,
         _ => FIRST_LIST_DELAY + FIRST_INTERVAL,
-    }
-}
-
-impl Plan {
-    /// A supervisor that does not get a worker's response looks for its last commit. Only the roots always have such a
-    /// supervisor. Any other at worst launches a replacement that exits.
-    pub fn needs_last_heartbeat(&self, worker_index: u32, generation: u32) -> bool {
-        self.find_exit_task(worker_index).is_none() && (generation > 0 || self.find_parent(worker_index).is_none())
-    }
-
-    /// Returns the task after whose commit a worker exits, unless it may wait for children or for a decision. The answer
-    /// does not depend on later phases, which a supervisor may not know.
-    fn find_exit_task(&self, worker_index: u32) -> Option<TaskId> {
-        let phase = self.get_launch_phase(worker_index);
-        let may_wait = phase.is_resident(worker_index) || !self.list_children(Some(worker_index)).is_empty();
-        phase.list_tasks(worker_index).last().filter(|_| !may_wait && worker_index >= self.count_coordinators())
     }
 }
 

@@ -17,6 +17,7 @@ mod readiness;
 mod scope;
 mod shutdown;
 mod split;
+mod split_peers;
 mod split_policy;
 mod steal_schedule;
 mod stealing;

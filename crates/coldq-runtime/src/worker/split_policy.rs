@@ -3,23 +3,19 @@
 //! Helpers only take the place of peers that have ended. On saturated machines or links they would otherwise slow the
 //! other tasks down, which would then split too. A slowdown of all workers splits nothing.
 
-use std::collections::BTreeMap;
-use std::future::pending;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use coldq_protocol::AttemptKind;
-use futures::future::try_join_all;
-use itertools::Itertools;
 use tokio::time::sleep;
 
 use super::context::Worker;
 use super::forecast::{CONTENTION_FACTOR, Forecast, SharedForecast};
-use crate::heartbeat::{FIRST_INTERVAL, Heartbeat, WorkerProgress, WorkerState};
+use super::split_peers::Peers;
+use crate::heartbeat::{FIRST_INTERVAL, WorkerProgress};
 use crate::launch_limit::{HELPERS_PER_PERMIT, PermitKind};
 use crate::plan::TaskId;
 use crate::platform::find_median;
-use crate::worker_census::list_commits;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A task lags if its end exceeds the median of its peers' ends by this factor, and by [`HELPER_OVERHEAD`]. Both ends
@@ -35,10 +31,6 @@ const MIN_GAIN_FACTOR: f64 = 1.25;
 const MIN_OUTLIER_FACTOR: f64 = 1.5;
 /// If a GET and a LIST take longer, the store is overloaded, and helpers would read the rest of the task from it again.
 const MAX_COMPARISON_DURATION: Duration = Duration::from_millis(1000);
-/// With fewer siblings in its stage, a worker also reads the heartbeats of another parent's children.
-const MIN_PEER_COUNT: usize = 8;
-/// The peers in further shards of commits are left out.
-const MAX_LISTED_SHARD_COUNT: usize = 3;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct SplitPlan {
@@ -71,34 +63,10 @@ impl TaskEstimate {
     }
 }
 
-/// Other workers of the same stage.
-#[derive(Debug, Clone, Default)]
-struct Peers {
-    /// Ascending. An unknown one is `Duration::MAX`.
-    end_ages: Vec<Duration>,
-    /// True if a quarter of them have waited for a core.
-    are_contended: bool,
-    listed_age: Duration,
-}
-
 impl Peers {
-    /// A LIST confirms a lag, so this errs toward one: all peers are taken to end with the earliest of `samples`.
-    fn from_samples(samples: &[WorkerProgress], listed_age: Duration) -> Self {
-        let end_age = samples.iter().filter_map(|progress| progress.end_age).min();
-        Self {
-            end_ages: end_age.map_or_else(Vec::new, |end_age| vec![end_age; MIN_PEER_COUNT]),
-            are_contended: samples.iter().all(|progress| progress.is_contended),
-            listed_age,
-        }
-    }
-
-    fn find_median_end_age(&self) -> Option<Duration> {
-        find_median(&self.end_ages).copied().filter(|&end_age| end_age < Duration::MAX)
-    }
-
     /// Returns a plan if the task lags at the query's `age`, and its share of the idle capacity would shorten it.
     fn plan_split(&self, estimate: TaskEstimate, age: Duration, max_piece_count: u32) -> Option<SplitPlan> {
-        let median_end_age = self.find_median_end_age()?;
+        let median_end_age = find_median(&self.end_ages).copied().filter(|&end_age| end_age < Duration::MAX)?;
         let max_end_age = median_end_age.mul_f64(MIN_LAG_FACTOR).max(median_end_age + HELPER_OVERHEAD);
         let count_ended = |age| self.end_ages.partition_point(|&end_age| end_age <= age) as u32;
         let peer_count = self.end_ages.len() as u32;
@@ -207,80 +175,6 @@ impl Worker {
         let remaining_time = remaining_time
             .or((kind != AttemptKind::Planned && !self.wait_time.is_running()).then_some(expected_time))?;
         Some(TaskEstimate { remaining_time, repeated_time, setup_time: *setup_time, has_stalled, is_contended })
-    }
-
-    /// Most tasks do not lag, and learn that from GETs, which cost a twelfth of a LIST.
-    async fn sample_peer(&self, task: TaskId) -> WorkerProgress {
-        let (query, task_count) = (&self.query, self.query.plan.get_stage(task.stage_index).task_count);
-        let offset = 1 + query.platform.draw_random_bits() as u32 % (task_count - 1);
-        let owner_index = query.plan.get_owner(TaskId { task_index: (task.task_index + offset) % task_count, ..task });
-        match query.read_heartbeat(owner_index, 0).await {
-            Ok(Some((WorkerState::Running(progress), body)))
-                if query.is_heartbeat_recent(progress, body.written_unix_ms) =>
-            {
-                progress
-            }
-            Ok(Some((_, body))) => {
-                WorkerProgress { end_age: Some(query.convert_to_age(body.written_unix_ms)), ..Default::default() }
-            }
-            _ => WorkerProgress::default(),
-        }
-    }
-
-    /// Never returns if this worker has been replaced, since its replacement splits the task.
-    async fn list_peers(&self, task: TaskId) -> Option<Peers> {
-        let (query, plan) = (&self.query, &self.query.plan);
-        let first_owner_index = plan.get_owner(TaskId { task_index: 0, ..task });
-        let owner_indices = first_owner_index..first_owner_index + plan.get_stage(task.stage_index).task_count;
-        let mut child_counts: BTreeMap<Option<u32>, usize> = BTreeMap::new();
-        owner_indices.clone().for_each(|index| *child_counts.entry(plan.find_parent(index)).or_default() += 1);
-        let own_parent = plan.find_parent(self.index);
-        let has_few_siblings = child_counts.remove(&own_parent) <= Some(MIN_PEER_COUNT);
-        let other_parent = child_counts.into_iter().max_by_key(|&(_, count)| count).filter(|_| has_few_siblings);
-        let parents = other_parent.map(|(parent, _)| parent).into_iter().chain([own_parent]);
-        let parents = parents.collect_vec();
-        let get_task = |worker_index| TaskId { task_index: worker_index - first_owner_index, ..task };
-        let peer_indices = owner_indices.clone().filter(|&index| parents.contains(&plan.find_parent(index)));
-        let shards = peer_indices
-            .map(|index| plan.locate_shard(get_task(index)))
-            .dedup()
-            .take(MAX_LISTED_SHARD_COUNT)
-            .collect_vec();
-        let lists = try_join_all(parents.into_iter().map(|parent| query.list_heartbeats(parent, None)));
-        let (heartbeats, commits) = futures::try_join!(lists, list_commits(query, &shards)).ok()?;
-        let mut heartbeats = heartbeats.concat();
-        if heartbeats
-            .iter()
-            .any(|heartbeat| heartbeat.worker_index == self.index && heartbeat.generation > self.generation)
-        {
-            return pending().await;
-        }
-        heartbeats.retain(|heartbeat| {
-            heartbeat.worker_index != self.index
-                && owner_indices.contains(&heartbeat.worker_index)
-                && shards.contains(&plan.locate_shard(get_task(heartbeat.worker_index)))
-        });
-        heartbeats.sort_by_key(|heartbeat| heartbeat.generation);
-        let latest = BTreeMap::from_iter(heartbeats.iter().map(|heartbeat| (heartbeat.worker_index, heartbeat)));
-        // Heartbeats do not show an end: a worker exits without a last one, and an overloaded store silences it too.
-        let get_end_age = |heartbeat: &Heartbeat| match commits.get(&get_task(heartbeat.worker_index)) {
-            Some(commit) => {
-                // S3 truncates its timestamps to whole seconds.
-                let [earliest_age, latest_age] =
-                    [0, 999].map(|ms| query.convert_to_age(commit.modified_unix_ms + ms).min(query.get_age()));
-                let WorkerState::Running(progress) = heartbeat.state else { return Some(latest_age) };
-                Some(progress.end_age.map_or(latest_age, |end_age| end_age.min(latest_age).max(earliest_age)))
-            }
-            None => Some(query.find_recent_progress(heartbeat)?.end_age?.max(query.get_age() + CHECK_INTERVAL)),
-        };
-        let is_contended = |state| matches!(state, WorkerState::Running(progress) if progress.is_contended);
-        let contended_count = latest.values().filter(|heartbeat| is_contended(heartbeat.state)).count();
-        let end_ages = latest.values().map(|heartbeat| get_end_age(heartbeat).unwrap_or(Duration::MAX));
-        Some(Peers {
-            end_ages: end_ages.sorted().collect(),
-            are_contended: contended_count * 4 >= latest.len(),
-            ..Peers::default()
-        })
     }
 }
 
