@@ -83,3 +83,21 @@ Median seconds and microdollars of five runs, at a load average of 80, so differ
 One worker is right below half a second of work. Above it the planner chose two, which pay for the exchange and the
 finishers and halve only the work. So each parallel stage now gets two more tasks. `feed_latency`, with 3.8 s of work,
 was fastest at 8 of 4, 8, 16 and 32, where the formula had given 9.
+
+## A 40-worker ASOF join reported 18% too little
+
+Its components were 949 of 1,574 reads and 25 of 33 worker seconds. The missing reads are 16 tasks times 40 producers. A decision had given 16 resident workers a further task, and a
+local completion overtook them. Their last samples were from before the decision, and said that they had no task left. A sample now names its task, and the final plan says what followed.
+
+Reported over metered dollars, three runs each, under `fault-free` on a loaded machine:
+
+| Workers with an unreported task | ASOF join, 40 workers | Group-by, 8 | Sorted group-by, 60 |
+|---|---|---|---|
+| Are taken for idle if a decision gave them the task (3a963b2) | 0.85 to 1.06 | 1.00 to 1.16 | 0.87 to 1.05 |
+| Send requests at the committing worker's rate | 0.97 to 1.34 | 1.10 to 1.25 | 1.10 to 1.27 |
+| Read each producer once, and poll at a fixed rate | 0.93 to 0.98 | 0.83 to 0.98 | 0.90 to 0.96 |
+
+The committing worker is a poor model, because it lists and decides. The final version adds the overtaken task's commit and six polls. With it, the test with a bound for each query passed five times out of five.
+Losing backups still report nothing: under `chaos`, a simulated aggregate of 32 workers reports 0.70 of its cost.
+
+The estimate's writes for each worker second went from 3 to 2, in proportion to [the simulated heartbeats and LISTs](control-traffic.md). It was not compared with the stand-ins again.

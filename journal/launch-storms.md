@@ -67,3 +67,19 @@ Metered cost over the limit, for 140 workers that never finish, two seeds each w
 | | $0.30 | 0.93 to 0.95 |
 
 With only billed time for overdue workers, and no requests, 240 workers without heartbeats ended at 1.13 to 1.35.
+
+On the stand-ins, 140 workers on four cores of a loaded machine ended at $0.109 under a limit of $0.10, and at $0.222 under $0.20, with 143 and 145 invocations (1f11b3a).
+
+## Real machines
+
+`reordered_quotes` on `sorted-pyarrow`, under `standard`, with default options, one run each:
+
+| Build | Cores | Planned workers | Invocations | Dollars | Outcome |
+|---|---|---|---|---|---|
+| f2040c2 | 96 | 983 in the widest stage | 11,654 | Over 8 | Timeout with 6 of 766 scan tasks committed |
+| 769f0df | 80 | At least 2,344 in all phases | 3,393 | 1.58 | Timeout with 735 of 766 |
+| 1f11b3a, whose plan needs no large exchange | 80 | 454 | 509 | 0.35 | The right answer in 30.7 s |
+
+Neither later run reached the limit. In the second, the ends of the workers' logs have about ten replacements and 200 splits, so on real machines it is the helpers that remain.
+Many of those tasks had a prediction of exactly ten times their running time, which is the cap for a task without progress. Such a lower bound is no longer published to peers,
+and a worker whose comparison with its peers takes over a second does not split.
