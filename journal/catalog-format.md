@@ -56,7 +56,7 @@ page faults about 25%, zstd 10%, the allocator 8%.
 
 The first `table add` took 61 s: about 10 s for 171 serial LIST pages, 12 s for the footers on 128 workers, and 26 s of client CPU,
 mostly to build manifests. Building them on up to 16 threads gives 42 s (one run each). The rest was not broken down; it
-includes moving the indexes down and the manifests up the client's link. Listing key ranges in parallel could save about 8 s, and was not built.
+includes moving the indexes down and the manifests up the client's link. Listing key ranges in parallel could save about 8 s, and [was built later](archive-catalog.md).
 
 A one-column scan of 30,000 of these files on 32 workers took 5.5 s, with 0.4 s of CPU per worker: each file needs its footer and
 then its data. 64 files and 96 requests at a time, instead of 32 and 64, gave 4.1 s (one run each). At 2,000 workers, a

@@ -46,7 +46,7 @@ Three rules were built in turn.
    But a task filled its whole window with unneeded bytes at once, and its bucket overflowed while a slow link delivered them.
 2. **The same, but wait for tokens while 16 MiB are under way** (`7f2b8f9`). A task that was slightly short of tokens still merged most later gaps.
    Scaling the 16 MiB with the throughput gained nothing in the model; the cluster runs of this rule had that variant.
-3. **Merge so that the rate and the measured link finish the remaining work together** (kept).
+3. **Merge so that the rate and the measured link finish the remaining work together** (since replaced by [the prefetch window](prefetch-window.md)).
 
 Modelled in `coldq-scan/tests/scan/pacing.rs`, as seconds for one task with 300 such row groups:
 
@@ -95,7 +95,6 @@ A hedge now waits while the process receives 60 MB a second. Its gain was not me
 
 ## Left open
 
-- Alternate `ee8a928`, rule 2 and rule 3 on an intact cluster, also under `single-partition`.
 - Under `single-partition`, one share per bucket after the first 503 would adapt faster than one per prefix.
 - Two scans of one prefix in the same query each plan for the whole rate, as two queries do.
 - The planner's widths and estimates know neither the rate nor the unneeded bytes. A scan for top rows is still sized for all its splits.

@@ -77,6 +77,40 @@ The changes were measured together, since each is within this machine's noise. T
   they replace 130 functions of constant width.
 - A selection of under 1 row in 128 is decoded row by row, and a constant column stays constant across pages.
 
+## Third round: whole workers
+
+Snappy was 29% of a worker that sums `ts`, `bid` and `ask` of pyarrow's sorted files. `DECIMAL(18, 4)` costs nothing by itself:
+its pages use a dictionary, which is converted once, and the gather of 16-byte values is 5 to 10%.
+
+In a timestamp page, over 90% of the values are a literal of 2 to 4 bytes and one short copy. Only 65 to 80% copy from the previous value, which may be why keeping
+that value in a register gained nothing (below). Merging the literal and the copy into one 8-byte store lets any later copy be forwarded from it.
+Nanoseconds per output byte, the best of 15 runs per page at a load of 80, where `snap` took 0.78 to 0.93:
+
+| Fast path | pyarrow sorted | pyarrow arrival | DuckDB sorted | DuckDB arrival |
+|---|---|---|---|---|
+| Pairs of up to 8 bytes, on all pages | 0.52 | 0.42 | 0.59 | 0.47 |
+| Pairs of exactly 8 bytes, unsafe, with the next tag from a register | 0.67 | 0.37 | 0.83 | 0.48 |
+| Pairs of up to 15 bytes as two words, unsafe | 0.53 | 0.49 | 0.66 | 0.56 |
+| **The first, but pages with few pairs go to `snap`** | 0.62 | 0.49 | 0.74 | 0.54 |
+
+The first took 1.7 to 2.4 times as long as `snap` on text, doubles and 32-bit integers. The kept one has no unsafe code, and its largest loss is 18%, on a dictionary of short strings.
+I had computed 0.27 from the dependency chain; the 5 to 10% of irregular pairs probably cost the rest in mispredictions.
+
+A filter that passes 98% of the rows spent 9% of the worker on gathering those rows by index. AVX2 permutations replace that.
+
+CPU seconds of one worker, with its start and its requests, for 18.4 million sorted quotes under `fault-free`. They are medians of five alternating runs at a load of about 80.
+The builds also differ in their operators. DuckDB ran on one thread from tmpfs, three times.
+
+| Query | `3a963b2` | Snappy and the smaller window | And permutations | DuckDB | Ratio |
+|---|---|---|---|---|---|
+| ASOF join, pyarrow's files | 1.02 | 0.96 | 0.91 | 5.82 | 0.16 |
+| Sums of `ts`, `bid` and `ask`, pyarrow's files | 0.57 | 0.53 | 0.52 | 0.70 | **0.74** |
+| The same on DuckDB's files | 0.44 | 0.43 | 0.43 | 0.58 | **0.74** |
+| Spread and depth where `condition = 'R'`, pyarrow's files | 0.49 | 0.45 | 0.41 | 0.66 | **0.62** |
+
+An earlier round, at a load of about 30, gave the second column 9 to 12% on the first three queries. **Plain scans miss 0.4 of DuckDB's time.** A quarter of the last
+query is the I/O thread, whose 330 requests DuckDB does not make, and no function has over 10%.
+
 ## Thresholds for top-k
 
 A scan below `ORDER BY ... LIMIT` keeps the best first keys that it has emitted, and tests the threshold before costly

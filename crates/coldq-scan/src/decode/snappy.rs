@@ -2,7 +2,7 @@
 //!
 //! In such a page nearly every value is a literal of its low bytes, and a copy of the high bytes of an earlier value.
 //! A general decoder stores the two separately, and each following copy then waits for both stores to reach the cache.
-//! This one merges them in a register, so the processor forwards one whole store to the next load. It takes 0.6 of the time of
+//! This one merges them in a register, so the processor forwards one whole store to the next load. It takes 0.55 to 0.9 of the time of
 //! the `snap` crate on timestamps, and up to twice the time on other pages, which it therefore leaves to that crate.
 
 use bytes::Bytes;
