@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
-use arrow::array::{ArrayRef, Int64Array, RecordBatch};
+use arrow::array::{ArrayRef, FixedSizeBinaryArray, Int64Array, RecordBatch};
 use arrow::compute::concat_batches;
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -17,7 +17,7 @@ use coldq_scan::{TableScanExec, open_tables};
 use datafusion::prelude::{SessionConfig, SessionContext};
 use futures::stream::BoxStream;
 use parquet::arrow::ArrowWriter;
-use parquet::file::properties::WriterProperties;
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
 
 pub const BUCKET: &str = "bucket";
 
@@ -162,4 +162,17 @@ impl Fixture {
         let counts = self.meter.get_counts();
         Ok((result, counts.get_count - get_count, counts.bytes_read - bytes_read))
     }
+}
+
+/// Has 8 bytes of `id` and 48 bytes of `text` in each row, and no statistics.
+pub fn encode_wide_file(row_count: usize, row_group_row_count: usize) -> Bytes {
+    let columns: [(&str, ArrayRef); 2] = [
+        ("id", Arc::new(Int64Array::from_iter_values(0..row_count as i64))),
+        ("text", Arc::new(FixedSizeBinaryArray::new(48, vec![0_u8; 48 * row_count].into(), None))),
+    ];
+    let properties = WriterProperties::builder()
+        .set_max_row_group_row_count(Some(row_group_row_count))
+        .set_dictionary_enabled(false)
+        .set_statistics_enabled(EnabledStatistics::None);
+    encode_file(&RecordBatch::try_from_iter(columns).unwrap(), properties.build())
 }

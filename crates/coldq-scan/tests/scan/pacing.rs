@@ -4,16 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use arrow::array::{ArrayRef, FixedSizeBinaryArray, Int64Array, RecordBatch};
 use async_trait::async_trait;
 use bytes::Bytes;
 use coldq_aws::{CloudError, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, PutMode};
 use coldq_scan::TaskAssignment;
-use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use crate::fixture::{Fixture, encode_file, encode_id_file, plan_scan, run_query};
+use crate::fixture::{Fixture, encode_id_file, encode_wide_file, plan_scan, run_query};
 use crate::tasks::run_tasks;
 
 /// Delivers responses one after another.
@@ -80,16 +78,7 @@ impl ObjectStore for SlowLink {
 async fn a_task_uses_both_its_request_rate_and_its_link() -> Result<()> {
     const ROW_GROUP_COUNT: f64 = 300.0;
     let (needed_bytes, gap_bytes) = (0.2e6, 1.2e6);
-    let columns: [(&str, ArrayRef); 2] = [
-        ("id", Arc::new(Int64Array::from_iter_values(0..1_250_000))),
-        ("unused", Arc::new(FixedSizeBinaryArray::new(48, vec![0_u8; 48 * 1_250_000].into(), None))),
-    ];
-    let properties = WriterProperties::builder()
-        .set_max_row_group_row_count(Some(25_000))
-        .set_dictionary_enabled(false)
-        .set_statistics_enabled(EnabledStatistics::None);
-    let (mut fixture, session) =
-        Fixture::load_files(vec![encode_file(&RecordBatch::try_from_iter(columns)?, properties.build()); 6]).await?;
+    let (mut fixture, session) = Fixture::load_files(vec![encode_wide_file(1_250_000, 25_000); 6]).await?;
     let (scan, store) = (plan_scan(&session, "SELECT id FROM t").await?, fixture.store.clone());
     for (task_count, bytes_per_second) in itertools::iproduct!([50, 165, 500, 2000], [20e6, 75e6, 130e6, 250e6]) {
         fixture.store =

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use arrow::array::{ArrayRef, Decimal128Array, FixedSizeBinaryArray, Int64Array, RecordBatch};
+use arrow::array::{ArrayRef, Decimal128Array, Int64Array, RecordBatch};
 use arrow::compute::SortOptions;
 use coldq_fragment::classify_error;
 use coldq_protocol::TaskError;
@@ -18,7 +18,9 @@ use datafusion::prelude::SessionContext;
 use futures::TryStreamExt;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 
-use crate::fixture::{BUCKET, Fixture, collect_rows, encode_file, encode_id_file, list_ids, plan_scan, run_query};
+use crate::fixture::{
+    BUCKET, Fixture, collect_rows, encode_file, encode_id_file, encode_wide_file, list_ids, plan_scan, run_query,
+};
 
 #[tokio::test]
 async fn a_selective_filter_fetches_only_its_pages() -> Result<()> {
@@ -164,16 +166,7 @@ async fn output_columns_are_fetched_only_for_row_groups_with_a_match() -> Result
 
 #[tokio::test]
 async fn filter_columns_stay_first_if_half_of_the_row_groups_match() -> Result<()> {
-    let columns: [(&str, ArrayRef); 2] = [
-        ("id", Arc::new(Int64Array::from_iter_values(0..400_000))),
-        ("text", Arc::new(FixedSizeBinaryArray::new(48, vec![0_u8; 48 * 400_000].into(), None))),
-    ];
-    let properties = WriterProperties::builder()
-        .set_max_row_group_row_count(Some(20_000))
-        .set_dictionary_enabled(false)
-        .set_statistics_enabled(EnabledStatistics::None);
-    let (fixture, session) =
-        Fixture::load_files(vec![encode_file(&RecordBatch::try_from_iter(columns)?, properties.build()); 20]).await?;
+    let (fixture, session) = Fixture::load_files(vec![encode_wide_file(400_000, 20_000); 20]).await?;
     let scan = Arc::new(plan_scan(&session, "SELECT id, text FROM t WHERE id % 40000 = 7").await?);
 
     let (rows, _, byte_count) = fixture.measure_reads(collect_rows(scan, &session)).await?;
