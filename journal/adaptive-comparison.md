@@ -102,5 +102,6 @@ Medians and ranges of three runs, or of nine for `most_traded`; both builds prin
 | `closing_quotes` | 0.96 (0.94–1.15) | 1.01 (0.99–1.21) | 1.24 (1.16–1.85) | 1.17 (1.10–1.30) |
 | `most_traded` | 0.71 (0.56–0.95) | 0.57 (0.50–0.76) | 0.66 (0.46–1.29) | 0.64 (0.53–0.74) |
 
-Three earlier runs of `most_traded` in arrival order gave 0.64 and 0.88 s, which shows the noise. The look-up `symbol_trades_with_quotes` in arrival order,
+Three earlier runs of `most_traded` in arrival order gave 0.64 and 0.88 s, which shows the noise. So did sorted `stale_quotes` at 7de80d9: 1.45 and 2.69 s in three runs, and then
+1.10 and 1.11 s in seven. A sorted look-up took 0.51 (0.46–0.62) and 0.55 s (0.47–0.70) in nine. The look-up `symbol_trades_with_quotes` in arrival order,
 which went from $0.0012 to $0.0014, was not examined.

@@ -85,3 +85,8 @@ much of the rest is split tasks: every consumer reads each of their pieces separ
   [cost as much](exchange-encoding.md#forwarding-at-an-intermediate-level).
 - A commit of 40 MB takes 0.7 s on one connection. A multipart upload would save about 0.5 s per level, at an equal cost in dollars (modelled).
 - Producers that commit after the decision are read by every consumer of a sparse exchange. A commit list could name their slices.
+
+## Tests that changed
+
+The two injected decision bugs were no longer caught: with an earlier decision, the graph gave no wrong answer in 24 seeds. Its estimate is now ten
+times too high, which restores the late decision, and both are caught again. The progress test expected 64 relay tasks, and now takes the count from the plan, which has 48.

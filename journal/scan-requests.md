@@ -141,7 +141,7 @@ The I/O thread's kernel time was 8 to 47% of a worker's CPU, much of it page fau
 |---|---|---|
 | A window of 16 MiB that grows to 96 MiB on stalls, against a fixed 96 MiB | Page faults of a 370 MiB scan on 2 workers: 55,000 against 90,000. No change for 26 MiB per worker. Elapsed time was lost in noise (load 300) | Yes, but from 32 MiB, since each stall costs tens of ms. That size was not measured |
 | `MADV_POPULATE_WRITE` | 80 to 90 ms per 128 MiB, but 22 ms again on memory that is already mapped | No |
-| Huge pages | 8 to 10 ms per 128 MiB in a loop, but 421 ms the first time. With `MIMALLOC_ALLOW_THP=1`, five benchmark queries showed no gain above the noise | No; worth repeating on an idle machine |
+| Huge pages | 8 to 10 ms per 128 MiB in a loop, but 421 ms the first time. With `MIMALLOC_ALLOW_THP=1`, five benchmark queries showed no gain above the noise | No. That variable [had no effect](exchange-encoding.md#huge-pages) |
 
 ## Known waste
 

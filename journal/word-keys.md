@@ -41,7 +41,7 @@ Worker CPU seconds on two otherwise idle 8-core virtual machines, which vary by 
 |---|---|---|
 | Prefetching while interning, and emitting groups without a copy of their keys (one run) | `distinct_messages` 35.8 to 24.7, `distinct_timestamps` 9.4 to 5.5 | Yes |
 | Batches of 2,048, 4,096 or 16,384 rows instead of 8,192 (one run each) | No change beyond the noise on nine queries | No |
-| `MIMALLOC_ALLOW_THP=1` (one run) | No change beyond the noise | No |
+| `MIMALLOC_ALLOW_THP=1` (one run) | No change: it [had no effect](exchange-encoding.md#huge-pages) | No |
 | `MIMALLOC_PURGE_DELAY=-1` (one run) | 0 to 15% less on shuffles; but freed memory would count against the worker's limit | No |
 | `target-cpu=x86-64-v3`, together with a non-incremental build (six alternating runs) | 3 to 12% less at the median; the two changes were not separated | No: too little for a binary that needs AVX2 |
 | Large tables grow fourfold | Moving slots was 11 to 14% of two queries' profiles; the gain was not timed by itself | Yes |
