@@ -109,9 +109,9 @@ These were measured at earlier commits, on a shared machine. Each link gives the
 
 | Target | Met | Figures |
 |---|---|---|
-| Planning on 100,000 files: p95 under 0.4 s for a day, and 1 s for the archive | Yes | [Catalog](../docs/catalog.md#figures) |
-| A scan at 90% of the link's speed | Yes | [Catalog](../docs/catalog.md#figures) |
-| At most 1.15 times the needed bytes | On 1 to 26 workers; not under the request budget | [Catalog](../docs/catalog.md#figures) |
+| Planning on 100,000 files: p95 under 0.4 s for a day, and 1 s for the archive | Yes | [Catalog](component-figures.md#catalog-and-scan) |
+| A scan at 90% of the link's speed | Yes | [Catalog](component-figures.md#catalog-and-scan) |
+| At most 1.15 times the needed bytes | On 1 to 26 workers; not under the request budget | [Catalog](component-figures.md#catalog-and-scan) |
 | `LIMIT` stops the scan | Yes | [Journal](scan-requests.md#the-scans-targets) |
 | An ASOF join exchanges under 2% of the bytes, and reads the quotes once for several horizons | Yes | [Journal](asof-at-scale.md#against-the-targets) |
 | A day's trades joined to unbounded quotes read about one day | 1.2 to 1.6 days, with two earlier days | [Journal](asof-at-scale.md#against-the-targets) |

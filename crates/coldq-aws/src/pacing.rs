@@ -37,7 +37,7 @@ impl RateScope {
 }
 
 #[derive(Debug)]
-struct Pace {
+struct ThrottleState {
     interval: Duration,
     /// The 503s of requests that were sent before this time are already accounted for.
     increase_time: Instant,
@@ -46,13 +46,13 @@ struct Pace {
 
 #[derive(Debug)]
 pub(crate) struct Pacer {
-    paces: Mutex<HashMap<RateScope, Pace>>,
+    states: Mutex<HashMap<RateScope, ThrottleState>>,
     rng: Mutex<SmallRng>,
 }
 
 impl Pacer {
     pub fn new(seed: u64) -> Self {
-        Self { paces: Mutex::default(), rng: Mutex::new(SmallRng::seed_from_u64(seed)) }
+        Self { states: Mutex::default(), rng: Mutex::new(SmallRng::seed_from_u64(seed)) }
     }
 
     /// Polls `request` when its turn has come, which is at once unless `scope` was throttled recently.
@@ -85,8 +85,8 @@ impl Pacer {
 
     /// Returns the time of the next turn, or `None` if the request may be sent now.
     fn try_take_turn(&self, scope: &RateScope) -> Option<Instant> {
-        let mut paces = self.paces.lock();
-        let (pace, now) = (paces.get_mut(scope)?, Instant::now());
+        let mut states = self.states.lock();
+        let (pace, now) = (states.get_mut(scope)?, Instant::now());
         if now < pace.next_send_time {
             return Some(pace.next_send_time);
         }
@@ -96,8 +96,8 @@ impl Pacer {
 
     fn increase_interval(&self, scope: &RateScope, send_time: Instant) {
         let now = Instant::now();
-        let mut paces = self.paces.lock();
-        let pace = paces.entry(scope.clone()).or_insert_with(|| Pace {
+        let mut states = self.states.lock();
+        let pace = states.entry(scope.clone()).or_insert_with(|| ThrottleState {
             interval: INITIAL_INTERVAL,
             increase_time: now,
             next_send_time: now + self.add_jitter(INITIAL_INTERVAL),
@@ -109,12 +109,12 @@ impl Pacer {
     }
 
     fn decrease_interval(&self, scope: &RateScope) {
-        let mut paces = self.paces.lock();
-        let Some(pace) = paces.get_mut(scope) else { return };
+        let mut states = self.states.lock();
+        let Some(pace) = states.get_mut(scope) else { return };
         pace.interval = pace.interval.mul_f64(SERVED_FACTOR);
         pace.next_send_time = pace.next_send_time.min(Instant::now() + pace.interval);
         if pace.interval < MIN_INTERVAL {
-            paces.remove(scope);
+            states.remove(scope);
         }
     }
 }

@@ -7,7 +7,7 @@ use parquet::file::metadata::SortingColumn;
 use parquet::file::properties::WriterProperties;
 
 use crate::calendar::TradingDay;
-use crate::files::{CellRange, FileContent, TickTable, generate_rows};
+use crate::files::{FileContent, GenerationUnitRange, TickTable, generate_rows};
 use crate::market::{Market, Quote, Trade, VENUES};
 use crate::options::Layout;
 use crate::tables::{Dictionaries, TickRow, build_symbols_batch};
@@ -24,12 +24,16 @@ pub struct EncodedFile {
 pub fn encode_file(market: &Market, content: &FileContent) -> anyhow::Result<EncodedFile> {
     match content {
         FileContent::Symbols => encode_symbols(market),
-        FileContent::Ticks { table: TickTable::Quotes, day, cells } => encode_ticks::<Quote>(market, *day, cells),
-        FileContent::Ticks { table: TickTable::Trades, day, cells } => encode_ticks::<Trade>(market, *day, cells),
+        FileContent::Ticks { table: TickTable::Quotes, day, units } => encode_ticks::<Quote>(market, *day, units),
+        FileContent::Ticks { table: TickTable::Trades, day, units } => encode_ticks::<Trade>(market, *day, units),
     }
 }
 
-fn encode_ticks<Row: TickRow>(market: &Market, day: TradingDay, cells: &CellRange) -> anyhow::Result<EncodedFile> {
+fn encode_ticks<Row: TickRow>(
+    market: &Market,
+    day: TradingDay,
+    units: &GenerationUnitRange,
+) -> anyhow::Result<EncodedFile> {
     let dictionaries = Dictionaries {
         tickers: market.symbols.iter().map(|symbol| symbol.ticker.as_str()).collect(),
         venues: VENUES.map(|(venue, _)| venue).into(),
@@ -42,7 +46,7 @@ fn encode_ticks<Row: TickRow>(market: &Market, day: TradingDay, cells: &CellRang
     let max_row_count = market.options.file_row_count.min(market.options.quotes_per_day);
     let output = Vec::with_capacity(max_row_count as usize * RESERVED_BYTES_PER_ROW);
     let mut writer = RowWriter::new(output, &columns, sort_columns, market.options.row_group_row_count)?;
-    let last_rows = generate_rows(market, day, cells, |rows| Ok(writer.write_full_pages(rows)?))?;
+    let last_rows = generate_rows(market, day, units, |rows| Ok(writer.write_full_pages(rows)?))?;
     let (bytes, row_count) = writer.finish_file(last_rows)?;
     Ok(EncodedFile { bytes, row_count })
 }

@@ -14,9 +14,9 @@ pub enum TickTable {
     Trades,
 }
 
-/// The cells of one file.
+/// The units of one file.
 #[derive(Debug, Clone)]
-pub enum CellRange {
+pub enum GenerationUnitRange {
     /// All venues, for a range of `symbol_index * slice_count + slice_index`. A hot symbol spans several files.
     SymbolSlices(Range<usize>),
     /// All symbols.
@@ -26,7 +26,7 @@ pub enum CellRange {
 #[derive(Debug, Clone)]
 pub enum FileContent {
     Symbols,
-    Ticks { table: TickTable, day: TradingDay, cells: CellRange },
+    Ticks { table: TickTable, day: TradingDay, units: GenerationUnitRange },
 }
 
 #[derive(Debug, Clone)]
@@ -50,9 +50,9 @@ pub fn plan_files(market: &Market, options: &GenerateOptions) -> Vec<PlannedFile
         };
         let days = list_trading_days(options.dataset.start_date).skip(options.skipped_day_count);
         for day in days.take(options.day_count) {
-            files.extend(day_files.iter().map(|(name, cells)| PlannedFile {
+            files.extend(day_files.iter().map(|(name, units)| PlannedFile {
                 path: format!("{table_name}/date={}/{name}.parquet", day.date),
-                content: FileContent::Ticks { table, day, cells: cells.clone() },
+                content: FileContent::Ticks { table, day, units: units.clone() },
             }));
         }
     }
@@ -60,7 +60,7 @@ pub fn plan_files(market: &Market, options: &GenerateOptions) -> Vec<PlannedFile
 }
 
 /// `files_per_day` is the expected row count of all symbols divided by the rows per file.
-fn divide_by_symbol(market: &Market, files_per_day: f64) -> Vec<(String, CellRange)> {
+fn divide_by_symbol(market: &Market, files_per_day: f64) -> Vec<(String, GenerationUnitRange)> {
     let slice_count = market.get_slice_count();
     let total_share: f64 = market.symbols.iter().map(|symbol| market.get_activity_share(symbol)).sum();
     let file_count = (files_per_day * total_share).ceil().max(1.0) as usize;
@@ -79,18 +79,18 @@ fn divide_by_symbol(market: &Market, files_per_day: f64) -> Vec<(String, CellRan
     }
     boundaries.push(market.symbols.len() * slice_count);
     boundaries.dedup();
-    let ranges = boundaries.windows(2).map(|pair| CellRange::SymbolSlices(pair[0]..pair[1]));
-    ranges.enumerate().map(|(file_index, cells)| (format!("part-{file_index:05}"), cells)).collect()
+    let ranges = boundaries.windows(2).map(|pair| GenerationUnitRange::SymbolSlices(pair[0]..pair[1]));
+    ranges.enumerate().map(|(file_index, units)| (format!("part-{file_index:05}"), units)).collect()
 }
 
-fn divide_by_venue(market: &Market, files_per_day: f64) -> Vec<(String, CellRange)> {
+fn divide_by_venue(market: &Market, files_per_day: f64) -> Vec<(String, GenerationUnitRange)> {
     let slice_count = market.get_slice_count();
     let mut files = Vec::new();
     for (venue_index, (venue, share)) in VENUES.iter().enumerate() {
         let file_count = ((files_per_day * share).ceil() as usize).clamp(1, slice_count);
         files.extend((0..file_count).map(|file_index| {
             let slice_indexes = file_index * slice_count / file_count..(file_index + 1) * slice_count / file_count;
-            (format!("{venue}-{file_index:05}"), CellRange::VenueSlices { venue_index, slice_indexes })
+            (format!("{venue}-{file_index:05}"), GenerationUnitRange::VenueSlices { venue_index, slice_indexes })
         }));
     }
     files
@@ -101,7 +101,7 @@ fn divide_by_venue(market: &Market, files_per_day: f64) -> Vec<(String, CellRang
 pub fn generate_rows<Row: TickRow>(
     market: &Market,
     day: TradingDay,
-    cells: &CellRange,
+    units: &GenerationUnitRange,
     mut drain_rows: impl FnMut(&mut Vec<Row>) -> anyhow::Result<()>,
 ) -> anyhow::Result<Vec<Row>> {
     let (mut sorter, mut slice_rows, mut rows) = (TimeSorter::default(), Vec::new(), Vec::new());
@@ -114,26 +114,26 @@ pub fn generate_rows<Row: TickRow>(
         }
         anyhow::Ok(())
     };
-    match cells {
-        CellRange::SymbolSlices(range) => {
+    match units {
+        GenerationUnitRange::SymbolSlices(range) => {
             let slice_count = market.get_slice_count();
             for symbol_index in range.start / slice_count..range.end.div_ceil(slice_count) {
                 let Some(symbol_day) = market.get_symbol_day(symbol_index, day) else { continue };
                 let offset = symbol_index * slice_count;
                 for slice_index in range.start.saturating_sub(offset)..(range.end - offset).min(slice_count) {
                     for venue_index in 0..VENUES.len() {
-                        Row::append_cell(&symbol_day.get_cell(slice_index, venue_index), &mut slice_rows);
+                        Row::append_unit(&symbol_day.get_unit(slice_index, venue_index), &mut slice_rows);
                     }
                     finish_slice(&mut slice_rows, slice_index)?;
                 }
             }
         }
-        CellRange::VenueSlices { venue_index, slice_indexes } => {
+        GenerationUnitRange::VenueSlices { venue_index, slice_indexes } => {
             let symbol_days: Vec<_> =
                 (0..market.symbols.len()).filter_map(|symbol_index| market.get_symbol_day(symbol_index, day)).collect();
             for slice_index in slice_indexes.clone() {
                 for symbol_day in &symbol_days {
-                    Row::append_cell(&symbol_day.get_cell(slice_index, *venue_index), &mut slice_rows);
+                    Row::append_unit(&symbol_day.get_unit(slice_index, *venue_index), &mut slice_rows);
                 }
                 finish_slice(&mut slice_rows, slice_index)?;
             }

@@ -1,7 +1,7 @@
 //! The model that produces quotes and trades.
 //!
-//! A cell is one symbol on one venue during one time slice. A cell's rows depend on nothing but the seed and the
-//! cell's coordinates, and lie within its slice, so a layout is only an order in which to visit the cells.
+//! A unit is one symbol on one venue during one time slice. A unit's rows depend on nothing but the seed and the
+//! unit's coordinates, and lie within its slice, so a layout is only an order in which to visit the units.
 
 use std::cell::RefCell;
 use std::hint::select_unpredictable;
@@ -35,7 +35,7 @@ const QUOTES_PER_BURST: u32 = 4;
 static DEPTHS_CENTS: [i64; 8] = [0, 0, 0, 0, 0, 1, 1, 2];
 const ILLIQUID_QUOTED_DAY_FRACTION: f64 = 0.3;
 const MAX_SLICE_COUNT: i64 = 1 << 13;
-const MAX_TRADES_PER_CELL: i64 = 1 << 18;
+const MAX_TRADES_PER_UNIT: i64 = 1 << 18;
 
 #[derive(Debug, Clone, Copy)]
 pub struct Quote {
@@ -139,11 +139,11 @@ pub struct SymbolDay<'a> {
 
 impl SymbolDay<'_> {
     #[inline]
-    pub fn get_cell(&self, slice_index: usize, venue_index: usize) -> Cell<'_> {
+    pub fn get_unit(&self, slice_index: usize, venue_index: usize) -> GenerationUnit<'_> {
         let slice_key = self.key.derive(slice_index as u64);
         let key = slice_key.derive(venue_index as u64);
         let activity = (0.5 + slice_key.to_fraction()) * VENUES[venue_index].1;
-        Cell {
+        GenerationUnit {
             symbol_day: self,
             slice_index,
             venue_index: venue_index as u8,
@@ -156,7 +156,7 @@ impl SymbolDay<'_> {
 }
 
 #[derive(Debug)]
-pub struct Cell<'a> {
+pub struct GenerationUnit<'a> {
     symbol_day: &'a SymbolDay<'a>,
     slice_index: usize,
     venue_index: u8,
@@ -166,7 +166,7 @@ pub struct Cell<'a> {
     expected_trade_count: f64,
 }
 
-impl Cell<'_> {
+impl GenerationUnit<'_> {
     #[inline]
     pub fn append_quotes(&self, quotes: &mut Vec<Quote>) {
         let end = quotes.len() + self.quote_count as usize;
@@ -178,7 +178,7 @@ impl Cell<'_> {
         quotes.truncate(end);
     }
 
-    /// Each trade executes against one quote of the cell. If the cell has none, that quote was never published.
+    /// Each trade executes against one quote of the unit. If the unit has none, that quote was never published.
     pub fn append_trades(&self, trades: &mut Vec<Trade>) {
         let trades_key = self.key.derive(1);
         let mut price_curve = self.symbol_day.price_curve.borrow_mut();
@@ -256,13 +256,13 @@ impl Cell<'_> {
         })
     }
 
-    /// Unique in the dataset: the cell's coordinates and the trade's index, as digits of a mixed-radix number.
+    /// Unique in the dataset: the unit's coordinates and the trade's index, as digits of a mixed-radix number.
     fn compute_trade_id(&self, trade_index: u32) -> i64 {
         let digits = [
             (i64::from(self.symbol_day.symbol_index), MAX_SYMBOL_COUNT as i64),
             (self.slice_index as i64, MAX_SLICE_COUNT),
             (i64::from(self.venue_index), VENUES.len() as i64),
-            (i64::from(trade_index), MAX_TRADES_PER_CELL),
+            (i64::from(trade_index), MAX_TRADES_PER_UNIT),
         ];
         digits.iter().fold(self.symbol_day.day.index as i64, |id, (digit, radix)| id * radix + digit)
     }

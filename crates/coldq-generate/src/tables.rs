@@ -6,7 +6,7 @@ use arrow::array::{ArrayRef, BooleanArray, Int32Array, Int64Array, RecordBatch, 
 use arrow::datatypes::{DataType, TimeUnit};
 use arrow::error::ArrowError;
 
-use crate::market::{Cell, PRICE_SCALE, QUOTE_CONDITIONS, Quote, TRADE_CONDITIONS, Trade};
+use crate::market::{GenerationUnit, PRICE_SCALE, QUOTE_CONDITIONS, Quote, TRADE_CONDITIONS, Trade};
 use crate::symbols::Symbol;
 use crate::writer::{Column, NULL_CODE};
 
@@ -20,15 +20,15 @@ pub struct Dictionaries<'a> {
 
 /// A row of `quotes` or `trades`.
 pub trait TickRow: Copy {
-    fn append_cell(cell: &Cell<'_>, rows: &mut Vec<Self>);
+    fn append_unit(unit: &GenerationUnit<'_>, rows: &mut Vec<Self>);
     fn get_unix_ns(&self) -> i64;
     fn create_columns<'a>(dictionaries: &'a Dictionaries<'a>) -> Vec<Column<'a, Self>>;
 }
 
 impl TickRow for Quote {
     #[inline]
-    fn append_cell(cell: &Cell<'_>, rows: &mut Vec<Self>) {
-        cell.append_quotes(rows);
+    fn append_unit(unit: &GenerationUnit<'_>, rows: &mut Vec<Self>) {
+        unit.append_quotes(rows);
     }
 
     #[inline]
@@ -53,8 +53,8 @@ impl TickRow for Quote {
 
 impl TickRow for Trade {
     #[inline]
-    fn append_cell(cell: &Cell<'_>, rows: &mut Vec<Self>) {
-        cell.append_trades(rows);
+    fn append_unit(unit: &GenerationUnit<'_>, rows: &mut Vec<Self>) {
+        unit.append_trades(rows);
     }
 
     #[inline]

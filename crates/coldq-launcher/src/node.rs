@@ -15,7 +15,7 @@ use crate::http_server::serve_http;
 use crate::peer::{
     PEER_PREAMBLE, Peer, PeerRequest, Refusal, ReplyFuture, encode_reply, keep_connections_open, serve_peer,
 };
-use crate::placement::{Cell, LoadTracker, Scheduler};
+use crate::placement::{LoadTracker, Scheduler, Shard};
 use crate::status::Recorder;
 use crate::worker::Executor;
 
@@ -96,11 +96,11 @@ pub async fn run_launcher_node(args: LauncherArgs, get_store_status: StoreStatus
     let executor = Executor::start(context.clone(), &args, format_local_endpoint(bind_address))?;
     let dispatcher = Dispatcher::new(context.clone());
     let events = EventQueue::open(context.clone(), dispatcher.clone(), &common.data_directory.join("events"))?;
-    let cell = Cell::from_node_index(context.node_index, worker_node_count);
+    let shard = Shard::from_node_index(context.node_index, worker_node_count);
     let node = Arc::new(Node {
         invoke_api: InvokeApi::new(context.clone(), dispatcher, events.clone(), common.seed, get_store_status),
         events,
-        scheduler: Scheduler::new(cell, &context.profile.launcher, context.peers.clone()),
+        scheduler: Scheduler::new(shard, &context.profile.launcher, context.peers.clone()),
         load: LoadTracker::new(context.incarnation, context.health.clone())?,
         executor,
         context,
@@ -129,14 +129,14 @@ impl Node {
     fn handle_peer_request(&self, request: PeerRequest) -> Result<ReplyFuture, Refusal> {
         Ok(match request {
             PeerRequest::Ping => encode_reply(async {}),
-            // An impaired scheduler may see only a part of its cell.
+            // An impaired scheduler may see only a part of its shard.
             PeerRequest::Place(request)
                 if !request.accepts_impaired_nodes && self.context.health.get_state() != NodeState::Ready =>
             {
                 return Err(Refusal);
             }
             PeerRequest::Place(request) => encode_reply(self.scheduler.clone().place_worker(request)),
-            PeerRequest::GetCellLoad => encode_reply(self.scheduler.clone().get_cell_load()),
+            PeerRequest::GetShardLoad => encode_reply(self.scheduler.clone().get_shard_load()),
             PeerRequest::WatchLoad(known_version) => {
                 let load = self.load.clone();
                 encode_reply(async move { load.wait_for_change(known_version).await })

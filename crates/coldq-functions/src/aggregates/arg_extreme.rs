@@ -175,7 +175,7 @@ struct BestRow {
 }
 
 /// The rows of one batch, and the best rows that they may replace.
-struct Offer<'a> {
+struct CandidateRows<'a> {
     groups: &'a mut [BestRow],
     group_indices: &'a [usize],
     keys: &'a [i64],
@@ -183,7 +183,7 @@ struct Offer<'a> {
     is_max: bool,
 }
 
-impl Offer<'_> {
+impl CandidateRows<'_> {
     /// Returns the groups whose best row is now one of `rows`.
     fn offer_rows(
         self,
@@ -296,7 +296,7 @@ impl GroupsAccumulator for GroupedExtreme {
                 iterate_runs(group_indices).map(|run| ranking.find_best_in_run(run, keys, &own_comparator)).collect()
             }),
         };
-        let offer = Offer { groups, group_indices, keys, batch_index, is_max: ranking.variant.is_max };
+        let offer = CandidateRows { groups, group_indices, keys, batch_index, is_max: ranking.variant.is_max };
         let changed_groups = match candidates {
             Some(rows) => offer.offer_rows(rows.into_iter(), &mut wins_tie),
             None => offer.offer_rows(0..keys.len(), &mut wins_tie),

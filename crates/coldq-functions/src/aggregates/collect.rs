@@ -36,19 +36,21 @@ impl Definition for Collect {
     }
 
     fn create_grouped(&self, call: &AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
-        let (finish, value_type) = (Finish::from_call(call)?, call.expr_fields[0].data_type());
+        let (finalizer, value_type) = (Finalizer::from_call(call)?, call.expr_fields[0].data_type());
         // Only a list itself keeps NULLs.
-        Ok(match value_type.primitive_width().filter(|_| finish.kernel_name != "identity") {
-            Some(4) => Box::new(Collection { lists: Box::new(ValueLists::<Int32Type>::new(value_type)), finish }),
-            Some(8) => Box::new(Collection { lists: Box::new(ValueLists::<Int64Type>::new(value_type)), finish }),
-            Some(16) => Box::new(Collection { lists: Box::new(ValueLists::<Decimal128Type>::new(value_type)), finish }),
-            _ => Box::new(Collection { lists: Box::new(RowLists::new(value_type)), finish }),
+        Ok(match value_type.primitive_width().filter(|_| finalizer.kernel_name != "identity") {
+            Some(4) => Box::new(Collection { lists: Box::new(ValueLists::<Int32Type>::new(value_type)), finalizer }),
+            Some(8) => Box::new(Collection { lists: Box::new(ValueLists::<Int64Type>::new(value_type)), finalizer }),
+            Some(16) => {
+                Box::new(Collection { lists: Box::new(ValueLists::<Decimal128Type>::new(value_type)), finalizer })
+            }
+            _ => Box::new(Collection { lists: Box::new(RowLists::new(value_type)), finalizer }),
         })
     }
 
     fn create_single(&self, call: &AccumulatorArgs, _is_sliding: bool) -> Result<Box<dyn Accumulator>> {
         let lists = array_agg_udaf().accumulator(describe_list_call(call))?;
-        Ok(Box::new(Collection { lists, finish: Finish::from_call(call)? }))
+        Ok(Box::new(Collection { lists, finalizer: Finalizer::from_call(call)? }))
     }
 }
 
@@ -64,7 +66,7 @@ fn describe_list_call<'a>(call: &AccumulatorArgs<'a>) -> AccumulatorArgs<'a> {
 }
 
 #[derive(Debug)]
-struct Finish {
+struct Finalizer {
     is_keyed: bool,
     is_distinct: bool,
     kernel_name: String,
@@ -72,7 +74,7 @@ struct Finish {
     return_type: DataType,
 }
 
-impl Finish {
+impl Finalizer {
     fn from_call(call: &AccumulatorArgs) -> Result<Self> {
         let constants = call.exprs[1..].iter().map(|argument| get_constant(argument).cloned());
         match constants.collect::<Result<Vec<_>>>()?.as_slice() {
@@ -124,7 +126,7 @@ impl Finish {
 #[derive(Debug)]
 struct Collection<A> {
     lists: A,
-    finish: Finish,
+    finalizer: Finalizer,
 }
 
 pub(super) type Pieces = Box<dyn Iterator<Item = Result<ArrayRef>>>;
@@ -151,11 +153,11 @@ impl<A: GroupedLists> GroupsAccumulator for Collection<Box<A>> {
     }
 
     fn state(&mut self, emit_to: EmitTo) -> Result<Vec<ArrayRef>> {
-        self.lists.state(emit_to)?.into_iter().map(|lists| self.finish.shrink_lists(lists)).collect()
+        self.lists.state(emit_to)?.into_iter().map(|lists| self.finalizer.shrink_lists(lists)).collect()
     }
 
     fn evaluate(&mut self, emit_to: EmitTo) -> Result<ArrayRef> {
-        let pieces = self.lists.drain_pieces(emit_to, PIECE_VALUE_COUNT).map(|lists| self.finish.apply(lists?));
+        let pieces = self.lists.drain_pieces(emit_to, PIECE_VALUE_COUNT).map(|lists| self.finalizer.apply(lists?));
         let pieces = pieces.collect::<Result<Vec<_>>>()?;
         Ok(concat(&pieces.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)
     }
@@ -191,7 +193,7 @@ impl Accumulator for Collection<Box<dyn Accumulator>> {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        ScalarValue::try_from_array(&self.finish.apply(self.lists.evaluate()?.to_array()?)?, 0)
+        ScalarValue::try_from_array(&self.finalizer.apply(self.lists.evaluate()?.to_array()?)?, 0)
     }
 
     fn size(&self) -> usize {

@@ -26,8 +26,8 @@ pub(crate) enum PeerRequest {
     Ping,
     /// Replies `Result<Placement, ThrottleReason>`.
     Place(PlacementRequest),
-    /// Replies the workers per core of the receiver's cell, an `f64`.
-    GetCellLoad,
+    /// Replies the workers per core of the receiver's shard, an `f64`.
+    GetShardLoad,
     /// Replies `LoadReport` once the load differs from the given version.
     WatchLoad(Option<LoadVersion>),
     /// Replies `Option<Outcome>`: `None` if no process could be started.

@@ -1,15 +1,15 @@
 //! Chooses the machine for each worker and enforces the account's limits.
 //!
-//! The nodes are divided into about sqrt(n) cells. Each cell has a scheduler that places workers on its least loaded
-//! machine and owns the cell's share of the concurrency and scaling limits. Fronts use the cells in turn, and try the
+//! The nodes are divided into about sqrt(n) shards. Each shard has a scheduler that places workers on its least loaded
+//! machine and owns the shard's share of the concurrency and scaling limits. Fronts use the shards in turn, and try the
 //! others when one refuses, so the limits hold across the cluster and can also be reached.
 //!
 //! A scheduler has only soft state: any member becomes one when it is asked, by reading its members' load. So a
 //! scheduler's loss needs no election; fronts ask the next member.
 
-mod cell;
 mod load;
 mod scheduler;
+mod shard;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -20,13 +20,13 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-pub(crate) use self::cell::Cell;
 pub(crate) use self::load::{LoadTracker, LoadVersion, WorkerSlot};
 pub(crate) use self::scheduler::Scheduler;
+pub(crate) use self::shard::Shard;
 use crate::health::HealthMonitor;
 use crate::peer::{Peer, PeerRequest};
 
-/// From this size on, a front compares the load of two cells before it places a worker. That triples the calls to the
+/// From this size on, a front compares the load of two shards before it places a worker. That triples the calls to the
 /// schedulers and takes one worker off the busiest machine, which pays only with few workers per machine; see
 /// `journal/worker-placement.md`.
 const MIN_TWO_CHOICE_CLUSTER_SIZE: usize = 128;
@@ -66,7 +66,7 @@ pub(crate) struct PlacementClient {
     /// The nodes that run workers.
     peers: Arc<[Arc<Peer>]>,
     health: Arc<HealthMonitor>,
-    /// Cycles over the nodes, so that each cell is used in proportion to its size.
+    /// Cycles over the nodes, so that each shard is used in proportion to its size.
     request_count: AtomicUsize,
 }
 
@@ -79,53 +79,53 @@ impl PlacementClient {
     pub async fn place_worker(&self, mut request: PlacementRequest) -> Result<Placement, ThrottleReason> {
         let is_avoided = |&index: &usize| self.peers[index].is_suspected() || self.health.is_machine_impaired(index);
         request.avoided_nodes = (0..self.peers.len()).filter(is_avoided).collect();
-        match self.try_cells(&request).await {
+        match self.try_shards(&request).await {
             Err(ThrottleReason::NoCapacity) => {
-                self.try_cells(&PlacementRequest { accepts_impaired_nodes: true, ..request }).await
+                self.try_shards(&PlacementRequest { accepts_impaired_nodes: true, ..request }).await
             }
             result => result,
         }
     }
 
-    async fn try_cells(&self, request: &PlacementRequest) -> Result<Placement, ThrottleReason> {
-        // A repeated request returns to the cell of the failed placement, which then releases its reservation.
-        let first_cell = match request.failed_placements.last() {
-            Some(placement) => Cell::from_node_index(placement.node_index, self.peers.len()),
-            None => self.choose_cell().await,
+    async fn try_shards(&self, request: &PlacementRequest) -> Result<Placement, ThrottleReason> {
+        // A repeated request returns to the shard of the failed placement, which then releases its reservation.
+        let first_shard = match request.failed_placements.last() {
+            Some(placement) => Shard::from_node_index(placement.node_index, self.peers.len()),
+            None => self.choose_shard().await,
         };
         let request = PeerRequest::Place(request.clone());
         let mut reason = ThrottleReason::NoCapacity;
-        for cell in first_cell.list_all_from_self() {
-            match call_scheduler(self.list_schedulers(cell), &request).await.unwrap_or(Err(ThrottleReason::NoCapacity))
+        for shard in first_shard.list_all_from_self() {
+            match call_scheduler(self.list_schedulers(shard), &request).await.unwrap_or(Err(ThrottleReason::NoCapacity))
             {
                 Ok(placement) => return Ok(placement),
-                Err(cell_reason) => reason = reason.max(cell_reason),
+                Err(shard_reason) => reason = reason.max(shard_reason),
             }
         }
         Err(reason)
     }
 
-    async fn choose_cell(&self) -> Cell {
+    async fn choose_shard(&self) -> Shard {
         let node_count = self.peers.len();
-        let next_cell =
-            Cell::from_node_index(self.request_count.fetch_add(1, Ordering::Relaxed) % node_count, node_count);
+        let next_shard =
+            Shard::from_node_index(self.request_count.fetch_add(1, Ordering::Relaxed) % node_count, node_count);
         if node_count < MIN_TWO_CHOICE_CLUSTER_SIZE {
-            return next_cell;
+            return next_shard;
         }
-        let other_cell = Cell::from_node_index(rand::random_range(0..node_count), node_count);
+        let other_shard = Shard::from_node_index(rand::random_range(0..node_count), node_count);
         // A task outlives the comparison, so that this node learns of a silent scheduler.
-        let [next_load, other_load] = [next_cell, other_cell].map(|cell| {
-            let schedulers = self.list_schedulers(cell);
-            let call = tokio::spawn(async move { call_scheduler(schedulers, &PeerRequest::GetCellLoad).await });
+        let [next_load, other_load] = [next_shard, other_shard].map(|shard| {
+            let schedulers = self.list_schedulers(shard);
+            let call = tokio::spawn(async move { call_scheduler(schedulers, &PeerRequest::GetShardLoad).await });
             async { timeout(COMPARISON_TIMEOUT, call).await.ok().and_then(|load| load.ok()?).unwrap_or(f64::INFINITY) }
         });
         let (next_load, other_load) = join(next_load, other_load).await;
-        if other_load < next_load { other_cell } else { next_cell }
+        if other_load < next_load { other_shard } else { next_shard }
     }
 
     /// The highest index first, because clients tend to use the first nodes as their endpoint.
-    fn list_schedulers(&self, cell: Cell) -> Vec<Arc<Peer>> {
-        let mut node_indexes: Vec<_> = cell.list_members().rev().collect();
+    fn list_schedulers(&self, shard: Shard) -> Vec<Arc<Peer>> {
+        let mut node_indexes: Vec<_> = shard.list_members().rev().collect();
         node_indexes.sort_by_cached_key(|&node_index| self.health.is_machine_impaired(node_index));
         node_indexes.into_iter().map(|node_index| self.peers[node_index].clone()).collect()
     }

@@ -1,4 +1,4 @@
-//! The scheduler of one cell.
+//! The scheduler of one shard.
 //!
 //! A machine's load is its reported workers plus the reservations that it has not yet reported as used. A report
 //! replaces reservations by workers atomically, so no worker is missed or counted twice.
@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::load::LoadReport;
-use super::{Cell, Placement, PlacementRequest, ThrottleReason};
+use super::{Placement, PlacementRequest, Shard, ThrottleReason};
 use crate::front::FUNCTION_COUNT;
 use crate::peer::{Peer, PeerRequest};
 
@@ -63,7 +63,7 @@ impl Member {
 }
 
 /// The placement logic, free of I/O.
-struct CellState {
+struct ShardState {
     members: Vec<Member>,
     concurrency_limit: usize,
     /// One per function; empty if the profile has no scaling limit.
@@ -73,8 +73,8 @@ struct CellState {
     last_request_time: Instant,
 }
 
-impl CellState {
-    fn new(cell: Cell, profile: &LauncherProfile, now: Instant) -> Self {
+impl ShardState {
+    fn new(shard: Shard, profile: &LauncherProfile, now: Instant) -> Self {
         let create_member = |node_index| Member {
             node_index,
             status: MemberStatus::Unwatched,
@@ -83,12 +83,12 @@ impl CellState {
             unreported_time: None,
         };
         let scaling_buckets = profile.scaling.map(|limit| {
-            let capacity = cell.get_share(limit.burst_count as usize) as f64;
-            vec![TokenBucket::new(limit.refill_per_second * cell.get_fraction(), capacity, now); FUNCTION_COUNT]
+            let capacity = shard.get_share(limit.burst_count as usize) as f64;
+            vec![TokenBucket::new(limit.refill_per_second * shard.get_fraction(), capacity, now); FUNCTION_COUNT]
         });
         Self {
-            members: cell.list_members().map(create_member).collect(),
-            concurrency_limit: cell.get_share(profile.account_concurrency as usize),
+            members: shard.list_members().map(create_member).collect(),
+            concurrency_limit: shard.get_share(profile.account_concurrency as usize),
             scaling_buckets: scaling_buckets.unwrap_or_default(),
             next_member_index: 0,
             last_request_time: now,
@@ -100,7 +100,7 @@ impl CellState {
     }
 
     /// Returns the workers per core after one more placement: infinity if no machine can accept it.
-    fn get_cell_load(&self) -> f64 {
+    fn get_shard_load(&self) -> f64 {
         let core_count: usize = self.members.iter().filter_map(Member::get_core_count).sum();
         (self.count_workers() + 1) as f64 / core_count as f64
     }
@@ -156,13 +156,13 @@ impl CellState {
 
 pub(crate) struct Scheduler {
     peers: Arc<[Arc<Peer>]>,
-    state: Mutex<CellState>,
+    state: Mutex<ShardState>,
     member_changed: Notify,
 }
 
 impl Scheduler {
-    pub fn new(cell: Cell, profile: &LauncherProfile, peers: Arc<[Arc<Peer>]>) -> Arc<Self> {
-        let state = Mutex::new(CellState::new(cell, profile, Instant::now()));
+    pub fn new(shard: Shard, profile: &LauncherProfile, peers: Arc<[Arc<Peer>]>) -> Arc<Self> {
+        let state = Mutex::new(ShardState::new(shard, profile, Instant::now()));
         Arc::new(Self { peers, state, member_changed: Notify::new() })
     }
 
@@ -171,10 +171,10 @@ impl Scheduler {
         self.state.lock().place_worker(&request, Instant::now())
     }
 
-    /// Returns the cell's workers per core.
-    pub async fn get_cell_load(self: Arc<Self>) -> f64 {
+    /// Returns the shard's workers per core.
+    pub async fn get_shard_load(self: Arc<Self>) -> f64 {
         self.wait_for_first_reports().await;
-        self.state.lock().get_cell_load()
+        self.state.lock().get_shard_load()
     }
 
     async fn wait_for_first_reports(self: &Arc<Self>) {
@@ -185,7 +185,7 @@ impl Scheduler {
                 match self.watch_members(&mut state, now) {
                     Some(deadline) if deadline > now => deadline,
                     // A late report is no reason to refuse. Its call either succeeds or times out.
-                    Some(_) if state.get_cell_load().is_infinite() => now + FIRST_REPORT_TIMEOUT,
+                    Some(_) if state.get_shard_load().is_infinite() => now + FIRST_REPORT_TIMEOUT,
                     _ => return,
                 }
             };
@@ -194,7 +194,7 @@ impl Scheduler {
     }
 
     /// Starts the missing watches. Returns until when first reports are awaited, if any are outstanding.
-    fn watch_members(self: &Arc<Self>, state: &mut CellState, now: Instant) -> Option<Instant> {
+    fn watch_members(self: &Arc<Self>, state: &mut ShardState, now: Instant) -> Option<Instant> {
         state.last_request_time = now;
         let mut latest_deadline = None;
         for (member_index, member) in state.members.iter_mut().enumerate() {
@@ -259,9 +259,9 @@ mod tests {
         }
     }
 
-    /// Returns a cell whose machines have one core and no workers.
-    fn create_cell(cell: Cell, profile_name: &str, now: Instant) -> CellState {
-        let mut state = CellState::new(cell, &Profile::load(profile_name).unwrap().launcher, now);
+    /// Returns a shard whose machines have one core and no workers.
+    fn create_shard(shard: Shard, profile_name: &str, now: Instant) -> ShardState {
+        let mut state = ShardState::new(shard, &Profile::load(profile_name).unwrap().launcher, now);
         for member_index in 0..state.members.len() {
             state.apply_report(member_index, build_report(0, 1, Vec::new()));
         }
@@ -269,7 +269,7 @@ mod tests {
     }
 
     fn place_workers(
-        state: &mut CellState,
+        state: &mut ShardState,
         request_count: usize,
         function_index: usize,
         now: Instant,
@@ -281,7 +281,7 @@ mod tests {
     #[test]
     fn placement_equalizes_workers_per_core() {
         let now = Instant::now();
-        let mut state = create_cell(Cell::from_node_index(0, 3), "standard", now);
+        let mut state = create_shard(Shard::from_node_index(0, 3), "standard", now);
         state.apply_report(0, build_report(9, 1, Vec::new()));
         state.apply_report(1, build_report(0, 4, Vec::new()));
 
@@ -293,7 +293,7 @@ mod tests {
     #[test]
     fn unreachable_full_and_failed_machines_get_no_workers() {
         let now = Instant::now();
-        let mut state = create_cell(Cell::from_node_index(0, 3), "standard", now);
+        let mut state = create_shard(Shard::from_node_index(0, 3), "standard", now);
         state.members[0].status = MemberStatus::Unreachable;
         state.apply_report(1, LoadReport { has_capacity: false, ..build_report(0, 1, Vec::new()) });
         let failed_placements = place_workers(&mut state, 1, 0, now);
@@ -308,7 +308,7 @@ mod tests {
     #[test]
     fn impaired_and_avoided_machines_get_workers_only_if_the_front_accepts_them() {
         let now = Instant::now();
-        let mut state = create_cell(Cell::from_node_index(0, 2), "standard", now);
+        let mut state = create_shard(Shard::from_node_index(0, 2), "standard", now);
         state.apply_report(0, LoadReport { is_impaired: true, ..build_report(0, 1, Vec::new()) });
         let request = PlacementRequest { avoided_nodes: vec![1], ..Default::default() };
 
@@ -323,7 +323,7 @@ mod tests {
     #[test]
     fn machine_that_does_not_report_its_workers_is_chosen_last() {
         let now = Instant::now();
-        let mut state = create_cell(Cell::from_node_index(0, 2), "standard", now);
+        let mut state = create_shard(Shard::from_node_index(0, 2), "standard", now);
         let placements = place_workers(&mut state, 2, 0, now);
         state.apply_report(1, build_report(5, 1, vec![placements[1].reservation_id]));
         let later = now + 2 * OVERDUE_REPORT_AGE;
@@ -336,7 +336,7 @@ mod tests {
     #[test]
     fn a_worker_counts_once_from_its_reservation_to_its_exit() {
         let now = Instant::now();
-        let mut state = create_cell(Cell::from_node_index(0, 1), "throttled", now);
+        let mut state = create_shard(Shard::from_node_index(0, 1), "throttled", now);
         let placements = place_workers(&mut state, 30, 0, now);
         assert_eq!(placements.len(), 20);
 
@@ -348,22 +348,22 @@ mod tests {
     }
 
     #[test]
-    fn limits_hold_over_all_cells_of_a_large_cluster() {
+    fn limits_hold_over_all_shards_of_a_large_cluster() {
         let now = Instant::now();
-        let create_cells = |profile_name| -> Vec<_> {
-            Cell::from_node_index(0, 976)
+        let create_shards = |profile_name| -> Vec<_> {
+            Shard::from_node_index(0, 976)
                 .list_all_from_self()
-                .map(|cell| create_cell(cell, profile_name, now))
+                .map(|shard| create_shard(shard, profile_name, now))
                 .collect()
         };
-        let count_placements = |cells: &mut [CellState], function_index, now| -> usize {
-            cells.iter_mut().map(|state| place_workers(state, 100, function_index, now).len()).sum()
+        let count_placements = |shards: &mut [ShardState], function_index, now| -> usize {
+            shards.iter_mut().map(|state| place_workers(state, 100, function_index, now).len()).sum()
         };
-        assert_eq!(count_placements(&mut create_cells("throttled"), 0, now), 20);
-        let mut cells = create_cells("standard");
-        assert_eq!(count_placements(&mut cells, 0, now), 1000);
-        assert_eq!(count_placements(&mut cells, 1, now), 1000);
-        let refilled_count = count_placements(&mut cells, 0, now + Duration::from_secs(4));
-        assert!((400 - cells.len()..=400).contains(&refilled_count), "refilled_count={refilled_count}");
+        assert_eq!(count_placements(&mut create_shards("throttled"), 0, now), 20);
+        let mut shards = create_shards("standard");
+        assert_eq!(count_placements(&mut shards, 0, now), 1000);
+        assert_eq!(count_placements(&mut shards, 1, now), 1000);
+        let refilled_count = count_placements(&mut shards, 0, now + Duration::from_secs(4));
+        assert!((400 - shards.len()..=400).contains(&refilled_count), "refilled_count={refilled_count}");
     }
 }

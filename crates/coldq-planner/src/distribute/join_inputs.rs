@@ -1,4 +1,4 @@
-//! Spares a join with a small input the stage that would scan it, or the exchange of the large input.
+//! Replicates a small scan into each task of a join, or exchanges only the distinct keys of the large input.
 
 use std::sync::Arc;
 
@@ -37,7 +37,7 @@ pub(crate) fn has_deterministic_filter(scan: &TableScanExec) -> bool {
     !scan.get_filter().is_some_and(|filter| is_volatile(&filter))
 }
 
-fn is_tiny(scan: &TableScanExec) -> bool {
+fn is_within_replication_limit(scan: &TableScanExec) -> bool {
     scan.get_byte_count() <= MAX_REPLICATED_BYTES
         && scan.get_row_count() <= MAX_REPLICATED_ROW_COUNT
         && scan.get_splits().len() <= MAX_REPLICATED_SPLIT_COUNT
@@ -46,7 +46,7 @@ fn is_tiny(scan: &TableScanExec) -> bool {
 /// Returns a plan with which each task computes all rows of `plan` itself, if they are few and deterministic.
 pub(crate) fn replicate_plan(plan: &Plan) -> Result<Option<Plan>> {
     if let Some(ScanSource { scan, columns }) = ScanSource::detect(plan)? {
-        let is_replicable = is_tiny(&scan) && has_deterministic_filter(&scan);
+        let is_replicable = is_within_replication_limit(&scan) && has_deterministic_filter(&scan);
         let replicate_scan = || project_columns(Arc::new(scan.with_replicated_splits()), &columns, &plan.schema());
         return is_replicable.then(replicate_scan).transpose();
     }
