@@ -1,6 +1,7 @@
 """A short run of `checks.promises`, and altered copies of its record that the verification must reject."""
 
 import copy
+import signal
 from dataclasses import replace
 
 import pyarrow as pa
@@ -22,7 +23,13 @@ OPTIONS = RunOptions(
     archive_quote_count=80_000,
 )
 # These detect a hang on a loaded machine. The full run applies the documented limits.
-LIMITS = TimeLimits(deadline_tolerance_seconds=60, download_seconds=60, worker_stop_seconds=30, failover_seconds=30)
+LIMITS = TimeLimits(
+    deadline_tolerance_seconds=60,
+    download_seconds=60,
+    worker_stop_seconds=30,
+    failover_seconds=30,
+    overloaded_excess_cost_seconds=60,
+)
 
 
 def find_answered_query(record):
@@ -135,6 +142,38 @@ def leave_batches_unsorted(record, _):
     record.unsorted_batch_indices = [write.batch_index for write in record.table_writes]
 
 
+def find_confirmed_insertion(record):
+    commands = [write.command for write in record.table_writes if write.kind == WriteKind.INSERT]
+    return next(command for command in commands if command.exit_code == 0)
+
+
+def store_failed_insertion(record, _):
+    find_confirmed_insertion(record).exit_code = 1
+
+
+def abort_writer(record, _):
+    find_confirmed_insertion(record).exit_code = -signal.SIGABRT
+
+
+def miss_write_deadline(record, _):
+    find_confirmed_insertion(record).end_time += OPTIONS.timeout_seconds + LIMITS.download_seconds
+
+
+def read_stale_version(record, _):
+    insertion = find_confirmed_insertion(record)
+    start_time = insertion.end_time + 1
+    record.batch_reads.append(replace(insertion, start_time=start_time, end_time=start_time, stdout=""))
+
+
+def exceed_cost_limit(record, _):
+    probe = record.cost_probes[0]
+    probe.metered_dollars, probe.active_seconds = 2 * probe.max_dollars, 3 * LIMITS.overloaded_excess_cost_seconds
+
+
+def exceed_invocation_bound(record, _):
+    record.cost_probes[0].invocation_count = 1_000
+
+
 ALTERATIONS = {
     lose_row: "answer",
     double_row: "answer",
@@ -157,6 +196,12 @@ ALTERATIONS = {
     double_exported_files: "table-write",
     lose_exported_files: "table-write",
     leave_batches_unsorted: "table-write",
+    store_failed_insertion: "table-write",
+    abort_writer: "error",
+    miss_write_deadline: "deadline",
+    read_stale_version: "table-write",
+    exceed_cost_limit: "cost-limit",
+    exceed_invocation_bound: "cost-limit",
 }
 
 

@@ -11,7 +11,15 @@ from pathlib import Path
 
 from checks.promises.record import Record, Scenario, load_record, save_record
 from checks.promises.recording import RunOptions, record_run
-from checks.promises.verification import TimeLimits, Verifier, calculate_success_rate, describe_query, is_failed
+from checks.promises.verification import (
+    TimeLimits,
+    Verifier,
+    calculate_success_rate,
+    describe_query,
+    is_failed,
+    list_other_failures,
+)
+from checks.promises.workload import WIDE_WORKER_COUNTS
 from harness.process import CACHE_DIRECTORY
 
 # Sized so that the runs take about equally long.
@@ -41,6 +49,12 @@ def summarize_record(record: Record) -> dict[str, object]:
         "default_cost_model_query_count": sum(query.uses_default_cost_model for query in record.queries),
         "decision_query_count": count_queries_with_stage(record, "deci"),
         "pruned_join_query_count": count_queries_with_stage(record, "prune"),
+        "relay_query_count": count_queries_with_stage(record, "relay"),
+        "wide_query_count": sum(query.max_consumer_task_count >= WIDE_WORKER_COUNTS[0] for query in record.queries),
+        "fragmented_table_add_count": len(record.fragmented_table_adds),
+        "batch_read_exit_codes": Counter(command.exit_code for command in record.batch_reads),
+        "cost_probe_excess_seconds": [round(probe.calculate_excess_seconds(), 1) for probe in record.cost_probes],
+        "cost_probe_invocation_counts": [probe.invocation_count for probe in record.cost_probes],
         "table_write_exit_codes": Counter(f"{write.kind}={write.command.exit_code}" for write in record.table_writes),
         "stored_batch_count": len(record.batch_checksums),
         "index_recovery_wait_count": sum(bool(fault.recovery_waits) for fault in record.node_faults),
@@ -62,9 +76,8 @@ def check_profile(options: RunOptions, directory: Path, is_recorded: bool) -> bo
     lines = [json.dumps({**summarize_record(record), "violation_count": len(violations)})]
     for query in filter(is_failed, record.queries):
         lines.append(f"{record.profile}: failed: {describe_query(query)}: {query.get_reporting_command().stderr!r}")
-    for write in record.table_writes:
-        if write.command.exit_code > 0:
-            lines.append(f"{record.profile}: failed: {write.kind} {write.batch_index}: {write.command.stderr!r}")
+    for command in list_other_failures(record):
+        lines.append(f"{record.profile}: failed: {command.arguments}: {command.stderr!r}")
     lines += [f"{record.profile}: VIOLATION ({violation.check}): {violation.description}" for violation in violations]
     print("\n".join(lines), flush=True)
     return not violations
@@ -97,6 +110,13 @@ def main() -> None:
     parser.add_argument("--analysts", type=int, help=f"concurrent queries (default: {ANALYST_COUNTS})")
     parser.add_argument("--nodes", type=int, default=RunOptions.node_count, help="store nodes; erasure coding needs 12")
     parser.add_argument("--index-outages", action="store_true", help="also restart index nodes while a peer is paused")
+    parser.add_argument("--partitions", action="store_true", help="also disconnect nodes from some of their peers")
+    parser.add_argument(
+        "--wide-share",
+        type=float,
+        default=RunOptions.wide_query_share,
+        help="further queries on 33 to 64 workers, as a multiple of --queries (default: %(default)s)",
+    )
     parser.add_argument("--verify-only", action="store_true", help="check the records in --directory again")
     arguments = parser.parse_args()
     if arguments.queries is not None and arguments.queries < len(Scenario):
@@ -115,6 +135,8 @@ def main() -> None:
                     default_cost_model_share=arguments.default_cost_model_share,
                     node_count=arguments.nodes,
                     has_index_outages=arguments.index_outages,
+                    has_partitions=arguments.partitions,
+                    wide_query_share=arguments.wide_share,
                 ),
                 arguments.directory.resolve() / f"{profile}-{arguments.seed}",
                 arguments.verify_only,

@@ -1,6 +1,7 @@
 """Kills, pauses and wipes the nodes of a local cloud, one at a time, which is the documented tolerance.
 
 An optional fault exceeds it: an index node restarts while another is paused, so their groups must wait.
+Another optional fault is a partial partition: one node's connections to some of its peers get no response.
 """
 
 import itertools
@@ -9,11 +10,12 @@ import os
 import select
 import shutil
 import signal
+import socket
 import subprocess
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -26,6 +28,10 @@ from harness.process import build_environment, wait_until
 ROLES = ("index", "store", "launcher")
 ACTIONS = ("kill", "pause", "wipe", "restore-old-disk")
 INDEX_OUTAGE_ACTION = "restart-with-paused-peer"
+PARTITION_ACTION = "partial-partition"
+PARTITION_SECONDS = 12
+STALL_SECONDS = 2
+STALL_GAP_SECONDS = 0.2
 RECOVERY_TIMEOUT_SECONDS = 120
 # The store does not report pending repairs, so they count as finished once their number is constant for this long.
 REPAIR_SETTLE_SECONDS = 3
@@ -101,6 +107,30 @@ class NodeController:
         fault.outage_seconds = time.time() - fault.stop_times[0]
         fault.recovery_waits = (json.loads(process.stdout or "{}").get("store") or {}).get("index_recovery_waits", [])
 
+    def inject_partition(self, node: dict[str, Any], random: Random) -> list[float]:
+        """Restarts `node` with a silent listener's address for two peers, and later as before. Returns both times."""
+        command, stop_times = node["command"], []
+        roles = (node["role"], "index" if node["role"] == "store" else "store")
+        with socket.create_server(("127.0.0.1", 0), backlog=4096) as listener:
+            partitioned_command, silent_address = command, f"127.0.0.1:{listener.getsockname()[1]}"
+            for role in roles:
+                peer = random.choice([peer for peer in self.nodes if peer["role"] == role and peer is not node])
+                address = peer["endpoint"].removeprefix("http://")
+                partitioned_command = [argument.replace(address, silent_address) for argument in partitioned_command]
+            for node["command"], duration_seconds in ((partitioned_command, PARTITION_SECONDS), (command, 0)):
+                stop_times += self.inject_fault(node, "kill", 0)
+                time.sleep(duration_seconds)
+        return stop_times
+
+    def stall_store_nodes(self, stop: threading.Event) -> None:
+        """Pauses all store nodes for most of the time, so that every request takes seconds."""
+        while not stop.wait(STALL_GAP_SECONDS):
+            with ExitStack() as pauses:
+                for node in self.nodes:
+                    if node["role"] == "store":
+                        pauses.enter_context(self.pause_node(node))
+                time.sleep(STALL_SECONDS)
+
     def get_repair_count(self) -> int | None:
         """Returns the number of repaired blocks, or None unless every node is reachable and ready."""
         process = self.cloud.run_command("cloud", "status", "--json", check=False)
@@ -120,8 +150,16 @@ class NodeController:
         time.sleep(REPAIR_SETTLE_SECONDS)
         return repair_count == self.get_repair_count()
 
+    def wait_for_recovery(self) -> None:
+        wait_until(self.is_recovered, "all nodes are ready", RECOVERY_TIMEOUT_SECONDS, 0.5)
+
     def inject_faults(
-        self, random: Random, faults: list[NodeFault], has_index_outages: bool, stop: threading.Event
+        self,
+        random: Random,
+        faults: list[NodeFault],
+        has_index_outages: bool,
+        has_partitions: bool,
+        stop: threading.Event,
     ) -> None:
         """Cycles through all pairs of a role and an action. It ends at a node that does not recover."""
         pairs = list(itertools.product(ROLES, ACTIONS))
@@ -129,16 +167,21 @@ class NodeController:
         if has_index_outages:
             for position in (1, 5, 9):
                 pairs.insert(position, ("index", INDEX_OUTAGE_ACTION))
+        if has_partitions:
+            for position, role in zip((0, 3, 6), random.sample(ROLES, len(ROLES)), strict=True):
+                pairs.insert(position, (role, PARTITION_ACTION))
         for role, action in itertools.cycle(pairs):
             node = random.choice([node for node in self.nodes if node["role"] == role])
             fault = NodeFault(action, Path(node["data_directory"]).name)
             faults.append(fault)
             if action == INDEX_OUTAGE_ACTION:
                 self.inject_index_outage(node, fault)
+            elif action == PARTITION_ACTION:
+                fault.stop_times = self.inject_partition(node, random)
             else:
                 fault.stop_times = self.inject_fault(node, action, random.uniform(0.5, 8))
             try:
-                wait_until(self.is_recovered, "all nodes are ready", RECOVERY_TIMEOUT_SECONDS, 0.5)
+                self.wait_for_recovery()
             except TimeoutError:
                 fault.is_recovered = False
                 return

@@ -6,7 +6,9 @@ from enum import StrEnum
 from pathlib import Path
 from typing import Any
 
-RECORD_FORMAT_VERSION = 4
+RECORD_FORMAT_VERSION = 5
+CANCELLED_EXIT_CODE = 130
+KILLED_EXIT_CODE = -9
 
 
 class Scenario(StrEnum):
@@ -39,6 +41,9 @@ class Command:
     other_file_names: list[str] = field(default_factory=list)
     """Anything else in the directory of `--output`."""
 
+    def has_explicit_error(self) -> bool:
+        return self.exit_code in (1, CANCELLED_EXIT_CODE) and "error: " in self.stderr and "panicked" not in self.stderr
+
 
 @dataclass
 class Query:
@@ -65,6 +70,8 @@ class Query:
     """Whether a committed attempt had several pieces. It is recorded only for attached queries on the archive."""
     stage_labels: list[str] = field(default_factory=list)
     """Of the stages that committed a task. It is recorded only for attached queries."""
+    max_consumer_task_count: int = 0
+    """Of those stages, the widest that scans nothing."""
 
     def get_reporting_command(self) -> Command:
         """Returns the command that told the user the outcome."""
@@ -99,6 +106,7 @@ class TableWrite:
     kind: WriteKind
     batch_index: int
     command: Command
+    is_kill_planned: bool
 
 
 @dataclass
@@ -126,12 +134,33 @@ class StopProbe:
 
 
 @dataclass
+class CostProbe:
+    """A long query that reached its cost limit while no other query ran."""
+
+    is_store_stalled: bool
+    worker_count: int
+    max_dollars: float
+    command: Command
+    metered_dollars: float
+    invocation_count: int
+    active_seconds: float
+    """From the first spawn to the last exit of the workers that were not paused."""
+
+    def calculate_excess_seconds(self) -> float:
+        """Returns the cost above the limit, as seconds at the query's mean rate of spending."""
+        return self.active_seconds * (1 - self.max_dollars / self.metered_dollars)
+
+
+@dataclass
 class Record:
     profile: str
     seed: int
     queries: list[Query] = field(default_factory=list)
     writes: list[Write] = field(default_factory=list)
     table_writes: list[TableWrite] = field(default_factory=list)
+    batch_reads: list[Command] = field(default_factory=list)
+    """Queries for the checksums of the inserted batches, during the writes."""
+    fragmented_table_adds: list[Command] = field(default_factory=list)
     batch_checksums: list[tuple[int, ...]] = field(default_factory=list)
     """Of the written tables, after the restart. The first element is the batch's index."""
     unsorted_batch_indices: list[int] = field(default_factory=list)
@@ -140,6 +169,7 @@ class Record:
     """The files that `COPY` left, downloaded after the restart, by batch index."""
     node_faults: list[NodeFault] = field(default_factory=list)
     stop_probes: list[StopProbe] = field(default_factory=list)
+    cost_probes: list[CostProbe] = field(default_factory=list)
     garbage_collections: list[Command] = field(default_factory=list)
     worker_fault_counts: dict[str, int] = field(default_factory=dict)
     remaining_worker_count: int = 0

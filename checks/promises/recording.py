@@ -8,19 +8,22 @@ from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
-from checks.promises import archive, table_writes, tables
+from checks.promises import archive, fragmented_table, table_writes, tables
 from checks.promises.client import read_history
+from checks.promises.cost_probe import run_cost_probe
 from checks.promises.node_faults import NodeController, control_nodes
 from checks.promises.record import Query, Record, Scenario
 from checks.promises.stop_probe import STOP_METHODS, run_stop_probe
 from checks.promises.users import Users
-from checks.promises.workload import DEFAULT_TIMEOUT_SECONDS, draw_queries
+from checks.promises.workload import DEFAULT_TIMEOUT_SECONDS, draw_queries, insert_wide_queries
 from harness.cloud import Cloud, start_cloud
 from harness.process import wait_until
 
 WRITE_INTERVAL_SECONDS = 6
 GARBAGE_COLLECTION_INTERVAL_SECONDS = 5
 RETRIEVAL_THREAD_COUNT = 16
+FRAGMENTED_TABLE_QUERY_SHARE = 0.02
+COST_PROBE_WORKER_COUNT = 40
 WORKER_FAULT_NAMES = ("crash_count", "pause_count", "duplicate_count", "slow_worker_count", "throttle_count")
 
 
@@ -39,6 +42,9 @@ class RunOptions:
     default_cost_model_share: float = 0.2
     node_count: int = 3
     has_index_outages: bool = False
+    has_partitions: bool = False
+    wide_query_share: float = 0.02
+    """Queries on 33 to 64 workers, in addition to `query_count`."""
 
 
 def record_run(options: RunOptions, directory: Path) -> Record:
@@ -48,11 +54,17 @@ def record_run(options: RunOptions, directory: Path) -> Record:
     archive_query_count = math.ceil(options.archive_query_share * options.query_count)
     archive_random = Random(f"{options.seed} {options.profile} archive")
     archive.insert_queries(archive_random, record.queries, archive_query_count, options.timeout_seconds)
+    insertion_random = Random(f"{options.seed} {options.profile} insertions")
+    wide_query_count = int(options.wide_query_share * options.query_count)
+    insert_wide_queries(insertion_random, record.queries, wide_query_count, options.timeout_seconds)
+    fragmented_query_count = math.ceil(FRAGMENTED_TABLE_QUERY_SHARE * options.query_count)
+    fragmented_table.insert_queries(insertion_random, record.queries, fragmented_query_count, options.timeout_seconds)
     cost_model_random = Random(f"{options.seed} {options.profile} cost model")
     for query in record.queries:
         query.uses_default_cost_model = cost_model_random.random() < options.default_cost_model_share
     tables.write_table_files(directory, options.seed)
     archive.write_table_files(directory, options.seed, options.archive_quote_count)
+    fragmented_table.write_table_files(directory, options.seed)
     cloud_directory = directory / "cloud"
 
     with (
@@ -67,6 +79,10 @@ def record_run(options: RunOptions, directory: Path) -> Record:
             worker_count = min(random.randrange(2, 16), options.max_worker_count)
             method = STOP_METHODS[index % len(STOP_METHODS)]
             record.stop_probes.append(run_stop_probe(cloud, method, worker_count, random.uniform(0, 2)))
+        for is_store_stalled in (False, True):
+            wait_until(lambda: cloud.get_status()["running_worker_count"] == 0, "no paused worker is left", 180, 0.5)
+            worker_count = min(COST_PROBE_WORKER_COUNT, options.max_worker_count)
+            record.cost_probes.append(run_cost_probe(controller, worker_count, is_store_stalled))
         run_load(users, controller, options, random)
         table_writes.wait_for_unconfirmed_writes(cloud)
         record_leftovers(cloud, record)
@@ -92,8 +108,16 @@ def run_load(users: Users, controller: NodeController, options: RunOptions, rand
         ]
         futures.append(background.submit(users.run_garbage_collector, GARBAGE_COLLECTION_INTERVAL_SECONDS, stop))
         futures.append(
-            background.submit(controller.inject_faults, random, record.node_faults, options.has_index_outages, stop)
+            background.submit(
+                controller.inject_faults,
+                random,
+                record.node_faults,
+                options.has_index_outages,
+                options.has_partitions,
+                stop,
+            )
         )
+        futures.append(background.submit(table_writes.run_reader, users.cloud, record, options.timeout_seconds, stop))
         futures += [
             background.submit(table_writes.run_writer, users.cloud, record, index, options.timeout_seconds, stop)
             for index in range(table_writes.WRITER_COUNT)

@@ -15,15 +15,26 @@ from harness.process import wait_until
 STOP_METHODS = ("interrupt", "cancel")
 
 
+def list_invocations(cloud: Cloud, start_unix_ms: int) -> list[dict[str, Any]]:
+    return list(cloud.get_status("--invocations", "--since-unix-ms", start_unix_ms)["invocations"])
+
+
+def wait_for_worker_exits(cloud: Cloud, start_unix_ms: int) -> None:
+    """A worker that is still running stays in the record without an exit time, which the verification reports."""
+
+    def have_workers_exited() -> bool:
+        return all(item["is_paused"] or item.get("exit_unix_ms") for item in list_invocations(cloud, start_unix_ms))
+
+    with suppress(TimeoutError):
+        wait_until(have_workers_exited, "the workers have exited", 60, 0.5)
+
+
 def run_stop_probe(cloud: Cloud, method: str, worker_count: int, delay_seconds: float) -> StopProbe:
     start_unix_ms, stop_time = int(time.time() * 1000), 0.0
 
-    def list_invocations() -> list[dict[str, Any]]:
-        return list(cloud.get_status("--invocations", "--since-unix-ms", start_unix_ms)["invocations"])
-
     def stop_query(process: subprocess.Popen[str], query_id: str) -> None:
         nonlocal stop_time
-        wait_until(list_invocations, "a worker is spawned")
+        wait_until(lambda: list_invocations(cloud, start_unix_ms), "a worker is spawned")
         time.sleep(delay_seconds)
         stop_time = time.time()
         if method == "interrupt":
@@ -31,12 +42,7 @@ def run_stop_probe(cloud: Cloud, method: str, worker_count: int, delay_seconds: 
         else:
             record_command(cloud, "cancel", query_id)
 
-    def have_workers_exited() -> bool:
-        return all(invocation["is_paused"] or invocation.get("exit_unix_ms") for invocation in list_invocations())
-
     arguments = ["--workers", str(worker_count), "--timeout", "120s"]
     command = record_command(cloud, "query", LONG_RUNNING_SQL, *arguments, on_launch=stop_query)
-    # A worker that is still running stays in the record without an exit time, which the verification reports.
-    with suppress(TimeoutError):
-        wait_until(have_workers_exited, "the workers have exited", 60, 0.5)
-    return StopProbe(method, stop_time, command.exit_code, list_invocations())
+    wait_for_worker_exits(cloud, start_unix_ms)
+    return StopProbe(method, stop_time, command.exit_code, list_invocations(cloud, start_unix_ms))

@@ -14,7 +14,7 @@ from random import Random
 from duckdb import DuckDBPyConnection
 
 from checks.promises.client import read_history, record_command
-from checks.promises.record import Record, TableWrite, WriteKind
+from checks.promises.record import Command, Record, TableWrite, WriteKind
 from harness.cloud import Cloud
 
 CATALOG_NAME = "table-writes"
@@ -23,6 +23,8 @@ EXPORT_PREFIX = "exports/"
 WRITER_COUNT = 2
 KIND_WEIGHTS = {WriteKind.INSERT: 4, WriteKind.CREATE: 1, WriteKind.COPY: 2, WriteKind.OPTIMIZE: 1}
 KILL_PROBABILITY = 0.2
+VERSION_RETENTIONS = ("0s", "10s")
+"""Of each writer's `gc`."""
 CHECKSUM_SQL = "SELECT batch, count(*) AS n, sum(id) AS ids, sum(id * position) AS positions FROM {source} GROUP BY 1"
 UNSORTED_BATCHES_SQL = (
     "SELECT DISTINCT batch FROM batches QUALIFY id < lag(id) OVER (PARTITION BY batch ORDER BY rowid)"
@@ -72,10 +74,17 @@ def run_writer(cloud: Cloud, record: Record, writer_index: int, timeout_seconds:
         arguments = build_write_arguments(cloud, kind, batch_index, random)
         action = partial(kill_client, random.uniform(0, 3)) if is_killed else None
         command = record_command(cloud, *arguments, "--timeout", f"{timeout_seconds:g}s", on_launch=action)
-        record.table_writes.append(TableWrite(kind, batch_index, command))
-        record.garbage_collections.append(record_command(cloud, "gc"))
+        record.table_writes.append(TableWrite(kind, batch_index, command, is_killed))
+        retention = VERSION_RETENTIONS[writer_index]
+        record.garbage_collections.append(record_command(cloud, "gc", "--version-retention", retention))
         if stop.wait(random.uniform(0, 2)) and not first_kinds:
             return
+
+
+def run_reader(cloud: Cloud, record: Record, timeout_seconds: float, stop: threading.Event) -> None:
+    arguments = ["query", CHECKSUM_SQL.format(source="batches"), "--timeout", f"{timeout_seconds:g}s"]
+    while not stop.wait(1):
+        record.batch_reads.append(record_command(cloud.with_catalog(CATALOG_NAME), *arguments))
 
 
 def wait_for_unconfirmed_writes(cloud: Cloud) -> None:
@@ -120,15 +129,42 @@ def check_order(optimization: TableWrite, record: Record) -> Iterator[str]:
             yield f"batch {write.batch_index} is not sorted after `table optimize`"
 
 
+def calculate_checksums(batch_index: int, connection: DuckDBPyConnection) -> list[tuple[int, ...]]:
+    return connection.sql(CHECKSUM_SQL.format(source=f"({build_batch_sql(batch_index)})")).fetchall()
+
+
 def check_batch(write: TableWrite, record: Record, connection: DuckDBPyConnection) -> Iterator[str]:
-    """A confirmed batch is stored exactly once. Any other is stored exactly once or not at all."""
-    expected = connection.sql(CHECKSUM_SQL.format(source=f"({build_batch_sql(write.batch_index)})")).fetchall()
+    """A confirmed batch is stored exactly once, a failed one not at all, and that of a killed client either way."""
+    expected = [] if write.command.exit_code > 0 else calculate_checksums(write.batch_index, connection)
     actual = [checksum for checksum in record.batch_checksums if checksum[0] == write.batch_index]
     if actual != expected and (actual or write.command.exit_code == 0):
         yield f"a write with exit_code={write.command.exit_code} has the checksums {actual}, expected {expected}"
 
 
+def check_read(read: Command, record: Record, checksums: dict[int, list[tuple[int, ...]]]) -> Iterator[str]:
+    """A read has whole batches, and all that were confirmed. Only files superseded during it may be deleted."""
+    started_writes = [write for write in record.table_writes if write.command.start_time < read.end_time]
+    if read.exit_code != 0:
+        kinds = {write.kind for write in started_writes if write.command.end_time > read.start_time}
+        if "was deleted" in read.stderr and WriteKind.OPTIMIZE not in kinds:
+            yield f"a read of the latest version failed: {read.stderr!r}"
+        return
+    rows = sorted(tuple(map(int, line.split(","))) for line in read.stdout.splitlines()[1:])
+    expected_rows, read_indices = [], {row[0] for row in rows}
+    for write in started_writes:
+        is_confirmed = write.command.exit_code == 0 and write.command.end_time < read.start_time
+        if write.kind == WriteKind.INSERT and (is_confirmed or write.batch_index in read_indices):
+            expected_rows += checksums[write.batch_index]
+    if rows != sorted(expected_rows):
+        yield f"the read at {read.start_time:.1f} has the checksums {rows}, expected {sorted(expected_rows)}"
+    if lost_rows := set(rows) - set(record.batch_checksums):
+        yield f"the read at {read.start_time:.1f} has the checksums {lost_rows}, which the final version lacks"
+
+
 def check_writes(record: Record, directory: Path, connection: DuckDBPyConnection) -> Iterator[str]:
+    checksums = {write.batch_index: calculate_checksums(write.batch_index, connection) for write in record.table_writes}
+    for read in record.batch_reads:
+        yield from check_read(read, record, checksums)
     for write in record.table_writes:
         if write.kind == WriteKind.COPY:
             paths = [str(directory / path) for path in record.export_paths.get(write.batch_index, [])]

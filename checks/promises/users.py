@@ -12,7 +12,7 @@ from random import Random
 
 from botocore.exceptions import BotoCoreError, ClientError
 
-from checks.promises import archive, table_writes, tables
+from checks.promises import archive, fragmented_table, table_writes, tables
 from checks.promises.client import LaunchCallback, find_query_id, record_command, record_command_with_output
 from checks.promises.record import Command, Query, Record, Scenario, Write
 from harness.cloud import Cloud
@@ -57,6 +57,8 @@ class Users:
         for table_name, table_directory in archive.get_table_directories(self.directory).items():
             for path in table_directory.iterdir():
                 self.upload_file(f"{table_name}/{path.name}", path.read_bytes())
+        fragmented_directory = fragmented_table.get_table_directory(self.directory)
+        retry_request(lambda: self.cloud.upload_directory(fragmented_directory, f"data/{fragmented_table.TABLE_NAME}"))
         archive_urls = {name: self.get_table_url(name) for name in archive.TABLE_NAMES}
         self.cloud.with_catalog(archive.CATALOG_NAME).add_tables(archive_urls)
         table_writes.create_catalog(self.cloud, archive_urls[table_writes.SOURCE_TABLE_NAME])
@@ -99,6 +101,9 @@ class Users:
                 action(process, query_id)
 
         cloud, arguments = self.get_query_cloud(query), build_query_arguments(query)
+        if (query.catalog_name or "").startswith(table_name := fragmented_table.TABLE_NAME):
+            command = record_command(cloud, "table", "add", table_name, self.get_table_url(table_name))
+            self.record.fragmented_table_adds.append(command)
         if query.scenario in (Scenario.DETACHED, Scenario.ABANDONED):
             query.submission = record_command(cloud, *arguments, "--detach")
             query.query_id = query.submission.stdout.strip() or None
@@ -117,7 +122,10 @@ class Users:
             if statistics_path.exists():
                 statistics = json.loads(statistics_path.read_text())
                 query.has_split_task = any(attempt["kind"] == "piece" for attempt in statistics["attempts"])
-                query.stage_labels = [stage["label"] for stage in statistics["stages"] if stage["reported_task_count"]]
+                stages = [stage for stage in statistics["stages"] if stage["reported_task_count"]]
+                query.stage_labels = [stage["label"] for stage in stages]
+                task_counts = [stage["task_count"] for stage in stages if "scan" not in stage["label"]]
+                query.max_consumer_task_count = max(task_counts, default=0)
         if query.scenario in (Scenario.DETACHED, Scenario.KILLED_CLIENT):
             time.sleep(random.uniform(0, 1))
             query.retrieval = self.retrieve_result(query, "result")

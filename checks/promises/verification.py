@@ -9,14 +9,12 @@ from pathlib import Path
 import pyarrow as pa
 from pyarrow import parquet
 
-from checks.promises import archive, table_writes, tables
-from checks.promises.record import Command, Query, Record, Scenario
+from checks.promises import archive, fragmented_table, table_writes, tables
+from checks.promises.record import CANCELLED_EXIT_CODE, KILLED_EXIT_CODE, Command, Query, Record, Scenario, WriteKind
 from harness.comparison import assert_tables_equal
 from harness.reference import Reference, find_ordered_columns
 
 MIN_SUCCESS_RATES = {"standard": 0.999, "reused": 0.999, "chaos": 0.99}
-CANCELLED_EXIT_CODE = 130
-KILLED_EXIT_CODE = -9
 # A client tries to commit a timeout during the last second before its deadline.
 TIMEOUT_COMMIT_SECONDS = 1
 TIMEOUT_PATTERN = re.compile(r"timed out|timeout|deadline")
@@ -32,6 +30,9 @@ class TimeLimits:
     worker_stop_seconds: float = 2
     failover_seconds: float = 2
     """From the loss of one index or store node until the store serves every key again."""
+    excess_cost_seconds: float = 3
+    overloaded_excess_cost_seconds: float = 15
+    """Both are 1.5 times the documented approximate spending above a cost limit."""
 
 
 @dataclass(frozen=True)
@@ -67,7 +68,9 @@ def describe_query(query: Query) -> str:
 class Verifier:
     def __init__(self, record: Record, directory: Path, limits: TimeLimits) -> None:
         self.record, self.directory, self.limits = record, directory, limits
-        self.connection = Reference(archive.get_table_directories(directory), {"threads": 2}).connection
+        table_directories = archive.get_table_directories(directory)
+        table_directories[fragmented_table.TABLE_NAME] = fragmented_table.get_table_directory(directory)
+        self.connection = Reference(table_directories, {"threads": 2}).connection
         self.file_counts = {
             version: {name: tables.decode_file_counts(name, row_count) for name, row_count in row_counts.items()}
             for version, row_counts in record.version_row_counts.items()
@@ -94,6 +97,9 @@ class Verifier:
             Violation("table-write", text)
             for text in table_writes.check_writes(self.record, self.directory, self.connection)
         ]
+        violations += [Violation("error", text) for text in self.check_other_errors()]
+        violations += [Violation("deadline", text) for text in self.check_write_deadlines()]
+        violations += [Violation("cost-limit", text) for text in self.check_cost_probes()]
         violations += [Violation("worker-stop", text) for text in self.check_worker_stops()]
         violations += [Violation("scratch", f"{key} remains after gc") for key in self.record.scratch_keys]
         for fault in self.record.node_faults:
@@ -235,8 +241,7 @@ class Verifier:
             is_killed = query.scenario == Scenario.KILLED_CLIENT and command.exit_code == KILLED_EXIT_CODE
             if command.exit_code == 0 or is_killed:
                 continue
-            is_explicit = command.exit_code in (1, CANCELLED_EXIT_CODE) and "error: " in command.stderr
-            if not is_explicit or "panicked" in command.stderr:
+            if not command.has_explicit_error():
                 yield f"exit_code={command.exit_code} without an explicit error: {command.stderr!r}"
             elif UNKNOWN_OUTCOME_PATTERN.search(command.stderr):
                 if not self.is_store_failing_over(command.end_time):
@@ -247,6 +252,31 @@ class Verifier:
                     yield f"the error {command.stderr!r} lacks {query.expected_error!r}"
             elif query.scenario == Scenario.SHORT_TIMEOUT and not TIMEOUT_PATTERN.search(command.stderr):
                 yield f"the error {command.stderr!r} does not name the timeout"
+
+    def check_other_errors(self) -> Iterator[str]:
+        for command in list_other_failures(self.record):
+            if not command.has_explicit_error():
+                yield f"{command.arguments} has exit_code={command.exit_code} and no explicit error: {command.stderr!r}"
+
+    def check_write_deadlines(self) -> Iterator[str]:
+        """The timeout applies to each query of a write. `table optimize` has any number of them."""
+        for write in self.record.table_writes:
+            command, query_count = write.command, 2 if write.kind == WriteKind.COPY else 1
+            max_seconds = query_count * float(command.arguments[-1].removesuffix("s")) + self.limits.download_seconds
+            if write.kind != WriteKind.OPTIMIZE and command.end_time - command.start_time > max_seconds:
+                yield f"{command.arguments} took {command.end_time - command.start_time:.2f} s: {command.stderr!r}"
+
+    def check_cost_probes(self) -> Iterator[str]:
+        for probe in self.record.cost_probes:
+            is_overloaded = probe.is_store_stalled or self.record.profile in ("chaos", "throttled")
+            limits = self.limits
+            max_seconds = limits.overloaded_excess_cost_seconds if is_overloaded else limits.excess_cost_seconds
+            if "--max-cost" not in probe.command.stderr or probe.invocation_count == 0:
+                yield f"the cost limit did not stop a running query: {probe}"
+            elif probe.calculate_excess_seconds() > max_seconds:
+                yield f"excess_seconds={probe.calculate_excess_seconds():.1f}, expected <= {max_seconds}: {probe}"
+            if probe.invocation_count > 3.5 * probe.worker_count + 133:
+                yield f"invocation_count exceeds 3.5 * worker_count + 133: {probe}"
 
     def is_store_failing_over(self, end_time: float) -> bool:
         """Whether a client that ended at `end_time` met a failover. After it, a node that is down excuses nothing."""
@@ -273,6 +303,16 @@ class Verifier:
                 delay_seconds = (invocation.get("exit_unix_ms") or float("inf")) / 1000 - start_time
                 if delay_seconds > self.limits.worker_stop_seconds:
                     yield f"a worker exited {delay_seconds:.2f} s after {probe.method}: {invocation}"
+
+
+def list_other_failures(record: Record) -> list[Command]:
+    """Returns the failed writes, reads of written tables and garbage collections, without the planned kills."""
+    commands = [write.commit for write in record.writes] + record.fragmented_table_adds
+    commands += record.batch_reads + record.garbage_collections
+    for write in record.table_writes:
+        if not (write.is_kill_planned and write.command.exit_code == KILLED_EXIT_CODE):
+            commands.append(write.command)
+    return [command for command in commands if command.exit_code != 0]
 
 
 def list_commands(query: Query) -> list[Command]:

@@ -32,6 +32,11 @@ SQL_TEMPLATES = (
     """SELECT size, count(*) AS n, sum(id) AS ids FROM (FROM trades UNION ALL FROM quotes)
        WHERE price > (SELECT max(price) // {modulus} FROM trades) GROUP BY size ORDER BY size DESC""",
 )
+# Two stages of this window read the same exchange, and so share its relays.
+SHARED_EXCHANGE_SQL = """SELECT id, sum(size) OVER (ORDER BY ts) AS volume, row_number() OVER (ORDER BY ts) AS position
+    FROM (SELECT id, max(ts) AS ts, sum(size) AS size FROM quotes GROUP BY id)"""
+# The consumers of a stage with more than 32 tasks read commit lists.
+WIDE_WORKER_COUNTS = range(33, 65)
 ALL_COLUMNS_SQL = (
     "SELECT symbol, count(*) AS n, sum(id + price + size) AS total, max(ts) AS latest FROM trades GROUP BY 1"
 )
@@ -87,3 +92,11 @@ def draw_queries(random: Random, query_count: int, max_worker_count: int, timeou
                 query.sql, query.catalog_name = ALL_COLUMNS_SQL, f"damaged-{index}"
         queries.append(query)
     return queries
+
+
+def insert_wide_queries(random: Random, queries: list[Query], query_count: int, timeout_seconds: float) -> None:
+    for index in range(len(queries), len(queries) + query_count):
+        [scenario] = random.choices([Scenario.ATTACHED, Scenario.KILLED_CLIENT], [4, 1])
+        [sql] = random.choices([draw_sql(random), SHARED_EXCHANGE_SQL], [2, 1])
+        query = Query(index, scenario, sql, random.choice(WIDE_WORKER_COUNTS), random.choice([1, 2]), timeout_seconds)
+        queries.insert(random.randrange(len(queries)), query)
