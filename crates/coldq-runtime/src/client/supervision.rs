@@ -111,9 +111,17 @@ impl SupervisedQuery {
                 Err(self.query.describe_timeout(self.supervisor.get_last_launch_error()))
             }
         };
-        match result {
-            Ok(outcome) => Ok(self.record_outcome(outcome).await),
-            Err(failure) => self.commit_failure(failure).await,
+        let failure = match result {
+            Ok(outcome) => return Ok(self.record_outcome(outcome).await),
+            Err(failure) => failure,
+        };
+        loop {
+            let result = self.commit_failure(failure.clone()).await;
+            let is_overdue = self.query.platform.get_unix_ms() >= self.query.plan.get_timeout_unix_ms();
+            if is_overdue || !matches!(result, Err(RuntimeError::OutcomeUnknown { .. })) {
+                return result;
+            }
+            sleep(POLL_INTERVALS.start).await;
         }
     }
 

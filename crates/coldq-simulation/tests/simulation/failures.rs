@@ -168,6 +168,24 @@ fn outcome_is_unknown_while_the_store_is_unreachable() {
     });
 }
 
+#[test]
+fn cost_limit_is_committed_after_a_long_outage_of_the_store() {
+    let workload = build_workload(Shape::Aggregate, 40, 100.0);
+    run_with_seeds("fault-free", 3, async |world| {
+        let request = QueryRequest { cost_limit_dollars: Some(0.01), ..world.create_request(TIMEOUT) };
+        let handle = world.start_client().submit_query(request, &workload.graph).await?;
+        let cause_outage = async {
+            sleep(Duration::from_secs(1)).await;
+            world.change_faults(|faults| faults.is_store_unreachable = true);
+            sleep(Duration::from_secs(28)).await;
+            world.change_faults(|faults| faults.is_store_unreachable = false);
+        };
+        let result = tokio::join!(handle.wait_for_outcome(), cause_outage).0?.result;
+        ensure!(result.as_ref().is_err_and(|failure| failure.kind == FailureKind::CostLimit), "result={result:?}");
+        Ok(())
+    });
+}
+
 /// Makes the store unreachable while a query runs, and returns how many workers run `delay` later.
 async fn count_workers_after_outage(world: &Arc<World>, timeout: Duration, delay: Duration) -> Result<u32> {
     let workload = build_workload(Shape::Aggregate, 16, 100.0);
