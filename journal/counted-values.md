@@ -69,6 +69,8 @@ The row about unique symbols also gained from stage widths chosen at run time, w
 
 ## Left
 
+[Later work](operator-cpu-time.md) sorts runs by radix, and [divides large groups on disk](memory-outside-the-pool.md#long-rows-and-large-groups).
+
 Over 19 aggregate queries in two layouts, chosen as hard cases, the geometric mean of worker CPU time over DuckDB's went from 1.9 to 1.3 (at different loads). The target is 0.4.
 
 - Stop counting a group after several blocks without a repeated value, and sort runs by radix.

@@ -21,3 +21,32 @@ pool's share (the pool is unchanged at 1,769 MB) ended the kills and gave 25 s.
 the suspect, and was not measured. Its time grows with the square of a task's rows, because every chunk of left rows
 reads the right rows again. A large partition with `ntile`, `cume_dist` or another function that needs all of its rows
 is still held in memory.
+
+## Long rows and large groups
+
+**Problem.** At `f2040c2`, `latency_quantiles` on a sorted day of 2.9 billion quotes got one worker killed eight times. No aggregate
+was at fault. The join of runs and brackets merged its small output batches up to 8,192 rows, and a row of the top symbol is a run of
+several megabytes. This was found by reading the code, and the kill was not reproduced before the change. Batches are now bounded by
+size where they are merged, and where a join repeats a row with lists.
+
+Single runs on 40 machines of two cores, `standard`, default options, pyarrow's files, with the build of `cd90071` before its rebase.
+DuckDB has no answer at this size. The result files of the two layouts are identical.
+
+| Layout | Seconds | CPU s | MB exchanged |
+|---|---|---|---|
+| Sorted (`ee8a928` on 48 machines: 17.7 s, 434 CPU s) | 16.1 | 255 | 1,142 |
+| Arrival | 32.6 | 558 | 3,559 |
+
+The planner brackets quantiles only for up to 300,000 estimated groups, and not at all in one task. A task whose group exceeds its
+memory now runs the same steps on its own disk, which needs no estimate. A mode is divided into buckets like a distinct count.
+
+| Fault in the first version | Change |
+|---|---|
+| Among many small groups, the partial aggregate passed rows through, so the large group had a run for each row, and its summary all values | Aggregates that collect values never pass rows through |
+| Two or three of 64 buckets met in one partition at both depths | 256 buckets, and four levels while a table has several groups |
+| Sorting a run held about 56 bytes for each value where 16 were reserved, and a worker of 256 MB was killed | Runs are sorted in their output buffer, and 24 bytes are reserved |
+| **A wrong answer.** A task that counted buckets of a distinct count also bracketed a median beside it, although it had only some of that group's runs | Such a task passes the other states on unmerged. A trial of `CUBE` with 256 MB workers found it; no test had both aggregates under memory pressure with runs in several buckets |
+
+With 256 MB workers, `list` of 3.6 million strings and of 1.35 million integers, and `mad` of 3.6 million unique values, fail with
+`Resources exhausted`. `mad` could keep three brackets, around the median and at the deviation's distance from it, but that needs error
+bounds on differences of each type.

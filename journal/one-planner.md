@@ -34,8 +34,7 @@ The last cause was a surprise: the test for the third reached 115 GB. Run such t
 
 ## What remains
 
-- Join order still has its own estimator, `logical/row_estimate.rs`, because it runs before any manifest is read. Ordering joins on the
-  physical plan would remove it.
+- Join order kept its own estimator at first. It [now runs on the physical plan](join-order.md#one-estimator).
 - `Distributor` still chooses and emits in one recursion, and tries strategies in source order. Row order is a demand passed down, not a property of a fragment.
 - The planner charges 0.25 s for a stage, and the reported estimate 0.1 s.
 - `EXPLAIN` still prints an aggregate's arguments with the kernels' names.
