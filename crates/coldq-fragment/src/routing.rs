@@ -36,7 +36,7 @@ pub(crate) struct RoutingRecord {
 
 impl Routing {
     /// Writes all rows to one partition.
-    pub const SINGLE_SLICE: Self = Self { partitioner: Partitioner::Hash(Vec::new()), partition_count: 1 };
+    pub const SINGLE_PARTITION: Self = Self { partitioner: Partitioner::Hash(Vec::new()), partition_count: 1 };
 
     pub(crate) fn encode(&self, context: &EncodeContext<'_>) -> Result<RoutingRecord> {
         let (hash_keys, column_index) = match &self.partitioner {

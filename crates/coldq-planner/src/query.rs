@@ -19,7 +19,7 @@ use crate::distribute::partitioning::FragmentInspector;
 use crate::distribute::scan::summarize_scans;
 use crate::distribute::union::relabel_fragment;
 use crate::distribute::window::rewrite_rank_filters;
-use crate::distribute::{Demand, Distributor, OrderDemand};
+use crate::distribute::{Distributor, RequiredOrder, RequiredProperties};
 use crate::estimate::{QueryEstimate, estimate_query};
 use crate::explain::describe_stages;
 use crate::logical::optimize_logical_plan;
@@ -95,7 +95,8 @@ pub async fn plan_query_into(
 
     let schema = plan.schema();
     let seconds_per_row = estimate_transfer_seconds(estimate_row_bytes(&schema));
-    let mut relation = distributor.distribute(&plan, Demand { order: OrderDemand::AcrossTasks, seconds_per_row })?;
+    let mut relation =
+        distributor.distribute(&plan, RequiredProperties { order: RequiredOrder::AcrossTasks, seconds_per_row })?;
     // The result stage has one output.
     let fragment = if relation.get_only_fragment().is_some_and(|fragment| fragment.stage_index.is_none()) {
         relation.fragments.remove(0)
@@ -113,7 +114,7 @@ pub async fn plan_query_into(
         let plan = WriteFiles::new(sink).into_plan(vec![Arc::clone(&fragment.plan)])?;
         fragment = fragment.extend(plan, 0.0, seconds_per_row, &[None]);
     }
-    let result = distributor.stages.add_output(fragment, Routing::SINGLE_SLICE);
+    let result = distributor.stages.add_output(fragment, Routing::SINGLE_PARTITION);
 
     distributor.connect_filtered_scans()?;
     let mut stages = distributor.stages.finish(result.stage_index, &query.time_zone)?;

@@ -22,7 +22,7 @@ use crate::distribute::exchange::KEEP_ROWS;
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::sort::add_required_sorts;
 use crate::distribute::top_rows::answer_aggregate_from_statistics;
-use crate::distribute::{Demand, Distributor};
+use crate::distribute::{Distributor, RequiredProperties};
 use crate::row_pipeline::list_columns;
 
 /// The estimates from which the stages of an aggregate get their widths.
@@ -49,10 +49,10 @@ impl AggregateSize {
 }
 
 impl Distributor {
-    pub fn distribute_aggregate(&mut self, node: &Plan, demand: Demand) -> Result<Relation> {
+    pub fn distribute_aggregate(&mut self, node: &Plan, required: RequiredProperties) -> Result<Relation> {
         let Some(aggregate) = find_raw_aggregate(node) else { return self.run_in_one_task(node) };
         if let Some(plan) = answer_aggregate_from_statistics(node)? {
-            return self.distribute(&plan, demand);
+            return self.distribute(&plan, required);
         }
         let group_by = aggregate.group_expr();
         let input_row_count = self.estimator.estimate_row_count(aggregate.input())?.max(1.0);
@@ -63,7 +63,8 @@ impl Distributor {
         let function_count = aggregate.aggr_expr().len() as f64 - filter_count + filter_count.sqrt();
         let seconds_per_row = set_count * AGGREGATE_SECONDS_PER_ROW * (1.0 + function_count / 4.0);
         let group_seconds = MERGE_SECONDS_PER_ROW + estimate_transfer_seconds(estimate_row_bytes(&node.schema()));
-        let child_demand = Demand::unordered(seconds_per_row + group_seconds * group_count / input_row_count);
+        let child_demand =
+            RequiredProperties::unordered(seconds_per_row + group_seconds * group_count / input_row_count);
         let source_columns = list_key_sources(aggregate);
         let cells = self.scan_groups_in_cells(aggregate, group_count, child_demand)?;
         let is_in_cells = cells.is_some();
@@ -100,7 +101,7 @@ impl Distributor {
         if bucket_count > 1 {
             states = self.count_sets(aggregate, states, bucket_count, &size)?.into();
         }
-        Ok(self.merge_partial_states(aggregate, states, &size, demand)?.into())
+        Ok(self.merge_partial_states(aggregate, states, &size, required)?.into())
     }
 
     fn count_state_values(&mut self, aggregate: &AggregateExec) -> Result<Vec<(AggregateId, f64)>> {
@@ -182,11 +183,11 @@ impl Distributor {
         aggregate: &AggregateExec,
         partial_states: Relation,
         &AggregateSize { group_count, .. }: &AggregateSize,
-        demand: Demand,
+        required: RequiredProperties,
     ) -> Result<Fragment> {
         let keys: Vec<Expression> = aggregate.group_expr().output_exprs();
         let compute_seconds =
-            partial_states.get_row_count() * MERGE_SECONDS_PER_ROW + group_count * demand.seconds_per_row;
+            partial_states.get_row_count() * MERGE_SECONDS_PER_ROW + group_count * required.seconds_per_row;
         let task_count = match keys.is_empty() {
             true => 1,
             false => self.cost_model.choose_consumer_count(partial_states.get_byte_count(), compute_seconds),

@@ -18,7 +18,7 @@ use crate::distribute::cell_join::MIN_TIMES_PER_CELL;
 use crate::distribute::cells::{CellScan, CellSource, MAX_ROWS_PER_GROUP, PieceRows, build_cell_tree, choose_cell_key};
 use crate::distribute::relation::{Clustering, Fragment, Relation};
 use crate::distribute::scan::estimate_scan_seconds;
-use crate::distribute::{Demand, Distributor};
+use crate::distribute::{Distributor, RequiredProperties};
 use crate::row_pipeline::{ScanSource, project_columns, substitute_columns};
 use crate::time_bounds::{list_computed_bounds, split_shift};
 
@@ -60,11 +60,11 @@ impl Distributor {
         &mut self,
         aggregate: &AggregateExec,
         group_count: f64,
-        demand: Demand,
+        required: RequiredProperties,
     ) -> Result<Relation> {
-        match self.scan_time_slices(aggregate, group_count, demand)? {
+        match self.scan_time_slices(aggregate, group_count, required)? {
             Some(relation) => Ok(relation),
-            None => self.distribute(aggregate.input(), demand),
+            None => self.distribute(aggregate.input(), required),
         }
     }
 
@@ -72,12 +72,12 @@ impl Distributor {
         &mut self,
         aggregate: &AggregateExec,
         group_count: f64,
-        demand: Demand,
+        required: RequiredProperties,
     ) -> Result<Option<Relation>> {
         let input = aggregate.input();
         let Some(ScanSource { scan, columns }) = ScanSource::detect(input)? else { return Ok(None) };
         let row_count = self.estimator.estimate_row_count(input)?;
-        let task_count = self.choose_scan_task_count(&[&scan], row_count * demand.seconds_per_row);
+        let task_count = self.choose_scan_task_count(&[&scan], row_count * required.seconds_per_row);
         let state_seconds =
             MERGE_SECONDS_PER_ROW + 2.0 * estimate_transfer_seconds(estimate_row_bytes(&aggregate.schema()));
         if task_count == 1 || group_count * state_seconds < MIN_STATE_TIME_SHARE * estimate_scan_seconds(&scan) {
@@ -120,7 +120,7 @@ impl Distributor {
         &mut self,
         aggregate: &AggregateExec,
         group_count: f64,
-        demand: Demand,
+        required: RequiredProperties,
     ) -> Result<Option<Fragment>> {
         let (input, keys) = (aggregate.input(), aggregate.group_expr().input_exprs());
         let row_count = self.estimator.estimate_row_count(input)?;
@@ -133,7 +133,7 @@ impl Distributor {
             return Ok(None);
         }
         let Some(source) = CellSource::detect(input)? else { return Ok(None) };
-        let task_count = self.choose_cell_count(&[&source], row_count * demand.seconds_per_row);
+        let task_count = self.choose_cell_count(&[&source], row_count * required.seconds_per_row);
         let byte_count = row_count * estimate_row_bytes(&aggregate.schema());
         let memory_task_count = (byte_count / (2.0 * MAX_TASK_INPUT_BYTES)).ceil() as u32;
         if task_count == 1 || (memory_task_count > task_count && !has_small_groups) {

@@ -13,21 +13,26 @@ use crate::distribute::cells::{
 };
 use crate::distribute::partitioning::CellPlacement;
 use crate::distribute::relation::{Relation, list_sort_columns};
-use crate::distribute::{Demand, Distributor, OrderDemand};
+use crate::distribute::{Distributor, RequiredOrder, RequiredProperties};
 
 impl Distributor {
     /// Returns `None` unless `sort` is by a time, or by a key and a time, and the files of its table are in a similar order.
-    pub fn scan_sort_input_in_cells(&mut self, sort: &SortExec, demand: Demand) -> Result<Option<Relation>> {
+    pub fn scan_sort_input_in_cells(
+        &mut self,
+        sort: &SortExec,
+        required: RequiredProperties,
+    ) -> Result<Option<Relation>> {
         let (input, keys) = (sort.input(), Vec::from_iter(sort.expr().iter().map(|key| Arc::clone(&key.expr))));
         let [low_row_count, _] = self.estimator.estimate_row_range(input)?;
         // Few rows reach the client sooner from one task than from many.
-        if demand.order != OrderDemand::AcrossTasks
+        if required.order != RequiredOrder::AcrossTasks
             || self.cost_model.choose_task_count(low_row_count * SORT_SECONDS_PER_ROW) == 1
         {
             return Ok(None);
         }
         let Some(source) = CellSource::detect(input)? else { return Ok(None) };
-        let sort_seconds = self.estimator.estimate_row_count(input)? * (SORT_SECONDS_PER_ROW + demand.seconds_per_row);
+        let sort_seconds =
+            self.estimator.estimate_row_count(input)? * (SORT_SECONDS_PER_ROW + required.seconds_per_row);
         let task_count = self.choose_cell_count(&[&source], sort_seconds);
         let has_key = choose_cell_key(&source.table, &keys[..1]).is_some();
         for (key_count, time) in keys.iter().enumerate().take(1 + usize::from(has_key)) {

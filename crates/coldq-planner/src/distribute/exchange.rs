@@ -144,7 +144,9 @@ impl Distributor {
             Some(sources) => {
                 sources.iter().map(|&source| StageInput { distribution: Distribution::Broadcast, ..source }).collect()
             }
-            None => vec![self.stages.add_output(fragment, Routing::SINGLE_SLICE).create_input(Distribution::Broadcast)],
+            None => {
+                vec![self.stages.add_output(fragment, Routing::SINGLE_PARTITION).create_input(Distribution::Broadcast)]
+            }
         };
         ExchangeInput::new(relation.fragments.into_iter().flat_map(list_sources).collect(), schema)
             .into_plan(Vec::new())
@@ -158,7 +160,7 @@ impl Distributor {
         let distribution =
             if relation.fragments.len() == 1 { Distribution::Aligned } else { Distribution::Unpartitioned };
         let create_source =
-            |fragment| self.stages.add_output(fragment, Routing::SINGLE_SLICE).create_input(distribution);
+            |fragment| self.stages.add_output(fragment, Routing::SINGLE_PARTITION).create_input(distribution);
         let input = ExchangeInput::new(relation.fragments.into_iter().map(create_source).collect(), schema);
         create_reader(input, task_count, row_count, byte_count)
     }
@@ -194,7 +196,7 @@ impl Distributor {
                     ReadSamples { is_side_output: true }.into_plan(vec![sampler])?,
                     sample_row_count,
                 ));
-                self.stages.add_output(fragment, Routing::SINGLE_SLICE).read_rows(Distribution::Unpartitioned)
+                self.stages.add_output(fragment, Routing::SINGLE_PARTITION).read_rows(Distribution::Unpartitioned)
             })?;
             sampled_inputs.push((sampled_relation, keys));
         }

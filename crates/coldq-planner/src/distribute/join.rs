@@ -23,7 +23,7 @@ use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::self_join::SelfJoin;
 use crate::distribute::shared_rows::SharedRows;
 use crate::distribute::union::relabel_fragment;
-use crate::distribute::{Demand, Distributor};
+use crate::distribute::{Distributor, RequiredProperties};
 use crate::join_columns::{JoinColumns, LEFT, RIGHT};
 use crate::physical::band::detect_band_join;
 
@@ -90,7 +90,7 @@ impl<'a> Join<'a> {
 }
 
 impl Distributor {
-    pub fn distribute_join(&mut self, node: &Plan, demand: Demand) -> Result<Relation> {
+    pub fn distribute_join(&mut self, node: &Plan, required: RequiredProperties) -> Result<Relation> {
         let node = &self.filter_join_input(node)?;
         let join = Join::try_new(node)?;
         let children = [node.children()[LEFT], node.children()[RIGHT]];
@@ -108,14 +108,14 @@ impl Distributor {
             true => (row_counts[1 - small_side] + output_row_count) * JOIN_PROBE_SECONDS_PER_ROW / 2.0,
             false => row_counts[LEFT] * row_counts[RIGHT] * PAIR_SECONDS,
         };
-        let probe_seconds = match_seconds + output_row_count * demand.seconds_per_row;
+        let probe_seconds = match_seconds + output_row_count * required.seconds_per_row;
 
         if let Some(relation) = self.join_in_cells(&join, small_side, probe_seconds)? {
             return Ok(relation);
         }
 
         if let Some(plan) = self.reduce_large_side(&join, small_side)? {
-            let relation = self.distribute(&plan, Demand::unordered(demand.seconds_per_row))?;
+            let relation = self.distribute(&plan, RequiredProperties::unordered(required.seconds_per_row))?;
             return relation.map_fragments(|fragment| relabel_fragment(fragment, node.schema()));
         }
 
@@ -128,7 +128,7 @@ impl Distributor {
                 true => probe_seconds / row_counts[side].max(1.0),
                 false => estimate_transfer_seconds(estimate_row_bytes(&children[side].schema())),
             };
-            relations.push(self.distribute(children[side], Demand::unordered(seconds_per_row))?);
+            relations.push(self.distribute(children[side], RequiredProperties::unordered(seconds_per_row))?);
         }
         let mut relations: [Relation; 2] = relations.try_into().expect("a join has two inputs");
 

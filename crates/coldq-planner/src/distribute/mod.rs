@@ -64,7 +64,7 @@ use crate::time_bounds::split_shift;
 
 /// How the rows of a node must be ordered, if the node has an order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum OrderDemand {
+pub(crate) enum RequiredOrder {
     Any,
     /// The concatenation of the tasks of one fragment has the node's order.
     AcrossTasks,
@@ -74,18 +74,18 @@ pub(crate) enum OrderDemand {
 
 /// What a node's parent needs from it.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct Demand {
-    pub order: OrderDemand,
+pub(crate) struct RequiredProperties {
+    pub order: RequiredOrder,
     /// The time that later operators in the same tasks spend on each row. It widens the stage.
     pub seconds_per_row: f64,
 }
 
-impl Demand {
+impl RequiredProperties {
     pub fn unordered(seconds_per_row: f64) -> Self {
-        Self { order: OrderDemand::Any, seconds_per_row }
+        Self { order: RequiredOrder::Any, seconds_per_row }
     }
 
-    pub const SINGLE_TASK_ORDER: Self = Self { order: OrderDemand::SingleTask, seconds_per_row: 0.0 };
+    pub const SINGLE_TASK_ORDER: Self = Self { order: RequiredOrder::SingleTask, seconds_per_row: 0.0 };
 }
 
 #[derive(Debug)]
@@ -121,57 +121,57 @@ impl Distributor {
         }
     }
 
-    pub fn distribute(&mut self, node: &Plan, demand: Demand) -> Result<Relation> {
-        let relation = self.distribute_with_limit(node, demand)?;
+    pub fn distribute(&mut self, node: &Plan, required: RequiredProperties) -> Result<Relation> {
+        let relation = self.distribute_with_limit(node, required)?;
         let Some(inspect_fragment) = self.inspect_fragment else { return Ok(relation) };
         relation.map_fragments(|rows| {
             Ok(Fragment { plan: inspect_fragment(rows.plan, &rows.partitioning, &rows.order), ..rows })
         })
     }
 
-    fn distribute_with_limit(&mut self, node: &Plan, demand: Demand) -> Result<Relation> {
+    fn distribute_with_limit(&mut self, node: &Plan, required: RequiredProperties) -> Result<Relation> {
         if let Some(sort) = node.downcast_ref::<SortExec>() {
-            return self.distribute_sort(sort, demand);
+            return self.distribute_sort(sort, required);
         }
         let skip = node.downcast_ref::<GlobalLimitExec>().map_or(0, GlobalLimitExec::skip);
         if skip == 0 && node.fetch().is_none() {
-            return self.distribute_without_limit(node, demand);
+            return self.distribute_without_limit(node, required);
         }
         // Each task applies the node's own limit to its rows, which is not enough.
-        let relation = self.distribute_without_limit(node, Demand::SINGLE_TASK_ORDER)?;
+        let relation = self.distribute_without_limit(node, RequiredProperties::SINGLE_TASK_ORDER)?;
         self.apply_limit(relation, skip, node.fetch())
     }
 
-    fn distribute_without_limit(&mut self, node: &Plan, demand: Demand) -> Result<Relation> {
+    fn distribute_without_limit(&mut self, node: &Plan, required: RequiredProperties) -> Result<Relation> {
         if node.is::<TableScanExec>() {
-            self.distribute_scan(node, demand)
+            self.distribute_scan(node, required)
         } else if node.is::<ProjectionExec>() || node.is::<FilterExec>() || node.is::<UnnestExec>() {
-            self.distribute_row_operator(node, demand)
+            self.distribute_row_operator(node, required)
         } else if node.is::<CoalescePartitionsExec>()
             || node.is::<CooperativeExec>()
             || node.is::<BufferExec>()
             || node.is::<GlobalLimitExec>()
             || node.is::<LocalLimitExec>()
         {
-            self.distribute(node.children()[0], demand)
+            self.distribute(node.children()[0], required)
         } else if node.is::<AggregateExec>() {
-            self.distribute_aggregate(node, demand)
+            self.distribute_aggregate(node, required)
         } else if node.is::<HashJoinExec>() || node.is::<NestedLoopJoinExec>() || node.is::<CrossJoinExec>() {
-            self.distribute_join(node, demand)
+            self.distribute_join(node, required)
         } else if get_window_expressions(node).is_some() {
-            self.distribute_window(node, demand)
+            self.distribute_window(node, required)
         } else if let Some(operator) = KeepTopRows::find_in(node) {
             self.distribute_top_rows(node, operator)
         } else if let Some(join) = node.downcast_ref::<AsofJoinExec>() {
-            self.distribute_asof_join(join, demand)
+            self.distribute_asof_join(join, required)
         } else if let Some(query) = node.downcast_ref::<RecursiveQueryExec>() {
             self.distribute_recursion(query)
         } else if let Some(shared) = SharedRows::find_in(node) {
             shared.read_rows()
         } else if node.is::<UnionExec>() {
-            self.distribute_union(node, demand)
+            self.distribute_union(node, required)
         } else if node.is::<MaterializedCteExec>() {
-            self.distribute_materialized_cte(node, demand)
+            self.distribute_materialized_cte(node, required)
         } else if let Some(scan) = node.downcast_ref::<MaterializedCteScanExec>() {
             self.read_materialized_cte(scan)
         } else {
@@ -180,7 +180,7 @@ impl Distributor {
     }
 
     /// Distributes a node that computes its output from each input row separately, in order.
-    fn distribute_row_operator(&mut self, node: &Plan, demand: Demand) -> Result<Relation> {
+    fn distribute_row_operator(&mut self, node: &Plan, required: RequiredProperties) -> Result<Relation> {
         let child = node.children()[0];
         let (source_columns, expression_count) = if let Some(projection) = node.downcast_ref::<ProjectionExec>() {
             let columns: Vec<_> = projection.expr().iter().map(|column| get_column_index(&column.expr)).collect();
@@ -193,8 +193,10 @@ impl Distributor {
         };
         let seconds_per_row = expression_count as f64 * EXPRESSION_SECONDS_PER_ROW;
         let row_fraction = self.estimator.estimate_row_fraction(node, child)?;
-        let child_demand =
-            Demand { seconds_per_row: seconds_per_row + row_fraction * demand.seconds_per_row, ..demand };
+        let child_demand = RequiredProperties {
+            seconds_per_row: seconds_per_row + row_fraction * required.seconds_per_row,
+            ..required
+        };
         self.distribute(child, child_demand)?.map_fragments(|fragment| {
             let plan = replace_children(node, vec![Arc::clone(&fragment.plan)])?;
             let cells =
@@ -208,7 +210,7 @@ impl Distributor {
     pub fn run_in_one_task(&mut self, node: &Plan) -> Result<Relation> {
         let mut inputs = Vec::new();
         for child in node.children() {
-            let relation = self.distribute(child, Demand::SINGLE_TASK_ORDER)?;
+            let relation = self.distribute(child, RequiredProperties::SINGLE_TASK_ORDER)?;
             inputs.push(self.gather(relation, KEEP_ROWS)?);
         }
         Ok(self.combine_fragments(node, inputs, EXPRESSION_SECONDS_PER_ROW)?.into())

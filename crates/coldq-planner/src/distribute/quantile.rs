@@ -16,7 +16,7 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use crate::cost::{EXPRESSION_SECONDS_PER_ROW, MAX_TASK_INPUT_BYTES, estimate_transfer_seconds};
 use crate::distribute::aggregate::{AggregateSize, SORT_SECONDS_PER_VALUE, VALUE_BYTES, create_aggregate};
 use crate::distribute::relation::{Fragment, Relation};
-use crate::distribute::{Demand, Distributor};
+use crate::distribute::{Distributor, RequiredProperties};
 
 /// Every task receives the brackets of all groups.
 const MAX_GROUP_COUNT: f64 = 300_000.0;
@@ -72,11 +72,13 @@ impl Distributor {
             let (summary_plan, run_count) = (reader.into_plan(vec![Arc::clone(&fragment.plan)])?, fragment.row_count);
             summaries.push(add_summary_bytes(self.stages.create_side_output(&mut fragment, summary_plan, run_count)));
             // The work of collapsing follows from the committed bytes, which no estimate predicts.
-            runs.push(self.stages.add_output(fragment, Routing::SINGLE_SLICE).read_rows(Distribution::Unpartitioned)?);
+            runs.push(
+                self.stages.add_output(fragment, Routing::SINGLE_PARTITION).read_rows(Distribution::Unpartitioned)?,
+            );
         }
         let (runs, summaries) = (Relation { fragments: runs }, Relation { fragments: summaries });
 
-        let histograms = self.merge_partial_states(&merger, summaries, size, Demand::unordered(0.0))?;
+        let histograms = self.merge_partial_states(&merger, summaries, size, RequiredProperties::unordered(0.0))?;
         let plan = steps.compute_brackets(Arc::clone(&histograms.plan))?;
         let brackets = histograms.extend(plan, 1.0, EXPRESSION_SECONDS_PER_ROW, &[]);
         let brackets = self.broadcast(brackets.into(), runs.get_task_count())?;

@@ -19,7 +19,7 @@ use crate::distribute::exchange::KEEP_ROWS;
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::sort::add_required_sorts;
 use crate::distribute::union::relabel_fragment;
-use crate::distribute::{Demand, Distributor};
+use crate::distribute::{Distributor, RequiredProperties};
 
 fn calls_random(expression: &Expression) -> bool {
     expression.downcast_ref::<ScalarFunctionExpr>().is_some_and(|call| call.name() == "random")
@@ -54,8 +54,9 @@ impl Distributor {
         let recursive_term = extract_inputs(query.recursive_term(), query.name(), &mut inputs)?;
         let mut fragments = vec![Fragment::new(Arc::clone(&recursive_term), 1, 0.0)];
         for (index, input) in inputs.iter().enumerate() {
-            let demand = if index == 0 { Demand::SINGLE_TASK_ORDER } else { Demand::unordered(0.0) };
-            let relation = self.distribute(input, demand)?;
+            let required =
+                if index == 0 { RequiredProperties::SINGLE_TASK_ORDER } else { RequiredProperties::unordered(0.0) };
+            let relation = self.distribute(input, required)?;
             fragments.push(self.gather(relation, KEEP_ROWS)?);
         }
         inputs.insert(0, recursive_term);

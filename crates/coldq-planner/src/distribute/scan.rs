@@ -14,7 +14,7 @@ use datafusion::physical_plan::ExecutionPlan;
 
 use crate::cost::{DECODE_SECONDS_PER_VALUE, LINK_BYTES_PER_SECOND};
 use crate::distribute::relation::{Clustering, Fragment, Relation};
-use crate::distribute::{Demand, Distributor};
+use crate::distribute::{Distributor, RequiredProperties};
 
 /// A worker starts with a burst allowance, so a short scan runs faster than the sustained link.
 const SCAN_BYTES_PER_SECOND: f64 = 3.0 * LINK_BYTES_PER_SECOND;
@@ -88,11 +88,11 @@ impl Distributor {
         default_count.max((share * f64::from(max_task_count)).round() as u32)
     }
 
-    pub fn distribute_scan(&mut self, node: &Plan, demand: Demand) -> Result<Relation> {
+    pub fn distribute_scan(&mut self, node: &Plan, required: RequiredProperties) -> Result<Relation> {
         let scan = node.downcast_ref::<TableScanExec>().expect("the caller checked the type");
         let row_count = self.estimator.estimate_row_count(node)?;
         let work_seconds = estimate_scan_seconds(scan) + estimate_request_seconds(scan);
-        let mut task_count = self.choose_scan_task_count(&[scan], row_count * demand.seconds_per_row);
+        let mut task_count = self.choose_scan_task_count(&[scan], row_count * required.seconds_per_row);
         if self.widest_scan_seconds.is_none() && scan.get_limit().is_some_and(|limit| limit <= MAX_SMALL_LIMIT) {
             let worst_case_task_count = (work_seconds / MAX_LIMIT_TASK_SECONDS).ceil() as u32;
             task_count = task_count.min(worst_case_task_count.max(MIN_LIMIT_TASK_COUNT));

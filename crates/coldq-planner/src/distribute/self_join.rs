@@ -16,7 +16,7 @@ use crate::distribute::exchange::KEEP_ROWS;
 use crate::distribute::join::Join;
 use crate::distribute::join_inputs::{create_schema, has_deterministic_filter};
 use crate::distribute::relation::Fragment;
-use crate::distribute::{Demand, Distributor};
+use crate::distribute::{Distributor, RequiredProperties};
 use crate::row_pipeline::{ScanSource, list_columns, project_columns, substitute_all, substitute_columns};
 
 /// A join whose inputs are the same rows of one table, with the same keys.
@@ -80,7 +80,7 @@ impl Distributor {
     /// Returns the inputs of `join`, partitioned by hash of its keys.
     pub fn partition_self_join(&mut self, join: &SelfJoin<'_>, task_count: u32) -> Result<Vec<Fragment>> {
         let transfer_seconds = estimate_transfer_seconds(estimate_row_bytes(&join.rows.schema()));
-        let relation = self.distribute(&join.rows, Demand::unordered(transfer_seconds))?;
+        let relation = self.distribute(&join.rows, RequiredProperties::unordered(transfer_seconds))?;
         join.create_inputs(self.partition_by_hash(relation, &join.keys, task_count, KEEP_ROWS)?)
     }
 

@@ -12,7 +12,7 @@ use datafusion::execution::TaskContext;
 use crate::cost::{EXCHANGE_COMPRESSION_RATIO, estimate_row_bytes, estimate_transfer_seconds};
 use crate::distribute::partitioning::Partitioning;
 use crate::distribute::relation::Relation;
-use crate::distribute::{Demand, Distributor};
+use crate::distribute::{Distributor, RequiredProperties};
 use crate::stages::CommittedOutput;
 
 /// The committed rows of its child, which remains only for estimates.
@@ -41,15 +41,17 @@ impl Distributor {
     pub fn commit_relation(&mut self, mut relation: Relation) -> Result<SharedRows> {
         let fragment =
             if relation.fragments.len() == 1 { relation.fragments.remove(0) } else { self.merge_fragments(relation)? };
-        Ok(SharedRows(self.stages.add_output(fragment, Routing::SINGLE_SLICE)))
+        Ok(SharedRows(self.stages.add_output(fragment, Routing::SINGLE_PARTITION)))
     }
 
     pub fn commit_plan(&mut self, plan: &Plan) -> Result<SharedRows> {
         if let Some(shared) = SharedRows::find_in(plan) {
             return Ok(shared.clone());
         }
-        let relation =
-            self.distribute(plan, Demand::unordered(estimate_transfer_seconds(estimate_row_bytes(&plan.schema()))))?;
+        let relation = self.distribute(
+            plan,
+            RequiredProperties::unordered(estimate_transfer_seconds(estimate_row_bytes(&plan.schema()))),
+        )?;
         self.commit_relation(relation)
     }
 

@@ -16,10 +16,10 @@ use crate::cost::{AGGREGATE_SECONDS_PER_ROW, SORT_SECONDS_PER_ROW, estimate_row_
 use crate::distribute::exchange::KEEP_ROWS;
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::top_rows::limit_scan_to_top_rows;
-use crate::distribute::{Demand, Distributor, OrderDemand};
+use crate::distribute::{Distributor, RequiredOrder, RequiredProperties};
 
 impl Distributor {
-    pub fn distribute_sort(&mut self, sort: &SortExec, demand: Demand) -> Result<Relation> {
+    pub fn distribute_sort(&mut self, sort: &SortExec, required: RequiredProperties) -> Result<Relation> {
         let ordering = sort.expr();
         if let Some(fetch) = sort.fetch() {
             let keep_first_rows = |fragment: Fragment| {
@@ -28,7 +28,7 @@ impl Distributor {
                 Ok(limit_fragment(fragment, plan, fetch, AGGREGATE_SECONDS_PER_ROW))
             };
             let input = limit_scan_to_top_rows(sort.input(), ordering.first(), fetch)?;
-            let relation = self.distribute(&input, Demand::unordered(AGGREGATE_SECONDS_PER_ROW))?;
+            let relation = self.distribute(&input, RequiredProperties::unordered(AGGREGATE_SECONDS_PER_ROW))?;
             // Each level would draw new values of a volatile key, which favors the rows of small tasks.
             if relation.is_single_task() || has_volatile_key(ordering) {
                 return Ok(keep_first_rows(self.gather(relation, KEEP_ROWS)?)?.into());
@@ -37,26 +37,26 @@ impl Distributor {
                 keep_first_rows(self.gather(relation.map_fragments(keep_first_rows)?, &keep_first_rows)?)?.into()
             );
         }
-        if demand.order == OrderDemand::Any {
+        if required.order == RequiredOrder::Any {
             // A parent that needs an order sorts its input after it has partitioned it.
-            return self.distribute(sort.input(), demand);
+            return self.distribute(sort.input(), required);
         }
 
         let transfer_seconds = estimate_transfer_seconds(estimate_row_bytes(&sort.input().schema()));
-        let relation = match self.scan_sort_input_in_cells(sort, demand)? {
+        let relation = match self.scan_sort_input_in_cells(sort, required)? {
             Some(relation) => relation,
-            None => self.distribute(sort.input(), Demand::unordered(transfer_seconds))?,
+            None => self.distribute(sort.input(), RequiredProperties::unordered(transfer_seconds))?,
         };
         let sort_each_task = |fragment: Fragment| {
             let plan = add_sort(Arc::clone(&fragment.plan), ordering.clone())?;
             Ok(Fragment { is_splittable: false, ..fragment.extend_in_place(plan, 1.0, SORT_SECONDS_PER_ROW) })
         };
         // A stage with a side output cannot be the result stage.
-        let can_be_result = demand.order == OrderDemand::AcrossTasks && relation.fragments[0].stage_index.is_none();
+        let can_be_result = required.order == RequiredOrder::AcrossTasks && relation.fragments[0].stage_index.is_none();
         if can_be_result && relation.are_tasks_ordered_by(ordering) {
             return relation.map_fragments(sort_each_task);
         }
-        let sort_seconds = relation.get_row_count() * (SORT_SECONDS_PER_ROW + demand.seconds_per_row);
+        let sort_seconds = relation.get_row_count() * (SORT_SECONDS_PER_ROW + required.seconds_per_row);
         let task_count = self.cost_model.choose_consumer_count(relation.get_byte_count(), sort_seconds);
         // Range partitioning takes two more stages than a sort in one task. After a wide stage, a decision merges
         // them if the rows are few.
@@ -65,7 +65,7 @@ impl Distributor {
         let is_worth_partitioning =
             task_count > 1 && (may_be_large || sort_seconds > 2.0 * self.cost_model.stage_latency_seconds);
         let fragment =
-            if demand.order == OrderDemand::AcrossTasks && is_worth_partitioning && !has_volatile_key(ordering) {
+            if required.order == RequiredOrder::AcrossTasks && is_worth_partitioning && !has_volatile_key(ordering) {
                 self.partition_by_range(vec![(relation, ordering.to_vec())], task_count, true)?.remove(0)
             } else {
                 self.gather(relation, KEEP_ROWS)?

@@ -13,12 +13,12 @@ use datafusion::physical_plan::materialized_cte::{MaterializedCteExec, Materiali
 use crate::cost::EXPRESSION_SECONDS_PER_ROW;
 use crate::distribute::partitioning::Partitioning;
 use crate::distribute::relation::{Fragment, Relation};
-use crate::distribute::{Demand, Distributor};
+use crate::distribute::{Distributor, RequiredProperties};
 use crate::stages::CommittedOutput;
 
 impl Distributor {
-    pub fn distribute_union(&mut self, node: &Plan, demand: Demand) -> Result<Relation> {
-        let child_demand = Demand::unordered(demand.seconds_per_row);
+    pub fn distribute_union(&mut self, node: &Plan, required: RequiredProperties) -> Result<Relation> {
+        let child_demand = RequiredProperties::unordered(required.seconds_per_row);
         let branches: Vec<Relation> =
             node.children().into_iter().map(|child| self.distribute(child, child_demand)).collect::<Result<_>>()?;
         let are_all_single_tasks = branches.iter().all(Relation::is_single_task);
@@ -36,13 +36,13 @@ impl Distributor {
     }
 
     /// Commits the rows of the expression once, so that all its readers see the same ones.
-    pub fn distribute_materialized_cte(&mut self, node: &Plan, demand: Demand) -> Result<Relation> {
+    pub fn distribute_materialized_cte(&mut self, node: &Plan, required: RequiredProperties) -> Result<Relation> {
         let cte = node.downcast_ref::<MaterializedCteExec>().expect("the caller checked the type");
-        let body = self.distribute(cte.body(), Demand::unordered(0.0))?;
+        let body = self.distribute(cte.body(), RequiredProperties::unordered(0.0))?;
         let outputs =
-            body.fragments.into_iter().map(|fragment| self.stages.add_output(fragment, Routing::SINGLE_SLICE));
+            body.fragments.into_iter().map(|fragment| self.stages.add_output(fragment, Routing::SINGLE_PARTITION));
         self.materialized_outputs.insert(cte.buffer().id(), outputs.collect());
-        self.distribute(node.children()[1], demand)
+        self.distribute(node.children()[1], required)
     }
 
     pub fn read_materialized_cte(&self, scan: &MaterializedCteScanExec) -> Result<Relation> {

@@ -55,7 +55,7 @@ pub async fn run_tasks(
 }
 
 fn encode_scan(scan: TableScanExec, task_count: u32) -> Result<EncodedProgram> {
-    let outputs = [OutputPlan { plan: Arc::new(scan), routing: Routing::SINGLE_SLICE, is_side_output: false }];
+    let outputs = [OutputPlan { plan: Arc::new(scan), routing: Routing::SINGLE_PARTITION, is_side_output: false }];
     Ok(encode_program(&outputs, task_count, "UTC", &[&TableScanCodec])?)
 }
 

@@ -25,7 +25,7 @@ use crate::distribute::cells::{
 use crate::distribute::exchange::KEEP_ROWS;
 use crate::distribute::partitioning::CellPlacement;
 use crate::distribute::relation::{Fragment, Relation};
-use crate::distribute::{Demand, Distributor};
+use crate::distribute::{Distributor, RequiredProperties};
 use crate::physical::asof::get_right_scan;
 use crate::row_pipeline::ScanSource;
 use crate::time_bounds::split_shift;
@@ -149,12 +149,12 @@ fn estimate_byte_count(plan: &Plan, row_count: f64) -> f64 {
     row_count * estimate_row_bytes(&plan.schema())
 }
 
-fn create_exchange_demand(plan: &Plan) -> Demand {
-    Demand::unordered(estimate_transfer_seconds(estimate_byte_count(plan, 1.0)))
+fn create_exchange_demand(plan: &Plan) -> RequiredProperties {
+    RequiredProperties::unordered(estimate_transfer_seconds(estimate_byte_count(plan, 1.0)))
 }
 
 impl Distributor {
-    pub fn distribute_asof_join(&mut self, node: &AsofJoinExec, demand: Demand) -> Result<Relation> {
+    pub fn distribute_asof_join(&mut self, node: &AsofJoinExec, required: RequiredProperties) -> Result<Relation> {
         let (left, right) = (node.get_left(), node.get_right());
         let (left_row_count, right_row_count) =
             (self.estimator.estimate_row_count(left)?, self.estimator.estimate_row_count(right)?);
@@ -173,7 +173,7 @@ impl Distributor {
             left_row_count,
             right_row_count,
             key_count: self.estimator.estimate_distinct_count(&specification.right_keys, right)?,
-            seconds_per_left_row: specification.probes.len() as f64 * SECONDS_PER_PROBE + demand.seconds_per_row,
+            seconds_per_left_row: specification.probes.len() as f64 * SECONDS_PER_PROBE + required.seconds_per_row,
         };
         let left_byte_count = estimate_byte_count(left, join.left_row_count);
         let right_byte_count = estimate_byte_count(right, join.right_row_count);
@@ -188,7 +188,7 @@ impl Distributor {
             return self.broadcast_right_input(&join);
         }
         if task_count > 1
-            && let Some(relation) = self.join_small_left_input(&join, demand)?
+            && let Some(relation) = self.join_small_left_input(&join, required)?
         {
             return Ok(relation);
         }
@@ -251,13 +251,13 @@ impl Distributor {
     }
 
     fn scan_in_one_task(&mut self, plan: &Plan) -> Result<Relation> {
-        let mut fragment = self.distribute(plan, Demand::unordered(0.0))?.fragments.remove(0);
+        let mut fragment = self.distribute(plan, RequiredProperties::unordered(0.0))?.fragments.remove(0);
         fragment.task_count = 1;
         Ok(fragment.into())
     }
 
     fn broadcast_right_input(&mut self, join: &Join<'_>) -> Result<Relation> {
-        let left = self.distribute(join.node.get_left(), Demand::unordered(join.seconds_per_left_row))?;
+        let left = self.distribute(join.node.get_left(), RequiredProperties::unordered(join.seconds_per_left_row))?;
         let right = self.distribute(join.node.get_right(), create_exchange_demand(join.node.get_right()))?;
         let right = self.broadcast(right, left.get_task_count())?;
         left.map_fragments(|left| {

@@ -20,7 +20,7 @@ use crate::distribute::exchange::KEEP_ROWS;
 use crate::distribute::join_filter::{MAX_SELECTIVITY, MatchCondition, TimeLayout};
 use crate::distribute::relation::Relation;
 use crate::distribute::shared_rows::SharedRows;
-use crate::distribute::{Demand, Distributor};
+use crate::distribute::{Distributor, RequiredProperties};
 use crate::row_pipeline::ScanSource;
 
 /// Reducing the right input takes one stage more than cells, so the left input must be this many times smaller.
@@ -93,7 +93,11 @@ fn list_windows(layout: TimeLayout) -> impl Iterator<Item = SearchWindow> {
 
 impl Distributor {
     /// Returns `None` unless the left input may be small, or have few keys.
-    pub(super) fn join_small_left_input(&mut self, join: &Join<'_>, demand: Demand) -> Result<Option<Relation>> {
+    pub(super) fn join_small_left_input(
+        &mut self,
+        join: &Join<'_>,
+        required: RequiredProperties,
+    ) -> Result<Option<Relation>> {
         let (left, right) = (join.node.get_left(), join.node.get_right());
         let row_bytes = estimate_row_bytes(&left.schema());
         let max_row_count = (join.right_row_count / MIN_REDUCTION_RATIO).min(MAX_BROADCAST_LEFT_BYTES / row_bytes);
@@ -114,7 +118,7 @@ impl Distributor {
         let max_row_count = max_row_count.min((window_count / join.specification.probes.len()) as f64);
         if low_row_count > max_row_count {
             let left = self.share_filter_source(left, &filtered, condition)?;
-            return self.distribute_asof_join(&join.replace_inputs(&left, &filtered.plan), demand).map(Some);
+            return self.distribute_asof_join(&join.replace_inputs(&left, &filtered.plan), required).map(Some);
         }
         let left_rows = self.commit_plan(left)?;
         let relation = self.plan_alternatives(&left_rows, max_row_count * row_bytes, |distributor, is_small| {
@@ -123,14 +127,14 @@ impl Distributor {
             }
             // Cells read a table again sooner than they receive its rows.
             if ScanSource::detect(left)?.is_some() {
-                return distributor.distribute_asof_join(join.node, demand);
+                return distributor.distribute_asof_join(join.node, required);
             }
             let left = distributor.share_filter_source(
                 &left_rows.clone().into_plan(vec![Arc::clone(left)])?,
                 &filtered,
                 condition.clone(),
             )?;
-            distributor.distribute_asof_join(&join.replace_inputs(&left, &filtered.plan), demand)
+            distributor.distribute_asof_join(&join.replace_inputs(&left, &filtered.plan), required)
         });
         relation.map(Some)
     }
@@ -175,7 +179,7 @@ impl Distributor {
 
     /// Returns the rows of `right` that match a row of `left` within their task.
     fn select_matches(&mut self, join: &Join<'_>, left: &SharedRows, right: &Plan) -> Result<Relation> {
-        let right = self.distribute(right, Demand::unordered(SECONDS_PER_RIGHT_ROW))?;
+        let right = self.distribute(right, RequiredProperties::unordered(SECONDS_PER_RIGHT_ROW))?;
         let left = self.broadcast(left.read_rows()?, right.get_task_count())?;
         let match_count = join.left_row_count * join.specification.probes.len() as f64;
         let row_fraction = (4.0 * match_count / join.right_row_count.max(1.0)).min(1.0);

@@ -29,7 +29,7 @@ use crate::distribute::join_filter::{count_distinct_bounds, is_sorted_by};
 use crate::distribute::partitioning::CellPlacement;
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::scan::{estimate_scan_seconds, find_clustering};
-use crate::distribute::{Demand, Distributor};
+use crate::distribute::{Distributor, RequiredProperties};
 use crate::row_pipeline::{ScanSource, substitute_columns};
 use crate::time_bounds::{TimeBounds, get_integer_literal, list_computed_bounds, shift_bounds, split_shift};
 
@@ -379,13 +379,13 @@ impl Distributor {
     /// Returns the rows that [`Self::scan_cells`] leaves out, unless statistics prove that there are none.
     pub fn scan_rows_outside_cells(&mut self, input: &CellScan) -> Result<Vec<Fragment>> {
         let Some(scan) = input.select_rows_outside_cells()? else { return Ok(Vec::new()) };
-        Ok(self.distribute(&input.source.replace_scan(Arc::new(scan))?, Demand::unordered(0.0))?.fragments)
+        Ok(self.distribute(&input.source.replace_scan(Arc::new(scan))?, RequiredProperties::unordered(0.0))?.fragments)
     }
 
     /// Sends each row of `plan` to the cells of its shifted times. A row with a null key or time goes to one cell.
     fn route_to_cells(&mut self, plan: &Plan, router: &RouteToCells) -> Result<Fragment> {
         let seconds_per_row = ROUTING_SECONDS_PER_ROW + estimate_transfer_seconds(estimate_row_bytes(&plan.schema()));
-        let relation = self.distribute(plan, Demand::unordered(seconds_per_row))?;
+        let relation = self.distribute(plan, RequiredProperties::unordered(seconds_per_row))?;
         self.route_relation(relation, router)
     }
 

@@ -29,7 +29,7 @@ use crate::distribute::lineage::{KeyAndTime, rewrite_source_scans};
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::scan::{estimate_scan_seconds, summarize_scans};
 use crate::distribute::shared_rows::SharedRows;
-use crate::distribute::{Demand, Distributor};
+use crate::distribute::{Distributor, RequiredProperties};
 use crate::join_columns::{LEFT, RIGHT};
 
 /// A scan is filtered only if its work is at least this many stage latencies.
@@ -88,7 +88,7 @@ impl Distributor {
         condition: MatchCondition,
     ) -> Result<Plan> {
         let shared = self.share_rows(source)?;
-        let rows = self.distribute(&shared, Demand::unordered(0.0))?;
+        let rows = self.distribute(&shared, RequiredProperties::unordered(0.0))?;
         self.commit_domain(filtered, rows, condition.source, None)?;
         Ok(shared)
     }
@@ -177,7 +177,7 @@ impl Distributor {
             operator = operator.create_merger();
         }
         let fragment = summarize_rows(&operator, self.gather(rows, KEEP_ROWS)?)?;
-        let output = self.stages.add_output(fragment, Routing::SINGLE_SLICE);
+        let output = self.stages.add_output(fragment, Routing::SINGLE_PARTITION);
         let domain = output.read_rows(Distribution::Broadcast)?.plan;
         self.domains.insert(filtered.filter_id, output);
         Ok(domain)

@@ -31,7 +31,7 @@ use crate::distribute::cells::{
 use crate::distribute::exchange::KEEP_ROWS;
 use crate::distribute::relation::{Fragment, Relation, list_sort_columns};
 use crate::distribute::sort::add_required_sorts;
-use crate::distribute::{Demand, Distributor};
+use crate::distribute::{Distributor, RequiredProperties};
 
 /// Cells exchange a few rows for each partition that they divide, so partitions must have many more rows than that.
 const MAX_BOUNDARY_SHARE: f64 = 0.5;
@@ -53,10 +53,10 @@ struct Window<'a> {
 }
 
 impl Distributor {
-    pub fn distribute_window(&mut self, node: &Plan, demand: Demand) -> Result<Relation> {
-        let window = self.describe_window(node, demand)?;
+    pub fn distribute_window(&mut self, node: &Plan, required: RequiredProperties) -> Result<Relation> {
+        let window = self.describe_window(node, required)?;
         if let Some(totals) = &window.totals
-            && let Some(relation) = self.join_scanned_totals(totals, demand)?
+            && let Some(relation) = self.join_scanned_totals(totals, required)?
         {
             return Ok(relation);
         }
@@ -64,14 +64,14 @@ impl Distributor {
             return Ok(relation);
         }
         if let Some(windows) = &window.cell_windows
-            && let Some(relation) = self.scan_window_cells(windows, window.seconds_per_row, demand)?
+            && let Some(relation) = self.scan_window_cells(windows, window.seconds_per_row, required)?
         {
             return Ok(relation);
         }
         self.distribute_window_input(&window)
     }
 
-    fn describe_window<'a>(&mut self, node: &'a Plan, demand: Demand) -> Result<Window<'a>> {
+    fn describe_window<'a>(&mut self, node: &'a Plan, required: RequiredProperties) -> Result<Window<'a>> {
         let windows = get_window_expressions(node).expect("the caller checked the type");
         let mut keys = windows[0].partition_by().to_vec();
         keys.retain(|key| !is_volatile(key) && windows.iter().all(|window| window.partition_by().contains(key)));
@@ -82,7 +82,7 @@ impl Distributor {
             keys,
             key_count,
             own_seconds_per_row,
-            seconds_per_row: own_seconds_per_row + demand.seconds_per_row,
+            seconds_per_row: own_seconds_per_row + required.seconds_per_row,
             cell_windows: CellWindows::classify(node, windows, key_count),
             totals: Totals::detect(node, windows, key_count),
         })
@@ -121,7 +121,7 @@ impl Distributor {
             return self.run_in_one_task(node);
         }
         let transfer_seconds = estimate_transfer_seconds(estimate_row_bytes(&child.schema()));
-        let mut relation = self.distribute(child, Demand::unordered(transfer_seconds))?;
+        let mut relation = self.distribute(child, RequiredProperties::unordered(transfer_seconds))?;
         let row_count = relation.get_row_count();
         let task_count = self.cost_model.choose_consumer_count(relation.get_byte_count(), row_count * seconds_per_row);
         let is_partitioned =
@@ -169,7 +169,7 @@ impl Distributor {
         &mut self,
         windows: &CellWindows<'_>,
         seconds_per_row: f64,
-        demand: Demand,
+        required: RequiredProperties,
     ) -> Result<Option<Relation>> {
         let child = skip_sort(windows.node.children()[0]);
         let Some(source) = CellSource::detect(child)? else { return Ok(None) };
@@ -211,7 +211,7 @@ impl Distributor {
         if let Some(rows) = scan.select_rows_outside_cells()? {
             // Their key is NULL, so they share no partition with a row of a cell.
             let node = replace_descendant(windows.node, child, source.replace_scan(Arc::new(rows))?)?;
-            let window = self.describe_window(&node, demand)?;
+            let window = self.describe_window(&node, required)?;
             relation.fragments.extend(self.distribute_window_input(&window)?.fragments);
         } else {
             relation.fragments[0].declare_cells(scan.describe_placement(&tree, &columns));

@@ -25,7 +25,7 @@ use crate::cost::AGGREGATE_SECONDS_PER_ROW;
 use crate::distribute::cells::replace_descendant;
 use crate::distribute::relation::Relation;
 use crate::distribute::scan::find_clustering;
-use crate::distribute::{Demand, Distributor};
+use crate::distribute::{Distributor, RequiredProperties};
 use crate::row_pipeline::{RowPipeline, ScanSource, list_columns, substitute_all, substitute_columns};
 use crate::statistics::CardinalityEstimator;
 
@@ -162,7 +162,7 @@ impl Distributor {
     pub fn distribute_top_rows(&mut self, node: &Plan, operator: &KeepTopRows) -> Result<Relation> {
         let child = node.children()[0];
         let top_row_count = self.estimator.estimate_distinct_count(&operator.keys, child)? * operator.rank_limit as f64;
-        self.distribute(child, Demand::unordered(AGGREGATE_SECONDS_PER_ROW))?.map_fragments(|fragment| {
+        self.distribute(child, RequiredProperties::unordered(AGGREGATE_SECONDS_PER_ROW))?.map_fragments(|fragment| {
             let row_fraction = (top_row_count * f64::from(fragment.task_count) / fragment.row_count.max(1.0)).min(1.0);
             let plan = replace_children(node, vec![Arc::clone(&fragment.plan)])?;
             Ok(fragment.extend_in_place(plan, row_fraction, AGGREGATE_SECONDS_PER_ROW))

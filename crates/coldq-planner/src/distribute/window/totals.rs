@@ -26,7 +26,7 @@ use crate::distribute::cells::CellSource;
 use crate::distribute::join_inputs::{create_schema, scan_keys};
 use crate::distribute::relation::Relation;
 use crate::distribute::shared_rows::SharedRows;
-use crate::distribute::{Demand, Distributor};
+use crate::distribute::{Distributor, RequiredProperties};
 use crate::row_pipeline::{RowPipeline, list_columns, project_columns, substitute_all, substitute_columns};
 
 /// The stages that aggregating committed rows takes beyond hash partitioning them.
@@ -142,14 +142,18 @@ fn skip_windows(plan: &Plan, columns: Vec<Expression>) -> Result<(Plan, Vec<Expr
 
 impl Distributor {
     /// Returns `None` unless the groups can be computed from a second scan of a table.
-    pub(super) fn join_scanned_totals(&mut self, totals: &Totals<'_>, demand: Demand) -> Result<Option<Relation>> {
+    pub(super) fn join_scanned_totals(
+        &mut self,
+        totals: &Totals<'_>,
+        required: RequiredProperties,
+    ) -> Result<Option<Relation>> {
         let child = totals.node.children()[0];
         let mut columns = list_columns(&child.schema());
         let indices = totals.iterate_expressions().flat_map(collect_columns).map(|column| column.index());
         let indices = indices.sorted().dedup().collect_vec();
         let (plan, values) = skip_windows(child, indices.iter().map(|&index| Arc::clone(&columns[index])).collect())?;
         let Some(source) = CellSource::detect(&plan)?.filter(|source| !source.has_groups) else { return Ok(None) };
-        let seconds_per_row = JOIN_PROBE_SECONDS_PER_ROW + demand.seconds_per_row;
+        let seconds_per_row = JOIN_PROBE_SECONDS_PER_ROW + required.seconds_per_row;
         let later_seconds = self.estimator.estimate_row_count(&plan)? * (AGGREGATE_SECONDS_PER_ROW + seconds_per_row);
         let task_count = self.choose_cell_count(&[&source], later_seconds);
         if task_count == 1 || !totals.can_broadcast(source.table.scan.get_row_count() as f64, task_count) {
@@ -160,7 +164,7 @@ impl Distributor {
             false => project_columns(Arc::clone(&plan), &values, &create_schema(&values, &plan.schema())?)?,
         };
         std::iter::zip(indices, list_columns(&rows.schema())).for_each(|(index, column)| columns[index] = column);
-        let relation = self.distribute(child, Demand::unordered(seconds_per_row))?;
+        let relation = self.distribute(child, RequiredProperties::unordered(seconds_per_row))?;
         self.join_totals(totals, relation, &totals.create_aggregate(rows, &columns)?).map(Some)
     }
 
@@ -168,7 +172,7 @@ impl Distributor {
     pub(super) fn join_committed_totals(&mut self, totals: &Totals<'_>, relation: Relation) -> Result<Relation> {
         let mut parts = Vec::new();
         let relation = relation.map_fragments(|fragment| {
-            let output = self.stages.add_output(fragment, Routing::SINGLE_SLICE);
+            let output = self.stages.add_output(fragment, Routing::SINGLE_PARTITION);
             parts.push(SharedRows(output.clone()).into_plan(vec![Arc::clone(totals.node.children()[0])])?);
             output.read_aligned()
         })?;
@@ -177,7 +181,7 @@ impl Distributor {
     }
 
     fn join_totals(&mut self, totals: &Totals<'_>, relation: Relation, aggregate: &Plan) -> Result<Relation> {
-        let groups = self.distribute(aggregate, Demand::unordered(0.0))?;
+        let groups = self.distribute(aggregate, RequiredProperties::unordered(0.0))?;
         let groups = self.broadcast(groups, relation.get_task_count())?;
         relation.map_fragments(|rows| {
             let join = join_groups(Arc::clone(&rows.plan), totals.keys, &groups)?;
