@@ -57,3 +57,45 @@ Explicit errors that were seen and left: `generate_series` ending within 64 of t
 
 The scheduler and the splitting of lagging tasks were read without a finding. No query here was long enough to be split,
 and no fault was injected.
+
+## Second search: `3a963b2` to `0c74dba`
+
+The method was the same, on the new cell plans, aggregates, kernels, relays, indexing, lake tables and version retention.
+
+| Input | Size |
+|---|---|
+| Model-written queries, each for one suspicion | 180 |
+| Generated chains of 2 to 4 windows, joins, aggregates and unions, to test declared partitionings | 1,200, none with another answer than DuckDB's |
+| Tables | 120,000 and 24,000 rows: sorted, in arrival order, and with NULL keys. Also as Delta Lake tables with deleted rows and permuted column names |
+| Options, not all for each query | 1 to 70 workers with the plans of large tables; 2 and 3 exchange levels; 8.5 MB for operators |
+
+| Symptom | Cause | Fixed in |
+|---|---|---|
+| `gc --version-retention` deleted a file of the latest version | A pattern added a dropped table's written files, and only URL prefixes were checked | `e78a77a` |
+| An Iceberg table had the rows of an old snapshot | `version-hint.text` was trusted, and pyiceberg does not update it | `4e0e3d0` |
+| `COPY` into a Delta Lake table succeeded, with rows that no snapshot has | Only reads searched for an enclosing log | `e78a77a` |
+| An ASOF condition with `signbit(q.price)` matched another row | The right values were grouped, which merges `-0.0` and `0.0` | `ffd584b` |
+| A window by a concatenation with a joined column failed after launch | A known prefix gave the key bounds, so it became a cell key | `b64cb96` |
+| `fill` of exact numbers differed from DuckDB by one unit, and by hundreds above 2^53 | Both compute in floating point | Partly, in `ffd584b`. The rest is [documented](../docs/sql.md#differences-from-duckdb) |
+
+The search missed a wrong answer in code that it had read, which `31d6cbd` fixes: a task with one bucket of a distinct
+count collapsed the runs of a quantile when it spilled. Queries here combined both functions, but had little memory only on one
+worker. Width and memory must vary together.
+
+Left as they are:
+
+- An ASOF join that looks back for rare keys took 135 s on a table with row groups of 3 rows. Its answer was right, and it
+  was not profiled.
+- CSV columns such as `1 000`, `1.234.567` (without a decimal comma in the file), `5 Jan 2026 9:30` and `05-Jan-26` stay text.
+- A Delta Lake directory that `ee8a928` indexed counts its deleted rows until `table refresh`. The changelog has that step.
+
+These suspicions were wrong:
+
+- Deleted rows under `count(*)`, extremes, top-k, `OFFSET`, look-back and cells, also with manifests that workers built.
+  Iceberg was run only for schema evolution, partition values, branches and rollbacks, without delete files.
+- A second scan for window totals with `random()` or a sample; NULL keys and unions in kept cells; spilling self-joins.
+- A cloud directory, a catalog and a result that `ee8a928` wrote gave the same values, also after `gc` and a refresh.
+
+Among the changed tests, one bound became looser: the scan pacing test's optimum now assumes at least 13 requests, since
+fewer would exceed 32 MiB each. The two tests of injected decision bugs have a new workload, and still require a wrong
+answer. No fault was injected in this search, and the store, the supervisor and the cost limit were not read.
