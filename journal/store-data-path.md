@@ -66,6 +66,20 @@ I expected a fifth from `sendfile`. The profile showed that it ran, and cost abo
 The worker's side costs about another 0.9 ns. The forwarder here is much cheaper than a real tunnel, and delivers segments in
 bursts, so the gains on separate machines may differ.
 
+### What is left per byte
+
+Earlier figures left out steal time. On one-core machines it is 30% of a core that saturates its network, probably because the hypervisor's devices run on that core.
+With it, plain TCP costs 13 to 14 ns a byte, so **one core moves 66 to 71 MB/s and does nothing else**. The store delivered 40 to 56 MB/s to a Python client, at 16 to 18 ns without that client.
+
+In a profile of two such machines during an ASOF join and an aggregate, the store's own code had 4 to 5% of the busy samples, and its system calls 9%. The tunnels had 18%, and the workers over 60%.
+
+| Attempt | Result | Kept |
+|---|---|---|
+| `POSIX_FADV_RANDOM`, since these disks have 8 MiB of read-ahead | A cold scan of 305 MB read 313 instead of 409 MB from disk. Store CPU was 1.5 against 1.85 s, but also 1.2 against 1.45 s for cached reads, so that is noise (12 nodes on one loaded machine) | Yes |
+| Drop the frames' checksum where the chunks already have one | All checksums together are 3% of the store's samples | Not built |
+| Avoid TCP's tail loss probes. They are 95% of the retransmissions, and nearly all spurious, because the receiver waits for its one core | At most 7% of the bytes. Linux has no switch per socket; `net.ipv4.tcp_early_retrans=0` was not tried | No |
+| `O_DIRECT` reads of shards, to save fresh pages in the cache | By the earlier cold and cached figures about 1 ns a byte, on first reads only. Every repeated read would reach the disk | Not built |
+
 ### Huge pages in the page cache
 
 A profile from a cluster showed the store clearing huge pages. One `write` of 4 MiB makes ext4 take 2 MiB folios, and these

@@ -72,8 +72,47 @@ and a launcher node that starts no process for 1.5 s returns its executions and 
 With 30% loss, the limit of one slow node among 16 was still used up by the machine of the slow disk. Until that ended, the lossy machine alternated between the
 other states and got workers: those are the two queries of 6.2 and 4.8 s. Two nodes can now be named at once; that was not measured.
 
+## Changes for 1,000 machines
+
+These came from reading the code with that size in mind. Only the last has a measurement of its own.
+
+| Risk | Change |
+|---|---|
+| On a saturated link two pings of 1 s fail. The route is then down, every read is reconstructed at eight times the bytes, and more pings fail | A ping waits three times as long as the node's recent transfers, up to 8 s |
+| The overlay delays the first packet on an idle path by seconds | After 20 s without a reply, a link is reported only when it has failed for 5 s. The eight monitored paths are never idle |
+| A group with impaired nodes got a full share of the blocks, on disks that end 80% full | Its share follows its healthy nodes |
+| The status asked 64 or 256 nodes at a time, so each silent one could cost its own timeout | It asks all at once |
+| Up to 31 slow nodes are emptied at once, each with a third of its group's network | Blocks that survive two more losses move at four files a second, unless their node is unreachable and the network is idle |
+
+## One-core machines, with the present engine
+
+One client repeats `effective_spread` on one sorted day, with default options under `standard`: 46 million quotes on 16 machines, and 189 million on 64.
+The command is `run-scale faults --queries effective_spread --runs 300`. Each fault lasted 60 s on 16 machines and 40 s on 64. All 241 answers equal DuckDB's.
+
+| Machines, build | Fault on one machine | Queries | Failed | Median s | p95 s | Over no fault, target 1.3 | Named after |
+|---|---|---|---|---|---|---|---|
+| 16, about 9c1cf67 | None | 41 | 0 | 1.56 | 2.09 | | |
+| | Cut off from 8 peers | 34 | 0 | 1.64 | 2.36 | 1.13 | 2 s |
+| | 10% of its packets lost | 31 | 0 | 1.81 | 3.20 | **1.53** | 12 s |
+| | 30% lost | 27 | 0 | 1.98 | 3.81 | **1.82** | 4 s |
+| | Disk at 2 MiB/s, blocks evicted every second | 28 | 0 | 1.83 | 4.34 | **2.08** | 4 s |
+| 64, about e900064 | None | 16 | 0 | 2.06 | 3.44 | | |
+| | Cut off from 45 peers | 17 | 0 | 2.26 | 3.44 | 1.00 | 2 s |
+| | 10% lost | 17 | 0 | 2.23 | 3.35 | 0.97 | 10 s |
+| | Slow disk | 15 | 0 | 2.28 | 5.67 | **1.65** | 5 s |
+
+With under 20 queries, p95 is the worst one. The 3.44 s are one query, which ran as the cut began and so counts in both rows; without it the baseline is 2.8 s, and the ratios are 1.2, 1.2 and 2.0.
+
+**Repair cost more than the loss.** With 10% loss among 16, no query took over 2.1 s until the node's blocks began to move, and then three of nine took 3.2 s or more. At that time
+moves slowed down only while the network was busy, and so ran at full speed into the start of each query. Now the blocks of a node that still answers always move slowly. The run on 64 machines
+has that change, and 16 were not measured again.
+
+With a slow disk, the worst query of each run fell into the first ten seconds of the fault. A node is named only after five late operations, so that one stall does not evict it.
+
+Two of the 64 machines could reach only some peers for their first minute, without any injected fault. Both were named, and the load went on without an error.
+
 ## Left
 
-- Nothing ran on 64 or 1,000 machines, and a slow index leader was tested only through local proxies.
+- A slow index leader was tested only through local proxies.
 - TCP's retransmission counters would find loss on a busy link.
 - A launcher node's links are judged by its store node's. If only the launcher's port is cut, each front finds that by its own timeout of 1 s.
