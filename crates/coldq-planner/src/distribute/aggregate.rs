@@ -63,13 +63,13 @@ impl Distributor {
         let function_count = aggregate.aggr_expr().len() as f64 - filter_count + filter_count.sqrt();
         let seconds_per_row = set_count * AGGREGATE_SECONDS_PER_ROW * (1.0 + function_count / 4.0);
         let group_seconds = MERGE_SECONDS_PER_ROW + estimate_transfer_seconds(estimate_row_bytes(&node.schema()));
-        let child_demand =
+        let child_properties =
             RequiredProperties::unordered(seconds_per_row + group_seconds * group_count / input_row_count);
         let source_columns = list_key_sources(aggregate);
-        let cells = self.scan_groups_in_cells(aggregate, group_count, child_demand)?;
+        let cells = self.scan_groups_in_cells(aggregate, group_count, child_properties)?;
         let is_in_cells = cells.is_some();
         let relation = cells.map_or_else(
-            || self.distribute_aggregate_input(aggregate, group_count, child_demand),
+            || self.distribute_aggregate_input(aggregate, group_count, child_properties),
             |cells| Ok(cells.into()),
         )?;
         let size = AggregateSize {

@@ -193,11 +193,11 @@ impl Distributor {
         };
         let seconds_per_row = expression_count as f64 * EXPRESSION_SECONDS_PER_ROW;
         let row_fraction = self.estimator.estimate_row_fraction(node, child)?;
-        let child_demand = RequiredProperties {
+        let child_properties = RequiredProperties {
             seconds_per_row: seconds_per_row + row_fraction * required.seconds_per_row,
             ..required
         };
-        self.distribute(child, child_demand)?.map_fragments(|fragment| {
+        self.distribute(child, child_properties)?.map_fragments(|fragment| {
             let plan = replace_children(node, vec![Arc::clone(&fragment.plan)])?;
             let cells =
                 fragment.partitioning.get_cells().and_then(|cells| cells.map_columns(&list_relabeled_columns(node)));

@@ -18,9 +18,9 @@ use crate::stages::CommittedOutput;
 
 impl Distributor {
     pub fn distribute_union(&mut self, node: &Plan, required: RequiredProperties) -> Result<Relation> {
-        let child_demand = RequiredProperties::unordered(required.seconds_per_row);
+        let child_properties = RequiredProperties::unordered(required.seconds_per_row);
         let branches: Vec<Relation> =
-            node.children().into_iter().map(|child| self.distribute(child, child_demand)).collect::<Result<_>>()?;
+            node.children().into_iter().map(|child| self.distribute(child, child_properties)).collect::<Result<_>>()?;
         let are_all_single_tasks = branches.iter().all(Relation::is_single_task);
         let relation = Relation { fragments: branches.into_iter().flat_map(|branch| branch.fragments).collect() };
         let work_seconds: f64 = relation.fragments.iter().map(|fragment| fragment.work_seconds).sum();

@@ -149,7 +149,7 @@ fn estimate_byte_count(plan: &Plan, row_count: f64) -> f64 {
     row_count * estimate_row_bytes(&plan.schema())
 }
 
-fn create_exchange_demand(plan: &Plan) -> RequiredProperties {
+fn create_exchange_properties(plan: &Plan) -> RequiredProperties {
     RequiredProperties::unordered(estimate_transfer_seconds(estimate_byte_count(plan, 1.0)))
 }
 
@@ -211,11 +211,11 @@ impl Distributor {
 
         let left_rows = match ScanSource::detect(left)?.filter(|_| task_count == 1) {
             Some(_) => self.scan_in_one_task(left)?,
-            None => self.distribute(left, create_exchange_demand(left))?,
+            None => self.distribute(left, create_exchange_properties(left))?,
         };
         let right_rows = match get_right_scan(node).filter(|_| task_count == 1) {
             Some(_) => self.scan_in_one_task(right)?,
-            None => self.distribute(right, create_exchange_demand(right))?,
+            None => self.distribute(right, create_exchange_properties(right))?,
         };
         let rows = Unresolved { left: left_rows, right: right_rows };
         let seconds = estimate_transfer_seconds(left_byte_count + right_byte_count) + join.estimate_compute_seconds();
@@ -258,7 +258,7 @@ impl Distributor {
 
     fn broadcast_right_input(&mut self, join: &Join<'_>) -> Result<Relation> {
         let left = self.distribute(join.node.get_left(), RequiredProperties::unordered(join.seconds_per_left_row))?;
-        let right = self.distribute(join.node.get_right(), create_exchange_demand(join.node.get_right()))?;
+        let right = self.distribute(join.node.get_right(), create_exchange_properties(join.node.get_right()))?;
         let right = self.broadcast(right, left.get_task_count())?;
         left.map_fragments(|left| {
             let plan = join.create_plan(&left.plan, &right, JoinMode::Complete);
