@@ -129,6 +129,9 @@ pub enum CatalogError {
     #[error("dataset version {number} was expired by `coldq gc --version-retention`; the oldest is now {first_number}")]
     VersionExpired { number: u64, first_number: u64 },
 
+    #[error("`{0}` is missing; if `coldq gc --version-retention` expired this dataset version, run the command again")]
+    WriteRecordMissing(ObjectLocation),
+
     #[error("dataset version {number} could not be committed: {cause}")]
     CommitFailed { number: u64, cause: String },
 

@@ -73,7 +73,7 @@ impl Catalog {
     ) -> Result<BTreeMap<ObjectLocation, WriteRecord>> {
         let read_record = async |directory: ObjectLocation| match self.read_write_record(&directory).await? {
             Some(record) => Ok((directory, record)),
-            None => Err(CatalogError::CorruptRecord(format!("`{}` is missing", directory.join(RECORD_NAME)))),
+            None => Err(CatalogError::WriteRecordMissing(directory.join(RECORD_NAME))),
         };
         let reads = directories.into_iter().map(read_record).collect_vec();
         futures::stream::iter(reads).buffer_unordered(CONCURRENT_RECORD_COUNT).try_collect().await
