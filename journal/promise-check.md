@@ -207,3 +207,74 @@ were rewritten after seed 20, because one was not pruned and the other rarely sp
 | `checks/promises` | Every query with `--workers` gets the scaled cost model | The same limits, and more exchanges. The default model's plans are no longer checked here |
 
 `test_outages.py`, `test_throttled.py`, `test_recovery.py` and the simulation's cost test are unchanged.
+
+## The check after the invocation bound, commit lists and version retention
+
+| Further promise | Source | Checked by |
+|---|---|---|
+| The cost passes its limit by about 2 s of spending, or 10 s under overload | `guarantees.md` | A 40-worker query with a limit of $0.02, against the meters; again with all store nodes paused for 2 s of every 2.2 s |
+| At most 3.5 W + 133 invocations | `guarantees.md` | The launcher's count for those two queries |
+| Commit lists, shared relays, early decisions and fewer heartbeats change no answer | `protocol.md` | Queries on 33 to 64 workers. A third are a window that reads one exchange in two stages |
+| `table add` commits all files | `catalog.md` | 300 files with 12,288 row groups, whose manifests need a second query, then a filtered checksum |
+| `COPY` repeats no row; `table optimize` changes none | `tables.md` | The exported files; checksums during the writes and after the restart |
+| `gc --version-retention` deletes no file of the latest version | `tables.md` | Retentions of 0 and 10 s after every write, beside a reader and the other writer |
+| A node that reaches only some peers costs only time | `store.md`, `cloud.md` | `--partitions`: for 12 s, one node's connections to two peers get no response |
+
+Unlike the rest of the check, the widths and file sizes were chosen from thresholds in the engine's source.
+
+Not checked: everything in `lake.md`, `CREATE OR REPLACE`, `table refresh`, an interrupted `gc`, several lost store nodes, several
+machines, more than 100 workers, and unsynced writes, since the nodes' directories were in memory. A partition cuts one direction,
+and begins with a restart. The invocation bound was never approached: 52 of 273. Launching during planning was not built.
+
+### What the checker could have hidden
+
+Commit 801f6f2, by the engine's authors, added `COPY`, `table optimize` and default-model plans, and relaxed no limit. A fifth of the
+archive queries lost their narrow width, which can make splits rarer. Running `coldq result` on a killed client's write before `gc`
+hides no lost or doubled row, because only the client commits the version. It does mean that `gc` alone is not shown to clear that
+scratch. These gaps were older, and are closed:
+
+- A write that failed and was stored anyway passed. A user who repeats it would double its rows.
+- A writer that aborted, or hung until the checker killed it, counted as a planned kill. A panic counted as an error.
+- Writes had no deadline, and the errors of `gc` and `table add` were not examined.
+- Written tables were read only at the end, so a version with missing or doubled rows could be superseded unseen.
+
+Writes still have no required success rate. Their failures are printed, and finding 2 came from reading them.
+
+### Runs
+
+Each ran once, at 0c74dba, on 12 cores of a 32-core AMD EPYC that also ran other tests. Three ran side by side, at a load average of
+22 to 228. All have `--partitions`. Seed 41 has `--queries 600 --analysts 8`, under `chaos` 500 and 10, and under `throttled` the
+defaults. Seed 42 has `--queries 10 --analysts 4 --archive-share 16 --wide-share 4 --nodes 12 --index-outages`.
+
+| Seed | Profile | Queries | Node faults | Default model | Over 32 consumers | Split | Table writes | Timeouts | Cost over limit: normal, stalled |
+|---|---|---|---|---|---|---|---|---|---|
+| 41 | `standard` | 672 | 19 | 130 | 6 | 6 | 98 | **1** | 1.09, 1.13 |
+| | `chaos` | 560 | 15 | 133 | 7 | 4 | 78 | 0 | 1.25, 1.24 |
+| | `throttled` | 168 | 34 | 36 | 2 | 1 | 94 | 1 | 0.64, 0.55 |
+| | `reused` | 672 | 11 | 140 | 5 | 3 | 75 | 0 | 1.16, 1.14 |
+| 42 | `chaos` | 211 | 15 | 44 | 19 | 8 | 81 | 0 | 1.36, 1.23 |
+
+All 2,059 answers were right, and identical after the restart. No error came after its deadline, and workers stopped within 1.56 s of a
+cancellation. The runs had 22 partitions, 38 additions of the fragmented table, 90 exports and 52 optimizations. Retention deleted 210 files.
+Of 409 reads during the writes, 406 were right, and 3 named a file that retention had deleted, as documented. Six optimizations
+failed because the table had changed, each during another optimization.
+
+1. **`standard` failed its success rate: 99.83%, where 99.9% is required.** The archive's heaviest query timed out on two workers at a
+   load average of 175 to 200. Its one finished task got 1.1 s of CPU in 10.8 s, and a launcher node was killed after 26 and 52 s. That
+   resembles the starvation at 737b6fe. The run was not repeated, so this commit has no passing run under `standard`.
+2. **An `INSERT` whose version expires reports corruption.** Twice, `table optimize` and then `gc --version-retention 0s` ended while an
+   insertion ran. It failed with "a catalog record is corrupt: ... write.json is missing", and stored nothing. `tables.md` allows a failure
+   with so short a retention, but the message names the wrong cause.
+3. **Under `throttled`, the cost limit stops a query far too early,** at 55 to 64% of the limit, where the document allowed 80%. Only 20
+   of the 40 workers ran. The estimate probably counts the refused ones. The check bounds only the excess; the document now has the figure.
+4. **The client gave up committing a cost-limit failure after 5 s.** At 7abc835 with seed 32, it called the outcome unknown 104 s before its
+   deadline, while the store was stalled. It now tries until the deadline (a3af7ac), and none of the five stalled probes above repeated that.
+
+That was the only violation that the check reported in nine trial runs of 7abc835 (seeds 31 to 33, 857 queries). Seed 31 predates the additions above.
+
+### Review of the store's changed tests
+
+| Test | Change | Assessment |
+|---|---|---|
+| A partly cut-off node | Writes only after the node has found all six broken links | **Weaker.** The timing changed and the store did not. A node that is already named impaired can still get a shard, as the last spare, and no write of this test meets that interval now. The assertions are unchanged |
+| `wait_until_healthy` | No longer waits until no node is avoided | Stricter: the next fault meets stale views again |
