@@ -38,6 +38,9 @@ Single runs at commit `ee8a928`, with default options.
 On sorted files, a look-up takes 0.5 to 0.8 s and one day's ASOF join 6.5 to 13.5 s. On 1,000 machines, an aggregate of
 490 GB took 35 s for $1.87, but most wide queries timed out while five machines were partly cut off.
 
+On the 480 cores, planning took up to 10.5 s, and up to 47% of a query's requests were throttled. Over 24 scans above 10 GB, the last task ended at a median of 1.85 times the median task's end, and at up to 5.6 times.
+Eight analysts had a p95 of 55 s, and a join that took 2.2 s alone took 24 s.
+
 On the 32 queries that it was tuned on, that build used 0.55 to 0.63 of DuckDB's CPU time. On 84 others it used 1.3 to 1.8 times DuckDB's.
 
 ## 2,000 workers on 300 machines
