@@ -6,7 +6,7 @@ The targets name about 500 cores and 6 billion quotes, and tuning had at most 96
 
 ## Method
 
-There were 240 worker machines of two cores, and three index machines and a client of eight, for 20 minutes. Starting them took 4.5 minutes, and loading 303 GB in three layouts 84 s.
+There were 240 worker machines of two cores, and three index machines and a client of eight, for 20 minutes. Starting them took 4.5 minutes, and loading 305 GB in three layouts 84 s.
 One machine was cut off from about 70 others until the first queries, without an injected fault.
 
 A script called the cluster command's phases `start`, `limits`, `large-scan` and `optimize`, and its `generate_objects` and `measure_job` for the rest. To save the wait for the workers' exits, it
