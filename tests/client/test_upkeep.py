@@ -6,7 +6,7 @@ from datetime import UTC, datetime
 import pyarrow as pa
 import pytest
 
-from harness.process import run_coldq
+from harness.process import run_coldq, wait_until
 
 LARGE_SQL = "SELECT random() AS r FROM range(200000)"
 
@@ -49,8 +49,13 @@ def test_deleted_result_keeps_only_its_history_entry(installation):
 
 def test_gc_deletes_only_the_written_files_that_no_record_names(installation):
     installation.run_command("query", "CREATE TABLE copied AS FROM t")
-    keys = list_keys(installation, "catalog/data/")
-    data_directory, write_name, _ = keys[-1].rsplit("/", 2)
+    [file_url] = installation.run_query("SELECT DISTINCT filename FROM copied").table["filename"].to_pylist()
+    wait_until(
+        lambda: installation.get_status()["running_worker_count"] == 0, "losing attempts have stored their files"
+    )
+    file_key = file_url.split("/", 3)[3]
+    data_directory, write_name, _, _ = file_key.rsplit("/", 3)
+    keys = [file_key, f"{data_directory}/{write_name}/write.json"]
     running_key = f"{data_directory}/running/0/file.parquet"
     for key in (f"{data_directory}/{write_name}/0/late.parquet", running_key):
         installation.create_client().put_object(Bucket=installation.bucket, Key=key, Body=b"x")
