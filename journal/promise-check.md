@@ -278,3 +278,28 @@ That was the only violation that the check reported in nine trial runs of 7abc83
 |---|---|---|
 | A partly cut-off node | Writes only after the node has found all six broken links | **Weaker.** The timing changed and the store did not. A node that is already named impaired can still get a shard, as the last spare, and no write of this test meets that interval now. The assertions are unchanged |
 | `wait_until_healthy` | No longer waits until no node is avoided | Stricter: the next fault meets stale views again |
+
+## The repeat after the last fixes
+
+Each profile ran once on a release build of 92f14af, with seed 41 and the options above, unshortened. The three shared the same 12 cores,
+half of the documented 8 for each profile. The machine's load average was 13 to 327.
+
+| Profile | Queries | Node faults | Table writes | Timeouts | Success | Required | Verdict |
+|---|---|---|---|---|---|---|---|
+| `standard` | 672 | 23 | 114 | 4 | 99.31% | 99.9% | **Fails** |
+| `reused` | 672 | 23 | 124 | 4 | 99.32% | 99.9% | **Fails** |
+| `chaos` | 560 | 20 | 94 | 4 | 99.15% | 99% | Passes |
+
+The two success rates were the only violations. All 1,680 answers were right, and no error came after its deadline. One `INSERT` reported
+the new message for an expired version, which closes finding 2.
+
+All 12 timeouts were two heavy aggregates on the archive, 11 of them on one to three workers. The query that failed at 0c74dba failed again.
+Eight name a launch error, as after the loss of a launcher node. CPU starvation is the likely cause, since `reused` replaced the lighter `throttled` beside
+the other two. That is not proven, and no run on enough cores rules out a defect in recovery. Neither commit has a passing run under `standard`.
+
+### Review of 92f14af
+
+The test of a partly cut-off node writes again before it waits for the broken links, and reads those objects after the node is destroyed.
+That restores the check of availability and durability. **Placement is still checked less than originally:** the early writes may leave any
+number of files on the impaired node, and the required repair count omits them. Nothing ensures that a link is still undiscovered during those writes.
+The store is unchanged, and `store.md` was relaxed to match it. Its new sentence omitted late writes and too few healthy nodes, and is corrected.
