@@ -295,7 +295,10 @@ the new message for an expired version, which closes finding 2.
 
 All 12 timeouts were two heavy aggregates on the archive, 11 of them on one to three workers. The query that failed at 0c74dba failed again.
 Eight name a launch error, as after the loss of a launcher node. CPU starvation is the likely cause, since `reused` replaced the lighter `throttled` beside
-the other two. That is not proven, and no run on enough cores rules out a defect in recovery. Neither commit has a passing run under `standard`.
+the other two.
+
+To tell starvation from a defect in recovery, `standard` then ran once more with the same build, seed and options, alone on those 12 cores. None of its 672 queries failed,
+and the slowest took 10.9 s. That supports starvation. It does not replace the verdicts above: the conditions differ, and the run was not independent of the engine's authors.
 
 ### Review of 92f14af
 
