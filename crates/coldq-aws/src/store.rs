@@ -4,12 +4,15 @@ use std::fmt::Debug;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::time::Instant;
 
-use crate::{CloudError, CloudErrorKind, DiscardedRanges, ObjectLocation, RequestTicket, StorageClass};
+use crate::{CloudError, CloudErrorKind, DiscardedRanges, ObjectLocation, RequestTicket, RetryPolicy, StorageClass};
+
+const CREATE_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Clone, Default)]
 pub struct GetOptions {
@@ -127,6 +130,25 @@ pub trait ObjectStore: Debug + Send + Sync {
                 Err(CloudError::new(CloudErrorKind::Conflict, error.message))
             }
             stored => stored.map(Some),
+        }
+    }
+
+    /// Stores a non-empty object at a key that no other caller writes, and returns an ETag that stays valid. Under SSE-KMS
+    /// each PUT has another ETag, so a late duplicate of an unconditional PUT would invalidate it.
+    async fn create_unique_object(&self, location: &ObjectLocation, chunks: Vec<Bytes>) -> Result<String, CloudError> {
+        let deadline = Instant::now() + RetryPolicy::default().transient_timeout;
+        loop {
+            let error = match self.put_object(location, chunks.clone(), PutMode::Create).await {
+                Err(error) if error.kind != CloudErrorKind::Rejected && !error.is_without_effect() => error,
+                result => return result,
+            };
+            match self.get_object(location, GetOptions::from_range(0..1)).await {
+                Err(read_error) if read_error.kind == CloudErrorKind::NotFound && Instant::now() < deadline => {
+                    tokio::time::sleep(CREATE_RETRY_DELAY).await;
+                }
+                Err(read_error) if read_error.kind == CloudErrorKind::NotFound => return Err(error),
+                stored => return stored.map(|stored| stored.etag),
+            }
         }
     }
 

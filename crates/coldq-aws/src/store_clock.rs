@@ -2,6 +2,9 @@
 
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::{Duration, SystemTime};
+
+use crate::convert_to_unix_ms;
 
 /// `Date` has whole seconds.
 const DATE_RESOLUTION_MS: i64 = 1000;
@@ -17,6 +20,15 @@ impl StoreClock {
     /// Returns the store's time minus the local time. It is 0 until a response contradicts that.
     pub fn get_offset_ms(&self) -> i64 {
         self.offset_ms.load(Ordering::Relaxed)
+    }
+
+    pub fn get_unix_ms(&self) -> u64 {
+        convert_to_unix_ms(SystemTime::now()).saturating_add_signed(self.get_offset_ms())
+    }
+
+    /// `unix_ms` is a time of the store, such as an object's `LastModified`.
+    pub fn get_time_since(&self, unix_ms: u64) -> Duration {
+        Duration::from_millis(self.get_unix_ms().saturating_sub(unix_ms))
     }
 
     /// `local_unix_ms` lasts from the sending of the request to the arrival of the response.

@@ -4,12 +4,14 @@
 //! writes. So a file that an expired version names and the first retained one lacks is in no later version either.
 //!
 //! Version records stay: if a key were free again, a paused writer could commit it, and its rows would be lost. Instead,
-//! an empty marker names the first retained version. Earlier markers are deleted last, so an interrupted run is resumed.
+//! an empty marker names the first retained version. The first marker names the first version whose files remain. It is
+//! deleted last, so a later run resumes a deletion that was interrupted or deferred.
 
 use std::collections::HashSet;
+use std::ops::Range;
 use std::time::Duration;
 
-use coldq_aws::{CloudErrorKind, ObjectLocation, ObjectSummary, PutMode};
+use coldq_aws::{CloudErrorKind, ObjectLocation, ObjectSummary, PutMode, StoreClock};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 
@@ -17,7 +19,12 @@ use crate::manifest::ManifestStorage;
 use crate::table_builder::CONCURRENT_MANIFEST_COUNT;
 use crate::{Catalog, CatalogError, DatasetVersion, Granularity, ManifestRecord, Result};
 
-fn iterate_manifests(version: &DatasetVersion) -> impl Iterator<Item = &ManifestRecord> {
+/// Returns the number of a marker or of a version record. Other names are not coldq's.
+fn parse_number(object: &ObjectSummary) -> Option<u64> {
+    object.key.rsplit('/').next().filter(|name| name.len() == 20)?.parse().ok()
+}
+
+pub(crate) fn iterate_manifests(version: &DatasetVersion) -> impl Iterator<Item = &ManifestRecord> {
     version.tables.values().flat_map(|table| &table.manifests)
 }
 
@@ -27,9 +34,9 @@ impl Catalog {
     }
 
     /// Returns ascending numbers, and at least one.
-    async fn list_markers(&self) -> Result<Vec<u64>> {
+    pub(crate) async fn list_markers(&self) -> Result<Vec<u64>> {
         let markers = self.store.list_objects(&self.root.join("retained/")).await?;
-        let numbers = markers.iter().filter_map(|marker| marker.key.rsplit('/').next()?.parse().ok()).collect_vec();
+        let numbers = markers.iter().filter_map(parse_number).collect_vec();
         Ok(if numbers.is_empty() { vec![1] } else { numbers })
     }
 
@@ -37,31 +44,36 @@ impl Catalog {
         Ok(self.list_markers().await?.pop().expect("the list is not empty"))
     }
 
-    /// Returns the version that was the latest `age` ago, or `first_number` if that is later.
-    async fn find_number_by_age(&self, mut first_number: u64, age: Duration) -> Result<u64> {
-        let unix_ms = i128::from(chrono::Utc::now().timestamp_millis()) - age.as_millis() as i128;
-        let mut last_number = self.find_latest_number().await?;
-        while first_number < last_number {
-            let number = (first_number + last_number).div_ceil(2);
-            if i128::from(self.load_numbered_version(number).await?.created_unix_ms) <= unix_ms {
-                first_number = number;
-            } else {
-                last_number = number - 1;
-            }
-        }
-        Ok(first_number)
+    /// Returns the version that was the latest `age` ago. A copy of the catalog only makes versions seem younger.
+    async fn find_number_by_age(&self, age: Duration, clock: &StoreClock) -> Result<u64> {
+        let objects = self.store.list_objects(&self.root.join("versions/")).await?;
+        let old_objects = objects.iter().filter(|object| clock.get_time_since(object.modified_unix_ms) >= age);
+        Ok(old_objects.filter_map(parse_number).map(|inverted_number| u64::MAX - inverted_number).max().unwrap_or(0))
     }
 
-    /// Expires the versions that were superseded more than `retention` ago. Returns their count and the deleted files.
-    pub async fn expire_versions(&self, retention: Duration) -> Result<(u64, Vec<ObjectSummary>)> {
+    async fn store_marker(&self, number: u64) -> Result<()> {
+        Ok(self.store.put_object(&self.locate_marker(number), Vec::new(), PutMode::Overwrite).await.map(drop)?)
+    }
+
+    /// Expires the versions that were superseded more than `retention` ago. Returns all expired versions whose files
+    /// remain, for [`Self::delete_expired_files`].
+    pub async fn expire_versions(&self, retention: Duration, clock: &StoreClock) -> Result<Range<u64>> {
         let markers = self.list_markers().await?;
-        let expired_numbers = markers[0]..self.find_number_by_age(markers[markers.len() - 1], retention).await?;
+        let numbers = markers[0]..self.find_number_by_age(retention, clock).await?.max(markers[markers.len() - 1]);
+        if !numbers.is_empty() {
+            self.store_marker(numbers.start).await?;
+            self.store_marker(numbers.end).await?;
+        }
+        Ok(numbers)
+    }
+
+    /// Deletes the written files that only `expired_numbers` name, and returns them. The range starts like the one that
+    /// [`Self::expire_versions`] returned, and may end earlier.
+    pub async fn delete_expired_files(&self, expired_numbers: Range<u64>) -> Result<Vec<ObjectSummary>> {
         if expired_numbers.is_empty() {
-            return Ok((0, Vec::new()));
+            return Ok(Vec::new());
         }
-        for number in [expired_numbers.start, expired_numbers.end] {
-            self.store.put_object(&self.locate_marker(number), Vec::new(), PutMode::Overwrite).await?;
-        }
+        self.store_marker(expired_numbers.end).await?;
         let retained_version = self.load_numbered_version(expired_numbers.end).await?;
         let retained_manifests: HashSet<_> = iterate_manifests(&retained_version).collect();
         let reads = retained_manifests.iter().map(|manifest| self.list_written_files(manifest)).collect_vec();
@@ -100,15 +112,15 @@ impl Catalog {
         let listings = directories.iter().map(|directory| self.store.list_objects(directory)).collect_vec();
         let objects = futures::stream::iter(listings).buffer_unordered(CONCURRENT_MANIFEST_COUNT).try_concat().await?;
         keys.extend(objects.into_iter().map(|object| object.key));
-        let old_markers = markers.into_iter().filter(|number| expired_numbers.contains(number));
+        let old_markers = self.list_markers().await?.into_iter().filter(|number| *number < expired_numbers.end);
         let marker_keys = old_markers.map(|number| self.locate_marker(number).key).collect();
         for keys in [Vec::from_iter(keys), manifest_keys, marker_keys] {
             self.store.delete_all_objects(&self.root.bucket, &keys).await?;
         }
-        Ok((expired_numbers.end - expired_numbers.start, files))
+        Ok(files)
     }
 
-    async fn list_written_files(&self, manifest: &ManifestRecord) -> Result<Vec<ObjectSummary>> {
+    pub(crate) async fn list_written_files(&self, manifest: &ManifestRecord) -> Result<Vec<ObjectSummary>> {
         let files = manifest.read_contents(self.store.as_ref(), Granularity::File, &[]).await?.files;
         let located_files = files.into_iter().filter_map(|file| Some((file.key.parse().ok()?, file.size)));
         Ok(located_files
@@ -117,7 +129,7 @@ impl Catalog {
             .collect())
     }
 
-    fn get_write_directory(&self, file: &ObjectSummary) -> ObjectLocation {
+    pub(crate) fn get_write_directory(&self, file: &ObjectSummary) -> ObjectLocation {
         let directory = self.find_write_directory(&ObjectLocation::new(&self.root.bucket, &file.key));
         directory.expect("the file was written by coldq")
     }

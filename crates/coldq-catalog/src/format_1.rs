@@ -38,7 +38,7 @@ fn convert_table(table: Table) -> TableRecord {
     });
     let convert_manifest = |(file_count, row_group_count, row_count, storage, section_lengths)| {
         let format = ManifestFormat::Version1 { has_valid_bounds };
-        ManifestRecord { file_count, row_group_count, row_count, storage, section_lengths, format }
+        ManifestRecord { file_count, row_group_count, row_count, storage, section_lengths, format, catalog_root: None }
     };
     // A version is immutable, so its types stand even where they round.
     let convert_column = |Column(name, data_type, is_partition, distinct_count_hint)| TableColumn {

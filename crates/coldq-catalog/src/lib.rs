@@ -14,6 +14,7 @@ mod expiration;
 mod footer;
 mod footer_repair;
 mod format_1;
+mod garbage;
 mod hints;
 mod hive;
 mod index_stage;
@@ -35,6 +36,7 @@ mod value_traits;
 mod version;
 mod write_record;
 mod writer_defects;
+mod written_paths;
 
 pub use add_tables::{AddedTable, AddedTables, TableSource, add_tables, remove_tables};
 pub use bounds::{RawBounds, decode_bounds};

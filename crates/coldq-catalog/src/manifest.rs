@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::{decode_record, encode_record};
 use crate::value_traits::ValueTrait;
+use crate::written_paths::relocate_file;
 use crate::{CatalogError, Containers, RangePolicy, Result, create_object, format_1, merge_ranges};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +81,9 @@ pub struct ManifestRecord {
     pub(crate) storage: ManifestStorage,
     pub(crate) section_lengths: Vec<u64>,
     pub(crate) format: ManifestFormat,
+    /// Where the written files are now. It is set when a version is decoded.
+    #[serde(skip)]
+    pub(crate) catalog_root: Option<ObjectLocation>,
 }
 
 #[derive(Debug)]
@@ -109,6 +113,7 @@ impl ManifestRecord {
             section_lengths: sections.iter().map(|section| section.len() as u64).collect(),
             storage: ManifestStorage::Inline(sections.concat().into()),
             format: ManifestFormat::Version2,
+            catalog_root: None,
         })
     }
 
@@ -133,10 +138,14 @@ impl ManifestRecord {
     }
 
     fn decode_files(&self, section: &[u8]) -> Result<Vec<DataFile>> {
-        match self.format {
-            ManifestFormat::Version1 { .. } => format_1::decode_files(section),
-            ManifestFormat::Version2 => decode_record(section),
+        let mut files = match self.format {
+            ManifestFormat::Version1 { .. } => format_1::decode_files(section)?,
+            ManifestFormat::Version2 => decode_record(section)?,
+        };
+        if let Some(catalog_root) = &self.catalog_root {
+            files.iter_mut().for_each(|file| file.key = relocate_file(catalog_root, std::mem::take(&mut file.key)));
         }
+        Ok(files)
     }
 
     fn locate_section(&self, section_index: usize) -> Range<u64> {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use coldq_aws::{Cloud, CloudConfig, ConfigError, ObjectLocation};
+use coldq_aws::{Cloud, CloudConfig, ConfigError, ObjectLocation, ObjectSummary};
 use coldq_catalog::{AddedTables, Catalog, TableSource, add_tables};
 use coldq_planner::CostModel;
 use coldq_protocol::{Deployment, Outcome, QueryId, SCRATCH_BUCKET_COUNT, StageGraph};
@@ -87,13 +87,23 @@ impl Connection {
 
     pub async fn collect_garbage(&self) -> Result<GarbageReport> {
         let mut report = self.queries.collect_garbage().await?;
-        report.add_deleted_objects(&self.get_catalog().collect_garbage().await?);
+        report.add_deleted_objects(&self.get_catalog().collect_garbage(&self.cloud.store_clock).await?);
         Ok(report)
     }
 
     /// The query stays in the history. Returns false if it has no result.
     pub async fn delete_result(&self, query_id: QueryId) -> Result<bool> {
         Ok(self.queries.delete_result(query_id).await?)
+    }
+
+    /// Expires the dataset versions that were superseded more than `retention` ago, and deletes the written files that only
+    /// they name. From the first version that a running query reads, that is left to a later call. Returns the number of
+    /// versions whose files were deleted, and those files.
+    pub async fn expire_versions(&self, retention: Duration) -> Result<(u64, Vec<ObjectSummary>)> {
+        let catalog = self.get_catalog();
+        let mut numbers = catalog.expire_versions(retention, &self.cloud.store_clock).await?;
+        numbers.end = numbers.end.min(self.queries.find_first_pinned_version().await?.unwrap_or(u64::MAX));
+        Ok((numbers.end.saturating_sub(numbers.start), catalog.delete_expired_files(numbers).await?))
     }
 
     pub async fn delete_old_results(&self, retention: Duration) -> Result<u64> {

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
-use coldq_aws::{ObjectLocation, PutMode, convert_to_unix_ms};
+use coldq_aws::{ObjectLocation, convert_to_unix_ms};
 use coldq_catalog::{DatasetVersion, SchemaOptions, index_urls, map_footers};
 use coldq_encoding::{
     ExchangeError, ResultFile, ResultFileWriter, convert_batch, get_storage_schema, get_table_schema,
@@ -40,6 +40,8 @@ pub(crate) struct Snapshot {
     pub tables: Tables,
     pub shared: SharedDefinitions,
     pub original_schemas: BTreeMap<String, SchemaRef>,
+    /// The queries whose saved results it has as tables.
+    pub input_query_ids: Vec<QueryId>,
 }
 
 /// A table that was saved as result files.
@@ -83,7 +85,8 @@ impl LocalTable {
 
 /// The scratch objects that hold a query's local tables.
 ///
-/// Their names start with an ID of no query, so `gc` removes them after an hour if the client could not.
+/// Their names start with an ID of no query, so if the client could not delete them, `gc` does after an hour, once the
+/// queries that were running at their upload have ended.
 #[derive(Debug, Default)]
 pub(crate) struct Uploads(Vec<ObjectLocation>);
 
@@ -94,6 +97,10 @@ impl Uploads {
         });
         tokio::time::timeout(DELETION_TIMEOUT, try_join_all(deletions)).await.ok();
     }
+}
+
+fn parse_result_name(table_name: &str) -> Option<QueryId> {
+    table_name.strip_prefix(RESULT_TABLE_PREFIX)?.parse().ok()
 }
 
 fn parse_urls(source: &FileSource) -> Result<Vec<ObjectLocation>> {
@@ -140,12 +147,13 @@ impl Connection {
         }
         let mut shared = SharedDefinitions { statements, view_names, tables: tables.clone() };
         shared.tables.extend(result_tables.iter().map(|table| (table.name.clone(), table.files.clone() as _)));
+        let input_query_ids = result_tables.iter().filter_map(|table| parse_result_name(&table.name)).collect();
         for table in result_tables.into_iter().chain(local_tables) {
             tables.retain(|name, _| !name.eq_ignore_ascii_case(&table.name));
             tables.insert(table.name.clone(), table.files);
             original_schemas.insert(table.name, table.original_schema);
         }
-        Ok(Snapshot { dataset_version: version.number, tables, shared, original_schemas })
+        Ok(Snapshot { dataset_version: version.number, tables, shared, original_schemas, input_query_ids })
     }
 
     /// Adds the objects to `uploads` before it writes them.
@@ -161,7 +169,7 @@ impl Connection {
                 (0..files.len()).map(|index| prefix.join(&format!("{upload_id}.{index}.parquet"))).collect_vec();
             uploads.0.extend(locations.clone());
             let writes = std::iter::zip(&locations, files)
-                .map(|(location, file)| self.cloud.store.put_object(location, vec![file.bytes], PutMode::Overwrite));
+                .map(|(location, file)| self.cloud.store.create_unique_object(location, vec![file.bytes]));
             try_join_all(writes).await?;
             tables.push(self.open_files(table.name, locations, schema).await?);
         }
@@ -170,8 +178,7 @@ impl Connection {
 
     /// Opens the results that `table_names` has as `result_QUERY_ID`, and waits for those that are still being computed.
     async fn open_result_tables(&self, table_names: &BTreeSet<String>) -> Result<Vec<ExtraTable>> {
-        let query_ids: Vec<QueryId> =
-            table_names.iter().filter_map(|name| name.strip_prefix(RESULT_TABLE_PREFIX)?.parse().ok()).collect();
+        let query_ids: Vec<QueryId> = table_names.iter().filter_map(|name| parse_result_name(name)).collect();
         let mut tables = Vec::new();
         for query_id in query_ids {
             let result = match self.open_query(query_id).await {

@@ -54,6 +54,9 @@ pub struct ResultPart {
     pub byte_count: u64,
     /// CRC-32 of the file.
     pub checksum: u32,
+    /// The object's ETag when it was written. An object with any other ETag must be checked against `checksum`.
+    #[serde(default)]
+    pub etag: Option<String>,
     /// The bytes of a small file, which then need not exist as an object. Empty for a large file.
     #[serde(with = "crate::base64_bytes")]
     pub inline_body: Bytes,

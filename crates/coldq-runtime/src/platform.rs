@@ -197,6 +197,15 @@ impl Platform {
         self.retry_request(|| self.store.put_object(location, chunks.to_vec(), PutMode::Overwrite)).await.map(drop)
     }
 
+    /// See [`ObjectStore::create_unique_object`].
+    pub(crate) async fn create_unique_object(
+        &self,
+        location: &ObjectLocation,
+        body: Bytes,
+    ) -> Result<String, CloudError> {
+        self.retry_request(|| self.store.create_unique_object(location, vec![body.clone()])).await
+    }
+
     /// See [`ObjectStore::create_object`].
     pub(crate) async fn create_object(
         &self,

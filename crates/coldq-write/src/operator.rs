@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{AsArray, BinaryArray, RecordBatch};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use bytes::Bytes;
-use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary, PutMode};
+use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary};
 use coldq_catalog::{CatalogError, IndexedFile, PinnedObject, index_object};
 use coldq_fragment::{
     BatchStream, DecodeContext, EncodeContext, Operator, Plan, decode_record, encode_record, wrap_task_error,
@@ -72,7 +72,7 @@ impl FileSink {
         let name = format!("{:x}/{:032x}.parquet", rand::random_range(0..SUBDIRECTORY_COUNT), rand::random::<u128>());
         let (location, size) = (self.directory.join(&name), file.bytes.len() as u64);
         let upload_and_index = async {
-            let etag = store.put_object(&location, vec![file.bytes], PutMode::Overwrite).await?;
+            let etag = store.create_unique_object(&location, vec![file.bytes]).await?;
             let object = PinnedObject { location, etag, size };
             let description = index_object(store, object.clone()).await?.expect("the name has Parquet's extension");
             Ok(WrittenFile { object, partition_path: file.partition_path, description: description.into() })

@@ -66,7 +66,7 @@ pub async fn run_gc_command(result_retention: Option<Duration>, version_retentio
         eprintln!("deleted {}", format_count(connection.delete_old_results(retention).await?, "result"));
     }
     if let Some(retention) = version_retention {
-        let (version_count, files) = connection.get_catalog().expire_versions(retention).await?;
+        let (version_count, files) = connection.expire_versions(retention).await?;
         eprintln!(
             "expired {} and deleted {} ({})",
             format_count(version_count, "dataset version"),

@@ -1,7 +1,7 @@
 //! Removes what crashed processes left behind, and the results that a user gives up.
 //!
 //! Garbage collection is safe while queries run: it deletes an object only if its query has an outcome that does not
-//! name it, or never got a record.
+//! name it, or never got a record. Ages are measured by the store's clock.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,7 +11,7 @@ use coldq_protocol::{FailureKind, QueryFailure, QueryId, encode_record};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::QueryClient;
+use super::{QueryClient, StoredQuery};
 use crate::RuntimeError;
 use crate::outcome::read_outcome;
 use crate::result_files::delete_unnamed_files;
@@ -19,6 +19,8 @@ use crate::result_files::delete_unnamed_files;
 pub(super) const MAX_CONCURRENT_QUERY_COUNT: usize = 32;
 /// A client writes the record within seconds of the launch, unless it was killed.
 const UNRECORDED_QUERY_TIMEOUT: Duration = Duration::from_secs(3600);
+/// S3 refuses the requests of a client whose clock is further off.
+const MAX_CLOCK_ERROR_MS: u64 = 15 * 60_000;
 
 #[derive(Debug, Clone, Default)]
 pub struct GarbageReport {
@@ -52,29 +54,34 @@ impl QueryClient {
     /// Commits overdue timeouts, and deletes the scratch and the unused result files of queries that have ended.
     pub async fn collect_garbage(&self) -> Result<GarbageReport, RuntimeError> {
         let mut report = GarbageReport::default();
-        let (recorded_ids, mut ended_ids) = futures::try_join!(
-            self.list_query_ids(self.deployment.locate_record_prefix()),
-            self.list_query_ids(self.deployment.locate_outcome_prefix()),
-        )?;
+        let (recorded_ids, mut ended_ids) = self.list_recorded_and_ended_ids().await?;
+        let clock = self.platform.synchronize_clock();
+        let mut first_start_unix_ms = u64::MAX;
         for query_id in &recorded_ids - &ended_ids {
-            let commit_timeout = async { self.commit_overdue_timeout(&self.read_stored_query(query_id).await?).await };
+            let commit_timeout = async {
+                let stored = self.read_stored_query(query_id).await?;
+                Ok((stored.record.started_unix_ms, self.commit_overdue_timeout(&stored).await?))
+            };
             match separate_read_error(commit_timeout.await)? {
-                Ok(None) => {}
-                Ok(Some(_)) => {
+                Ok((started_unix_ms, None)) => first_start_unix_ms = first_start_unix_ms.min(started_unix_ms),
+                Ok((_, Some(_))) => {
                     ended_ids.insert(query_id);
                     report.timed_out_query_count += 1;
                 }
                 Err(error) => report.read_errors.push(error),
             }
         }
-        let is_garbage = |query_id: QueryId| {
-            let age = self.platform.synchronize_clock().get_time_since(query_id.get_created_unix_ms());
-            ended_ids.contains(&query_id) || !recorded_ids.contains(&query_id) && age > UNRECORDED_QUERY_TIMEOUT
+        let is_garbage = |query_id: QueryId, object: &ObjectSummary| {
+            // A local table is uploaded under an ID of no query, after the start of the query that reads it.
+            let is_unused = object.modified_unix_ms + MAX_CLOCK_ERROR_MS < first_start_unix_ms;
+            let is_old = clock.get_time_since(query_id.get_created_unix_ms()) > UNRECORDED_QUERY_TIMEOUT;
+            ended_ids.contains(&query_id) || !recorded_ids.contains(&query_id) && is_old && is_unused
         };
         let deletions = (0..self.deployment.scratch_bucket_count).map(async |bucket_index| {
             let prefix = self.deployment.locate_scratch_prefix(bucket_index);
             let mut objects = self.platform.list_objects(&prefix).await?;
-            objects.retain(|object| parse_query_id(&prefix, object).is_some_and(is_garbage));
+            objects
+                .retain(|object| parse_query_id(&prefix, object).is_some_and(|query_id| is_garbage(query_id, object)));
             let keys: Vec<String> = objects.iter().map(|object| object.key.clone()).collect();
             self.platform.delete_objects(&prefix.bucket, &keys).await.map(|()| objects)
         });
@@ -95,17 +102,45 @@ impl QueryClient {
         Ok(true)
     }
 
-    /// Deletes the results of the queries that started more than `retention` ago, and returns their number.
+    /// Deletes the results that were saved more than `retention` ago and that no running query reads, and returns their
+    /// number.
     pub async fn delete_old_results(&self, retention: Duration) -> Result<u64, RuntimeError> {
-        let mut query_ids = self.list_query_ids(self.deployment.locate_outcome_prefix()).await?;
+        let prefix = self.deployment.locate_outcome_prefix();
+        let outcomes = self.platform.list_objects(&prefix).await?;
         let clock = self.platform.synchronize_clock();
-        query_ids.retain(|query_id| clock.get_time_since(query_id.get_created_unix_ms()) >= retention);
+        let old_outcomes =
+            outcomes.iter().filter(|outcome| clock.get_time_since(outcome.modified_unix_ms) >= retention);
+        let old_ids: BTreeSet<QueryId> = old_outcomes.filter_map(|outcome| parse_query_id(&prefix, outcome)).collect();
+        let running_queries = self.list_running_queries().await?;
+        let query_ids = &old_ids - &running_queries.into_iter().flat_map(|stored| stored.input_query_ids).collect();
         let deletions =
             stream::iter(query_ids).map(async |query_id| separate_read_error(self.delete_result(query_id).await));
         deletions
             .buffer_unordered(MAX_CONCURRENT_QUERY_COUNT)
             .try_fold(0, async |count, deletion| Ok(count + u64::from(deletion == Ok(true))))
             .await
+    }
+
+    /// Returns the lowest dataset version that a running query reads.
+    pub async fn find_first_pinned_version(&self) -> Result<Option<u64>, RuntimeError> {
+        Ok(self.list_running_queries().await?.iter().filter_map(|stored| stored.record.dataset_version).min())
+    }
+
+    /// Returns the readable records that have no outcome, and whose deadline has not passed.
+    async fn list_running_queries(&self) -> Result<Vec<StoredQuery>, RuntimeError> {
+        let (recorded_ids, ended_ids) = self.list_recorded_and_ended_ids().await?;
+        let reads = stream::iter(&recorded_ids - &ended_ids).map(|query_id| self.read_stored_query(query_id));
+        let records: Vec<_> =
+            reads.buffer_unordered(MAX_CONCURRENT_QUERY_COUNT).map(separate_read_error).try_collect().await?;
+        let now_unix_ms = self.platform.synchronize_clock().get_unix_ms();
+        Ok(records.into_iter().flatten().filter(|stored| now_unix_ms < stored.record.deadline_unix_ms).collect())
+    }
+
+    async fn list_recorded_and_ended_ids(&self) -> Result<(BTreeSet<QueryId>, BTreeSet<QueryId>), RuntimeError> {
+        futures::try_join!(
+            self.list_query_ids(self.deployment.locate_record_prefix()),
+            self.list_query_ids(self.deployment.locate_outcome_prefix()),
+        )
     }
 
     async fn list_query_ids(&self, prefix: ObjectLocation) -> Result<BTreeSet<QueryId>, RuntimeError> {

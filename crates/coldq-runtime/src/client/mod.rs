@@ -56,6 +56,8 @@ pub struct QueryRequest {
     pub records_timeline: bool,
     /// The requests that planning made. They count toward the query's cost.
     pub planning_usage: Usage,
+    /// The queries whose saved results this one reads. Retention keeps them while it runs.
+    pub input_query_ids: Vec<QueryId>,
 }
 
 impl QueryRequest {
@@ -70,6 +72,7 @@ impl QueryRequest {
             is_detached: false,
             records_timeline: false,
             planning_usage: Usage::default(),
+            input_query_ids: Vec::new(),
         }
     }
 }
@@ -82,6 +85,8 @@ struct StoredQuery {
     /// The version of `launch`.
     #[serde(default)]
     invocation_format_version: u32,
+    #[serde(default)]
+    input_query_ids: Vec<QueryId>,
 }
 
 #[derive(Clone)]
@@ -124,7 +129,10 @@ impl QueryClient {
             if request.is_detached { 0..query.plan.count_coordinators() } else { query.plan.list_children(None) };
         let supervised = SupervisedQuery::launch(query.clone(), roots);
         let timeout_unix_ms = query.plan.get_timeout_unix_ms();
-        let stored = limit_duration(platform.get_time_until(timeout_unix_ms), store_query(&query, &record, blob_parts));
+        let stored = limit_duration(
+            platform.get_time_until(timeout_unix_ms),
+            store_query(&query, &record, request.input_query_ids, blob_parts),
+        );
         let state = match stored.await {
             Err(_) if platform.get_unix_ms() >= timeout_unix_ms => {
                 let outcome = supervised.commit_failure(query.describe_timeout(None)).await?;
@@ -145,8 +153,8 @@ impl QueryClient {
         Ok(QueryHandle { record, state })
     }
 
-    /// Returns a handle on a query that any client has submitted. If another version of coldq did, this one cannot
-    /// supervise the workers, and returns only once the query has ended.
+    /// Returns a handle on a query that any client has submitted. If another version or installation did, this one
+    /// cannot supervise the workers, and returns only once the query has ended.
     pub async fn open_query(&self, query_id: QueryId) -> Result<QueryHandle, RuntimeError> {
         let find_outcome = || read_outcome(&self.platform, &self.deployment, query_id);
         let (stored, mut outcome) = futures::try_join!(self.read_stored_query(query_id), find_outcome())?;
@@ -167,12 +175,16 @@ impl QueryClient {
         self.commit_failure(&self.read_stored_query(query_id).await?, create_cancellation()).await
     }
 
-    /// Returns `None` if the plan has another version's format.
+    /// Returns `None` if the plan has another version's format, or belongs to another installation, as in a copy of
+    /// `COLDQ_URL`. A stored plan must not choose where this client writes.
     fn attach_query(&self, stored: &StoredQuery) -> Result<Option<SupervisedQuery>, RuntimeError> {
         if stored.invocation_format_version != INVOCATION_FORMAT_VERSION {
             return Ok(None);
         }
         let (plan, launch) = (stored.launch.decode_plan()?, stored.launch.clone());
+        if plan.deployment.locate_outcome(plan.query_id) != self.deployment.locate_outcome(stored.record.query_id) {
+            return Ok(None);
+        }
         Ok(Some(SupervisedQuery::attach(Arc::new(Query::new(self.platform.synchronize_clock(), plan, launch, None)))))
     }
 
@@ -197,11 +209,22 @@ impl QueryClient {
     async fn read_stored_query(&self, query_id: QueryId) -> Result<StoredQuery, RuntimeError> {
         let location = self.deployment.locate_record(query_id);
         let object = self.platform.find_object(&location, None).await?.ok_or(RuntimeError::UnknownQuery(query_id))?;
-        decode_record(&object.body).map_err(|error| RuntimeError::from_unreadable(&location, error))
+        let stored: StoredQuery =
+            decode_record(&object.body).map_err(|error| RuntimeError::from_unreadable(&location, error))?;
+        if stored.record.query_id != query_id {
+            let cause = format!("it is the record of query_id={}", stored.record.query_id);
+            return Err(RuntimeError::from_unreadable(&location, cause));
+        }
+        Ok(stored)
     }
 }
 
-async fn store_query(query: &Query, record: &QueryRecord, blob_parts: Vec<Vec<Bytes>>) -> Result<(), CloudError> {
+async fn store_query(
+    query: &Query,
+    record: &QueryRecord,
+    input_query_ids: Vec<QueryId>,
+    blob_parts: Vec<Vec<Bytes>>,
+) -> Result<(), CloudError> {
     let plan = &query.plan;
     let blobs = if plan.blob_layout.is_stored() { Default::default() } else { query.payload.blobs.clone() };
     let launch = SharedPayload { plan: query.payload.plan.clone(), blobs };
@@ -209,6 +232,7 @@ async fn store_query(query: &Query, record: &QueryRecord, blob_parts: Vec<Vec<By
         record: record.clone(),
         launch,
         invocation_format_version: INVOCATION_FORMAT_VERSION,
+        input_query_ids,
     })];
     let record_location = plan.deployment.locate_record(plan.query_id);
     let signals = plan.list_running_signals().into_iter().map(|location| (location, Vec::new()));

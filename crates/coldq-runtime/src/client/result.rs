@@ -84,7 +84,18 @@ impl QueryClient {
         let inline_files = stream::iter(files.clone()).filter(|(_, body)| std::future::ready(!body.is_empty())).map(Ok);
         inline_files
             .try_for_each_concurrent(MAX_CONCURRENT_WRITE_COUNT, async |(location, body)| {
-                self.platform.write_object(&location, &[body]).await
+                // A PUT of the same bytes may change the ETag, which another reader has pinned.
+                let body = [body];
+                if self
+                    .platform
+                    .create_object(&location, &body, None)
+                    .await?
+                    .is_some_and(|stored| stored.body != body[0])
+                {
+                    self.platform.delete_objects(&location.bucket, std::slice::from_ref(&location.key)).await?;
+                    return self.platform.create_unique_object(&location, body[0].clone()).await.map(drop);
+                }
+                Ok(())
             })
             .await?;
         Ok(files.into_iter().map(|(location, _)| location).collect())

@@ -94,6 +94,8 @@ struct State {
     object_count: u32,
     /// Uploads that are not known to have succeeded, oldest first.
     uploads: VecDeque<Upload>,
+    /// The index and the ETag of each uploaded result file.
+    result_etags: Arc<Mutex<Vec<(usize, String)>>>,
 }
 
 pub struct AttemptOutputs {
@@ -226,11 +228,14 @@ impl AttemptOutputs {
     /// Returns after every object that the records refer to has been written.
     pub async fn finish_writing(&self) -> Result<WrittenOutput, TaskError> {
         self.close_outputs()?;
-        let (written, uploads) = {
+        let (mut written, uploads, result_etags) = {
             let state = &mut *self.state.lock();
-            (std::mem::take(&mut state.written), std::mem::take(&mut state.uploads))
+            (std::mem::take(&mut state.written), std::mem::take(&mut state.uploads), state.result_etags.clone())
         };
         try_join_all(uploads.into_iter().map(|upload| upload.result)).await?;
+        for (part_index, etag) in result_etags.lock().drain(..) {
+            written.outputs[0][0].header.result_parts[part_index].etag = Some(etag);
+        }
         Ok(written)
     }
 
@@ -297,6 +302,7 @@ impl AttemptOutputs {
             row_count: file.row_count,
             byte_count: file.bytes.len() as u64,
             checksum: crc32fast::hash(&file.bytes),
+            etag: None,
             inline_body: if is_inline { file.bytes.clone() } else { Bytes::new() },
         };
         if is_inline {
@@ -304,8 +310,12 @@ impl AttemptOutputs {
         } else {
             let query = self.worker.query.clone();
             let location = query.plan.deployment.locate_result_file(query.plan.query_id, &part.file_name);
+            let (etags, part_index) =
+                (state.result_etags.clone(), state.written.outputs[0][0].header.result_parts.len());
             self.start_upload(state, file.bytes.len(), async move {
-                query.platform.write_object(&location, &[file.bytes]).await
+                let etag = query.platform.create_unique_object(&location, file.bytes).await?;
+                etags.lock().push((part_index, etag));
+                Ok(())
             });
         }
         state.written.outputs[0][0].header.result_parts.push(part);

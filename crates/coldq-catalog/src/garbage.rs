@@ -1,0 +1,121 @@
+//! Deletes the written files that no dataset version names or can ever name.
+//!
+//! A file that its directory's record omits is garbage at once. A write whose client was lost after it stored the record
+//! needs more care, because a paused client may still commit. Garbage collection marks the directory as abandoned, commits
+//! an unchanged version, and looks at the versions again. A writer looks for the mark after it loads the version that
+//! it extends. So it either sees the mark, or commits before the unchanged version.
+
+use std::collections::{BTreeMap, HashSet};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use coldq_aws::{CloudErrorKind, GetOptions, ObjectLocation, ObjectSummary, PutMode, StoreClock};
+use futures::{StreamExt, TryStreamExt};
+use itertools::Itertools;
+
+use crate::expiration::iterate_manifests;
+use crate::table_builder::CONCURRENT_MANIFEST_COUNT;
+use crate::write_record::CONCURRENT_RECORD_COUNT;
+use crate::written_paths::is_written_file;
+use crate::{Catalog, CatalogError, Result, WriteRecord};
+
+const ABANDONED_MARKER_NAME: &str = "abandoned";
+/// The longest timeout of a statement.
+const ABANDONED_WRITE_AGE: Duration = Duration::from_hours(24);
+
+/// The files of each write directory.
+type Writes = BTreeMap<ObjectLocation, Vec<ObjectSummary>>;
+
+impl Catalog {
+    /// Call it after loading a version, and before committing a successor that names the files of `directory`.
+    pub async fn check_write_is_live(&self, directory: &ObjectLocation) -> Result<()> {
+        match self.store.get_object(&directory.join(ABANDONED_MARKER_NAME), GetOptions::default()).await {
+            Ok(_) => Err(CatalogError::WriteExpired(directory.clone())),
+            Err(error) if error.kind == CloudErrorKind::NotFound => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Deletes the files of attempts that lost and of writes whose client was lost, and returns them.
+    pub async fn collect_garbage(&self, clock: &StoreClock) -> Result<Vec<ObjectSummary>> {
+        let objects = self.store.list_objects(&self.locate_writes()).await?;
+        let collect_directory = async |(directory, mut files): (ObjectLocation, Vec<ObjectSummary>)| {
+            let is_old = files.iter().all(|file| clock.get_time_since(file.modified_unix_ms) >= ABANDONED_WRITE_AGE);
+            files.retain(|file| is_written_file(&file.key));
+            if files.is_empty() {
+                return Ok(Default::default());
+            }
+            let record = match self.read_write_record(&directory).await? {
+                Some(record) => record,
+                None if is_old => self.create_write_record(&directory, &WriteRecord::default()).await?,
+                None => return Ok(Default::default()),
+            };
+            let (named_files, unnamed_files): (Vec<_>, _) =
+                files.into_iter().partition(|file| record.file_urls.contains(&self.format_url(file)));
+            self.delete_files(&unnamed_files).await?;
+            Ok::<_, CatalogError>((
+                unnamed_files,
+                (is_old && !named_files.is_empty()).then_some((directory, named_files)),
+            ))
+        };
+        let objects = objects.into_iter().filter_map(|object| {
+            Some((self.find_write_directory(&ObjectLocation::new(&self.root.bucket, &object.key))?, object))
+        });
+        let deletions = objects.into_group_map().into_iter().map(collect_directory).collect_vec();
+        let (deleted_files, old_writes): (Vec<Vec<_>>, Vec<Option<_>>) =
+            futures::stream::iter(deletions).buffer_unordered(CONCURRENT_RECORD_COUNT).try_collect().await?;
+        let uncommitted_files = self.delete_uncommitted_writes(old_writes.into_iter().flatten().collect()).await?;
+        Ok([deleted_files.concat(), uncommitted_files].concat())
+    }
+
+    async fn delete_uncommitted_writes(&self, mut writes: Writes) -> Result<Vec<ObjectSummary>> {
+        if writes.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (first_number, latest) = (self.list_markers().await?[0], self.load_latest_version().await?);
+        let latest_number = latest.number;
+        self.remove_committed_writes(&mut writes, first_number..=latest_number).await?;
+        if writes.is_empty() {
+            return Ok(Vec::new());
+        }
+        for directory in writes.keys() {
+            self.store.put_object(&directory.join(ABANDONED_MARKER_NAME), Vec::new(), PutMode::Overwrite).await?;
+        }
+        let number = self.update_version(latest, async |version| Ok::<_, CatalogError>(Some(version))).await?;
+        self.remove_committed_writes(&mut writes, latest_number + 1..=number.expect("the edit returns a version"))
+            .await?;
+        let files = writes.into_values().concat();
+        self.delete_files(&files).await?;
+        Ok(files)
+    }
+
+    /// Removes from `writes` each one that has a file in one of the versions `numbers`.
+    async fn remove_committed_writes(&self, writes: &mut Writes, numbers: RangeInclusive<u64>) -> Result<()> {
+        let loads = numbers.rev().map(|number| self.load_numbered_version(number));
+        let (mut versions, mut manifests) =
+            (futures::stream::iter(loads).buffered(CONCURRENT_MANIFEST_COUNT), HashSet::new());
+        while !writes.is_empty()
+            && let Some(version) = versions.try_next().await?
+        {
+            let new_manifests = iterate_manifests(&version).filter(|manifest| manifests.insert((*manifest).clone()));
+            let reads = new_manifests.map(|manifest| self.list_written_files(manifest)).collect_vec();
+            let mut reads = futures::stream::iter(reads).buffer_unordered(CONCURRENT_MANIFEST_COUNT);
+            while let Some(files) = reads.next().await {
+                let files = match files {
+                    // An expiration has deleted the manifest, after the files that no later version has.
+                    Err(CatalogError::Store(error))
+                        if error.kind == CloudErrorKind::NotFound
+                            && version.number < self.find_first_retained_number().await? =>
+                    {
+                        continue;
+                    }
+                    files => files?,
+                };
+                for file in files {
+                    writes.remove(&self.get_write_directory(&file));
+                }
+            }
+        }
+        Ok(())
+    }
+}
