@@ -93,20 +93,35 @@ Resources:
             Condition:
               StringEquals:
                 s3:ResourceAccount: !Ref AWS::AccountId
-          - Sid: UseScratchAndResults
+          - Sid: UseScratchAndExports
             Effect: Allow
             Action: [s3:GetObject, s3:PutObject, s3:DeleteObject]
             Resource:
               - !Sub arn:${AWS::Partition}:s3:::${BucketName}-scratch-??/scratch/*
-              - !Sub ${MainBucket.Arn}/results/*
               - !Sub ${MainBucket.Arn}/exports/*
             Condition:
               StringEquals:
                 s3:ResourceAccount: !Ref AWS::AccountId
-          - Sid: CommitOutcomes
+          - Sid: ReadOutcomesAndResults
             Effect: Allow
-            Action: [s3:GetObject, s3:PutObject]
-            Resource: !Sub ${MainBucket.Arn}/outcomes/*
+            Action: s3:GetObject
+            Resource:
+              - !Sub ${MainBucket.Arn}/outcomes/*
+              - !Sub ${MainBucket.Arn}/results/*
+          - Sid: CreateOutcomesAndResults
+            Effect: Allow
+            Action: s3:PutObject
+            Resource:
+              - !Sub ${MainBucket.Arn}/outcomes/*
+              - !Sub ${MainBucket.Arn}/results/*
+            Condition:
+              "Null":
+                s3:if-none-match: "false"
+          # For the files of attempts that lost. An outcome has the checksum of each file that it names.
+          - Sid: DeleteResultFiles
+            Effect: Allow
+            Action: s3:DeleteObject
+            Resource: !Sub ${MainBucket.Arn}/results/*
           - !If
             - HasExportArns
             - Sid: WriteExports
@@ -143,21 +158,21 @@ Resources:
                 Effect: Allow
                 Action: [s3:GetObject, s3:GetObjectVersion, s3:ListBucket, s3:ListBucketVersions]
                 Resource: !Ref ArchiveArns
-              - Sid: WriteTableFiles
-                Effect: Allow
-                Action: [s3:GetObject, s3:PutObject]
-                Resource: !Sub ${MainBucket.Arn}/catalog/data/*
-              - Sid: CreateManifests
+              - Sid: CreateTableFilesAndManifests
                 Effect: Allow
                 Action: s3:PutObject
-                Resource: !Sub ${MainBucket.Arn}/catalog/manifests/*
+                Resource:
+                  - !Sub ${MainBucket.Arn}/catalog/data/*.parquet
+                  - !Sub ${MainBucket.Arn}/catalog/manifests/*
                 Condition:
                   "Null":
                     s3:if-none-match: "false"
-              - Sid: ReadManifests
+              - Sid: ReadTableFilesAndManifests
                 Effect: Allow
                 Action: s3:GetObject
-                Resource: !Sub ${MainBucket.Arn}/catalog/manifests/*
+                Resource:
+                  - !Sub ${MainBucket.Arn}/catalog/data/*
+                  - !Sub ${MainBucket.Arn}/catalog/manifests/*
               - Sid: WriteLogs
                 Effect: Allow
                 Action: [logs:CreateLogStream, logs:PutLogEvents]
@@ -200,10 +215,17 @@ Resources:
             Effect: Allow
             Action: s3:GetObject
             Resource: !Sub ${MainBucket.Arn}/catalog/*
+          - Sid: ReadHistory
+            Effect: Allow
+            Action: s3:GetObject
+            Resource: !Sub ${MainBucket.Arn}/queries/*
           - Sid: RecordQueries
             Effect: Allow
-            Action: [s3:GetObject, s3:PutObject]
+            Action: s3:PutObject
             Resource: !Sub ${MainBucket.Arn}/queries/*
+            Condition:
+              "Null":
+                s3:if-none-match: "false"
           # The client lists the files of `coldq table add`, and reads the footers of those that a query names by URL.
           - Sid: ReadArchive
             Effect: Allow
@@ -220,10 +242,29 @@ Resources:
             Effect: Allow
             Action: s3:PutObject
             Resource: !Sub ${MainBucket.Arn}/catalog/*
-          - Sid: DeleteUncommittedTableFiles
+          - Sid: CollectGarbage
             Effect: Allow
             Action: s3:DeleteObject
-            Resource: !Sub ${MainBucket.Arn}/catalog/data/*
+            Resource:
+              - !Sub ${MainBucket.Arn}/catalog/data/*
+              - !Sub ${MainBucket.Arn}/catalog/manifests/*
+              - !Sub ${MainBucket.Arn}/catalog/retained/*
+          - Sid: ExpireResults
+            Effect: Allow
+            Action: s3:PutObject
+            Resource: !Sub ${MainBucket.Arn}/outcomes/*
+
+  # A deletion replaces the outcome, which holds the rows of a small result. IAM cannot tell that from any other overwrite.
+  ResultDeleterPolicy:
+    Type: AWS::IAM::ManagedPolicy
+    Properties:
+      PolicyDocument:
+        Version: "2012-10-17"
+        Statement:
+          - Sid: DeleteResults
+            Effect: Allow
+            Action: s3:PutObject
+            Resource: !Sub ${MainBucket.Arn}/outcomes/*
 
 Outputs:
   ColdqUrl:
@@ -235,3 +276,6 @@ Outputs:
   CatalogWriterPolicyArn:
     Description: Attach it in addition to whoever changes tables or shared definitions, or runs `coldq gc`.
     Value: !Ref CatalogWriterPolicy
+  ResultDeleterPolicyArn:
+    Description: Attach it in addition to an analyst who runs `coldq result --delete`. It allows overwriting any outcome.
+    Value: !Ref ResultDeleterPolicy

@@ -228,16 +228,17 @@ async fn store_query(
     let plan = &query.plan;
     let blobs = if plan.blob_layout.is_stored() { Default::default() } else { query.payload.blobs.clone() };
     let launch = SharedPayload { plan: query.payload.plan.clone(), blobs };
-    let record_body = [encode_record(&StoredQuery {
+    let record_body = encode_record(&StoredQuery {
         record: record.clone(),
         launch,
         invocation_format_version: INVOCATION_FORMAT_VERSION,
         input_query_ids,
-    })];
+    });
     let record_location = plan.deployment.locate_record(plan.query_id);
     let signals = plan.list_running_signals().into_iter().map(|location| (location, Vec::new()));
     let parts = (0..).zip(blob_parts).map(|(part_index, chunks)| (plan.locate_blob_part(part_index), chunks));
     let writes =
         signals.chain(parts).map(async |(location, chunks)| query.scratch.write_object(&location, chunks).await);
-    futures::try_join!(query.platform.write_object(&record_location, &record_body), try_join_all(writes)).map(drop)
+    futures::try_join!(query.platform.create_unique_object(&record_location, record_body), try_join_all(writes))
+        .map(drop)
 }

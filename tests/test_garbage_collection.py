@@ -1,0 +1,220 @@
+"""`gc` deletes only what its catalog wrote and nothing needs, by the store's clock."""
+
+import re
+import subprocess
+import threading
+from contextlib import contextmanager
+from dataclasses import replace
+from datetime import datetime, timedelta
+
+import pytest
+
+from harness.objects import get_root_key, list_paths, read_object, write_object
+from harness.process import build_environment
+from harness.proxied_cloud import start_proxied_cloud
+from harness.proxy import forward_request, start_proxy
+
+LARGE_SQL = "SELECT random() AS r FROM range(200000)"
+TIME_DIGIT_COUNT = 11
+
+
+@pytest.fixture(scope="module")
+def proxied_cloud(tmp_path_factory):
+    with start_proxied_cloud(tmp_path_factory.mktemp("cloud")) as proxied_cloud:
+        yield proxied_cloud
+
+
+@pytest.fixture
+def installation(proxied_cloud, tmp_path):
+    proxied_cloud.client_proxy.handler = proxied_cloud.worker_proxy.handler = forward_request
+    return proxied_cloud.cloud.with_catalog(tmp_path.name)
+
+
+def age_listings(age):
+    """Returns a handler that reports every listed object as older by `age`."""
+
+    def subtract_age(match):
+        return b"<LastModified>%s<" % (datetime.fromisoformat(match[1].decode()) - age).isoformat().encode()
+
+    def handle_request(request):
+        response = forward_request(request)
+        if "list-type=2" not in request.target:
+            return response
+        return replace(response, body=re.sub(b"<LastModified>(.*?)<", subtract_age, response.body))
+
+    return handle_request
+
+
+@contextmanager
+def hold_requests(proxy, is_held):
+    """Delays the matching requests until the block ends. Yields an event that the first one sets."""
+    arrival, release = threading.Event(), threading.Event()
+
+    def handle_request(request):
+        if is_held(request):
+            arrival.set()
+            release.wait()
+        return forward_request(request)
+
+    proxy.handler = handle_request
+    try:
+        yield arrival
+    finally:
+        release.set()
+
+
+def is_parquet_read(request):
+    return request.method == "GET" and request.path.endswith(".parquet")
+
+
+def run_sql(cloud, sql, *arguments):
+    return cloud.run_command("query", sql, *arguments).stdout.strip()
+
+
+def start_sql(cloud, sql):
+    command = [cloud.binary_path, "query", sql]
+    return subprocess.Popen(command, env=build_environment(cloud.variables), stderr=subprocess.PIPE, text=True)
+
+
+def list_table_files(cloud):
+    return [path for path in list_paths(cloud, "catalog/data/") if path.endswith(".parquet")]
+
+
+def test_foreign_objects_under_the_catalog_survive(installation, proxied_cloud):
+    run_sql(installation, "CREATE TABLE t AS SELECT 1 AS n")
+    run_sql(installation, "INSERT INTO t VALUES (2)")
+    paths = ["catalog/data/products/2025.csv", f"catalog/data/{'a' * 32}/0/notes.parquet", "catalog/retained/2024"]
+    for path in paths:
+        write_object(installation, path, b"x")
+    proxied_cloud.client_proxy.handler = age_listings(timedelta(days=2))
+    installation.run_command("gc", "--version-retention=30d")
+    assert set(paths) <= set(list_paths(installation))
+    assert run_sql(installation, "FROM t", "--dataset-version=1") == "n\n1"
+
+
+def test_version_age_is_that_of_the_stored_object(installation, proxied_cloud):
+    for number in (1, 2):
+        run_sql(installation, f"CREATE OR REPLACE TABLE t AS SELECT {number} AS n")
+    proxied_cloud.client_proxy.handler = age_listings(timedelta(hours=1))
+    assert "expired 0 dataset versions" in installation.run_command("gc", "--version-retention=2h").stderr
+    assert "expired 1 dataset version " in installation.run_command("gc", "--version-retention=30m").stderr
+    assert run_sql(installation, "FROM t") == "n\n2"
+
+
+def test_result_age_counts_from_its_outcome(installation):
+    query_id = run_sql(installation, "SELECT 7 AS n", "--detach")
+    installation.run_command("result", query_id)
+    # The same outcome, for a query that started two hours ago. An ID starts with its inverted time.
+    earlier_id = shift_query_id(query_id, timedelta(hours=2))
+    write_object(installation, f"outcomes/{earlier_id}", read_object(installation, f"outcomes/{query_id}"))
+    assert "deleted 0 results" in installation.run_command("gc", "--result-retention=1h").stderr
+    assert "deleted 2 results" in installation.run_command("gc", "--result-retention=0s").stderr
+
+
+def shift_query_id(query_id, age):
+    """Returns the ID of a query that started earlier by `age`."""
+    inverted_unix_ms = int(query_id[:TIME_DIGIT_COUNT], 16) + age // timedelta(milliseconds=1)
+    return f"{inverted_unix_ms:0{TIME_DIGIT_COUNT}x}{query_id[TIME_DIGIT_COUNT:]}"
+
+
+def test_running_query_keeps_the_files_of_its_expired_version(installation, proxied_cloud):
+    run_sql(installation, "CREATE TABLE t AS FROM range(10) r(n)")
+    with hold_requests(proxied_cloud.worker_proxy, is_parquet_read) as arrival:
+        query_id = run_sql(installation, "SELECT sum(n) AS total FROM t", "--detach")
+        assert arrival.wait(60)
+        run_sql(installation, "DROP TABLE t")
+        installation.run_command("gc", "--version-retention=0s")
+    assert installation.run_command("result", query_id).stdout == "total\n45\n"
+    assert "expired" in installation.run_command("query", "FROM t", "--dataset-version=1", check=False).stderr
+    installation.run_command("gc", "--version-retention=30d")
+    assert list_table_files(installation) == []
+
+
+def test_running_query_keeps_the_result_that_it_reads(installation, proxied_cloud):
+    input_id = run_sql(installation, LARGE_SQL, "--detach")
+    run_sql(installation, f"CREATE VIEW v AS FROM result_{input_id}")
+    with hold_requests(proxied_cloud.worker_proxy, is_parquet_read) as arrival:
+        query_id = run_sql(installation, "SELECT count(*) FILTER (r * r < 1) AS n FROM v", "--detach")
+        assert arrival.wait(60)
+        installation.run_command("gc", "--result-retention=0s")
+    assert installation.run_command("result", query_id).stdout == "n\n200000\n"
+    assert "deleted 2 results" in installation.run_command("gc", "--result-retention=0s").stderr
+
+
+def test_old_upload_stays_while_a_query_may_read_it(installation, proxied_cloud):
+    run_sql(installation, "CREATE TABLE t AS FROM range(10) r(n)")
+    client, bucket = installation.create_client(), f"{installation.bucket}-scratch-00"
+    with hold_requests(proxied_cloud.worker_proxy, is_parquet_read):
+        query_id = run_sql(installation, "SELECT sum(n) FROM t", "--detach")
+        key = f"{get_root_key(installation)}scratch/{shift_query_id(query_id, timedelta(hours=2))}.0.parquet"
+        client.put_object(Bucket=bucket, Key=key, Body=b"x")
+        installation.run_command("gc")
+        assert client.list_objects_v2(Bucket=bucket, Prefix=key)["KeyCount"] == 1
+    installation.run_command("result", query_id)
+    installation.run_command("gc")
+    assert client.list_objects_v2(Bucket=bucket, Prefix=key)["KeyCount"] == 0
+
+
+def test_insertion_commits_after_its_base_version_has_expired(installation, proxied_cloud):
+    run_sql(installation, "CREATE TABLE t AS SELECT 2 AS n")
+    direct = replace(installation, variables=installation.loader_variables)
+    with hold_requests(proxied_cloud.client_proxy, is_record_write) as arrival:
+        insertion = start_sql(installation, "INSERT INTO t VALUES (1)")
+        assert arrival.wait(60)
+        direct.run_command("table", "optimize", "t", "--sort-by=n")
+        assert "1 written file" in direct.run_command("gc", "--version-retention=0s").stderr
+    assert insertion.wait() == 0, insertion.stderr.read()
+    assert run_sql(installation, "FROM t") == "n\n2\n1"
+
+
+def is_record_write(request):
+    return request.method == "PUT" and request.path.endswith("write.json")
+
+
+def is_version_write(request):
+    return request.method == "PUT" and "/catalog/versions/" in request.path
+
+
+def test_write_without_a_version_is_deleted_after_a_day_and_cannot_commit(installation, proxied_cloud):
+    run_sql(installation, "CREATE TABLE dropped AS SELECT 0 AS n")
+    run_sql(installation, "DROP TABLE dropped")
+    run_sql(installation, "CREATE TABLE t AS SELECT 1 AS n")
+    installation.run_command("gc")
+    committed_paths = list_table_files(installation)
+    with start_proxy(proxied_cloud.client_proxy.upstream_url) as proxy:
+        with hold_requests(proxy, is_version_write) as arrival:
+            variables = {**installation.variables, "AWS_ENDPOINT_URL_S3": proxy.url}
+            insertion = start_sql(replace(installation, variables=variables), "INSERT INTO t VALUES (2)")
+            assert arrival.wait(60)
+            installation.run_command("gc")
+            assert len(list_table_files(installation)) > len(committed_paths)
+            proxied_cloud.client_proxy.handler = age_listings(timedelta(days=2))
+            installation.run_command("gc")
+            assert list_table_files(installation) == committed_paths
+        assert insertion.wait() == 1
+    assert run_sql(installation, "FROM t") == "n\n1"
+    assert run_sql(installation, "FROM dropped", "--dataset-version=1") == "n\n0"
+
+
+def test_record_of_another_installation_gets_its_outcome_in_this_one(installation, proxied_cloud):
+    run_sql(installation, "CREATE TABLE t AS FROM range(10) r(n)")
+    other = installation.with_catalog(f"{get_root_key(installation)}other")
+    with hold_requests(proxied_cloud.worker_proxy, is_parquet_read):
+        query_id = run_sql(installation, "SELECT sum(n) AS total FROM t", "--detach")
+        write_object(other, f"queries/{query_id}", read_object(installation, f"queries/{query_id}"))
+        other.run_command("cancel", query_id)
+    assert list_paths(other, "outcomes/") == [f"outcomes/{query_id}"]
+    assert installation.run_command("result", query_id).stdout == "total\n45\n"
+
+
+def test_result_file_that_is_replaced_at_once_fails_its_readers(installation, proxied_cloud):
+    query_id = run_sql(installation, LARGE_SQL, "--detach")
+    path = installation.run_command("result", query_id, "--urls").stdout.split()[0].split(get_root_key(installation))[1]
+    body = bytearray(read_object(installation, path))
+    body[len(body) // 2] ^= 1
+    write_object(installation, path, bytes(body))
+    proxied_cloud.client_proxy.handler = age_listings(timedelta(hours=1))
+    assert (
+        "it has checksum="
+        in installation.run_command("query", f"SELECT sum(r) FROM result_{query_id}", check=False).stderr
+    )
