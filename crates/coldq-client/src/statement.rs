@@ -1,10 +1,10 @@
 //! Plans one statement against a pinned dataset version, and launches it if its estimate is within the cost limit.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use arrow::array::AsArray;
-use arrow::compute::cast;
+use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, SchemaRef};
 use coldq_catalog::DatasetVersion;
 use coldq_planner::{DistributedPlan, PlanOptions, plan_query_into};
@@ -168,6 +168,7 @@ impl Connection {
     ) -> Result<PreparedStatement> {
         input.options.sql.original_schemas = input.snapshot.original_schemas.clone();
         input.options.sql.shared = input.snapshot.shared.clone();
+        input.options.sql.now_microseconds.get_or_insert(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64);
         input.options.plan.cost_model = self.cost_model;
         run_on_planning_thread(async move || {
             let PlanningInput { sql, options, snapshot, .. } = &input;
@@ -178,7 +179,7 @@ impl Connection {
                 PlannedStatement::Explain { query, is_analyze: false } => (StatementKind::Explain, query),
                 PlannedStatement::Explain { query, is_analyze: true } => (StatementKind::ExplainAnalyze, query),
             };
-            let plan = plan_query_into(&query, &options.plan, input.sink.clone()).await?;
+            let plan = plan_query_into(&query, &options.plan, input.sink.clone().filter(|_| !is_for_pivot)).await?;
             request.dataset_version = Some(snapshot.dataset_version);
             request.cost_limit_dollars = Some(options.max_cost_dollars);
             request.is_detached = options.is_detached && !is_for_pivot;
@@ -258,7 +259,9 @@ impl PreparedStatement {
                 let result = self.launch_plan().await?.wait_for_result(watcher).await?;
                 let (mut values, mut batches) = (Vec::new(), result.read_batches()?.1);
                 while let Some(batch) = batches.try_next().await? {
-                    let texts = cast(batch.column(0), &DataType::Utf8).map_err(DataFusionError::from)?;
+                    let cast_options = CastOptions { safe: false, ..CastOptions::default() };
+                    let texts = cast_with_options(batch.column(0), &DataType::Utf8, &cast_options);
+                    let texts = texts.map_err(DataFusionError::from)?;
                     values.extend(texts.as_string::<i32>().iter().flatten().map(str::to_owned));
                 }
                 input.options.sql.pivot_values.push(values);

@@ -53,6 +53,8 @@ pub struct SqlOptions {
     pub named_parameters: BTreeMap<String, ScalarValue>,
     /// The results of the queries that came as [`PlannedStatement::PivotValues`], in order.
     pub pivot_values: Vec<Vec<String>>,
+    /// The value of `now()`, for a statement that is planned several times. The default is the current time.
+    pub now_microseconds: Option<i64>,
     /// The original schemas of tables whose files hold each interval as a struct of months, days and nanoseconds.
     pub original_schemas: BTreeMap<String, SchemaRef>,
     pub shared: SharedDefinitions,
@@ -67,6 +69,7 @@ impl Default for SqlOptions {
             positional_parameters: Vec::new(),
             named_parameters: BTreeMap::new(),
             pivot_values: Vec::new(),
+            now_microseconds: None,
             original_schemas: BTreeMap::new(),
             shared: SharedDefinitions::default(),
             insert_target: None,
@@ -106,7 +109,8 @@ pub fn plan_sql(sql: &str, tables: &Tables, options: &SqlOptions) -> Result<Plan
     statements.into_iter().try_for_each(|statement| definitions.add_statement(statement))?;
     definitions.add_shared_statements(&options.shared.statements)?;
     let time_zone = definitions.time_zone.unwrap_or(Zone::parse(&options.time_zone)?.get_name());
-    let resolver = Resolver { time_zone, now_microseconds: chrono::Utc::now().timestamp_micros() };
+    let now_microseconds = options.now_microseconds.unwrap_or_else(|| chrono::Utc::now().timestamp_micros());
+    let resolver = Resolver { time_zone, now_microseconds };
     let (statement, explain_analyze) = match statement {
         Statement::Explain { describe_alias: DescribeAlias::Explain, analyze, options, statement, .. } => {
             let is_option_set =

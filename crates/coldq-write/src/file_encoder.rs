@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::compute::partition;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
-use arrow::util::display::{ArrayFormatter, FormatOptions};
 use bytes::Bytes;
 use coldq_catalog::NULL_DIRECTORY_VALUE;
 use coldq_encoding::{convert_batch, get_storage_schema};
+use coldq_functions::kernels::evaluate_kernel;
 use datafusion::common::exec_err;
 use datafusion::error::Result;
+use datafusion::logical_expr::ColumnarValue;
 use itertools::Itertools;
 use parquet::arrow::{ArrowSchemaConverter, ArrowWriter};
 use parquet::basic::{Compression, Encoding, ZstdLevel};
@@ -21,7 +22,10 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 use crate::FileSink;
 
-const TARGET_FILE_BYTES: usize = 64 << 20;
+/// Leaves room for the footer and the page index in a file of 64 MiB.
+const MAX_FILE_DATA_BYTES: usize = 63 << 20;
+/// Rows that do not fit into a file are split until they are at most this large.
+const MIN_SPLIT_BYTES: usize = 1 << 20;
 /// Refuses a partition key with a value for nearly every row, whose requests would cost more than the scan.
 const MAX_TASK_FILE_COUNT: usize = 30_000;
 const ESCAPED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~');
@@ -62,6 +66,31 @@ fn create_properties(schema: &Schema, sort_columns: &[String]) -> Result<WriterP
     Ok(properties.set_sorting_columns((!order.is_empty()).then_some(order)).build())
 }
 
+/// Returns the text of a partition directory for the first value of `values`, which is that of a cast to `VARCHAR`.
+fn format_partition_value(values: &ArrayRef) -> Result<String> {
+    let value = ColumnarValue::Array(values.slice(0, 1));
+    let texts = evaluate_kernel("cast", &[value], &DataType::Utf8View)?.into_array(1)?;
+    Ok(match texts.as_string_view().iter().flatten().next() {
+        None => NULL_DIRECTORY_VALUE.to_owned(),
+        Some(NULL_DIRECTORY_VALUE) => utf8_percent_encode(NULL_DIRECTORY_VALUE, NON_ALPHANUMERIC).to_string(),
+        Some(text) => utf8_percent_encode(text, ESCAPED_CHARACTERS).to_string(),
+    })
+}
+
+/// Returns the unencoded size of `array`. Arrow's own measure includes all elements of a sliced list.
+fn count_slice_bytes(array: &dyn Array) -> Result<usize> {
+    let count_elements = |offsets: &[i32], elements: &dyn Array| -> Result<usize> {
+        let (start, end) = (offsets[0] as usize, offsets[offsets.len() - 1] as usize);
+        Ok(size_of_val(offsets) + count_slice_bytes(&elements.slice(start, end - start))?)
+    };
+    match array.data_type() {
+        DataType::List(_) => count_elements(array.as_list::<i32>().offsets(), array.as_list::<i32>().values()),
+        DataType::Map(..) => count_elements(array.as_map().offsets(), array.as_map().entries()),
+        DataType::Struct(_) => array.as_struct().columns().iter().map(|field| count_slice_bytes(field)).sum(),
+        _ => Ok(array.to_data().get_slice_memory_size()?),
+    }
+}
+
 impl FileEncoder {
     pub fn new(sink: &FileSink, schema: &Schema) -> Result<Self> {
         let (partition_indices, stored_indices) = sink.resolve_columns(schema)?;
@@ -77,11 +106,8 @@ impl FileEncoder {
     /// Returns `name=value/` for each partition column of the first row.
     fn format_partition_path(&self, rows: &RecordBatch) -> Result<String> {
         let format_directory = |&index: &usize| {
-            let options = FormatOptions::new().with_null(NULL_DIRECTORY_VALUE).with_display_error(false);
-            let value = ArrayFormatter::try_new(rows.column(index), &options)?.value(0).try_to_string()?;
-            let [name, value] = [rows.schema_ref().field(index).name(), &value]
-                .map(|text| utf8_percent_encode(text, ESCAPED_CHARACTERS));
-            Ok(format!("{name}={value}/"))
+            let name = utf8_percent_encode(rows.schema_ref().field(index).name(), ESCAPED_CHARACTERS);
+            Ok(format!("{name}={}/", format_partition_value(rows.column(index))?))
         };
         self.partition_indices.iter().map(format_directory).collect()
     }
@@ -98,20 +124,35 @@ impl FileEncoder {
         for range in ranges.into_iter().filter(|range| !range.is_empty()) {
             let rows = batch.slice(range.start, range.len());
             let partition_path = self.format_partition_path(&rows)?;
-            if let Some((writer, open_path)) = &self.open_file
-                && (*open_path != partition_path
-                    || writer.bytes_written() + writer.in_progress_size() >= TARGET_FILE_BYTES)
-            {
+            if self.open_file.as_ref().is_some_and(|(_, open_path)| *open_path != partition_path) {
                 files.extend(self.finish_file()?);
             }
-            let (mut writer, _) = match self.open_file.take() {
-                Some(open_file) => open_file,
-                None => (self.create_writer()?, String::new()),
-            };
-            writer.write(&convert_batch(&rows.project(&self.stored_indices)?, &self.storage_schema)?)?;
-            self.open_file = Some((writer, partition_path));
+            let rows = convert_batch(&rows.project(&self.stored_indices)?, &self.storage_schema)?;
+            self.write_rows(&rows, &partition_path, &mut files)?;
         }
         Ok(files)
+    }
+
+    /// Appends the files that become full to `files`.
+    fn write_rows(&mut self, rows: &RecordBatch, partition_path: &str, files: &mut Vec<EncodedFile>) -> Result<()> {
+        let byte_count = rows.columns().iter().map(|column| count_slice_bytes(column)).sum::<Result<usize>>()?;
+        let file_bytes =
+            self.open_file.as_ref().map_or(0, |(writer, _)| writer.bytes_written() + writer.in_progress_size());
+        if file_bytes + byte_count > MAX_FILE_DATA_BYTES {
+            if byte_count > MIN_SPLIT_BYTES && rows.num_rows() > 1 {
+                let middle = rows.num_rows() / 2;
+                self.write_rows(&rows.slice(0, middle), partition_path, files)?;
+                return self.write_rows(&rows.slice(middle, rows.num_rows() - middle), partition_path, files);
+            }
+            files.extend(self.finish_file()?);
+        }
+        let mut writer = match self.open_file.take() {
+            Some((writer, _)) => writer,
+            None => self.create_writer()?,
+        };
+        writer.write(rows)?;
+        self.open_file = Some((writer, partition_path.to_owned()));
+        Ok(())
     }
 
     pub fn finish_file(&mut self) -> Result<Option<EncodedFile>> {

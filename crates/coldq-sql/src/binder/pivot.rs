@@ -82,7 +82,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn bind_pivot_statement(&mut self, select: &ast::Select, keys: &[FunctionArg]) -> Result<Relation> {
-        let input = self.bind_from(&select.from)?;
+        let mut input = self.bind_from(&select.from)?;
         let mut scope = Scope::new(self, input.columns.clone());
         scope.input_order.clone_from(&input.order);
         let (mut key_values, mut columns_by_key) = (Vec::new(), Vec::new());
@@ -94,7 +94,7 @@ impl Binder<'_> {
             };
             columns_by_key.push(match values {
                 Some(values) => values.iter().map(|value| scope.bind_pivot_column(&key, value, None)).try_collect()?,
-                None => scope.list_open_pivot_columns(&input, &key[0])?,
+                None => scope.list_open_pivot_columns(&mut input, &key[0])?,
             });
             key_values.extend(key);
         }
@@ -172,10 +172,12 @@ impl Scope<'_, '_> {
 
     /// Returns a column for each value that `key` has in `input`. Only a query can tell them; until the caller has run it,
     /// this stores that query and fails.
-    fn list_open_pivot_columns(&mut self, input: &Relation, key: &Typed) -> Result<Vec<PivotColumn>> {
+    fn list_open_pivot_columns(&mut self, input: &mut Relation, key: &Typed) -> Result<Vec<PivotColumn>> {
         let text = self.resolver.cast(key, &VARCHAR)?;
         self.binder.open_pivot_count += 1;
         if let Some(values) = self.binder.options.pivot_values.get(self.binder.open_pivot_count - 1) {
+            let check = self.create_pivot_value_check(&text, values)?;
+            input.plan = self.plan_filter(input.plan.clone(), check, "PIVOT ON")?;
             return Ok(values
                 .iter()
                 .map(|value| (value.clone(), text.compare_with(Operator::Eq, Typed::from_text(value))))
@@ -196,6 +198,19 @@ impl Scope<'_, '_> {
         );
         self.binder.pivot_value_query = Some(values);
         plan_err!("the values of a PIVOT key are not known yet")
+    }
+
+    /// Returns a condition that is true, or fails for a key that is neither NULL nor among `values`. The query that found
+    /// them has evaluated the input separately, so a random input can have other keys now.
+    fn create_pivot_value_check(&self, key: &Typed, values: &[String]) -> Result<Expr> {
+        let is_unlisted = match values {
+            [] => key.expr.clone().is_not_null(),
+            _ => key.expr.clone().in_list(values.iter().map(|value| Typed::from_text(value).expr).collect(), true),
+        };
+        let message = "the input of a PIVOT has other keys each time that it is evaluated; list them with IN, \
+            or store the input in a temporary table";
+        let failure = (is_unlisted, self.resolver.call_function("error", &[Typed::from_text(message)])?);
+        Ok(self.resolver.create_case(vec![failure], Some(Typed::from_value(true)))?.expr)
     }
 
     /// Computes each aggregate once for each column. Without `group_by`, groups by the input columns that are otherwise
