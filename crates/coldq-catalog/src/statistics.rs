@@ -9,7 +9,7 @@ use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
 use bytes::Bytes;
 
-use crate::encoding::{decode_arrays, encode_arrays};
+use crate::encoding::{compact_views, decode_arrays, encode_arrays};
 use crate::footer::ColumnEntry;
 use crate::{FileIndex, FileLayout, Result, TableColumn, decode_bounds};
 
@@ -43,15 +43,16 @@ impl ColumnStatistics {
         }
     }
 
-    fn create_empty(data_type: &DataType) -> Self {
+    pub(crate) fn create_unknown(data_type: &DataType, container_count: usize) -> Self {
         let types = [data_type, data_type, &DataType::UInt64, &DataType::UInt64, &DataType::Binary];
-        Self::from_arrays(&types.map(|data_type| new_null_array(data_type, 0)))
+        Self::from_arrays(&types.map(|data_type| new_null_array(data_type, container_count)))
     }
 
     fn concatenate(parts: &[&Self]) -> Result<Self, ArrowError> {
         let parts: Vec<Vec<ArrayRef>> = parts.iter().map(|part| part.to_arrays()).collect();
-        let concatenate_field =
-            |index: usize| concat(&parts.iter().map(|part| part[index].as_ref()).collect::<Vec<_>>());
+        let concatenate_field = |index: usize| {
+            concat(&parts.iter().map(|part| part[index].as_ref()).collect::<Vec<_>>()).map(compact_views)
+        };
         Ok(Self::from_arrays(&(0..parts[0].len()).map(concatenate_field).collect::<Result<Vec<_>, _>>()?))
     }
 
@@ -71,7 +72,7 @@ impl ColumnStatistics {
             let find_extreme = |group: &Range<usize>| {
                 group.clone().filter(has_values).min_by(|&left, &right| compare(left, right)).map(|index| index as u32)
             };
-            take(bounds, &groups.iter().map(find_extreme).collect::<UInt32Array>(), None)
+            take(bounds, &groups.iter().map(find_extreme).collect::<UInt32Array>(), None).map(compact_views)
         };
         let sum_groups = |counts: &UInt64Array| -> UInt64Array {
             let get_count = |index| counts.is_valid(index).then(|| counts.value(index));
@@ -100,7 +101,8 @@ impl Containers {
     }
 
     pub fn create_empty<'a>(data_types: impl IntoIterator<Item = &'a DataType>) -> Self {
-        Self { row_counts: Vec::new(), columns: data_types.into_iter().map(ColumnStatistics::create_empty).collect() }
+        let columns = data_types.into_iter().map(|data_type| ColumnStatistics::create_unknown(data_type, 0));
+        Self { row_counts: Vec::new(), columns: columns.collect() }
     }
 
     /// `parts` must not be empty.

@@ -7,7 +7,15 @@ use bytes::Bytes;
 use coldq_aws::ObjectLocation;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Containers, ManifestRecord, Result, SnapshotRecord};
+use crate::encoding::{decode_arrays, get_decompressed_length};
+use crate::{ColumnStatistics, Containers, ManifestRecord, Result, SnapshotRecord};
+
+/// Records of formats 1 and 2 may hold gigabytes of unreferenced strings in the statistics of one column.
+const MAX_STATISTICS_BYTES: u64 = 64 << 20;
+
+fn is_oversized(statistics: &Bytes) -> bool {
+    get_decompressed_length(statistics).is_some_and(|length| length > MAX_STATISTICS_BYTES)
+}
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableColumn {
@@ -79,9 +87,56 @@ impl TableRecord {
         self.manifests.iter().map(|manifest| manifest.file_count).sum()
     }
 
-    /// Returns one container for each manifest.
+    pub(crate) fn has_oversized_statistics(&self) -> bool {
+        self.manifest_statistics.iter().any(is_oversized)
+    }
+
+    /// Returns one container for each manifest. Oversized statistics are returned as unknown.
     pub fn describe_manifests(&self, column_indices: &[usize]) -> Result<Containers> {
         let row_counts = self.manifests.iter().map(|manifest| manifest.row_count).collect();
-        Containers::decode_columns(row_counts, column_indices.iter().map(|&index| &self.manifest_statistics[index]))
+        let decode_column = |&index: &usize| match &self.manifest_statistics[index] {
+            bytes if is_oversized(bytes) => {
+                Ok(ColumnStatistics::create_unknown(&self.columns[index].data_type, self.manifests.len()))
+            }
+            bytes => Ok(ColumnStatistics::from_arrays(&decode_arrays(bytes)?)),
+        };
+        Ok(Containers { row_counts, columns: column_indices.iter().map(decode_column).collect::<Result<_>>()? })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{ArrayRef, RecordBatch, StringViewArray};
+    use coldq_aws::{InMemoryStore, ObjectStore, PutMode};
+    use parquet::arrow::ArrowWriter;
+
+    use super::*;
+    use crate::{Catalog, SchemaOptions, index_objects};
+
+    /// The header of a Zstandard frame with 5 GiB of content.
+    const OVERSIZED_FRAME: [u8; 13] = [0x28, 0xB5, 0x2F, 0xFD, 0xE0, 0, 0, 0, 0x40, 1, 0, 0, 0];
+
+    #[tokio::test]
+    async fn oversized_statistics_are_unknown_until_the_table_is_rebuilt() -> Result<()> {
+        let (store, url) = (Arc::new(InMemoryStore::new()), ObjectLocation::new("bucket", "t/"));
+        let symbols: ArrayRef = Arc::new(StringViewArray::from_iter_values(["SPXW  260105C06000000"]));
+        let rows = RecordBatch::try_from_iter([("symbol", symbols)])?;
+        let mut writer = ArrowWriter::try_new(Vec::new(), rows.schema(), None).unwrap();
+        writer.write(&rows).unwrap();
+        let body = Bytes::from(writer.into_inner().unwrap());
+        for index in 0..3100 {
+            store.put_object(&url.join(&format!("{index}.parquet")), vec![body.clone()], PutMode::Overwrite).await?;
+        }
+        let objects = store.list_objects(&url).await?;
+        let intact = index_objects(store.as_ref(), &url, objects, &SchemaOptions::default()).await?;
+        let grown = TableRecord { manifest_statistics: vec![OVERSIZED_FRAME.to_vec().into()], ..intact.clone() };
+
+        assert_eq!(grown.describe_manifests(&[0])?.columns[0].minimums.null_count(), 4);
+        let catalog = Catalog::new(store, &ObjectLocation::new("bucket", "coldq"));
+        let rebuilt = catalog.load_files(&grown, &[]).await?.replace_files(&Default::default(), &[]).await?;
+        assert_eq!(rebuilt.manifest_statistics, intact.manifest_statistics);
+        Ok(())
     }
 }

@@ -61,7 +61,7 @@ fn get_unique_column_names(schema: &Schema) -> Vec<String> {
     let mut get_unique_name = |name: &String| {
         let mut unique_name = name.clone();
         let mut suffix = 0;
-        while !used_names.insert(unique_name.to_lowercase()) {
+        while !used_names.insert(unique_name.to_ascii_lowercase()) {
             suffix += 1;
             unique_name = format!("{name}_{suffix}");
         }

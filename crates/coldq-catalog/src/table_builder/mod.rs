@@ -24,6 +24,10 @@ use crate::{
 /// A query on one day reads the row groups of one or two manifests: about 100 kB for each column.
 const MAX_MANIFEST_ROW_GROUP_COUNT: usize = 4096;
 const MAX_MANIFEST_FILE_COUNT: usize = 1024;
+/// Row groups times columns. Building a manifest takes about 400 bytes of memory for each.
+const MAX_MANIFEST_CHUNK_COUNT: usize = 1 << 19;
+/// The statistics of one file take at least a kilobyte for each column, until they are concatenated.
+const CONCATENATED_FILE_COUNT: usize = 32;
 /// Hints come from the last manifests, which are therefore always rebuilt.
 const HINT_MANIFEST_COUNT: usize = 2;
 /// Building the manifests of a million row groups takes about 15 s of CPU time.
@@ -120,7 +124,7 @@ impl TableBuilder {
 
     /// Returns the files of each manifest, and separately those of the last ones, which give the hints.
     fn divide_files(&self) -> (Vec<Range<usize>>, Vec<Range<usize>>) {
-        let mut file_ranges = divide_into_manifests(&self.files);
+        let mut file_ranges = divide_into_manifests(&self.files, self.columns.len());
         let hint_ranges = file_ranges.split_off(file_ranges.len().saturating_sub(HINT_MANIFEST_COUNT));
         (file_ranges, hint_ranges)
     }
@@ -169,8 +173,11 @@ impl TableBuilder {
         })
     }
 
-    /// Counts the leading manifests that have the same files and columns as before.
+    /// Counts the leading manifests that have the same files and columns as before, and whose statistics are known.
     fn count_unchanged_manifests(&self, previous: &PreviousTable<'_>, file_ranges: &[Range<usize>]) -> usize {
+        if previous.record.has_oversized_statistics() {
+            return 0;
+        }
         let has_same_columns = previous.record.columns.iter().map(remove_hint).eq(self.columns.iter().cloned());
         let pairs = file_ranges.iter().zip(&previous.file_lists);
         pairs.take_while(|(range, files)| has_same_columns && self.files[(*range).clone()] == files[..]).count()
@@ -231,19 +238,25 @@ impl TableBuilder {
             .try_collect()?;
         let files = &self.files[file_range];
         let mut parts = vec![Containers::create_empty(self.columns.iter().map(|column| &column.data_type))];
+        let mut file_parts = Vec::new();
         let mut row_group_ranges: Vec<Range<usize>> = Vec::new();
         for (file, encoded_index) in files.iter().zip(&encoded_indexes) {
             let first_row_group = row_group_ranges.last().map_or(0, |range| range.end);
             row_group_ranges.push(first_row_group..first_row_group + file.row_group_count as usize);
             if file.row_count > 0 {
                 let (index, layout) = (postcard::from_bytes(encoded_index)?, &self.layouts[file.layout_index as usize]);
-                parts.push(describe_row_groups(file.get_partition_path(), &index, layout, &self.columns)?);
+                file_parts.push(describe_row_groups(file.get_partition_path(), &index, layout, &self.columns)?);
+                if file_parts.len() == CONCATENATED_FILE_COUNT {
+                    parts.push(Containers::concatenate(&std::mem::take(&mut file_parts))?);
+                }
                 if let Some(hints) = &mut hints {
                     hints.add_file(&file.key, &index, layout, &self.columns);
                 }
             }
         }
+        parts.append(&mut file_parts);
         let row_groups = Containers::concatenate(&parts)?;
+        drop(parts);
         if let Some(hints) = hints {
             hints.add_row_groups(&row_groups, &row_group_ranges)?;
         }
@@ -265,13 +278,14 @@ fn remove_hint(column: &TableColumn) -> TableColumn {
 }
 
 /// Fills manifests from the first key on, so that files appended in key order change only the last manifest.
-fn divide_into_manifests(files: &[DataFile]) -> Vec<Range<usize>> {
+fn divide_into_manifests(files: &[DataFile], column_count: usize) -> Vec<Range<usize>> {
+    let max_row_group_count = MAX_MANIFEST_ROW_GROUP_COUNT.min(MAX_MANIFEST_CHUNK_COUNT / column_count.max(1));
     let mut ranges: Vec<Range<usize>> = Vec::new();
     let mut row_group_count = 0;
     for (index, file) in files.iter().enumerate() {
         row_group_count += file.row_group_count as usize;
         match ranges.last_mut() {
-            Some(range) if range.len() < MAX_MANIFEST_FILE_COUNT && row_group_count <= MAX_MANIFEST_ROW_GROUP_COUNT => {
+            Some(range) if range.len() < MAX_MANIFEST_FILE_COUNT && row_group_count <= max_row_group_count => {
                 range.end += 1;
             }
             _ => {

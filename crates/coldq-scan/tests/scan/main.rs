@@ -1,6 +1,7 @@
 //! Scans of files in an in-memory store, from `table add` to the rows.
 
 mod catalog;
+mod catalog_size;
 mod decoding;
 mod fixture;
 mod pacing;
