@@ -10,9 +10,12 @@ mod overloads;
 mod parser;
 mod references;
 mod statement;
+mod table_name;
 
 pub use file_tables::{FileSource, FooterView};
+pub use parser::{LocatedToken, number_parameters, scan_tokens};
 pub use references::References;
 pub use statement::{
     InsertColumns, InsertTarget, PlannedQuery, PlannedStatement, SharedDefinitions, SqlOptions, Tables, plan_sql,
 };
+pub use table_name::TableName;

@@ -1,11 +1,12 @@
 //! Recognizes the statements that define or write something. The queries inside them stay text.
 
 use coldq_aws::ObjectLocation;
-use coldq_sql::InsertColumns;
+use coldq_sql::{InsertColumns, LocatedToken, TableName};
 use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::tokenizer::Token;
+use itertools::Itertools;
 
-use super::text::{LocatedToken, quote_name, tokenize_sql};
+use super::text::{quote_name, tokenize_sql};
 use crate::{ClientError, Result};
 
 /// In the order in which temporary definitions precede a statement.
@@ -69,18 +70,16 @@ pub(crate) enum Command {
     Create(Definition),
     Drop {
         kind: ObjectKind,
-        name: String,
+        name: TableName,
         may_be_missing: bool,
-        /// False if the name starts with `memory.`, the database of the shared objects.
-        may_be_temporary: bool,
     },
-    Insert(Insert),
+    Insert(TableName, Insert),
     CopyTo(CopyTo),
 }
 
 impl Command {
     pub fn parse_statement(sql: &str) -> Result<Self> {
-        let tokens = tokenize_sql(sql).unwrap_or_default();
+        let tokens = tokenize_sql(sql)?;
         let mut parser = CommandParser { sql, tokens: &tokens };
         if parser.accept_words("set variable") {
             let (kind, name, on_conflict) = (ObjectKind::Variable, parser.parse_name()?, ConflictAction::Replace);
@@ -101,10 +100,10 @@ impl Command {
             parser.parse_create().map(Self::Create)
         } else if parser.accept_words("drop") {
             let (kind, may_be_missing) = (parser.parse_kind()?, parser.accept_words("if exists"));
-            let (may_be_temporary, name) = (!parser.accept_words("memory ."), parser.parse_name()?);
-            parser.expect_end().map(|()| Self::Drop { kind, name, may_be_missing, may_be_temporary })
+            let name = TableName::from_parts(&parser.parse_path()?);
+            parser.expect_end().map(|()| Self::Drop { kind, name, may_be_missing })
         } else if parser.accept_words("insert") {
-            parser.parse_insert().map(Self::Insert)
+            parser.parse_insert()
         } else if parser.accept_words("copy") {
             parser.parse_copy().map(Self::CopyTo)
         } else {
@@ -152,13 +151,37 @@ impl CommandParser<'_> {
         self.sql[self.get_byte_offset()..].to_owned()
     }
 
-    /// Joins the parts of a qualified name with dots, without those of the default schema.
     fn parse_name(&mut self) -> Result<String> {
-        while self.accept_words("memory .") || self.accept_words("main .") {}
         let name = self.tokens.first().and_then(LocatedToken::get_name).filter(|name| !name.is_empty());
         let name = name.ok_or_else(|| self.create_error("a name"))?;
         self.tokens = &self.tokens[1..];
-        Ok(if self.accept_words(".") { format!("{name}.{}", self.parse_name()?) } else { name.to_owned() })
+        Ok(name.to_owned())
+    }
+
+    /// Returns the parts of a possibly qualified name.
+    fn parse_path(&mut self) -> Result<Vec<String>> {
+        let mut parts = vec![self.parse_name()?];
+        while self.accept_words(".") {
+            parts.push(self.parse_name()?);
+        }
+        Ok(parts)
+    }
+
+    /// Returns the name under which `CREATE` stores the object. A query with the written name reads that object.
+    fn parse_new_name(&mut self, kind: ObjectKind, is_temporary: bool) -> Result<String> {
+        let parts = self.parse_path()?;
+        let TableName { shared_name, temporary_name, .. } = TableName::from_parts(&parts);
+        let refuse = |cause| Err(ClientError::Planning(format!("cannot create {kind} `{}`: {cause}", parts.join("."))));
+        let name = match temporary_name {
+            Some(name) if is_temporary => name,
+            Some(name) if name != shared_name => return refuse("`temp.` names a temporary object; use CREATE TEMP"),
+            None if is_temporary => return refuse("`memory.` names a shared object, and TEMP creates a temporary one"),
+            _ => shared_name,
+        };
+        if kind == ObjectKind::Macro && parts.last() != Some(&name) {
+            return refuse("the only schema of a macro is `main`");
+        }
+        Ok(name)
     }
 
     fn parse_names(&mut self) -> Result<Vec<String>> {
@@ -187,7 +210,7 @@ impl CommandParser<'_> {
         if on_conflict == ConflictAction::Fail && self.accept_words("if not exists") {
             on_conflict = ConflictAction::Skip;
         }
-        let name = self.parse_name()?;
+        let name = self.parse_new_name(kind, is_temporary == Some(true))?;
         let sql = match kind {
             ObjectKind::Table if self.accept_words("as") => self.get_remaining_text(),
             ObjectKind::Table => return Err(self.create_error("`AS` and the query that gives the table's columns")),
@@ -196,9 +219,9 @@ impl CommandParser<'_> {
         Ok(Definition { kind, name, on_conflict, is_temporary, sql, parameter: None })
     }
 
-    fn parse_insert(&mut self) -> Result<Insert> {
+    fn parse_insert(&mut self) -> Result<Command> {
         self.expect_words("into")?;
-        let table_name = self.parse_name()?;
+        let name = TableName::from_parts(&self.parse_path()?);
         self.accept_words("by position");
         let is_by_name = self.accept_words("by name");
         // Parentheses hold the columns, or else the query.
@@ -212,12 +235,13 @@ impl CommandParser<'_> {
                 if is_by_name { InsertColumns::ByName } else { InsertColumns::ByPosition }
             }
         };
-        Ok(Insert { table_name, columns, query: self.get_remaining_text() })
+        let insert = Insert { table_name: name.shared_name.clone(), columns, query: self.get_remaining_text() };
+        Ok(Command::Insert(name, insert))
     }
 
     fn parse_copy_source(&mut self) -> Result<String> {
         if !self.accept_words("(") {
-            return Ok(format!("FROM {}", quote_name(&self.parse_name()?)));
+            return Ok(format!("FROM {}", self.parse_path()?.iter().map(|part| quote_name(part)).join(".")));
         }
         let mut depth = 1;
         let closing_index = self.tokens.iter().position(|next| {

@@ -67,7 +67,7 @@ impl StatementContext<'_> {
 
     /// Computes the value now, since later statements may change what its expression reads.
     async fn evaluate_variable(&mut self, variable: &mut Definition) -> Result<()> {
-        let tokens = tokenize_sql(&variable.sql).into_iter().flatten().map(|located| located.token).collect_vec();
+        let tokens = tokenize_sql(&variable.sql)?.into_iter().map(|located| located.token).collect_vec();
         if !matches!(tokens[..], [Token::Number(..) | Token::SingleQuotedString(_)]) {
             let result =
                 self.prepare_query(&format!("SELECT ({}\n)", variable.sql)).await?.run_query(self.watcher).await?;
@@ -108,7 +108,7 @@ impl Command {
             Self::Create(definition) if definition.kind == ObjectKind::Table && !self.can_precede_query() => {
                 Some(&definition.sql)
             }
-            Self::Insert(insert) => Some(&insert.query),
+            Self::Insert(_, insert) => Some(&insert.query),
             Self::CopyTo(copy) => Some(&copy.query),
             _ => None,
         }
@@ -130,7 +130,7 @@ impl Definition {
 
     /// The values would be missing when a later statement evaluates the definition.
     fn refuse_parameters(&self) -> Result<()> {
-        if tokenize_sql(&self.sql).iter().flatten().any(|located| matches!(located.token, Token::Placeholder(_))) {
+        if tokenize_sql(&self.sql)?.iter().any(|located| matches!(located.token, Token::Placeholder(_))) {
             return Err(ClientError::Planning(format!(
                 "{} `{}` outlasts this text, so it cannot have bound parameters",
                 self.kind, self.name
@@ -240,15 +240,21 @@ impl Session {
                     Change::default()
                 }
                 Command::Create(definition) => self.create_object(&mut context, definition, outlasts_text).await?,
-                Command::Drop { kind, name, may_be_missing, may_be_temporary } => {
-                    if may_be_temporary && context.definitions.remove_definition(kind, &name) {
-                        self.definitions.lock().remove_definition(kind, &name);
+                Command::Drop { kind, name, may_be_missing } => match &name.temporary_name {
+                    Some(name) if context.definitions.remove_definition(kind, name) => {
+                        self.definitions.lock().remove_definition(kind, name);
                         Change::new(format!("dropped temporary {kind} `{name}`"))
-                    } else {
-                        context.drop_shared_object(kind, &name, may_be_missing).await?
                     }
+                    _ => context.drop_shared_object(kind, &name.shared_name, may_be_missing).await?,
+                },
+                Command::Insert(name, insert) => {
+                    if let Some(name) = name.temporary_name.filter(|name| context.has_temporary_relation(name)) {
+                        return Err(ClientError::Planning(format!(
+                            "cannot insert into the temporary or local table `{name}`; use CREATE OR REPLACE TEMP TABLE"
+                        )));
+                    }
+                    context.insert_rows(insert).await?
                 }
-                Command::Insert(insert) => context.insert_rows(insert).await?,
                 Command::CopyTo(copy) => context.copy_rows(copy).await?,
             };
         }

@@ -61,9 +61,7 @@ impl StatementContext<'_> {
             match kind {
                 ObjectKind::View => drop(version.views.remove(&name.to_lowercase())),
                 ObjectKind::Macro => drop(version.macros.remove(&name.to_lowercase())),
-                _ if version.find_table(name).is_some_and(|table| catalog.is_written(&table.url)) => {
-                    version.remove_table(name)
-                }
+                _ if version.find_table(name).is_some_and(|table| table.is_created()) => version.remove_table(name),
                 // A script that drops its temporary table twice must not remove the archive for all users.
                 _ => {
                     let message = format!("`{name}` was indexed by `coldq table add`; `coldq table remove` drops it");

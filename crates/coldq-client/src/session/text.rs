@@ -1,60 +1,41 @@
 //! Finds the statements and names of a SQL text without parsing it.
 
-use datafusion::sql::sqlparser::dialect::DuckDbDialect;
-use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
+use coldq_sql::{LocatedToken, scan_tokens};
+use datafusion::sql::sqlparser::tokenizer::Token;
 
-/// A token that is neither white space nor a comment.
-pub(super) struct LocatedToken {
-    pub token: Token,
-    pub byte_offset: usize,
-}
+use crate::Result;
 
-impl LocatedToken {
-    /// Returns an identifier or a string literal.
-    pub fn get_name(&self) -> Option<&str> {
-        match &self.token {
-            Token::Word(word) => Some(&word.value),
-            Token::SingleQuotedString(text) => Some(text),
-            _ => None,
-        }
-    }
-}
-
-/// Returns `None` if the text ends inside a literal or a block comment.
-pub(super) fn tokenize_sql(sql: &str) -> Option<Vec<LocatedToken>> {
-    let tokens = Tokenizer::new(&DuckDbDialect {}, sql).tokenize_with_location().ok()?;
-    let (mut characters, mut location) = (sql.char_indices(), Location::new(1, 1));
-    let locate_token = |TokenWithSpan { token, span }| {
-        while location < span.start
-            && let Some((_, character)) = characters.next()
-        {
-            location.column += 1;
-            if character == '\n' {
-                location = Location::new(location.line + 1, 1);
-            }
-        }
-        LocatedToken { token, byte_offset: characters.offset() }
-    };
-    let is_blank = |token: &Token| matches!(token, Token::Whitespace(_) | Token::Char('\u{feff}' | '\u{200b}'));
-    Some(tokens.into_iter().filter(|token| !is_blank(&token.token)).map(locate_token).collect())
+/// Fails if the text ends inside a literal or a block comment.
+pub(super) fn tokenize_sql(sql: &str) -> Result<Vec<LocatedToken>> {
+    let (tokens, status) = scan_tokens(sql);
+    Ok(status.map(|()| tokens)?)
 }
 
 /// Returns true for statements that end with `;`, and for nothing but comments.
 pub fn is_complete_sql(sql: &str) -> bool {
-    tokenize_sql(sql).is_some_and(|tokens| tokens.last().is_none_or(|last| last.token == Token::SemiColon))
+    tokenize_sql(sql).is_ok_and(|tokens| tokens.last().is_none_or(|last| last.token == Token::SemiColon))
 }
 
-/// Splits at each `;` that is outside literals and comments, and leaves out empty statements.
+/// Splits at each `;` that is outside literals and comments, and leaves out empty statements. After an unterminated
+/// literal or comment, the rest of the text belongs to the last statement.
 pub fn split_statements(sql: &str) -> Vec<&str> {
-    let Some(tokens) = tokenize_sql(sql) else { return vec![sql] };
-    let mut start = 0;
-    let get_text = |tokens: &[LocatedToken]| {
-        let separator = tokens.last().filter(|last| last.token == Token::SemiColon);
-        let end = separator.map_or(sql.len(), |separator| separator.byte_offset);
-        let text = &sql[std::mem::replace(&mut start, end + 1)..end];
-        (tokens[0].token != Token::SemiColon).then_some(text)
-    };
-    tokens.split_inclusive(|token| token.token == Token::SemiColon).filter_map(get_text).collect()
+    let ((tokens, status), mut statements) = (scan_tokens(sql), Vec::new());
+    let (mut start, mut has_token) = (0, false);
+    for LocatedToken { token, byte_offset } in tokens {
+        let is_separator = token == Token::SemiColon;
+        if is_separator {
+            statements.extend(has_token.then(|| &sql[start..byte_offset]));
+            start = byte_offset + 1;
+        }
+        has_token = !is_separator;
+    }
+    statements.extend((has_token || status.is_err()).then(|| &sql[start..]));
+    statements
+}
+
+/// Returns `statement` from its first token on.
+pub fn trim_leading_comments(statement: &str) -> &str {
+    &statement[scan_tokens(statement).0.first().map_or(0, |first| first.byte_offset)..]
 }
 
 /// Returns the identifiers, keywords and string literals in lowercase.
@@ -78,5 +59,14 @@ mod tests {
         assert!(!is_complete_sql("SELECT 'a;"));
         assert!(is_complete_sql("SELECT 1; -- done"));
         assert_eq!(split_statements(&format!("{first_statement};;SELECT 2; -- c")), [first_statement, "SELECT 2"]);
+    }
+
+    #[test]
+    fn comments_and_literals_end_where_the_parser_ends_them() {
+        assert!(split_statements("/* /* note */ ; DROP TABLE t; */").is_empty());
+        assert!(!is_complete_sql("/* /* note */ ; DROP TABLE t;"));
+        assert_eq!(split_statements("a; -- it's\rb 'x\ry'; c"), ["a", " -- it's\rb 'x\ry'", " c"]);
+        assert_eq!(split_statements(r"a E'\';'; b"), [r"a E'\';'", " b"]);
+        assert_eq!(split_statements("a; 'b; c"), ["a", " 'b; c"]);
     }
 }

@@ -1,6 +1,7 @@
 //! Parses DuckDB's syntax with sqlparser, within stated limits of size and nesting.
 
 mod dialect;
+mod lexer;
 mod pivot;
 mod shorthand;
 mod tokens;
@@ -9,9 +10,10 @@ use datafusion::common::{DataFusionError, Result, plan_datafusion_err, plan_err}
 use datafusion::sql::sqlparser::ast::{Expr, Statement};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Whitespace};
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use dialect::AnalystDialect;
+pub use lexer::{LocatedToken, number_parameters, scan_tokens};
 
 /// The function that holds the keys of a `PIVOT` statement, as the first select item.
 pub(crate) const PIVOT_MARKER: &str = "#pivot";
@@ -64,22 +66,12 @@ pub(crate) fn parse_expression(sql: &str) -> Result<Expr> {
 
 /// Returns the highest number of a `?` or `$1` parameter, or 0.
 pub(crate) fn count_positional_parameters(sql: &str) -> Result<usize> {
-    let numbers = read_tokens(sql)?.into_iter().filter_map(|token| match token.token {
-        Token::Placeholder(name) => name.trim_start_matches(['$', '?']).parse().ok(),
-        _ => None,
-    });
-    Ok(numbers.max().unwrap_or(0))
+    let tokens = lexer::tokenize_text(sql)?;
+    Ok(tokens.iter().filter_map(|token| lexer::get_parameter_number(&token.token)).max().unwrap_or(0))
 }
 
 fn read_tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {
-    let tokenize = |sql: &str| Tokenizer::new(&AnalystDialect, sql).tokenize_with_location();
-    let mut tokens = tokenize(sql);
-    // sqlparser does not end a comment at a carriage return, so it would swallow the lines that follow.
-    let has_inner_line_end = |token: &TokenWithSpan| matches!(&token.token, Token::Whitespace(Whitespace::SingleLineComment { comment, .. }) if comment.trim_end().contains('\r'));
-    if tokens.iter().flatten().any(has_inner_line_end) {
-        tokens = tokenize(&sql.replace("\r\n", "\n").replace('\r', "\n"));
-    }
-    tokens::rewrite_tokens(tokens.map_err(|error| describe_error(error.into()))?)
+    tokens::rewrite_tokens(lexer::tokenize_text(sql)?)
 }
 
 fn create_parser(tokens: Vec<TokenWithSpan>) -> Parser<'static> {

@@ -4,16 +4,16 @@ mod editing;
 
 use std::io::IsTerminal;
 use std::ops::ControlFlow;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser, Subcommand};
-use coldq_client::{Connection, Session, split_statements};
+use coldq_client::{Connection, Session, is_complete_sql, split_statements, trim_leading_comments};
 use rustyline::error::ReadlineError;
 use rustyline::history::DefaultHistory;
 use rustyline::{Behavior, CompletionType, Config, Editor};
 
-use self::editing::{SqlHelper, find_command, is_complete_input};
+use self::editing::{SqlHelper, find_command};
 use crate::maintenance::DEFAULT_HISTORY_LENGTH;
 use crate::output::{OutputArgs, OutputFormat};
 use crate::query::{QuerySettings, ReportArgs, run_statement};
@@ -21,6 +21,8 @@ use crate::terminal::InterruptListener;
 use crate::text_file::{read_sql_file, read_sql_from_stdin};
 
 const MAX_HISTORY_LENGTH: usize = 10_000;
+/// The most scripts that `.read` nests, which ends a script that reads itself.
+const MAX_SCRIPT_DEPTH: usize = 32;
 
 #[derive(Debug, Args)]
 pub struct ShellArgs {
@@ -84,29 +86,47 @@ struct Shell {
     stdout_rows: OutputArgs,
     /// The files that only the next statement writes.
     next_reports: ReportArgs,
+    /// The number of `.read` commands that are running.
+    script_depth: usize,
 }
 
 impl Shell {
     /// Runs commands and statements in order, and stops at the first error.
     async fn run_script(&mut self, script: &str) -> Result<ControlFlow<()>> {
-        let mut input = String::new();
+        let (mut sql_start, mut line_start) = (0, 0);
         for line in script.split_inclusive('\n') {
-            input.push_str(line);
-            if is_complete_input(&input) && self.run_input(&std::mem::take(&mut input)).await?.is_break() {
-                return Ok(ControlFlow::Break(()));
+            let preceding_sql = &script[sql_start..line_start];
+            line_start += line.len();
+            // Only a line that may be a command has the preceding text tokenized, which keeps the time linear.
+            if let Some(command) = find_command(line).filter(|_| is_complete_sql(preceding_sql)) {
+                self.run_statements(preceding_sql).await?;
+                if self.run_command(&command).await?.is_break() {
+                    return Ok(ControlFlow::Break(()));
+                }
+                sql_start = line_start;
             }
         }
-        self.run_input(&input).await
+        self.run_statements(&script[sql_start..]).await.map(ControlFlow::Continue)
     }
 
-    async fn run_input(&mut self, input: &str) -> Result<ControlFlow<()>> {
-        if let Some(line) = find_command(input) {
-            return self.run_command(&line).await;
+    async fn run_statements(&mut self, sql: &str) -> Result<()> {
+        for statement in split_statements(sql) {
+            self.run_sql(trim_leading_comments(statement)).await?;
         }
-        for statement in split_statements(input) {
-            self.run_sql(statement).await?;
-        }
-        Ok(ControlFlow::Continue(()))
+        Ok(())
+    }
+
+    async fn run_script_file(&mut self, file: &Path) -> Result<ControlFlow<()>> {
+        let script = read_sql_file(file)?;
+        ensure!(
+            self.script_depth < MAX_SCRIPT_DEPTH,
+            "cannot read `{}`: .read exceeds the limit of {MAX_SCRIPT_DEPTH} nested scripts",
+            file.display()
+        );
+        self.script_depth += 1;
+        let result = Box::pin(self.run_script(&script)).await;
+        self.script_depth -= 1;
+        result
     }
 
     async fn run_sql(&mut self, sql: &str) -> Result<()> {
@@ -147,7 +167,7 @@ impl Shell {
                 }
                 self.settings = settings;
             }
-            Command::Read { file } => return Box::pin(self.run_script(&read_sql_file(&file)?)).await,
+            Command::Read { file } => return self.run_script_file(&file).await,
             Command::Reset => self.session.clear_definitions(),
             Command::History => {
                 self.stdout_rows
@@ -224,6 +244,7 @@ pub async fn run_shell_command(args: ShellArgs) -> Result<()> {
         settings: args.settings,
         stdout_rows: OutputArgs { format: args.format, ..OutputArgs::default() },
         next_reports: ReportArgs::default(),
+        script_depth: 0,
     };
     if std::io::stdin().is_terminal() {
         return shell.run_interactively().await;

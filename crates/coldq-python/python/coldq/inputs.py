@@ -1,0 +1,227 @@
+"""Converts parameters and local tables to Arrow. A value arrives unchanged, or raises `TypeError`."""
+
+import sys
+from collections import Counter
+from collections.abc import Collection, Iterable, Mapping
+from datetime import date, datetime, time, timedelta
+from itertools import accumulate, chain
+from math import isnan
+from typing import TYPE_CHECKING, Any
+
+import pyarrow as pa
+
+from coldq.conversion import HUGEINT_TYPE, NANOSECONDS_PER_DAY
+
+if TYPE_CHECKING:
+    import pandas
+
+INT64_RANGE = range(-(2**63), 2**63)
+SCALAR_COLLECTIONS = (str, bytes, bytearray, memoryview, Mapping, pa.Scalar, pa.MonthDayNano)
+CONVERSION_ERRORS = (pa.ArrowException, OverflowError, TypeError, ValueError)
+
+
+def is_instance(value: Any, class_name: str, module_names: Iterable[str] = ("pandas", "polars")) -> bool:
+    """Imports nothing: no value has a class of a module that is not loaded."""
+    return any(isinstance(value, getattr(sys.modules.get(name), class_name, ())) for name in module_names)
+
+
+def convert_parameter(name: str, value: Any) -> pa.Table:
+    """Returns a table whose only cell holds `value`."""
+    try:
+        return pa.table([convert_values([value], has_calendar_days=True)], ["value"])
+    except CONVERSION_ERRORS as error:
+        raise TypeError(f"cannot bind parameter {name} of type {type(value).__name__}: {error}") from error
+
+
+def convert_values(values: Iterable[Any], has_calendar_days: bool = False) -> pa.Array:
+    """Like `pyarrow.array`, which converts all times to the type of the first, and pandas' times to microseconds.
+
+    With `has_calendar_days`, the whole days of a duration are those of an `INTERVAL`, which follow the time zone.
+    """
+    values = [unwrap_value(value) for value in values]
+    present_values = [value for value in values if value is not None]
+    if not present_values:
+        return pa.nulls(len(values))
+    if all(isinstance(value, Collection) and not isinstance(value, SCALAR_COLLECTIONS) for value in present_values):
+        offsets = list(accumulate((0 if value is None else len(value) for value in values), initial=0))
+        elements = convert_values(chain.from_iterable(present_values), has_calendar_days)
+        return pa.ListArray.from_arrays(offsets, elements, mask=create_null_mask(values))
+    if all(isinstance(value, Mapping) and value for value in present_values):
+        columns = transpose_rows([value or {} for value in values])
+        fields = [convert_values(column, has_calendar_days) for column in columns.values()]
+        return pa.StructArray.from_arrays(fields, list(columns), mask=create_null_mask(values))
+    if any(isinstance(value, date | time | timedelta) for value in present_values):
+        array = convert_times(values)
+    elif any(isinstance(value, int) and int(value) not in INT64_RANGE for value in present_values):
+        array = pa.array(values, HUGEINT_TYPE)
+    else:
+        array = pa.array(values)
+    return split_days(array) if has_calendar_days and pa.types.is_duration(array.type) else array
+
+
+def create_null_mask(values: list[Any]) -> pa.Array:
+    return pa.array([value is None for value in values])
+
+
+def transpose_rows(rows: Collection[Mapping[Any, Any]]) -> dict[Any, list[Any]]:
+    return {key: [row.get(key) for row in rows] for key in dict.fromkeys(chain.from_iterable(rows))}
+
+
+def unwrap_value(value: Any) -> Any:
+    """Replaces the wrappers of pandas, Polars, NumPy and PyArrow that `pyarrow.array` rejects as elements."""
+    type_name = type(value).__name__
+    if type_name in ("NaTType", "NAType"):
+        return None
+    if type_name == "datetime64" and value.dtype == "datetime64[D]":
+        return value.item()
+    if type_name.endswith("DataFrame"):
+        # Iterating over a pandas frame would give its column names.
+        if len(value.columns) != 1:
+            raise TypeError(f"the frame has {len(value.columns)} columns; pass one column, or use `tables`")
+        return unwrap_value(value[value.columns[0]])
+    if hasattr(value, "to_arrow") and hasattr(value, "dtype"):
+        # Iterating over a Polars series would drop nanoseconds.
+        value = value.to_arrow()
+    return list(value) if isinstance(value, pa.Array | pa.ChunkedArray) else value
+
+
+def convert_times(values: list[Any]) -> pa.Array:
+    """Takes values that include a date, a time or a duration. Among timestamps, a date is its midnight."""
+    present_values = [value for value in values if value is not None]
+    if not any(all(isinstance(value, base) for value in present_values) for base in (date, time, timedelta)):
+        type_names = sorted({type(value).__name__ for value in present_values})
+        raise TypeError(f"the values have the incompatible types {', '.join(type_names)}")
+    has_zones = {getattr(value, "tzinfo", None) is not None for value in present_values}
+    if len(has_zones) > 1:
+        raise TypeError("some of the times have a time zone, and others have none")
+    if isinstance(present_values[0], time) and any(has_zones):
+        raise TypeError("a time of day with a time zone is not supported")
+    if any(isinstance(value, datetime) for value in present_values):
+        values = [
+            value if isinstance(value, datetime | None) else datetime.combine(value, time.min) for value in values
+        ]
+    for value in present_values:
+        if getattr(value, "nanosecond", 0) > 0:
+            return pa.array(values, pa.timestamp("ns", pa.scalar(value).type.tz))
+        if isinstance(value, timedelta) and getattr(value, "nanoseconds", 0) > 0:
+            return pa.array(values, pa.duration("ns"))
+    return pa.array(values)
+
+
+def split_days(durations: pa.Array) -> pa.Array:
+    """Both parts of each interval have the duration's sign, so that minus 5 minutes involve no calendar day."""
+    unit_nanoseconds = {"s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}[durations.type.unit]
+
+    def split_duration(unit_count: int) -> tuple[int, int, int]:
+        day_count, nanoseconds = divmod(abs(unit_count) * unit_nanoseconds, NANOSECONDS_PER_DAY)
+        return (0, day_count, nanoseconds) if unit_count >= 0 else (0, -day_count, -nanoseconds)
+
+    unit_counts = durations.view(pa.int64()).to_pylist()
+    intervals = [None if unit_count is None else split_duration(unit_count) for unit_count in unit_counts]
+    return pa.array(intervals, pa.month_day_nano_interval())
+
+
+def convert_table(name: str, table: Any) -> pa.Table:
+    """Accepts a pandas or Polars frame or series, an Arrow table or stream, a dict of columns, or a list of dicts."""
+    try:
+        if is_instance(table, "LazyFrame", ["polars"]):
+            table = table.collect()
+        if is_instance(table, "Series"):
+            table = table.to_frame()
+        if is_instance(table, "DataFrame", ["pandas"]):
+            return convert_pandas_frame(table)
+        if isinstance(table, list) and all(isinstance(row, Mapping) for row in table):
+            table = transpose_rows(table)
+        return convert_columns(table) if isinstance(table, Mapping) else pa.table(table)
+    except CONVERSION_ERRORS as error:
+        raise TypeError(f"cannot use {name!r} of type {type(table).__name__} as a table: {error}") from error
+
+
+def copy_table(table: pa.Table) -> pa.Table:
+    """Returns a table that shares no buffer with the frame or the arrays from which `table` was made."""
+    sink = pa.BufferOutputStream()
+    with pa.ipc.new_stream(sink, table.schema) as writer:
+        writer.write_table(table)
+    return pa.ipc.open_stream(sink.getvalue()).read_all()
+
+
+def convert_columns(columns: Mapping[Any, Any]) -> pa.Table:
+    """Columns that are dicts, as `DataFrame.to_dict` gives, map index labels to values."""
+    if columns and all(isinstance(column, Mapping) for column in columns.values()):
+        labels = list(dict.fromkeys(chain.from_iterable(columns.values())))
+        index = {} if all(isinstance(label, int) for label in labels) else {find_unused_name("index", columns): labels}
+        columns = index | {name: [column.get(label) for label in labels] for name, column in columns.items()}
+    indexes = [column.index for column in columns.values() if is_instance(column, "Series", ["pandas"])]
+    if any(not index.equals(indexes[0]) and Counter(index) == Counter(indexes[0]) for index in indexes[1:]):
+        raise TypeError("its series have their index labels in different orders; make a DataFrame, or reset them")
+    return pa.table({name: convert_column(name, column) for name, column in columns.items()})
+
+
+def find_unused_name(name: str, used_names: Collection[Any]) -> str:
+    return find_unused_name(f"{name}_", used_names) if name in used_names else name
+
+
+def convert_column(name: Any, column: Any) -> pa.Array | pa.ChunkedArray:
+    if isinstance(column, SCALAR_COLLECTIONS) or is_instance(column, "DataFrame"):
+        raise TypeError(f"column {name!r} is a {type(column).__name__}, and not a sequence of values")
+    if isinstance(column, pa.Array | pa.ChunkedArray):
+        return column
+    if is_instance(column, "Series", ["polars"]):
+        return column.to_arrow()
+    dtype = getattr(column, "dtype", None)
+    check_is_not_period(name, dtype)
+    if dtype is not None and str(dtype) != "object":
+        return pa.array(column)
+    is_from_pandas = any(is_instance(column, class_name, ["pandas"]) for class_name in ("Series", "Index"))
+    return convert_objects(column.tolist() if hasattr(column, "tolist") else list(column), is_from_pandas)
+
+
+def check_is_not_period(name: Any, dtype: Any) -> None:
+    """Arrow stores a period as its ordinal number."""
+    value_type = getattr(getattr(dtype, "categories", None), "dtype", dtype)
+    if is_instance(value_type, "PeriodDtype", ["pandas"]):
+        raise TypeError(f"column {name!r} has the type {value_type}; convert it with to_timestamp()")
+
+
+def convert_objects(values: list[Any], is_nan_null: bool) -> pa.Array | pa.ChunkedArray:
+    """PyArrow's own conversion is faster than `convert_values`, and exact for all but times."""
+    try:
+        array = pa.array(values, from_pandas=is_nan_null)
+        if not has_time_type(array.type):
+            return array
+    except CONVERSION_ERRORS:
+        # `convert_values` accepts some of these values, and raises the error again for the others.
+        pass
+    return convert_values(None if is_nan_null and isinstance(value, float) and isnan(value) else value for value in values)
+
+
+def has_time_type(data_type: pa.DataType) -> bool:
+    child_types = (data_type.field(index).type for index in range(data_type.num_fields))
+    return pa.types.is_temporal(data_type) or any(map(has_time_type, child_types))
+
+
+def convert_pandas_frame(frame: "pandas.DataFrame") -> pa.Table:
+    """An index that is not just row numbers becomes columns, named as `reset_index` names them."""
+    import pandas
+
+    if frame.index.names != [None] or not pandas.api.types.is_integer_dtype(frame.index):
+        frame = move_index_to_columns(frame)
+    if not frame.columns.is_unique:
+        raise TypeError(f"it repeats the column names {list(frame.columns[frame.columns.duplicated()])}")
+    # PyArrow names the columns, which also covers labels that are not strings.
+    names = pa.Schema.from_pandas(frame.head(0), preserve_index=False).names
+    return pa.table([convert_column(name, column) for name, column in frame.items()], names)
+
+
+def move_index_to_columns(frame: "pandas.DataFrame") -> "pandas.DataFrame":
+    """A level that has a column's name is dropped if it has that column's values, and otherwise gets `_index`."""
+    import pandas
+
+    names, kept_levels = list(frame.index.names), []
+    for level, name in enumerate(frame.index.names):
+        if name is not None and name in frame.columns:
+            names[level] = find_unused_name(f"{name}_index", [*frame.columns, *names])
+            if frame.index.get_level_values(level).equals(pandas.Index(frame[name])):
+                continue
+        kept_levels.append(level)
+    return frame.rename_axis(names).reset_index(level=kept_levels) if kept_levels else frame
