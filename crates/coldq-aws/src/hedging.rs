@@ -227,10 +227,10 @@ impl ObjectStore for HedgingStore {
         chunks: Vec<Bytes>,
         mode: PutMode,
     ) -> Result<String, CloudError> {
-        if chunks.iter().map(Bytes::len).sum::<usize>() > MAX_HEDGED_PUT_BYTES {
+        if mode == PutMode::CreateUnhedged || chunks.iter().map(Bytes::len).sum::<usize>() > MAX_HEDGED_PUT_BYTES {
             return self.inner.put_object(location, chunks, mode).await;
         }
-        self.run_hedged(&self.put_model, |_| self.inner.put_object(location, chunks.clone(), mode)).await
+        self.run_hedged(&self.put_model, |_| self.inner.put_object(location, chunks.clone(), mode.clone())).await
     }
 
     async fn list_page(

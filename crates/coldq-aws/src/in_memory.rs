@@ -79,7 +79,15 @@ impl ObjectStore for InMemoryStore {
         let etag = format!("\"{:032x}\"", xxhash_rust::xxh3::xxh3_128(&body));
         let modified_unix_ms = convert_to_unix_ms(SystemTime::now());
         let mut objects = self.objects.lock();
-        if mode == PutMode::Create && objects.contains_key(location) {
+        let is_precondition_met = match (mode, objects.get(location)) {
+            (PutMode::Overwrite, _) => true,
+            (PutMode::Create | PutMode::CreateUnhedged, stored) => stored.is_none(),
+            (PutMode::Replace { etag }, Some(stored)) => stored.etag == etag,
+            (PutMode::Replace { .. }, None) => {
+                return Err(CloudError::new(CloudErrorKind::NotFound, format!("PUT {location}: 404 NoSuchKey")));
+            }
+        };
+        if !is_precondition_met {
             let message = format!("PUT {location}: 412 PreconditionFailed");
             return Err(CloudError::new(CloudErrorKind::PreconditionFailed, message));
         }

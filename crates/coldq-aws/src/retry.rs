@@ -131,12 +131,12 @@ impl ObjectStore for RetryingStore {
     ) -> Result<String, CloudError> {
         let _pending = self.meter.pending_requests.register_request("PUT", location);
         let is_repeatable = match mode {
-            PutMode::Overwrite => CloudError::is_retryable,
-            PutMode::Create => CloudError::is_without_effect,
+            PutMode::Overwrite | PutMode::Replace { .. } => CloudError::is_retryable,
+            PutMode::Create | PutMode::CreateUnhedged => CloudError::is_without_effect,
         };
         self.retrier
             .run(RateScope::new(location, true), is_repeatable, || {
-                self.inner.put_object(location, chunks.clone(), mode)
+                self.inner.put_object(location, chunks.clone(), mode.clone())
             })
             .await
     }

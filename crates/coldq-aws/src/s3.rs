@@ -193,8 +193,10 @@ impl ObjectStore for S3Client {
     ) -> Result<String, CloudError> {
         let mut request = HttpRequest::new(Method::PUT, format_object_path(location));
         request.headers.push((CHECKSUM_HEADER, compute_checksum(&chunks)));
-        if mode == PutMode::Create {
-            request.headers.push(("if-none-match", "*".into()));
+        match mode {
+            PutMode::Overwrite => {}
+            PutMode::Create | PutMode::CreateUnhedged => request.headers.push(("if-none-match", "*".into())),
+            PutMode::Replace { etag } => request.headers.push(("if-match", etag)),
         }
         if let Some((prefix, account)) = &self.expected_owner
             && location.bucket.starts_with(prefix)

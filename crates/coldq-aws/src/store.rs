@@ -41,11 +41,17 @@ pub struct GetOutput {
     pub storage_class: StorageClass,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub enum PutMode {
     Overwrite,
     /// `If-None-Match: *`. After any error the caller must read the key to determine which write won.
     Create,
+    /// `Create` without a hedge, which could create the key again after the caller has deleted it.
+    CreateUnhedged,
+    /// `If-Match`. It fails with `NotFound` if the key is missing, and may fail on its own earlier attempt.
+    Replace {
+        etag: String,
+    },
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

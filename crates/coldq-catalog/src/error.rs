@@ -135,6 +135,18 @@ pub enum CatalogError {
     #[error("dataset version {number} could not be committed: {cause}")]
     CommitFailed { number: u64, cause: String },
 
+    #[error(
+        "the outcome is unknown, because the store did not confirm the commit of dataset version {number}: {cause}; \
+        check that version before you repeat the statement"
+    )]
+    CommitUnknown { number: u64, cause: String },
+
+    #[error("interrupted before the statement changed anything")]
+    Interrupted,
+
+    #[error("the statement did not finish within its timeout of {0:?}, and changed nothing")]
+    TimedOut(std::time::Duration),
+
     #[error("{object} has format version {actual}, but this program reads only versions up to {expected}")]
     UnknownFormat { object: String, actual: u32, expected: u32 },
 

@@ -8,6 +8,7 @@ mod bounds;
 mod column_types;
 mod conditional_create;
 mod conversion;
+mod deadline;
 mod encoding;
 mod error;
 mod expiration;
@@ -42,6 +43,7 @@ pub use add_tables::{AddedTable, AddedTables, TableSource, add_tables, remove_ta
 pub use bounds::{RawBounds, decode_bounds};
 pub use conditional_create::create_object;
 pub use conversion::convert_to_table_type;
+pub use deadline::Deadline;
 pub use encoding::{decode_arrays, encode_arrays};
 pub use error::{CatalogError, Result, SchemaConflict};
 pub use footer::{ChunkLocation, FileIndex, read_footer};

@@ -7,17 +7,25 @@
 //! same time, which makes loading one round trip. The copy may be stale, and is used only if the LIST confirms it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use coldq_aws::{CloudErrorKind, GetOptions, ObjectLocation, ObjectStore, PutMode};
+use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{decode_record, encode_record};
-use crate::{CatalogError, Result, TableRecord, create_object, format_1};
+use crate::{CatalogError, Deadline, Result, TableRecord, format_1};
 
 /// Covers version records and the manifests that they name.
 const FORMAT_VERSION: u32 = 2;
+/// Bounds an update whose caller has no deadline.
+const DEFAULT_UPDATE_TIMEOUT: Duration = Duration::from_secs(120);
+const COMMIT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const LATEST_COPY_TIMEOUT: Duration = Duration::from_secs(2);
+const CONCURRENT_VERSION_COUNT: usize = 16;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DatasetVersion {
@@ -56,11 +64,17 @@ impl DatasetVersion {
 pub struct Catalog {
     pub(crate) store: Arc<dyn ObjectStore>,
     pub(crate) root: ObjectLocation,
+    deadline: Option<Deadline>,
 }
 
 impl Catalog {
     pub fn new(store: Arc<dyn ObjectStore>, coldq_url: &ObjectLocation) -> Self {
-        Self { store, root: coldq_url.join("catalog/") }
+        Self { store, root: coldq_url.join("catalog/"), deadline: None }
+    }
+
+    /// Returns a catalog whose `load_version` and `update_version` obey `deadline`.
+    pub fn with_deadline(self, deadline: Deadline) -> Self {
+        Self { deadline: Some(deadline), ..self }
     }
 
     pub fn get_root(&self) -> &ObjectLocation {
@@ -84,13 +98,14 @@ impl Catalog {
         let (header, record) = body
             .split_first_chunk()
             .ok_or_else(|| CatalogError::CorruptRecord(format!("`{location}` is truncated")))?;
-        match u32::from_le_bytes(*header) {
-            FORMAT_VERSION => decode_record(record).map(Some),
-            1 => format_1::decode_version(record).map(Some),
+        let version = match u32::from_le_bytes(*header) {
+            FORMAT_VERSION => decode_record(record),
+            1 => format_1::decode_version(record),
             actual => {
                 Err(CatalogError::UnknownFormat { object: format!("`{location}`"), actual, expected: FORMAT_VERSION })
             }
-        }
+        };
+        Ok(Some(self.relocate_version(version?)))
     }
 
     pub(crate) async fn find_latest_number(&self) -> Result<u64> {
@@ -103,6 +118,13 @@ impl Catalog {
 
     /// Loads version `number`, or the latest one.
     pub async fn load_version(&self, number: Option<u64>) -> Result<DatasetVersion> {
+        match &self.deadline {
+            Some(deadline) => deadline.run_step(self.load_retained_version(number)).await,
+            None => self.load_retained_version(number).await,
+        }
+    }
+
+    async fn load_retained_version(&self, number: Option<u64>) -> Result<DatasetVersion> {
         let Some(number) = number else { return self.load_latest_version().await };
         let (version, first_number) =
             futures::try_join!(self.load_numbered_version(number), self.find_first_retained_number())?;
@@ -127,34 +149,92 @@ impl Catalog {
         }
     }
 
+    /// Returns true if `name` is the same table as `expected` in each of the versions `numbers`.
+    pub async fn has_same_table(&self, numbers: Range<u64>, name: &str, expected: &TableRecord) -> Result<bool> {
+        let check_version = async |number| {
+            let version = self.load_numbered_version(number).await?;
+            Ok(version.find_table(name).is_some_and(|table| table.is_same_table(expected)))
+        };
+        let checks = futures::stream::iter(numbers.map(check_version).collect::<Vec<_>>());
+        checks.buffer_unordered(CONCURRENT_VERSION_COUNT).try_all(std::future::ready).await
+    }
+
     /// Commits the result of `edit_version` as the successor of `base`, and returns its number. If another writer comes
     /// first, the latest version is edited instead. If `edit_version` returns `None`, nothing is committed.
+    ///
+    /// After any error but [`CatalogError::CommitUnknown`], nothing is committed.
     pub async fn update_version<E: From<CatalogError>, F: Future<Output = Result<Option<DatasetVersion>, E>>>(
         &self,
         mut base: DatasetVersion,
         edit_version: impl Fn(DatasetVersion) -> F,
     ) -> Result<Option<u64>, E> {
-        while let Some(version) = edit_version(base).await? {
-            if let Some(number) = self.commit_next_version(version).await? {
-                return Ok(Some(number));
+        let deadline = self.deadline.clone().unwrap_or_else(|| Deadline::from_timeout(DEFAULT_UPDATE_TIMEOUT));
+        loop {
+            let number = base.number + 1;
+            match deadline.run_step(edit_version(base)).await {
+                Ok(None) => return Ok(None),
+                Ok(Some(version)) => {
+                    if self.commit_version(DatasetVersion { number, ..version }, &deadline).await? {
+                        return Ok(Some(number));
+                    }
+                }
+                Err(error) => {
+                    // The objects that the edit reads may have expired with `base`.
+                    let first_number = deadline.run_step(self.find_first_retained_number()).await;
+                    if !first_number.is_ok_and(|first_number| (2..=first_number).contains(&number)) {
+                        return Err(error);
+                    }
+                }
             }
-            base = self.load_latest_version().await?;
+            base = deadline.run_step(self.load_latest_version()).await?;
+            if base.number < number {
+                let cause = format!("`{}` exists, but the store does not list it", self.locate_version(number));
+                return Err(CatalogError::CommitFailed { number, cause }.into());
+            }
         }
-        Ok(None)
     }
 
-    /// Returns `None` if another writer has committed the successor of `version`.
-    async fn commit_next_version(&self, mut version: DatasetVersion) -> Result<Option<u64>> {
-        let number = version.number + 1;
-        (version.number, version.created_unix_ms, version.writer_id) =
-            (number, chrono::Utc::now().timestamp_millis(), rand::random());
+    /// Returns false if another writer has committed a version of the same number.
+    async fn commit_version(&self, mut version: DatasetVersion, deadline: &Deadline) -> Result<bool> {
+        let number = version.number;
+        // MinIO drops an empty segment from the key of a PUT, but not from the prefix of a LIST.
+        if number == 1 && self.root.key.split_terminator('/').any(str::is_empty) {
+            let cause = format!("`{}` has a doubled slash; remove it from COLDQ_URL", self.root);
+            return Err(CatalogError::CommitFailed { number, cause });
+        }
+        (version.created_unix_ms, version.writer_id) = (chrono::Utc::now().timestamp_millis(), rand::random());
         let body = Bytes::from([&FORMAT_VERSION.to_le_bytes()[..], &encode_record(&version)?].concat());
-        let stored = create_object(self.store.as_ref(), &self.locate_version(number), body.clone()).await;
-        if stored.map_err(|error| CatalogError::CommitFailed { number, cause: error.to_string() })? != body {
-            return Ok(None);
+        deadline.check_can_continue()?;
+        let mut cause = "no response".to_owned();
+        let is_own = deadline.run_final_step(self.create_version_object(number, &body, &mut cause)).await;
+        if !is_own.ok_or(CatalogError::CommitUnknown { number, cause })?? {
+            return Ok(false);
         }
         // Without the copy, readers take one more round trip.
-        self.store.put_object(&self.locate_latest_copy(), vec![body], PutMode::Overwrite).await.ok();
-        Ok(Some(number))
+        let copy_location = self.locate_latest_copy();
+        let copy = self.store.put_object(&copy_location, vec![body], PutMode::Overwrite);
+        deadline.run_final_step(tokio::time::timeout(LATEST_COPY_TIMEOUT, copy)).await;
+        Ok(true)
+    }
+
+    /// Returns whether the key of version `number` has `body`. Once a PUT may have taken effect, even later, only the key's
+    /// value decides, so the same bytes are sent until there is one.
+    async fn create_version_object(&self, number: u64, body: &Bytes, last_error: &mut String) -> Result<bool> {
+        let (location, mut may_be_stored) = (self.locate_version(number), false);
+        loop {
+            let Err(put_error) = self.store.put_object(&location, vec![body.clone()], PutMode::Create).await else {
+                return Ok(true);
+            };
+            let is_rejected = put_error.kind == CloudErrorKind::Rejected;
+            if !may_be_stored && (is_rejected || put_error.is_without_effect()) {
+                return Err(CatalogError::CommitFailed { number, cause: put_error.message });
+            }
+            (may_be_stored, *last_error) = (true, put_error.message);
+            match self.store.get_object(&location, GetOptions::default()).await {
+                Ok(stored) => return Ok(stored.body == *body),
+                Err(_) if is_rejected => return Err(CatalogError::CommitUnknown { number, cause: last_error.clone() }),
+                Err(_) => tokio::time::sleep(COMMIT_RETRY_DELAY).await,
+            }
+        }
     }
 }

@@ -77,7 +77,7 @@ impl Connection {
 
     /// Returns a query that any client has submitted, whether it has ended or not.
     pub async fn open_query(&self, query_id: QueryId) -> Result<RunningQuery> {
-        Ok(RunningQuery::new(self.clone(), self.queries.open_query(query_id).await?))
+        Ok(RunningQuery::from_opened_query(self.clone(), self.queries.open_query(query_id).await?))
     }
 
     /// Returns the stored outcome, which is not a cancellation if the query had already ended.
@@ -88,6 +88,7 @@ impl Connection {
     pub async fn collect_garbage(&self) -> Result<GarbageReport> {
         let mut report = self.queries.collect_garbage().await?;
         report.add_deleted_objects(&self.get_catalog().collect_garbage(&self.cloud.store_clock).await?);
+        report.add_deleted_objects(&self.delete_abandoned_staged_files().await?);
         Ok(report)
     }
 

@@ -52,6 +52,13 @@ pub enum ClientError {
     #[error("cannot copy to `{url}`: {cause}")]
     CopyFailed { url: ObjectLocation, cause: String },
 
+    #[error("the outcome of the copy to `{url}` is unknown: {cause}")]
+    CopyUnknown { url: ObjectLocation, cause: String },
+
+    /// What [`coldq_protocol::WriteOutcome::Unknown`] says.
+    #[error("{0}")]
+    WriteUnknown(String),
+
     #[error("cannot use `{name}` as a table: {cause}")]
     InvalidTable { name: String, cause: String },
 
@@ -69,16 +76,31 @@ fn get_failure_hint(failure: &QueryFailure) -> String {
 
 impl ClientError {
     pub fn is_over_cost_limit(&self) -> bool {
-        matches!(
-            self,
-            Self::CostLimit { .. } | Self::Failed { failure: QueryFailure { kind: FailureKind::CostLimit, .. }, .. }
-        )
+        self.get_failure_kind() == FailureKind::CostLimit
     }
 
     pub fn is_cancellation(&self) -> bool {
+        self.get_failure_kind() == FailureKind::Cancelled
+    }
+
+    pub(crate) fn get_failure_kind(&self) -> FailureKind {
+        match self {
+            Self::Failed { failure, .. } | Self::Runtime(RuntimeError::Failed(failure)) => failure.kind,
+            Self::CostLimit { .. } => FailureKind::CostLimit,
+            Self::PlanningInterrupted | Self::Catalog(CatalogError::Interrupted) => FailureKind::Cancelled,
+            Self::PlanningTimeout(_) | Self::Catalog(CatalogError::TimedOut(_)) => FailureKind::Timeout,
+            _ => FailureKind::Error,
+        }
+    }
+
+    /// Returns true if the statement may have succeeded.
+    pub(crate) fn is_outcome_unknown(&self) -> bool {
         matches!(
             self,
-            Self::PlanningInterrupted | Self::Failed { failure: QueryFailure { kind: FailureKind::Cancelled, .. }, .. }
+            Self::CopyUnknown { .. }
+                | Self::WriteUnknown(_)
+                | Self::Catalog(CatalogError::CommitUnknown { .. })
+                | Self::Runtime(RuntimeError::OutcomeUnknown { .. })
         )
     }
 }

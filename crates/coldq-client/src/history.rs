@@ -3,16 +3,24 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Float64Array, RecordBatch, StringArray, TimestampMillisecondArray, UInt64Array};
-use coldq_protocol::FailureKind;
+use coldq_protocol::{FailureKind, WriteOutcome};
 use coldq_runtime::{HistoryEntry, HistoryFilter};
 
 use crate::{Connection, Result};
 
 fn get_status(entry: &HistoryEntry) -> &'static str {
-    match entry.outcome.as_ref().map(|outcome| outcome.result.as_ref().map_err(|failure| failure.kind)) {
+    let query_status = entry.outcome.as_ref().map(|outcome| outcome.result.as_ref().map_err(|failure| failure.kind));
+    let status = match (&entry.write_outcome, query_status) {
+        (Some(WriteOutcome::Committed { .. }), _) => Some(Ok(())),
+        (Some(WriteOutcome::Failed(failure)), _) => Some(Err(failure.kind)),
+        (Some(WriteOutcome::Unknown(_)), _) => return "unknown",
+        (None, Some(Ok(_))) if entry.record.is_write => None,
+        (None, status) => status.map(|result| result.map(drop)),
+    };
+    match status {
         None if entry.read_error.is_some() => "unreadable",
         None => "running",
-        Some(Ok(_)) => "succeeded",
+        Some(Ok(())) => "succeeded",
         Some(Err(FailureKind::Error)) => "failed",
         Some(Err(FailureKind::Timeout)) => "timed out",
         Some(Err(FailureKind::CostLimit)) => "over cost limit",
@@ -38,9 +46,22 @@ impl Connection {
         };
         let get_cost_dollars =
             |entry: &HistoryEntry| Some((entry.outcome.as_ref()?.statistics.cost_dollars * 1e6).round() / 1e6);
-        let count_rows = |entry: &HistoryEntry| Some(entry.outcome.as_ref()?.result.as_ref().ok()?.count_rows());
-        let get_error = |entry: &HistoryEntry| {
-            entry.read_error.clone().or_else(|| Some(entry.outcome.as_ref()?.result.as_ref().err()?.to_string()))
+        let count_rows = |entry: &HistoryEntry| match entry.write_outcome {
+            Some(WriteOutcome::Committed { row_count, .. }) => Some(row_count),
+            _ if entry.record.is_write => None,
+            _ => Some(entry.outcome.as_ref()?.result.as_ref().ok()?.count_rows()),
+        };
+        let get_error = |entry: &HistoryEntry| match &entry.write_outcome {
+            Some(WriteOutcome::Committed { .. }) => None,
+            Some(WriteOutcome::Failed(failure)) => Some(failure.to_string()),
+            Some(WriteOutcome::Unknown(cause)) => Some(cause.clone()),
+            None => {
+                entry.read_error.clone().or_else(|| Some(entry.outcome.as_ref()?.result.as_ref().err()?.to_string()))
+            }
+        };
+        let get_committed_version = |entry: &HistoryEntry| match entry.write_outcome {
+            Some(WriteOutcome::Committed { dataset_version, .. }) => dataset_version,
+            _ => None,
         };
         let columns = [
             ("query_id", collect_column::<StringArray, _>(entries, |entry| Some(entry.record.query_id.to_string()))),
@@ -53,6 +74,7 @@ impl Connection {
             ("row_count", collect_column::<UInt64Array, _>(entries, count_rows)),
             ("sql", collect_column::<StringArray, _>(entries, |entry| Some(entry.record.sql.trim()))),
             ("error", collect_column::<StringArray, _>(entries, get_error)),
+            ("committed_version", collect_column::<UInt64Array, _>(entries, get_committed_version)),
         ];
         let columns = columns.map(|(name, column)| (name, column, true));
         Ok(RecordBatch::try_from_iter_with_nullable(columns).expect("every column has one row for each entry"))

@@ -2,20 +2,19 @@
 
 use std::collections::HashMap;
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use coldq_aws::ObjectLocation;
-use coldq_protocol::{QueryId, ResultManifest};
+use coldq_protocol::{QueryFailure, QueryId, ResultManifest, WriteOutcome};
 use coldq_runtime::{QueryHandle, QueryProgress, ResultStream};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
 
 use crate::extra_tables::{RESULT_TABLE_PREFIX, Uploads};
-use crate::{ClientError, Connection, QueryReport, Result};
+use crate::{Change, ClientError, Connection, QueryReport, Result};
 
 /// Reading progress costs store requests, so short queries never do it.
 const FIRST_PROGRESS_DELAY: Duration = Duration::from_secs(1);
@@ -26,8 +25,10 @@ type Callback<T> = Box<dyn Fn(&T) + Send + Sync>;
 /// How the caller follows and interrupts a statement.
 #[derive(Default)]
 pub struct QueryWatcher {
-    /// `notify_one` ends planning, or cancels the running query.
-    pub interrupt: Arc<Notify>,
+    /// Ends planning, cancels the running query, and prevents any later commit or statement.
+    pub interrupt: CancellationToken,
+    /// Called once each statement of a text that is not a query has taken effect.
+    pub on_change: Option<Callback<Change>>,
     /// Called once the query's ID may be shown.
     pub on_launch: Option<Callback<QueryId>>,
     pub on_progress: Option<Callback<QueryProgress>>,
@@ -38,11 +39,17 @@ pub struct RunningQuery {
     connection: Connection,
     handle: QueryHandle,
     uploads: Uploads,
+    /// True if this client has not submitted the query, and so does not commit its files.
+    is_opened: bool,
 }
 
 impl RunningQuery {
     pub(crate) fn new(connection: Connection, handle: QueryHandle) -> Self {
-        Self { connection, handle, uploads: Uploads::default() }
+        Self { connection, handle, uploads: Uploads::default(), is_opened: false }
+    }
+
+    pub(crate) fn from_opened_query(connection: Connection, handle: QueryHandle) -> Self {
+        Self { is_opened: true, ..Self::new(connection, handle) }
     }
 
     pub(crate) fn with_uploads(self, uploads: Uploads) -> Self {
@@ -59,16 +66,35 @@ impl RunningQuery {
         if let Some(on_launch) = &watcher.on_launch {
             on_launch(&query_id);
         }
-        let outcome = tokio::select! {
+        let mut outcome = tokio::select! {
             outcome = self.handle.wait_for_outcome() => outcome?,
-            () = watcher.interrupt.notified() => self.handle.cancel_query().await?,
+            () = watcher.interrupt.cancelled() => self.handle.cancel_query().await?,
             never = self.report_progress(watcher) => match never {},
         };
         self.uploads.delete_objects(&self.connection).await;
+        if self.is_opened
+            && self.handle.get_record().is_write
+            && outcome.result.is_ok()
+            && let Some(failure) = self.wait_for_commit().await?
+        {
+            outcome.result = Err(failure);
+        }
         let report = QueryReport::new(self.handle.get_record().clone(), &outcome);
         match outcome.result {
             Ok(manifest) => Ok(QueryResult { report, manifest, connection: self.connection }),
             Err(failure) => Err(ClientError::Failed { report: Box::new(report), failure }),
+        }
+    }
+
+    /// Returns the failure of a write whose query has succeeded, if its client has reported one.
+    async fn wait_for_commit(&self) -> Result<Option<QueryFailure>> {
+        loop {
+            match self.connection.queries.read_write_outcome(self.handle.get_record()).await? {
+                Some(WriteOutcome::Committed { .. }) => return Ok(None),
+                Some(WriteOutcome::Failed(failure)) => return Ok(Some(failure)),
+                Some(WriteOutcome::Unknown(cause)) => return Err(ClientError::WriteUnknown(cause)),
+                None => tokio::time::sleep(PROGRESS_INTERVAL).await,
+            }
         }
     }
 
@@ -129,7 +155,7 @@ impl QueryResult {
         Ok(self.connection.queries.materialize_result_files(self.report.record.query_id, &self.manifest).await?)
     }
 
-    /// Checks the checksum of each file that has another size than the manifest's, or was written after the outcome.
+    /// Checks the checksum of each file that has another ETag than the manifest's.
     pub(crate) async fn verify_files(&self) -> Result<()> {
         let (connection, query_id) = (&self.connection, self.report.record.query_id);
         let mut manifest = self.manifest.clone();
@@ -137,12 +163,12 @@ impl QueryResult {
         if manifest.parts.is_empty() {
             return Ok(());
         }
-        let finished_unix_ms = self.report.record.started_unix_ms + self.report.elapsed.as_millis() as u64;
         let locate_file = |file_name: &str| connection.deployment.locate_result_file(query_id, file_name);
         let objects = connection.cloud.store.list_objects(&locate_file("")).await?;
-        let earlier_objects = objects.into_iter().filter(|object| object.modified_unix_ms <= finished_unix_ms);
-        let sizes: HashMap<String, u64> = earlier_objects.map(|object| (object.key, object.size)).collect();
-        manifest.parts.retain(|part| sizes.get(&locate_file(&part.file_name).key) != Some(&part.byte_count));
+        let etags: HashMap<String, String> = objects.into_iter().map(|object| (object.key, object.etag)).collect();
+        manifest
+            .parts
+            .retain(|part| part.etag.is_none() || etags.get(&locate_file(&part.file_name).key) != part.etag.as_ref());
         Ok(connection.queries.fetch_result_files(query_id, &manifest).map_ok(drop).try_collect().await?)
     }
 }

@@ -1,19 +1,19 @@
 //! Plans one statement against a pinned dataset version, and launches it if its estimate is within the cost limit.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use arrow::array::AsArray;
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, SchemaRef};
-use coldq_catalog::DatasetVersion;
+use coldq_catalog::{DatasetVersion, Deadline};
 use coldq_planner::{DistributedPlan, PlanOptions, plan_query_into};
 use coldq_protocol::{Stage, Usage};
 use coldq_runtime::QueryRequest;
 use coldq_sql::{PlannedStatement, SqlOptions, plan_sql};
 use coldq_write::FileSink;
 use datafusion::error::DataFusionError;
-use futures::TryStreamExt;
+use futures::{TryFutureExt, TryStreamExt};
 use serde_json::{Value, json};
 
 use crate::explain::{describe_estimate, describe_run};
@@ -32,8 +32,10 @@ pub struct QueryOptions {
     pub dataset_version: Option<u64>,
     pub plan: PlanOptions,
     pub sql: SqlOptions,
-    /// Counts from the start of planning.
+    /// Covers a whole statement, with all its queries and its commit.
     pub timeout: Duration,
+    /// When the statement began. The default is the start of planning.
+    pub start_time: Option<Instant>,
     pub max_cost_dollars: f64,
     /// Tables that take precedence over the catalog's.
     pub local_tables: Vec<LocalTable>,
@@ -52,12 +54,20 @@ impl Default for QueryOptions {
             plan: PlanOptions::default(),
             sql: SqlOptions::default(),
             timeout: DEFAULT_TIMEOUT,
+            start_time: None,
             max_cost_dollars: DEFAULT_MAX_COST_DOLLARS,
             local_tables: Vec::new(),
             is_detached: false,
             records_timeline: false,
             has_own_time_zone: false,
         }
+    }
+}
+
+impl QueryOptions {
+    pub(crate) fn create_deadline(&self, watcher: &QueryWatcher) -> Deadline {
+        let start_time = self.start_time.unwrap_or_else(Instant::now);
+        Deadline { start_time, timeout: self.timeout, interrupt: watcher.interrupt.clone() }
     }
 }
 
@@ -85,7 +95,7 @@ struct PlanningInput {
     options: QueryOptions,
     snapshot: Arc<Snapshot>,
     sink: Option<FileSink>,
-    start_time: Instant,
+    deadline: Deadline,
 }
 
 /// End it with `run_statement`, `launch_query` or `discard_statement`, which delete its uploaded tables in time.
@@ -95,24 +105,22 @@ pub struct PreparedStatement {
     pending_pivot: Option<PlanningInput>,
     /// The time zone after any leading `SET TimeZone`.
     pub time_zone: String,
+    pub(crate) deadline: Deadline,
     connection: Connection,
     plan: DistributedPlan,
     request: QueryRequest,
     uploads: Uploads,
 }
 
-/// Drops `planning` at an interruption, or once too little of `timeout` is left for a launch.
-async fn limit_planning<T>(
-    planning: impl Future<Output = Result<T>>,
-    start_time: Instant,
-    timeout: Duration,
-    watcher: &QueryWatcher,
-) -> Result<T> {
+/// Drops `planning` at an interruption, or once too little of the timeout is left for a launch.
+async fn limit_planning<T>(planning: impl Future<Output = Result<T>>, deadline: &Deadline) -> Result<T> {
+    let Deadline { start_time, timeout, interrupt } = deadline;
     let remaining_time = timeout.mul_f64(PLANNING_TIMEOUT_FRACTION).saturating_sub(start_time.elapsed());
     tokio::select! {
+        biased;
+        () = interrupt.cancelled() => Err(ClientError::PlanningInterrupted),
         planned = planning => planned,
-        () = tokio::time::sleep(remaining_time) => Err(ClientError::PlanningTimeout(timeout)),
-        () = watcher.interrupt.notified() => Err(ClientError::PlanningInterrupted),
+        () = tokio::time::sleep(remaining_time) => Err(ClientError::PlanningTimeout(*timeout)),
     }
 }
 
@@ -136,8 +144,8 @@ impl Connection {
         sink: Option<&FileSink>,
         watcher: &QueryWatcher,
     ) -> Result<PreparedStatement> {
-        let (sql, start_time, mut uploads) = (sql.trim_start_matches('\u{feff}'), Instant::now(), Uploads::default());
-        let (request, initial_usage) = (self.create_request(sql, options.timeout), self.get_usage());
+        let (sql, mut uploads) = (sql.trim_start_matches('\u{feff}'), Uploads::default());
+        let (deadline, initial_usage) = (options.create_deadline(watcher), self.get_usage());
         let planning = async {
             let snapshot = Arc::new(self.open_snapshot(sql, options, version, &mut uploads).await?);
             let input = PlanningInput {
@@ -145,11 +153,11 @@ impl Connection {
                 options: options.clone(),
                 snapshot,
                 sink: sink.cloned(),
-                start_time,
+                deadline: deadline.clone(),
             };
-            self.clone().plan_statement(input, request, initial_usage).await
+            self.clone().plan_statement(input, initial_usage).await
         };
-        let planned = limit_planning(planning, start_time, options.timeout, watcher).await;
+        let planned = limit_planning(planning, &deadline).await;
         self.attach_uploads(planned, uploads).await
     }
 
@@ -160,12 +168,7 @@ impl Connection {
         Ok(PreparedStatement { uploads, ..planned? })
     }
 
-    async fn plan_statement(
-        self,
-        mut input: PlanningInput,
-        mut request: QueryRequest,
-        initial_usage: Usage,
-    ) -> Result<PreparedStatement> {
+    async fn plan_statement(self, mut input: PlanningInput, initial_usage: Usage) -> Result<PreparedStatement> {
         input.options.sql.original_schemas = input.snapshot.original_schemas.clone();
         input.options.sql.shared = input.snapshot.shared.clone();
         input.options.sql.now_microseconds.get_or_insert(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64);
@@ -180,7 +183,10 @@ impl Connection {
                 PlannedStatement::Explain { query, is_analyze: true } => (StatementKind::ExplainAnalyze, query),
             };
             let plan = plan_query_into(&query, &options.plan, input.sink.clone().filter(|_| !is_for_pivot)).await?;
+            let (mut request, deadline) = (self.create_statement_request(sql, &input.deadline), input.deadline.clone());
             request.dataset_version = Some(snapshot.dataset_version);
+            request.input_query_ids = snapshot.input_query_ids.clone();
+            request.is_write = input.sink.is_some() && !is_for_pivot;
             request.cost_limit_dollars = Some(options.max_cost_dollars);
             request.is_detached = options.is_detached && !is_for_pivot;
             request.records_timeline = options.records_timeline || kind == StatementKind::ExplainAnalyze;
@@ -190,6 +196,7 @@ impl Connection {
                 kind,
                 pending_pivot,
                 time_zone,
+                deadline,
                 connection: self,
                 plan,
                 request,
@@ -199,7 +206,15 @@ impl Connection {
         .await
     }
 
-    fn get_usage(&self) -> Usage {
+    pub(crate) fn create_statement_request(&self, sql: &str, deadline: &Deadline) -> QueryRequest {
+        QueryRequest {
+            started_at: SystemTime::now() - deadline.start_time.elapsed(),
+            interrupt: deadline.interrupt.clone(),
+            ..self.create_request(sql, deadline.timeout)
+        }
+    }
+
+    pub(crate) fn get_usage(&self) -> Usage {
         self.cloud.meter.get_counts().into()
     }
 }
@@ -246,9 +261,10 @@ impl PreparedStatement {
         self.uploads.delete_objects(&self.connection).await;
     }
 
-    /// Returns once the query's record is stored. It is not interruptible: a launch without a record cannot be cancelled.
+    /// Returns once the query's record is stored.
     pub async fn launch_query(self) -> Result<RunningQuery> {
-        self.resolve_pivots(&QueryWatcher::default()).await?.launch_plan().await
+        let watcher = QueryWatcher { interrupt: self.deadline.interrupt.clone(), ..QueryWatcher::default() };
+        self.resolve_pivots(&watcher).await?.launch_plan().await
     }
 
     /// Runs the queries for the values of `PIVOT` keys, and returns the statement planned with them.
@@ -258,7 +274,7 @@ impl PreparedStatement {
             let plan_with_values = async {
                 let result = self.launch_plan().await?.wait_for_result(watcher).await?;
                 let (mut values, mut batches) = (Vec::new(), result.read_batches()?.1);
-                while let Some(batch) = batches.try_next().await? {
+                while let Some(batch) = input.deadline.run_step(batches.try_next().err_into::<ClientError>()).await? {
                     let cast_options = CastOptions { safe: false, ..CastOptions::default() };
                     let texts = cast_with_options(batch.column(0), &DataType::Utf8, &cast_options);
                     let texts = texts.map_err(DataFusionError::from)?;
@@ -267,10 +283,8 @@ impl PreparedStatement {
                 input.options.sql.pivot_values.push(values);
                 input.options.max_cost_dollars =
                     (input.options.max_cost_dollars - result.report.statistics.cost_dollars).max(0.0);
-                let (start_time, timeout) = (input.start_time, input.options.timeout);
-                let request = connection.create_request(&input.sql, timeout.saturating_sub(start_time.elapsed()));
-                let planning = connection.clone().plan_statement(input, request, connection.get_usage());
-                limit_planning(planning, start_time, timeout, watcher).await
+                let deadline = input.deadline.clone();
+                limit_planning(connection.clone().plan_statement(input, connection.get_usage()), &deadline).await
             };
             self = connection.attach_uploads(plan_with_values.await, uploads).await?;
         }
@@ -283,6 +297,9 @@ impl PreparedStatement {
                 return Err(ClientError::Planning("EXPLAIN cannot be detached".into()));
             }
             self.check_cost_limit()?;
+            if self.deadline.interrupt.is_cancelled() {
+                return Err(ClientError::PlanningInterrupted);
+            }
             Ok(self.connection.queries.submit_query(self.request.clone(), self.plan.get_graph()).await?)
         };
         match submit_query.await {

@@ -58,6 +58,10 @@ impl Deployment {
         self.locate_outcome_prefix().join(&query_id.to_string())
     }
 
+    pub fn locate_write_outcome(&self, query_id: QueryId) -> ObjectLocation {
+        self.locate_outcome_prefix().join(&format!("{query_id}.commit"))
+    }
+
     pub fn locate_result_prefix(&self) -> ObjectLocation {
         self.root.join("results/")
     }

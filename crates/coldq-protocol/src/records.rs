@@ -9,7 +9,7 @@ use crate::{QueryId, QueryStatistics};
 /// The version of the stored records and of a worker's response.
 pub const FORMAT_VERSION: u32 = 1;
 /// Covers the encodings of plans and scratch objects, which the client and the workers must share.
-pub const INVOCATION_FORMAT_VERSION: u32 = 4;
+pub const INVOCATION_FORMAT_VERSION: u32 = 5;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct QueryRecord {
@@ -20,6 +20,22 @@ pub struct QueryRecord {
     pub started_unix_ms: u64,
     pub deadline_unix_ms: u64,
     pub cost_limit_dollars: Option<f64>,
+    /// True if the statement takes effect only when its client commits the query's files. See [`WriteOutcome`].
+    #[serde(default)]
+    pub is_write: bool,
+}
+
+/// What the client of a write has reported after the query succeeded. It is missing if that client was lost.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WriteOutcome {
+    /// An export and an insertion of no rows have no `dataset_version`.
+    Committed {
+        dataset_version: Option<u64>,
+        row_count: u64,
+    },
+    Failed(QueryFailure),
+    Unknown(String),
 }
 
 /// The only outcome of a query.

@@ -55,7 +55,7 @@ impl BlockingRuntime {
     }
 
     /// Runs a statement. An exception from a signal handler or from `on_progress` cancels it, and is raised once the
-    /// outcome is stored. A second exception is raised at once.
+    /// outcome is stored. A second exception is raised at once. Any exception has a note for each committed change.
     pub fn watch_statement<T: Send, F: Future<Output = coldq_client::Result<T>> + Send>(
         &self,
         py: Python,
@@ -68,6 +68,13 @@ impl BlockingRuntime {
             let latest_progress = latest_progress.clone();
             watcher.on_progress = Some(Box::new(move |progress| *latest_progress.lock() = Some(progress.clone())));
         }
+        let notes = Arc::new(Mutex::new(Vec::new()));
+        let change_notes = notes.clone();
+        watcher.on_change = Some(Box::new(move |change| {
+            if change.dataset_version.is_some() || change.row_count.is_some() {
+                change_notes.lock().push(format!("committed before this exception: {}", change.describe_summary()));
+            }
+        }));
         let interrupt = watcher.interrupt.clone();
         let mut first_exception = None;
         let result = self.wait_with_checks(py, start_statement(watcher), || {
@@ -87,10 +94,26 @@ impl BlockingRuntime {
             }
             if first_exception.is_none() && status.is_err() {
                 first_exception = std::mem::replace(&mut status, Ok(())).err();
-                interrupt.notify_one();
+                interrupt.cancel();
             }
             status
-        })?;
-        first_exception.map_or_else(|| result.map_err(convert_error), Err)
+        });
+        let mut notes = std::mem::take(&mut *notes.lock());
+        let exception = match (result, first_exception.or_else(|| py.check_signals().err())) {
+            (Ok(Ok(output)), None) => return Ok(output),
+            (Ok(Err(error)), None) => convert_error(error),
+            (Ok(result), Some(exception)) => {
+                notes.extend(result.err().filter(|error| !error.is_cancellation()).map(|error| error.to_string()));
+                exception
+            }
+            (Err(exception), _) => {
+                notes.extend(interrupt.is_cancelled().then(|| "the outcome of the statement is unknown".to_owned()));
+                exception
+            }
+        };
+        for note in notes {
+            exception.add_note(py, note)?;
+        }
+        Err(exception)
     }
 }

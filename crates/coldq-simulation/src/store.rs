@@ -16,7 +16,7 @@ use crate::process::Process;
 /// That of the S3 client.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(8);
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 enum Operation {
     Get,
     Put(PutMode),
@@ -51,7 +51,7 @@ impl World {
             };
         }
         if state.faults.are_heartbeats_lost
-            && (operation, classify_object(location)) == (Operation::Put(PutMode::Overwrite), "heartbeat")
+            && (&operation, classify_object(location)) == (&Operation::Put(PutMode::Overwrite), "heartbeat")
         {
             return RequestBehavior {
                 latency: RESPONSE_TIMEOUT,
@@ -105,7 +105,8 @@ impl Process {
         location: &ObjectLocation,
         apply_request: impl FnOnce(Arc<World>, ObjectLocation) -> F,
     ) -> Result<T, CloudError> {
-        let RequestBehavior { latency, takes_effect, error } = self.world.draw_request_behavior(operation, location);
+        let RequestBehavior { latency, takes_effect, error } =
+            self.world.draw_request_behavior(operation.clone(), location);
         let latency = (latency + self.draw_network_delay()).min(RESPONSE_TIMEOUT);
         let error = error.or((latency == RESPONSE_TIMEOUT).then_some(CloudErrorKind::Transient));
         let error = error.map(|kind| CloudError::new(kind, format!("{operation:?} {location}: simulated {kind:?}")));
@@ -162,7 +163,7 @@ impl ObjectStore for Process {
         mode: PutMode,
     ) -> Result<String, CloudError> {
         self.transfer_bytes(chunks.iter().map(Bytes::len).sum(), true).await;
-        self.send_request(Operation::Put(mode), location, |world, location| async move {
+        self.send_request(Operation::Put(mode.clone()), location, |world, location| async move {
             let etag = world.objects.put_object(&location, chunks, mode).await?;
             world.lock_state().modified_times.insert(location, Instant::now());
             Ok(etag)

@@ -1,14 +1,14 @@
 //! Copies committed files to the names that a user chose, as a query of one stage.
 //!
-//! Every attempt produces the same bytes for a name, and creates it with `If-None-Match: *`. So repeated attempts add no
-//! rows, and an object that holds other bytes is never replaced.
+//! Every attempt produces the same bytes for a name, and replaces only the client's placeholder there, with `If-Match`. So
+//! repeated attempts add no rows, no other object is replaced, and a late attempt cannot create a deleted file again.
 
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use bytes::Bytes;
-use coldq_aws::{ObjectLocation, ObjectStore};
-use coldq_catalog::{CatalogError, PinnedObject, create_object, plan_object_stage};
+use coldq_aws::{CloudErrorKind, GetOptions, ObjectLocation, ObjectStore, PutMode};
+use coldq_catalog::{CatalogError, PinnedObject, plan_object_stage};
 use coldq_encoding::ResultFileJoiner;
 use coldq_fragment::{classify_error, decode_record};
 use coldq_protocol::{ProgramKind, StageGraph, TaskError, TaskMetrics, TaskRequest};
@@ -33,10 +33,11 @@ pub struct Publication {
     /// Files of one schema, whose row groups the destination gets in order.
     pub sources: Vec<PinnedObject>,
     pub destination: ObjectLocation,
+    pub placeholder_etag: String,
 }
 
 impl Publication {
-    pub fn count_bytes(&self) -> u64 {
+    fn count_bytes(&self) -> u64 {
         self.sources.iter().map(|source| source.size).sum()
     }
 
@@ -61,10 +62,18 @@ impl Publication {
 
     async fn publish_file(&self, store: &dyn ObjectStore) -> Result<(), TaskError> {
         let bytes = self.read_sources(store).await?;
-        if create_object(store, &self.destination, bytes.clone()).await? != bytes {
-            return Err(TaskError::Deterministic(format!("`{}` exists already", self.destination)));
+        let mode = PutMode::Replace { etag: self.placeholder_etag.clone() };
+        let is_published = match store.put_object(&self.destination, vec![bytes.clone()], mode).await {
+            Err(error) if error.kind == CloudErrorKind::PreconditionFailed => {
+                store.get_object(&self.destination, GetOptions::default()).await.map(|stored| stored.body == bytes)
+            }
+            result => result.map(|_| true),
+        };
+        match is_published {
+            Ok(true) => Ok(()),
+            Err(error) if error.kind != CloudErrorKind::NotFound => Err(CatalogError::from(error).into()),
+            _ => Err(TaskError::Deterministic(format!("`{}` was replaced or deleted meanwhile", self.destination))),
         }
-        Ok(())
     }
 }
 

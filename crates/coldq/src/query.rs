@@ -3,13 +3,12 @@
 use std::ffi::OsString;
 use std::io::IsTerminal;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use coldq_client::{
-    Change, ClientError, Connection, DEFAULT_MAX_COST_DOLLARS, DEFAULT_TIMEOUT, QueryId, QueryOptions, QueryReport,
+    ClientError, Connection, DEFAULT_MAX_COST_DOLLARS, DEFAULT_TIMEOUT, QueryId, QueryOptions, QueryReport,
     QueryResult, Session, StatementOutput,
 };
 use datafusion::common::ScalarValue;
@@ -17,7 +16,7 @@ use itertools::Itertools;
 
 use crate::local_table::read_local_table;
 use crate::output::{OutputArgs, check_file_is_writable, write_file};
-use crate::terminal::{InterruptListener, create_watcher};
+use crate::terminal::{InterruptListener, create_watcher, print_message, print_version};
 use crate::text_file::{read_sql_file, read_sql_from_stdin};
 
 #[derive(Debug, Args)]
@@ -247,10 +246,15 @@ pub async fn run_statement(
     drop(watcher);
     match reports.write_failure_reports(output).await? {
         StatementOutput::Change(change) => {
-            if let Some(result) = &change.result {
-                reports.write_reports(&result.report).await?;
+            if !change.description.is_empty() {
+                print_message(&change.describe_summary());
             }
-            print_change(&change);
+            change.dataset_version.into_iter().for_each(print_version);
+            if let Some(result) = &change.result
+                && let Err(error) = reports.write_reports(&result.report).await
+            {
+                print_message(&format!("warning: {error:#}"));
+            }
             Ok(())
         }
         StatementOutput::Rows(result) => reports.write_result(&result, listener).await,
@@ -261,14 +265,6 @@ pub async fn run_statement(
             reports.rows.write_explanation(&text).await
         }
     }
-}
-
-/// Prints a new dataset version on stdout, as `table add` does.
-pub fn print_change(change: &Change) {
-    if !change.description.is_empty() {
-        eprintln!("{}", change.describe_summary());
-    }
-    change.dataset_version.inspect(|number| println!("{number}"));
 }
 
 /// Ctrl-C only stops waiting: the query may be someone else's.
@@ -283,7 +279,7 @@ pub async fn run_result_command(args: ResultArgs) -> Result<()> {
     let listener = InterruptListener::start()?;
     let wait_for_result = async {
         let query = connection.open_query(args.query_id).await?;
-        args.reports.write_failure_reports(query.wait_for_result(&create_watcher(Arc::default())).await).await
+        args.reports.write_failure_reports(query.wait_for_result(&create_watcher(Default::default())).await).await
     };
     let hint = format!("; to stop the query: coldq cancel {}", args.query_id);
     let result = listener.run_interruptible(wait_for_result, hint).await?;

@@ -1,14 +1,15 @@
 //! The progress line on stderr, and signals.
 
 use std::io::{IsTerminal, Write};
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use anyhow::Result;
-use coldq_client::{ClientError, QueryWatcher, describe_progress};
+use coldq_client::{Change, ClientError, QueryWatcher, describe_progress};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 /// The status of a process that SIGINT ended.
@@ -80,7 +81,9 @@ fn is_signal_ignored(signal_number: i32) -> bool {
 
 /// Turns SIGINT, SIGTERM and SIGHUP into notifications while it exists. After the last two, dropping it ends the process.
 pub struct InterruptListener {
-    interrupt: Arc<Notify>,
+    /// Stays cancelled after the first signal.
+    interrupt: CancellationToken,
+    signals: watch::Receiver<()>,
     termination: watch::Receiver<Option<i32>>,
     _task: AbortOnDropHandle<()>,
 }
@@ -95,8 +98,9 @@ impl Drop for InterruptListener {
 
 impl InterruptListener {
     pub fn start() -> Result<Self> {
-        let (mut signals, interrupt) = (signal(SignalKind::interrupt())?, Arc::new(Notify::new()));
-        let (sender, mut termination) = (interrupt.clone(), TERMINATION.subscribe());
+        let (mut signals, interrupt) = (signal(SignalKind::interrupt())?, CancellationToken::new());
+        let (token, mut termination) = (interrupt.clone(), TERMINATION.subscribe());
+        let (sender, receiver) = watch::channel(());
         let task = tokio::spawn(async move {
             // The first signal cancels, and the second stops a download. A third means that neither responds.
             for _ in 0..2 {
@@ -104,44 +108,75 @@ impl InterruptListener {
                     _ = signals.recv() => {}
                     _ = termination.changed() => {}
                 }
-                sender.notify_one();
+                sender.send_replace(());
+                token.cancel();
             }
             signals.recv().await;
             std::process::exit(INTERRUPTED_EXIT_CODE.into());
         });
-        Ok(Self { interrupt, termination: TERMINATION.subscribe(), _task: AbortOnDropHandle::new(task) })
+        Ok(Self {
+            interrupt,
+            signals: receiver,
+            termination: TERMINATION.subscribe(),
+            _task: AbortOnDropHandle::new(task),
+        })
     }
 
-    pub fn get_interrupt(&self) -> Arc<Notify> {
+    pub fn get_interrupt(&self) -> CancellationToken {
         self.interrupt.clone()
     }
 
     /// Drops `operation` at the next interruption. `hint` continues the error message.
     pub async fn run_interruptible<T>(&self, operation: impl Future<Output = Result<T>>, hint: String) -> Result<T> {
-        let mut termination = self.termination.clone();
+        let (mut termination, mut signals) = (self.termination.clone(), self.signals.clone());
+        signals.mark_unchanged();
         tokio::select! {
             biased;
             _ = termination.wait_for(Option::is_some) => Err(Interrupted(hint).into()),
             result = operation => result,
-            () = self.interrupt.notified() => Err(Interrupted(hint).into()),
+            _ = signals.changed() => Err(Interrupted(hint).into()),
         }
     }
 }
 
-/// Prints the query's ID and, on a terminal, shows a progress line until the watcher is dropped.
-pub fn create_watcher(interrupt: Arc<Notify>) -> QueryWatcher {
+/// Ignores a failure, which must not make a committed statement look failed.
+pub fn print_message(message: &str) {
+    writeln!(std::io::stderr(), "{message}").ok();
+}
+
+/// Prints the number of a version that has been committed, so a failure is only a warning.
+pub fn print_version(number: u64) {
+    if let Err(error) = writeln!(std::io::stdout(), "{number}") {
+        print_message(&format!("warning: cannot print dataset version {number}: {error}"));
+    }
+}
+
+fn print_change(change: &Change) {
+    if !change.description.is_empty() {
+        print_message(&change.describe_summary());
+    }
+}
+
+/// Prints each query's ID and each change and, on a terminal, shows a progress line until the watcher is dropped.
+pub fn create_watcher(interrupt: CancellationToken) -> QueryWatcher {
     if !std::io::stderr().is_terminal() {
-        return QueryWatcher { interrupt, on_launch: Some(Box::new(|id| eprintln!("query {id}"))), on_progress: None };
+        return QueryWatcher {
+            interrupt,
+            on_change: Some(Box::new(print_change)),
+            on_launch: Some(Box::new(|query_id| print_message(&format!("query {query_id}")))),
+            on_progress: None,
+        };
     }
     let style = ProgressStyle::with_template("{spinner} {elapsed} {wide_msg}").expect("the template is valid");
     let line =
         ProgressBar::new_spinner().with_style(style).with_message("planning").with_finish(ProgressFinish::AndClear);
     line.enable_steady_tick(Duration::from_millis(100));
-    let launch_line = line.clone();
+    let (launch_line, change_line) = (line.clone(), line.clone());
     QueryWatcher {
         interrupt,
+        on_change: Some(Box::new(move |change| change_line.suspend(|| print_change(change)))),
         on_launch: Some(Box::new(move |query_id| {
-            launch_line.suspend(|| eprintln!("query {query_id}"));
+            launch_line.suspend(|| print_message(&format!("query {query_id}")));
             launch_line.set_message("running");
         })),
         on_progress: Some(Box::new(move |progress| line.set_message(describe_progress(progress)))),

@@ -1,45 +1,38 @@
 //! `COPY ... TO 's3://...'`: one query writes the files, and a second one publishes those that the first committed.
 
-use std::time::SystemTime;
-
-use coldq_aws::convert_to_unix_ms;
-use coldq_catalog::find_enclosing_logs;
+use coldq_aws::ObjectLocation;
+use coldq_catalog::{PinnedObject, find_enclosing_logs};
 use coldq_write::{FileSink, MAX_JOINED_FILE_BYTES, Publication, WrittenFile, plan_publication};
 use itertools::Itertools;
 
+use super::export::Export;
 use super::{Write, label_query};
 use crate::session::StatementContext;
 use crate::session::command::CopyTo;
 use crate::session::text::quote_name;
-use crate::{Change, ClientError, Result, RunningQuery, format_bytes};
+use crate::{Change, Result, RunningQuery, format_bytes};
 
 impl CopyTo {
-    fn is_one_file(&self) -> bool {
-        self.partition_columns.is_empty() && self.url.key.to_lowercase().ends_with(".parquet")
-    }
-
-    fn create_error(&self, cause: &str) -> ClientError {
-        ClientError::CopyFailed { url: self.url.clone(), cause: cause.to_owned() }
-    }
-
-    /// Names sort in row order, and after those of earlier statements.
-    fn list_publications(&self, files: &[WrittenFile]) -> Result<Vec<Publication>> {
+    /// Returns each destination with its sources. Names sort in row order.
+    fn assign_files(
+        &self,
+        files: &[WrittenFile],
+        file_stem: &str,
+    ) -> Result<(Vec<ObjectLocation>, Vec<Vec<PinnedObject>>)> {
         if self.is_one_file() {
-            let sources = files.iter().map(|file| file.object.clone()).collect();
-            let publication = Publication { sources, destination: self.url.clone() };
-            if publication.count_bytes() > MAX_JOINED_FILE_BYTES {
-                let [size, limit] = [publication.count_bytes(), MAX_JOINED_FILE_BYTES].map(format_bytes);
+            let byte_count = files.iter().map(|file| file.object.size).sum();
+            if byte_count > MAX_JOINED_FILE_BYTES {
+                let [size, limit] = [byte_count, MAX_JOINED_FILE_BYTES].map(format_bytes);
                 return Err(self
                     .create_error(&format!("it would have {size}, and one file may have {limit}; name a directory")));
             }
-            return Ok(vec![publication]);
+            return Ok((vec![self.url.clone()], vec![files.iter().map(|file| file.object.clone()).collect()]));
         }
-        let stem = format!("data_{}_{:08x}", convert_to_unix_ms(SystemTime::now()), rand::random::<u32>());
-        let publish_file = |(index, file): (usize, &WrittenFile)| Publication {
-            sources: vec![file.object.clone()],
-            destination: self.url.join(&format!("{}{stem}_{index:07}.parquet", file.partition_path)),
+        let assign_file = |(index, file): (usize, &WrittenFile)| {
+            let destination = self.url.join(&format!("{}{file_stem}_{index:07}.parquet", file.partition_path));
+            (destination, vec![file.object.clone()])
         };
-        Ok(files.iter().enumerate().map(publish_file).collect())
+        Ok(files.iter().enumerate().map(assign_file).collect())
     }
 }
 
@@ -53,27 +46,23 @@ impl StatementContext<'_> {
             deployment.locate_outcome_prefix(),
             deployment.locate_result_prefix(),
         ];
-        if own_prefixes.iter().any(|own| own.bucket == prefix.bucket && prefix.key.starts_with(&own.key)) {
+        let scratch_prefixes =
+            (0..deployment.scratch_bucket_count).map(|index| deployment.locate_scratch_prefix(index));
+        let mut own_prefixes = own_prefixes.into_iter().chain(scratch_prefixes);
+        if own_prefixes.any(|own| own.bucket == prefix.bucket && prefix.key.starts_with(&own.key)) {
             return Err(copy.create_error("coldq keeps its own records there"));
         }
         let store = self.connection.cloud.store.as_ref();
         let file = if copy.is_one_file() { copy.url.clone() } else { copy.url.join("data_") };
-        // The first key may be the marker of an empty directory.
-        let (page, logs) = futures::join!(store.list_page(&prefix, None, 2), find_enclosing_logs(store, &file));
+        let (status, logs) = futures::join!(copy.check_existing_files(store), find_enclosing_logs(store, &file));
         if let Some(log) = logs?.first() {
             return Err(copy.create_error(&format!("it is in {log}, and coldq does not write it")));
         }
-        match page?.objects.iter().find(|object| (object.key == prefix.key) == copy.is_one_file()) {
-            Some(_) if copy.is_one_file() => Err(copy.create_error("it exists already, and coldq overwrites no file")),
-            Some(_) if !copy.may_append => {
-                Err(copy.create_error("the directory is not empty; the option APPEND adds files to it"))
-            }
-            _ => Ok(()),
-        }
+        status
     }
 
     pub(crate) async fn copy_rows(&self, copy: CopyTo) -> Result<Change> {
-        self.check_destination(&copy).await?;
+        self.options.create_deadline(self.watcher).run_step(self.check_destination(&copy)).await?;
         let (connection, partition_columns) = (self.connection, copy.partition_columns.clone());
         let query = match partition_columns.iter().map(|name| quote_name(name)).join(", ") {
             keys if keys.is_empty() => copy.query.clone(),
@@ -81,30 +70,43 @@ impl StatementContext<'_> {
         };
         let sql = label_query(&format!("COPY TO {}", copy.url), &self.prepend_definitions(&query));
         let omitted_columns = if copy.writes_partition_columns { Vec::new() } else { partition_columns.clone() };
-        let sink = FileSink { partition_columns, omitted_columns, ..connection.create_file_sink() };
+        let directory = connection.create_staging_directory();
+        let sink = FileSink { directory, partition_columns, omitted_columns, sort_columns: Vec::new() };
         let statement = connection.prepare_query(&sql, &self.options, None, Some(&sink), self.watcher).await?;
         let mut write = connection.run_write(statement, sink, self.watcher).await?;
-        let publication = self.publish_files(&copy, &mut write).await;
-        connection.discard_write(&write.directory).await;
-        publication.map(|()| write.into_change(&format!("`{}`", copy.url)))
+        let commit = self.export_files(&copy, &mut write).await;
+        write.finish_write(&format!("`{}`", copy.url), commit.map(|()| None)).await
     }
 
-    /// Adds the time and the cost to the report of `write`.
-    async fn publish_files(&self, copy: &CopyTo, write: &mut Write) -> Result<()> {
+    async fn export_files(&self, copy: &CopyTo, write: &mut Write) -> Result<()> {
         if write.count_rows() == 0 && !copy.partition_columns.is_empty() {
             return Ok(());
         }
-        let (connection, publications) = (self.connection, copy.list_publications(&write.files)?);
-        let timeout = self.options.timeout.saturating_sub(write.result.report.elapsed);
-        let mut request = connection.create_request(&label_query(&format!("publish {}", copy.url), ""), timeout);
-        request.cost_limit_dollars = Some(self.options.max_cost_dollars - write.result.report.statistics.cost_dollars);
-        let handle = connection.queries.submit_query(request, &plan_publication(&publications)?).await?;
-        let outcome = RunningQuery::new(connection.clone(), handle).wait_for_result(self.watcher).await;
-        // These names are unique to this statement. The name of a single file is not, so that file may be someone else's.
-        if outcome.is_err() && !copy.is_one_file() {
-            let keys = publications.into_iter().map(|publication| publication.destination.key).collect_vec();
-            connection.cloud.store.delete_all_objects(&copy.url.bucket, &keys).await.ok();
-        }
-        outcome.map(|publication| write.result.report.append_query(&publication.report))
+        let (connection, deadline) = (self.connection, write.deadline.clone());
+        // Names sort after those of earlier statements.
+        let file_stem = format!("data_{}_{:08x}", connection.cloud.store_clock.get_unix_ms(), rand::random::<u32>());
+        let (destinations, sources) = copy.assign_files(&write.files, &file_stem)?;
+        let mut export = Export::new(copy, &file_stem, connection.cloud.store.as_ref(), &deadline);
+        let publish_files = async {
+            let initial_usage = connection.get_usage();
+            let etags = export.reserve_keys(&destinations).await?;
+            let publications = itertools::izip!(sources, destinations, etags)
+                .map(|(sources, destination, placeholder_etag)| Publication { sources, destination, placeholder_etag });
+            let graph = plan_publication(&publications.collect_vec())?;
+            let sql = label_query(&format!("publish {}", copy.url), "");
+            let mut request = connection.create_statement_request(&sql, &deadline);
+            request.is_write = true;
+            request.planning_usage = connection.get_usage().add_scaled(&initial_usage, -1.0);
+            request.cost_limit_dollars =
+                Some(self.options.max_cost_dollars - write.result.report.statistics.cost_dollars);
+            deadline.check_can_continue()?;
+            let query = RunningQuery::new(connection.clone(), connection.queries.submit_query(request, &graph).await?);
+            let report = query.wait_for_result(self.watcher).await?.report;
+            write.query_ids.push(report.record.query_id);
+            write.result.report.append_query(&report);
+            Ok(())
+        };
+        let publication = publish_files.await;
+        export.finish_export(publication).await
     }
 }

@@ -4,18 +4,25 @@
 //! an outcome. If the client is lost before that, no table has changed, and garbage collection deletes the files.
 
 mod copy;
+mod export;
 mod optimize;
 mod optimize_units;
+mod staging;
 mod table;
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
 use coldq_aws::ObjectLocation;
-use coldq_catalog::{DataFile, DatasetVersion, IndexedFile, TableRecord, WriteRecord};
-use coldq_encoding::get_storage_schema;
+use coldq_catalog::{Catalog, DataFile, DatasetVersion, Deadline, FileLayout, IndexedFile, TableRecord, WriteRecord};
+use coldq_functions::types::format_type;
+use coldq_protocol::{QueryFailure, QueryId, WriteOutcome};
 use coldq_write::{FileSink, WrittenFile};
+use datafusion::error::DataFusionError;
 use futures::TryStreamExt;
+use futures::future::{join, join_all};
 use itertools::Itertools;
 
 pub use self::optimize::{OptimizeStep, TableOptimizer};
@@ -23,14 +30,19 @@ use crate::{
     Change, ClientError, Connection, PreparedStatement, QueryResult, QueryWatcher, Result, format_bytes, format_count,
 };
 
-/// The files of a write whose query has succeeded.
+/// The files of a write whose query has succeeded. End it with [`Self::finish_write`].
 struct Write {
+    connection: Connection,
+    deadline: Deadline,
     directory: ObjectLocation,
     /// In row order, and at least one.
     files: Vec<WrittenFile>,
     indexed_files: Vec<IndexedFile>,
-    schema: SchemaRef,
+    /// The query's columns, including those that the files omit.
+    row_schema: SchemaRef,
     result: QueryResult,
+    /// The statement's queries that have succeeded.
+    query_ids: Vec<QueryId>,
 }
 
 impl Connection {
@@ -45,99 +57,155 @@ impl Connection {
 
     /// `statement` was prepared with `sink`.
     async fn run_write(&self, statement: PreparedStatement, sink: FileSink, watcher: &QueryWatcher) -> Result<Write> {
+        let (deadline, mut query_ids) = (statement.deadline.clone(), Vec::new());
         let write_files = async {
             let statement = statement.resolve_pivots(watcher).await?;
-            let schema = statement.get_row_schema();
+            let row_schema = statement.get_row_schema();
             let result = statement.run_query(watcher).await?;
-            let batches: Vec<_> = result.read_batches()?.1.try_collect().await?;
-            let mut files: Vec<WrittenFile> =
-                batches.iter().map(WrittenFile::decode_batch).flatten_ok().try_collect()?;
-            if files.is_empty() {
-                files.push(sink.store_empty_file(self.cloud.store.as_ref(), &schema).await?);
-            }
-            let indexed_files = files.iter().map(WrittenFile::to_indexed_file).try_collect()?;
+            query_ids.push(result.report.record.query_id);
+            let list_files = async {
+                let batches: Vec<_> = result.read_batches()?.1.try_collect().await?;
+                let mut files: Vec<WrittenFile> =
+                    batches.iter().map(WrittenFile::decode_batch).flatten_ok().try_collect()?;
+                if files.is_empty() {
+                    files.push(sink.store_empty_file(self.cloud.store.as_ref(), &row_schema).await?);
+                }
+                Result::Ok(files)
+            };
+            let files = deadline.run_step(list_files).await?;
             Ok(Write {
+                connection: self.clone(),
+                deadline: deadline.clone(),
                 directory: sink.directory.clone(),
+                indexed_files: files.iter().map(WrittenFile::to_indexed_file).try_collect()?,
                 files,
-                indexed_files,
-                schema: get_storage_schema(&schema),
+                row_schema,
                 result,
+                query_ids: query_ids.clone(),
             })
         };
         let write = write_files.await;
-        if write.is_err() {
-            self.discard_write(&sink.directory).await;
+        if let Err(error) = &write {
+            self.record_write_outcome(&query_ids, &describe_failure(error), Some(&sink.directory), &deadline).await;
         }
         write
     }
 
-    /// No dataset version may name the files. Garbage collection deletes those that this misses.
-    async fn discard_write(&self, directory: &ObjectLocation) {
-        self.get_catalog().delete_written_files(directory, &BTreeSet::new()).await.ok();
+    /// Stores `outcome` for the history, and deletes `unused_directory`. Garbage collection deletes what this misses.
+    async fn record_write_outcome(
+        &self,
+        query_ids: &[QueryId],
+        outcome: &WriteOutcome,
+        unused_directory: Option<&ObjectLocation>,
+        deadline: &Deadline,
+    ) {
+        let records = query_ids.iter().map(|&query_id| self.queries.store_write_outcome(query_id, outcome));
+        let deletion = unused_directory.map(|directory| self.delete_objects(directory, Duration::ZERO));
+        deadline.run_final_step(join(join_all(records.collect_vec()), join_all(deletion))).await;
     }
 }
 
+fn describe_failure(error: &ClientError) -> WriteOutcome {
+    if error.is_outcome_unknown() {
+        return WriteOutcome::Unknown(error.to_string());
+    }
+    WriteOutcome::Failed(QueryFailure::new(error.get_failure_kind(), error.to_string()))
+}
+
+fn check_columns(subject: &str, actual: &[String], expected: &[String]) -> Result<()> {
+    if actual == expected {
+        return Ok(());
+    }
+    let [actual, expected] = [actual, expected].map(|columns| columns.join(", "));
+    Err(ClientError::Internal(format!("{subject} has the columns ({actual}), expected ({expected})")))
+}
+
 impl Write {
+    fn get_catalog(&self) -> Catalog {
+        self.connection.get_catalog().with_deadline(self.deadline.clone())
+    }
+
+    /// Fails unless each file has exactly the columns of `table`. A reader would take a missing one for NULL.
+    fn check_file_columns(&self, table: &TableRecord) -> Result<()> {
+        let expected_names = table.columns.iter().map(|column| column.name.clone()).collect_vec();
+        for indexed in self.indexed_files.iter().unique_by(|indexed| &indexed.layout) {
+            let layout = FileLayout::decode(&indexed.layout).map_err(DataFusionError::from)?;
+            let names = layout.columns.into_iter().map(|column| column.name).collect_vec();
+            check_columns(&format!("the written file `{}`", indexed.file.key), &names, &expected_names)?;
+        }
+        Ok(())
+    }
+
+    /// Fails unless the written rows have the names and types of the columns of an existing `table`.
+    fn check_table_columns(&self, table: &TableRecord) -> Result<()> {
+        self.check_file_columns(table)?;
+        let fields = self.row_schema.fields().iter().take(table.columns.len());
+        let types = fields.map(|field| format_type(field.data_type())).collect_vec();
+        let expected_types = table.columns.iter().map(|column| format_type(&column.data_type)).collect_vec();
+        check_columns("the query", &types, &expected_types)
+    }
+
     /// Stores `record` with this write's files, and deletes those of the attempts that lost.
-    async fn commit_files(&self, connection: &Connection, mut record: WriteRecord) -> Result<()> {
-        let catalog = connection.get_catalog();
+    async fn commit_files(&self, mut record: WriteRecord) -> Result<()> {
+        let catalog = self.get_catalog();
         record.file_urls = self.indexed_files.iter().map(|indexed| indexed.file.key.clone()).collect();
         let deletion = catalog.delete_written_files(&self.directory, &record.file_urls);
-        Ok(futures::join!(catalog.commit_write(&self.directory, &record), deletion).0?)
+        let commit = join(catalog.commit_write(&self.directory, &record), deletion);
+        Ok(self.deadline.run_step(async { commit.await.0 }).await?)
     }
 
     /// Commits a version in which the written files replace `old_files` in table `name`, whose record was `planned`
-    /// when the query was planned. Fails if that table has been replaced, or if one of `old_files` has left it.
+    /// when the query was planned, and returns its number. Fails if that table has been replaced or removed since `base`,
+    /// or if one of `old_files` has left it.
     async fn replace_files(
-        self,
-        connection: &Connection,
+        &self,
         base: DatasetVersion,
         (name, planned): (&str, &TableRecord),
         old_files: &[DataFile],
-    ) -> Result<Change> {
-        let (catalog, new_files) = (&connection.get_catalog(), &self.indexed_files);
+    ) -> Result<u64> {
+        self.check_table_columns(planned)?;
+        let (catalog, new_files) = (&self.get_catalog(), &self.indexed_files);
         let old_versions: &HashSet<_> = &old_files.iter().map(|file| (&file.key, &file.etag)).collect();
         let old_keys = &old_files.iter().map(|file| file.key.clone()).collect();
+        let checked_number = &AtomicU64::new(base.number);
         let edit_version = |mut version: DatasetVersion| async move {
+            let skipped_numbers = checked_number.load(Ordering::Relaxed) + 1..version.number;
+            let number = version.number;
             let Some(table) = version.find_table_mut(name).filter(|table| table.is_same_table(planned)) else {
                 return Result::Ok(None);
             };
-            let files = catalog.load_files(table, &[]).await?;
-            if files.iterate_files().filter(|file| old_versions.contains(&(&file.key, &file.etag))).count()
-                != old_files.len()
-            {
+            let (has_same_table, (), files) = futures::try_join!(
+                catalog.has_same_table(skipped_numbers, name, planned),
+                catalog.check_write_is_live(&self.directory),
+                catalog.load_files(table, &[]),
+            )?;
+            let old_file_count = files.iterate_files().filter(|file| old_versions.contains(&(&file.key, &file.etag)));
+            if !has_same_table || old_file_count.count() != old_files.len() {
                 return Ok(None);
             }
+            checked_number.store(number, Ordering::Relaxed);
             *table = files.replace_files(old_keys, new_files).await?;
             Ok(Some(version))
         };
-        let number = catalog.update_version(base, edit_version).await?;
-        self.finish_table_change(connection, name, number).await
-    }
-
-    /// `version_number` is `None` after a conflict.
-    async fn finish_table_change(
-        self,
-        connection: &Connection,
-        name: &str,
-        version_number: Option<u64>,
-    ) -> Result<Change> {
-        let Some(number) = version_number else {
-            connection.discard_write(&self.directory).await;
-            return Err(ClientError::TableChanged(name.to_owned()));
-        };
-        Ok(self.into_change(&format!("table `{name}`")).with_dataset_version(number))
+        catalog.update_version(base, edit_version).await?.ok_or_else(|| ClientError::TableChanged(name.to_owned()))
     }
 
     fn count_rows(&self) -> u64 {
         self.indexed_files.iter().map(|indexed| indexed.file.row_count).sum()
     }
 
-    fn into_change(self, destination: &str) -> Change {
+    /// `commit` has the number of the version that names the files, if one does. The files stay only if one may.
+    async fn finish_write(self, destination: &str, commit: Result<Option<u64>>) -> Result<Change> {
         let (row_count, byte_count) = (self.count_rows(), self.files.iter().map(|file| file.object.size).sum());
+        let (outcome, keeps_files) = match &commit {
+            &Ok(dataset_version) => (WriteOutcome::Committed { dataset_version, row_count }, dataset_version.is_some()),
+            Err(error) => (describe_failure(error), error.is_outcome_unknown()),
+        };
+        let unused_directory = (!keeps_files).then_some(&self.directory);
+        self.connection.record_write_outcome(&self.query_ids, &outcome, unused_directory, &self.deadline).await;
         let description =
             format!("wrote {} ({}) to {destination}", format_count(row_count, "row"), format_bytes(byte_count));
-        Change { row_count: Some(row_count), result: Some(self.result), ..Change::new(description) }
+        Ok(Change { description, dataset_version: commit?, row_count: Some(row_count), result: Some(self.result) })
     }
 }
 

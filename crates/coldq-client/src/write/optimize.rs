@@ -4,6 +4,7 @@
 //! units that are done, whether an earlier run was interrupted or the table has grown.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use arrow::datatypes::DataType;
 use coldq_catalog::{CatalogError, DataFile, DatasetVersion, TableFiles, TableOrder, TableRecord, WriteRecord};
@@ -56,7 +57,8 @@ impl TableOptimizer<'_> {
         &self,
         mut visit_step: impl AsyncFnMut(OptimizeStep, usize) -> std::result::Result<(), E>,
     ) -> std::result::Result<(), E> {
-        let catalog = self.connection.get_catalog();
+        let deadline = self.options.create_deadline(self.watcher);
+        let catalog = self.connection.get_catalog().with_deadline(deadline.clone());
         let version = catalog.load_version(None).await.map_err(ClientError::from)?;
         let find_units = async {
             let table = version.find_table(self.table_name);
@@ -76,7 +78,7 @@ impl TableOptimizer<'_> {
             });
             Result::Ok((order, files, units))
         };
-        let (order, files, units) = find_units.await?;
+        let (order, files, units) = deadline.run_step(find_units).await?;
         let step_count = units.len();
         for unit in units {
             visit_step(self.plan_step(version.clone(), &files, unit, &order).await?, step_count).await?;
@@ -102,7 +104,9 @@ impl TableOptimizer<'_> {
             record.replaced_files.extend(write.replaced_files.clone());
             record.has_inserted_rows |= write.has_inserted_rows;
         }
-        let table = files.select_files(&input_files.iter().map(|file| file.key.clone()).collect()).await?;
+        let options = QueryOptions { start_time: Some(Instant::now()), ..self.options.clone() };
+        let keys = input_files.iter().map(|file| file.key.clone()).collect();
+        let table = options.create_deadline(self.watcher).run_step(files.select_files(&keys)).await?;
         let mut sink = FileSink { sort_columns: order.sort_columns.clone(), ..self.connection.create_file_sink() };
         let mut select_list = "*".to_owned();
         for name in &order.partition_columns {
@@ -121,23 +125,26 @@ impl TableOptimizer<'_> {
         let mut connection = self.connection.clone();
         let max_task_count = &mut connection.cost_model.max_task_count;
         *max_task_count = choose_task_count(&table).min((*max_task_count).into()) as u32;
-        let statement =
-            connection.prepare_query(&sql, &self.options, Some(&version), Some(&sink), self.watcher).await?;
+        let statement = connection.prepare_query(&sql, &options, Some(&version), Some(&sink), self.watcher).await?;
         Ok(OptimizeStep { statement, input_files, sink, record, table })
     }
 
     /// Writes the copy, and commits it unless one of the step's files has left the table meanwhile.
     pub async fn run_step(&self, step: OptimizeStep) -> Result<Change> {
         let write = self.connection.run_write(step.statement, step.sink, self.watcher).await?;
-        let expected_row_count: u64 = step.input_files.iter().map(|file| file.row_count).sum();
-        if write.count_rows() != expected_row_count {
-            return Err(ClientError::Internal(format!(
-                "the copy has row_count={}, expected {expected_row_count}",
-                write.count_rows()
-            )));
-        }
-        write.commit_files(self.connection, step.record).await?;
-        let base = self.connection.get_catalog().load_version(None).await?;
-        write.replace_files(self.connection, base, (self.table_name, &step.table), &step.input_files).await
+        let commit_copy = async {
+            let expected_row_count: u64 = step.input_files.iter().map(|file| file.row_count).sum();
+            if write.count_rows() != expected_row_count {
+                return Err(ClientError::Internal(format!(
+                    "the copy has row_count={}, expected {expected_row_count}",
+                    write.count_rows()
+                )));
+            }
+            write.commit_files(step.record).await?;
+            let base = write.get_catalog().load_version(None).await?;
+            write.replace_files(base, (self.table_name, &step.table), &step.input_files).await.map(Some)
+        };
+        let commit = commit_copy.await;
+        write.finish_write(&format!("table `{}`", self.table_name), commit).await
     }
 }

@@ -1,14 +1,49 @@
 //! `CREATE TABLE AS` and `INSERT INTO`.
 
-use coldq_catalog::{CatalogError, DatasetVersion, WriteRecord};
+use coldq_catalog::{Catalog, CatalogError, DatasetVersion, WriteRecord};
+use coldq_encoding::get_storage_schema;
 use coldq_sql::InsertTarget;
 
-use super::{Write, label_query};
+use super::{Write, check_columns, label_query};
 use crate::session::StatementContext;
 use crate::session::command::{Definition, Insert, ObjectKind};
 use crate::{Change, ClientError, QueryOptions, Result};
 
+impl Write {
+    async fn commit_new_rows(&self) -> Result<()> {
+        self.commit_files(WriteRecord { has_inserted_rows: true, ..WriteRecord::default() }).await
+    }
+
+    /// Returns the number of the version that has the written files as table `name`.
+    async fn commit_new_table(&self, base: &DatasetVersion, name: &str) -> Result<u64> {
+        self.commit_new_rows().await?;
+        let (catalog, schema) = (&self.get_catalog(), get_storage_schema(&self.row_schema));
+        let table = catalog.build_written_table(self.directory.clone(), self.indexed_files.clone(), &schema);
+        let table = &self.deadline.run_step(table).await?;
+        self.check_file_columns(table)?;
+        let names: Vec<_> = table.columns.iter().map(|column| column.name.clone()).collect();
+        let expected_names: Vec<_> = schema.fields().iter().map(|field| field.name().clone()).collect();
+        check_columns(&format!("table `{name}`"), &names, &expected_names)?;
+        let edit_version = |mut version: DatasetVersion| async move {
+            // Replacing a table that changed meanwhile would lose rows whose insertion was confirmed.
+            if version.find_table(name) != base.find_table(name) || ObjectKind::Table.find_in(&version, name).is_err() {
+                return Result::Ok(None);
+            }
+            catalog.check_write_is_live(&self.directory).await?;
+            version.insert_table(name, table.clone());
+            Ok(Some(version))
+        };
+        let number = catalog.update_version(base.clone(), edit_version).await?;
+        number.ok_or_else(|| ClientError::TableChanged(name.to_owned()))
+    }
+}
+
 impl StatementContext<'_> {
+    /// Returns a catalog that obeys the statement's timeout and interruption.
+    pub(crate) fn get_catalog(&self) -> Catalog {
+        self.connection.get_catalog().with_deadline(self.options.create_deadline(self.watcher))
+    }
+
     /// The query reads `base`, against which the commit detects conflicts, unless `options` names a version.
     async fn write_new_rows(
         &self,
@@ -20,36 +55,23 @@ impl StatementContext<'_> {
         let (connection, sql) = (self.connection, label_query(label, &self.prepend_definitions(query)));
         let (sink, version) = (connection.create_file_sink(), options.dataset_version.is_none().then_some(base));
         let statement = connection.prepare_query(&sql, options, version, Some(&sink), self.watcher).await?;
-        let write = connection.run_write(statement, sink, self.watcher).await?;
-        write.commit_files(connection, WriteRecord { has_inserted_rows: true, ..WriteRecord::default() }).await?;
-        Ok(write)
+        connection.run_write(statement, sink, self.watcher).await
     }
 
     pub(crate) async fn create_table(&self, definition: &Definition) -> Result<Change> {
-        let (catalog, name) = (self.connection.get_catalog(), &definition.name);
+        let (catalog, name) = (self.get_catalog(), &definition.name);
         let base = &catalog.load_version(None).await?;
         if let Some(change) = definition.resolve_conflict(ObjectKind::Table.find_in(base, name)?)? {
             return Ok(change);
         }
         let write = self.write_new_rows(&format!("CREATE TABLE {name}"), &definition.sql, &self.options, base).await?;
-        let table =
-            &catalog.build_written_table(write.directory.clone(), write.indexed_files.clone(), &write.schema).await?;
-        let edit_version = |mut version: DatasetVersion| async move {
-            // Replacing a table that changed meanwhile would lose rows whose insertion was confirmed.
-            if version.find_table(name) != base.find_table(name) || ObjectKind::Table.find_in(&version, name).is_err() {
-                return Result::Ok(None);
-            }
-            version.insert_table(name, table.clone());
-            Ok(Some(version))
-        };
-        let number = catalog.update_version(base.clone(), edit_version).await?;
-        write.finish_table_change(self.connection, name, number).await
+        let commit = write.commit_new_table(base, name).await;
+        write.finish_write(&format!("table `{name}`"), commit.map(Some)).await
     }
 
     /// Concurrent insertions into one table all succeed, in the order of their commits.
     pub(crate) async fn insert_rows(&self, Insert { table_name: name, columns, query }: Insert) -> Result<Change> {
-        let catalog = self.connection.get_catalog();
-        let version = catalog.load_version(None).await?;
+        let version = self.get_catalog().load_version(None).await?;
         ObjectKind::Table.find_in(&version, &name)?;
         if self.has_temporary_relation(&name) {
             let message =
@@ -61,10 +83,15 @@ impl StatementContext<'_> {
         let mut options = self.options.clone();
         options.sql.insert_target = Some(InsertTarget { column_types: table.list_column_types(), columns });
         let write = self.write_new_rows(&format!("INSERT INTO {name}"), &query, &options, &version).await?;
-        if write.count_rows() == 0 {
-            self.connection.discard_write(&write.directory).await;
-            return write.finish_table_change(self.connection, &name, Some(version.number)).await;
-        }
-        write.replace_files(self.connection, version.clone(), (&name, table), &[]).await
+        let commit_rows = async {
+            if write.count_rows() == 0 {
+                return Ok(None);
+            }
+            write.commit_new_rows().await?;
+            write.replace_files(version.clone(), (&name, table), &[]).await.map(Some)
+        };
+        let commit = commit_rows.await;
+        let change = write.finish_write(&format!("table `{name}`"), commit).await?;
+        Ok(Change { dataset_version: change.dataset_version.or(Some(version.number)), ..change })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use coldq_protocol::{Outcome, QueryId, QueryRecord};
+use coldq_protocol::{FailureKind, Outcome, QueryId, QueryRecord, WriteOutcome, decode_record, encode_record};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::QueryClient;
@@ -30,6 +30,8 @@ pub struct HistoryEntry {
     pub record: QueryRecord,
     /// `None` while the query runs, or if `read_error` is set.
     pub outcome: Option<Outcome>,
+    /// Set for a write whose query has succeeded, unless its client is still committing it.
+    pub write_outcome: Option<WriteOutcome>,
     /// Why the record or the outcome cannot be decoded.
     pub read_error: Option<String>,
 }
@@ -45,6 +47,7 @@ fn create_blank_record(query_id: QueryId) -> QueryRecord {
         started_unix_ms: unix_ms,
         deadline_unix_ms: unix_ms,
         cost_limit_dollars: None,
+        is_write: false,
     }
 }
 
@@ -85,6 +88,33 @@ impl QueryClient {
         let (stored, outcome) = (separate_read_error(stored)?, separate_read_error(outcome)?);
         let read_error = outcome.as_ref().err().or(stored.as_ref().err()).cloned();
         let record = stored.map_or_else(|_| create_blank_record(query_id), |stored| stored.record);
-        Ok(HistoryEntry { record, outcome: outcome.ok().flatten().filter(|_| read_error.is_none()), read_error })
+        let outcome = outcome.ok().flatten().filter(|_| read_error.is_none());
+        let has_succeeded = |outcome: &Outcome| {
+            outcome.result.as_ref().err().is_none_or(|failure| failure.kind == FailureKind::Deleted)
+        };
+        let mut write_outcome = None;
+        if record.is_write && outcome.as_ref().is_some_and(has_succeeded) {
+            let stored = separate_read_error(self.read_write_outcome(&record).await)?;
+            write_outcome = stored.unwrap_or_else(|error| Some(WriteOutcome::Unknown(error)));
+        }
+        Ok(HistoryEntry { record, outcome, write_outcome, read_error })
+    }
+
+    /// Call it once the query has succeeded.
+    pub async fn store_write_outcome(&self, query_id: QueryId, outcome: &WriteOutcome) -> Result<(), RuntimeError> {
+        let location = self.deployment.locate_write_outcome(query_id);
+        self.platform.create_object(&location, &[encode_record(outcome)], None).await?;
+        Ok(())
+    }
+
+    /// Returns `None` if the client of a write has not reported yet, but has time left to do so.
+    pub async fn read_write_outcome(&self, record: &QueryRecord) -> Result<Option<WriteOutcome>, RuntimeError> {
+        let location = self.deployment.locate_write_outcome(record.query_id);
+        let Some(object) = self.platform.find_object(&location, None).await? else {
+            let is_overdue = self.platform.synchronize_clock().get_unix_ms() > record.deadline_unix_ms;
+            let cause = "the outcome is unknown, because the client did not report whether it committed the write";
+            return Ok(is_overdue.then(|| WriteOutcome::Unknown(cause.into())));
+        };
+        decode_record(&object.body).map_err(|error| RuntimeError::from_unreadable(&location, error))
     }
 }

@@ -11,13 +11,14 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use coldq_aws::{CloudError, convert_to_unix_ms};
+use coldq_aws::{CloudError, CloudErrorKind, convert_to_unix_ms};
 use coldq_protocol::{
     Deployment, INVOCATION_FORMAT_VERSION, Outcome, QueryFailure, QueryId, QueryRecord, StageGraph, Usage,
     decode_record, encode_record,
 };
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
+use tokio_util::sync::CancellationToken;
 
 pub use self::handle::QueryHandle;
 use self::handle::{HandleState, create_cancellation};
@@ -34,7 +35,7 @@ use crate::platform::limit_duration;
 use crate::query::Query;
 use crate::{Platform, Policy, RuntimeError};
 
-/// How long a client repeats a request. Waiting for an outcome is the exception: it lasts until the query's deadline.
+/// How long a client repeats a request. Storing the record and waiting for the outcome last until the deadline.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(2);
 const OTHER_VERSION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Scratch objects expire after a day.
@@ -58,6 +59,10 @@ pub struct QueryRequest {
     pub planning_usage: Usage,
     /// The queries whose saved results this one reads. Retention keeps them while it runs.
     pub input_query_ids: Vec<QueryId>,
+    /// See [`QueryRecord::is_write`].
+    pub is_write: bool,
+    /// Ends a submission that the store does not answer.
+    pub interrupt: CancellationToken,
 }
 
 impl QueryRequest {
@@ -73,6 +78,8 @@ impl QueryRequest {
             records_timeline: false,
             planning_usage: Usage::default(),
             input_query_ids: Vec::new(),
+            is_write: false,
+            interrupt: CancellationToken::new(),
         }
     }
 }
@@ -121,6 +128,7 @@ impl QueryClient {
             started_unix_ms,
             deadline_unix_ms: started_unix_ms + request.timeout.as_millis() as u64,
             cost_limit_dollars: request.cost_limit_dollars,
+            is_write: request.is_write,
         };
         let CompiledPlan { plan, payload, blob_parts } =
             compile_plan(graph, &record, &request, &self.deployment, &self.policy)?;
@@ -129,20 +137,32 @@ impl QueryClient {
             if request.is_detached { 0..query.plan.count_coordinators() } else { query.plan.list_children(None) };
         let supervised = SupervisedQuery::launch(query.clone(), roots);
         let timeout_unix_ms = query.plan.get_timeout_unix_ms();
-        let stored = limit_duration(
-            platform.get_time_until(timeout_unix_ms),
-            store_query(&query, &record, request.input_query_ids, blob_parts),
-        );
+        let store_record = || store_record(&query, &record, &request.input_query_ids);
+        let store_query = async { futures::try_join!(store_record(), store_scratch(&query, blob_parts)).map(drop) };
+        let stored = limit_submission(platform.get_time_until(timeout_unix_ms), &request.interrupt, store_query);
         let state = match stored.await {
-            Err(_) if platform.get_unix_ms() >= timeout_unix_ms => {
-                let outcome = supervised.commit_failure(query.describe_timeout(None)).await?;
-                outcome.result.as_ref().map_err(Clone::clone)?;
-                HandleState::Ended(outcome.into())
-            }
             Err(error) => {
-                // Workers that have started would otherwise run a query that has no record.
-                limit_duration(RETRY_TIMEOUT / 2, supervised.commit_failure(convert_to_failure(&error))).await.ok();
-                return Err(error.into());
+                let failure = if platform.get_unix_ms() >= timeout_unix_ms {
+                    query.describe_timeout(None)
+                } else if request.interrupt.is_cancelled() {
+                    create_cancellation()
+                } else {
+                    convert_to_failure(&error)
+                };
+                // Workers have started, so only the stored outcome tells whether the query has failed.
+                let outcome = match supervised.retry_failure_commit(failure, &request.interrupt).await {
+                    Err(RuntimeError::Cloud(_)) if !error.is_retryable() => return Err(error.into()),
+                    outcome => outcome?,
+                };
+                outcome.result.as_ref().map_err(Clone::clone)?;
+                // A result without a record cannot be read again.
+                let stored =
+                    limit_submission(supervised.get_commit_timeout(), &request.interrupt, store_record()).await;
+                stored.map_err(|cause| RuntimeError::OutcomeUnknown {
+                    query_id: record.query_id,
+                    cause: CloudError::new(cause.kind, format!("its record may be missing: {cause}")),
+                })?;
+                HandleState::Ended(outcome.into())
             }
             Ok(()) if request.is_detached => match supervised.complete_detached_launch().await? {
                 Some(outcome) => HandleState::Ended(outcome.into()),
@@ -219,12 +239,23 @@ impl QueryClient {
     }
 }
 
-async fn store_query(
-    query: &Query,
-    record: &QueryRecord,
-    input_query_ids: Vec<QueryId>,
-    blob_parts: Vec<Vec<Bytes>>,
+/// After an interruption the `requests` get a little longer, so that the cancelled query is in the history.
+async fn limit_submission(
+    duration: Duration,
+    interrupt: &CancellationToken,
+    requests: impl Future<Output = Result<(), CloudError>>,
 ) -> Result<(), CloudError> {
+    tokio::select! {
+        biased;
+        result = limit_duration(duration, requests) => result,
+        () = async { interrupt.cancelled().await; tokio::time::sleep(RETRY_TIMEOUT).await } => {
+            Err(CloudError::new(CloudErrorKind::Transient, "no response after the interruption"))
+        }
+    }
+}
+
+/// The caller bounds the duration.
+async fn store_record(query: &Query, record: &QueryRecord, input_query_ids: &[QueryId]) -> Result<(), CloudError> {
     let plan = &query.plan;
     let blobs = if plan.blob_layout.is_stored() { Default::default() } else { query.payload.blobs.clone() };
     let launch = SharedPayload { plan: query.payload.plan.clone(), blobs };
@@ -232,13 +263,17 @@ async fn store_query(
         record: record.clone(),
         launch,
         invocation_format_version: INVOCATION_FORMAT_VERSION,
-        input_query_ids,
+        input_query_ids: input_query_ids.to_vec(),
     });
-    let record_location = plan.deployment.locate_record(plan.query_id);
+    let platform = query.platform.with_retry_timeout(Duration::MAX);
+    platform.create_unique_object(&plan.deployment.locate_record(plan.query_id), record_body).await.map(drop)
+}
+
+async fn store_scratch(query: &Query, blob_parts: Vec<Vec<Bytes>>) -> Result<(), CloudError> {
+    let plan = &query.plan;
     let signals = plan.list_running_signals().into_iter().map(|location| (location, Vec::new()));
     let parts = (0..).zip(blob_parts).map(|(part_index, chunks)| (plan.locate_blob_part(part_index), chunks));
     let writes =
         signals.chain(parts).map(async |(location, chunks)| query.scratch.write_object(&location, chunks).await);
-    futures::try_join!(query.platform.create_unique_object(&record_location, record_body), try_join_all(writes))
-        .map(drop)
+    try_join_all(writes).await.map(drop)
 }

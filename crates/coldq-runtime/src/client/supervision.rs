@@ -5,19 +5,19 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use coldq_aws::{CloudError, GetOutput, ObjectLocation};
+use coldq_aws::{CloudError, CloudErrorKind, GetOutput, ObjectLocation};
 use coldq_protocol::{FailureKind, Outcome, QueryFailure, Usage};
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::progress::CommitCounts;
 use crate::RuntimeError;
 use crate::outcome::complete_outcome;
 use crate::plan::Role;
-use crate::platform::limit_duration;
 use crate::query::Query;
 use crate::scratch::delete_scratch;
 use crate::supervisor::{LaunchMode, SupervisionEnd, Supervisor};
@@ -34,6 +34,8 @@ const POLL_BYTES: u64 = 256 << 10;
 const DEADLINE_MARGIN: Duration = Duration::from_millis(100);
 /// The time allowed for committing a failure if the deadline does not bound it.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A client that is later than this after the deadline was suspended, and so gets `COMMIT_TIMEOUT` to find the outcome.
+const MAX_TIMER_LATENESS: Duration = Duration::from_millis(250);
 /// The time allowed for launching the roots of a detached query once a coordinator runs.
 const LAUNCH_TIMEOUT: Duration = Duration::from_secs(3);
 /// Coordinators delete scratch too, if any is running.
@@ -111,14 +113,22 @@ impl SupervisedQuery {
                 Err(self.query.describe_timeout(self.supervisor.get_last_launch_error()))
             }
         };
-        let failure = match result {
-            Ok(outcome) => return Ok(self.record_outcome(outcome).await),
-            Err(failure) => failure,
-        };
+        match result {
+            Ok(outcome) => Ok(self.record_outcome(outcome).await),
+            Err(failure) => self.retry_failure_commit(failure, &CancellationToken::new()).await,
+        }
+    }
+
+    /// Repeats [`Self::commit_failure`] while the outcome is unknown, until the timeout or an interruption.
+    pub async fn retry_failure_commit(
+        &self,
+        failure: QueryFailure,
+        interrupt: &CancellationToken,
+    ) -> Result<Outcome, RuntimeError> {
         loop {
             let result = self.commit_failure(failure.clone()).await;
             let is_overdue = self.query.platform.get_unix_ms() >= self.query.plan.get_timeout_unix_ms();
-            if is_overdue || !matches!(result, Err(RuntimeError::OutcomeUnknown { .. })) {
+            if is_overdue || interrupt.is_cancelled() || !matches!(result, Err(RuntimeError::OutcomeUnknown { .. })) {
                 return result;
             }
             sleep(POLL_INTERVALS.start).await;
@@ -204,21 +214,44 @@ impl SupervisedQuery {
             return Ok(outcome);
         }
         let (query, plan) = (&self.query, &self.query.plan);
-        let commit_timeout = self.limit_to_deadline(COMMIT_TIMEOUT);
+        let commit_timeout = self.get_commit_timeout();
         let reason = failure.message.clone();
         let describe_unknown = |cause: CloudError| {
             let cause = CloudError::new(cause.kind, format!("{reason}, and committing that failed: {cause}"));
             RuntimeError::OutcomeUnknown { query_id: plan.query_id, cause }
         };
-        let committed =
-            limit_duration(commit_timeout, query.commit_failure(failure)).await.map_err(|error| match error {
-                RuntimeError::Cloud(cause) if cause.is_retryable() => describe_unknown(cause),
-                error => error,
-            })?;
+        let wait_for_commit_timeout = async {
+            sleep(commit_timeout).await;
+            if commit_timeout < COMMIT_TIMEOUT && self.is_late() {
+                sleep(COMMIT_TIMEOUT).await;
+                return COMMIT_TIMEOUT;
+            }
+            commit_timeout
+        };
+        let committed = tokio::select! {
+            biased;
+            committed = query.commit_failure(failure) => committed,
+            duration = wait_for_commit_timeout => {
+                Err(CloudError::new(CloudErrorKind::Transient, format!("no response within {duration:.1?}")).into())
+            }
+        };
+        let committed = committed.map_err(|error| match error {
+            RuntimeError::Cloud(cause) if cause.is_retryable() => describe_unknown(cause),
+            error => error,
+        })?;
         if committed.is_own {
             timeout(self.limit_to_deadline(DELETION_TIMEOUT), delete_scratch(&query.platform, plan)).await.ok();
         }
         Ok(self.record_outcome(committed.outcome).await)
+    }
+
+    pub fn get_commit_timeout(&self) -> Duration {
+        if self.is_late() { COMMIT_TIMEOUT } else { self.limit_to_deadline(COMMIT_TIMEOUT) }
+    }
+
+    /// Returns true if a suspension of this process has already made it miss the deadline.
+    fn is_late(&self) -> bool {
+        self.query.platform.get_time_since(self.query.plan.deadline_unix_ms) > MAX_TIMER_LATENESS
     }
 
     /// Shortens `duration` so that a client that has waited for the query returns by its deadline.

@@ -1,0 +1,248 @@
+//! Reserves the destination keys of a `COPY`, and confirms or deletes them.
+//!
+//! Before any worker publishes a file, the client creates its key as a placeholder that is not Parquet. A worker replaces
+//! only that placeholder, with `If-Match`, so a deletion is final however late the worker is. A directory also gets a marker
+//! that is not Parquet, which is created first and deleted last. So an export that was not confirmed makes a reader fail,
+//! and of two exports that need an empty directory, one fails.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use coldq_aws::{CloudError, CloudErrorKind, GetOptions, ObjectLocation, ObjectStore, PutMode};
+use coldq_catalog::{CatalogError, Deadline};
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use tokio::time::sleep;
+
+use crate::session::command::CopyTo;
+use crate::{ClientError, Result};
+
+const MARKER_STEM: &str = "coldq_incomplete_export";
+const CONCURRENT_PLACEHOLDER_COUNT: usize = 128;
+const CONCURRENT_DELETION_COUNT: usize = 4;
+const MAX_DELETION_KEY_COUNT: usize = 1000;
+/// Each deletion request gets this long even after the deadline, because `gc` never deletes at a destination.
+const MIN_DELETION_TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+type CloudResult<T> = std::result::Result<T, CloudError>;
+
+impl CopyTo {
+    pub(super) fn is_one_file(&self) -> bool {
+        self.partition_columns.is_empty() && self.url.key.to_lowercase().ends_with(".parquet")
+    }
+
+    pub(super) fn create_error(&self, cause: &str) -> ClientError {
+        ClientError::CopyFailed { url: self.url.clone(), cause: cause.to_owned() }
+    }
+
+    /// Returns the key for which statements without `APPEND` compete.
+    fn locate_exclusive_claim(&self) -> ObjectLocation {
+        if self.is_one_file() { self.url.clone() } else { self.url.join(&format!("{MARKER_STEM}.parquet")) }
+    }
+
+    fn describe_existing_claim(&self) -> ClientError {
+        if self.is_one_file() {
+            return self.create_error("it exists already, and coldq overwrites no file");
+        }
+        let marker = self.locate_exclusive_claim();
+        self.create_error(&format!("another COPY is writing there, or was killed; `{marker}` names its files"))
+    }
+
+    /// Fails if the statement may not add files to its destination.
+    pub(super) async fn check_existing_files(&self, store: &dyn ObjectStore) -> Result<()> {
+        let claim = self.locate_exclusive_claim();
+        if store.list_page(&claim, None, 1).await?.objects.iter().any(|object| object.key == claim.key) {
+            return Err(self.describe_existing_claim());
+        } else if !self.is_one_file() && !self.may_append {
+            self.check_directory_is_empty(store).await?;
+        }
+        Ok(())
+    }
+
+    /// Ignores the marker of the directory and that of an export. Returns whether the latter is listed.
+    async fn check_directory_is_empty(&self, store: &dyn ObjectStore) -> Result<bool> {
+        let (directory, marker) = (self.url.join(""), self.locate_exclusive_claim());
+        let mut keys: Vec<String> = Vec::new();
+        loop {
+            let page = store.list_page(&directory, keys.last().map(String::as_str), 3).await?;
+            keys.extend(page.objects.into_iter().map(|object| object.key));
+            if keys.iter().any(|key| *key != directory.key && *key != marker.key) {
+                return Err(self.create_error("the directory is not empty; the option APPEND adds files to it"));
+            } else if !page.is_truncated {
+                return Ok(keys.contains(&marker.key));
+            }
+        }
+    }
+}
+
+/// The caller bounds the duration.
+async fn retry_request<T, F: Future<Output = CloudResult<T>>>(send_request: impl Fn() -> F) -> CloudResult<T> {
+    loop {
+        match send_request().await {
+            Err(error) if error.is_retryable() => sleep(RETRY_DELAY).await,
+            result => return result,
+        }
+    }
+}
+
+pub(super) struct Export<'a> {
+    copy: &'a CopyTo,
+    store: &'a dyn ObjectStore,
+    deadline: &'a Deadline,
+    /// The marker of a directory, or the only file. Another statement may own this key.
+    claim: ObjectLocation,
+    claim_state: ClaimState,
+    /// The body of the marker and the placeholders, which is unique to this statement.
+    placeholder: Bytes,
+    /// The files of a directory that may exist. Their names are unique to this statement.
+    file_keys: Vec<String>,
+}
+
+#[derive(PartialEq)]
+enum ClaimState {
+    NotOwned,
+    Unknown,
+    Owned,
+}
+
+impl<'a> Export<'a> {
+    /// `file_stem` is unique, and starts the name of each file in a directory.
+    pub fn new(copy: &'a CopyTo, file_stem: &str, store: &'a dyn ObjectStore, deadline: &'a Deadline) -> Self {
+        let claim = if copy.may_append && !copy.is_one_file() {
+            copy.url.join(&format!("{MARKER_STEM}_{file_stem}.parquet"))
+        } else {
+            copy.locate_exclusive_claim()
+        };
+        let placeholder = format!(
+            "A COPY statement of coldq is writing to {}, or was killed. If it no longer runs, delete any files there \
+            whose names start with {file_stem}, and then {claim}.\n",
+            copy.url
+        );
+        let (placeholder, claim_state) = (placeholder.into(), ClaimState::NotOwned);
+        Self { copy, store, deadline, claim, claim_state, placeholder, file_keys: Vec::new() }
+    }
+
+    /// Returns the ETag if the object at `location` is this statement's placeholder.
+    async fn read_placeholder(&self, location: &ObjectLocation) -> CloudResult<Option<String>> {
+        let options = GetOptions::from_range(0..self.placeholder.len() as u64 + 1);
+        let stored = self.store.get_object(location, options).await?;
+        Ok((stored.body == self.placeholder).then_some(stored.etag))
+    }
+
+    /// Returns `None` if another object has the key. A request is awaited after an interruption, so that it does not take
+    /// effect after the deletion.
+    async fn create_placeholder(&self, location: &ObjectLocation) -> Result<Option<String>> {
+        loop {
+            let request = self.store.put_object(location, vec![self.placeholder.clone()], PutMode::CreateUnhedged);
+            match self.deadline.run_final_step(request).await {
+                Some(Ok(etag)) => return Ok(Some(etag)),
+                Some(Err(error)) if error.kind == CloudErrorKind::Rejected => return Err(error.into()),
+                _ => {}
+            }
+            match self.deadline.run_step(async { Ok::<_, CatalogError>(self.read_placeholder(location).await) }).await?
+            {
+                Err(error) if error.is_retryable() || error.kind == CloudErrorKind::NotFound => {
+                    sleep(RETRY_DELAY).await
+                }
+                etag => return Ok(etag?),
+            }
+            self.deadline.check_can_continue()?;
+        }
+    }
+
+    /// Returns the ETag of the placeholder at each of `destinations`. Call [`Self::finish_export`] even after an error.
+    pub async fn reserve_keys(&mut self, destinations: &[ObjectLocation]) -> Result<Vec<String>> {
+        self.deadline.check_can_continue()?;
+        let claim_etag = self.create_placeholder(&self.claim).await;
+        self.claim_state = match claim_etag {
+            Ok(Some(_)) => ClaimState::Owned,
+            Ok(None) | Err(ClientError::Cloud(_)) => ClaimState::NotOwned,
+            Err(_) => ClaimState::Unknown,
+        };
+        let claim_etag = claim_etag?.ok_or_else(|| self.copy.describe_existing_claim())?;
+        if self.copy.is_one_file() {
+            return Ok(vec![claim_etag]);
+        } else if !self.copy.may_append
+            && !self.deadline.run_step(self.copy.check_directory_is_empty(self.store)).await?
+        {
+            return Err(self.copy.create_error("the store does not list the objects that are stored there"));
+        }
+        self.file_keys = destinations.iter().map(|destination| destination.key.clone()).collect();
+        let (export, has_failed) = (&*self, &AtomicBool::new(false));
+        let reserve_key = async |destination: &ObjectLocation| {
+            if has_failed.load(Ordering::Relaxed) {
+                return None;
+            }
+            let create_placeholder = async {
+                export.deadline.check_can_continue()?;
+                let etag = export.create_placeholder(destination).await?;
+                etag.ok_or_else(|| export.copy.create_error(&format!("`{destination}` exists already")))
+            };
+            Some(create_placeholder.await.inspect_err(|_| has_failed.store(true, Ordering::Relaxed)))
+        };
+        let requests = destinations.iter().enumerate();
+        let requests = requests.map(|(index, destination)| async move { (index, reserve_key(destination).await) });
+        let mut results: Vec<_> =
+            stream::iter(requests.collect_vec()).buffer_unordered(CONCURRENT_PLACEHOLDER_COUNT).collect().await;
+        results.sort_unstable_by_key(|(index, _)| *index);
+        results.into_iter().filter_map(|(_, etag)| etag).collect()
+    }
+
+    async fn limit_cleanup<T>(&self, request: impl Future<Output = CloudResult<T>>) -> CloudResult<T> {
+        tokio::select! {
+            biased;
+            result = request => result,
+            _ = futures::future::join(self.deadline.wait_for_expiry(), sleep(MIN_DELETION_TIMEOUT)) => {
+                Err(CloudError::new(CloudErrorKind::Transient, "the store did not answer in time"))
+            }
+        }
+    }
+
+    async fn delete_keys(&self, keys: &[String]) -> CloudResult<()> {
+        self.limit_cleanup(retry_request(|| self.store.delete_objects(&self.claim.bucket, keys))).await
+    }
+
+    async fn delete_claim(&self) -> CloudResult<()> {
+        self.delete_keys(std::slice::from_ref(&self.claim.key)).await
+    }
+
+    async fn delete_all_keys(&self) -> CloudResult<()> {
+        let deletions = self.file_keys.chunks(MAX_DELETION_KEY_COUNT).map(|keys| self.delete_keys(keys)).collect_vec();
+        stream::iter(deletions).buffer_unordered(CONCURRENT_DELETION_COUNT).try_collect::<()>().await?;
+        let is_owned = match self.claim_state {
+            ClaimState::Unknown => match self.limit_cleanup(retry_request(|| self.read_placeholder(&self.claim))).await
+            {
+                Err(error) if error.kind == CloudErrorKind::NotFound => false,
+                etag => etag?.is_some(),
+            },
+            _ => self.claim_state == ClaimState::Owned,
+        };
+        if is_owned { self.delete_claim().await } else { Ok(()) }
+    }
+
+    /// Makes the export readable if `publication` has succeeded, and otherwise deletes it.
+    pub async fn finish_export(self, publication: Result<()>) -> Result<()> {
+        let (url, claim) = (self.copy.url.clone(), &self.claim);
+        match publication {
+            Ok(()) if self.copy.is_one_file() => Ok(()),
+            Ok(()) => self.delete_claim().await.map_err(|cause| ClientError::CopyUnknown {
+                url,
+                cause: format!("all files are written, but readers fail until `{claim}` is deleted: {cause}"),
+            }),
+            Err(error) => Err(match self.delete_all_keys().await {
+                Ok(()) => match error {
+                    // No worker can publish a file any more, whatever the query's outcome is.
+                    _ if error.is_outcome_unknown() => self.copy.create_error(&format!("no file was kept: {error}")),
+                    _ => error,
+                },
+                Err(cause) => {
+                    let advice = if self.copy.is_one_file() { "is complete or unreadable" } else { "names its files" };
+                    let cause = format!("{error}; deleting it failed: {cause}; if `{claim}` exists, it {advice}");
+                    ClientError::CopyUnknown { url, cause }
+                }
+            }),
+        }
+    }
+}
