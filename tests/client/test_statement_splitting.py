@@ -3,9 +3,16 @@
 import subprocess
 import uuid
 
+import pexpect
 import pytest
 
 from harness.process import build_environment, get_binary_path
+
+
+@pytest.fixture
+def tables(cloud):
+    """An empty catalog for each test, since the tests change it."""
+    return cloud.with_catalog(f"catalog-{uuid.uuid4().hex}")
 
 
 @pytest.fixture
@@ -23,10 +30,8 @@ def run_script(tables, tmp_path):
 @pytest.fixture
 def table_name(connection):
     """The name of a shared table with the one row `id = 0`."""
-    name = f"events_{uuid.uuid4().hex}"
-    connection.sql(f"CREATE TABLE {name} AS SELECT 0 AS id")
-    yield name
-    connection.sql(f"DROP TABLE IF EXISTS memory.{name}")
+    connection.sql("CREATE TABLE events AS SELECT 0 AS id")
+    return "events"
 
 
 def list_ids(connection, table_name):
@@ -72,6 +77,38 @@ def test_script_that_reads_itself_fails_with_error(run_script, tmp_path):
     (tmp_path / "loop.sql").write_text(".read loop.sql\n")
     completed = run_script(".read loop.sql\n")
     assert completed.returncode == 1 and "nested scripts" in completed.stderr
+
+
+@pytest.fixture
+def terminal(tables, tmp_path):
+    environment = build_environment({**tables.variables, "HOME": str(tmp_path), "TERM": "xterm"})
+    with pexpect.spawn(str(get_binary_path()), ["shell"], env=environment, encoding="utf-8", timeout=60) as shell:
+        shell.expect_exact("coldq> ")
+        yield shell
+
+
+def run_marker_query(terminal):
+    """Returns once the shell has handled all earlier input."""
+    terminal.send("SELECT 6 * 7 AS answer;\r")
+    terminal.expect_exact("│     42 │")
+
+
+def test_terminal_runs_all_statements_that_arrive_together(connection, terminal, table_name):
+    terminal.send("".join(f"INSERT INTO {table_name}\r\t\tVALUES ({index});\r" for index in (1, 2, 3)))
+    terminal.expect_exact("wrote 1 row")
+    run_marker_query(terminal)
+    assert list_ids(connection, table_name) == [0, 1, 2, 3]
+
+
+def test_interrupt_discards_statements_that_were_typed_ahead(connection, terminal, table_name, endless_sql):
+    connection.sql("CREATE TABLE numbers AS SELECT range AS n FROM range(200000)")
+    terminal.send(f"{endless_sql};\rINSERT INTO {table_name} VALUES (1);\r")
+    terminal.expect_exact("running")
+    terminal.sendintr()
+    terminal.expect_exact("cancelled")
+    terminal.expect_exact("coldq> ")
+    run_marker_query(terminal)
+    assert list_ids(connection, table_name) == [0]
 
 
 def test_anonymous_parameter_follows_highest_number(connection):

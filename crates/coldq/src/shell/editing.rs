@@ -64,6 +64,10 @@ impl Completer for SqlHelper {
     type Candidate = String;
 
     fn complete(&self, input: &str, position: usize, _: &Context) -> rustyline::Result<(usize, Vec<String>)> {
+        // In pasted indentation, a tab would otherwise ask a question that consumes the following input.
+        if input[..position].rsplit('\n').next().is_some_and(|line| line.trim().is_empty()) {
+            return Ok((position, vec!["\t".to_owned()]));
+        }
         Ok(self.list_completions(input, position))
     }
 }

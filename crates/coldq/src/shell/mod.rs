@@ -17,7 +17,7 @@ use self::editing::{SqlHelper, find_command};
 use crate::maintenance::DEFAULT_HISTORY_LENGTH;
 use crate::output::{OutputArgs, OutputFormat};
 use crate::query::{QuerySettings, ReportArgs, run_statement};
-use crate::terminal::InterruptListener;
+use crate::terminal::{InterruptListener, is_interruption};
 use crate::text_file::{read_sql_file, read_sql_from_stdin};
 
 const MAX_HISTORY_LENGTH: usize = 10_000;
@@ -209,8 +209,9 @@ impl Shell {
         let config = Config::builder()
             .behavior(Behavior::PreferTerm)
             .completion_type(CompletionType::List)
-            .max_history_size(MAX_HISTORY_LENGTH)?;
-        let mut editor = Editor::<SqlHelper, DefaultHistory>::with_config(config.build())?;
+            .max_history_size(MAX_HISTORY_LENGTH)?
+            .build();
+        let mut editor = Editor::<SqlHelper, DefaultHistory>::with_config(config.clone())?;
         let catalog_tables = self.list_columns().await?;
         let history_path = std::env::home_dir().unwrap_or_default().join(".coldq_history");
         // The shell works without a history file, which is missing at first and may be read-only.
@@ -232,7 +233,15 @@ impl Shell {
             match self.run_script(&input).await {
                 Ok(ControlFlow::Break(())) => return Ok(()),
                 Ok(ControlFlow::Continue(())) => {}
-                Err(error) => eprintln!("error: {error:#}"),
+                Err(error) => {
+                    eprintln!("error: {error:#}");
+                    // Ctrl-C empties the terminal's input queue. A new editor also lacks what was read ahead from it.
+                    if is_interruption(&error) {
+                        let history = std::mem::take(editor.history_mut());
+                        drop(editor);
+                        editor = Editor::with_history(config.clone(), history)?;
+                    }
+                }
             }
         }
     }
