@@ -14,7 +14,7 @@ use coldq_encoding::{
 use coldq_protocol::QueryId;
 use coldq_runtime::RuntimeError;
 use coldq_scan::{ParquetTable, open_tables};
-use coldq_sql::{FileSource, References, SharedDefinitions, Tables};
+use coldq_sql::{Dependencies, FileSource, References, SharedDefinitions, Tables, TextScope};
 use futures::future::try_join_all;
 use itertools::Itertools;
 
@@ -115,37 +115,47 @@ impl Connection {
         version: Option<&DatasetVersion>,
         uploads: &mut Uploads,
     ) -> Result<Snapshot> {
-        let references = References::from_sql(sql)?;
+        let scope = TextScope::new(sql, &options.sql.session)?;
         let load_version = async {
             match version {
                 Some(version) => Ok(version.clone()),
                 None => Ok(self.get_catalog().load_version(options.dataset_version).await?),
             }
         };
-        let open_referenced_tables = async |references: &References| {
-            tokio::try_join!(self.open_file_tables(references), self.open_result_tables(&references.table_names))
+        let open_referenced_tables = async |references: &References, uploads: &mut Uploads| {
+            let is_referenced =
+                |table: &&LocalTable| references.temporary_names.contains(&table.name.to_ascii_lowercase());
+            let local_tables = options.local_tables.iter().filter(is_referenced).cloned().collect();
+            tokio::try_join!(
+                self.open_file_tables(references),
+                self.open_result_tables(&references.table_names),
+                self.upload_tables(local_tables, uploads),
+            )
         };
-        let local_tables = options.local_tables.iter();
-        let local_tables =
-            local_tables.filter(|table| references.table_names.contains(&table.name.to_lowercase())).cloned().collect();
-        let (version, (mut file_tables, mut result_tables), local_tables) = tokio::try_join!(
-            load_version,
-            open_referenced_tables(&references),
-            self.upload_tables(local_tables, uploads),
-        )?;
-        let view_names = version.views.keys().cloned().collect();
-        let (statements, shared_references) =
+        // What the text reaches without the shared definitions is opened while they load.
+        let early_references = scope.find_dependencies(&BTreeMap::new())?.references;
+        let (version, (mut file_tables, mut result_tables, mut local_tables)) =
+            tokio::try_join!(load_version, open_referenced_tables(&early_references, uploads))?;
+        let Dependencies { mut references, relation_statements, .. } = scope.find_dependencies(&version.macros)?;
+        let (statements, mut shared_references) =
             references.select_definitions(version.views.clone(), version.macros.clone())?;
-        let (shared_file_tables, shared_result_tables) = open_referenced_tables(&shared_references).await?;
-        file_tables.extend(shared_file_tables);
-        result_tables.extend(shared_result_tables);
+        shared_references.temporary_names.clear();
+        references.add_references(shared_references);
+        let late_tables =
+            open_referenced_tables(&references.clone().subtract_tables(&early_references), uploads).await?;
+        file_tables.extend(late_tables.0);
+        result_tables.extend(late_tables.1);
+        local_tables.extend(late_tables.2);
         let (mut tables, mut original_schemas) = (open_tables(&self.cloud.store, &version), BTreeMap::new());
         tables.extend(file_tables.into_iter().map(|(url, table)| (url, table as _)));
-        for references in [&references, &shared_references] {
-            let footer_tables = self.upload_tables(self.read_footer_tables(references).await?, uploads).await?;
-            tables.extend(footer_tables.into_iter().map(|table| (table.name, table.files as _)));
-        }
-        let mut shared = SharedDefinitions { statements, view_names, tables: tables.clone() };
+        let footer_tables = self.upload_tables(self.read_footer_tables(&references).await?, uploads).await?;
+        tables.extend(footer_tables.into_iter().map(|table| (table.name, table.files as _)));
+        let mut shared = SharedDefinitions {
+            statements,
+            view_names: version.views.keys().cloned().collect(),
+            tables: tables.clone(),
+            session_relation_statements: relation_statements,
+        };
         shared.tables.extend(result_tables.iter().map(|table| (table.name.clone(), table.files.clone() as _)));
         let input_query_ids = result_tables.iter().filter_map(|table| parse_result_name(&table.name)).collect();
         for table in result_tables.into_iter().chain(local_tables) {

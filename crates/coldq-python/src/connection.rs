@@ -13,6 +13,7 @@ use pyo3::prelude::*;
 
 use crate::arrow_stream::ArrowStream;
 use crate::blocking::BlockingRuntime;
+use crate::process_local::ProcessLocal;
 use crate::result::SavedResult;
 use crate::{convert_error, create_error};
 
@@ -39,6 +40,11 @@ fn import_parameter(column: &Bound<PyAny>) -> PyResult<ScalarValue> {
     let column = batches.first().and_then(|batch| batch.columns().first());
     ScalarValue::try_from_array(column.ok_or_else(|| create_error("a parameter has no value"))?, 0)
         .map_err(convert_error)
+}
+
+fn import_table(name: &str, table: &Bound<PyAny>) -> PyResult<LocalTable> {
+    let ArrowStream { schema, batches } = ArrowStream::import_stream(table)?;
+    Ok(LocalTable { name: name.to_ascii_lowercase(), schema, batches })
 }
 
 fn parse_query_id(text: &str) -> PyResult<QueryId> {
@@ -83,8 +89,10 @@ impl Statement {
             options.sql.named_parameters.insert(name, import_parameter(&column)?);
         }
         for (name, table) in tables {
-            let ArrowStream { schema, batches } = ArrowStream::import_stream(&table)?;
-            options.local_tables.push(LocalTable { name, schema, batches });
+            if options.local_tables.iter().any(|other| other.name.eq_ignore_ascii_case(&name)) {
+                return Err(PyValueError::new_err(format!("tables has the name `{name}` twice, in different cases")));
+            }
+            options.local_tables.push(import_table(&name, &table)?);
         }
         Ok(Self { sql, options })
     }
@@ -100,8 +108,8 @@ pub struct Change {
 
 #[pyclass(frozen)]
 pub struct Connection {
-    session: Session,
-    runtime: BlockingRuntime,
+    session: ProcessLocal<Session>,
+    runtime: ProcessLocal<BlockingRuntime>,
 }
 
 #[pymethods]
@@ -110,7 +118,14 @@ impl Connection {
     #[new]
     fn new(variables: HashMap<String, String>) -> PyResult<Self> {
         let client = coldq_client::Connection::from_variables(&|name| variables.get(name).cloned());
-        Ok(Self { session: Session::new(client.map_err(convert_error)?), runtime: BlockingRuntime::new()? })
+        let session = Session::new(client.map_err(convert_error)?).with_local_table_precedence();
+        Ok(Self { session: ProcessLocal::new(session), runtime: ProcessLocal::new(BlockingRuntime::new()?) })
+    }
+
+    /// `table` is an Arrow stream whose buffers belong to no Python object, so that dropping them needs no GIL.
+    fn register_table(&self, name: &str, table: Bound<PyAny>) -> PyResult<()> {
+        self.session.register_table(import_table(name, &table)?);
+        Ok(())
     }
 
     /// Returns the text of an `EXPLAIN`, the result of a query that ran, and the change of any other statement.

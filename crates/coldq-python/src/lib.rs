@@ -3,6 +3,7 @@
 mod arrow_stream;
 mod blocking;
 mod connection;
+mod process_local;
 mod result;
 
 use coldq_client::{ClientError, FailureKind};

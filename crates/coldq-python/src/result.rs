@@ -9,17 +9,18 @@ use pyo3::prelude::*;
 
 use crate::arrow_stream::ArrowStream;
 use crate::blocking::BlockingRuntime;
+use crate::process_local::ProcessLocal;
 use crate::{convert_error, create_error};
 
 #[pyclass(frozen)]
 pub struct SavedResult {
-    result: QueryResult,
-    runtime: BlockingRuntime,
+    result: ProcessLocal<QueryResult>,
+    runtime: ProcessLocal<BlockingRuntime>,
 }
 
 impl SavedResult {
     pub fn new(result: QueryResult, runtime: &BlockingRuntime) -> Self {
-        Self { result, runtime: runtime.clone() }
+        Self { result: ProcessLocal::new(result), runtime: ProcessLocal::new(runtime.clone()) }
     }
 }
 
@@ -46,8 +47,8 @@ impl SavedResult {
         let (schema, batches) = self.result.read_batches().map_err(convert_error)?;
         Ok(BatchReader {
             schema: get_portable_schema(&schema),
-            batches: Mutex::new(batches),
-            runtime: self.runtime.clone(),
+            batches: ProcessLocal::new(Mutex::new(batches)),
+            runtime: ProcessLocal::new(self.runtime.clone()),
         })
     }
 }
@@ -56,8 +57,8 @@ impl SavedResult {
 pub struct BatchReader {
     schema: SchemaRef,
     /// The mutex only makes the class `Sync`, as Python requires.
-    batches: Mutex<ResultStream>,
-    runtime: BlockingRuntime,
+    batches: ProcessLocal<Mutex<ResultStream>>,
+    runtime: ProcessLocal<BlockingRuntime>,
 }
 
 #[pymethods]

@@ -7,6 +7,7 @@ use datafusion::common::{Result, not_impl_err, plan_err};
 use datafusion::sql::sqlparser::ast::{self, MacroDefinition, Set, Statement};
 
 use crate::parser::{VARIABLE_MARKER, parse_statements};
+use crate::table_name::TableName;
 
 /// DuckDB's settings that change no result. They have no meaning here, and are accepted so that scripts run unchanged.
 const RESOURCE_SETTINGS: &[&str] =
@@ -56,7 +57,44 @@ pub(crate) struct TemporaryTable {
     pub query: ast::Query,
 }
 
-/// Names are in lowercase.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum DefinitionKind {
+    TimeZone,
+    Variable,
+    Macro,
+    Table,
+    View,
+}
+
+impl DefinitionKind {
+    pub fn is_relation(self) -> bool {
+        matches!(self, Self::Table | Self::View)
+    }
+}
+
+/// Returns what `statement` defines, with its name in ASCII lowercase.
+pub(crate) fn classify_definition(statement: &Statement) -> Option<(DefinitionKind, String)> {
+    Some(match statement {
+        Statement::Set(Set::SetTimeZone { .. }) => (DefinitionKind::TimeZone, String::new()),
+        Statement::Set(Set::SingleAssignment { variable, .. }) => match get_name(variable) {
+            name if variable.0.first()?.as_ident()?.value == VARIABLE_MARKER => (DefinitionKind::Variable, name),
+            name if name == "timezone" => (DefinitionKind::TimeZone, String::new()),
+            _ => return None,
+        },
+        Statement::CreateMacro { name, .. } => (DefinitionKind::Macro, get_name(name)),
+        Statement::CreateView(view) => (DefinitionKind::View, get_relation_name(&view.name)),
+        Statement::CreateTable(table) => (DefinitionKind::Table, get_relation_name(&table.name)),
+        _ => return None,
+    })
+}
+
+/// Checks a `SET`, `INSTALL` or `LOAD` statement, and returns the time zone that it sets.
+pub fn parse_setting(sql: &str) -> Result<Option<&'static str>> {
+    let mut definitions = Definitions::default();
+    definitions.add_sql(sql).map(|()| definitions.time_zone)
+}
+
+/// Names are in ASCII lowercase.
 #[derive(Debug, Default)]
 pub(crate) struct Definitions {
     pub time_zone: Option<&'static str>,
@@ -66,6 +104,8 @@ pub(crate) struct Definitions {
     pub tables: Vec<TemporaryTable>,
     /// The catalog's views and macros that the text can reach, with the text's variables.
     pub shared: Option<Box<Self>>,
+    /// True for the definitions in `shared`.
+    pub is_shared: bool,
 }
 
 impl Definitions {
@@ -120,15 +160,25 @@ impl Definitions {
         }
     }
 
+    fn add_sql(&mut self, sql: &str) -> Result<()> {
+        parse_statements(sql)?.into_iter().try_for_each(|statement| self.add_statement(statement))
+    }
+
+    /// Call it after the text's statements. A session's tables and variables are evaluated, so no setting changes them.
+    pub fn add_session_statements<'s>(&mut self, statements: impl IntoIterator<Item = &'s String>) -> Result<()> {
+        let text_tables = std::mem::take(&mut self.tables);
+        statements.into_iter().try_for_each(|sql| self.add_sql(sql))?;
+        self.tables.extend(text_tables);
+        Ok(())
+    }
+
     /// Call it last: the text's own macros hide the catalog's.
     pub fn add_shared_statements(&mut self, statements: &[String]) -> Result<()> {
         if statements.is_empty() {
             return Ok(());
         }
-        let mut shared = Self { variables: self.variables.clone(), ..Self::default() };
-        for sql in statements {
-            parse_statements(sql)?.into_iter().try_for_each(|statement| shared.add_statement(statement))?;
-        }
+        let mut shared = Self { variables: self.variables.clone(), is_shared: true, ..Self::default() };
+        statements.iter().try_for_each(|sql| shared.add_sql(sql))?;
         self.macros = shared.macros.clone().into_iter().chain(std::mem::take(&mut self.macros)).collect();
         self.table_macros =
             shared.table_macros.clone().into_iter().chain(std::mem::take(&mut self.table_macros)).collect();
@@ -145,7 +195,7 @@ impl Definitions {
     }
 
     fn add_table(&mut self, name: &ast::ObjectName, columns: Vec<ast::ViewColumnDef>, query: ast::Query) -> Result<()> {
-        let name = ast::Ident::new(get_name(name));
+        let name = ast::Ident::new(get_relation_name(name));
         if self.tables.iter().any(|table| table.alias.name == name) {
             return plan_err!("`{name}` is defined twice");
         }
@@ -157,8 +207,14 @@ impl Definitions {
     }
 }
 
-fn get_name(path: &ast::ObjectName) -> String {
-    path.0.last().and_then(|part| part.as_ident()).map(|name| name.value.to_lowercase()).unwrap_or_default()
+fn get_relation_name(path: &ast::ObjectName) -> String {
+    let TableName { temporary_name, shared_name, .. } = TableName::from_path(path);
+    temporary_name.unwrap_or(shared_name).to_ascii_lowercase()
+}
+
+/// Returns the last part in ASCII lowercase.
+pub(crate) fn get_name(path: &ast::ObjectName) -> String {
+    path.0.last().and_then(|part| part.as_ident()).map(|name| name.value.to_ascii_lowercase()).unwrap_or_default()
 }
 
 fn insert_once<T>(definitions: &mut BTreeMap<String, T>, name: String, definition: T) -> Result<()> {

@@ -9,13 +9,17 @@ mod file_tables;
 mod overloads;
 mod parser;
 mod references;
+mod session;
 mod statement;
 mod table_name;
 
+pub use definitions::parse_setting;
 pub use file_tables::{FileSource, FooterView};
 pub use parser::{LocatedToken, number_parameters, scan_tokens};
 pub use references::References;
+pub use session::{Dependencies, SessionDefinitions, TextScope};
 pub use statement::{
-    InsertColumns, InsertTarget, PlannedQuery, PlannedStatement, SharedDefinitions, SqlOptions, Tables, plan_sql,
+    InsertColumns, InsertTarget, PlannedQuery, PlannedStatement, SharedDefinitions, SqlOptions, Tables,
+    check_parameter_count, plan_sql,
 };
 pub use table_name::TableName;

@@ -13,12 +13,13 @@ use datafusion::sql::sqlparser::ast::{DescribeAlias, Statement};
 use crate::binder::{Binder, BoundQuery};
 use crate::definitions::Definitions;
 use crate::overloads::Resolver;
-use crate::parser::{count_positional_parameters, parse_statements};
+use crate::parser::{list_positional_parameters, parse_statements};
+use crate::session::SessionDefinitions;
 
 /// The tables that a statement may read, by name. Names match without regard to case.
 pub type Tables = BTreeMap<String, Arc<dyn TableProvider>>;
 
-/// The catalog's views and macros.
+/// The catalog's views and macros, and what depends on them.
 #[derive(Debug, Clone, Default)]
 pub struct SharedDefinitions {
     /// The result of [`crate::References::select_definitions`].
@@ -27,6 +28,8 @@ pub struct SharedDefinitions {
     pub view_names: Vec<String>,
     /// The tables that the views may read.
     pub tables: Tables,
+    /// [`crate::Dependencies::relation_statements`], which a shared macro can add to.
+    pub session_relation_statements: Vec<String>,
 }
 
 /// Which columns of a table get those of a query.
@@ -58,6 +61,9 @@ pub struct SqlOptions {
     /// The original schemas of tables whose files hold each interval as a struct of months, days and nanoseconds.
     pub original_schemas: BTreeMap<String, SchemaRef>,
     pub shared: SharedDefinitions,
+    pub session: SessionDefinitions,
+    /// True if other statements of the text use some of `positional_parameters`.
+    pub allows_unused_parameters: bool,
     /// Set if the result must have the columns of a table.
     pub insert_target: Option<InsertTarget>,
 }
@@ -72,6 +78,8 @@ impl Default for SqlOptions {
             now_microseconds: None,
             original_schemas: BTreeMap::new(),
             shared: SharedDefinitions::default(),
+            session: SessionDefinitions::default(),
+            allows_unused_parameters: false,
             insert_target: None,
         }
     }
@@ -104,9 +112,14 @@ pub struct PlannedQuery {
 pub fn plan_sql(sql: &str, tables: &Tables, options: &SqlOptions) -> Result<PlannedStatement> {
     let mut statements = parse_statements(sql)?;
     let statement = statements.pop().ok_or_else(|| plan_datafusion_err!("the SQL text has no statement"))?;
-    check_parameter_count(sql, options.positional_parameters.len())?;
+    if !options.allows_unused_parameters {
+        check_parameter_count(sql, options.positional_parameters.len())?;
+    }
     let mut definitions = Definitions::default();
     statements.into_iter().try_for_each(|statement| definitions.add_statement(statement))?;
+    let SessionDefinitions { variables, macros, .. } = &options.session;
+    let session_statements = variables.values().chain(macros.values());
+    definitions.add_session_statements(session_statements.chain(&options.shared.session_relation_statements))?;
     definitions.add_shared_statements(&options.shared.statements)?;
     let time_zone = definitions.time_zone.unwrap_or(Zone::parse(&options.time_zone)?.get_name());
     let now_microseconds = options.now_microseconds.unwrap_or_else(|| chrono::Utc::now().timestamp_micros());
@@ -130,14 +143,15 @@ pub fn plan_sql(sql: &str, tables: &Tables, options: &SqlOptions) -> Result<Plan
 }
 
 /// Ignoring a surplus value would make `symbol IN (?)` with two symbols match only the first.
-fn check_parameter_count(sql: &str, value_count: usize) -> Result<()> {
-    let parameter_count = if value_count == 0 { 0 } else { count_positional_parameters(sql)? };
-    if value_count > parameter_count {
-        return plan_err!(
-            "the statement has {parameter_count} positional parameters, but {value_count} values were given"
-        );
+pub fn check_parameter_count(sql: &str, value_count: usize) -> Result<()> {
+    let numbers = if value_count == 0 { Default::default() } else { list_positional_parameters(sql)? };
+    match (1..=value_count).find(|number| !numbers.contains(number)) {
+        Some(number) => plan_err!(
+            "the statement has {} positional parameters, but {value_count} values were given; ${number} is unused",
+            numbers.len()
+        ),
+        None => Ok(()),
     }
-    Ok(())
 }
 
 fn bind_statement(statement: &Statement, binder: Binder) -> Result<BoundQuery> {

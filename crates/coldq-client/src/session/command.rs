@@ -9,8 +9,7 @@ use itertools::Itertools;
 use super::text::{quote_name, tokenize_sql};
 use crate::{ClientError, Result};
 
-/// In the order in which temporary definitions precede a statement.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ObjectKind {
     Variable,
     Macro,

@@ -5,9 +5,11 @@ mod shared;
 mod temporary;
 pub(crate) mod text;
 
-use std::collections::HashSet;
+use std::borrow::Cow;
+use std::collections::VecDeque;
 
 use coldq_functions::types::format_type;
+use coldq_sql::{References, TextScope, check_parameter_count, number_parameters, parse_setting};
 use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use futures::TryStreamExt;
@@ -15,9 +17,14 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 
 use self::command::{Command, ConflictAction, Definition, ObjectKind};
-use self::temporary::TemporaryDefinitions;
-use self::text::{list_names, quote_name, split_statements, tokenize_sql};
-use crate::{Change, ClientError, Connection, PreparedStatement, QueryOptions, QueryWatcher, Result, StatementOutput};
+use self::temporary::{TemporaryDefinitions, TemporaryObject};
+use self::text::{quote_name, split_statements, tokenize_sql};
+use crate::{
+    Change, ClientError, Connection, LocalTable, PreparedStatement, QueryOptions, QueryWatcher, Result, StatementOutput,
+};
+
+/// The statements of a text that have not run yet, each with its text.
+type Commands<'a> = VecDeque<(&'a str, Command)>;
 
 pub struct Session {
     connection: Connection,
@@ -26,6 +33,8 @@ pub struct Session {
     time_zone: Mutex<Option<String>>,
     /// True if the session ends with its first text, so that keeping a temporary definition would have no effect.
     has_one_text: bool,
+    /// True if the options' local tables hide the temporary relations of earlier texts.
+    has_local_table_precedence: bool,
 }
 
 /// What a statement needs to run its queries.
@@ -39,36 +48,43 @@ pub(crate) struct StatementContext<'a> {
 }
 
 impl StatementContext<'_> {
+    /// The session's definitions are in `options`.
     pub fn prepend_definitions(&self, query: &str) -> String {
-        self.definitions.prepend_to_statement(&self.local_statements.iter().chain([&query]).join(";"))
+        self.local_statements.iter().chain([&query]).join(";")
+    }
+
+    /// Keeps `options` in agreement with `definitions`.
+    fn edit_definitions(&mut self, edit: impl FnOnce(&mut TemporaryDefinitions)) {
+        edit(&mut self.definitions);
+        self.options.sql.named_parameters.extend(self.definitions.iterate_parameters());
+        self.options.sql.session = self.definitions.collect_statements();
+        self.options.local_tables = self.definitions.list_local_tables();
     }
 
     pub fn has_temporary_relation(&self, name: &str) -> bool {
         let is_defined = |statement: &&str| matches!(Command::parse_statement(statement), Ok(Command::Create(definition)) if definition.has_name(ObjectKind::Table, name));
-        self.definitions.find_index(ObjectKind::Table, name).is_some()
-            || self.local_statements.iter().any(is_defined)
-            || self.options.local_tables.iter().any(|table| table.name.eq_ignore_ascii_case(name))
+        self.definitions.find_object(ObjectKind::Table, name).is_some() || self.local_statements.iter().any(is_defined)
     }
 
-    /// Returns the index from which `commands` can be evaluated together with the query that follows them. That needs
-    /// each to be a setting, or to define a name that nothing before it has or reads.
-    fn find_first_local_statement(&self, commands: &[(&str, Command)]) -> usize {
-        let (mut earlier_names, mut first_index) = (HashSet::new(), 0);
-        for (index, (statement, command)) in commands.iter().enumerate() {
-            let reuses_name = matches!(command, Command::Create(Definition { kind, name, .. })
-                if earlier_names.contains(&name.to_lowercase()) || self.definitions.find_index(*kind, name).is_some());
-            if reuses_name || !command.can_precede_query() {
-                first_index = index + 1;
-            }
-            earlier_names.extend(list_names(statement));
-        }
-        first_index
+    /// Returns true if the last of `commands` has a query with which the others can be planned, instead of running first.
+    async fn can_inline_definitions(&self, commands: &Commands<'_>, is_estimate: bool) -> Result<bool> {
+        let leading_commands = || commands.range(..commands.len() - 1);
+        let query = commands.back().and_then(|(statement, command)| command.get_query(statement));
+        let Some(query) = query.filter(|_| leading_commands().all(|(_, command)| command.can_precede_query())) else {
+            return Ok(false);
+        };
+        let sql = leading_commands().map(|(statement, _)| *statement).chain([query]).join(";");
+        let scope = TextScope::new(&sql, &self.options.sql.session)?;
+        let version = match scope.depends_on_catalog() {
+            true => self.connection.get_catalog().load_version(self.options.dataset_version).await?,
+            false => Default::default(),
+        };
+        Ok(scope.can_inline_definitions(&version.views, &version.macros, is_estimate)?)
     }
 
     /// Computes the value now, since later statements may change what its expression reads.
     async fn evaluate_variable(&mut self, variable: &mut Definition) -> Result<()> {
-        let tokens = tokenize_sql(&variable.sql)?.into_iter().map(|located| located.token).collect_vec();
-        if !matches!(tokens[..], [Token::Number(..) | Token::SingleQuotedString(_)]) {
+        if variable.needs_query() {
             let result =
                 self.prepare_query(&format!("SELECT ({}\n)", variable.sql)).await?.run_query(self.watcher).await?;
             let batch = result.read_batches()?.1.try_next().await?.expect("the query has one row");
@@ -80,7 +96,6 @@ impl StatementContext<'_> {
             } else {
                 format!("${name}")
             };
-            self.options.sql.named_parameters.insert(name.clone(), value.clone());
             variable.parameter = Some((name, value));
         }
         variable.sql = format!("SET VARIABLE {} = {}", quote_name(&variable.name), variable.sql);
@@ -128,6 +143,15 @@ impl Definition {
         }
     }
 
+    /// Returns true for a table, and for a variable that is not a literal.
+    fn needs_query(&self) -> bool {
+        let is_literal = || {
+            let tokens = tokenize_sql(&self.sql).into_iter().flatten().map(|located| located.token).collect_vec();
+            matches!(tokens[..], [Token::Number(..) | Token::SingleQuotedString(_)])
+        };
+        self.kind == ObjectKind::Table || (self.kind == ObjectKind::Variable && !is_literal())
+    }
+
     /// The values would be missing when a later statement evaluates the definition.
     fn refuse_parameters(&self) -> Result<()> {
         if tokenize_sql(&self.sql)?.iter().any(|located| matches!(located.token, Token::Placeholder(_))) {
@@ -145,7 +169,19 @@ impl Definition {
     }
 }
 
-fn parse_text(sql: &str) -> Result<Vec<(&str, Command)>> {
+/// Lets each statement of `sql` keep the numbers of its positional parameters if it runs alone.
+fn number_text_parameters<'a>(sql: &'a str, options: &mut QueryOptions) -> Result<Cow<'a, str>> {
+    let value_count = options.sql.positional_parameters.len();
+    if value_count == 0 || split_statements(sql).len() < 2 {
+        return Ok(sql.into());
+    }
+    check_parameter_count(sql, value_count)?;
+    options.sql.allows_unused_parameters = true;
+    Ok(number_parameters(sql).into())
+}
+
+/// Returns at least one statement.
+fn parse_text(sql: &str) -> Result<Commands<'_>> {
     let statements = split_statements(sql.trim_start_matches('\u{feff}'));
     if statements.is_empty() {
         return Err(ClientError::Planning("the SQL text has no statement".into()));
@@ -155,12 +191,28 @@ fn parse_text(sql: &str) -> Result<Vec<(&str, Command)>> {
 
 impl Session {
     pub fn new(connection: Connection) -> Self {
-        Self { connection, definitions: Mutex::default(), time_zone: Mutex::default(), has_one_text: false }
+        Self {
+            connection,
+            definitions: Mutex::default(),
+            time_zone: Mutex::default(),
+            has_one_text: false,
+            has_local_table_precedence: false,
+        }
     }
 
     /// In such a session, a `CREATE MACRO` that no query follows is persistent.
     pub fn for_one_text(connection: Connection) -> Self {
         Self { has_one_text: true, ..Self::new(connection) }
+    }
+
+    /// For a client that passes local tables with single calls. They then hide the temporary relations of earlier calls.
+    pub fn with_local_table_precedence(self) -> Self {
+        Self { has_local_table_precedence: true, ..self }
+    }
+
+    /// Later statements read `table` until it is dropped or replaced. It replaces any temporary relation of its name.
+    pub fn register_table(&self, table: LocalTable) {
+        self.definitions.lock().register_table(table);
     }
 
     pub fn get_connection(&self) -> &Connection {
@@ -179,86 +231,154 @@ impl Session {
         *self.time_zone.lock() = None;
     }
 
-    fn create_context<'a>(&'a self, options: &QueryOptions, watcher: &'a QueryWatcher) -> StatementContext<'a> {
-        let (mut options, definitions) = (options.clone(), self.definitions.lock().clone());
-        options.sql.named_parameters.extend(definitions.iterate_parameters());
+    fn create_context<'a>(&'a self, mut options: QueryOptions, watcher: &'a QueryWatcher) -> StatementContext<'a> {
         if let Some(time_zone) = self.time_zone.lock().clone().filter(|_| !options.has_own_time_zone) {
             options.sql.time_zone = time_zone;
         }
-        StatementContext { connection: &self.connection, options, watcher, definitions, local_statements: Vec::new() }
+        let (tables, definitions) = (std::mem::take(&mut options.local_tables), self.definitions.lock().clone());
+        let mut context = StatementContext {
+            connection: &self.connection,
+            options,
+            watcher,
+            definitions,
+            local_statements: Vec::new(),
+        };
+        context.edit_definitions(|definitions| definitions.pass_tables(tables, self.has_local_table_precedence));
+        context
     }
 
     /// Plans the only query of `sql`, to estimate or detach it. Of a statement that writes, only the query is planned.
+    ///
+    /// Unless `options.is_detached`, nothing is launched.
     pub async fn prepare_text(
         &self,
         sql: &str,
         options: &QueryOptions,
         watcher: &QueryWatcher,
     ) -> Result<PreparedStatement> {
-        let mut commands = parse_text(sql)?;
-        let (statement, command) = commands.pop().expect("the text has a statement");
-        let is_supported = commands.iter().all(|(_, command)| command.can_precede_query())
-            && (!options.is_detached || matches!(command, Command::Query));
-        let Some(query) = command.get_query(statement).filter(|_| is_supported) else {
+        let (is_detached, mut options) = (options.is_detached, QueryOptions { is_detached: false, ..options.clone() });
+        let sql = number_text_parameters(sql, &mut options)?;
+        let commands = parse_text(&sql)?;
+        let (statement, command) = &commands[commands.len() - 1];
+        let is_supported = commands.iter().rev().skip(1).all(|(_, command)| command.can_precede_query())
+            && (!is_detached || matches!(command, Command::Query));
+        let Some(query) = command.get_query(statement).filter(|_| is_supported).map(str::to_owned) else {
             let message = "only one query, after any temporary definitions, can be estimated or detached";
             return Err(ClientError::Planning(message.into()));
         };
-        let local_statements = commands.into_iter().map(|(statement, _)| statement).collect();
-        StatementContext { local_statements, ..self.create_context(options, watcher) }.prepare_query(query).await
+        let mut context = self.create_context(options, watcher);
+        self.run_leading_statements(&mut context, commands, !is_detached).await?;
+        context.options.is_detached = is_detached;
+        context.prepare_query(&query).await
     }
 
     /// Runs the statements in order up to the first error, and returns the last one's output. Only that may be a query.
     pub async fn run_text(&self, sql: &str, options: &QueryOptions, watcher: &QueryWatcher) -> Result<StatementOutput> {
-        let commands = parse_text(sql)?;
-        let query_indices =
-            commands.iter().positions(|(text, command)| command.get_query(text).is_some()).collect_vec();
+        let mut options = options.clone();
+        let sql = number_text_parameters(sql, &mut options)?;
+        let commands = parse_text(&sql)?;
+        let query_count = commands.iter().filter_map(|(text, command)| command.get_query(text)).count();
         if commands.iter().rev().skip(1).any(|(_, command)| matches!(command, Command::Query)) {
             let message = "the SQL text has several queries; `coldq shell < FILE` runs a script";
             return Err(ClientError::Planning(message.into()));
-        } else if query_indices.len() > 1 && !options.sql.positional_parameters.is_empty() {
+        } else if query_count > 1 && !options.sql.positional_parameters.is_empty() {
             return Err(ClientError::Planning(
                 "a text with several writes or queries takes only named parameters".into(),
             ));
         }
-        let (mut context, mut last_change) = (self.create_context(options, watcher), Change::default());
-        let first_local_index = context.find_first_local_statement(&commands[..commands.len() - 1]);
-        for (index, (statement, command)) in commands.into_iter().enumerate() {
-            let outlasts_text = query_indices.last() <= Some(&index);
-            if !outlasts_text && index >= first_local_index {
-                context.local_statements.push(statement);
-                continue;
+        let mut context = self.create_context(options, watcher);
+        let (statement, command) = self.run_leading_statements(&mut context, commands, false).await?;
+        self.run_command(&mut context, statement, command, true).await
+    }
+
+    /// Returns the last of `commands`. Each other one has run, or is in `context.local_statements`.
+    async fn run_leading_statements<'a>(
+        &self,
+        context: &mut StatementContext<'a>,
+        mut commands: Commands<'a>,
+        is_estimate: bool,
+    ) -> Result<(&'a str, Command)> {
+        while commands.len() > 1 && !context.can_inline_definitions(&commands, is_estimate).await? {
+            let (statement, command) = commands.pop_front().expect("the length is checked");
+            if let Command::Create(definition @ Definition { kind, name, .. }) = &command
+                && is_estimate
+                && definition.needs_query()
+            {
+                return Err(ClientError::Planning(format!(
+                    "the text cannot be estimated, because the temporary {kind} `{name}` must be evaluated before its query"
+                )));
             }
-            last_change = match command {
-                Command::Query => return context.prepare_query(statement).await?.run_statement(watcher).await,
-                Command::Setting => {
-                    // The SQL front end accepts a setting only before a query.
-                    context.options.sql.time_zone =
-                        context.prepare_query(&format!("{statement}\n;SELECT 1")).await?.time_zone;
-                    if outlasts_text {
-                        *self.time_zone.lock() = Some(context.options.sql.time_zone.clone());
-                    }
-                    Change::default()
-                }
-                Command::Create(definition) => self.create_object(&mut context, definition, outlasts_text).await?,
-                Command::Drop { kind, name, may_be_missing } => match &name.temporary_name {
-                    Some(name) if context.definitions.remove_definition(kind, name) => {
-                        self.definitions.lock().remove_definition(kind, name);
-                        Change::new(format!("dropped temporary {kind} `{name}`"))
-                    }
-                    _ => context.drop_shared_object(kind, &name.shared_name, may_be_missing).await?,
-                },
-                Command::Insert(name, insert) => {
-                    if let Some(name) = name.temporary_name.filter(|name| context.has_temporary_relation(name)) {
-                        return Err(ClientError::Planning(format!(
-                            "cannot insert into the temporary or local table `{name}`; use CREATE OR REPLACE TEMP TABLE"
-                        )));
-                    }
-                    context.insert_rows(insert).await?
-                }
-                Command::CopyTo(copy) => context.copy_rows(copy).await?,
-            };
+            let outlasts_text = commands.iter().all(|(text, command)| command.get_query(text).is_none());
+            self.run_command(context, statement, command, outlasts_text).await?;
         }
-        Ok(StatementOutput::Change(last_change))
+        let last_command = commands.pop_back().expect("the text has a statement");
+        context.local_statements = commands.into_iter().map(|(statement, _)| statement).collect();
+        Ok(last_command)
+    }
+
+    /// `outlasts_text` is false if a query follows in the text, to which a setting or a temporary definition is limited.
+    async fn run_command(
+        &self,
+        context: &mut StatementContext<'_>,
+        statement: &str,
+        command: Command,
+        outlasts_text: bool,
+    ) -> Result<StatementOutput> {
+        let change = match command {
+            Command::Query => return context.prepare_query(statement).await?.run_statement(context.watcher).await,
+            Command::Setting => {
+                if let Some(time_zone) = parse_setting(statement)? {
+                    context.options.sql.time_zone = time_zone.to_owned();
+                    if outlasts_text {
+                        *self.time_zone.lock() = Some(time_zone.to_owned());
+                    }
+                }
+                Change::default()
+            }
+            Command::Create(definition) => self.create_object(context, definition, outlasts_text).await?,
+            Command::Drop { kind, name, may_be_missing } => {
+                let find_object = |name: String| Some((context.definitions.find_object(kind, &name)?, name));
+                match name.temporary_name.and_then(find_object) {
+                    Some((object, name)) => self.drop_temporary_object(context, object, kind, &name)?,
+                    None => context.drop_shared_object(kind, &name.shared_name, may_be_missing).await?,
+                }
+            }
+            Command::Insert(name, insert) => {
+                if let Some(name) = name.temporary_name.filter(|name| context.has_temporary_relation(name)) {
+                    return Err(ClientError::Planning(format!(
+                        "cannot insert into the temporary or local table `{name}`; use CREATE OR REPLACE TEMP TABLE"
+                    )));
+                }
+                context.insert_rows(insert).await?
+            }
+            Command::CopyTo(copy) => context.copy_rows(copy).await?,
+        };
+        Ok(StatementOutput::Change(change))
+    }
+
+    fn drop_temporary_object(
+        &self,
+        context: &mut StatementContext<'_>,
+        object: TemporaryObject,
+        kind: ObjectKind,
+        name: &str,
+    ) -> Result<Change> {
+        let remove_object = |definitions: &mut TemporaryDefinitions| match object {
+            TemporaryObject::Registered => definitions.remove_registered_table(name),
+            _ => definitions.remove_definition(kind, name),
+        };
+        let cause = match object {
+            TemporaryObject::Defined(actual_kind) if actual_kind != kind => format!("a temporary {actual_kind}"),
+            TemporaryObject::Passed => "a local table that this statement was given".to_owned(),
+            _ => {
+                context.edit_definitions(remove_object);
+                remove_object(&mut self.definitions.lock());
+                return Ok(Change::new(format!("dropped temporary {kind} `{name}`")));
+            }
+        };
+        Err(ClientError::Planning(format!(
+            "cannot drop {kind} `{name}`, which is {cause}; `memory.{name}` names a shared {kind}"
+        )))
     }
 
     /// A failure leaves the earlier definitions as they were.
@@ -280,8 +400,15 @@ impl Session {
             }
             true => {}
         }
-        if let Some(change) = definition.resolve_conflict(context.definitions.find_index(kind, &name).is_some())? {
+        if let Some(change) = definition.resolve_conflict(context.definitions.has_definition(kind, &name))? {
             return Ok(change);
+        }
+        if kind == ObjectKind::View
+            && matches!(context.definitions.find_object(kind, &name), Some(TemporaryObject::Defined(ObjectKind::Table)))
+            && References::from_sql(&definition.sql)?.temporary_names.contains(&name.to_ascii_lowercase())
+        {
+            let message = format!("view `{name}` cannot replace the temporary table that it reads");
+            return Err(ClientError::Planning(message));
         }
         let mut change = Change::new(format!("created temporary {kind} `{name}`"));
         if definition.is_temporary.is_none() {
@@ -294,9 +421,11 @@ impl Session {
         } else if kind == ObjectKind::Variable {
             context.evaluate_variable(&mut definition).await?;
         }
-        context.definitions.insert_definition(definition.clone());
+        context.edit_definitions(|definitions| definitions.insert_definition(definition.clone()));
         if matches!(kind, ObjectKind::Macro | ObjectKind::View) {
-            definition.refuse_parameters()?;
+            if outlasts_text {
+                definition.refuse_parameters()?;
+            }
             context.prepare_query(&definition.create_check_query()).await?.discard_statement().await;
         }
         if outlasts_text {

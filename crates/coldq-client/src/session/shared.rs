@@ -9,7 +9,7 @@ use crate::{Change, ClientError, QueryOptions, Result};
 impl ObjectKind {
     /// Returns whether `version` has an object of this kind and name. Fails if a table has a view's name, or the reverse.
     pub(crate) fn find_in(self, version: &DatasetVersion, name: &str) -> Result<bool> {
-        let key = name.to_lowercase();
+        let key = name.to_ascii_lowercase();
         let actual_kind = match self {
             Self::Macro => return Ok(version.macros.contains_key(&key)),
             _ if version.views.contains_key(&key) => Self::View,
@@ -32,9 +32,10 @@ impl StatementContext<'_> {
                 return Ok(None);
             }
             let statements = if *kind == ObjectKind::View { &mut version.views } else { &mut version.macros };
-            statements.insert(name.to_lowercase(), sql.clone());
+            statements.insert(name.to_ascii_lowercase(), sql.clone());
             // Other users have neither this session's definitions nor its local tables.
-            let options = QueryOptions { local_tables: Vec::new(), ..self.options.clone() };
+            let mut options = QueryOptions { local_tables: Vec::new(), ..self.options.clone() };
+            options.sql.session = Default::default();
             let query = definition.create_check_query();
             let query = if *kind == ObjectKind::Macro { format!("{sql}\n;{query}") } else { query };
             self.connection.prepare_query(&query, &options, Some(&version), None, self.watcher).await?;
@@ -59,8 +60,8 @@ impl StatementContext<'_> {
                 return if may_be_missing { Ok(None) } else { Err(ClientError::Planning(describe_absence())) };
             }
             match kind {
-                ObjectKind::View => drop(version.views.remove(&name.to_lowercase())),
-                ObjectKind::Macro => drop(version.macros.remove(&name.to_lowercase())),
+                ObjectKind::View => drop(version.views.remove(&name.to_ascii_lowercase())),
+                ObjectKind::Macro => drop(version.macros.remove(&name.to_ascii_lowercase())),
                 _ if version.find_table(name).is_some_and(|table| table.is_created()) => version.remove_table(name),
                 // A script that drops its temporary table twice must not remove the archive for all users.
                 _ => {

@@ -1,72 +1,127 @@
 //! The variables, macros, views and tables that only one session has.
 //!
-//! Workers keep no state, so the definitions precede each statement that needs them. A temporary table is a saved
+//! Workers keep no state, so each statement is planned with the definitions that it needs. A temporary table is a saved
 //! result, and a variable is a literal or a bound parameter.
 
+use coldq_sql::SessionDefinitions;
 use datafusion::common::ScalarValue;
 use itertools::Itertools;
 
 use super::command::{Definition, ObjectKind};
-use super::text::list_names;
+use crate::LocalTable;
 
 impl ObjectKind {
     pub fn is_relation(self) -> bool {
-        self >= Self::Table
+        matches!(self, Self::Table | Self::View)
     }
 }
 
 impl Definition {
     /// Tables and views share their names.
     pub fn has_name(&self, kind: ObjectKind, name: &str) -> bool {
-        self.name.to_lowercase() == name.to_lowercase()
-            && (self.kind == kind || self.kind.is_relation() && kind.is_relation())
+        self.name.eq_ignore_ascii_case(name) && (self.kind == kind || self.kind.is_relation() && kind.is_relation())
     }
 }
 
-/// Sorted by kind, and then by the time of the first definition.
+/// What a name refers to before any shared object.
+pub(super) enum TemporaryObject {
+    Defined(ObjectKind),
+    /// A table that `Session::register_table` added.
+    Registered,
+    /// A table of `QueryOptions::local_tables`.
+    Passed,
+}
+
+/// A definition hides a passed table of its name, and that hides a registered one.
 #[derive(Debug, Clone, Default)]
-pub(super) struct TemporaryDefinitions(Vec<Definition>);
+pub(super) struct TemporaryDefinitions {
+    definitions: Vec<Definition>,
+    registered_tables: Vec<LocalTable>,
+    passed_tables: Vec<LocalTable>,
+    /// The relations in `definitions` that passed tables hide instead.
+    hidden_names: Vec<String>,
+}
 
 impl TemporaryDefinitions {
-    pub fn find_index(&self, kind: ObjectKind, name: &str) -> Option<usize> {
-        self.0.iter().position(|definition| definition.has_name(kind, name))
+    /// If `hide_definitions`, the `tables` take precedence over the relations that exist now.
+    pub fn pass_tables(&mut self, tables: Vec<LocalTable>, hide_definitions: bool) {
+        self.hidden_names = tables.iter().filter(|_| hide_definitions).map(|table| table.name.clone()).collect();
+        self.passed_tables = tables;
+    }
+
+    /// Replaces any relation of the same name.
+    pub fn register_table(&mut self, table: LocalTable) {
+        self.remove_definition(ObjectKind::Table, &table.name);
+        self.remove_registered_table(&table.name);
+        self.registered_tables.push(table);
+    }
+
+    pub fn remove_registered_table(&mut self, name: &str) {
+        self.registered_tables.retain(|table| !table.name.eq_ignore_ascii_case(name));
+    }
+
+    /// Also finds a hidden definition.
+    pub fn has_definition(&self, kind: ObjectKind, name: &str) -> bool {
+        self.definitions.iter().any(|definition| definition.has_name(kind, name))
     }
 
     /// Replaces any definition of the same name.
     pub fn insert_definition(&mut self, definition: Definition) {
-        match self.find_index(definition.kind, &definition.name) {
-            Some(index) => self.0[index] = definition,
-            None => self.0.push(definition),
-        }
-        self.0.sort_by_key(|definition| definition.kind);
+        self.remove_definition(definition.kind, &definition.name);
+        self.hidden_names.retain(|name| !definition.has_name(ObjectKind::Table, name));
+        self.definitions.push(definition);
     }
 
-    /// Returns false if there is no such definition.
-    pub fn remove_definition(&mut self, kind: ObjectKind, name: &str) -> bool {
-        self.find_index(kind, name).map(|index| self.0.remove(index)).is_some()
+    pub fn remove_definition(&mut self, kind: ObjectKind, name: &str) {
+        self.definitions.retain(|definition| !definition.has_name(kind, name));
+    }
+
+    fn iterate_visible_definitions(&self) -> impl Iterator<Item = &Definition> {
+        let is_hidden =
+            |definition: &Definition| self.hidden_names.iter().any(|name| definition.has_name(ObjectKind::Table, name));
+        self.definitions.iter().filter(move |definition| !is_hidden(definition))
+    }
+
+    /// Returns the object that a query of `name` reads.
+    pub fn find_object(&self, kind: ObjectKind, name: &str) -> Option<TemporaryObject> {
+        let has_table = |tables: &[LocalTable]| {
+            kind.is_relation() && tables.iter().any(|table| table.name.eq_ignore_ascii_case(name))
+        };
+        match self.iterate_visible_definitions().find(|definition| definition.has_name(kind, name)) {
+            Some(definition) => Some(TemporaryObject::Defined(definition.kind)),
+            None if has_table(&self.passed_tables) => Some(TemporaryObject::Passed),
+            None => has_table(&self.registered_tables).then_some(TemporaryObject::Registered),
+        }
     }
 
     pub fn iterate_parameters(&self) -> impl Iterator<Item = (String, ScalarValue)> {
-        self.0.iter().filter_map(|definition| definition.parameter.clone())
+        self.definitions.iter().filter_map(|definition| definition.parameter.clone())
     }
 
     pub fn list_relation_names(&self) -> Vec<String> {
-        let relations = self.0.iter().filter(|definition| definition.kind.is_relation());
-        relations.map(|definition| definition.name.clone()).collect()
+        let relations = self.definitions.iter().filter(|definition| definition.kind.is_relation());
+        let names = relations.map(|definition| &definition.name);
+        let names = names.chain(self.registered_tables.iter().map(|table| &table.name));
+        names.unique_by(|name| name.to_ascii_lowercase()).cloned().collect()
     }
 
-    /// Leaves out the tables and views that `sql` cannot reach, since opening a saved result takes several requests.
-    pub fn prepend_to_statement(&self, sql: &str) -> String {
-        let macros = self.0.iter().filter(|definition| definition.kind == ObjectKind::Macro);
-        let mut names =
-            macros.map(|definition| definition.sql.as_str()).chain([sql]).flat_map(list_names).collect_vec();
-        let mut statements = vec![sql];
-        for definition in self.0.iter().rev() {
-            if !definition.kind.is_relation() || names.contains(&definition.name.to_lowercase()) {
-                names.extend(list_names(&definition.sql));
-                statements.push(definition.sql.trim());
-            }
+    pub fn list_local_tables(&self) -> Vec<LocalTable> {
+        let tables = self.passed_tables.iter().chain(&self.registered_tables);
+        tables.unique_by(|table| table.name.to_ascii_lowercase()).cloned().collect()
+    }
+
+    pub fn collect_statements(&self) -> SessionDefinitions {
+        let mut session = SessionDefinitions::default();
+        for Definition { kind, name, sql, .. } in self.iterate_visible_definitions() {
+            let statements = match kind {
+                ObjectKind::Variable => &mut session.variables,
+                ObjectKind::Macro => &mut session.macros,
+                ObjectKind::Table | ObjectKind::View => &mut session.relations,
+            };
+            statements.insert(name.to_ascii_lowercase(), sql.clone());
         }
-        statements.iter().rev().join("\n;")
+        let local_tables = self.passed_tables.iter().chain(&self.registered_tables);
+        session.local_table_names = local_tables.map(|table| table.name.to_ascii_lowercase()).collect();
+        session
     }
 }

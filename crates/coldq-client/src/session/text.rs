@@ -1,4 +1,4 @@
-//! Finds the statements and names of a SQL text without parsing it.
+//! Finds the statements of a SQL text without parsing it.
 
 use coldq_sql::{LocatedToken, scan_tokens};
 use datafusion::sql::sqlparser::tokenizer::Token;
@@ -36,11 +36,6 @@ pub fn split_statements(sql: &str) -> Vec<&str> {
 /// Returns `statement` from its first token on.
 pub fn trim_leading_comments(statement: &str) -> &str {
     &statement[scan_tokens(statement).0.first().map_or(0, |first| first.byte_offset)..]
-}
-
-/// Returns the identifiers, keywords and string literals in lowercase.
-pub(super) fn list_names(sql: &str) -> Vec<String> {
-    tokenize_sql(sql).iter().flatten().filter_map(LocatedToken::get_name).map(str::to_lowercase).collect()
 }
 
 /// Also quotes a plain name, which may be a keyword.

@@ -13,9 +13,10 @@ from typing import Any, Self, Unpack
 import pyarrow as pa
 
 from coldq import _native
-from coldq.conversion import convert_parameter, convert_table, convert_to_unix_ms
+from coldq.conversion import convert_to_unix_ms
 from coldq.cursor import Cursor
 from coldq.errors import InterfaceError
+from coldq.inputs import convert_parameter, convert_table, copy_table, is_instance
 from coldq.options import QueryOptions, Settings
 from coldq.progress import Progress, ProgressCallback, StageProgress, is_interactive, show_progress_line
 from coldq.result import Result
@@ -30,7 +31,6 @@ class Connection:
     def __init__(self, variables: Mapping[str, str], settings: Settings) -> None:
         self._native = _native.Connection(dict(variables))
         self._settings = settings
-        self._tables: dict[str, pa.Table] = {}
         self.is_closed = False
 
     def __enter__(self) -> Self:
@@ -54,7 +54,7 @@ class Connection:
 
     def list_tables(self) -> dict[str, str]:
         """Returns `table`, `view` or `temporary` for each name. It launches nothing."""
-        return dict(self._native.list_tables(self._settings.dataset_version)) | dict.fromkeys(self._tables, "temporary")
+        return dict(self._native.list_tables(self._settings.dataset_version))
 
     def _create_statement(
         self, text: str, params: Parameters, tables: Tables, options: QueryOptions
@@ -63,6 +63,8 @@ class Connection:
             raise InterfaceError("the connection is closed")
         if isinstance(params, str | bytes) or not isinstance(params, Iterable | None):
             raise TypeError(f"params must be a list or a dict, not a single {type(params).__name__}")
+        if is_instance(params, "DataFrame") or (isinstance(params, set | frozenset) and len(params) > 1):
+            raise TypeError(f"params must be a list or a dict; write [params] to bind a {type(params).__name__}")
         named_values = params if isinstance(params, Mapping) else {}
         positional_values = [] if params is None or isinstance(params, Mapping) else params
         return _native.Statement(
@@ -70,7 +72,7 @@ class Connection:
             replace(self._settings.apply_options(options), has_own_time_zone=bool(options.get("time_zone"))),
             [convert_parameter(f"${number}", value) for number, value in enumerate(positional_values, 1)],
             {name: convert_parameter(f"${name}", value) for name, value in named_values.items()},
-            self._tables | {name.lower(): convert_table(name, table) for name, table in (tables or {}).items()},
+            {name: convert_table(name, table) for name, table in (tables or {}).items()},
         )
 
     def sql(
@@ -144,8 +146,8 @@ class Connection:
         return pa.table(self._native.read_history(limit, user, *time_range))
 
     def register_table(self, name: str, table: Any) -> None:
-        """Makes a local data frame a table. Each statement that names it uploads it to scratch."""
-        self._tables = self._tables | {name.lower(): convert_table(name, table)}
+        """Makes a copy of a local data frame a table. Each statement that reads it uploads it to scratch."""
+        self._native.register_table(name, copy_table(convert_table(name, table)))
 
 
 def read_env_file(path: Path) -> dict[str, str]:

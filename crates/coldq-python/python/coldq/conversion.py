@@ -1,10 +1,7 @@
-"""Converts Python values and data frames to and from Arrow without losing precision."""
+"""Converts results to Python values and data frames without losing precision."""
 
-import sys
-from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
-from datetime import UTC, date, datetime, timedelta
-from itertools import chain
+from datetime import UTC, date, datetime
 from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
@@ -12,18 +9,9 @@ import pyarrow as pa
 if TYPE_CHECKING:
     import pandas
 
-INT64_RANGE = range(-(2**63), 2**63)
 HUGEINT_TYPE = pa.decimal128(38, 0)
-SCALAR_COLLECTIONS = (str, bytes, bytearray, memoryview, Mapping, pa.Scalar, pa.MonthDayNano)
 NANOSECONDS_PER_DAY = 86_400 * 10**9
-
-
-def convert_parameter(name: str, value: Any) -> pa.Table:
-    """Returns a table whose only cell holds `value`."""
-    try:
-        return pa.table([convert_values([value])], ["value"])
-    except (pa.ArrowException, OverflowError, TypeError) as error:
-        raise TypeError(f"cannot bind parameter {name} of type {type(value).__name__}: {error}") from error
+NANOSECONDS_BY_UNIT = {"s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
 
 
 def convert_to_unix_ms(value: date | str) -> int:
@@ -31,68 +19,34 @@ def convert_to_unix_ms(value: date | str) -> int:
     return max(0, int(time.replace(tzinfo=time.tzinfo or UTC).timestamp() * 1000))
 
 
-def convert_values(values: Iterable[Any]) -> pa.Array:
-    """Like `pyarrow.array`, which infers microseconds for pandas' Timestamp and Timedelta as for their base classes."""
-    values = [unwrap_value(value) for value in values]
-    if len(values) == 1 and isinstance(values[0], Collection) and not isinstance(values[0], SCALAR_COLLECTIONS):
-        elements = convert_values(values[0])
-        return pa.ListArray.from_arrays([0, len(elements)], elements)
-    for value in values:
-        if getattr(value, "nanosecond", 0) > 0:
-            return pa.array(values, pa.timestamp("ns", pa.scalar(value).type.tz))
-        if isinstance(value, timedelta) and getattr(value, "nanoseconds", 0) > 0:
-            return pa.array(values, pa.duration("ns"))
-        if isinstance(value, int) and int(value) not in INT64_RANGE:
-            return pa.array(values, HUGEINT_TYPE)
-    return pa.array(values)
+def check_times(table: pa.Table | pa.RecordBatch, resolution_nanoseconds: int) -> None:
+    """Raises ValueError for a time of day that would change: 24:00:00, or no multiple of `resolution_nanoseconds`."""
 
+    def check_array(name: str, array: pa.Array) -> None:
+        if pa.types.is_struct(array.type):
+            for field_values in array.flatten():
+                check_array(name, field_values)
+        elif pa.types.is_map(array.type):
+            check_array(name, array.view(pa.list_(array.type.field(0))))
+        elif pa.types.is_nested(array.type):
+            check_array(name, array.flatten())
+        elif pa.types.is_time(array.type):
+            from pyarrow import compute
 
-def unwrap_value(value: Any) -> Any:
-    """Replaces the wrappers of pandas, Polars, NumPy and PyArrow that `pyarrow.array` rejects as elements."""
-    if type(value).__name__ in ("NaTType", "NAType"):
-        return None
-    if type(value).__name__ == "datetime64" and value.dtype == "datetime64[D]":
-        return value.item()
-    if hasattr(value, "to_arrow") and hasattr(value, "dtype"):
-        # Iterating over a Polars series would drop nanoseconds.
-        value = value.to_arrow()
-    return list(value) if isinstance(value, pa.Array | pa.ChunkedArray) else value
+            unit_nanoseconds = NANOSECONDS_BY_UNIT[array.type.unit]
+            counts = array.view(pa.int64() if pa.types.is_time64(array.type) else pa.int32())
+            if (compute.max(counts).as_py() or 0) * unit_nanoseconds >= NANOSECONDS_PER_DAY:
+                raise ValueError(f"column {name!r} has the time 24:00:00: use to_arrow(), or cast it to VARCHAR")
+            if unit_nanoseconds < resolution_nanoseconds:
+                rounded_counts = compute.multiply(
+                    compute.divide(counts, resolution_nanoseconds), resolution_nanoseconds
+                )
+                if not rounded_counts.equals(counts):
+                    raise ValueError(f"column {name!r} has a time with nanoseconds: use to_arrow(), or cast it to TIME")
 
-
-def convert_table(name: str, table: Any) -> pa.Table:
-    """Accepts a pandas or Polars frame or series, an Arrow table or stream, a dict of columns, or a list of dicts."""
-    pandas, polars = sys.modules.get("pandas"), sys.modules.get("polars")
-    try:
-        if polars is not None and isinstance(table, polars.LazyFrame):
-            table = table.collect()
-        if any(module is not None and isinstance(table, module.Series) for module in (pandas, polars)):
-            table = table.to_frame()
-        if pandas is not None and isinstance(table, pandas.DataFrame):
-            return convert_pandas_frame(table)
-        if isinstance(table, list) and all(isinstance(row, Mapping) for row in table):
-            table = {key: [row.get(key) for row in table] for key in dict.fromkeys(chain.from_iterable(table))}
-        if isinstance(table, Mapping):
-            table = {key: convert_values(column) if is_time_list(column) else column for key, column in table.items()}
-        return pa.table(table)
-    except (pa.ArrowException, TypeError, ValueError) as error:
-        raise TypeError(f"cannot use {name!r} of type {type(table).__name__} as a table: {error}") from error
-
-
-def is_time_list(column: Any) -> bool:
-    return isinstance(column, list | tuple) and any(isinstance(value, datetime | timedelta) for value in column)
-
-
-def convert_pandas_frame(frame: "pandas.DataFrame") -> pa.Table:
-    """An index that is not just row numbers becomes columns, named as `reset_index` names them."""
-    import pandas
-
-    if frame.index.names != [None] or not pandas.api.types.is_integer_dtype(frame.index):
-        frame = frame.reset_index(drop=frame.index.name in frame.columns)
-    for column_name, dtype in frame.dtypes.items():
-        # Arrow stores a period as its ordinal number.
-        if isinstance(dtype, pandas.PeriodDtype):
-            raise TypeError(f"column {column_name!r} has the type {dtype}; convert it with to_timestamp()")
-    return pa.Table.from_pandas(frame, preserve_index=False)
+    for name, column in zip(table.schema.names, table.columns, strict=True):
+        for array in getattr(column, "chunks", [column]):
+            check_array(name, array)
 
 
 def convert_intervals(table: pa.Table) -> pa.Table:
@@ -142,6 +96,7 @@ def convert_to_rows(table: pa.Table | pa.RecordBatch) -> list[tuple[Any, ...]]:
             return [None if value is None else int(value) for value in values]
         return values
 
+    check_times(table, NANOSECONDS_BY_UNIT["us"])
     return list(zip(*map(convert_column, table.columns), strict=True))
 
 

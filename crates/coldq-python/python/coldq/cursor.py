@@ -8,6 +8,7 @@ import pyarrow as pa
 
 from coldq.conversion import convert_to_rows
 from coldq.errors import InterfaceError, ProgrammingError
+from coldq.iteration import require_complete_iteration
 from coldq.result import Result
 
 if TYPE_CHECKING:
@@ -65,7 +66,7 @@ class Cursor:
                 )
                 for name, type_code in zip(batches.schema.names, batches.schema.types, strict=True)
             ]
-            self._rows = chain.from_iterable(map(convert_to_rows, batches))
+            self._rows = require_complete_iteration(chain.from_iterable(map(convert_to_rows, batches)))
         return self
 
     def executemany(self, operation: str, seq_of_parameters: Iterable["Parameters"]) -> Self:

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
 
-from coldq.conversion import HUGEINT_TYPE, NANOSECONDS_PER_DAY
+from coldq.conversion import HUGEINT_TYPE, NANOSECONDS_BY_UNIT, NANOSECONDS_PER_DAY
 
 if TYPE_CHECKING:
     import pandas
@@ -110,7 +110,7 @@ def convert_times(values: list[Any]) -> pa.Array:
 
 def split_days(durations: pa.Array) -> pa.Array:
     """Both parts of each interval have the duration's sign, so that minus 5 minutes involve no calendar day."""
-    unit_nanoseconds = {"s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}[durations.type.unit]
+    unit_nanoseconds = NANOSECONDS_BY_UNIT[durations.type.unit]
 
     def split_duration(unit_count: int) -> tuple[int, int, int]:
         day_count, nanoseconds = divmod(abs(unit_count) * unit_nanoseconds, NANOSECONDS_PER_DAY)
@@ -192,7 +192,9 @@ def convert_objects(values: list[Any], is_nan_null: bool) -> pa.Array | pa.Chunk
     except CONVERSION_ERRORS:
         # `convert_values` accepts some of these values, and raises the error again for the others.
         pass
-    return convert_values(None if is_nan_null and isinstance(value, float) and isnan(value) else value for value in values)
+    return convert_values(
+        None if is_nan_null and isinstance(value, float) and isnan(value) else value for value in values
+    )
 
 
 def has_time_type(data_type: pa.DataType) -> bool:

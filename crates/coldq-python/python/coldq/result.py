@@ -11,8 +11,9 @@ from typing import TYPE_CHECKING, Any
 import pyarrow as pa
 
 from coldq import _native
-from coldq.conversion import convert_intervals, convert_to_pandas, convert_to_rows
+from coldq.conversion import check_times, convert_intervals, convert_to_pandas, convert_to_rows
 from coldq.errors import ProgrammingError
+from coldq.iteration import require_complete_iteration
 
 if TYPE_CHECKING:
     import pandas
@@ -87,7 +88,7 @@ class Result:
         # `pyarrow.table` would import pandas, which takes longer than a small query.
         import_stream = pa.RecordBatchReader.from_stream
         batches = chain.from_iterable(map(import_stream, iter(reader.read_next_batch, None)))
-        return import_stream(reader.get_schema()).schema, batches
+        return import_stream(reader.get_schema()).schema, require_complete_iteration(batches)
 
     def to_batches(self) -> pa.RecordBatchReader:
         """Streams the rows in order, in bounded memory."""
@@ -107,7 +108,9 @@ class Result:
     def to_polars(self) -> "polars.DataFrame":
         import polars
 
-        return polars.DataFrame(convert_intervals(self.to_arrow()))
+        table = self.to_arrow()
+        check_times(table, resolution_nanoseconds=1)
+        return polars.DataFrame(convert_intervals(table))
 
     def to_rows(self) -> list[tuple[Any, ...]]:
         """Returns Python values. A timestamp with nanoseconds needs pandas."""

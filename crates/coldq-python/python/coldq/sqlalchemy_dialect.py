@@ -1,9 +1,11 @@
 """The SQLAlchemy dialect of URLs such as `coldq://` and `coldq://BUCKET/PREFIX?timeout=120`."""
 
 import re
+from datetime import timedelta
 from types import ModuleType
 from typing import Any
 
+import pyarrow as pa
 from sqlalchemy import exc, types
 from sqlalchemy.dialects.postgresql.base import RESERVED_WORDS
 from sqlalchemy.engine import URL, Connection, default, reflection
@@ -11,6 +13,7 @@ from sqlalchemy.engine.interfaces import ConnectArgsType, ReflectedColumn, Refle
 from sqlalchemy.sql import compiler
 
 import coldq
+from coldq.conversion import convert_interval_array
 
 DEFAULT_SCHEMA = "main"
 OPTION_PARSERS = {"dataset_version": int, "workers": int, "exchange_levels": int, "timeout": float, "max_cost": float}
@@ -28,11 +31,38 @@ DIALECT_KEYWORDS = {
     "summarize",
     "unpivot",
 }
+
+
+class WideInteger(types.TypeDecorator[int]):
+    """`UBIGINT` and `HUGEINT`. pandas casts a column of a plain `Integer` type to `int64`, which wraps around."""
+
+    impl = types.BIGINT
+    cache_ok = True
+
+
+class NativeInterval(types.Interval):
+    """SQLAlchemy's default represents an interval as a timestamp in 1970."""
+
+    cache_ok = True
+
+    def bind_processor(self, dialect: Any) -> Any:
+        return None
+
+    def result_processor(self, dialect: Any, coltype: Any) -> Any:
+        def convert_interval(value: Any) -> timedelta | None:
+            durations = convert_interval_array("interval", pa.array([value], pa.month_day_nano_interval()))
+            duration: timedelta | None = durations[0].as_py()
+            return duration
+
+        return convert_interval
+
+
 COLUMN_TYPES: dict[str, types.TypeEngine[Any]] = {
     "BOOLEAN": types.BOOLEAN(),
     "U?TINYINT|SMALLINT": types.SMALLINT(),
     "USMALLINT|INTEGER": types.INTEGER(),
-    "UINTEGER|U?BIGINT|HUGEINT": types.BIGINT(),
+    "UINTEGER|BIGINT": types.BIGINT(),
+    "UBIGINT|HUGEINT": WideInteger(),
     "FLOAT": types.REAL(),
     "DOUBLE": types.DOUBLE(),
     "VARCHAR": types.VARCHAR(),
@@ -63,8 +93,34 @@ class StatementCompiler(compiler.SQLCompiler):
             f" {keyword} {self.process(value, **options)}" for keyword, value in clauses.items() if value is not None
         )
 
+    def visit_bitwise_xor_op_binary(self, binary: Any, operator: Any, **options: Any) -> str:
+        """`^` is the power operator."""
+        return f"xor({self.process(binary.left, **options)}, {self.process(binary.right, **options)})"
+
+    def visit_floordiv_binary(self, binary: Any, operator: Any, **options: Any) -> str:
+        """The default, `FLOOR(a / b)`, rounds integers to `DOUBLE`. `//` is exact for them, but rounds toward zero."""
+        if any(isinstance(operand.type, types.Numeric | types.Float) for operand in (binary.left, binary.right)):
+            return super().visit_floordiv_binary(binary, operator, **options)  # type: ignore[no-untyped-call,no-any-return]
+        # An operand without a declared type may be a float, whose quotient has a fraction.
+        quotient = "(A // B - A // B % 1)"
+        template = f"({quotient} - CASE WHEN (A < 0) <> (B < 0) AND {quotient} * B <> A THEN 1 ELSE 0 END)"
+        operands = {"A": binary.left, "B": binary.right}
+        return re.sub(r"\b[AB]\b", lambda match: f"({self.process(operands[match[0]], **options)})", template)
+
+
+class DefinitionCompiler(compiler.DDLCompiler):
+    def visit_drop_table(self, drop: Any, **options: Any) -> str:
+        """`DataFrame.to_sql` would commit the `DROP TABLE`, and then fail at its `CREATE TABLE`."""
+        raise exc.CompileError(
+            f"table {drop.element.name!r} was not dropped, because SQLAlchemy cannot create it again; "
+            "run DROP TABLE or CREATE OR REPLACE TABLE .. AS as text"
+        )
+
 
 class TypeCompiler(compiler.GenericTypeCompiler):
+    def visit_type_decorator(self, type_: Any, **options: Any) -> str:
+        return "INTERVAL" if isinstance(type_, types.Interval) else super().visit_type_decorator(type_, **options)
+
     def visit_float(self, type_: types.Float[Any], **options: Any) -> str:
         """A Python float has 8 bytes, and `FLOAT` has 4."""
         return "DOUBLE"
@@ -80,7 +136,9 @@ class ColdqDialect(default.DefaultDialect):
     driver = "coldq"
     preparer = IdentifierPreparer
     statement_compiler = StatementCompiler
+    ddl_compiler = DefinitionCompiler
     type_compiler_cls = TypeCompiler
+    colspecs = {types.Interval: NativeInterval}  # noqa: RUF012
     supports_statement_cache = True
     supports_native_boolean = True
     supports_native_decimal = True

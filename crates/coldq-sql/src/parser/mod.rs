@@ -6,6 +6,8 @@ mod pivot;
 mod shorthand;
 mod tokens;
 
+use std::collections::BTreeSet;
+
 use datafusion::common::{DataFusionError, Result, plan_datafusion_err, plan_err};
 use datafusion::sql::sqlparser::ast::{Expr, Statement};
 use datafusion::sql::sqlparser::keywords::Keyword;
@@ -64,10 +66,9 @@ pub(crate) fn parse_expression(sql: &str) -> Result<Expr> {
     create_parser(read_tokens(sql)?).parse_expr().map_err(describe_error)
 }
 
-/// Returns the highest number of a `?` or `$1` parameter, or 0.
-pub(crate) fn count_positional_parameters(sql: &str) -> Result<usize> {
-    let tokens = lexer::tokenize_text(sql)?;
-    Ok(tokens.iter().filter_map(|token| lexer::get_parameter_number(&token.token)).max().unwrap_or(0))
+/// Returns the numbers of the `?` and `$1` parameters.
+pub(crate) fn list_positional_parameters(sql: &str) -> Result<BTreeSet<usize>> {
+    Ok(lexer::tokenize_text(sql)?.iter().filter_map(|token| lexer::get_parameter_number(&token.token)).collect())
 }
 
 fn read_tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {
