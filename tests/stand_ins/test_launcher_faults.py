@@ -17,6 +17,7 @@ from harness.launcher import (
     send_event,
     start_scripted_cloud,
 )
+from harness.nodes import kill_node
 from harness.process import start_server, wait_until
 
 CLUSTER_SIZE = 4
@@ -43,11 +44,6 @@ def count_markers(directory, kind, min_execution_count=1):
 def release_events(directory, event_count=EVENT_COUNT):
     (directory / "release").touch()
     wait_until(lambda: count_markers(directory, "end") == event_count, "every event has completed")
-
-
-def kill_node(node):
-    os.kill(node["pid"], signal.SIGKILL)
-    wait_until(lambda: get_process_state(node["pid"]) is None, "the node has exited")
 
 
 def test_workers_are_spread_evenly_and_events_run_once_without_faults(tmp_path):

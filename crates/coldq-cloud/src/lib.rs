@@ -12,10 +12,11 @@ mod processes;
 mod running_cloud;
 mod status;
 
+use std::io::Write;
+
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
-use tracing_subscriber::EnvFilter;
 
 pub use crate::layout::CloudOptions;
 pub use crate::local::{UpArgs, start_local_cloud};
@@ -73,8 +74,7 @@ pub fn run_cloud_command(args: CloudArgs) -> anyhow::Result<()> {
 
 /// Sets up logging, the descriptor limit and a runtime for a process that serves many connections.
 fn run_server(max_thread_count: Option<usize>, server: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "warn,s3s=off,openraft=error".into());
-    tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).with_ansi(false).init();
+    let _log_guard = coldq_profile::start_logging("warn,s3s=off,openraft=error")?;
     let (_, descriptor_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, descriptor_limit, descriptor_limit)?;
     let thread_count = std::thread::available_parallelism()?.get().min(max_thread_count.unwrap_or(usize::MAX));
@@ -90,7 +90,10 @@ async fn serve_until_signal(start: impl Future<Output = anyhow::Result<RunningCl
         cloud = start => cloud?,
         _ = &mut stop_signal => return Ok(()),
     };
-    eprintln!("The cloud is ready. To use it:  set -a; . {}; set +a", cloud.get_environment_path().display());
+    let environment_path = cloud.get_environment_path();
+    // A full disk under the log must not stop the cloud.
+    let _ =
+        writeln!(std::io::stderr(), "The cloud is ready. To use it:  set -a; . {}; set +a", environment_path.display());
     stop_signal.await;
     cloud.stop_cloud().await
 }

@@ -8,13 +8,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use coldq_profile::{Impairment, NodeHealth, NodeState, probe_node};
+use coldq_profile::{Impairment, NodeHealth, NodeState, probe_node, spawn_essential_task};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::peer::Peer;
 
 /// If no worker process starts for this long although one should, the disk is probably stalled.
 const START_STALL_THRESHOLD: Duration = Duration::from_millis(1500);
+/// A node is impaired for this long after it failed to start a process, as on a full disk.
+const START_FAILURE_PERIOD: Duration = Duration::from_secs(10);
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(crate) struct HealthMonitor {
@@ -24,6 +27,7 @@ pub(crate) struct HealthMonitor {
     store_health: Mutex<NodeHealth>,
     started_process_count: AtomicUsize,
     stalled_start_count: AtomicUsize,
+    start_failure_time: Mutex<Option<Instant>>,
 }
 
 impl HealthMonitor {
@@ -34,9 +38,10 @@ impl HealthMonitor {
             store_health: Mutex::default(),
             started_process_count: 0.into(),
             stalled_start_count: 0.into(),
+            start_failure_time: Mutex::default(),
         });
         if store_endpoints.len() > 1 {
-            tokio::spawn(monitor.clone().probe_store_periodically(store_endpoints.to_vec()));
+            spawn_essential_task(monitor.clone().probe_store_periodically(store_endpoints.to_vec()));
         } else {
             // All nodes share that endpoint, which may be any S3 server.
             monitor.store_health.lock().state = NodeState::Ready;
@@ -50,6 +55,7 @@ impl HealthMonitor {
             NodeState::Unavailable
         } else if self.is_machine_impaired(self.node_index.into())
             || self.stalled_start_count.load(Ordering::Relaxed) > 0
+            || self.start_failure_time.lock().is_some_and(|time| time.elapsed() < START_FAILURE_PERIOD)
             || 2 * suspected_count > self.peers.len()
         {
             NodeState::Impaired
@@ -78,9 +84,13 @@ impl HealthMonitor {
         output
     }
 
+    pub fn record_start_failure(&self) {
+        *self.start_failure_time.lock() = Some(Instant::now());
+    }
+
     pub fn is_machine_impaired(&self, node_index: usize) -> bool {
         let impairment = self.store_health.lock().impaired_nodes.get(&(node_index as u16)).copied();
-        matches!(impairment, Some(Impairment::PartlyCutOff | Impairment::Slow))
+        matches!(impairment, Some(Impairment::PartlyCutOff | Impairment::Slow | Impairment::DiskFailed))
     }
 
     async fn probe_store_periodically(self: Arc<Self>, endpoints: Vec<String>) {

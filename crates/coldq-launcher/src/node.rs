@@ -151,7 +151,8 @@ impl Node {
             }
             PeerRequest::AwaitEvent { .. } => return Err(Refusal),
             PeerRequest::GetStatus { records_since_unix_ms } => {
-                encode_reply(std::future::ready(self.context.recorder.get_status(records_since_unix_ms)))
+                let state = self.context.health.get_state();
+                encode_reply(std::future::ready(self.context.recorder.get_status(state, records_since_unix_ms)))
             }
         })
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use coldq_profile::Profile;
+use coldq_profile::{NodeState, Profile};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -105,6 +105,7 @@ pub struct InvocationRecord {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct NodeStatus {
+    state: NodeState,
     counters: Counters,
     records: Vec<InvocationRecord>,
 }
@@ -123,6 +124,9 @@ pub struct LauncherStatus {
     pub counters: Counters,
     pub launcher_nodes: Vec<NodeSummary>,
     pub unreachable_launcher_nodes: Vec<String>,
+    /// These get workers only if no other node has capacity.
+    #[serde(default)]
+    pub impaired_launcher_nodes: Vec<String>,
     /// In order of spawn time. Present only if requested.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub invocations: Option<Vec<InvocationRecord>>,
@@ -184,13 +188,13 @@ impl Recorder {
     }
 
     /// Includes the records of the workers spawned at or after `records_since_unix_ms`, if it is given.
-    pub fn get_status(&self, records_since_unix_ms: Option<u64>) -> NodeStatus {
+    pub fn get_status(&self, state: NodeState, records_since_unix_ms: Option<u64>) -> NodeStatus {
         let statistics = self.0.lock();
         let records = records_since_unix_ms.map(|since_unix_ms| {
             let records = statistics.finished_records.iter().chain(statistics.running_records.values());
             records.filter(|record| record.spawn_unix_ms >= since_unix_ms).cloned().collect()
         });
-        NodeStatus { counters: statistics.counters.clone(), records: records.unwrap_or_default() }
+        NodeStatus { state, counters: statistics.counters.clone(), records: records.unwrap_or_default() }
     }
 }
 
@@ -202,10 +206,11 @@ pub(crate) async fn collect_status(peers: &[Arc<Peer>], records_since_unix_ms: O
     let mut all_records = Vec::new();
     for (reply, peer) in join_all(peers.iter().cloned().map(call_node)).await {
         let address = peer.address.clone();
-        let Ok(NodeStatus { counters, records }) = reply else {
+        let Ok(NodeStatus { state, counters, records }) = reply else {
             status.unreachable_launcher_nodes.push(address);
             continue;
         };
+        status.impaired_launcher_nodes.extend((state != NodeState::Ready).then(|| address.clone()));
         status.counters.add_counters(&counters);
         let Counters { running_worker_count, execution_count, .. } = counters;
         status.launcher_nodes.push(NodeSummary { address, running_worker_count, execution_count });

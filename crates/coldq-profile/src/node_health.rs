@@ -20,6 +20,15 @@ pub enum Impairment {
     PartlyCutOff,
     /// Its replies are often late, because of lost packets, its disk or its load.
     Slow,
+    /// Its disk returns errors or does not answer.
+    DiskFailed,
+}
+
+impl Impairment {
+    /// Returns whether reads from the node are likely to be late or to fail on any route.
+    pub fn delays_reads(self) -> bool {
+        matches!(self, Self::Slow | Self::DiskFailed)
+    }
 }
 
 /// By node index.

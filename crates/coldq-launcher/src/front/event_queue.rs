@@ -3,7 +3,8 @@
 //! Invariant: from its 202 until it completes, an event is in the memory of its owner and also either in the memory of
 //! a backup node or, when no other node answers, on the owner's disk. The owner and the backup each keep a call open
 //! to the other. If the backup is lost, the owner chooses a new one. If the owner is lost, the backup becomes an
-//! owner. A false suspicion gives an event two owners and so a duplicate execution, never none.
+//! owner. A false suspicion gives an event two owners and so a duplicate execution, never none. The first
+//! owner then relies on the second one's copy, and makes its own again when it is the backup of an owner that is lost.
 
 use std::collections::HashMap;
 use std::path::Path;
@@ -11,10 +12,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use coldq_profile::AbortOnPanic;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -45,8 +47,16 @@ enum SecondCopy {
     Spooled,
 }
 
+#[derive(Default)]
+struct EventSignals {
+    completion: CancellationToken,
+    /// Another owner, whose backup copy this node held, was lost.
+    owner_loss: Notify,
+}
+
 /// An event that this node owns. Dropping it releases the backup copy.
 struct OwnedEvent {
+    signals: Arc<EventSignals>,
     queue: Arc<EventQueue>,
     invocation: Invocation,
     _memory: OwnedSemaphorePermit,
@@ -54,9 +64,10 @@ struct OwnedEvent {
 
 impl Drop for OwnedEvent {
     fn drop(&mut self) {
-        if let Some(completion) = self.queue.completions.lock().remove(&self.invocation.request_id) {
-            completion.cancel();
-        }
+        // After a panic the event is not complete, and the backup must take it over.
+        drop(AbortOnPanic);
+        self.queue.owned_events.lock().remove(&self.invocation.request_id);
+        self.signals.completion.cancel();
         self.queue.context.recorder.update_counters(|counters| counters.pending_event_count -= 1);
     }
 }
@@ -66,8 +77,7 @@ pub(crate) struct EventQueue {
     dispatcher: Arc<Dispatcher>,
     spool: EventSpool,
     memory: Arc<Semaphore>,
-    /// The events that this node owns. A token is cancelled when its event completes.
-    completions: Mutex<HashMap<RequestId, CancellationToken>>,
+    owned_events: Mutex<HashMap<RequestId, Arc<EventSignals>>>,
 }
 
 impl EventQueue {
@@ -79,7 +89,7 @@ impl EventQueue {
     ) -> anyhow::Result<Arc<Self>> {
         let (spool, invocations) = EventSpool::open(spool_directory)?;
         let memory = Arc::new(Semaphore::new(MAX_QUEUE_BYTES));
-        let queue = Arc::new(Self { context, dispatcher, spool, memory, completions: Mutex::default() });
+        let queue = Arc::new(Self { context, dispatcher, spool, memory, owned_events: Mutex::default() });
         for invocation in invocations {
             let memory = queue.reserve_memory(&invocation).context("the spooled events exceed the queue's size")?;
             if let Some(event) = queue.take_ownership(invocation, memory) {
@@ -123,7 +133,7 @@ impl EventQueue {
 
     /// The returned future ends when this node no longer owns the event.
     pub fn wait_for_completion(&self, request_id: RequestId) -> impl Future<Output = ()> + use<> {
-        let completion = self.completions.lock().get(&request_id).cloned();
+        let completion = self.owned_events.lock().get(&request_id).map(|signals| signals.completion.clone());
         async move {
             if let Some(completion) = completion {
                 completion.cancelled().await;
@@ -136,15 +146,16 @@ impl EventQueue {
         self.memory.clone().try_acquire_many_owned(size_bytes).ok()
     }
 
-    /// Returns `None` if this node already owns the event.
+    /// Returns `None` if this node already owns the event, and then makes that owner keep a second copy.
     fn take_ownership(self: &Arc<Self>, invocation: Invocation, memory: OwnedSemaphorePermit) -> Option<OwnedEvent> {
-        let mut completions = self.completions.lock();
-        if completions.contains_key(&invocation.request_id) {
+        let mut owned_events = self.owned_events.lock();
+        if let Some(signals) = owned_events.get(&invocation.request_id) {
+            signals.owner_loss.notify_one();
             return None;
         }
-        completions.insert(invocation.request_id, CancellationToken::new());
+        let signals = owned_events.entry(invocation.request_id).or_default().clone();
         self.context.recorder.update_counters(|counters| counters.pending_event_count += 1);
-        Some(OwnedEvent { queue: self.clone(), invocation, _memory: memory })
+        Some(OwnedEvent { signals, queue: self.clone(), invocation, _memory: memory })
     }
 
     async fn create_second_copy(&self, invocation: &Invocation) -> anyhow::Result<SecondCopy> {
@@ -203,7 +214,7 @@ impl EventQueue {
 
 impl OwnedEvent {
     async fn run_to_completion(self, mut second_copy: Option<SecondCopy>, attempt: Attempt, start_time: Instant) {
-        let Self { queue, invocation, .. } = &self;
+        let Self { signals, queue, invocation, .. } = &self;
         let finished = CancellationToken::new();
         let execute = async {
             if !queue.execute_with_retries(invocation, attempt, start_time).await {
@@ -218,7 +229,7 @@ impl OwnedEvent {
                     Some(SecondCopy::Backup(reply)) => {
                         // A reply means that the backup has become an owner, which keeps its own second copy.
                         if let Some(Ok(())) = finished.run_until_cancelled(reply.receive_reply()).await {
-                            return;
+                            finished.run_until_cancelled(signals.owner_loss.notified()).await;
                         }
                     }
                     Some(SecondCopy::Spooled) => {

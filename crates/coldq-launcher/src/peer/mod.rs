@@ -18,7 +18,7 @@ use crate::placement::{LoadVersion, PlacementRequest};
 use crate::worker::ExecutionRequest;
 
 /// Starts a peer connection. Its first byte cannot start an HTTP request, and its last is the protocol version.
-pub(crate) const PEER_PREAMBLE: [u8; 4] = *b"\0CL\x02";
+pub(crate) const PEER_PREAMBLE: [u8; 4] = *b"\0CL\x03";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum PeerRequest {

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldq_profile::{LauncherProfile, TokenBucket};
+use coldq_profile::{LauncherProfile, TokenBucket, spawn_essential_task};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -200,7 +200,7 @@ impl Scheduler {
         for (member_index, member) in state.members.iter_mut().enumerate() {
             if matches!(member.status, MemberStatus::Unwatched) {
                 member.status = MemberStatus::AwaitingReport { deadline: now + FIRST_REPORT_TIMEOUT };
-                tokio::spawn(self.clone().watch_member(member_index, self.peers[member.node_index].clone()));
+                spawn_essential_task(self.clone().watch_member(member_index, self.peers[member.node_index].clone()));
             }
             if let MemberStatus::AwaitingReport { deadline } = member.status {
                 latest_deadline = latest_deadline.max(Some(deadline));

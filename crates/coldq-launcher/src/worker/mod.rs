@@ -159,7 +159,7 @@ impl Executor {
                 // The front learns that no process was started, and the supervisor cancels the one that starts late.
                 let abandon_execution = || outcome_sender = oneshot::channel().0;
                 let start = self.context.health.watch_process_start(self.start_runtime(environment), abandon_execution);
-                (start.await?, request.start_delay)
+                (start.await.inspect_err(|_| self.context.health.record_start_failure())?, request.start_delay)
             }
         };
         // The key limits the bandwidth, so an environment stays as slow as it was created.
