@@ -150,7 +150,7 @@ def test_peer_without_the_cluster_secret_is_disconnected(cloud):
     address = urlsplit(list_nodes(cloud.directory, "launcher")[0]["endpoint"])
     with socket.create_connection((address.hostname, address.port), timeout=30) as connection:
         stream = connection.makefile("rb")
-        connection.sendall(b"\0CL\x02" + bytes(16))
+        connection.sendall(b"\0CL\x03" + bytes(16))
         assert len(stream.read(48)) == 48, "the node's challenge"
 
         connection.sendall(bytes(32))

@@ -16,8 +16,7 @@ enum Command {
 
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
-    let filter = std::env::var("RUST_LOG").unwrap_or_else(|_| "coldq_store=info".to_owned());
-    tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).with_ansi(false).init();
+    let _log_guard = coldq_profile::start_logging("coldq_store=info")?;
     match Command::parse() {
         Command::Index(args) => run_index_node(args).await,
         Command::StaleIndex(args) => run_index_node(NodeArgs { inject_stale_reads: true, ..args }).await,

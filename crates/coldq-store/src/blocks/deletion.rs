@@ -13,7 +13,9 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::{BlockNode, BlockRequest};
-use crate::object::{BlockId, LocatedBlock};
+use crate::error::StoreResult;
+use crate::index::protocol::Query;
+use crate::object::{Block, BlockId, LocatedBlock};
 use crate::topology::NodeIndex;
 
 /// Downloads that started before a deletion get this long, and a second per `GRACE_BYTES_PER_SECOND`, to finish.
@@ -66,6 +68,27 @@ impl BlockNode {
                 this.deletions.add_blocks(blocks);
             });
         }
+    }
+
+    /// Has `node` delete the file that an abandoned attempt to write `block` may have left.
+    pub(super) fn discard_excess_file(self: &Arc<Self>, node: NodeIndex, block: Block, file_id: BlockId) {
+        let this = self.clone();
+        tokio::spawn(async move {
+            // The delay lets a late write finish first.
+            sleep(MIN_DELETION_GRACE).await;
+            let request = BlockRequest::DeleteIfUnreferenced { block, file_id };
+            let _ = timeout(DELETION_TIMEOUT, this.call_peer(node, request, Bytes::new(), 0)).await;
+        });
+    }
+
+    /// Keeps the file if a repair has meanwhile made this node its holder.
+    pub(super) async fn delete_unreferenced_file(&self, block: Block, file_id: BlockId) -> StoreResult<()> {
+        let _sweep = self.sweep_lock.write().await;
+        let located: LocatedBlock = self.index.run_query(block.id.group, None, Query::LocateBlock(block)).await?;
+        if self.find_own_shard(&located).is_ok_and(|shard| shard.id == file_id) {
+            return Ok(());
+        }
+        self.delete_local_blocks(vec![file_id]).await
     }
 
     pub async fn send_deletions(self: Arc<Self>) {

@@ -7,17 +7,16 @@ use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::OpenOptionsExt;
-
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use coldq_profile::sync_parent_directory;
-use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
+use nix::fcntl::{FcntlArg, OFlag, PosixFadviseAdvice, fcntl, posix_fadvise};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
 
 use super::BlockRange;
 use crate::data_directory::{DataDirectory, create_directory};
@@ -75,19 +74,39 @@ impl BlockDisk {
         self.directory.path.join(format!("blocks/{}/{id}", id.group))
     }
 
+    fn create_temporary_file(&self) -> io::Result<NamedTempFile> {
+        let create_file = |path: &Path| File::create_new(path);
+        tempfile::Builder::new().make_in(self.get_incoming_path(), create_file)
+    }
+
+    /// Opens the block directories, and writes, syncs and reads a small file.
+    pub fn probe_disk(&self, group_count: GroupIndex) -> StoreResult<()> {
+        (0..group_count)
+            .try_for_each(|group| fs::read_dir(self.get_group_path(group))?.next().transpose().map(drop))?;
+        let (file, data) = (self.create_temporary_file()?, rand::random::<[u8; 32]>());
+        let block = Block { id: BlockId::generate(0, 0), size: data.len() as u32 };
+        write_file(file.as_file(), [&data, &Vec::from_iter(compute_checksums(block.id, &data).flatten())], false)?;
+        let _ = posix_fadvise(file.as_file(), 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
+        read_verified_range(file.as_file(), BlockRange::new(block, &(0..block.size)), 0)?;
+        Ok(())
+    }
+
     pub fn write_block(&self, id: BlockId, data: &[u8], mode: WriteMode) -> StoreResult<()> {
         self.directory.check_free_space()?;
         let checksums: Vec<u8> = compute_checksums(id, data).flatten().collect();
         let path = self.get_block_path(id);
         let is_direct = mode != WriteMode::Cached && data.len() >= MIN_DIRECT_SIZE;
-        if mode == WriteMode::Repair {
-            let temporary_path = self.get_incoming_path().join(rand::random::<u64>().to_string());
-            write_file(&temporary_path, [data, &checksums], is_direct)?;
-            fs::rename(temporary_path, &path)?;
-            self.corrupt_blocks.lock().remove(&id);
-        } else {
-            // Nothing refers to a new block yet, so a crash can leave only garbage.
-            write_file(&path, [data, &checksums], is_direct)?;
+        // Nothing refers to a new block yet, so a crash can leave only garbage. An existing file may be a committed
+        // copy, or belong to a late attempt of the same hedged write, and is therefore never truncated or removed.
+        match (mode != WriteMode::Repair).then(|| File::create_new(&path)) {
+            Some(Ok(file)) => write_file(&file, [data, &checksums], is_direct)?,
+            Some(Err(error)) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error.into()),
+            _ => {
+                let file = self.create_temporary_file()?;
+                write_file(file.as_file(), [data, &checksums], is_direct)?;
+                file.persist(&path).map_err(io::Error::from)?;
+                self.corrupt_blocks.lock().remove(&id);
+            }
         }
         Ok(sync_parent_directory(&path)?)
     }
@@ -158,26 +177,19 @@ impl BlockDisk {
     }
 }
 
-/// Writes and syncs a new file, and removes it after a failure. A direct write pads it with up to 4 KiB.
-fn write_file(path: &Path, slices: [&[u8]; 2], is_direct: bool) -> io::Result<()> {
-    let write_slices = || {
-        let open_direct = || File::options().write(true).create(true).custom_flags(libc::O_DIRECT).open(path);
-        // Some file systems refuse `O_DIRECT`.
-        let file = match is_direct.then(open_direct) {
-            Some(Ok(file)) => write_aligned(file, slices[0].chain(slices[1]))?,
-            _ => {
-                let mut file = File::create(path)?;
-                let mut chunks = slices.iter().flat_map(|slice| slice.chunks(MAX_BUFFERED_WRITE_SIZE));
-                chunks.try_for_each(|chunk| file.write_all(chunk))?;
-                file
-            }
-        };
-        file.sync_data()
+/// Writes and syncs a new file, and empties it after a failure. A direct write pads it with up to 4 KiB.
+fn write_file(mut file: &File, slices: [&[u8]; 2], is_direct: bool) -> io::Result<()> {
+    // Some file systems refuse `O_DIRECT`.
+    let result = if is_direct && fcntl(file, FcntlArg::F_SETFL(OFlag::O_DIRECT)).is_ok() {
+        write_aligned(file, slices[0].chain(slices[1]))
+    } else {
+        let mut chunks = slices.iter().flat_map(|slice| slice.chunks(MAX_BUFFERED_WRITE_SIZE));
+        chunks.try_for_each(|chunk| file.write_all(chunk))
     };
-    write_slices().inspect_err(|_| drop(fs::remove_file(path)))
+    result.and_then(|()| file.sync_data()).inspect_err(|_| drop(file.set_len(0)))
 }
 
-fn write_aligned(mut file: File, mut content: io::Chain<&[u8], &[u8]>) -> io::Result<File> {
+fn write_aligned(mut file: &File, mut content: io::Chain<&[u8], &[u8]>) -> io::Result<()> {
     let mut allocation = vec![0; DIRECT_BUFFER_SIZE + DIRECT_ALIGNMENT];
     let start = allocation.as_ptr().align_offset(DIRECT_ALIGNMENT);
     let buffer = &mut allocation[start..start + DIRECT_BUFFER_SIZE];
@@ -185,7 +197,7 @@ fn write_aligned(mut file: File, mut content: io::Chain<&[u8], &[u8]>) -> io::Re
         let (first_slice, second_slice) = content.get_ref();
         let size = (first_slice.len() + second_slice.len()).min(DIRECT_BUFFER_SIZE);
         if size == 0 {
-            return Ok(file);
+            return Ok(());
         }
         content.read_exact(&mut buffer[..size])?;
         file.write_all(&buffer[..size.next_multiple_of(DIRECT_ALIGNMENT)])?;

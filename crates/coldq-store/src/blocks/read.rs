@@ -77,7 +77,9 @@ impl BlockNode {
         let hedge_time = pin!(self.wait_before_reconstruction(node, size * located.get_data_shard_count()));
         let reconstruct = || Box::pin(self.reconstruct_range(located, position, range));
         // Even a read that is abandoned adds to the backlog of a slow disk.
-        if self.health.get_impairment(node) == Some(Impairment::Slow) || self.health.get_route(node) == Route::Down {
+        if self.health.get_impairment(node).is_some_and(Impairment::delays_reads)
+            || self.health.get_route(node) == Route::Down
+        {
             return match reconstruct().await {
                 Ok(bytes) => Ok(bytes),
                 Err(error) => direct_read.await.or(Err(error)),

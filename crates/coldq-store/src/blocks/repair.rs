@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coldq_profile::Impairment;
+use coldq_profile::{Impairment, spawn_essential_task};
 use futures::StreamExt;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
@@ -30,6 +30,8 @@ use crate::topology::{GroupIndex, NodeIndex};
 const MIN_RECONCILE_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(60);
 const IMPAIRMENT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A new leader of the health group needs seconds to name a node again, which must not restart the repair delay.
+const MAX_IMPAIRMENT_GAP: Duration = Duration::from_secs(5);
 /// Leaves most of a slow disk to the clients.
 const SCRUB_IDLE_RATIO: u32 = 9;
 const ADOPTION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -73,25 +75,35 @@ pub async fn scrub_periodically(node: Arc<BlockNode>, mib_per_second: u32) {
 pub async fn evacuate_impaired_nodes(node: Arc<BlockNode>, repair_delay: Duration) {
     let node_count = node.peers.len();
     let mut evacuations = HashMap::new();
+    // When each node was first and last seen impaired.
+    let mut impairment_periods: HashMap<NodeIndex, (Instant, Instant)> = HashMap::new();
     loop {
         sleep(IMPAIRMENT_CHECK_INTERVAL).await;
-        let is_impaired = |&peer: &NodeIndex| node.health.get_impairment(peer).is_some();
+        let Some(impaired_nodes) = node.health.get_impaired_nodes() else { continue };
+        let now = Instant::now();
+        for &impaired_node in impaired_nodes.keys() {
+            impairment_periods.entry(impaired_node).or_insert((now, now)).1 = now;
+        }
+        impairment_periods.retain(|_, &mut (_, last_time)| now - last_time < MAX_IMPAIRMENT_GAP);
+        let is_impaired = |peer: &NodeIndex| impaired_nodes.contains_key(peer);
         let successors =
             (1..node_count).map(|offset| ((usize::from(node.node_index) + offset) % node_count) as NodeIndex);
         let old_nodes: Vec<_> =
             successors.take_while(|peer| is_impaired(peer) && !is_impaired(&node.node_index)).collect();
         evacuations.retain(|old_node, _| old_nodes.contains(old_node));
-        for old_node in old_nodes {
+        for old_node in old_nodes.into_iter().filter(|old_node| now - impairment_periods[old_node].0 >= repair_delay) {
             let node = node.clone();
             let evacuate_repeatedly = async move {
                 loop {
-                    sleep(repair_delay).await;
                     if let Err(error) = node.evacuate_node(old_node).await {
                         tracing::warn!("the blocks of impaired store node {old_node} are not all moved yet: {error}");
                     }
+                    sleep(repair_delay).await;
                 }
             };
-            evacuations.entry(old_node).or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(evacuate_repeatedly)));
+            evacuations
+                .entry(old_node)
+                .or_insert_with(|| AbortOnDropHandle::new(spawn_essential_task(evacuate_repeatedly)));
         }
     }
 }
@@ -119,7 +131,7 @@ impl BlockNode {
         Ok(inventory)
     }
 
-    fn find_own_shard(&self, located: &LocatedBlock) -> StoreResult<Block> {
+    pub(super) fn find_own_shard(&self, located: &LocatedBlock) -> StoreResult<Block> {
         Ok(located.get_shard(located.find_position(self.node_index)?))
     }
 
@@ -152,8 +164,15 @@ impl BlockNode {
 
     async fn reconcile_group(&self, group: GroupIndex) -> StoreResult<()> {
         let damaged_blocks = self.sweep_group(group).await?;
-        self.run_repairs(damaged_blocks.len(), |index| self.copy_shard_here(&damaged_blocks[index], self.node_index))
-            .await
+        self.run_repairs(damaged_blocks.len(), |index| self.restore_shard(&damaged_blocks[index])).await
+    }
+
+    /// Rewrites this node's file of the block, or moves it to another node if this disk has no room.
+    async fn restore_shard(&self, located: &LocatedBlock) -> StoreResult<()> {
+        match self.copy_shard_here(located, self.node_index).await {
+            Err(StoreError::DiskFull) => self.move_shard(located, self.node_index).await,
+            result => result,
+        }
     }
 
     /// Deletes the unreferenced blocks of closed epochs, and returns the missing or corrupt blocks that have other nodes.

@@ -7,14 +7,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use super::disk::WriteMode;
 use super::{BlockNode, BlockRange};
 use crate::data_directory::run_blocking;
 use crate::error::{StoreError, StoreResult};
 use crate::health::Route;
-use crate::object::{BlockId, LocatedBlock};
+use crate::object::{Block, BlockId, LocatedBlock};
 use crate::rpc::{Reply, Service};
 use crate::topology::NodeIndex;
 
@@ -58,6 +58,11 @@ pub enum BlockRequest {
     },
     /// Replies with [`crate::counters::NodeCounts`].
     GetCounts,
+    /// Deletes the file `file_id` of `block`, unless the index assigns it to this node.
+    DeleteIfUnreferenced {
+        block: Block,
+        file_id: BlockId,
+    },
 }
 
 impl Service for BlockNode {
@@ -83,6 +88,9 @@ impl Service for BlockNode {
                 reply.send(is_reachable.then_some(()).ok_or_else(|| self.create_relay_error(node)));
             }
             BlockRequest::GetCounts => reply.send(Ok(self.counters.get_counts())),
+            BlockRequest::DeleteIfUnreferenced { block, file_id } => {
+                reply.send(Box::pin(self.delete_unreferenced_file(block, file_id)).await);
+            }
         }
     }
 }
@@ -98,20 +106,24 @@ impl BlockNode {
         }
     }
 
-    /// Like `run_limited`, and reports the duration also if the caller has given up.
+    /// Like `run_limited`, and reports the operation to the node's health, also if the caller has given up.
     pub(super) async fn run_disk_transfer<T: Send + 'static>(
         &self,
         slots: &Arc<Semaphore>,
         byte_count: usize,
-        operation: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
+        operation: impl FnOnce() -> StoreResult<T> + Send + 'static,
+    ) -> StoreResult<T> {
         let health = self.health.clone();
-        run_limited(slots, move || {
-            let (start_time, output) = (Instant::now(), operation());
-            health.record_disk_operation(byte_count, start_time.elapsed());
-            output
-        })
-        .await
+        run_limited(slots, move || health.observe_disk_operation(byte_count, operation)).await
+    }
+
+    pub async fn probe_disk_periodically(self: Arc<Self>) {
+        let group_count = self.index.topology.get_group_count();
+        let probe_disk = || {
+            let disk = self.disk.clone();
+            run_blocking(move || disk.probe_disk(group_count))
+        };
+        self.health.disk.probe_periodically(probe_disk).await;
     }
 
     async fn relay_read(&self, node: NodeIndex, range: BlockRange) -> StoreResult<Bytes> {

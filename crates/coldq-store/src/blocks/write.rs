@@ -112,12 +112,21 @@ impl BlockNode {
             Ok::<_, StoreError>(holder)
         };
         let result = try_join_all((0..file_count).map(&write_shard)).await;
-        let mut excess_files = attempts.into_inner();
-        excess_files.retain(|&(position, node)| !result.as_ref().is_ok_and(|holders| holders[position] == node));
-        let locate_file = |(position, node)| LocatedBlock { block: planned.get_shard(position), nodes: vec![node] };
-        // The delay lets a late write finish first.
-        self.delete_blocks(excess_files.into_iter().map(locate_file).collect(), MIN_DELETION_GRACE);
-        Ok(UncommittedBlock { located: Some(LocatedBlock { block: planned.block, nodes: result? }), node: self })
+        let (attempts, get_file_id) = (attempts.into_inner(), |position| planned.get_shard(position).id);
+        let holders = result.inspect_err(|_| {
+            let locate_file =
+                |&(position, node)| LocatedBlock { block: planned.get_shard(position), nodes: vec![node] };
+            // The delay lets a late write finish first.
+            self.delete_blocks(attempts.iter().map(locate_file).collect(), MIN_DELETION_GRACE);
+        })?;
+        for (position, node) in attempts {
+            // All copies of a block have the same ID, so an abandoned attempt's file can be another position's copy.
+            let own_position = holders.iter().position(|&holder| holder == node);
+            if own_position.map(get_file_id) != Some(get_file_id(position)) {
+                self.discard_excess_file(node, planned.block, get_file_id(position));
+            }
+        }
+        Ok(UncommittedBlock { located: Some(LocatedBlock { block: planned.block, nodes: holders }), node: self })
     }
 
     async fn write_file(

@@ -11,15 +11,6 @@ use super::bandwidth::wait_until;
 use super::fault_injection::RequestKind;
 use super::{Gateway, RequestContext};
 
-/// Ignoring one of these would lose data or store it with less protection than the client asked for.
-const UNSUPPORTED_HEADER_PREFIXES: [&str; 5] = [
-    "x-amz-write-offset-bytes",
-    "x-amz-if-match-",
-    "x-amz-server-side-encryption",
-    "x-amz-object-lock-",
-    "x-amz-copy-source-server-side-encryption",
-];
-
 pub struct S3Api(pub Arc<Gateway>);
 
 impl S3Api {
@@ -32,10 +23,6 @@ impl S3Api {
         let gateway = &self.0;
         let access_key = request.credentials.as_ref().and_then(|credentials| AccessKey::parse(&credentials.access_key));
         let access_key = access_key.ok_or_else(|| s3_error!(AccessDenied, "the request is not signed"))?;
-        let is_unsupported = |name: &str| UNSUPPORTED_HEADER_PREFIXES.iter().any(|prefix| name.starts_with(prefix));
-        if let Some(name) = request.headers.keys().find(|name| is_unsupported(name.as_str())) {
-            return Err(s3_error!(NotImplemented, "header {name} is not supported"));
-        }
         let (latency, failure) = gateway.faults.draw_faults(kind);
         let context = RequestContext { access_key, start_time: Instant::now(), latency };
         {

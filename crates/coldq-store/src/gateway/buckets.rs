@@ -2,6 +2,7 @@
 //!
 //! The record in the group of the bucket's root directory is created last and deleted last, and is the one that the
 //! bucket operations report. Repeating an interrupted creation or deletion completes it.
+//! The first record to be created decides the redundancy, so interrupted and concurrent creations agree on it.
 
 use coldq_profile::REGION;
 use futures::future::{join_all, try_join_all};
@@ -32,19 +33,32 @@ async fn find_bucket(index: &IndexClient, group: GroupIndex, bucket: &str) -> St
     }
 }
 
-/// Creates the bucket if it does not exist. An existing bucket keeps its redundancy, which is an error if it has none
-/// and `redundancy` asks for some.
+/// Returns the records of all groups that have one.
+async fn fetch_records(index: &IndexClient, bucket: &str) -> StoreResult<Vec<BucketRecord>> {
+    let lookups = (0..index.topology.get_group_count()).map(|group| find_bucket(index, group, bucket));
+    Ok(try_join_all(lookups).await?.into_iter().flatten().collect())
+}
+
+/// Creates the bucket if it does not exist. An existing or partly created bucket keeps its redundancy, which is an
+/// error if it has none and `redundancy` asks for some.
 pub async fn create_bucket(index: &IndexClient, bucket: &str, redundancy: Redundancy) -> StoreResult<()> {
     let (root_group, other_groups) = split_groups(index, bucket);
-    let existing_redundancy = find_bucket(index, root_group, bucket).await?.map(|record| record.redundancy);
-    if existing_redundancy == Some(Redundancy::SingleCopy) && redundancy != Redundancy::SingleCopy {
+    let create_in_group = |group, redundancy| {
+        index.run_command(group, None, Command::CreateBucket { bucket: bucket.to_owned(), redundancy })
+    };
+    let mut record = find_bucket(index, root_group, bucket).await?;
+    if let (None, Some(&first_group)) = (record, other_groups.first()) {
+        create_in_group(first_group, redundancy).await?;
+        record = find_bucket(index, first_group, bucket).await?;
+    }
+    let stored_redundancy = record.map_or(redundancy, |record| record.redundancy);
+    try_join_all(other_groups.into_iter().map(|group| create_in_group(group, stored_redundancy))).await?;
+    create_in_group(root_group, stored_redundancy).await?;
+    let has_single_copy = |record: &BucketRecord| record.redundancy == Redundancy::SingleCopy;
+    if redundancy != Redundancy::SingleCopy && fetch_records(index, bucket).await?.iter().any(has_single_copy) {
         return Err(StoreError::BucketHasSingleCopy(bucket.to_owned()));
     }
-    let redundancy = existing_redundancy.unwrap_or(redundancy);
-    let create_in_group =
-        |group| index.run_command(group, None, Command::CreateBucket { bucket: bucket.to_owned(), redundancy });
-    try_join_all(other_groups.into_iter().map(create_in_group)).await?;
-    create_in_group(root_group).await.map(drop)
+    Ok(())
 }
 
 impl Gateway {
@@ -76,22 +90,42 @@ impl Gateway {
     ) -> S3Result<S3Response<DeleteBucketOutput>> {
         let bucket = &request.input.bucket;
         let record = self.get_bucket(bucket).await?;
+        // The first check spares a bucket that is in use the fences.
+        self.check_bucket_is_empty(bucket).await?;
+        let token = rand::random();
+        let set_fences = |bucket| {
+            let groups = 0..self.index.topology.get_group_count();
+            join_all(groups.map(move |group| self.index.set_bucket_fence(group, token, bucket)))
+        };
+        let delete_fenced_bucket = async {
+            set_fences(Some(bucket)).await.into_iter().collect::<StoreResult<()>>()?;
+            self.check_bucket_is_empty(bucket).await?;
+            self.delete_bucket_records(bucket, record.redundancy).await
+        };
+        let result = delete_fenced_bucket.await;
+        set_fences(None).await;
+        result?;
+        Ok(S3Response::new(DeleteBucketOutput {}))
+    }
+
+    async fn check_bucket_is_empty(&self, bucket: &str) -> StoreResult<()> {
+        let has_objects = fetch_records(&self.index, bucket).await?.iter().any(|record| record.object_count > 0);
+        if has_objects { Err(StoreError::BucketNotEmpty(bucket.to_owned())) } else { Ok(()) }
+    }
+
+    /// Every failure is an unknown outcome, because some groups may have aborted their multipart uploads.
+    async fn delete_bucket_records(&self, bucket: &str, redundancy: Redundancy) -> StoreResult<()> {
         let (root_group, other_groups) = split_groups(&self.index, bucket);
-        let records = try_join_all(other_groups.iter().map(|&group| find_bucket(&self.index, group, bucket))).await?;
-        if records.into_iter().flatten().chain([record]).any(|record| record.object_count > 0) {
-            return Err(StoreError::BucketNotEmpty(bucket.clone()).into());
-        }
         let results = join_all(other_groups.into_iter().map(|group| self.delete_bucket_record(group, bucket))).await;
         let mut result: StoreResult<()> = results.into_iter().collect();
         if result.is_ok() {
             result = self.delete_bucket_record(root_group, bucket).await;
         }
         if let Err(StoreError::BucketNotEmpty(_)) = result {
-            // An object arrived after the check.
-            create_bucket(&self.index, bucket, record.redundancy).await?;
+            // A new leader, which has no fence, has accepted an object. Repeating either request also repairs this.
+            let _ = create_bucket(&self.index, bucket, redundancy).await;
         }
-        result?;
-        Ok(S3Response::new(DeleteBucketOutput {}))
+        result.map_err(|_| StoreError::OutcomeUnknown)
     }
 
     async fn delete_bucket_record(&self, group: GroupIndex, bucket: &str) -> StoreResult<()> {

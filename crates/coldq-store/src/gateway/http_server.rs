@@ -24,6 +24,7 @@ use tokio::sync::Semaphore;
 use super::Gateway;
 use super::api::S3Api;
 use super::fault_injection::CLOSE_CONNECTION_HEADER;
+use super::request_validation::RequestValidator;
 use crate::error::StoreError;
 use crate::node::NodeContext;
 use crate::topology::Role;
@@ -51,6 +52,7 @@ impl HttpServer {
         let mut builder = S3ServiceBuilder::new(S3Api(gateway.clone()));
         builder.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
         builder.set_auth(DerivedCredentials(context.topology.secret.clone()));
+        builder.set_access(RequestValidator);
         // Peer connections and block files need descriptors also when clients have taken all that they can.
         let reserved_count = 1024 + 2 * context.topology.get_addresses(Role::Store).len() as u64;
         // A busy connection takes about 40 KB outside the budgets, so one per MiB keeps that to 4% of the machine.

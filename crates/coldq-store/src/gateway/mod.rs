@@ -3,14 +3,17 @@
 mod api;
 mod bandwidth;
 pub mod buckets;
+mod checksums;
 mod conditions;
 mod download;
 mod fault_injection;
 mod http_server;
 mod listing;
 mod multipart;
+mod multipart_verification;
 mod objects;
 mod request_body;
+mod request_validation;
 mod routing;
 mod s3_format;
 mod upload;
@@ -18,7 +21,7 @@ mod upload;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldq_profile::{AccessKey, NodeHealth, NodeState, RateLimitScope, accept_connection};
+use coldq_profile::{AccessKey, NodeHealth, NodeState, RateLimitScope, accept_connection, spawn_essential_task};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -47,11 +50,13 @@ struct Gateway {
     bandwidth: BandwidthLimiter,
     counters: Arc<Counters>,
     rate_limit_scope: Option<RateLimitScope>,
-    /// Hashes of the (bucket, directory, group) triples that all the directory's ancestors are known to record.
-    registered_directories: moka::future::Cache<u128, ()>,
+    /// Hashes of the (bucket, directory, group) triples that all the directory's ancestors are known to record, each
+    /// with the connection generation of the index client for which that holds.
+    registered_directories: moka::future::Cache<(u128, u64), ()>,
     download_budget: Arc<DownloadBudget>,
     block_upload_budget: Arc<Semaphore>,
     inline_upload_budget: Semaphore,
+    upload_timeout: Duration,
 }
 
 impl Gateway {
@@ -59,8 +64,10 @@ impl Gateway {
         let impaired_nodes = self.blocks.health.get_impaired_nodes().filter(|_| !self.index.has_unreachable_group());
         let state = match &impaired_nodes {
             None => NodeState::Unavailable,
-            Some(nodes) if nodes.contains_key(&self.blocks.node_index) => NodeState::Impaired,
-            Some(_) => NodeState::Ready,
+            Some(nodes) if !nodes.contains_key(&self.blocks.node_index) => NodeState::Ready,
+            // The other nodes work, and this one can read none of their blocks.
+            Some(_) if self.blocks.health.is_isolated() => NodeState::Unavailable,
+            Some(_) => NodeState::Impaired,
         };
         NodeHealth { state, impaired_nodes: impaired_nodes.unwrap_or_default() }
     }
@@ -84,15 +91,19 @@ pub async fn serve_store(context: NodeContext, listener: TcpListener) -> anyhow:
     let counters = Arc::new(Counters::default());
     let blocks = BlockNode::open(&context, index.clone(), counters.clone())?;
     let upload_timeout = Duration::from_secs(args.upload_timeout_seconds.into());
-    tokio::spawn(repair::reconcile_periodically(blocks.clone(), upload_timeout));
-    tokio::spawn(repair::scrub_periodically(blocks.clone(), args.scrub_mib_per_second));
-    tokio::spawn(blocks.clone().send_deletions());
-    tokio::spawn(index.clone().refresh_routes());
-    tokio::spawn(blocks.health.clone().monitor_peers());
-    tokio::spawn(crate::health::report_periodically(blocks.health.clone(), index.clone()));
-    tokio::spawn(repair::evacuate_impaired_nodes(blocks.clone(), Duration::from_secs(args.repair_delay_seconds)));
+    spawn_essential_task(repair::reconcile_periodically(blocks.clone(), upload_timeout));
+    spawn_essential_task(repair::scrub_periodically(blocks.clone(), args.scrub_mib_per_second));
+    spawn_essential_task(blocks.clone().send_deletions());
+    spawn_essential_task(blocks.clone().probe_disk_periodically());
+    spawn_essential_task(index.clone().refresh_routes());
+    spawn_essential_task(blocks.health.clone().monitor_peers());
+    spawn_essential_task(crate::health::report_periodically(blocks.health.clone(), index.clone()));
+    spawn_essential_task(repair::evacuate_impaired_nodes(
+        blocks.clone(),
+        Duration::from_secs(args.repair_delay_seconds),
+    ));
     if args.common.keep_paths_active {
-        tokio::spawn(blocks.clone().keep_connections_open());
+        spawn_essential_task(blocks.clone().keep_connections_open());
     }
     let gateway = Arc::new(Gateway {
         index,
@@ -105,6 +116,7 @@ pub async fn serve_store(context: NodeContext, listener: TcpListener) -> anyhow:
         download_budget: DownloadBudget::new(DOWNLOAD_BUDGET_BYTES),
         block_upload_budget: Arc::new(Semaphore::new(BLOCK_UPLOAD_BUDGET_BYTES)),
         inline_upload_budget: Semaphore::new(INLINE_UPLOAD_BUDGET_BYTES),
+        upload_timeout,
     });
     let http_server = HttpServer::new(gateway, &context)?;
     let peer_server = Server::new(blocks, context.identity, context.topology.secret.clone());

@@ -2,10 +2,11 @@
 
 use futures::future::try_join_all;
 use s3s::dto::*;
-use s3s::{S3Request, S3Response, S3Result, s3_error};
+use s3s::{S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 
 use super::conditions::{ReadCondition, parse_write_condition};
 use super::listing::{MAX_PAGE_SIZE, parse_page_size};
+use super::multipart_verification::CompletedUpload;
 use super::request_body::RequestBody;
 use super::routing::{Access, Route};
 use super::s3_format::*;
@@ -47,16 +48,8 @@ impl Gateway {
         let body =
             RequestBody::from_request(input.body, input.content_length, request.headers, request.trailing_headers)?;
         let create_command = |name, body| Command::PutPart { name, upload_id, part_number, body };
-        let (etag, checksum) = self.upload_body(context, UploadKind::Part, name, body, create_command).await?;
-        Ok(S3Response::new(UploadPartOutput {
-            e_tag: convert_etag(etag),
-            checksum_crc32: checksum.checksum_crc32,
-            checksum_crc32c: checksum.checksum_crc32c,
-            checksum_crc64nvme: checksum.checksum_crc64nvme,
-            checksum_sha1: checksum.checksum_sha1,
-            checksum_sha256: checksum.checksum_sha256,
-            ..Default::default()
-        }))
+        let (etag, checksums) = self.upload_body(context, UploadKind::Part, name, body, create_command).await?;
+        Ok(S3Response::with_headers(UploadPartOutput { e_tag: convert_etag(etag), ..Default::default() }, checksums))
     }
 
     pub(super) async fn upload_part_copy(
@@ -75,7 +68,8 @@ impl Gateway {
             if_modified_since: input.copy_source_if_modified_since,
             if_unmodified_since: input.copy_source_if_unmodified_since,
         };
-        let (body, _) = self.open_copy_source(input.copy_source, convert_range(range), &condition, context).await?;
+        let source = parse_copy_source(input.copy_source)?;
+        let (body, ..) = self.open_copy_source(source, convert_range(range), &condition, context).await?;
         let create_command = |name, body| Command::PutPart { name, upload_id, part_number, body };
         let (etag, _) = self.upload_body(context, UploadKind::CopiedPart, name, body, create_command).await?;
         let last_modified = Some(std::time::SystemTime::now().into());
@@ -93,8 +87,14 @@ impl Gateway {
         let (upload_id, condition) = (parse_upload_id(&input.upload_id)?, parse_write_condition(&request.headers)?);
         let parts = parse_completed_parts(input.multipart_upload.and_then(|upload| upload.parts).unwrap_or_default())?;
         let route = self.route_new_key(&name).await?;
+        let upload = CompletedUpload { group: route.group, name: &name, upload_id, parts: &parts };
+        match self.verify_completed_upload(upload, input.mpu_object_size, &request.headers).await {
+            // The command succeeds if it repeats a completion.
+            Err(error) if *error.code() == S3ErrorCode::NoSuchUpload => {}
+            result => result?,
+        }
         let command = Command::CompleteUpload { name: name.clone(), upload_id, parts, condition };
-        let outcome = self.commit_command(route, command).await?;
+        let outcome = self.commit_new_key(route, &name, command).await?;
         Ok(S3Response::new(CompleteMultipartUploadOutput {
             location: Some(request.uri.path().to_owned()),
             bucket: Some(name.bucket),

@@ -23,10 +23,11 @@ use super::upload::UploadKind;
 use super::{Gateway, RequestContext};
 use crate::error::StoreError;
 use crate::index::protocol::{Command, FoundObject, Query, WriteCondition};
-use crate::object::{ByteRange, ObjectName, StoredHeaders, get_directory};
+use crate::object::{ByteRange, EntityTag, ObjectName, StoredHeaders, get_directory};
 use crate::topology::GroupIndex;
 
 const MAX_DELETE_COUNT: usize = 1000;
+const MAX_SELF_COPY_ATTEMPTS: usize = 3;
 /// The headers wait this long at most for a body that can leave in the same packet.
 const MAX_HEADER_DELAY: Duration = Duration::from_millis(1);
 
@@ -124,31 +125,18 @@ impl Gateway {
         let body =
             RequestBody::from_request(input.body, input.content_length, request.headers, request.trailing_headers)?;
         let create_command = |name, body| Command::PutObject { name, body, headers, condition };
-        let (etag, checksum) = self.upload_body(context, UploadKind::Object, name, body, create_command).await?;
-        Ok(S3Response::new(PutObjectOutput {
-            e_tag: convert_etag(etag),
-            checksum_crc32: checksum.checksum_crc32,
-            checksum_crc32c: checksum.checksum_crc32c,
-            checksum_crc64nvme: checksum.checksum_crc64nvme,
-            checksum_sha1: checksum.checksum_sha1,
-            checksum_sha256: checksum.checksum_sha256,
-            ..Default::default()
-        }))
+        let (etag, checksums) = self.upload_body(context, UploadKind::Object, name, body, create_command).await?;
+        Ok(S3Response::with_headers(PutObjectOutput { e_tag: convert_etag(etag), ..Default::default() }, checksums))
     }
 
-    /// Returns the bytes of a copy's source as the body of an upload, and the source's headers.
+    /// Returns the bytes of a copy's source as the body of an upload, and the source's headers and ETag.
     pub(super) async fn open_copy_source(
         &self,
-        source: CopySource,
+        name: ObjectName,
         range: ByteRange,
         condition: &ReadCondition,
         context: RequestContext,
-    ) -> S3Result<(RequestBody, StoredHeaders)> {
-        let CopySource::Bucket { bucket, key, version_id } = source else {
-            return Err(s3_error!(NotImplemented, "the copy source must be a bucket and a key"));
-        };
-        check_version_id(version_id.as_deref())?;
-        let name = parse_object_name(bucket.into(), key.into())?;
+    ) -> S3Result<(RequestBody, StoredHeaders, EntityTag)> {
         let object = self.find_object(name, Some(range), condition).await.map_err(|error| match error.code() {
             S3ErrorCode::NotModified => StoreError::PreconditionFailed.into(),
             _ => error,
@@ -156,7 +144,11 @@ impl Gateway {
         let slice = object.slice.ok_or_else(|| create_range_error(object.summary.size))?;
         let size = slice.range.end - slice.range.start;
         let stream = Download::new(self, slice, Pacer::create_unlimited(context.start_time)).into_stream(None);
-        Ok((RequestBody::new(stream.err_into().boxed(), size, HeaderMap::new(), None)?, object.headers))
+        Ok((
+            RequestBody::new(stream.err_into().boxed(), size, HeaderMap::new(), None)?,
+            object.headers,
+            object.summary.etag,
+        ))
     }
 
     pub(super) async fn copy_object(
@@ -173,13 +165,40 @@ impl Gateway {
             if_modified_since: input.copy_source_if_modified_since,
             if_unmodified_since: input.copy_source_if_unmodified_since,
         };
-        let (body, mut headers) =
-            self.open_copy_source(input.copy_source, ByteRange::All, &source_condition, context).await?;
-        if input.metadata_directive.is_some_and(|directive| directive.as_str() == MetadataDirective::REPLACE) {
-            headers = extract_stored_headers(&request.headers)?;
+        let replaces_headers =
+            input.metadata_directive.is_some_and(|directive| directive.as_str() == MetadataDirective::REPLACE);
+        let new_headers = replaces_headers.then(|| extract_stored_headers(&request.headers)).transpose()?;
+        let source = parse_copy_source(input.copy_source)?;
+        let is_self_copy = (&source.bucket, &source.key) == (&name.bucket, &name.key);
+        if is_self_copy && !replaces_headers {
+            return Err(s3_error!(
+                InvalidRequest,
+                "a copy of a key onto itself needs x-amz-metadata-directive: REPLACE"
+            ));
         }
-        let create_command = |name, body| Command::PutObject { name, body, headers, condition };
-        let (etag, _) = self.upload_body(context, UploadKind::CopiedObject, name, body, create_command).await?;
+        let mut attempt_count = 0;
+        let etag = loop {
+            let (body, source_headers, source_etag) =
+                self.open_copy_source(source.clone(), ByteRange::All, &source_condition, context).await?;
+            let (headers, mut condition) = (new_headers.clone().unwrap_or(source_headers), condition.clone());
+            if is_self_copy {
+                // The copy must replace the bytes that it has read, or it would undo a concurrent write.
+                let source_etag = source_etag.to_string();
+                if condition.must_be_absent || condition.etag.is_some_and(|etag| etag != source_etag) {
+                    return Err(StoreError::PreconditionFailed.into());
+                }
+                condition = WriteCondition { must_be_absent: false, must_exist: true, etag: Some(source_etag) };
+            }
+            let create_command = |name, body| Command::PutObject { name, body, headers, condition };
+            match self.upload_body(context, UploadKind::CopiedObject, name.clone(), body, create_command).await {
+                Err(error) if is_self_copy && *error.code() == S3ErrorCode::PreconditionFailed => attempt_count += 1,
+                result => break result?.0,
+            }
+            if attempt_count == MAX_SELF_COPY_ATTEMPTS {
+                let message = format!("key `{}` was overwritten during {attempt_count} attempts to copy it", name.key);
+                return Err(StoreError::Unavailable(message).into());
+            }
+        };
         let last_modified = Some(std::time::SystemTime::now().into());
         let result = CopyObjectResult { e_tag: convert_etag(etag), last_modified, ..Default::default() };
         Ok(S3Response::new(CopyObjectOutput { copy_object_result: Some(result), ..Default::default() }))

@@ -4,20 +4,20 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use futures::StreamExt;
-use futures::stream::BoxStream;
+use futures::stream::{BoxStream, Fuse};
 use http::{HeaderMap, StatusCode};
 use md5::{Digest, Md5};
-use s3s::checksum::ChecksumHasher;
-use s3s::dto::{Checksum, StreamingBlob};
+use s3s::dto::StreamingBlob;
 use s3s::{S3Error, S3Result, StdError, TrailingHeaders, s3_error};
+use tokio::time::{Instant, timeout_at};
 use xxhash_rust::xxh3::Xxh3Default;
 
+use super::checksums::{ChecksumHasher, create_checksum_hashers};
 use super::s3_format::create_custom_error;
 use crate::error::StoreError;
 use crate::object::{INLINE_SIZE_LIMIT, MAX_UPLOAD_SIZE};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-const CHECKSUM_HEADER_PREFIX: &str = "x-amz-checksum-";
 
 /// Computes the ETag. MD5, which some clients compare, costs as much CPU as all the rest of a large upload, so a
 /// client that sends a large body as `UNSIGNED-PAYLOAD` to save CPU gets XXH3.
@@ -28,10 +28,12 @@ enum DigestHasher {
 
 pub struct RequestBody {
     pub size: u64,
-    stream: BoxStream<'static, S3Result<Bytes>>,
+    /// The end of `--upload-timeout-seconds`.
+    pub deadline: Option<Instant>,
+    stream: Fuse<BoxStream<'static, S3Result<Bytes>>>,
     pending_bytes: Bytes,
     digest_hasher: DigestHasher,
-    checksum_hasher: Option<Box<ChecksumHasher>>,
+    checksum_hashers: Vec<ChecksumHasher>,
     headers: HeaderMap,
     trailers: Option<TrailingHeaders>,
 }
@@ -66,15 +68,21 @@ impl RequestBody {
         } else {
             DigestHasher::Md5(Md5::new())
         };
-        let checksum_hasher = create_checksum_hasher(&headers);
-        Ok(Self { size, stream, pending_bytes: Bytes::new(), digest_hasher, checksum_hasher, headers, trailers })
+        let (checksum_hashers, stream, pending_bytes) =
+            (create_checksum_hashers(&headers)?, stream.fuse(), Bytes::new());
+        Ok(Self { size, deadline: None, stream, pending_bytes, digest_hasher, checksum_hashers, headers, trailers })
     }
 
     /// Cancelling this loses no data.
     async fn receive_chunk(&mut self) -> S3Result<Option<()>> {
         while self.pending_bytes.is_empty() {
-            let chunk = tokio::time::timeout(IDLE_TIMEOUT, self.stream.next()).await;
-            match chunk.map_err(|_| s3_error!(RequestTimeout, "no part of the body arrived for {IDLE_TIMEOUT:?}"))? {
+            let idle_deadline = Instant::now() + IDLE_TIMEOUT;
+            let deadline = self.deadline.map_or(idle_deadline, |deadline| deadline.min(idle_deadline));
+            let create_timeout_error = |_| match deadline < idle_deadline {
+                true => s3_error!(RequestTimeout, "the body did not arrive within --upload-timeout-seconds"),
+                false => s3_error!(RequestTimeout, "no part of the body arrived for {IDLE_TIMEOUT:?}"),
+            };
+            match timeout_at(deadline, self.stream.next()).await.map_err(create_timeout_error)? {
                 Some(chunk) => self.pending_bytes = chunk?,
                 None => return Ok(None),
             }
@@ -96,17 +104,21 @@ impl RequestBody {
                 DigestHasher::Md5(hasher) => hasher.update(bytes),
                 DigestHasher::Xxh3(hasher) => hasher.update(bytes),
             }
-            if let Some(hasher) = &mut self.checksum_hasher {
-                hasher.update(bytes);
-            }
+            self.checksum_hashers.iter_mut().for_each(|hasher| hasher.add_bytes(bytes));
             buffer.extend_from_slice(bytes);
             self.pending_bytes.advance(bytes.len());
         }
         Ok(())
     }
 
+    /// Like `fill_buffer` for the whole body, and also waits for its trailers.
+    pub async fn receive_to_end(&mut self, buffer: &mut Vec<u8>) -> S3Result<()> {
+        self.fill_buffer(buffer, self.size as usize).await?;
+        self.receive_chunk().await.map(drop)
+    }
+
     /// Reads to the end of the stream, where the signature is checked. Returns the digest and the verified checksums.
-    pub async fn verify_end(mut self) -> S3Result<([u8; 16], Checksum)> {
+    pub async fn verify_end(mut self) -> S3Result<([u8; 16], HeaderMap)> {
         if self.receive_chunk().await?.is_some() {
             return Err(s3_error!(InvalidRequest, "the body is longer than the declared {} bytes", self.size));
         }
@@ -117,41 +129,13 @@ impl RequestBody {
         if self.headers.get("content-md5").is_some_and(|md5| *md5 != base64_simd::STANDARD.encode_to_string(digest)) {
             return Err(s3_error!(BadDigest, "the body does not match Content-MD5"));
         }
-        let checksum = self.checksum_hasher.map(|hasher| hasher.finalize()).unwrap_or_default();
         let trailers = self.trailers.and_then(|trailers| trailers.take()).unwrap_or_default();
-        for (name, actual) in [
-            ("x-amz-checksum-crc32", &checksum.checksum_crc32),
-            ("x-amz-checksum-crc32c", &checksum.checksum_crc32c),
-            ("x-amz-checksum-crc64nvme", &checksum.checksum_crc64nvme),
-            ("x-amz-checksum-sha1", &checksum.checksum_sha1),
-            ("x-amz-checksum-sha256", &checksum.checksum_sha256),
-        ] {
-            if let Some(actual) = actual
-                && self.headers.get(name).or(trailers.get(name)).is_none_or(|expected| expected != actual)
-            {
-                return Err(s3_error!(BadDigest, "the body does not match {name}"));
-            }
-        }
-        Ok((digest, checksum))
+        let verify_checksum = |hasher: ChecksumHasher| {
+            let expected_value = self.headers.get(&hasher.header_name).or(trailers.get(&hasher.header_name));
+            hasher.verify_digest(expected_value)
+        };
+        Ok((digest, self.checksum_hashers.into_iter().map(verify_checksum).collect::<S3Result<_>>()?))
     }
-}
-
-fn create_checksum_hasher(headers: &HeaderMap) -> Option<Box<ChecksumHasher>> {
-    let trailer_names = headers.get("x-amz-trailer").and_then(|value| value.to_str().ok()).unwrap_or_default();
-    let names = headers.keys().map(|name| name.as_str()).chain(trailer_names.split(',').map(str::trim));
-    let mut hasher: Option<Box<ChecksumHasher>> = None;
-    for algorithm in names.filter_map(|name| name.strip_prefix(CHECKSUM_HEADER_PREFIX)) {
-        let hasher = hasher.get_or_insert_default();
-        match algorithm {
-            "crc32" => hasher.crc32 = Some(Default::default()),
-            "crc32c" => hasher.crc32c = Some(Default::default()),
-            "crc64nvme" => hasher.crc64nvme = Some(Default::default()),
-            "sha1" => hasher.sha1 = Some(Default::default()),
-            "sha256" => hasher.sha256 = Some(Default::default()),
-            _ => {}
-        }
-    }
-    hasher
 }
 
 /// `s3s` does not export the error types of its body streams, so only their text tells them apart.

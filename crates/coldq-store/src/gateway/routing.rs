@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128_with_seed};
 
 use super::Gateway;
-use crate::error::StoreResult;
+use crate::error::{StoreError, StoreResult};
 use crate::index::protocol::{Charge, Command, Query, WriteOutcome};
 use crate::object::{ObjectName, get_directory};
 use crate::topology::{GroupIndex, GroupMask};
@@ -50,16 +50,34 @@ impl Gateway {
     /// Routes a request that may create the key.
     pub(super) async fn route_new_key(&self, name: &ObjectName) -> StoreResult<Route> {
         let route = self.route_key(name, Access::Write).await?;
-        if let Some(parent) = get_parent_directory(name.get_directory()) {
-            let seed = xxh3_64_with_seed(name.bucket.as_bytes(), route.group.into());
-            let cache_key = xxh3_128_with_seed(parent.as_bytes(), seed);
-            if self.registered_directories.get(&cache_key).await.is_none() {
-                let registration = self.register_group(&name.bucket, parent, route.group);
-                let result = Box::pin(self.registered_directories.try_get_with(cache_key, registration)).await;
-                result.map_err(Arc::unwrap_or_clone)?;
-            }
-        }
+        self.register_key(name, route.group).await?;
         Ok(route)
+    }
+
+    /// Like `commit_command`, for a command that may create the key.
+    pub(super) async fn commit_new_key(
+        &self,
+        route: Route,
+        name: &ObjectName,
+        command: Command,
+    ) -> StoreResult<WriteOutcome> {
+        let group = route.group;
+        let outcome = self.commit_command(route, command).await?;
+        // The index may have been restored from a backup since `route_new_key`. Otherwise this is a cache hit.
+        self.register_key(name, group).await.map_err(|_| StoreError::OutcomeUnknown)?;
+        Ok(outcome)
+    }
+
+    async fn register_key(&self, name: &ObjectName, group: GroupIndex) -> StoreResult<()> {
+        let Some(parent) = get_parent_directory(name.get_directory()) else { return Ok(()) };
+        let seed = xxh3_64_with_seed(name.bucket.as_bytes(), group.into());
+        let cache_key = (xxh3_128_with_seed(parent.as_bytes(), seed), self.index.get_connection_generation());
+        if self.registered_directories.get(&cache_key).await.is_none() {
+            let registration = self.register_group(&name.bucket, parent, group);
+            let result = Box::pin(self.registered_directories.try_get_with(cache_key, registration)).await;
+            result.map_err(Arc::unwrap_or_clone)?;
+        }
+        Ok(())
     }
 
     /// Adds `group` to the masks of `parent` and its ancestors.

@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
-use s3s::dto::{ETag, Range, Timestamp};
+use s3s::dto::{CopySource, ETag, Range, Timestamp};
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 
 use crate::error::StoreError;
@@ -56,6 +56,14 @@ pub fn parse_object_name(bucket: String, key: String) -> S3Result<ObjectName> {
         return Err(s3_error!(InvalidArgument, "key {key:?} contains a NUL character, or a `.` or `..` segment"));
     }
     Ok(ObjectName { bucket, key })
+}
+
+pub fn parse_copy_source(source: CopySource) -> S3Result<ObjectName> {
+    let CopySource::Bucket { bucket, key, version_id } = source else {
+        return Err(s3_error!(NotImplemented, "the copy source must be a bucket and a key"));
+    };
+    check_version_id(version_id.as_deref())?;
+    parse_object_name(bucket.into(), key.into())
 }
 
 pub fn check_version_id(version_id: Option<&str>) -> S3Result<()> {

@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use s3s::dto::Checksum;
+use http::HeaderMap;
 use s3s::{S3Error, S3Result};
+use tokio::sync::SemaphorePermit;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
@@ -33,7 +34,8 @@ pub enum UploadKind {
 }
 
 impl Gateway {
-    /// Stores `body` and commits the command that `create_command` makes of it.
+    /// Stores `body` and commits the command that `create_command` makes of it. Returns the ETag and the verified
+    /// checksum headers.
     pub(super) async fn upload_body(
         &self,
         context: RequestContext,
@@ -41,9 +43,10 @@ impl Gateway {
         name: ObjectName,
         mut body: RequestBody,
         create_command: impl FnOnce(ObjectName, StoredBody) -> Command,
-    ) -> S3Result<(EntityTag, Checksum)> {
+    ) -> S3Result<(EntityTag, HeaderMap)> {
         let mut route = self.route_new_key(&name).await?;
         let size = body.size;
+        body.deadline = Some(context.start_time + self.upload_timeout);
         let mut pacer = Pacer::create_unlimited(context.start_time);
         if matches!(kind, UploadKind::Object | UploadKind::Part) {
             pacer = self.bandwidth.create_pacer(context.access_key, Direction::Upload, context.start_time);
@@ -52,25 +55,43 @@ impl Gateway {
         let is_inline = size < INLINE_SIZE_LIMIT && matches!(kind, UploadKind::Object | UploadKind::CopiedObject);
         let (mut inline_bytes, mut blocks, mut _inline_permit) = (Vec::new(), Vec::new(), None);
         let end_time = if is_inline {
-            _inline_permit = self.inline_upload_budget.acquire_many(size as u32).await.ok();
-            inline_bytes.reserve_exact(size as usize);
-            body.fill_buffer(&mut inline_bytes, size as usize).await?;
+            _inline_permit = self.receive_inline_body(&mut body, &mut inline_bytes).await?;
             pacer.reserve_bytes(size as usize)
         } else {
             Box::pin(self.store_blocks(&mut route, &name.bucket, &mut body, pacer, &mut blocks)).await?
         };
-        let (digest, checksum) = body.verify_end().await?;
+        let (digest, checksums) = body.verify_end().await?;
         // From here on the index may refer to the blocks, so only its refusal allows deleting them.
         let blocks: Vec<_> = blocks.into_iter().map(UncommittedBlock::release_block).collect();
         let content = if is_inline { Content::Inline(inline_bytes.into()) } else { Content::Blocks(blocks.clone()) };
-        let result = self.commit_command(route, create_command(name, StoredBody { size, digest, content })).await;
+        let command = create_command(name.clone(), StoredBody { size, digest, content });
+        let result = self.commit_new_key(route, &name, command).await;
         drop(_inline_permit);
         if result.as_ref().is_err_and(|error| *error != StoreError::OutcomeUnknown) {
             self.blocks.delete_blocks(blocks, Duration::ZERO);
         }
         wait_until(end_time + context.latency).await;
         result?;
-        Ok((EntityTag { digest, part_count: 0 }, checksum))
+        Ok((EntityTag { digest, part_count: 0 }, checksums))
+    }
+
+    /// Fills `buffer` with the whole body. A client that stalls gives its permit back until the rest has arrived, so
+    /// that it cannot block other clients.
+    async fn receive_inline_body(
+        &self,
+        body: &mut RequestBody,
+        buffer: &mut Vec<u8>,
+    ) -> S3Result<Option<SemaphorePermit<'_>>> {
+        let size = body.size as usize;
+        let permit = self.inline_upload_budget.acquire_many(size as u32).await.ok();
+        buffer.reserve_exact(size);
+        if let Ok(result) = timeout(STALL_CHECK_INTERVAL, body.receive_to_end(buffer)).await {
+            return result.map(|()| permit);
+        }
+        buffer.shrink_to_fit();
+        drop(permit);
+        body.receive_to_end(buffer).await?;
+        Ok(self.inline_upload_budget.acquire_many(size as u32).await.ok())
     }
 
     /// Cuts the body into blocks and stripes them over the nodes. Returns when the transfer ends at the permitted rate.

@@ -28,6 +28,7 @@ const MIN_SLOW_RATIO_TO_MEDIAN: f64 = 3.0;
 struct NodeRecord {
     report_time: Instant,
     unreachable_nodes: Vec<NodeIndex>,
+    has_disk_failed: bool,
     slowness: SlownessTracker,
 }
 
@@ -39,8 +40,12 @@ pub struct HealthAssessment {
 
 impl HealthAssessment {
     pub fn new(node_count: usize, now: Instant) -> Self {
-        let record =
-            NodeRecord { report_time: now, unreachable_nodes: Vec::new(), slowness: SlownessTracker::new(now) };
+        let record = NodeRecord {
+            report_time: now,
+            unreachable_nodes: Vec::new(),
+            has_disk_failed: false,
+            slowness: SlownessTracker::new(now),
+        };
         Self { records: vec![record; node_count], impaired_nodes: ImpairedNodes::new(), assessment_time: now }
     }
 
@@ -54,7 +59,7 @@ impl HealthAssessment {
         let is_known = |node: &NodeIndex| usize::from(*node) < node_count;
         if let Some(report) = report.filter(|report| is_known(&report.observer)) {
             let record = &mut self.records[usize::from(report.observer)];
-            record.report_time = now;
+            (record.report_time, record.has_disk_failed) = (now, report.has_disk_failed);
             record.unreachable_nodes = report.unreachable_nodes.into_iter().filter(is_known).collect();
             if report.is_disk_late {
                 record.slowness.record_delay(None, now);
@@ -67,6 +72,8 @@ impl HealthAssessment {
         if now - self.assessment_time >= ASSESSMENT_INTERVAL {
             let mut impaired_nodes = self.find_disconnected_nodes(now);
             self.add_slow_nodes(&mut impaired_nodes, now);
+            let failed_nodes = self.records.iter().zip(0..).filter(|(record, _)| record.has_disk_failed);
+            impaired_nodes.extend(failed_nodes.map(|(_, node)| (node, Impairment::DiskFailed)));
             let nodes: BTreeSet<_> = impaired_nodes.keys().chain(self.impaired_nodes.keys()).collect();
             for node in nodes.into_iter().filter(|node| impaired_nodes.get(node) != self.impaired_nodes.get(node)) {
                 tracing::warn!(impairment = ?impaired_nodes.get(node), "the health of store node {node} has changed");
@@ -174,6 +181,7 @@ mod tests {
                     unreachable_nodes,
                     late_nodes: list_nodes(Observation::Late),
                     is_disk_late: false,
+                    has_disk_failed: false,
                 };
                 self.assessment.assess_health(Some(report).filter(|_| !self.dead_nodes.contains(&observer)), self.now);
             }

@@ -1,4 +1,4 @@
-//! Finds store nodes that are down, partly cut off or slow.
+//! Finds store nodes that are down, partly cut off or slow, or whose disk has failed.
 //!
 //! Each store node keeps its own route to every peer (`peers`), which decides how it reads. It reports what it observes
 //! to the leader of one index group, which combines the reports (`assessment`) and replies with the impaired nodes.
@@ -6,6 +6,7 @@
 //! speed and placement: a wrong assessment loses no data.
 
 mod assessment;
+mod disk;
 mod peers;
 mod slowness;
 mod throughput;
@@ -38,6 +39,7 @@ pub struct HealthReport {
     pub late_nodes: Vec<NodeIndex>,
     /// An operation on the observer's own disk was late since the previous report.
     pub is_disk_late: bool,
+    pub has_disk_failed: bool,
 }
 
 fn get_report_interval(node_count: usize) -> Duration {

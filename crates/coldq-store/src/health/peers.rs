@@ -6,10 +6,9 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use coldq_profile::{ImpairedNodes, Impairment, TokenBucket};
+use coldq_profile::{ImpairedNodes, Impairment, TokenBucket, spawn_essential_task};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -18,9 +17,11 @@ use serde::de::DeserializeOwned;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::disk::DiskHealth;
 use super::throughput::ThroughputMeter;
 use super::{HealthReport, get_report_interval};
 use crate::blocks::{BlockRequest, LatencyTracker};
+use crate::error::StoreResult;
 use crate::rpc::Peer;
 use crate::topology::{NodeIndex, Role, Topology};
 
@@ -35,7 +36,6 @@ const MIN_BUSY_PING_TIMEOUT: Duration = Duration::from_secs(1);
 const IDLE_PATH_THRESHOLD: Duration = Duration::from_secs(20);
 const IDLE_PATH_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBES_PER_SECOND: f64 = 16.0;
-const LATE_DISK_THRESHOLD: Duration = Duration::from_millis(250);
 /// A route to an impaired node is trusted for this long after a reply.
 const ROUTE_LIFETIME: Duration = Duration::from_secs(10);
 const RELAY_CANDIDATE_COUNT: usize = 3;
@@ -65,8 +65,7 @@ pub struct PeerHealth {
     monitored_peers: HashMap<NodeIndex, Peer>,
     probe_budget: Mutex<TokenBucket>,
     network_throughput: ThroughputMeter,
-    disk_throughput: ThroughputMeter,
-    is_disk_late: AtomicBool,
+    pub disk: DiskHealth,
     links: Mutex<Vec<Link>>,
     /// `None` unless the last report was answered.
     impaired_nodes: Mutex<Option<ImpairedNodes>>,
@@ -90,8 +89,7 @@ impl PeerHealth {
             monitored_peers: monitored_peers.collect(),
             probe_budget: Mutex::new(TokenBucket::new(PROBES_PER_SECOND, PROBES_PER_SECOND, Instant::now())),
             network_throughput: ThroughputMeter::new(),
-            disk_throughput: ThroughputMeter::new(),
-            is_disk_late: false.into(),
+            disk: DiskHealth::new(),
             impaired_nodes: Mutex::default(),
             ping_latency: LatencyTracker::new(MIN_LATE_PING_THRESHOLD),
             transfer_latency: LatencyTracker::new(MIN_BUSY_PING_TIMEOUT),
@@ -127,6 +125,11 @@ impl PeerHealth {
         self.impaired_nodes.lock().as_ref()?.get(&node).copied()
     }
 
+    /// Returns whether this node has no route to any of the peers that it monitors.
+    pub fn is_isolated(&self) -> bool {
+        !self.monitored_peers.is_empty() && self.monitored_peers.keys().all(|&node| self.get_route(node) == Route::Down)
+    }
+
     /// Returns whether `node` should get new blocks.
     pub fn is_healthy(&self, node: NodeIndex) -> bool {
         self.get_route(node) == Route::Direct && self.get_impairment(node).is_none()
@@ -137,9 +140,8 @@ impl PeerHealth {
         let is_checked = |link: &mut Link| {
             link.route != Route::Direct || link.reply_time.is_some_and(|time| time.elapsed() < ROUTE_LIFETIME)
         };
-        self.get_impairment(node).is_some_and(|impairment| {
-            impairment == Impairment::Slow || self.update_link(node, is_checked) != Some(true)
-        })
+        self.get_impairment(node)
+            .is_some_and(|impairment| impairment.delays_reads() || self.update_link(node, is_checked) != Some(true))
     }
 
     /// Moves the nodes that are costly to read from to the end.
@@ -164,19 +166,24 @@ impl PeerHealth {
         self.network_throughput.is_busy()
     }
 
-    pub fn record_disk_operation(&self, byte_count: usize, duration: Duration) {
-        self.disk_throughput.add_bytes(byte_count);
-        if duration > LATE_DISK_THRESHOLD && !self.disk_throughput.is_busy() {
-            self.is_disk_late.store(true, Ordering::Relaxed);
+    /// Runs the blocking `operation`, which moves `byte_count` bytes from or to this node's disk.
+    pub fn observe_disk_operation<T>(
+        &self,
+        byte_count: usize,
+        operation: impl FnOnce() -> StoreResult<T>,
+    ) -> StoreResult<T> {
+        let (result, is_late) = self.disk.observe_operation(byte_count, operation);
+        if is_late {
             self.report_signal.notify_one();
         }
+        result
     }
 
     /// Probes `node` in the background until it answers directly.
     pub fn start_probing(self: &Arc<Self>, node: NodeIndex) {
         let start_probe = |link: &mut Link| !std::mem::replace(&mut link.is_being_probed, true);
         if node != self.node_index && self.update_link(node, start_probe) == Some(true) {
-            tokio::spawn(self.clone().probe_until_direct(node));
+            spawn_essential_task(self.clone().probe_until_direct(node));
         }
     }
 
@@ -213,8 +220,8 @@ impl PeerHealth {
             unreachable_nodes.extend(link.is_broken.then_some(node));
             late_nodes.extend(std::mem::take(&mut link.was_late).then_some(node));
         }
-        let is_disk_late = self.is_disk_late.swap(false, Ordering::Relaxed);
-        HealthReport { observer: self.node_index, unreachable_nodes, late_nodes, is_disk_late }
+        let (is_disk_late, has_disk_failed) = (self.disk.take_lateness(), self.disk.has_failed());
+        HealthReport { observer: self.node_index, unreachable_nodes, late_nodes, is_disk_late, has_disk_failed }
     }
 
     pub(super) fn set_impaired_nodes(&self, nodes: Option<ImpairedNodes>) {

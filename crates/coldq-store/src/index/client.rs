@@ -103,6 +103,17 @@ impl IndexClient {
         self.call_leader(IndexRequest::new(group, charge, operation), memory_bytes).await
     }
 
+    /// Sets the fence `token` on `bucket`, or removes it if that is `None`.
+    pub async fn set_bucket_fence(&self, group: GroupIndex, token: u64, bucket: Option<&str>) -> StoreResult<()> {
+        let operation = Operation::SetBucketFence { token, bucket: bucket.map(str::to_owned) };
+        self.call_leader(IndexRequest::new(group, None, operation), 0).await
+    }
+
+    /// Returns a number that changes before a restarted index node, whose data may be an old copy, answers a request.
+    pub fn get_connection_generation(&self) -> u64 {
+        self.peers.iter().map(Peer::get_disconnection_count).sum()
+    }
+
     pub fn has_unreachable_group(&self) -> bool {
         let is_overdue = |start_time: Instant| start_time.elapsed() > UNREACHABLE_GROUP_THRESHOLD;
         self.groups.iter().any(|state| state.search_start_time.lock().is_some_and(is_overdue))

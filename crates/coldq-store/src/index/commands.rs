@@ -275,10 +275,6 @@ impl Update<'_, '_> {
     }
 }
 
-fn encode_part_key(upload_id: &UploadId, part_number: u16) -> Vec<u8> {
-    [&encode_parts_prefix(upload_id)[..], &part_number.to_be_bytes()].concat()
-}
-
 fn check_condition(condition: &WriteCondition, key: &str, record: Option<&ObjectRecord>) -> StoreResult<()> {
     let Some(record) = record else {
         return if condition.must_exist { Err(StoreError::NoSuchKey(key.to_owned())) } else { Ok(()) };

@@ -4,6 +4,7 @@
 //! the entry is applied. A read is answered from the leader's state while a quorum has recently confirmed its
 //! leadership.
 
+mod bucket_fences;
 pub mod client;
 mod commands;
 mod damage;
@@ -82,6 +83,7 @@ impl Service for IndexService {
                 Err(error) => reply.send::<()>(Err(error)),
             },
             Operation::Write(command) => reply.send(replica.propose_command(command, charge).await),
+            Operation::SetBucketFence { token, bucket } => reply.send(replica.set_bucket_fence(token, bucket).await),
             // Boxed, because its future is large and every request would pay for moving it.
             Operation::Raft(request) => Box::pin(replica.handle_raft_request(*request, reply)).await,
         }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use coldq_profile::StoreProfile;
+use coldq_profile::{StoreProfile, spawn_essential_task};
 use futures::StreamExt;
 use openraft::Raft;
 use openraft::errors::ClientWriteError;
@@ -32,7 +32,7 @@ impl ProposalQueue {
         let min_latency_ms = profile.write_latency_ms.map_or(0.0, |latency| latency.min);
         let interval = Duration::from_millis((min_latency_ms / 2.0) as u64).min(MAX_BATCH_INTERVAL);
         let (sender, receiver) = mpsc::unbounded_channel();
-        tokio::spawn(submit_batches(raft, receiver, interval));
+        spawn_essential_task(submit_batches(raft, receiver, interval));
         Self(sender)
     }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::raft_network::RaftRequest;
 use crate::health::HealthReport;
 use crate::object::{
-    BlockId, ByteRange, Content, EntityTag, LocatedBlock, ObjectName, ObjectSummary, Redundancy, StoredHeaders,
+    Block, BlockId, ByteRange, Content, EntityTag, LocatedBlock, ObjectName, ObjectSummary, Redundancy, StoredHeaders,
 };
 use crate::topology::{GroupIndex, GroupMask, NodeIndex};
 
@@ -37,6 +37,11 @@ pub enum Operation {
     /// Replies with [`WriteOutcome`].
     Write(Arc<Command>),
     Raft(Box<RaftRequest>),
+    /// Replies with `()`. Sets the fence `token` on `bucket`, or removes it if that is `None`.
+    SetBucketFence {
+        token: u64,
+        bucket: Option<String>,
+    },
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -68,6 +73,10 @@ pub enum Query {
     ListBlocks { node: NodeIndex, after: Option<BlockId> },
     /// Replies with [`coldq_profile::ImpairedNodes`].
     AssessHealth(Option<HealthReport>),
+    /// Replies with the [`ObjectSlice`] of the whole part, which must have `digest`.
+    GetPart { name: ObjectName, upload_id: UploadId, part_number: u16, digest: [u8; 16] },
+    /// Replies with [`LocatedBlock`], which has no nodes unless the index refers to the block.
+    LocateBlock(Block),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

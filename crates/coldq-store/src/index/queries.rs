@@ -68,6 +68,10 @@ pub fn answer_query(replica: &Replica, hints: &PlacementHints, query: Query, rep
         }
         Query::AssessHealth(report) => reply.send_result(Ok(hints.health.lock().assess_health(report, Instant::now()))),
         Query::ListBlocks { node, after } => reply.send_result(list_blocks(rows, node, after)),
+        Query::GetPart { name, upload_id, part_number, digest } => {
+            reply.send_result(get_part(rows, &name, &upload_id, part_number, digest));
+        }
+        Query::LocateBlock(block) => reply.send_result(rows.locate_block(block).map_err(RowError::from)),
     }
 }
 
@@ -184,6 +188,21 @@ fn list_buckets(rows: &impl ReadRows) -> RowResult<Vec<(String, BucketRecord)>> 
 fn list_parts(rows: &impl ReadRows, name: &ObjectName, upload_id: &UploadId) -> RowResult<Vec<(u16, ObjectSummary)>> {
     rows.read_upload(name, upload_id)?;
     Ok(rows.read_parts(upload_id)?.into_iter().map(|part| (part.part_number, part.summary)).collect())
+}
+
+fn get_part(
+    rows: &impl ReadRows,
+    name: &ObjectName,
+    upload_id: &UploadId,
+    part_number: u16,
+    digest: [u8; 16],
+) -> RowResult<ObjectSlice> {
+    rows.read_upload(name, upload_id)?;
+    let part = rows.read_row::<PartRecord>(&encode_part_key(upload_id, part_number))?;
+    let part = part.filter(|part| part.summary.etag.digest == digest).ok_or(StoreError::InvalidPart(part_number))?;
+    let blocks = part.blocks.into_iter().map(|block| rows.locate_block(block)).collect::<io::Result<_>>()?;
+    let (range, content) = (0..part.summary.size, Content::Blocks(blocks));
+    Ok(ObjectSlice { range, content, first_block_offset: 0, hot_sources: None })
 }
 
 fn list_uploads(

@@ -21,6 +21,7 @@ use serde::Serialize;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use super::bucket_fences::BucketFences;
 use super::damage::DamageSignal;
 use super::proposals::ProposalQueue;
 use super::protocol::{Charge, Command, Proposal, WriteOutcome};
@@ -59,6 +60,7 @@ pub struct Replica {
     /// Held shared by every proposal. A transfer of leadership holds it exclusively, so that it interrupts none.
     pub proposal_gate: tokio::sync::RwLock<()>,
     proposals: ProposalQueue,
+    bucket_fences: BucketFences,
     pub data_directory: Arc<DataDirectory>,
     pub is_disk_full: AtomicBool,
     directory: PathBuf,
@@ -82,6 +84,7 @@ impl Replica {
         let raft = Raft::new(raft_id, config, network.clone(), log.clone(), state_machine.clone()).await?;
         Ok(Arc::new(Self {
             proposals: ProposalQueue::start(raft.clone(), &context.profile.store),
+            bucket_fences: BucketFences::default(),
             raft,
             group,
             nodes,
@@ -121,11 +124,23 @@ impl Replica {
         // A node without a quorum refuses here, where the outcome is still certain.
         let _ = self.confirm_leadership().await?;
         self.rate_limiter.take_charge(charge)?;
+        self.bucket_fences.check_command(&command)?;
         let adds_data = matches!(*command, Command::PutObject { .. } | Command::PutPart { .. });
         if adds_data && self.is_disk_full.load(Ordering::Relaxed) {
             return Err(StoreError::DiskFull);
         }
         self.proposals.submit_proposal(Proposal { time_ms: get_unix_ms(), command }).await
+    }
+
+    /// Returns when every proposal that was admitted before a new fence has been applied.
+    pub async fn set_bucket_fence(&self, token: u64, bucket: Option<String>) -> StoreResult<()> {
+        let _ = self.confirm_leadership().await?;
+        let is_new_fence = bucket.is_some();
+        self.bucket_fences.set_fence(token, bucket);
+        if is_new_fence {
+            drop(self.proposal_gate.write().await);
+        }
+        Ok(())
     }
 
     pub fn is_slow(&self) -> bool {

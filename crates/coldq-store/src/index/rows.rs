@@ -53,6 +53,10 @@ pub fn encode_parts_prefix(upload_id: &UploadId) -> Vec<u8> {
     [b"p", &upload_id[..]].concat()
 }
 
+pub fn encode_part_key(upload_id: &UploadId, part_number: u16) -> Vec<u8> {
+    [&encode_parts_prefix(upload_id)[..], &part_number.to_be_bytes()].concat()
+}
+
 /// The `Vec<NodeIndex>` of a block's copies.
 pub fn encode_location_key(block_id: BlockId) -> Vec<u8> {
     [b"l", &block_id.to_bytes()[..]].concat()

@@ -50,11 +50,19 @@ pub struct Peer {
     secret: ClusterSecret,
     batch_delay: Duration,
     connection: Mutex<Option<Arc<Connection>>>,
+    disconnection_count: Arc<AtomicU64>,
 }
 
 impl Peer {
     pub fn new(address: String, identity: Identity, secret: ClusterSecret) -> Self {
-        Self { address, identity, secret, batch_delay: Duration::ZERO, connection: Mutex::new(None) }
+        Self {
+            address,
+            identity,
+            secret,
+            batch_delay: Duration::ZERO,
+            connection: Mutex::new(None),
+            disconnection_count: Arc::default(),
+        }
     }
 
     /// Holds a call back for `batch_delay`, so that later calls share its packet.
@@ -119,6 +127,11 @@ impl Peer {
         })
     }
 
+    /// Returns how many established connections have ended. A restarted peer answers only after this has grown.
+    pub fn get_disconnection_count(&self) -> u64 {
+        self.disconnection_count.load(Ordering::SeqCst)
+    }
+
     /// Starts connecting, unless a connection is open.
     pub fn open_connection(&self) {
         self.get_connection();
@@ -137,12 +150,13 @@ impl Peer {
         let state = Arc::new(Mutex::new(State::Open(HashMap::new())));
         let connection = Arc::new(Connection { queue, state: state.clone(), next_call_id: AtomicU64::new(0) });
         let (address, identity, secret) = (self.address.clone(), self.identity, self.secret.clone());
-        let batch_delay = self.batch_delay;
+        let (batch_delay, disconnection_count) = (self.batch_delay, self.disconnection_count.clone());
         tokio::spawn(async move {
             let (was_connected, error) = match connect_to_peer(&address, identity, &secret).await {
                 Ok(stream) => (true, exchange_frames(stream, queue_receiver, &state, batch_delay).await),
                 Err(error) => (false, error),
             };
+            disconnection_count.fetch_add(was_connected.into(), Ordering::SeqCst);
             *state.lock() = State::Closed(Failure { error, was_connected, time: Instant::now() });
         });
         slot.insert(connection).clone()

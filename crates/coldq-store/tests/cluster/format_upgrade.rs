@@ -1,8 +1,9 @@
-//! Node directories of format version 1 open whole.
+//! Node directories of format versions 1 and 2 open whole.
 //!
 //! `tests/data/format-1.tar.gz` holds the directories of three index nodes and three store nodes that commit ee8a928
 //! wrote, and that were then killed. The objects under `checkpointed/` are in the database files, and those under
 //! `logged/` only in the Raft logs. The key of an object ends with its size, and byte `i` of its body is `i % 251`.
+//! `format-2.tar.gz` holds the same objects from commit e11a78a, on 12 store nodes, so the largest are erasure-coded.
 
 use std::process::Command;
 
@@ -27,11 +28,22 @@ async fn verify_stored_objects(cluster: &Cluster) -> Result<()> {
 
 #[tokio::test]
 async fn directories_of_format_version_1_keep_their_objects_and_accept_new_ones() -> Result<()> {
-    let directory = tempfile::tempdir()?;
-    let archive_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/format-1.tar.gz");
-    assert!(Command::new("tar").args(["-xzf", archive_path]).current_dir(&directory).status()?.success());
+    verify_archive("format-1.tar.gz", 3, &[0]).await
+}
 
-    let mut cluster = Cluster::start_in_directory(directory, ClusterOptions::default()).await?;
+#[tokio::test]
+async fn directories_of_format_version_2_keep_their_erasure_coded_objects_and_accept_new_ones() -> Result<()> {
+    verify_archive("format-2.tar.gz", 12, &[0, 5, 11]).await
+}
+
+/// Opens the archive's directories, restarts all nodes, and then destroys the store nodes `lost_indexes`.
+async fn verify_archive(archive_name: &str, store_count: usize, lost_indexes: &[usize]) -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let archive_path = format!("{}/tests/data/{archive_name}", env!("CARGO_MANIFEST_DIR"));
+    assert!(Command::new("tar").args(["-xzf", &archive_path]).current_dir(&directory).status()?.success());
+
+    let options = ClusterOptions { store_count, ..Default::default() };
+    let mut cluster = Cluster::start_in_directory(directory, options).await?;
 
     verify_stored_objects(&cluster).await?;
     assert!(cluster.list_nodes().into_iter().all(|node| !cluster.read_log(node).contains("rebuilt")));
@@ -41,7 +53,7 @@ async fn directories_of_format_version_1_keep_their_objects_and_accept_new_ones(
         cluster.start_node(node)?;
     }
     cluster.wait_until_healthy().await?;
-    cluster.destroy_node(Node::Store(0))?;
+    lost_indexes.iter().try_for_each(|&store_index| cluster.destroy_node(Node::Store(store_index)))?;
     verify_stored_objects(&cluster).await?;
     verify_samples(&cluster, 1, "new").await
 }
