@@ -47,6 +47,8 @@ const BODY_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_READ_BUFFER_BYTES: usize = 64 << 10;
 /// A Content-Length above this is not trusted with an allocation up front.
 const MAX_PREALLOCATED_BYTES: u64 = 1 << 30;
+/// Lambda refuses a signature whose time is 5 minutes off, and S3 one that is 15 minutes off.
+const MIN_REFUSED_SKEW_MS: u64 = 60_000;
 
 type RequestBody = StreamBody<futures::stream::Iter<std::vec::IntoIter<Result<Frame<Bytes>, Infallible>>>>;
 
@@ -115,6 +117,12 @@ impl HttpResponse {
     pub fn get_header(&self, name: &str) -> Option<&str> {
         self.headers.get(name)?.to_str().ok()
     }
+
+    /// Lambda names the error in a header, and S3 and STS in the body.
+    fn reports_expired_token(&self) -> bool {
+        self.get_header("x-amzn-errortype").is_some_and(|name| name.starts_with("ExpiredToken"))
+            || String::from_utf8_lossy(&self.body).contains("<Code>ExpiredToken</Code>")
+    }
 }
 
 impl HttpClient {
@@ -158,17 +166,41 @@ impl HttpClient {
         }
     }
 
-    /// `response_timeout` covers sending the request and receiving the response headers.
+    /// `response_timeout` covers sending the request and receiving the response headers. A request that is refused for
+    /// its signature's time or for expired keys has no effect, and is signed again once.
     pub async fn send_request(
         &self,
-        mut request: HttpRequest,
+        request: HttpRequest,
         response_timeout: Duration,
         progress: &TransferProgress,
     ) -> Result<HttpResponse, CloudError> {
         let _permit = self.connection_permits.acquire().await;
+        let source = &self.config.credentials;
+        let (credentials, offset_ms) = (source.get_credentials().await?, self.server_clock.get_offset_ms());
+        let response =
+            self.send_signed_request(request.clone(), credentials.clone(), response_timeout, progress).await?;
+        let is_refused = matches!(response.status, StatusCode::BAD_REQUEST | StatusCode::FORBIDDEN);
+        let has_wrong_time = || self.server_clock.get_offset_ms().abs_diff(offset_ms) > MIN_REFUSED_SKEW_MS;
+        if is_refused
+            && (has_wrong_time() || response.reports_expired_token() && source.discard_credentials(&credentials))
+        {
+            return self
+                .send_signed_request(request, source.get_credentials().await?, response_timeout, progress)
+                .await;
+        }
+        Ok(response)
+    }
+
+    async fn send_signed_request(
+        &self,
+        mut request: HttpRequest,
+        credentials: Credentials,
+        response_timeout: Duration,
+        progress: &TransferProgress,
+    ) -> Result<HttpResponse, CloudError> {
         let discarded_ranges = std::mem::take(&mut request.discarded_ranges);
         let request = self
-            .sign_request(request, self.config.credentials.get_credentials().await?)
+            .sign_request(request, credentials)
             .map_err(|error| CloudError::new(CloudErrorKind::Rejected, format!("invalid request: {error}")))?;
         let sent_unix_ms = convert_to_unix_ms(SystemTime::now());
         let pending_response = match &self.transport {
@@ -238,7 +270,7 @@ impl HttpClient {
             .identity(&identity)
             .region(&self.config.region)
             .name(service_name)
-            .time(SystemTime::now())
+            .time(SystemTime::UNIX_EPOCH + Duration::from_millis(self.server_clock.get_unix_ms()))
             .settings(settings)
             .build()?;
         let headers = request.headers.iter().map(|(name, value)| (*name, value.as_str()));

@@ -11,30 +11,75 @@ use crate::{CloudError, CloudErrorKind};
 
 /// Covers a request in flight and the error of this machine's clock. Shorter-lived keys are renewed at half their time.
 const EXPIRY_MARGIN: Duration = Duration::from_mins(5);
+/// After a failed renewal of keys that are still valid.
+const RENEWAL_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub(crate) enum CredentialSource {
     Static(Credentials),
-    /// With the last credentials, and the time at which to renew them.
-    Provider(SharedCredentialsProvider, Mutex<Option<(Credentials, Option<SystemTime>)>>),
+    Provider(SharedCredentialsProvider, CredentialCache),
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct CredentialCache {
+    /// The last credentials, and the time at which to renew them.
+    entry: parking_lot::Mutex<Option<(Credentials, Option<SystemTime>)>>,
+    /// Held during a call of the provider.
+    renewal: Mutex<()>,
+}
+
+fn is_in_future(time: Option<SystemTime>) -> bool {
+    time.is_none_or(|time| SystemTime::now() < time)
+}
+
+impl CredentialCache {
+    fn find_fresh(&self) -> Option<Credentials> {
+        self.entry.lock().clone().filter(|(_, renewal_time)| is_in_future(*renewal_time)).map(|entry| entry.0)
+    }
+
+    fn find_valid(&self) -> Option<Credentials> {
+        self.entry.lock().clone().map(|entry| entry.0).filter(|credentials| is_in_future(credentials.expiry()))
+    }
 }
 
 impl CredentialSource {
+    /// Valid keys stay in use while their renewal is slow or fails.
     pub async fn get_credentials(&self) -> Result<Credentials, CloudError> {
-        let (provider, mut cached) = match self {
+        let (provider, cache) = match self {
             Self::Static(credentials) => return Ok(credentials.clone()),
-            Self::Provider(provider, cached) => (provider, cached.lock().await),
+            Self::Provider(provider, cache) => (provider, cache),
         };
-        if let Some((credentials, renewal_time)) = &*cached
-            && renewal_time.is_none_or(|time| SystemTime::now() < time)
-        {
-            return Ok(credentials.clone());
+        let _renewal = match (cache.renewal.try_lock(), cache.find_valid()) {
+            (Ok(renewal), _) => renewal,
+            (Err(_), Some(credentials)) => return Ok(credentials),
+            (Err(_), None) => cache.renewal.lock().await,
+        };
+        if let Some(credentials) = cache.find_fresh() {
+            return Ok(credentials);
         }
-        let credentials = provider.provide_credentials().await.map_err(describe_error)?;
-        let renewal_time = credentials
-            .expiry()
-            .map(|expiry| expiry - EXPIRY_MARGIN.min(expiry.duration_since(SystemTime::now()).unwrap_or_default() / 2));
-        Ok(cached.insert((credentials, renewal_time)).0.clone())
+        let (credentials, renewal_time) = match provider.provide_credentials().await {
+            Ok(credentials) => {
+                let get_lifetime = |expiry: SystemTime| expiry.duration_since(SystemTime::now()).unwrap_or_default();
+                let renewal_time =
+                    credentials.expiry().map(|expiry| expiry - EXPIRY_MARGIN.min(get_lifetime(expiry) / 2));
+                (credentials, renewal_time)
+            }
+            Err(error) => {
+                let credentials = cache.find_valid().ok_or_else(|| describe_error(error))?;
+                let renewal_time =
+                    credentials.expiry().map(|expiry| expiry.min(SystemTime::now() + RENEWAL_RETRY_DELAY));
+                (credentials, renewal_time)
+            }
+        };
+        *cache.entry.lock() = Some((credentials.clone(), renewal_time));
+        Ok(credentials)
+    }
+
+    /// Forgets `credentials`, which a service has refused as expired. Returns false if no others can be had.
+    pub fn discard_credentials(&self, credentials: &Credentials) -> bool {
+        let Self::Provider(_, cache) = self else { return false };
+        cache.entry.lock().take_if(|(cached, _)| cached.session_token() == credentials.session_token());
+        true
     }
 }
 

@@ -78,6 +78,9 @@ impl CloudConfig {
         let get_variable =
             &|name: &str| get_variable(name).map(|value| value.trim().to_owned()).filter(|value| !value.is_empty());
         let (keys, profile) = (read_credentials(get_variable)?, Profile::read_files(get_variable)?);
+        if keys.is_none() {
+            profile.check_exists()?;
+        }
         let region = get_variable("AWS_REGION").or_else(|| get_variable("AWS_DEFAULT_REGION"));
         let region = region.or_else(|| profile.get_setting("region")).ok_or(ConfigError::MissingRegion)?;
         let bundle_path = get_variable("AWS_CA_BUNDLE")
@@ -90,7 +93,10 @@ impl CloudConfig {
         let private_roots = ca_bundle.as_deref().map_or(Ok(Vec::new()), parse_certificates)?;
         let credentials = match keys {
             Some(keys) => CredentialSource::Static(keys),
-            None => CredentialSource::Provider(profile.create_credential_chain(&region, ca_bundle), Default::default()),
+            None => CredentialSource::Provider(
+                profile.create_credential_chain(get_variable, &region, ca_bundle)?,
+                Default::default(),
+            ),
         };
         Ok(Self {
             private_roots,
@@ -114,8 +120,7 @@ impl CloudConfig {
         };
         let s3_endpoint = resolve_endpoint("s3")?;
         let has_sts = s3_endpoint.contains(".amazonaws.") || get_variable("AWS_ENDPOINT_URL_STS").is_some();
-        let [proxy_url, direct_hosts] = ["HTTPS_PROXY", "NO_PROXY"]
-            .map(|name| get_variable(name).or_else(|| get_variable(&name.to_lowercase())).unwrap_or_default());
+        let [proxy_url, direct_hosts] = read_proxy_variables(get_variable);
         let https_proxy = Matcher::builder().https(proxy_url).no(direct_hosts).build_strict();
         Ok(Self {
             credentials: Arc::new(credentials),
@@ -125,15 +130,20 @@ impl CloudConfig {
             lambda_endpoint: resolve_endpoint("lambda")?,
             region,
             pays_for_requests: get_variable("AWS_REQUEST_PAYER").is_some_and(|payer| payer == "requester"),
-            https_proxy: Arc::new(
-                https_proxy.map_err(|error| ConfigError::InvalidValue {
-                    name: "HTTPS_PROXY".into(),
-                    cause: error.to_string(),
-                })?,
-            ),
+            https_proxy: Arc::new(https_proxy.map_err(describe_proxy_error)?),
             private_roots: Vec::new(),
         })
     }
+}
+
+/// Returns the proxy's URL and the hosts that bypass it. Either may be empty.
+fn read_proxy_variables(get_variable: VariableLookup) -> [String; 2] {
+    ["HTTPS_PROXY", "NO_PROXY"]
+        .map(|name| get_variable(name).or_else(|| get_variable(&name.to_lowercase())).unwrap_or_default())
+}
+
+fn describe_proxy_error(error: impl ToString) -> ConfigError {
+    ConfigError::InvalidValue { name: "HTTPS_PROXY".into(), cause: error.to_string() }
 }
 
 fn parse_certificates(bundle: &[u8]) -> Result<Vec<CertificateDer<'static>>, ConfigError> {
@@ -159,7 +169,12 @@ fn read_credentials(get_value: VariableLookup) -> Result<Option<Credentials>, Co
     }
 }
 
+/// Drops a user and password, which no request sends, and which messages about the endpoint would print.
 fn validate_endpoint(name: String, url: &str) -> Result<String, ConfigError> {
+    let url = match url.rsplit_once('@') {
+        Some((start, host)) => format!("{}{host}", start.find("://").map_or("", |index| &start[..index + 3])),
+        None => url.to_owned(),
+    };
     match url.parse::<Uri>() {
         Ok(uri) if matches!(uri.scheme_str(), Some("http" | "https")) => Ok(url.trim_end_matches('/').to_owned()),
         _ => Err(ConfigError::InvalidValue { name, cause: format!("`{url}` is not an http:// or https:// URL") }),
