@@ -1,5 +1,6 @@
 """`gc` deletes only what its catalog wrote and nothing needs, by the store's clock."""
 
+import json
 import re
 import subprocess
 import threading
@@ -10,7 +11,7 @@ from datetime import datetime, timedelta
 import pytest
 
 from harness.objects import get_root_key, list_paths, read_object, write_object
-from harness.process import build_environment
+from harness.process import build_environment, wait_until
 from harness.proxied_cloud import start_proxied_cloud
 from harness.proxy import forward_request, start_proxy
 
@@ -218,3 +219,35 @@ def test_result_file_that_is_replaced_at_once_fails_its_readers(installation, pr
         "it has checksum="
         in installation.run_command("query", f"SELECT sum(r) FROM result_{query_id}", check=False).stderr
     )
+
+
+def test_table_without_its_write_record_survives(installation, proxied_cloud):
+    run_sql(installation, "CREATE TABLE t AS SELECT 1 AS n")
+    [path] = [path for path in list_paths(installation, "catalog/data/") if path.endswith("write.json")]
+    installation.create_client().delete_object(Bucket=installation.bucket, Key=get_root_key(installation) + path)
+    proxied_cloud.client_proxy.handler = age_listings(timedelta(days=2))
+    installation.run_command("gc")
+    assert run_sql(installation, "FROM t") == "n\n1"
+
+
+def test_overdue_query_with_a_damaged_plan_gets_its_timeout(installation):
+    query_id = run_sql(installation, "SELECT 1", "--detach")
+    installation.run_command("result", query_id)
+    stored = json.loads(read_object(installation, f"queries/{query_id}"))
+    content, earlier_id = stored["content"], shift_query_id(query_id, timedelta(hours=2))
+    content["record"] |= {"query_id": earlier_id, "started_unix_ms": 0, "deadline_unix_ms": 1000}
+    content["launch"]["plan"] = "AAAA"
+    write_object(installation, f"queries/{earlier_id}", json.dumps(stored).encode())
+    assert "committed 1 overdue timeout" in installation.run_command("gc").stderr
+
+
+def test_losing_attempt_deletes_its_result_files(installation, proxied_cloud):
+    def is_outcome_write(request):
+        return request.method == "PUT" and "/outcomes/" in request.path
+
+    with hold_requests(proxied_cloud.worker_proxy, is_outcome_write):
+        query_id = run_sql(installation, LARGE_SQL, "--detach")
+        wait_until(lambda: len(list_paths(installation, "results/")) > 1, "two attempts have stored their file")
+    [url] = installation.run_command("result", query_id, "--urls").stdout.split()
+    wait_until(lambda: installation.get_status()["running_worker_count"] == 0, "all workers have exited")
+    assert list_paths(installation, "results/") == [url.split(get_root_key(installation))[1]]

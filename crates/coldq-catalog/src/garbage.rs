@@ -1,7 +1,9 @@
 //! Deletes the written files that no dataset version names or can ever name.
 //!
-//! A file that its directory's record omits is garbage at once. A write whose client was lost after it stored the record
-//! needs more care, because a paused client may still commit. Garbage collection marks the directory as abandoned, commits
+//! A file that its directory's record omits is garbage at once. A directory without a record gets an empty one after
+//! a day, unless a version names its files, as in a backup that was taken during the write.
+//!
+//! A write whose client was lost after it stored the record needs more care, because a paused client may still commit. Garbage collection marks the directory as abandoned, commits
 //! an unchanged version, and looks at the versions again. A writer looks for the mark after it loads the version that
 //! it extends. So it either sees the mark, or commits before the unchanged version.
 
@@ -45,10 +47,8 @@ impl Catalog {
             if files.is_empty() {
                 return Ok(Default::default());
             }
-            let record = match self.read_write_record(&directory).await? {
-                Some(record) => record,
-                None if is_old => self.create_write_record(&directory, &WriteRecord::default()).await?,
-                None => return Ok(Default::default()),
+            let Some(record) = self.read_write_record(&directory).await? else {
+                return Ok((Vec::new(), is_old.then_some((directory, files))));
             };
             let (named_files, unnamed_files): (Vec<_>, _) =
                 files.into_iter().partition(|file| record.file_urls.contains(&self.format_url(file)));
@@ -75,15 +75,16 @@ impl Catalog {
         let (first_number, latest) = (self.list_markers().await?[0], self.load_latest_version().await?);
         let latest_number = latest.number;
         self.remove_committed_writes(&mut writes, first_number..=latest_number).await?;
-        if writes.is_empty() {
-            return Ok(Vec::new());
-        }
+        let mut may_commit = false;
         for directory in writes.keys() {
-            self.store.put_object(&directory.join(ABANDONED_MARKER_NAME), Vec::new(), PutMode::Overwrite).await?;
+            if !self.create_write_record(directory, &WriteRecord::default()).await?.file_urls.is_empty() {
+                self.store.put_object(&directory.join(ABANDONED_MARKER_NAME), Vec::new(), PutMode::Overwrite).await?;
+                may_commit = true;
+            }
         }
-        let number = self.update_version(latest, async |version| Ok::<_, CatalogError>(Some(version))).await?;
-        self.remove_committed_writes(&mut writes, latest_number + 1..=number.expect("the edit returns a version"))
-            .await?;
+        let edit_version = async |version| Ok::<_, CatalogError>(may_commit.then_some(version));
+        let last_number = self.update_version(latest, edit_version).await?.unwrap_or(latest_number);
+        self.remove_committed_writes(&mut writes, latest_number + 1..=last_number).await?;
         let files = writes.into_values().concat();
         self.delete_files(&files).await?;
         Ok(files)

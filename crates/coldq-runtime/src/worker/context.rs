@@ -81,6 +81,8 @@ pub struct Worker {
     /// `None` until a heartbeat check finds a lost worker. Then the number of healthy ones that were found since the last.
     pub healthy_owner_count: Mutex<Option<u32>>,
     pub has_heartbeat: AtomicBool,
+    /// The keys of the result files that this worker's attempts have uploaded.
+    pub result_keys: Mutex<Vec<String>>,
     is_superseded: AtomicBool,
     task_durations_ms: Mutex<BTreeMap<u32, Vec<u32>>>,
     pub started_at: Instant,
@@ -132,6 +134,7 @@ impl Worker {
             steal_lock: tokio::sync::Mutex::default(),
             healthy_owner_count: Mutex::default(),
             has_heartbeat: AtomicBool::new(false),
+            result_keys: Mutex::default(),
             is_superseded: AtomicBool::new(false),
             task_durations_ms: Mutex::default(),
             started_at: Instant::now(),

@@ -310,6 +310,7 @@ impl AttemptOutputs {
         } else {
             let query = self.worker.query.clone();
             let location = query.plan.deployment.locate_result_file(query.plan.query_id, &part.file_name);
+            self.worker.result_keys.lock().push(location.key.clone());
             let (etags, part_index) =
                 (state.result_etags.clone(), state.written.outputs[0][0].header.result_parts.len());
             self.start_upload(state, file.bytes.len(), async move {

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coldq_aws::CloudError;
+use coldq_aws::{CloudError, ObjectSummary};
 use coldq_protocol::{FailureKind, Outcome, QueryFailure};
 use futures::TryFutureExt;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -139,8 +139,27 @@ impl Worker {
         let deletes_scratch =
             has_scratch && if own_outcome.is_some() { !is_coordinator_left } else { self.is_coordinator() };
         let delete_all = async { if deletes_scratch { self.delete_query_garbage().await } else { Ok(()) } };
-        futures::join!(run_step("delete late writes", delete_own_writes), run_step("delete scratch", delete_all));
+        futures::join!(
+            run_step("delete late writes", delete_own_writes),
+            run_step("delete unused result files", self.delete_own_result_files(own_outcome.as_ref())),
+            run_step("delete scratch", delete_all),
+        );
         Reply { outcome: own_outcome.filter(is_small), ..Reply::default() }
+    }
+
+    /// A losing attempt may write its files after the result directory was cleaned, and a query of one worker has no cleanup.
+    async fn delete_own_result_files(&self, own_outcome: Option<&Outcome>) -> Result<(), RuntimeError> {
+        let (platform, plan, keys) = (&self.query.platform, &self.query.plan, self.result_keys.lock().clone());
+        if keys.is_empty() {
+            return Ok(());
+        }
+        let outcome = match own_outcome {
+            Some(outcome) => Some(outcome.clone()),
+            None => read_outcome(platform, &plan.deployment, plan.query_id).await?,
+        };
+        let outcome = outcome.ok_or(RuntimeError::UnknownQuery(plan.query_id))?;
+        let files = keys.into_iter().map(|key| ObjectSummary { key, ..ObjectSummary::default() }).collect();
+        Ok(delete_unnamed_files(platform, &plan.deployment, plan.query_id, &outcome, files).await.map(drop)?)
     }
 
     async fn delete_query_garbage(&self) -> Result<(), RuntimeError> {
