@@ -42,6 +42,10 @@ QUERIES = {
             FROM events WINDOW w AS (PARTITION BY symbol ORDER BY ts)
         ) GROUP BY symbol
     """,
+    "short_window": """
+        SELECT count(*) FILTER (previous < payload) AS rise_count
+        FROM (SELECT payload, lag(payload) OVER (PARTITION BY symbol ORDER BY ts) AS previous FROM events)
+    """,
     "whole_partition_window": """
         SELECT symbol, count(*) FILTER (payload < last_payload) AS n, sum(row_count) AS row_counts
         FROM (

@@ -35,6 +35,7 @@ define_identifiers!(
     [
         Abs = "abs",
         Add = "add",
+        AddDuration = "add_duration",
         Concat = "concat",
         ConcatWithSeparator = "concat_ws",
         DateDiff = "date_diff",

@@ -1,6 +1,7 @@
 //! The scalar kernels and aggregates that workers evaluate, and the types that they work on.
 
 pub mod aggregates;
+mod calendar_frame;
 mod co_moment;
 mod counting_sort;
 mod distinct_rows;
@@ -14,6 +15,7 @@ mod variable_lead;
 mod vectorized;
 
 pub use aggregates::get_aggregate;
+pub use calendar_frame::create_calendar_frame;
 pub use co_moment::CoMomentState;
 pub use counting_sort::{sort_by_group, sort_integers};
 pub use distinct_rows::DistinctRows;

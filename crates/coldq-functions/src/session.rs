@@ -22,7 +22,11 @@ pub fn create_task_context(config: SessionConfig, runtime: Arc<RuntimeEnv>, time
         list_aggregates().map(|function| (function.name().to_owned(), Arc::clone(function))).collect(),
         [
             all_default_window_functions(),
-            vec![crate::create_variable_lead().into(), crate::create_excluding_aggregate().into()],
+            vec![
+                crate::create_variable_lead().into(),
+                crate::create_excluding_aggregate().into(),
+                crate::create_calendar_frame().into(),
+            ],
         ]
         .concat()
         .into_iter()

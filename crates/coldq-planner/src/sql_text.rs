@@ -89,6 +89,10 @@ pub(crate) fn format_expression(expression: &Expression) -> String {
         let arguments = call.args().iter().dropping_back(1).map(format_expression).collect_vec();
         match (call.name(), OPERATORS.iter().find(|(name, _)| *name == call.name()), &arguments[..]) {
             (_, Some((_, operator)), [left, right]) => format!("({left} {operator} {right})"),
+            ("add_duration", _, [time, duration]) => match duration.strip_prefix('-') {
+                Some(duration) => format!("{time} - {duration}"),
+                None => format!("{time} + {duration}"),
+            },
             ("cast" | "monotonic_cast" | "relabel", _, [value, ..]) => {
                 format!("{value}::{}", format_type(call.return_type()))
             }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, Plan, evaluate_to_array};
+use coldq_functions::kernels::infinity::shift_time_bound;
 use coldq_functions::{KernelId, parse_call};
 use coldq_operators::asof::{AsofJoinExec, OutputColumn};
 use coldq_operators::cells::is_cell_time_type;
@@ -49,7 +50,7 @@ fn try_split_shift(expression: &Expression, schema: &Schema) -> Option<(Expressi
         (_, Some((KernelId::Relabel | KernelId::FiniteTicks, [operand]))) => {
             return get_time_type(operand).map(|_| split_shift(operand, schema));
         }
-        (_, Some((KernelId::Add, [left, right]))) => (Operator::Plus, left, right),
+        (_, Some((KernelId::Add | KernelId::AddDuration, [left, right]))) => (Operator::Plus, left, right),
         (_, Some((KernelId::Subtract, [left, right]))) => (Operator::Minus, left, right),
         _ => return None,
     };
@@ -71,9 +72,7 @@ fn try_split_shift(expression: &Expression, schema: &Schema) -> Option<(Expressi
 }
 
 pub(crate) fn shift_bounds((first, last): TimeBounds, shift: i64) -> TimeBounds {
-    let shift_bound =
-        |bound: i64| if bound == i64::MIN || bound == i64::MAX { bound } else { bound.saturating_add(shift) };
-    (shift_bound(first), shift_bound(last))
+    (shift_time_bound(first, shift, false), shift_time_bound(last, shift, true))
 }
 
 pub(crate) fn unite_bounds(bounds: impl IntoIterator<Item = TimeBounds>) -> Option<TimeBounds> {

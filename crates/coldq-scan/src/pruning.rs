@@ -381,7 +381,7 @@ pub(crate) fn select_true_rows(results: &ArrayRef) -> BooleanBuffer {
 
 /// Returns true if `expression`, whose other children are literals, never decreases as its argument increases.
 pub fn is_nondecreasing(expression: &Expression, argument_index: usize, argument_type: &DataType) -> bool {
-    use DataType::{Date32, Duration, Timestamp};
+    use DataType::{Date32, Timestamp};
     let is_exact_number = |data_type: &DataType| data_type.is_numeric() && !data_type.is_floating();
     if let Some(cast) = expression.downcast_ref::<CastExpr>() {
         return match (argument_type, cast.cast_type()) {
@@ -401,7 +401,7 @@ pub fn is_nondecreasing(expression: &Expression, argument_index: usize, argument
     if let Some(binary) = expression.downcast_ref::<BinaryExpr>() {
         let offset_type = get_literal(binary.left()).or(get_literal(binary.right())).map(ScalarValue::data_type);
         let is_shift = *binary.op() == Operator::Plus || (*binary.op() == Operator::Minus && argument_index == 0);
-        return is_shift && offset_type.is_some_and(|offset| is_exact_number(&offset) || matches!(offset, Duration(_)));
+        return is_shift && offset_type.is_some_and(|offset| is_exact_number(&offset));
     }
     if let Some((KernelId::Round, _)) = parse_call(expression) {
         return argument_index == 0 && is_exact_number(argument_type);

@@ -36,8 +36,8 @@ impl InfinityRule {
             "age" | "date_diff" | "date_part" | "date_sub" | "finite_or_null" | "instant_seconds" | "last_day" => {
                 Self::Null
             }
-            "add_days" | "add_interval" | "date_trunc" | "floor_divide" | "month_bucket" | "round_ticks"
-            | "time_bucket" | "to_local" | "to_utc" | "variable_bucket" => Self::Propagate,
+            "add_days" | "add_duration" | "add_interval" | "date_trunc" | "floor_divide" | "month_bucket"
+            | "round_ticks" | "time_bucket" | "to_local" | "to_utc" | "variable_bucket" => Self::Propagate,
             "strftime" => Self::Text,
             "finite_ticks" | "series" | "subtract_timestamps" => Self::Fail,
             _ => return None,
@@ -120,7 +120,13 @@ pub(super) fn convert_times(
     rule.evaluate(&Arguments::new(&values, array.len(), target), |arguments| convert(&arguments.get_array(0)?))
 }
 
-/// Applies `shift` to the finite values among `times`.
-pub fn shift_finite_times(times: &ArrayRef, shift: impl Fn(&ArrayRef) -> Result<ArrayRef>) -> Result<ArrayRef> {
-    convert_times(InfinityRule::Propagate, times, times.data_type(), shift)
+/// Shifts the lower or upper bound of some times. The result holds for timestamps, whose infinities stay where they
+/// are, and for plain integers. `i64::MIN` stays too, since it means an unknown bound.
+pub fn shift_time_bound(bound: i64, shift: i64, is_upper: bool) -> i64 {
+    match (bound.saturating_add(shift), is_upper) {
+        _ if bound == i64::MIN => bound,
+        (shifted, _) if bound.abs() != i64::MAX => shifted,
+        (shifted, true) => shifted.max(bound),
+        (shifted, false) => shifted.min(bound),
+    }
 }

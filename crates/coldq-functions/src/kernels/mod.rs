@@ -51,6 +51,7 @@ use itertools::Itertools;
 use crate::canonicalize_nan;
 pub use arguments::{Arguments, relabel_array};
 pub use math::UNARY_FUNCTIONS;
+pub(crate) use timestamp::add_calendar_interval;
 
 use self::infinity::InfinityRule;
 
@@ -59,6 +60,7 @@ type Evaluate = fn(&Arguments) -> Result<ArrayRef>;
 /// Kernels that never decrease as their first argument grows while the others are constant. Scans prune through
 /// them, and sort orders survive them.
 const MONOTONIC_KERNELS: &[&str] = &[
+    "add_duration",
     "monotonic_cast",
     "monotonic_divide",
     "relabel",
@@ -245,6 +247,10 @@ impl ScalarUDFImpl for Kernel {
 
     fn should_evaluate_const(&self, _arguments: &[&ScalarValue]) -> bool {
         is_foldable(self.name)
+    }
+
+    fn preserves_lex_ordering(&self, _inputs: &[ExprProperties]) -> Result<bool> {
+        Ok(self.name == "add_duration")
     }
 
     fn output_ordering(&self, inputs: &[ExprProperties]) -> Result<SortProperties> {

@@ -23,6 +23,9 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
     ("floor_divide", divide_ticks),
     ("to_local", |arguments| shift_zone(arguments, Zone::convert_to_local)),
     ("to_utc", |arguments| shift_zone(arguments, Zone::convert_to_utc)),
+    ("add_duration", |arguments| {
+        arguments.map_binary::<Int64Type, Int64Type, Int64Type>(i64::overflowing_add, |_, _| create_range_error())
+    }),
     ("add_days", |arguments| {
         arguments.map_binary::<Int32Type, Int32Type, Int32Type>(i32::overflowing_add, |_, _| create_range_error())
     }),
@@ -122,22 +125,29 @@ pub(super) fn add_interval(ticks: i64, interval: IntervalMonthDayNano, per_secon
     ticks.checked_add(interval.nanoseconds / (NANOSECONDS_PER_SECOND / per_second))
 }
 
+/// Adds `interval` to a finite value of `time_type`, as SQL's `+` does.
+pub(crate) fn add_calendar_interval(
+    ticks: i64,
+    interval: IntervalMonthDayNano,
+    time_type: &DataType,
+    zone: &Zone,
+) -> Option<i64> {
+    let (IntervalMonthDayNano { months, days, nanoseconds }, ticks_per_second) =
+        (interval, get_ticks_per_second(time_type));
+    if !is_zoned(time_type) || (months >= 0 && days >= 0 && nanoseconds >= 0) {
+        return add_interval(ticks, interval, ticks_per_second, zone);
+    }
+    // DuckDB moves an instant backward by the fixed duration first.
+    let shifted = add_interval(ticks, IntervalMonthDayNano::new(0, 0, nanoseconds), ticks_per_second, zone)?;
+    add_interval(shifted, IntervalMonthDayNano::new(months, days, 0), ticks_per_second, zone)
+}
+
 fn add_intervals(arguments: &Arguments) -> Result<ArrayRef> {
     let zone = Zone::parse(arguments.get_constant_string(2)?)?;
     let ticks_per_second = get_ticks_per_second(arguments.return_type);
     let is_time = matches!(arguments.return_type, DataType::Time64(_));
-    let is_instant = is_zoned(arguments.return_type);
-    let add = |ticks, interval: IntervalMonthDayNano| {
-        let IntervalMonthDayNano { months, days, nanoseconds } = interval;
-        if !is_instant || (months >= 0 && days >= 0 && nanoseconds >= 0) {
-            return add_interval(ticks, interval, ticks_per_second, &zone);
-        }
-        // DuckDB moves an instant backward by the fixed duration first.
-        let shifted = add_interval(ticks, IntervalMonthDayNano::new(0, 0, nanoseconds), ticks_per_second, &zone)?;
-        add_interval(shifted, IntervalMonthDayNano::new(months, days, 0), ticks_per_second, &zone)
-    };
     arguments.map_binary::<Int64Type, IntervalMonthDayNanoType, Int64Type>(
-        |ticks, interval| match add(ticks, interval) {
+        |ticks, interval| match add_calendar_interval(ticks, interval, arguments.return_type, &zone) {
             Some(result) if is_time => (result.rem_euclid(ticks_per_second * SECONDS_PER_DAY), false),
             result => (result.unwrap_or_default(), result.is_none()),
         },

@@ -8,6 +8,7 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use coldq_functions::kernels::infinity::shift_time_bound;
 use coldq_scan::{RowGroupSummary, Split, TableScanExec};
 use datafusion::arrow::array::{Array, ArrayRef};
 use datafusion::arrow::row::Rows;
@@ -202,14 +203,14 @@ impl<'a> HistorySearch<'a> {
             let source =
                 &sources[sources.partition_point(|unit| get_position(&unit.split) <= get_position(&split)) - 1];
             let is_forward = self.direction == Direction::Forward;
-            let encode_bound = |bound: &ArrayRef| -> Result<Option<i64>> {
-                let time =
-                    i64::encode_array(bound, false)?[0].checked_add(probe.time_shift).filter(|_| bound.is_valid(0));
+            let encode_bound = |is_upper: bool| -> Result<Option<i64>> {
+                let bound = &bounds[usize::from(is_upper)];
+                let time = shift_time_bound(i64::encode_array(bound, false)?[0], probe.time_shift, is_upper);
+                let time = bound.is_valid(0).then_some(time);
                 Ok(time.map(|time| if is_forward { !time } else { time }))
             };
-            let nearest_time =
-                encode_bound(&bounds[usize::from(!is_forward)])?.unwrap_or(i64::MAX).min(source.nearest_time);
-            let farthest_time = encode_bound(&bounds[usize::from(is_forward)])?.unwrap_or(i64::MAX).min(nearest_time);
+            let nearest_time = encode_bound(!is_forward)?.unwrap_or(i64::MAX).min(source.nearest_time);
+            let farthest_time = encode_bound(is_forward)?.unwrap_or(i64::MAX).min(nearest_time);
             let mut key_indices = match self.keys.as_mut().zip(values) {
                 Some((keys, values)) => keys.find_keys_with_values(values)?,
                 None => source.key_indices.clone(),

@@ -12,16 +12,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use coldq_fragment::{Expression, evaluate_to_array};
 use coldq_functions::DistinctRows;
-use coldq_functions::kernels::infinity::shift_finite_times;
 use datafusion::arrow::array::{ArrayRef, RecordBatch};
-use datafusion::arrow::compute::kernels::numeric;
 use datafusion::arrow::datatypes::{DataType, FieldRef, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::error::Result;
-use datafusion::logical_expr::{ColumnarValue, Operator};
+use datafusion::logical_expr::ColumnarValue;
 use datafusion::physical_expr::PhysicalExpr;
-use datafusion::physical_expr::expressions::{BinaryExpr, Column, LikeExpr, Literal};
-use datafusion::physical_expr_common::datum::apply;
+use datafusion::physical_expr::expressions::{Column, LikeExpr, Literal};
 
 type Evaluate = fn(&Expression, &RecordBatch) -> Result<ArrayRef>;
 
@@ -39,8 +36,6 @@ pub(crate) fn specialize_expression(expression: Expression, schema: &Schema) -> 
             case::evaluate_case
         } else if node.downcast_ref::<LikeExpr>().is_some_and(|like| like.pattern().is::<Literal>()) {
             evaluate_like
-        } else if node.is::<BinaryExpr>() && matches!(node.data_type(schema), Ok(DataType::Timestamp(..))) {
-            evaluate_time_shift
         } else {
             return Ok(Transformed::no(node));
         };
@@ -63,16 +58,6 @@ fn evaluate_like(expression: &Expression, batch: &RecordBatch) -> Result<ArrayRe
         Some(rows) => rows.expand_results(&match_texts(rows.select_groups(&texts)?)?),
         None => match_texts(texts),
     }
-}
-
-/// Unlike Arrow's addition, leaves an infinite timestamp as it is.
-fn evaluate_time_shift(expression: &Expression, batch: &RecordBatch) -> Result<ArrayRef> {
-    let shift = expression.downcast_ref::<BinaryExpr>().expect("specialize_expression checked the type");
-    let operation = if *shift.op() == Operator::Plus { numeric::add } else { numeric::sub };
-    let duration = shift.right().evaluate(batch)?;
-    shift_finite_times(&evaluate_to_array(shift.left(), batch)?, |times| {
-        apply(&ColumnarValue::Array(Arc::clone(times)), &duration, operation)?.into_array(times.len())
-    })
 }
 
 impl PhysicalExpr for SpecializedExpression {

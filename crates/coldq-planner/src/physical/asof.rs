@@ -110,9 +110,24 @@ fn fuse_with_left_join(upper: &AsofJoinExec) -> Result<Option<Plan>> {
     let left_schema = lower.get_left().schema();
     let left_columns = list_columns(&left_schema);
     let get_base_time = |time: &Expression| substitute_columns(&split_shift(time, &left_schema).0, &left_columns);
+    // Each field is named, so that a new one must be compared or shown not to affect the matches.
+    let AsofSpecification {
+        right_keys,
+        right_time,
+        tie_breakers,
+        direction,
+        left_keys: _,
+        probes: _,
+        right_outputs: _,
+        output_columns: _,
+        output_schema: _,
+        scan_key_index: _,
+        key_filter_limit: _,
+        is_left_larger: _,
+    } = &added;
     let is_compatible = added_keys == Some(substitute_all(&fused.left_keys, &left_columns)?)
-        && (&added.right_keys, &added.right_time, added.direction)
-            == (&fused.right_keys, &fused.right_time, fused.direction)
+        && (right_keys, right_time, tie_breakers, direction)
+            == (&fused.right_keys, &fused.right_time, &fused.tie_breakers, &fused.direction)
         && *get_base_time(&left_time)? == *get_base_time(&fused.probes[0].left_time)?;
     if !is_compatible {
         return Ok(None);

@@ -11,6 +11,7 @@ use coldq_fragment::{
     BatchStream, DecodeContext, EncodeContext, Expression, Operator, Plan, decode_record, encode_record,
     evaluate_to_array,
 };
+use coldq_functions::kernels::infinity::shift_time_bound;
 use datafusion::error::Result;
 use datafusion::execution::TaskContext;
 use datafusion::physical_expr::expressions::Column;
@@ -52,7 +53,8 @@ impl KeyTimes {
     fn evaluate_ranges(&self, batch: &RecordBatch) -> Result<Vec<[Int64Array; 2]>> {
         let evaluate_bound = |bound: &TimeBound, infinity: i64| -> Result<Int64Array> {
             let Some((time, shift)) = bound else { return Ok(Int64Array::from_value(infinity, batch.num_rows())) };
-            Ok(convert_times(&evaluate_to_array(time, batch)?)?.unary(|time| time.saturating_add(*shift)))
+            Ok(convert_times(&evaluate_to_array(time, batch)?)?
+                .unary(|time| shift_time_bound(time, *shift, infinity > 0)))
         };
         self.ranges
             .iter()

@@ -7,7 +7,6 @@ use coldq_functions::types::{
 };
 use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::{Result, ScalarValue};
-use datafusion::logical_expr::{Operator, binary_expr};
 
 use super::{Resolver, Typed, create_mismatch_error};
 
@@ -197,20 +196,19 @@ impl Resolver {
         }))
     }
 
-    /// Adds or subtracts an interval. A constant of fixed duration stays a plain `+` or `-`, which is known to keep
-    /// the sort order.
+    /// Adds or subtracts an interval. A constant of fixed duration has its own kernel, which is known to keep the sort
+    /// order.
     fn shift_time(&self, time: &Typed, operator: Arithmetic, interval: &Typed) -> Result<Typed> {
         if let DataType::Timestamp(unit, _) = &time.data_type
             && time.expr.as_literal().is_none()
             && let Some(nanoseconds) = self.get_fixed_nanoseconds(interval, &time.data_type)
         {
+            let nanoseconds = if operator == Arithmetic::Add { nanoseconds } else { nanoseconds.saturating_neg() };
             let duration = match unit {
                 TimeUnit::Nanosecond => ScalarValue::DurationNanosecond(Some(nanoseconds)),
                 _ => ScalarValue::DurationMicrosecond(Some(nanoseconds / 1000)),
             };
-            let operator = if operator == Arithmetic::Add { Operator::Plus } else { Operator::Minus };
-            let shifted = binary_expr(time.expr.clone(), operator, Typed::from_value(duration).expr);
-            return Ok(Typed::new(shifted, time.data_type.clone()));
+            return time.apply("add_duration", [Typed::from_value(duration)], time.data_type.clone());
         }
         let interval = if operator == Arithmetic::Add { interval.clone() } else { self.negate(interval)? };
         time.apply("add_interval", [interval, self.get_calendar_zone(&time.data_type)], time.data_type.clone())

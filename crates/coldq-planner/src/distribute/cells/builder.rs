@@ -33,6 +33,8 @@ const MAX_INTERPOLATED_KEY_COUNT: u32 = 128;
 const DECODING_COST_FACTOR: f64 = 3.0;
 /// The two sides of a cut with more cells than this are divided by different threads.
 const MAX_SERIAL_CELL_COUNT: u32 = 64;
+/// Routing shifts an infinite time like any other, although its value stays. With no cut beyond this, it stays in its cell.
+const MAX_CUT_TIME: u64 = 1 << 62;
 
 /// Part of an extent, with its rows assumed to be uniform in its region.
 #[derive(Debug, Clone, Copy)]
@@ -151,7 +153,7 @@ fn create_blocks(inputs: &[&Extents], cell_count: u32) -> Result<(Vec<Block>, So
     }
 
     let known_times = inputs.iter().flat_map(|input| &input.time_bounds).flat_map(|&(first, last)| [first, last]);
-    let known_times = known_times.filter(|&time| time != i64::MIN && time != i64::MAX);
+    let known_times = known_times.filter(|time| time.unsigned_abs() < MAX_CUT_TIME);
     let (first_time, last_time) = known_times.minmax().into_option().unwrap_or((0, 0));
     let mut blocks = Vec::new();
     for input in inputs {

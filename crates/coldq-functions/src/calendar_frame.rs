@@ -1,0 +1,253 @@
+//! `calendar_frame`: any function over a `RANGE` frame whose offsets are months, or days of a time zone.
+//!
+//! Such a bound can move backward from one row to the next: a month before July 30 at 20:00 is later than a month before
+//! July 31 at 18:00, and a change of a zone's offset does the same to days. DataFusion's search only moves forward. So the
+//! window has a wider frame of fixed durations, which includes the current row, and this function searches within it.
+//!
+//! The arguments are `(NULL of the return type, function name, is_distinct, ignores_nulls, zone, is_descending,
+//! nulls_first, start offset, end offset, time, filter, arguments..)`, the first nine constant. An offset is the interval
+//! to add to the current row's time, or NULL if that end is unbounded.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array};
+use datafusion::arrow::compute::{SortOptions, filter};
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Int64Type, IntervalMonthDayNano, Schema};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::functions_window::all_default_window_functions;
+use datafusion::logical_expr::function::{AccumulatorArgs, PartitionEvaluatorArgs, WindowUDFFieldArgs};
+use datafusion::logical_expr::{
+    Accumulator, AggregateUDF, PartitionEvaluator, Signature, Volatility, WindowUDF, WindowUDFImpl,
+};
+use datafusion::physical_expr::PhysicalExpr;
+
+use crate::aggregates::{get_aggregate, get_constant};
+use crate::create_excluding_aggregate;
+use crate::kernels::calendar::{Zone, create_range_error};
+use crate::kernels::{add_calendar_interval, relabel_array};
+
+const TIME_INDEX: usize = 9;
+const FILTER_INDEX: usize = 10;
+/// The index of the function's first argument.
+const ARGUMENT_OFFSET: usize = 11;
+
+pub fn create_calendar_frame() -> WindowUDF {
+    CalendarFrame(Signature::variadic_any(Volatility::Immutable)).into()
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct CalendarFrame(Signature);
+
+impl WindowUDFImpl for CalendarFrame {
+    fn name(&self) -> &str {
+        "calendar_frame"
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.0
+    }
+
+    fn partition_evaluator(&self, call: PartitionEvaluatorArgs) -> Result<Box<dyn PartitionEvaluator>> {
+        let (arguments, fields) = (call.input_exprs(), call.input_fields());
+        let get_flag = |index: usize| bool::try_from(get_constant(&arguments[index])?.clone());
+        let get_offset = |index: usize| match get_constant(&arguments[index])? {
+            ScalarValue::IntervalMonthDayNano(offset) => Result::<_>::Ok(*offset),
+            _ => Ok(None),
+        };
+        let (name, offsets) = (get_constant(&arguments[1])?.to_string(), [get_offset(7)?, get_offset(8)?]);
+        let mut window_functions =
+            all_default_window_functions().into_iter().chain([create_excluding_aggregate().into()]);
+        let function = match window_functions.find(|function| function.name() == name) {
+            Some(function) => Function::Window(function.partition_evaluator_factory(PartitionEvaluatorArgs::new(
+                &arguments[ARGUMENT_OFFSET..],
+                &fields[ARGUMENT_OFFSET..],
+                false,
+                get_flag(3)?,
+            ))?),
+            None => Function::Aggregate(SlidingAggregate {
+                function: Arc::clone(get_aggregate(&name)?),
+                is_distinct: get_flag(2)?,
+                has_fixed_start: offsets[0].is_none(),
+                arguments: arguments.to_vec(),
+                fields: fields.to_vec(),
+                state: None,
+            }),
+        };
+        Ok(Box::new(Evaluator {
+            function,
+            argument_count: arguments.len(),
+            zone_name: get_constant(&arguments[4])?.to_string(),
+            options: SortOptions::new(get_flag(5)?, get_flag(6)?),
+            offsets,
+            row_count: 0,
+            last_row: None,
+        }))
+    }
+
+    fn field(&self, call: WindowUDFFieldArgs) -> Result<FieldRef> {
+        Ok(Field::new(call.name(), call.input_fields()[0].data_type().clone(), true).into())
+    }
+}
+
+#[derive(Debug)]
+enum Function {
+    Window(Box<dyn PartitionEvaluator>),
+    Aggregate(SlidingAggregate),
+}
+
+#[derive(Debug)]
+struct Evaluator {
+    function: Function,
+    argument_count: usize,
+    zone_name: String,
+    options: SortOptions,
+    offsets: [Option<IntervalMonthDayNano>; 2],
+    /// The rows that have their results.
+    row_count: usize,
+    /// The time of the last of them, and the number of its peers up to and including it.
+    last_row: Option<(Option<i64>, usize)>,
+}
+
+impl Evaluator {
+    /// Returns the first of `rows` that does not sort before `time`, or if `is_end` the first that sorts after it.
+    fn find_bound(&self, times: &Int64Array, mut rows: Range<usize>, time: Option<i64>, is_end: bool) -> usize {
+        let get_position = |time: Option<i64>| match time.map(i128::from) {
+            Some(time) => {
+                if self.options.descending {
+                    -time
+                } else {
+                    time
+                }
+            }
+            None => {
+                if self.options.nulls_first {
+                    i128::MIN
+                } else {
+                    i128::MAX - 1
+                }
+            }
+        };
+        let limit = get_position(time) + i128::from(is_end);
+        while !rows.is_empty() {
+            let middle = rows.start.midpoint(rows.end);
+            if get_position(times.is_valid(middle).then(|| times.value(middle))) < limit {
+                rows.start = middle + 1;
+            } else {
+                rows.end = middle;
+            }
+        }
+        rows.start
+    }
+}
+
+impl PartitionEvaluator for Evaluator {
+    fn uses_window_frame(&self) -> bool {
+        true
+    }
+
+    fn supports_bounded_execution(&self) -> bool {
+        self.offsets[0].is_some()
+            && match &self.function {
+                Function::Window(evaluator) => evaluator.supports_bounded_execution(),
+                Function::Aggregate(_) => true,
+            }
+    }
+
+    /// A large partition arrives in several calls, and `values` then lacks the rows before the last call's last frame.
+    fn evaluate_ranges(&mut self, values: &[ArrayRef], wide_frames: &[Range<usize>]) -> Result<ArrayRef> {
+        let (zone, time_type) = (Zone::parse(&self.zone_name)?, values[TIME_INDEX].data_type());
+        let times = relabel_array(&values[TIME_INDEX], &DataType::Int64)?;
+        let times = times.as_primitive::<Int64Type>();
+        let find_peers = |time| self.find_bound(times, 0..times.len(), time, false);
+        let first_row = self.last_row.map_or(0, |(time, peer_count)| find_peers(time) + peer_count);
+        let (mut frames, mut time) = (Vec::with_capacity(wide_frames.len()), None);
+        for (row_index, wide_frame) in (first_row..).zip(wide_frames) {
+            time = times.is_valid(row_index).then(|| times.value(row_index));
+            let find_end = |is_end: bool| {
+                let Some(offset) = self.offsets[usize::from(is_end)] else {
+                    return Ok(if is_end { wide_frame.end } else { wide_frame.start });
+                };
+                let add_offset = |time: i64| match time.unsigned_abs() == i64::MAX as u64 {
+                    true => Ok(time),
+                    false => add_calendar_interval(time, offset, time_type, &zone).ok_or_else(create_range_error),
+                };
+                Result::<_>::Ok(self.find_bound(times, wide_frame.clone(), time.map(add_offset).transpose()?, is_end))
+            };
+            let end = find_end(true)?;
+            frames.push(find_end(false)?.min(end)..end);
+        }
+        let dropped_row_count = self.row_count - first_row;
+        self.last_row = Some((time, first_row + frames.len() - find_peers(time)));
+        self.row_count += frames.len();
+        match &mut self.function {
+            Function::Window(evaluator) => evaluator.evaluate_ranges(&values[ARGUMENT_OFFSET..], &frames),
+            Function::Aggregate(aggregate) => {
+                let values = &values[..self.argument_count];
+                let results =
+                    frames.into_iter().map(|frame| aggregate.evaluate_frame(values, frame, dropped_row_count));
+                ScalarValue::iter_to_array(results.collect::<Result<Vec<_>>>()?)
+            }
+        }
+    }
+}
+
+#[derive(Debug)]
+struct SlidingAggregate {
+    function: Arc<AggregateUDF>,
+    is_distinct: bool,
+    has_fixed_start: bool,
+    arguments: Vec<Arc<dyn PhysicalExpr>>,
+    fields: Vec<FieldRef>,
+    /// With the rows of the partition that it holds.
+    state: Option<(Box<dyn Accumulator>, Range<usize>)>,
+}
+
+impl SlidingAggregate {
+    fn create_accumulator(&self) -> Result<Box<dyn Accumulator>> {
+        let arguments = AccumulatorArgs {
+            return_field: Arc::clone(&self.fields[0]),
+            schema: &Schema::empty(),
+            ignore_nulls: false,
+            order_bys: &[],
+            is_reversed: false,
+            name: self.function.name(),
+            is_distinct: self.is_distinct,
+            exprs: &self.arguments[ARGUMENT_OFFSET..],
+            expr_fields: &self.fields[ARGUMENT_OFFSET..],
+        };
+        match self.has_fixed_start {
+            true => self.function.accumulator(arguments),
+            false => self.function.create_sliding_accumulator(arguments),
+        }
+    }
+
+    /// Starts again where a bound moves backward, which happens a few times a month at most.
+    fn evaluate_frame(
+        &mut self,
+        values: &[ArrayRef],
+        frame: Range<usize>,
+        dropped_row_count: usize,
+    ) -> Result<ScalarValue> {
+        let select_rows = |rows: Range<usize>| {
+            let slice = |array: &ArrayRef| array.slice(rows.start - dropped_row_count, rows.len());
+            let is_selected = slice(&values[FILTER_INDEX]);
+            let arguments =
+                values[ARGUMENT_OFFSET..].iter().map(|array| filter(&slice(array), is_selected.as_boolean()));
+            arguments.collect::<Result<Vec<_>, _>>()
+        };
+        let frame = frame.start + dropped_row_count..frame.end + dropped_row_count;
+        let state = self.state.take().filter(|(_, held)| held.contains(&frame.start) && held.end <= frame.end);
+        let (mut accumulator, held) = match state {
+            Some(state) => state,
+            None => (self.create_accumulator()?, frame.start..frame.start),
+        };
+        if held.end < frame.end {
+            accumulator.update_batch(&select_rows(held.end..frame.end)?)?;
+        }
+        if held.start < frame.start {
+            accumulator.retract_batch(&select_rows(held.start..frame.start)?)?;
+        }
+        self.state.insert((accumulator, frame)).0.evaluate()
+    }
+}
