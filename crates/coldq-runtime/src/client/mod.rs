@@ -181,7 +181,7 @@ impl QueryClient {
         let state = loop {
             if let Some(outcome) = outcome {
                 break HandleState::Ended(outcome.into());
-            } else if let Some(query) = self.attach_query(&stored)? {
+            } else if let Some(query) = self.attach_query(&stored) {
                 break HandleState::Running(query.into());
             }
             tokio::time::sleep(OTHER_VERSION_POLL_INTERVAL).await;
@@ -195,21 +195,20 @@ impl QueryClient {
         self.commit_failure(&self.read_stored_query(query_id).await?, create_cancellation()).await
     }
 
-    /// Returns `None` if the plan has another version's format, or belongs to another installation, as in a copy of
-    /// `COLDQ_URL`. A stored plan must not choose where this client writes.
-    fn attach_query(&self, stored: &StoredQuery) -> Result<Option<SupervisedQuery>, RuntimeError> {
-        if stored.invocation_format_version != INVOCATION_FORMAT_VERSION {
-            return Ok(None);
-        }
-        let (plan, launch) = (stored.launch.decode_plan()?, stored.launch.clone());
-        if plan.deployment.locate_outcome(plan.query_id) != self.deployment.locate_outcome(stored.record.query_id) {
-            return Ok(None);
-        }
-        Ok(Some(SupervisedQuery::attach(Arc::new(Query::new(self.platform.synchronize_clock(), plan, launch, None)))))
+    /// Returns `None` if the plan is damaged, has another version's format, or belongs to another installation, as in a
+    /// copy of `COLDQ_URL`. A stored plan must not choose where this client writes.
+    fn attach_query(&self, stored: &StoredQuery) -> Option<SupervisedQuery> {
+        let plan = (stored.invocation_format_version == INVOCATION_FORMAT_VERSION)
+            .then(|| stored.launch.decode_plan())?
+            .ok()?;
+        let is_own =
+            plan.deployment.locate_outcome(plan.query_id) == self.deployment.locate_outcome(stored.record.query_id);
+        let create_query = || Query::new(self.platform.synchronize_clock(), plan, stored.launch.clone(), None);
+        is_own.then(|| SupervisedQuery::attach(Arc::new(create_query())))
     }
 
     async fn commit_failure(&self, stored: &StoredQuery, failure: QueryFailure) -> Result<Outcome, RuntimeError> {
-        if let Some(query) = self.attach_query(stored)? {
+        if let Some(query) = self.attach_query(stored) {
             return query.commit_failure(failure).await;
         }
         let finished_unix_ms = self.platform.synchronize_clock().get_unix_ms();
