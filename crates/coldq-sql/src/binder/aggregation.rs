@@ -11,10 +11,12 @@ use itertools::Itertools;
 
 use super::expression::remove_parentheses;
 use super::function_call::BoundCall;
-use super::plan;
-use super::random::{find_same_expression, restore_random_calls};
+use super::grouping_keys::{KeyOrigin, is_name, normalize_spelling};
+use super::random::find_same_expression;
 use super::row_order::RowOrder;
 use super::scope::Scope;
+use super::select_list::Position;
+use super::{is_same_name, plan};
 use crate::overloads::aggregate::PrimitiveCall;
 use crate::overloads::{Arithmetic, Typed};
 
@@ -24,11 +26,17 @@ const MAX_GROUPING_SET_COUNT: usize = 4096;
 pub(super) struct Grouping {
     pub keys: Vec<Typed>,
     sets: Vec<Vec<usize>>,
+    /// That of each key, if the text has a list of keys.
+    pub origins: Vec<KeyOrigin>,
 }
 
 impl Grouping {
     pub fn from_keys(keys: Vec<Typed>) -> Self {
-        Self { sets: vec![(0..keys.len()).collect()], keys }
+        Self { sets: vec![(0..keys.len()).collect()], keys, origins: Vec::new() }
+    }
+
+    pub fn has_several_sets(&self) -> bool {
+        self.sets.len() > 1
     }
 }
 
@@ -58,22 +66,18 @@ impl Scope<'_, '_> {
     /// Returns `None` without a `GROUP BY` clause.
     pub fn bind_group_by(&mut self, group_by: &ast::GroupByExpr) -> Result<Option<Grouping>> {
         let elements = match group_by {
-            ast::GroupByExpr::All(modifiers) if modifiers.is_empty() => {
+            ast::GroupByExpr::All(_) => {
                 let values = self.items.iter().map(|item| &item.value);
-                let keys = values.filter(|value| {
-                    restore_random_calls(&value.expr).any_column_refs() && !self.has_aggregate(&value.expr)
-                });
+                let keys = values.filter(|value| self.reads_input_row(&value.expr) && !self.has_aggregate(&value.expr));
                 let keys: Vec<Typed> = keys.filter(|value| !self.has_window(&value.expr)).cloned().collect();
                 return Ok((!keys.is_empty()).then(|| Grouping::from_keys(keys)));
             }
-            ast::GroupByExpr::Expressions(elements, modifiers) if modifiers.is_empty() => elements,
-            _ => return not_impl_err!("{group_by}"),
+            ast::GroupByExpr::Expressions(elements, _) => elements,
         };
         super::check_count("keys of GROUP BY", elements.len(), super::MAX_KEY_COUNT)?;
-        let mut grouping = Grouping { keys: Vec::new(), sets: vec![Vec::new()] };
-        let mut spellings = Vec::new();
+        let mut grouping = Grouping { keys: Vec::new(), sets: vec![Vec::new()], origins: Vec::new() };
         for element in elements {
-            let sets = self.bind_grouping_element(element, &mut grouping.keys, &mut spellings)?;
+            let sets = self.bind_grouping_element(element, &mut grouping)?;
             if grouping.sets.len() * sets.len() > MAX_GROUPING_SET_COUNT {
                 return plan_err!("GROUP BY exceeds the limit of {MAX_GROUPING_SET_COUNT} grouping sets");
             }
@@ -82,42 +86,62 @@ impl Scope<'_, '_> {
                 combinations.map(|(left, right)| left.iter().chain(right).copied().unique().collect()).collect();
         }
         // Binding folds constants and drops casts that change nothing, so references to such keys would be ambiguous.
-        for (index, key) in grouping.keys.iter().enumerate() {
+        for (index, (key, origin)) in grouping.keys.iter().zip(&grouping.origins).enumerate() {
             if grouping.sets.iter().all(|set| set.contains(&index)) {
                 continue;
             }
             if key.expr.as_literal().is_some() {
                 return not_impl_err!("a constant key that is not in every grouping set; define it in a subquery");
             }
-            let is_spelled_both_ways = [false, true].iter().all(|&is_name| spellings.contains(&(index, is_name)));
-            if key.expr.try_as_col().is_some() && is_spelled_both_ways {
-                return not_impl_err!("grouping sets with both a column and an expression that equals it");
+            if !origin.syntax.iter().map(|expr| (!is_name(expr)).then(|| normalize_spelling(expr))).all_equal() {
+                return not_impl_err!("grouping sets with both a key and an expression that equals it");
+            }
+            let is_merged = self.columns.iter().any(|column| column.needs_qualifier && column.value.expr == key.expr);
+            let is_qualified = |expr| matches!(remove_parentheses(expr), ast::Expr::CompoundIdentifier(_));
+            if is_merged && !origin.syntax.iter().map(is_qualified).all_equal() {
+                return not_impl_err!("grouping sets with both a column of USING and the input that equals it");
             }
         }
         Ok((!elements.is_empty()).then_some(grouping))
     }
 
-    /// Adds to `spellings` the index of each key in `element`, and whether it is written as a name.
-    fn bind_grouping_element(
-        &mut self,
-        element: &ast::Expr,
-        keys: &mut Vec<Typed>,
-        spellings: &mut Vec<(usize, bool)>,
-    ) -> Result<Vec<Vec<usize>>> {
+    /// Returns the index in `grouping` of the key `expr`, which it adds if it is new.
+    fn bind_grouping_key(&mut self, expr: &ast::Expr, grouping: &mut Grouping) -> Result<usize> {
+        let (key, referenced_index) = match self.bind_item_position(expr, "GROUP BY")? {
+            Position::Item(index) => (self.items[index].value.clone(), Some(index)),
+            Position::Literal | Position::Expression => {
+                let key = self.bind_expr(expr)?;
+                let alias_index = match remove_parentheses(expr) {
+                    ast::Expr::Identifier(name)
+                        if !self.iterate_inputs().any(|input| is_same_name(&input.name, &name.value)) =>
+                    {
+                        self.items
+                            .iter()
+                            .rposition(|item| is_same_name(&item.name, &name.value) && item.value.expr == key.expr)
+                    }
+                    _ => None,
+                };
+                (key, alias_index)
+            }
+        };
+        let mut equal_items = self.items.iter().enumerate().filter(|(_, item)| item.value.expr == key.expr);
+        let equal_item = equal_items.clone().rfind(|(_, item)| !item.is_alias).or_else(|| equal_items.next_back());
+        let item_index = referenced_index.or(equal_item.map(|(index, _)| index));
+        let mut existing_keys = grouping.keys.iter().zip(&grouping.origins);
+        let index = existing_keys.position(|(other, origin)| other.expr == key.expr && origin.item_index == item_index);
+        let index = index.unwrap_or_else(|| {
+            grouping.keys.push(key);
+            grouping.origins.push(KeyOrigin { item_index, is_item_reference: false, syntax: Vec::new() });
+            grouping.keys.len() - 1
+        });
+        grouping.origins[index].is_item_reference |= referenced_index.is_some();
+        grouping.origins[index].syntax.extend(referenced_index.is_none().then(|| expr.clone()));
+        Ok(index)
+    }
+
+    fn bind_grouping_element(&mut self, element: &ast::Expr, grouping: &mut Grouping) -> Result<Vec<Vec<usize>>> {
         let mut bind_lists = |lists: &[Vec<ast::Expr>]| {
-            let mut bind_key = |expr: &ast::Expr| {
-                let key = self.bind_item_position(expr)?.map_or_else(|| self.bind_expr(expr), Ok)?;
-                let index = keys.iter().position(|existing| existing.expr == key.expr).unwrap_or_else(|| {
-                    keys.push(key);
-                    keys.len() - 1
-                });
-                let is_name = matches!(
-                    remove_parentheses(expr),
-                    ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_) | ast::Expr::Value(_)
-                );
-                spellings.push((index, is_name));
-                Ok(index)
-            };
+            let mut bind_key = |expr: &ast::Expr| self.bind_grouping_key(expr, grouping);
             lists.iter().map(|list| list.iter().map(&mut bind_key).collect()).collect::<Result<Vec<Vec<usize>>>>()
         };
         match remove_parentheses(element) {

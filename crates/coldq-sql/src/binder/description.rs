@@ -11,8 +11,6 @@ use super::scope::Scope;
 use super::{Binder, Relation, ScopeColumn, plan};
 use crate::overloads::Typed;
 
-use crate::parser::parse_expression;
-
 type TypeTest = fn(&DataType) -> bool;
 
 /// The name of each column of a summary, the types that it applies to, and its value for the column `x`.
@@ -49,14 +47,10 @@ impl Binder<'_> {
         let mut relation = self.list_columns_as_rows(&input)?;
         let mut scope = Scope::new(self, Vec::new());
         for (name, applies_to, sql) in STATISTICS {
-            let (statistic, mut branches) = (parse_expression(sql)?, Vec::new());
+            let mut branches = Vec::new();
             for (index, column) in input.columns.iter().enumerate() {
                 let value = match applies_to(&column.value.data_type) {
-                    true => scope.bind_with_parameters(
-                        &statistic,
-                        ["x"].into_iter(),
-                        std::slice::from_ref(&column.value),
-                    )?,
+                    true => scope.bind_built_in(sql, &["x"], std::slice::from_ref(&column.value))?,
                     false => Typed::create_null(&VARCHAR)?,
                 };
                 branches.push((

@@ -8,6 +8,7 @@ use datafusion::logical_expr::{Expr, Operator, lit};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 
 use super::check_count;
+use super::function_call::BoundCall;
 use super::query::has_subquery;
 use super::scope::Scope;
 use crate::overloads::{Arithmetic, Typed};
@@ -70,6 +71,21 @@ impl Scope<'_, '_> {
         self.call_scalar_function(name, &arguments)
     }
 
+    /// Calls a function for which sqlparser has a node of its own. A macro of its name replaces it, as in any other call.
+    fn call_keyword_function(&mut self, name: &str, arguments: Vec<Typed>) -> Result<Typed> {
+        let call = BoundCall::new(name, arguments);
+        self.call_defined_macro(&call)?.map_or_else(|| self.call_scalar_function(name, &call.arguments), Ok)
+    }
+
+    fn bind_keyword_call<'e>(
+        &mut self,
+        name: &str,
+        arguments: impl IntoIterator<Item = &'e ast::Expr>,
+    ) -> Result<Typed> {
+        let arguments = self.bind_all(arguments)?;
+        self.call_keyword_function(name, arguments)
+    }
+
     /// Binds the fields of `(a, b)`, or any other expression as a row of one field.
     pub fn bind_row(&mut self, expr: &ast::Expr) -> Result<Vec<Typed>> {
         match remove_parentheses(expr) {
@@ -104,7 +120,7 @@ impl Scope<'_, '_> {
         if node_count > MAX_EXPRESSION_SIZE {
             return plan_err!("an expression exceeds the limit of {MAX_EXPRESSION_SIZE} operations and values");
         }
-        Ok(value)
+        self.replace_computed_key(Some(expr), value)
     }
 
     /// Binds operands whose errors count only if they are raised for a row.
@@ -155,13 +171,18 @@ impl Scope<'_, '_> {
             E::Function(function) => self.bind_function(function, None),
             E::UnaryOp { op, expr: operand } => self.bind_unary_operator(op, operand),
             E::BinaryOp { left, op, right } => self.bind_binary_operator(left, op, right),
+            E::Cast { expr: value, data_type, .. } if let Some(target) = self.binder.find_inserted_type(data_type) => {
+                resolver.cast(&self.bind_expr(value)?, &target)
+            }
             E::Cast { kind, expr: value, data_type, format: None } => resolver.cast_to_named_type(
                 &self.bind_expr(value)?,
                 &data_type.to_string(),
                 *kind == ast::CastKind::TryCast,
             ),
-            E::Overlay { expr: text, overlay_what, overlay_from, overlay_for } => self
-                .bind_call("overlay", [&**text, overlay_what, overlay_from].into_iter().chain(overlay_for.as_deref())),
+            E::Overlay { expr: text, overlay_what, overlay_from, overlay_for } => self.bind_keyword_call(
+                "overlay",
+                [&**text, overlay_what, overlay_from].into_iter().chain(overlay_for.as_deref()),
+            ),
             E::Case { operand, conditions, else_result, .. } => {
                 self.bind_case(operand.as_deref(), conditions, else_result.as_deref())
             }
@@ -182,16 +203,16 @@ impl Scope<'_, '_> {
                 resolver.extract_named_part(field.to_string().trim_matches(['\'', '"']), &self.bind_expr(value)?)
             }
             E::Ceil { expr: value, field: ast::CeilFloorKind::DateTimeField(ast::DateTimeField::NoDateTime) } => {
-                self.bind_call("ceil", [&**value])
+                self.bind_keyword_call("ceil", [&**value])
             }
             E::Floor { expr: value, field: ast::CeilFloorKind::DateTimeField(ast::DateTimeField::NoDateTime) } => {
-                self.bind_call("floor", [&**value])
+                self.bind_keyword_call("floor", [&**value])
             }
-            E::Position { expr: pattern, r#in: text } => self.bind_call("strpos", [&**text, pattern]),
-            E::Substring { expr: text, substring_from, substring_for, .. } => {
+            E::Position { expr: pattern, r#in: text } => self.bind_keyword_call("position", [&**text, pattern]),
+            E::Substring { expr: text, substring_from, substring_for, special: _, shorthand } => {
                 let start = self.bind_all(substring_from.as_deref())?.pop().unwrap_or(Typed::from_value(1));
                 let arguments = [vec![self.bind_expr(text)?, start], self.bind_all(substring_for.as_deref())?];
-                resolver.call_function("substring", &arguments.concat())
+                self.call_keyword_function(if *shorthand { "substr" } else { "substring" }, arguments.concat())
             }
             E::Trim { trim_where, trim_what, expr: text, trim_characters } => {
                 let name = match trim_where {
@@ -199,7 +220,7 @@ impl Scope<'_, '_> {
                     Some(ast::TrimWhereField::Trailing) => "rtrim",
                     _ => "trim",
                 };
-                self.bind_call(
+                self.bind_keyword_call(
                     name,
                     [&**text].into_iter().chain(trim_what.as_deref()).chain(trim_characters.iter().flatten()),
                 )

@@ -144,6 +144,17 @@ impl Binder<'_> {
     }
 
     pub(super) fn bind_table_factor(&mut self, factor: &TableFactor) -> Result<Relation> {
+        if let TableFactor::Table { sample: Some(kind), .. } | TableFactor::Derived { sample: Some(kind), .. } = factor
+            && let ast::TableSampleKind::AfterTableAlias(sample) = kind
+            && let Some(quantity) = &sample.quantity
+        {
+            let mut whole_table = factor.clone();
+            if let TableFactor::Table { sample, .. } | TableFactor::Derived { sample, .. } = &mut whole_table {
+                *sample = None;
+            }
+            let relation = self.bind_table_factor(&whole_table)?;
+            return self.sample_relation(relation, &quantity.value);
+        }
         if let TableFactor::Table { name, alias, args: Some(arguments), with_ordinality: false, .. } = factor
             && let Some(relation) = self.call_table_macro(&split_function_name(name).0, &arguments.args)?
         {
@@ -160,17 +171,6 @@ impl Binder<'_> {
         }
         if let Some(function) = TableFunction::from_factor(factor) {
             return self.bind_table_function(Relation::create_single_row(), &function);
-        }
-        if let TableFactor::Table { sample: Some(kind), .. } | TableFactor::Derived { sample: Some(kind), .. } = factor
-            && let ast::TableSampleKind::AfterTableAlias(sample) = kind
-            && let Some(quantity) = &sample.quantity
-        {
-            let mut whole_table = factor.clone();
-            if let TableFactor::Table { sample, .. } | TableFactor::Derived { sample, .. } = &mut whole_table {
-                *sample = None;
-            }
-            let relation = self.bind_table_factor(&whole_table)?;
-            return self.sample_relation(relation, &quantity.value);
         }
         match factor {
             TableFactor::Table { name, alias, args: None, version: None, sample: None, with_hints, .. }

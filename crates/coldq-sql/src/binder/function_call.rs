@@ -10,13 +10,18 @@ use itertools::Itertools;
 
 use super::expression::remove_parentheses;
 use super::scope::Scope;
+use super::select_list::create_literal_key_error;
 use crate::overloads::Typed;
 use crate::overloads::aggregate::{AggregateCall, SortKey, is_aggregate};
 use crate::parser::UNPACK_MARKER;
 
 /// The overloads that take `name := value`. A call may omit the last parameters.
 const PARAMETER_NAMES: &[(&str, &[&str])] = &[
+    ("arg_max", &["arg", "val"]),
+    ("arg_min", &["arg", "val"]),
     ("date_trunc", &["part", "timestamp"]),
+    ("lag", &["col", "offset", "default"]),
+    ("lead", &["col", "offset", "default"]),
     ("quantile_cont", &["x", "quantile"]),
     ("quantile_disc", &["x", "quantile"]),
     ("round", &["x", "precision"]),
@@ -46,8 +51,16 @@ impl BoundCall {
         Self { name: name.to_owned(), arguments, ..Default::default() }
     }
 
-    /// Returns the arguments in the order of the function's parameters.
-    fn order_arguments(&self) -> Result<Vec<Typed>> {
+    /// Puts the named arguments at the positions of their parameters.
+    fn order_arguments(&mut self) -> Result<()> {
+        if self.argument_names.is_empty() {
+            return Ok(());
+        }
+        let has_default = self.argument_names.iter().any(|name| super::is_same_name(name, "default"));
+        if matches!(self.name.as_str(), "lag" | "lead") && has_default && self.arguments.len() == 2 {
+            self.argument_names.push("offset".to_owned());
+            self.arguments.push(Typed::from_value(1_i64));
+        }
         let (positional, named) = self.arguments.split_at(self.arguments.len() - self.argument_names.len());
         let find_argument = |parameter: &&str| {
             let index = self.argument_names.iter().position(|name| super::is_same_name(name, parameter))?;
@@ -61,10 +74,11 @@ impl BoundCall {
                 .map(find_argument)
                 .collect::<Option<Vec<_>>>()
         });
-        match rest {
-            Some(rest) => Ok([positional, &rest].concat()),
-            None => not_impl_err!("the named arguments {} of `{}`", self.argument_names.join(", "), self.name),
-        }
+        let Some(rest) = rest else {
+            return not_impl_err!("the named arguments {} of `{}`", self.argument_names.join(", "), self.name);
+        };
+        (self.arguments, self.argument_names) = ([positional, &rest].concat(), Vec::new());
+        Ok(())
     }
 
     pub fn as_aggregate<'c>(&'c self, input_order: &'c [SortKey]) -> AggregateCall<'c> {
@@ -82,18 +96,30 @@ impl BoundCall {
 /// Returns a function's name in lowercase, and the path before it.
 pub(super) fn split_function_name(name: &ast::ObjectName) -> (String, Vec<ast::Ident>) {
     let mut path: Vec<ast::Ident> = name.0.iter().filter_map(|part| part.as_ident().cloned()).collect();
-    (path.pop().map(|name| name.value.to_lowercase()).unwrap_or_default(), path)
+    (path.pop().map(|name| name.value.to_ascii_lowercase()).unwrap_or_default(), path)
+}
+
+/// Whether the call has more than a name and arguments.
+pub(super) fn has_clause(function: &ast::Function) -> bool {
+    let ast::Function { name: _, uses_odbc_syntax: _, parameters: _, args, within_group, filter, null_treatment, over } =
+        function;
+    let has_inner_clause = match args {
+        ast::FunctionArguments::List(ast::FunctionArgumentList { duplicate_treatment, args: _, clauses }) => {
+            *duplicate_treatment == Some(ast::DuplicateTreatment::Distinct) || !clauses.is_empty()
+        }
+        ast::FunctionArguments::None | ast::FunctionArguments::Subquery(_) => false,
+    };
+    has_inner_clause || !within_group.is_empty() || filter.is_some() || null_treatment.is_some() || over.is_some()
 }
 
 /// Returns the arguments of a call that has only plain, unnamed ones and no clauses.
 fn list_plain_arguments(function: &ast::Function) -> Option<Vec<&ast::Expr>> {
     let ast::FunctionArguments::List(list) = &function.args else { return None };
-    let has_clause = !list.clauses.is_empty() || function.filter.is_some() || function.over.is_some();
     let arguments = list.args.iter().map(|argument| match argument {
         FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value),
         _ => None,
     });
-    if has_clause { None } else { arguments.collect() }
+    if has_clause(function) { None } else { arguments.collect() }
 }
 
 /// Returns the call if `expr` calls the function `name`.
@@ -119,6 +145,10 @@ impl Scope<'_, '_> {
     pub fn bind_function(&mut self, function: &ast::Function, receiver: Option<Typed>) -> Result<Typed> {
         let (name, path) = split_function_name(&function.name);
         if name == "columns" {
+            let has_one_selector = matches!(&function.args, ast::FunctionArguments::List(list) if list.args.len() == 1);
+            if !has_one_selector || has_clause(function) || receiver.is_some() || !path.is_empty() {
+                return plan_err!("COLUMNS takes one argument and no clauses");
+            }
             return self.expanded_column.clone().map_or_else(|| plan_err!("COLUMNS is not allowed here"), Ok);
         }
         if function.args == ast::FunctionArguments::None
@@ -132,29 +162,34 @@ impl Scope<'_, '_> {
         {
             return self.bind_list_subquery(query);
         }
-        if let Some(arguments) = list_plain_arguments(function)
+        let is_macro = self.has_defined_macro(&name);
+        if is_macro && has_clause(function) {
+            return plan_err!("`{name}` is a macro, so it takes no DISTINCT, FILTER, ORDER BY or OVER");
+        }
+        if let Some(arguments) = list_plain_arguments(function).filter(|_| !is_macro)
             && let Some(value) = self.bind_lambda_call(&name, receiver.as_ref(), &arguments)?
         {
             return Ok(value);
         }
-        let is_grouped_aggregate = is_aggregate(&name) && function.over.is_none();
+        let is_grouped_aggregate = is_aggregate(&name) && function.over.is_none() && !is_macro;
         // Inside an aggregate, input columns always come before select items.
         let keys_before_items = if is_grouped_aggregate { self.keys_before_items.take() } else { None };
+        let computed_keys = if is_grouped_aggregate { std::mem::take(&mut self.computed_keys) } else { Vec::new() };
         let call = match name.as_str() {
             "coalesce" | "if" | "ifnull" => self.defer_errors(|scope| scope.bind_call_parts(name, receiver, function)),
             _ => self.bind_call_parts(name, receiver, function),
         };
         self.keys_before_items = self.keys_before_items.take().or(keys_before_items);
-        let call = call?;
+        self.computed_keys.extend(computed_keys);
+        let mut call = call?;
+        if let Some(value) = self.call_defined_macro(&call)? {
+            return Ok(value);
+        }
+        if !["struct_insert", "struct_pack", "struct_update", "unnest"].contains(&call.name.as_str()) {
+            call.order_arguments()?;
+        }
         if let Some(window) = &function.over {
             return self.bind_window_call(call, window);
-        }
-        if function.filter.is_none()
-            && !call.is_distinct
-            && call.order_by.is_empty()
-            && let Some(value) = self.call_defined_macro(&call)?
-        {
-            return Ok(value);
         }
         if is_grouped_aggregate {
             return self.register_aggregate(call);
@@ -182,19 +217,17 @@ impl Scope<'_, '_> {
             }
             ("unnest", [value, is_recursive]) if call.argument_names == ["recursive"] => {
                 let is_recursive = self.resolver.require_integer(is_recursive, "recursive")? != 0;
-                let mut value = value.clone();
-                while is_recursive && matches!(get_element_type(&value.data_type), Ok(DataType::List(_))) {
-                    value = self.call_scalar_function("flatten", &[value])?;
-                }
-                self.register_unnest(&value)
+                self.bind_unnest(value, is_recursive)
             }
-            (name, _) if !call.argument_names.is_empty() => self.call_scalar_function(name, &call.order_arguments()?),
+            (name, _) if !call.argument_names.is_empty() => {
+                not_impl_err!("the named arguments {} of `{name}`", call.argument_names.join(", "))
+            }
             ("grouping" | "grouping_id", keys @ [_, ..]) => {
                 let column = self.binder.create_column("grouping");
                 self.groupings.push((column.clone(), keys.iter().map(|key| key.expr.clone()).collect()));
                 Ok(Typed::from_column(column, BIGINT))
             }
-            ("unnest", [list]) => self.register_unnest(list),
+            ("unnest", [list]) => self.bind_unnest(list, false),
             (name, _) if super::window::is_window_function(name) => plan_err!("`{name}` needs an OVER clause"),
             (name, arguments) => self
                 .call_scalar_function(name, arguments)
@@ -213,14 +246,15 @@ impl Scope<'_, '_> {
             arguments: receiver.into_iter().collect(),
             argument_names: Vec::new(),
             is_distinct: false,
-            filter: function.filter.as_deref().map(|filter| self.bind_condition(filter)).transpose()?,
+            filter: function.filter.as_deref().map(|filter| self.bind_expanded_condition(filter)).transpose()?,
             order_by: self.bind_sort_keys(&function.within_group)?,
             ignores_nulls: function.null_treatment == Some(ast::NullTreatment::IgnoreNulls),
         };
         // `percentile_cont(0.5) WITHIN GROUP (ORDER BY x)` is `quantile_cont(x, 0.5)`.
-        if let [key] = call.order_by.as_slice()
-            && (call.name.starts_with("percentile_") || call.name == "mode")
-        {
+        if !call.order_by.is_empty() && (call.name.starts_with("percentile_") || call.name == "mode") {
+            let [key] = call.order_by.as_slice() else {
+                return plan_err!("WITHIN GROUP of `{}` takes one key", call.name);
+            };
             call.arguments.push(key.value.clone());
         }
         let list = match (&function.args, &function.parameters) {
@@ -233,10 +267,13 @@ impl Scope<'_, '_> {
             match argument {
                 FunctionArg::Unnamed(FunctionArgExpr::Expr(value))
                     if let Some(ast::Function { args: ast::FunctionArguments::List(selectors), .. }) =
-                        find_call(value, UNPACK_MARKER)
+                        find_call(value, UNPACK_MARKER).filter(|selection| !has_clause(selection))
+                        && call.argument_names.is_empty()
                         && let [selector] = selectors.args.as_slice() =>
                 {
-                    call.arguments.extend(self.select_columns(selector)?.into_iter().map(|(column, _)| column.value));
+                    for (column, _) in self.select_columns(selector)? {
+                        call.arguments.push(self.replace_computed_key(None, column.value)?);
+                    }
                 }
                 FunctionArg::Unnamed(_) if !call.argument_names.is_empty() => {
                     return plan_err!("in `{}`, the argument `{argument}` follows a named one", call.name);
@@ -252,7 +289,14 @@ impl Scope<'_, '_> {
         }
         for clause in &list.clauses {
             match clause {
-                FunctionArgumentClause::OrderBy(keys) => call.order_by = self.bind_sort_keys(keys)?,
+                FunctionArgumentClause::OrderBy(keys) => {
+                    for ast::OrderByExpr { expr: key, .. } in keys {
+                        if self.find_literal(key)?.is_some_and(|literal| !literal.data_type.is_integer()) {
+                            return Err(create_literal_key_error(key, "ORDER BY"));
+                        }
+                    }
+                    call.order_by = self.bind_sort_keys(keys)?;
+                }
                 FunctionArgumentClause::IgnoreOrRespectNulls(treatment) => {
                     call.ignores_nulls = *treatment == ast::NullTreatment::IgnoreNulls;
                 }
@@ -276,12 +320,6 @@ impl Scope<'_, '_> {
     }
 
     pub fn register_aggregate(&mut self, mut call: BoundCall) -> Result<Typed> {
-        if call.ignores_nulls {
-            return plan_err!("the aggregate `{}` takes no IGNORE NULLS", call.name);
-        }
-        if !call.argument_names.is_empty() {
-            call.arguments = call.order_arguments()?;
-        }
         let reads_own_column = call.arguments.iter().any(|argument| argument.expr.any_column_refs());
         if !reads_own_column && call.arguments.iter().any(|argument| argument.expr.contains_outer()) {
             return not_impl_err!("an aggregate in a subquery that reads only columns of the outer query");

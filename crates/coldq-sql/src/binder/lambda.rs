@@ -11,7 +11,7 @@ use datafusion_proto::bytes::Serializeable;
 use super::scope::Scope;
 use super::{Binder, ScopeColumn, check_count};
 use crate::overloads::Typed;
-use crate::parser::COMPREHENSION_MARKER;
+use crate::parser::{COMPREHENSION_MARKER, parse_expression};
 
 /// A nested comprehension copies its condition, so the size can double at each level.
 const MAX_BODY_BYTES: usize = 1 << 20;
@@ -155,6 +155,15 @@ impl Scope<'_, '_> {
             return plan_err!("a lambda cannot call random");
         }
         Ok(body)
+    }
+
+    /// Binds `sql`, the definition of a built-in function, with `names` standing for `values`.
+    pub fn bind_built_in(&mut self, sql: &str, names: &[&str], values: &[Typed]) -> Result<Typed> {
+        let body = parse_expression(sql)?;
+        let was_in_built_in_function = std::mem::replace(&mut self.is_in_built_in_function, true);
+        let result = self.bind_with_parameters(&body, names.iter().copied(), values);
+        self.is_in_built_in_function = was_in_built_in_function;
+        result
     }
 
     /// Binds `body` with `names` standing for `values`. They hide columns of the same name.

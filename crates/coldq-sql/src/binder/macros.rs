@@ -10,12 +10,11 @@ use super::function_call::BoundCall;
 use super::scope::Scope;
 use super::{Binder, Relation, ScopeColumn, is_same_name, plan};
 use crate::overloads::Typed;
-use crate::parser::parse_expression;
 
 /// The names, the parameters and the body of each function. A name with `list_` may also be written with `array_`.
 const MACROS: &[(&[&str], &[&str], &str)] = &[
     (&["list_has_any"], &["a", "b"], "if(b IS NULL, NULL, len([x FOR x IN a IF x IN b]) > 0)"),
-    (&["list_has_all"], &["a", "b"], "if(a IS NULL, NULL, len([x FOR x IN b IF x NOT IN a]) = 0)"),
+    (&["list_has_all"], &["a", "b"], "if(a IS NULL, NULL, len([x FOR x IN b IF x NOTNULL AND x NOT IN a]) = 0)"),
     (&["list_intersect"], &["a", "b"], "list_distinct([x FOR x IN a IF x IN b])"),
     (&["list_select"], &["a", "positions"], "if(a IS NULL, NULL, [a[i] FOR i IN positions])"),
     (&["list_where"], &["a", "mask"], "if(a IS NULL, NULL, [a[i] FOR x, i IN mask IF x])"),
@@ -119,6 +118,39 @@ const MACROS: &[(&[&str], &[&str], &str)] = &[
     (&["bit_length"], &["s"], "strlen(s) * 8"),
 ];
 
+/// Replaces the parameters in the body of a table macro by its arguments.
+struct ArgumentInserter<'m> {
+    parameters: &'m [ast::MacroArg],
+    values: &'m [ast::Expr],
+    /// The parameters of the enclosing lambdas, which hide those of the macro.
+    hidden_names: Vec<String>,
+}
+
+impl ast::VisitorMut for ArgumentInserter<'_> {
+    type Break = ();
+
+    fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
+        if let ast::Expr::Lambda(lambda) = expr {
+            self.hidden_names.extend(lambda.params.iter().map(|parameter| parameter.name.value.clone()));
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
+        match &*expr {
+            ast::Expr::Lambda(lambda) => self.hidden_names.truncate(self.hidden_names.len() - lambda.params.len()),
+            ast::Expr::Identifier(ast::Ident { value: name, .. })
+                if !self.hidden_names.iter().any(|hidden_name| is_same_name(hidden_name, name))
+                    && let Some(index) = self.parameters.iter().position(|own| is_same_name(&own.name.value, name)) =>
+            {
+                *expr = ast::Expr::Nested(Box::new(self.values[index].clone()));
+            }
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    }
+}
+
 impl Binder<'_> {
     /// Returns `None` unless the text defines a table macro `name`. Its arguments must not read columns.
     pub(super) fn call_table_macro(&mut self, name: &str, arguments: &[ast::FunctionArg]) -> Result<Option<Relation>> {
@@ -139,14 +171,9 @@ impl Binder<'_> {
             return plan_err!("the arguments of table macro `{name}` must not read columns");
         }
         let mut body = definition.body.clone();
-        let _ = ast::visit_expressions_mut(&mut body, |expr| {
-            let is_parameter = |parameter: &ast::MacroArg| matches!(&*expr, ast::Expr::Identifier(name) if is_same_name(&name.value, &parameter.name.value));
-            if let Some(index) = definition.parameters.iter().position(is_parameter) {
-                // A bare number in GROUP BY or ORDER BY would be a position.
-                *expr = ast::Expr::Nested(Box::new(values[index].clone()));
-            }
-            ControlFlow::<()>::Continue(())
-        });
+        let mut inserter =
+            ArgumentInserter { parameters: &definition.parameters, values: &values, hidden_names: Vec::new() };
+        let _ = ast::VisitMut::visit(&mut body, &mut inserter);
         self.enter_expansion()?;
         let mut relation = self.bind_query(&body)?;
         self.expansion_depth -= 1;
@@ -157,9 +184,16 @@ impl Binder<'_> {
 }
 
 impl Scope<'_, '_> {
+    pub fn has_defined_macro(&self, name: &str) -> bool {
+        !self.is_in_built_in_function && self.binder.definitions.macros.contains_key(name)
+    }
+
     /// Returns `None` unless the text defines the macro that `call` names.
     pub fn call_defined_macro(&mut self, call: &BoundCall) -> Result<Option<Typed>> {
-        let Some(definition) = self.binder.definitions.macros.get(&call.name) else { return Ok(None) };
+        let Some(definition) = self.binder.definitions.macros.get(&call.name).filter(|_| !self.is_in_built_in_function)
+        else {
+            return Ok(None);
+        };
         let bind_default = |default: &ast::Expr| self.bind_with_parameters(default, std::iter::empty(), &[]);
         let values = definition.match_arguments(&call.name, &call.arguments, &call.argument_names, bind_default)?;
         let names = definition.parameters.iter().map(|parameter| &*parameter.name.value);
@@ -193,7 +227,7 @@ impl Scope<'_, '_> {
     /// Resolves a call of the scalar function `name`, which is in lowercase.
     pub fn call_scalar_function(&mut self, name: &str, arguments: &[Typed]) -> Result<Typed> {
         if let ("getvariable", [variable]) = (name, arguments) {
-            return self.bind_variable(&variable.require_text("the name of a variable")?.to_lowercase());
+            return self.bind_variable(&variable.require_text("the name of a variable")?.to_ascii_lowercase());
         }
         if name == "random" && arguments.is_empty() {
             return Ok(self.create_random_column());
@@ -209,9 +243,7 @@ impl Scope<'_, '_> {
             .iter()
             .find(|(names, parameters, _)| names.contains(&&*macro_name) && parameters.len() == values.len());
         match definition {
-            Some((_, parameters, body)) => {
-                self.bind_with_parameters(&parse_expression(body)?, parameters.iter().copied(), values)
-            }
+            Some((_, parameters, body)) => self.bind_built_in(body, parameters, values),
             None => self.resolver.call_function(name, arguments),
         }
     }

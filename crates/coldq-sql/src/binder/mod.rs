@@ -16,6 +16,7 @@ mod distinct_keys;
 mod expression;
 mod from;
 mod function_call;
+mod grouping_keys;
 mod information_schema;
 mod insert;
 mod lambda;
@@ -83,6 +84,8 @@ struct ScopeColumn {
     virtual_columns: Vec<ScopeColumn>,
     /// Set on a select item that `AS` names.
     is_alias: bool,
+    /// Set on the parameter of a macro, as a subquery in its body sees it.
+    is_parameter: bool,
 }
 
 impl ScopeColumn {
@@ -95,6 +98,7 @@ impl ScopeColumn {
             second_name: None,
             virtual_columns: Vec::new(),
             is_alias: false,
+            is_parameter: false,
         }
     }
 

@@ -1,7 +1,8 @@
 //! `PIVOT` and `UNPIVOT`.
 
-use coldq_functions::types::VARCHAR;
+use std::ops::ControlFlow;
 
+use coldq_functions::types::VARCHAR;
 use datafusion::common::{Result, not_impl_err, plan_err};
 use datafusion::logical_expr::{Expr, LogicalPlan, Operator};
 use datafusion::sql::sqlparser::ast::{self, ExprWithAlias, FunctionArg, FunctionArgExpr, SelectItem, TableFactor};
@@ -9,11 +10,13 @@ use itertools::Itertools;
 
 use super::aggregation::Grouping;
 use super::column_name::get_column_name;
+use super::expression::remove_parentheses;
 use super::function_call::split_function_name;
+use super::query::has_subquery;
 use super::row_order::RowOrder;
 use super::scope::Scope;
 use super::select::LateClauses;
-use super::{Binder, Relation, ScopeColumn, plan};
+use super::{Binder, Relation, ScopeColumn, is_same_name, plan};
 use crate::overloads::Typed;
 
 use crate::parser::PIVOT_MARKER;
@@ -35,12 +38,45 @@ pub(super) fn find_pivot_keys(select: &ast::Select) -> Option<&[FunctionArg]> {
     }
 }
 
-/// Returns the columns that none of `exprs` reads.
-fn list_unread_columns(columns: &[ScopeColumn], exprs: &[Expr]) -> Vec<ScopeColumn> {
+/// Returns the columns that one of `exprs` reads or one of `syntax` names, and the others. Binding drops some references,
+/// such as the operand of `typeof` or the sort key of `max`.
+fn partition_read_columns(
+    columns: &[ScopeColumn],
+    exprs: &[Expr],
+    syntax: &[&ast::Expr],
+) -> (Vec<ScopeColumn>, Vec<ScopeColumn>) {
     let read_columns: std::collections::HashSet<_> = exprs.iter().flat_map(Expr::column_refs).collect();
-    let is_unread =
-        |column: &&ScopeColumn| !column.needs_qualifier && column.value.expr.column_refs().is_disjoint(&read_columns);
-    columns.iter().filter(is_unread).cloned().collect()
+    let names = syntax.iter().filter(|expr| !has_subquery(**expr)).flat_map(|expr| list_free_names(expr)).collect_vec();
+    columns.iter().filter(|column| !column.needs_qualifier).cloned().partition(|column| {
+        !column.value.expr.column_refs().is_disjoint(&read_columns)
+            || names.iter().any(|name| is_same_name(name, &column.name))
+    })
+}
+
+/// Returns the unqualified names in `expr` that no lambda in it defines.
+fn list_free_names(expr: &ast::Expr) -> Vec<String> {
+    let (mut names, mut parameter_names) = (Vec::new(), Vec::new());
+    let _ = ast::visit_expressions(expr, |node| {
+        match node {
+            ast::Expr::Identifier(name) => names.push(name.value.clone()),
+            ast::Expr::Lambda(lambda) => parameter_names.extend(lambda.params.iter().map(|own| own.name.value.clone())),
+            _ => {}
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    names.retain(|name| !parameter_names.iter().any(|parameter_name| is_same_name(parameter_name, name)));
+    names
+}
+
+/// In a list of columns, a literal such as `'bid'` or `2026` is a column's name.
+fn convert_literal_to_name(expr: &ast::Expr) -> ast::Expr {
+    match remove_parentheses(expr) {
+        ast::Expr::Value(literal) => {
+            let name = literal.value.clone().into_string().unwrap_or_else(|| literal.to_string());
+            ast::Expr::Identifier(ast::Ident::with_quote('"', name))
+        }
+        other => other.clone(),
+    }
 }
 
 impl Binder<'_> {
@@ -54,7 +90,7 @@ impl Binder<'_> {
                 default_on_null: None,
                 alias,
             } => {
-                let input = self.bind_table_factor(table)?;
+                let input = self.bind_table_factor(table).and_then(|input| self.separate_columns(input))?;
                 let mut scope = Scope::new(self, input.columns);
                 scope.input_order = input.order;
                 let keys = scope.bind_all(value_column)?;
@@ -73,7 +109,7 @@ impl Binder<'_> {
                 null_inclusion,
                 alias,
             } => {
-                let input = self.bind_table_factor(table)?;
+                let input = self.bind_table_factor(table).and_then(|input| self.separate_columns(input))?;
                 let keeps_nulls = *null_inclusion == Some(ast::NullInclusion::IncludeNulls);
                 self.unpivot(input, &name.value, &value_name.value, columns, keeps_nulls)?.apply_alias(alias.as_ref())
             }
@@ -82,7 +118,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn bind_pivot_statement(&mut self, select: &ast::Select, keys: &[FunctionArg]) -> Result<Relation> {
-        let mut input = self.bind_from(&select.from)?;
+        let mut input = self.bind_from(&select.from).and_then(|input| self.separate_columns(input))?;
         let mut scope = Scope::new(self, input.columns.clone());
         scope.input_order.clone_from(&input.order);
         let (mut key_values, mut columns_by_key) = (Vec::new(), Vec::new());
@@ -92,6 +128,9 @@ impl Binder<'_> {
                 ast::Expr::InList { expr, list, negated: false } => (scope.bind_row(expr)?, Some(list)),
                 _ => (vec![scope.bind_expr(key)?], None),
             };
+            if key.iter().any(|value| value.is_adaptable) {
+                return plan_err!("a key of PIVOT is a constant; a column's name takes double quotes");
+            }
             columns_by_key.push(match values {
                 Some(values) => values.iter().map(|value| scope.bind_pivot_column(&key, value, None)).try_collect()?,
                 None => scope.list_open_pivot_columns(&mut input, &key[0])?,
@@ -133,12 +172,25 @@ impl Binder<'_> {
         let mut scope = Scope::new(self, input.columns);
         scope.input_order = input.order;
         let mut sources = Vec::new();
-        for column in columns {
-            sources.extend(scope.bind_item(&column.expr, column.alias.as_ref().map(|alias| alias.value.as_str()))?);
+        let entries = columns.iter().map(|column| convert_literal_to_name(&column.expr)).collect_vec();
+        for (entry, ExprWithAlias { expr: _, alias }) in entries.iter().zip(columns) {
+            for mut source in scope.bind_item(entry, alias.as_ref().map(|alias| alias.value.as_str()))? {
+                let (read_columns, _) = partition_read_columns(&scope.columns, &[source.value.expr.clone()], &[entry]);
+                let ([column], false) = (read_columns.as_slice(), has_subquery(entry)) else {
+                    return plan_err!(
+                        "each entry of UNPIVOT must read one column and no subquery, but `{entry}` does not"
+                    );
+                };
+                if alias.is_none() && !matches!(entry, ast::Expr::CompoundIdentifier(_)) {
+                    source.name.clone_from(&column.name);
+                }
+                sources.push(source);
+            }
         }
         let (labels, values): (Vec<_>, Vec<_>) =
             sources.into_iter().map(|source| (Typed::from_text(source.name), source.value)).unzip();
-        scope.items = list_unread_columns(&scope.columns, &values.iter().map(|value| value.expr.clone()).collect_vec());
+        let read_exprs = values.iter().map(|value| value.expr.clone()).collect_vec();
+        scope.items = partition_read_columns(&scope.columns, &read_exprs, &entries.iter().collect_vec()).1;
         for (name, elements) in [(name_column, labels), (value_column, values)] {
             let element = scope.register_unnest(&scope.resolver.create_list(&elements)?)?;
             scope.items.push(ScopeColumn::new(name, element));
@@ -230,7 +282,13 @@ impl Scope<'_, '_> {
         // Binding each aggregate without a column reveals what it reads. The optimizer removes those unused calls.
         // The keys of the row order, which only break ties, remain group columns.
         let input_order = std::mem::take(&mut self.input_order);
-        self.bind_all(aggregates.iter().map(|(call, _)| *call))?;
+        let calls = aggregates.iter().map(|(call, _)| *call).collect_vec();
+        for call in &calls {
+            let value = self.bind_expr(call)?;
+            if !self.has_aggregate(&value.expr) {
+                return plan_err!("`{call}` in PIVOT has no aggregate");
+            }
+        }
         self.input_order = input_order;
         let read_exprs =
             self.aggregates.iter().flat_map(|(_, call)| call.arguments.iter().chain(&call.filter)).cloned();
@@ -248,8 +306,12 @@ impl Scope<'_, '_> {
             }
         }
         self.items = match group_by {
-            [] => list_unread_columns(&self.columns, &read_exprs),
-            _ => group_by.iter().map(|key| self.bind_item(key, None)).flatten_ok().try_collect()?,
+            [] => partition_read_columns(&self.columns, &read_exprs, &calls).1,
+            _ => group_by
+                .iter()
+                .map(|key| self.bind_item(&convert_literal_to_name(key), None))
+                .flatten_ok()
+                .try_collect()?,
         };
         let grouping = Grouping::from_keys(self.items.iter().map(|item| item.value.clone()).collect());
         self.items.append(&mut pivoted_items);

@@ -42,9 +42,6 @@ pub(super) fn has_subquery(node: &impl ast::Visit) -> bool {
 impl Binder<'_> {
     #[recursive::recursive]
     pub(super) fn bind_query(&mut self, query: &ast::Query) -> Result<Relation> {
-        if !query.locks.is_empty() || query.for_clause.is_some() || !query.pipe_operators.is_empty() {
-            return not_impl_err!("a clause of `{query}`");
-        }
         let common_table_count = self.common_tables.len();
         self.bind_common_tables(query)?;
         let relation = match (&*query.body, &query.order_by) {
@@ -79,8 +76,8 @@ impl Binder<'_> {
                 0 => self.bind_query(definition)?.apply_alias(Some(alias))?,
                 _ => self.bind_recursive_table(alias, definition)?,
             };
-            // A recursive term would draw new random values in every iteration.
-            let read_count = if with.recursive && calls_random(&relation.plan) { 2 } else { 1 };
+            // One reference in the text may be bound or evaluated many times, as under `COLUMNS` or in a recursive term.
+            let read_count = if calls_random(&relation.plan) { 2 } else { 1 };
             self.define_table(name, relation, read_count * (count_references(query, name) - own_reference_count))
         })
     }
@@ -140,14 +137,10 @@ impl Binder<'_> {
         }
         let mut scope = Scope::new(self, Vec::new());
         let rows = values.rows.iter().map(|row| scope.bind_all(&row.content)).collect::<Result<Vec<_>>>()?;
-        if !rows.iter().map(Vec::len).all_equal() {
-            return plan_err!("the rows of VALUES have different lengths");
-        }
         if !rows.iter().flatten().all(Typed::is_constant) {
             return self.unite_rows(values);
         }
-        let find_type = |index: usize| self.resolver.find_common_type(rows.iter().map(|row| &row[index]));
-        let types = (0..rows[0].len()).map(find_type).collect::<Result<Vec<_>>>()?;
+        let types = self.find_column_types(&rows)?;
         let cast_row = |row: &Vec<Typed>| {
             row.iter()
                 .zip(&types)
@@ -158,15 +151,30 @@ impl Binder<'_> {
         self.create_constant_relation((0..types.len()).map(|index| format!("col{index}")).zip(types).collect(), &rows)
     }
 
+    fn find_column_types(&self, rows: &[Vec<Typed>]) -> Result<Vec<DataType>> {
+        if !rows.iter().map(Vec::len).all_equal() {
+            return plan_err!("the rows of VALUES have different lengths");
+        }
+        (0..rows[0].len()).map(|index| self.resolver.find_common_type(rows.iter().map(|row| &row[index]))).collect()
+    }
+
     /// Binds `VALUES` whose entries read an outer query or a subquery, as a union of single rows.
     fn unite_rows(&mut self, values: &ast::Values) -> Result<Relation> {
         check_count("rows of VALUES that are not constant", values.rows.len(), MAX_COMPUTED_ROW_COUNT)?;
-        let mut rows = Vec::new();
+        let (mut rows, mut entry_rows) = (Vec::new(), Vec::new());
         for row in &values.rows {
             let mut scope = Scope::new(self, Vec::new());
-            let entries = scope.bind_all(&row.content)?.into_iter().enumerate();
-            scope.items = entries.map(|(index, value)| ScopeColumn::new(format!("col{index}"), value)).collect();
+            let entries = scope.bind_all(&row.content)?;
+            let create_item = |(index, value): (usize, &Typed)| ScopeColumn::new(format!("col{index}"), value.clone());
+            scope.items = entries.iter().enumerate().map(create_item).collect();
             rows.push(scope.finish_select(plan::create_single_row(), None, Default::default())?);
+            entry_rows.push(entries);
+        }
+        // Literals adapt to the other entries, which they do not in a union.
+        for (index, data_type) in self.find_column_types(&entry_rows)?.iter().enumerate() {
+            for row in &mut rows {
+                row.columns[index].value = self.resolver.cast(&row.columns[index].value, data_type)?;
+            }
         }
         self.unite(rows, false)
     }
@@ -218,7 +226,7 @@ impl Binder<'_> {
             if fetch.with_ties || fetch.percent {
                 return not_impl_err!("{fetch}");
             }
-            row_count = self.bind_row_count(fetch.quantity.as_ref())?.or(Some(1));
+            row_count = if fetch.quantity.is_some() { self.bind_row_count(fetch.quantity.as_ref())? } else { Some(1) };
         }
         let skipped_count = self.bind_row_count(offset)?;
         if row_count.is_none() && skipped_count.is_none() {

@@ -73,10 +73,11 @@ impl Scope<'_, '_> {
         Typed::from_column(column, DOUBLE)
     }
 
-    /// Marks this scope's random columns as correlated if `plan`, that of its query, is.
+    /// If `plan`, that of this scope's query, is correlated, marks the random columns in it, those of its inputs too.
     pub fn classify_random_columns(&mut self, plan: &LogicalPlan) {
-        if !self.random_columns.is_empty() && !plan::list_outer_references(plan).is_empty() {
-            self.binder.correlated_random_columns.append(&mut self.random_columns);
+        if !self.binder.outer_scopes.is_empty() && !plan::list_outer_references(plan).is_empty() {
+            let columns = plan::list_nodes(plan).into_iter().flat_map(|node| node.schema().columns());
+            self.binder.correlated_random_columns.extend(columns.filter(is_random_column).unique());
         }
     }
 }

@@ -11,7 +11,7 @@ use super::scope::Scope;
 use super::{Binder, Relation, plan};
 use crate::overloads::Typed;
 
-use crate::parser::{PERCENT_MARKER, SAMPLE_MARKER, parse_expression};
+use crate::parser::{PERCENT_MARKER, SAMPLE_MARKER};
 
 impl Binder<'_> {
     /// Applies the call that the parser has made from `USING SAMPLE`.
@@ -92,7 +92,7 @@ impl Scope<'_, '_> {
         let values = relation.columns.iter().map(|column| hash_value(&column.value));
         let row_hash =
             self.resolver.call_function("hash", &[Ok(seed)].into_iter().chain(values).collect::<Result<Vec<_>>>()?)?;
-        self.bind_with_parameters(&parse_expression("(hash(h) >> 11) / 2 ^ 53")?, ["h"].into_iter(), &[row_hash])
+        self.bind_built_in("(hash(h) >> 11) / 2 ^ 53", &["h"], &[row_hash])
     }
 
     /// `row_count` is an SQL expression that reads `size`.
@@ -103,9 +103,9 @@ impl Scope<'_, '_> {
         size: Typed,
         skipped_count: i64,
     ) -> Result<Relation> {
-        let condition = parse_expression(&format!("row_number() OVER () - {skipped_count} BETWEEN 1 AND {row_count}"))?;
+        let condition = format!("row_number() OVER () - {skipped_count} BETWEEN 1 AND {row_count}");
         self.input_order.clone_from(&relation.order);
-        let condition = self.bind_with_parameters(&condition, ["size"].into_iter(), &[size])?;
+        let condition = self.bind_built_in(&condition, &["size"], &[size])?;
         let numbered_rows = self.plan_windows(relation.plan)?;
         Ok(Relation { plan: self.plan_filter(numbered_rows, condition.expr, "LIMIT")?, ..relation })
     }

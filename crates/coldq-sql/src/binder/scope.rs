@@ -9,6 +9,7 @@ use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 
 use super::expression::ConstantFolding;
+use super::grouping_keys::ComputedKey;
 use super::plan::{has_column, replace_subexpressions};
 use super::row_order::RowOrder;
 use super::subquery::Subquery;
@@ -33,6 +34,14 @@ pub(super) struct Scope<'a, 'b> {
     pub named_windows: &'b [ast::NamedWindowDefinition],
     /// Set while a select item hides an input column of the same name, unless that column is one of these keys.
     pub keys_before_items: Option<Vec<Expr>>,
+    /// The keys of several grouping sets that are no input columns. It is empty inside an aggregate.
+    pub computed_keys: Vec<ComputedKey>,
+    /// The columns of all keys of those grouping sets.
+    pub key_columns: Vec<Column>,
+    /// The index of each select item that is such a key, and the key's column.
+    pub key_items: Vec<(usize, Expr)>,
+    /// Set inside the SQL definition of a built-in function, which neither macros nor grouping keys may change.
+    pub is_in_built_in_function: bool,
     /// The column that `COLUMNS(...)` currently stands for.
     pub expanded_column: Option<Typed>,
     pub constant_folding: ConstantFolding,
@@ -58,6 +67,10 @@ impl<'a, 'b> Scope<'a, 'b> {
             input_order: RowOrder::default(),
             named_windows: &[],
             keys_before_items: None,
+            computed_keys: Vec::new(),
+            key_columns: Vec::new(),
+            key_items: Vec::new(),
+            is_in_built_in_function: false,
             expanded_column: None,
             constant_folding: ConstantFolding::Eager,
             aggregate_filter: None,
@@ -102,23 +115,40 @@ impl<'a, 'b> Scope<'a, 'b> {
         fields.iter().try_fold(value, extract_field).map(Some)
     }
 
+    /// Returns the argument of the macro whose body has this subquery, if `name` is one of its parameters.
+    pub fn find_outer_parameter(&self, name: &str) -> Result<Option<Typed>> {
+        let mut is_hidden = false;
+        for columns in self.binder.outer_scopes.iter().chain([&self.columns]).rev() {
+            match columns.iter().find(|column| is_same_name(&column.name, name)) {
+                Some(parameter) if parameter.is_parameter && is_hidden => {
+                    return plan_err!(
+                        "`{name}` is both a parameter of a macro and a column of its subquery; rename the parameter"
+                    );
+                }
+                Some(parameter) if parameter.is_parameter => {
+                    return convert_to_outer_reference(&parameter.value).map(Some);
+                }
+                column => is_hidden |= column.is_some(),
+            }
+        }
+        Ok(None)
+    }
+
     fn resolve_name(&self, table_name: Option<&str>, name: &str) -> Result<Option<Typed>> {
+        if table_name.is_none()
+            && let Some(argument) = self.find_outer_parameter(name)?
+        {
+            return Ok(Some(argument));
+        }
         let item = if table_name.is_none() { self.find_item(name) } else { None };
-        match (find_column(&self.columns, table_name, name)?, item, &self.keys_before_items) {
-            (Some(column), Some(item), Some(keys)) if !keys.contains(&column.value.expr) => return Ok(Some(item)),
-            (Some(column), ..) => return Ok(Some(column.value.clone())),
+        match (find_value(&self.columns, table_name, name)?, item, &self.keys_before_items) {
+            (Some(column), Some(item), Some(keys)) if !keys.contains(&column.expr) => return Ok(Some(item)),
+            (Some(column), ..) => return Ok(Some(column)),
             (None, Some(item), _) => return Ok(Some(Typed { is_adaptable: false, ..item })),
             (None, None, _) => {}
         }
-        if let Some(value) = find_virtual_column(&self.columns, table_name, name)? {
-            return Ok(Some(value));
-        }
         for outer_columns in self.binder.outer_scopes.iter().rev() {
-            let value = match find_column(outer_columns, table_name, name)? {
-                Some(column) => Some(column.value.clone()),
-                None => find_virtual_column(outer_columns, table_name, name)?,
-            };
-            if let Some(value) = value {
+            if let Some(value) = find_value(outer_columns, table_name, name)? {
                 return convert_to_outer_reference(&value).map(Some);
             }
         }
@@ -141,6 +171,11 @@ impl<'a, 'b> Scope<'a, 'b> {
                 plan_err!("column `{}` does not exist{candidates}", path.iter().map(|part| &part.value).join("."))
             }
         }
+    }
+
+    /// Returns the input columns, with the virtual ones.
+    pub fn iterate_inputs(&self) -> impl Iterator<Item = &ScopeColumn> {
+        self.columns.iter().flat_map(|column| [column].into_iter().chain(&column.virtual_columns))
     }
 
     pub fn has_aggregate(&self, expr: &Expr) -> bool {
@@ -172,7 +207,8 @@ impl<'a, 'b> Scope<'a, 'b> {
             plan_err!("{clause} cannot contain a window function")
         } else if reads_any(&missing, &self.unnested_lists) {
             plan_err!("{clause} cannot contain unnest")
-        } else if let Some(input) = self.columns.iter().find(|input| input.value.expr.column_refs().contains(column)) {
+        } else if let Some(input) = self.iterate_inputs().find(|input| input.value.expr.column_refs().contains(column))
+        {
             plan_err!("column `{}` must appear in GROUP BY or be used in an aggregate function", input.name)
         } else {
             plan_err!("{clause} cannot contain this subquery")
@@ -203,7 +239,11 @@ pub(super) fn find_column<'c>(
     }
 }
 
-fn find_virtual_column(columns: &[ScopeColumn], table_name: Option<&str>, name: &str) -> Result<Option<Typed>> {
+/// Returns the stored column `name`, or else the virtual one.
+fn find_value(columns: &[ScopeColumn], table_name: Option<&str>, name: &str) -> Result<Option<Typed>> {
+    if let Some(column) = find_column(columns, table_name, name)? {
+        return Ok(Some(column.value.clone()));
+    }
     let virtual_columns = columns.iter().flat_map(|first| {
         first
             .virtual_columns

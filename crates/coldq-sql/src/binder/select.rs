@@ -1,7 +1,7 @@
 //! Plans one `SELECT`, clause by clause.
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::{NullHandling, Result, UnnestOptions, not_impl_err};
+use datafusion::common::{Column, NullHandling, Result, UnnestOptions, plan_err};
 use datafusion::logical_expr::builder::unnest_with_options;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::sql::sqlparser::ast;
@@ -12,7 +12,8 @@ use super::function_call::{BoundCall, find_call, get_sort_options};
 use super::pivot::find_pivot_keys;
 use super::random::find_same_expression;
 use super::row_order::RowOrder;
-use super::scope::Scope;
+use super::scope::{Scope, reads_any};
+use super::select_list::Position;
 use super::{Binder, MAX_KEY_COUNT, Relation, ScopeColumn, check_count, plan};
 use crate::overloads::Typed;
 use crate::overloads::aggregate::SortKey;
@@ -29,14 +30,6 @@ pub(super) struct LateClauses {
 
 impl Binder<'_> {
     pub(super) fn bind_select(&mut self, select: &ast::Select, order_by: Option<&ast::OrderBy>) -> Result<Relation> {
-        let has_foreign_clause = select.top.is_some()
-            || select.into.is_some()
-            || select.prewhere.is_some()
-            || select.exclude.is_some()
-            || !(select.lateral_views.is_empty() && select.connect_by.is_empty());
-        if has_foreign_clause {
-            return not_impl_err!("a clause of `{select}`");
-        }
         if let Some(keys) = find_pivot_keys(select) {
             return self.bind_pivot_statement(select, keys);
         }
@@ -53,6 +46,9 @@ impl Binder<'_> {
             }
             _ => {}
         }
+        if !matches!(&select.group_by, ast::GroupByExpr::Expressions(keys, _) if keys.is_empty()) {
+            input = self.separate_columns(input)?;
+        }
         let mut scope = Scope::new(self, input.columns);
         (scope.input_order, scope.named_windows) = (input.order, &select.named_window);
         scope.bind_select_list(&select.projection)?;
@@ -61,8 +57,14 @@ impl Binder<'_> {
             let condition = scope.bind_expanded_condition(condition)?;
             plan = scope.plan_filter(plan, condition, "WHERE")?;
         }
-        let grouping = scope.bind_group_by(&select.group_by)?;
-        let keys: Vec<Expr> = grouping.iter().flat_map(|grouping| &grouping.keys).map(|key| key.expr.clone()).collect();
+        let mut grouping = scope.bind_group_by(&select.group_by)?;
+        let mut keys: Vec<Expr> =
+            grouping.iter().flat_map(|grouping| &grouping.keys).map(|key| key.expr.clone()).collect();
+        if let Some(grouping) = grouping.as_mut().filter(|grouping| grouping.has_several_sets()) {
+            plan = scope.define_grouping_keys(plan, grouping, &select.projection)?;
+            keys.retain(|key| scope.columns.iter().any(|column| column.value.expr == *key));
+            keys.extend(grouping.keys.iter().map(|key| key.expr.clone()));
+        }
         let is_grouped = grouping.is_some() || select.having.is_some() || !scope.aggregates.is_empty();
         let keys = is_grouped.then_some(keys.as_slice());
         let mut bind_condition = |condition: &Option<ast::Expr>| {
@@ -76,7 +78,7 @@ impl Binder<'_> {
         let distinct_keys = match &select.distinct {
             Some(ast::Distinct::Distinct) => Some(scope.items.iter().map(|item| item.value.clone()).collect()),
             Some(ast::Distinct::On(exprs)) => {
-                Some(exprs.iter().map(|expr| scope.bind_output_key(expr, keys)).collect::<Result<_>>()?)
+                Some(exprs.iter().map(|expr| scope.bind_output_key(expr, keys, "DISTINCT ON")).collect::<Result<_>>()?)
             }
             Some(ast::Distinct::All) | None => None,
         };
@@ -128,7 +130,7 @@ impl Scope<'_, '_> {
             let remainder = plan::replace_subexpressions(part.clone(), hide_key)?;
             let columns = remainder.column_refs();
             reads_ungrouped_column |=
-                self.columns.iter().any(|input| !input.value.expr.column_refs().is_disjoint(&columns));
+                self.iterate_inputs().any(|input| !input.value.expr.column_refs().is_disjoint(&columns));
         }
         if !reads_ungrouped_column {
             return Ok(value);
@@ -141,13 +143,18 @@ impl Scope<'_, '_> {
     }
 
     /// Binds a key of `ORDER BY` or `DISTINCT ON`, where positions and names of select items come first.
-    fn bind_output_key(&mut self, expr: &ast::Expr, keys: Option<&[Expr]>) -> Result<Typed> {
-        if let ast::Expr::Identifier(name) = remove_parentheses(expr)
-            && let Some(item) = self.find_item(&name.value)
-        {
-            return Ok(item);
+    fn bind_output_key(&mut self, expr: &ast::Expr, keys: Option<&[Expr]>, clause: &str) -> Result<Typed> {
+        match (self.bind_item_position(expr, clause)?, remove_parentheses(expr)) {
+            (Position::Item(index), _) => Ok(self.items[index].value.clone()),
+            (Position::Literal, _) => Err(super::select_list::create_literal_key_error(expr, clause)),
+            (_, ast::Expr::Identifier(name))
+                if self.find_outer_parameter(&name.value)?.is_none()
+                    && let Some(item) = self.find_item(&name.value) =>
+            {
+                Ok(item)
+            }
+            _ => self.bind_late_expr(expr, keys),
         }
-        self.bind_item_position(expr)?.map_or_else(|| self.bind_late_expr(expr, keys), Ok)
     }
 
     fn bind_order_by(&mut self, order_by: Option<&ast::OrderBy>, keys: Option<&[Expr]>) -> Result<Vec<SortKey>> {
@@ -159,7 +166,10 @@ impl Scope<'_, '_> {
             }
             Some(ast::OrderByKind::Expressions(exprs)) => {
                 check_count("keys of ORDER BY", exprs.len(), MAX_KEY_COUNT)?;
-                exprs.iter().map(|key| Ok(create_key(self.bind_output_key(&key.expr, keys)?, &key.options))).collect()
+                exprs
+                    .iter()
+                    .map(|key| Ok(create_key(self.bind_output_key(&key.expr, keys, "ORDER BY")?, &key.options)))
+                    .collect()
             }
         }
     }
@@ -235,11 +245,36 @@ impl Scope<'_, '_> {
     }
 
     /// Expands the lists of `unnest(..)` calls side by side, and adds the index of their elements to `input_order`.
+    /// Recursive calls are aligned at their innermost level.
     pub fn plan_unnesting(&mut self, mut input: LogicalPlan) -> Result<LogicalPlan> {
-        let lists = self.unnested_lists.clone();
-        if lists.is_empty() {
-            return Ok(input);
+        let mut levels = Vec::new();
+        let mut lists = self.unnested_lists.clone();
+        while !lists.is_empty() {
+            let is_read =
+                |(column, _): &(Column, Expr)| lists.iter().any(|(_, list)| list.try_as_col() == Some(column));
+            let (outer_lists, innermost_lists) = lists.iter().cloned().partition(is_read);
+            levels.push(innermost_lists);
+            lists = outer_lists;
         }
+        for lists in levels.into_iter().rev() {
+            input = self.plan_unnesting_level(input, lists)?;
+        }
+        Ok(input)
+    }
+
+    /// Registers `unnest(list)`. With `is_recursive`, elements that are lists are unnested too.
+    pub fn bind_unnest(&mut self, list: &Typed, is_recursive: bool) -> Result<Typed> {
+        if reads_any(&list.expr, &self.unnested_lists) {
+            return plan_err!("unnest cannot contain unnest; use `recursive := true`");
+        }
+        let mut element = self.register_unnest(list)?;
+        while is_recursive && matches!(element.data_type, DataType::List(_)) {
+            element = self.register_unnest(&element)?;
+        }
+        Ok(element)
+    }
+
+    fn plan_unnesting_level(&mut self, mut input: LogicalPlan, lists: Vec<(Column, Expr)>) -> Result<LogicalPlan> {
         for (_, list) in &lists {
             input = self.prepare_input(input, list, "unnest")?;
         }

@@ -1,10 +1,11 @@
 //! The select list, with `*`, `EXCLUDE`, `REPLACE`, `RENAME` and `COLUMNS`.
 
+use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::arrow::array::AsArray;
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::{Result, ScalarValue, not_impl_err, plan_datafusion_err, plan_err};
+use datafusion::common::{DataFusionError, Result, ScalarValue, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion::logical_expr::Expr;
 use datafusion::sql::sqlparser::ast::{self, FunctionArg, FunctionArgExpr, Visit, Visitor};
 use itertools::Itertools;
@@ -12,14 +13,29 @@ use regex::Regex;
 
 use super::column_name::get_column_name;
 use super::expression::remove_parentheses;
-use super::function_call::{find_call, split_function_name};
+use super::function_call::{find_call, has_clause, split_function_name};
 use super::scope::Scope;
 use super::{ScopeColumn, check_count, is_same_name};
 use crate::overloads::Typed;
 
 const MAX_ITEM_COUNT: usize = 5000;
 
-/// Returns the distinct arguments of the `COLUMNS(..)` outside subqueries.
+/// What a key of `GROUP BY`, `ORDER BY` or `DISTINCT ON` is.
+pub(super) enum Position {
+    /// An integer, with the index of the select item that it stands for.
+    Item(usize),
+    /// Any other literal.
+    Literal,
+    Expression,
+}
+
+pub(super) fn create_literal_key_error(key: &ast::Expr, clause: &str) -> DataFusionError {
+    plan_datafusion_err!(
+        "the key {key} of {clause} is a constant, and has no effect; a column's name takes double quotes"
+    )
+}
+
+/// Returns the distinct arguments of the `COLUMNS(..)` outside subqueries and `FILTER` clauses.
 fn list_selectors(expr: &ast::Expr) -> Vec<FunctionArg> {
     let mut finder = ColumnsFinder::default();
     let _ = expr.visit(&mut finder);
@@ -29,6 +45,8 @@ fn list_selectors(expr: &ast::Expr) -> Vec<FunctionArg> {
 #[derive(Default)]
 struct ColumnsFinder {
     query_depth: usize,
+    /// The addresses of the conditions of the `FILTER` clauses so far. Each is expanded alone, like a subquery.
+    filters: HashSet<*const ast::Expr>,
     selectors: Vec<FunctionArg>,
 }
 
@@ -45,7 +63,16 @@ impl Visitor for ColumnsFinder {
         ControlFlow::Continue(())
     }
 
+    fn post_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<Self::Break> {
+        self.query_depth -= usize::from(self.filters.contains(&std::ptr::from_ref(expr)));
+        ControlFlow::Continue(())
+    }
+
     fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<Self::Break> {
+        self.query_depth += usize::from(self.filters.contains(&std::ptr::from_ref(expr)));
+        if let ast::Expr::Function(ast::Function { filter: Some(filter), .. }) = expr {
+            self.filters.insert(&raw const **filter);
+        }
         if let ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. }) = expr
             && self.query_depth == 0
             && split_function_name(name).0 == "columns"
@@ -71,10 +98,21 @@ impl Scope<'_, '_> {
                 ast::SelectItem::QualifiedWildcard(
                     ast::SelectItemQualifiedWildcardKind::ObjectName(table),
                     options,
-                ) => self.expand_star(Some(&split_function_name(table).0), options)?,
+                ) if table.0.len() == 1 => self.expand_star(Some(&split_function_name(table).0), options)?,
                 _ => return not_impl_err!("the select item `{item}`"),
             };
-            self.items.extend(items);
+            for mut item in items {
+                match self.key_items.iter().find(|(index, _)| *index == self.items.len()) {
+                    Some((_, key)) => item.value.expr = key.clone(),
+                    None if !self.computed_keys.is_empty()
+                        && self.columns.iter().any(|input| input.value == item.value) =>
+                    {
+                        item.value = self.replace_computed_key(None, item.value)?
+                    }
+                    None => {}
+                }
+                self.items.push(item);
+            }
             check_count("items in a select list", self.items.len(), MAX_ITEM_COUNT)?;
         }
         if self.items.is_empty() { plan_err!("the select list is empty") } else { Ok(()) }
@@ -82,7 +120,9 @@ impl Scope<'_, '_> {
 
     /// Returns the fields if `expr` is `unnest(struct)`, or `unnest(.., recursive := true)` of structs.
     fn expand_unnested_struct(&mut self, expr: &ast::Expr) -> Result<Option<Vec<ScopeColumn>>> {
-        let Some(ast::Function { args: ast::FunctionArguments::List(list), .. }) = find_call(expr, "unnest") else {
+        let Some(ast::Function { args: ast::FunctionArguments::List(list), .. }) =
+            find_call(expr, "unnest").filter(|call| !has_clause(call))
+        else {
             return Ok(None);
         };
         let [FunctionArg::Unnamed(FunctionArgExpr::Expr(argument)), options @ ..] = list.args.as_slice() else {
@@ -151,7 +191,7 @@ impl Scope<'_, '_> {
             let name = alias.map_or_else(|| self.get_item_name(expr, &value), str::to_owned);
             return Ok(vec![create_item(name, value)]);
         };
-        let mut items = Vec::new();
+        let (mut items, outer_column) = (Vec::new(), self.expanded_column.take());
         for (column, groups) in self.select_columns(&selector)? {
             self.expanded_column = Some(column.value);
             let substitute_group =
@@ -160,7 +200,7 @@ impl Scope<'_, '_> {
                 alias.map_or(column.name, |alias| groups.iter().enumerate().fold(alias.to_owned(), substitute_group));
             items.push(create_item(name, self.bind_expr(expr)?));
         }
-        self.expanded_column = None;
+        self.expanded_column = outer_column;
         if items.is_empty() { plan_err!("COLUMNS({selector}) matches no column") } else { Ok(items) }
     }
 
@@ -181,7 +221,7 @@ impl Scope<'_, '_> {
         let columns = match selector {
             FunctionArg::Unnamed(FunctionArgExpr::Wildcard) => self.expand_star(None, &no_options)?,
             FunctionArg::Unnamed(FunctionArgExpr::WildcardWithOptions(options)) => self.expand_star(None, options)?,
-            FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(table)) => {
+            FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(table)) if table.0.len() == 1 => {
                 self.expand_star(Some(&split_function_name(table).0), &no_options)?
             }
             FunctionArg::Unnamed(FunctionArgExpr::Expr(ast::Expr::Lambda(lambda))) => {
@@ -241,9 +281,6 @@ impl Scope<'_, '_> {
         if columns.is_empty() {
             return plan_err!("`{}*` matches no table", table_name.map(|name| format!("{name}.")).unwrap_or_default());
         }
-        if options.opt_ilike.is_some() || options.opt_except.is_some() || options.opt_alias.is_some() {
-            return not_impl_err!("`*{options}`");
-        }
         let find_indices = |columns: &[ScopeColumn], name: &ast::Ident| {
             let indices = columns.iter().positions(|column| is_same_name(&column.name, &name.value)).collect_vec();
             if indices.is_empty() { plan_err!("column `{name}` in `*{options}` does not exist") } else { Ok(indices) }
@@ -282,16 +319,42 @@ impl Scope<'_, '_> {
         Ok(columns)
     }
 
-    /// Resolves an integer in `GROUP BY` or `ORDER BY` to the select item at that position.
-    pub fn bind_item_position(&self, expr: &ast::Expr) -> Result<Option<Typed>> {
-        let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) =
-            remove_parentheses(expr)
-        else {
-            return Ok(None);
+    /// Returns the value of `expr` if it is a literal, which may be negated or be the argument of a macro.
+    pub fn find_literal(&self, expr: &ast::Expr) -> Result<Option<Typed>> {
+        match remove_parentheses(expr) {
+            ast::Expr::Value(value) => self.bind_literal(value).map(Some),
+            ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr: operand }
+                if let ast::Expr::Value(value) = remove_parentheses(operand)
+                    && let ast::Value::Number(digits, _) = &value.value =>
+            {
+                self.bind_number(&format!("-{digits}")).map(Some)
+            }
+            ast::Expr::Identifier(name) => {
+                let parameter = self.parameters.iter().rfind(|parameter| is_same_name(&parameter.name, &name.value));
+                let argument = match parameter {
+                    Some(parameter) => Some(parameter.value.clone()),
+                    None => self.find_outer_parameter(&name.value)?,
+                };
+                Ok(argument.filter(|argument| argument.is_adaptable))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Classifies a key of `clause`. An integer is the position of a select item.
+    pub fn bind_item_position(&self, expr: &ast::Expr, clause: &str) -> Result<Position> {
+        if matches!(remove_parentheses(expr), ast::Expr::Value(value) if matches!(value.value, ast::Value::Placeholder(_)))
+        {
+            return plan_err!("a parameter is a constant, and cannot be a key of {clause}");
+        }
+        let position = match self.find_literal(expr)? {
+            Some(number) if number.data_type.is_integer() => self.resolver.require_integer(&number, "a position")?,
+            Some(_) => return Ok(Position::Literal),
+            None => return Ok(Position::Expression),
         };
-        match digits.parse::<usize>().ok().and_then(|position| self.items.get(position.wrapping_sub(1))) {
-            Some(item) => Ok(Some(item.value.clone())),
-            None => plan_err!("position {digits} is not in the select list, which has {} items", self.items.len()),
+        match (position as usize).wrapping_sub(1) {
+            index if index < self.items.len() => Ok(Position::Item(index)),
+            _ => plan_err!("position {position} is not in the select list, which has {} items", self.items.len()),
         }
     }
 }

@@ -15,7 +15,7 @@ use itertools::Itertools;
 use super::aggregation::Grouping;
 use super::decorrelation::{inline_projections, resolve_outer_references};
 use super::function_call::BoundCall;
-use super::random::{define_random_columns, reads_random_column};
+use super::random::{define_random_columns, reads_random_column, restore_random_calls};
 use super::row_order::RowOrder;
 use super::scope::{Scope, convert_to_outer_reference, reads_any};
 use super::{Relation, ScopeColumn, check_count, plan};
@@ -112,7 +112,10 @@ impl Scope<'_, '_> {
     /// The parameters of enclosing macros hide this scope's columns.
     fn bind_subquery(&mut self, kind: Kind, query: &ast::Query, operands: Vec<Typed>) -> Result<Subquery> {
         let parameters = self.parameters.iter().rev().unique_by(|parameter| parameter.name.to_ascii_lowercase());
-        let (mut parameters, mut arguments) = (parameters.cloned().collect_vec(), Vec::new());
+        let (mut parameters, mut arguments) = (
+            parameters.map(|parameter| ScopeColumn { is_parameter: true, ..parameter.clone() }).collect_vec(),
+            Vec::new(),
+        );
         for parameter in parameters.iter_mut().filter(|parameter| parameter.value.expr.any_column_refs()) {
             let column = self.binder.create_column(&parameter.name);
             let value = Typed::from_column(column.clone(), parameter.value.data_type.clone());
@@ -173,6 +176,18 @@ impl Scope<'_, '_> {
             return plan_err!("ON cannot contain an aggregate, a window function or unnest");
         }
         Ok((left, right))
+    }
+
+    /// Whether `expr` reads a column of the input rows, directly or through a subquery.
+    pub fn reads_input_row(&self, expr: &Expr) -> bool {
+        restore_random_calls(expr).column_refs().into_iter().any(|column| {
+            let Some((_, subquery)) = self.subqueries.iter().find(|(result, _)| result == column) else { return true };
+            let references = plan::list_outer_references(&subquery.relation.plan);
+            let is_referenced =
+                |input: &ScopeColumn| input.value.expr.column_refs().into_iter().any(|own| references.contains(own));
+            self.iterate_inputs().any(is_referenced)
+                || subquery.iterate_inputs().any(|input| self.reads_input_row(&input.expr))
+        })
     }
 
     fn list_subqueries(&self, expr: &Expr) -> Vec<(Column, Subquery)> {

@@ -23,7 +23,7 @@ use super::window_exclusion::{list_exclusion_arguments, merge_plain_frames};
 use super::{check_count, is_same_name, plan};
 use crate::overloads::aggregate::{PrimitiveCall, is_aggregate, is_order_sensitive};
 use crate::overloads::{Arithmetic, Typed};
-use crate::parser::{Exclusion, parse_expression};
+use crate::parser::Exclusion;
 
 const MAX_WINDOW_ORDER_COUNT: usize = 64;
 
@@ -103,6 +103,9 @@ impl Scope<'_, '_> {
             ("rank_dense", _) => "dense_rank".to_owned(),
             _ => call.name,
         };
+        if call.ignores_nulls && !(call.name.ends_with("_value") || matches!(call.name.as_str(), "lag" | "lead")) {
+            return plan_err!("window function `{}` takes no IGNORE NULLS", call.name);
+        }
         let mut window = self.resolve_window(window, 0)?;
         let exclusion = window.partition_by.last().and_then(Exclusion::from_marker);
         window.partition_by.pop_if(|_| exclusion.is_some());
@@ -230,7 +233,7 @@ impl Scope<'_, '_> {
             }
         };
         let values = [rank, row_count, Typed::from_value(bucket_count)];
-        self.bind_with_parameters(&parse_expression(formula)?, ["r", "n", "k"].into_iter(), &values)
+        self.bind_built_in(formula, &["r", "n", "k"], &values)
     }
 
     /// `fill`: replaces a NULL by the value on the line through the two nearest known values, on both sides if possible.
@@ -275,8 +278,7 @@ impl Scope<'_, '_> {
         }
         values.push(resolver.cast(&Typed::from_value(10_i64.pow(scale)), &DataType::Decimal128(19, 0))?);
         let mut evaluate = |formula: &str, values: &[Typed]| {
-            let names = ["y", "x", "y0", "y1", "x0", "x1", "u", "d"].into_iter().take(values.len());
-            self.bind_with_parameters(&parse_expression(formula)?, names, values)
+            self.bind_built_in(formula, &["y", "x", "y0", "y1", "x0", "x1", "u", "d"], values)
         };
         values.push(evaluate("(x - x0) / (x1 - x0)", &values)?);
         let formula = format!("CASE WHEN y IS NULL AND x0 <> x1 THEN {line} END");
@@ -312,8 +314,9 @@ impl Scope<'_, '_> {
             if (own.partition_by.iter().any(|key| Exclusion::from_marker(key).is_none())
                 && !merged.partition_by.is_empty())
                 || (!own.order_by.is_empty() && !merged.order_by.is_empty())
+                || (own.window_frame.is_some() && merged.window_frame.is_some())
             {
-                return plan_err!("cannot override the PARTITION BY or ORDER BY of window `{base_name}`");
+                return plan_err!("cannot override the PARTITION BY, ORDER BY or frame of window `{base_name}`");
             }
             merged.partition_by.extend(own.partition_by.iter().cloned());
             merged.order_by.extend(own.order_by.iter().cloned());

@@ -9,7 +9,6 @@ use datafusion::sql::sqlparser::ast;
 use super::scope::Scope;
 use crate::overloads::Typed;
 use crate::overloads::aggregate::SortKey;
-use crate::parser::parse_expression;
 
 impl Scope<'_, '_> {
     /// Binds a frame. A `RANGE` frame with an offset may change the type of the one key in `order_by`.
@@ -94,7 +93,7 @@ impl Scope<'_, '_> {
             return Ok(key.clone());
         }
         let shift = if is_backward { self.resolver.negate(&offset)? } else { offset };
-        self.bind_with_parameters(&parse_expression(CHECK)?, ["k", "i"].into_iter(), &[key.clone(), shift])
+        self.bind_built_in(CHECK, &["k", "i"], &[key.clone(), shift])
     }
 
     /// Gives the key and the offsets of a `RANGE` frame types that DataFusion can add.

@@ -2,13 +2,14 @@
 
 use std::any::TypeId;
 
-use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, UnaryOperator};
+use datafusion::sql::sqlparser::ast::{BinaryOperator, DateTimeField, Expr, UnaryOperator};
 use datafusion::sql::sqlparser::dialect::{Dialect, DuckDbDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
 use super::MAX_CHAIN_LENGTH;
+use super::tokens::is_word;
 
 /// `||`, `&`, `<<`, `~` and other operators without a precedence of their own.
 const OTHER_OPERATOR_PRECEDENCE: u8 = 25;
@@ -100,6 +101,9 @@ impl Dialect for AnalystDialect {
     }
 
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
+        if parser.parse_keyword(Keyword::INTERVAL) {
+            return Some(parse_interval(parser));
+        }
         let (op, precedence) = match parser.peek_token_ref().token {
             Token::Minus => (UnaryOperator::Minus, SIGN_PRECEDENCE),
             Token::Plus => (UnaryOperator::Plus, SIGN_PRECEDENCE),
@@ -136,6 +140,26 @@ impl Dialect for AnalystDialect {
         };
         Some(parser.parse_subexpr(precedence).map(|right| create_expr(Box::new(left.clone()), Box::new(right))))
     }
+}
+
+/// Adds the units that sqlparser would take for an alias.
+fn parse_interval(parser: &mut Parser) -> Result<Expr, ParserError> {
+    const PLURAL_UNITS: [(&str, DateTimeField); 4] = [
+        ("quarters", DateTimeField::Quarter),
+        ("decades", DateTimeField::Decade),
+        ("centuries", DateTimeField::Century),
+        ("millennia", DateTimeField::Millennium),
+    ];
+    let mut expr = parser.parse_interval()?;
+    if let Expr::Interval(interval) = &mut expr
+        && interval.leading_field.is_none()
+        && let Some((_, unit)) =
+            PLURAL_UNITS.into_iter().find(|(name, _)| is_word(&parser.peek_token_ref().token, name))
+    {
+        parser.advance_token();
+        interval.leading_field = Some(unit);
+    }
+    Ok(expr)
 }
 
 /// Parses `IN list`, and `IN (..)` whose content starts with a subquery in parentheses. sqlparser handles the other forms.

@@ -1,5 +1,6 @@
 //! Parses DuckDB's syntax with sqlparser, within stated limits of size and nesting.
 
+mod clauses;
 mod dialect;
 mod lexer;
 mod pivot;
@@ -59,7 +60,9 @@ pub(crate) fn parse_statements(sql: &str) -> Result<Vec<Statement>> {
         return plan_err!("the SQL text has {} bytes; the limit is {MAX_SQL_BYTES}", sql.len());
     }
     let tokens = read_tokens(sql)?;
-    check_subqueries(&tokens).and_then(|()| create_parser(tokens).parse_statements()).map_err(describe_error)
+    let statements = check_subqueries(&tokens).and_then(|()| create_parser(tokens).parse_statements());
+    let statements = statements.map_err(describe_error)?;
+    clauses::check_clauses(&statements).map(|()| statements)
 }
 
 pub(crate) fn parse_expression(sql: &str) -> Result<Expr> {

@@ -10,11 +10,20 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::PIVOT_MARKER;
-use super::tokens::{get_keyword, iterate_top_level, tokenize};
+use super::tokens::{get_keyword, is_word, iterate_top_level, tokenize};
 
 const CLAUSE_KEYWORDS: [Keyword; 4] = [Keyword::ON, Keyword::USING, Keyword::GROUP, Keyword::INTO];
-const END_KEYWORDS: [Keyword; 5] =
-    [Keyword::ORDER, Keyword::LIMIT, Keyword::UNION, Keyword::INTERSECT, Keyword::EXCEPT];
+const END_KEYWORDS: [Keyword; 7] = [
+    Keyword::ORDER,
+    Keyword::LIMIT,
+    Keyword::OFFSET,
+    Keyword::FETCH,
+    Keyword::UNION,
+    Keyword::INTERSECT,
+    Keyword::EXCEPT,
+];
+/// Clauses of a `SELECT`, which the rewrite would accept.
+const REFUSED_KEYWORDS: [Keyword; 4] = [Keyword::WHERE, Keyword::HAVING, Keyword::WINDOW, Keyword::QUALIFY];
 
 /// Whether `PIVOT` or `UNPIVOT` at `tokens[0]` starts a statement, and is not a name.
 pub(super) fn is_pivot_statement(tokens: &[TokenWithSpan]) -> bool {
@@ -39,15 +48,30 @@ pub(super) fn rewrite_pivot(tokens: &[TokenWithSpan]) -> Result<(usize, Vec<Toke
     if !clause_starts.iter().map(|(_, keyword)| keyword).is_sorted_by(|first, second| first != second) {
         return plan_err!("{} takes one table; put a join in parentheses", tokens[0].token);
     }
-    let replacement = if get_keyword(&tokens[0].token) == Keyword::PIVOT {
+    let is_pivot = get_keyword(&tokens[0].token) == Keyword::PIVOT;
+    let valid_clauses = if is_pivot { &CLAUSE_KEYWORDS[..3] } else { &[Keyword::ON, Keyword::INTO] };
+    let mut remaining_clauses = valid_clauses.iter();
+    let misplaced_clause =
+        clause_starts.iter().copied().find(|clause| !remaining_clauses.any(|valid| *valid == clause.1));
+    let refused_clause = own_tokens.iter().find(|(_, keyword)| REFUSED_KEYWORDS.contains(keyword));
+    if let Some((index, _)) = refused_clause.or(misplaced_clause) {
+        return plan_err!("{} takes no {} clause here", tokens[0].token, tokens[*index].token);
+    }
+    let replacement = if is_pivot {
         let calls = get_clause(Keyword::USING).map_or_else(|| tokenize("count(*)"), <[_]>::to_vec);
         let grouping = get_clause(Keyword::GROUP).map(|keys| [&tokenize("GROUP"), keys].concat()).unwrap_or_default();
         let start = tokenize(&format!("SELECT * FROM (SELECT \"{PIVOT_MARKER}\"("));
         [&start, keys, &tokenize("),"), &calls, &tokenize("FROM"), source, &grouping, &tokenize(")")].concat()
     } else {
         let default_names = tokenize("NAME name VALUE value");
-        let [_, name, _, value] = get_clause(Keyword::INTO).unwrap_or(&default_names) else {
-            return plan_err!("expected `INTO NAME name VALUE value` in UNPIVOT");
+        let (name, value) = match get_clause(Keyword::INTO).unwrap_or(&default_names) {
+            [first, name, second, value]
+                if is_word(&first.token, "name")
+                    && ["value", "values"].iter().any(|word| is_word(&second.token, word)) =>
+            {
+                (name, value)
+            }
+            _ => return plan_err!("expected `INTO NAME name VALUE value` in UNPIVOT"),
         };
         let (name, value) = (std::slice::from_ref(name), std::slice::from_ref(value));
         [

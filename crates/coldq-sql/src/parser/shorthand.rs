@@ -8,7 +8,7 @@
 //! | `[e FOR x IN l IF c]` | `"#comprehension"(l, lambda x: e, lambda x: c)` |
 //! | `LIMIT 5%` | `LIMIT "#percent"(5)` |
 //! | `USING SAMPLE 5% (bernoulli)` | `SORT BY "#sample"("#percent"(5), 'bernoulli', NULL)` |
-//! | `TABLESAMPLE 5 ROWS` | `TABLESAMPLE ("#sample"(5, '', NULL))` |
+//! | `TABLESAMPLE 5 ROWS` | `TABLESAMPLE ("#sample"(5, '', NULL)) OFFSET 0` |
 //! | `* LIKE 'a%'` | `COLUMNS(lambda name: name LIKE 'a%')` |
 
 use datafusion::common::{Result, not_impl_err};
@@ -61,7 +61,7 @@ pub(super) fn rewrite_shorthand(
         Keyword::LIMIT => rewrite_percentage(&tokens[1..])
             .map(|(length, percentage)| (1 + length, [&tokens[..1], &percentage].concat())),
         Keyword::USING if is_word(second, "sample") => Some(rewrite_sample(tokens, 2, &tokenize("SORT BY"), &[])?),
-        Keyword::TABLESAMPLE => Some(rewrite_sample(tokens, 1, &tokenize("TABLESAMPLE ("), &tokenize(")"))?),
+        Keyword::TABLESAMPLE => Some(rewrite_sample(tokens, 1, &tokenize("TABLESAMPLE ("), &tokenize(") OFFSET 0"))?),
         _ if has_source && is_word(first, "summarize") => Some(rewrite_description(tokens, SUMMARIZE_MARKER)),
         _ if *first == Token::LBracket => rewrite_comprehension(tokens),
         _ if *first == Token::Mul => rewrite_star_pattern(tokens),

@@ -9,7 +9,7 @@
 //! | `(PARTITION BY a .. EXCLUDE CURRENT ROW)` | `(PARTITION BY a, "#exclude CurrentRow" ..)` |
 //! | `a ** b` | `a ^ b` |
 //! | `FILTER (condition)` | `FILTER (WHERE condition)` |
-//! | `?` | `$1`, `$2`, ... |
+//! | `'a'`, a line end, `'b'` | `'ab'` |
 //! | `x ISNULL` | `x IS NULL` |
 //! | `TIMESTAMP_NS '..'` | `('..'::TIMESTAMP_NS)` |
 //! | `f(*COLUMNS(..))`, `f(UNPACK(COLUMNS(..)))` | `f("#unpack"(..))` |
@@ -61,7 +61,7 @@ const ECHOED_TYPE_KEYWORDS: &[Keyword] = &[
 const LITERAL_TYPE_NAMES: &[&str] = &["time_ns", "timestamp_s", "timestamp_ms", "timestamp_ns", "timestamptz_ns"];
 pub(super) const SET_OPERATION_KEYWORDS: &[Keyword] = &[Keyword::UNION, Keyword::INTERSECT, Keyword::EXCEPT];
 const QUERY_PREFIX_KEYWORDS: &[Keyword] =
-    &[Keyword::ALL, Keyword::DISTINCT, Keyword::BY, Keyword::NAME, Keyword::EXPLAIN, Keyword::ANALYZE];
+    &[Keyword::ALL, Keyword::DISTINCT, Keyword::BY, Keyword::EXPLAIN, Keyword::ANALYZE];
 /// Keywords that end a select list.
 const CLAUSE_KEYWORDS: &[Keyword] =
     &[Keyword::FROM, Keyword::WHERE, Keyword::GROUP, Keyword::ORDER, Keyword::LIMIT, Keyword::QUALIFY, Keyword::HAVING];
@@ -97,18 +97,35 @@ struct Level {
     prefix_alias: Option<Token>,
 }
 
-pub(super) fn rewrite_tokens(mut input: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
-    // Pasted text may have zero-width spaces, and concatenated files several byte order marks.
-    input.retain(|token| {
-        !matches!(token.token, Token::Whitespace(_) | Token::Char('\u{200b}'..='\u{200f}' | '\u{2060}' | '\u{feff}'))
-    });
+/// Joins the string literals that a line end separates. sqlparser would take the second of two literals for an alias.
+fn join_string_literals(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
+    let mut output: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
+    for token in tokens {
+        match (output.last_mut(), &token.token) {
+            (Some(TokenWithSpan { token: Token::SingleQuotedString(text), span }), Token::SingleQuotedString(rest))
+                if span.end.line < token.span.start.line =>
+            {
+                text.push_str(rest);
+                span.end = token.span.end;
+            }
+            (Some(previous), Token::SingleQuotedString(_))
+                if matches!(
+                    previous.token,
+                    Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_) | Token::DollarQuotedString(_)
+                ) =>
+            {
+                return plan_err!("syntax error: no comma or operator between {previous} and {token}");
+            }
+            _ => output.push(token),
+        }
+    }
+    Ok(output)
+}
+
+pub(super) fn rewrite_tokens(input: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
+    let mut input = join_string_literals(input)?;
     input.push(TokenWithSpan::wrap(Token::SemiColon));
     check_limits(&input)?;
-    // Parameters are numbered first, because a rewrite may reorder them.
-    let is_anonymous = |token: &&mut TokenWithSpan| matches!(&token.token, Token::Placeholder(name) if name == "?");
-    for (number, parameter) in (1..).zip(input.iter_mut().filter(is_anonymous)) {
-        parameter.token = Token::Placeholder(format!("${number}"));
-    }
     let mut output: Vec<TokenWithSpan> = Vec::with_capacity(input.len());
     let (mut level, mut outer_levels) = (Level::default(), Vec::new());
     let (mut index, mut rewrite_count, mut rewritten_index) = (0, 0, None);
@@ -151,7 +168,8 @@ pub(super) fn rewrite_tokens(mut input: Vec<TokenWithSpan>) -> Result<Vec<TokenW
             || SET_OPERATION_KEYWORDS.contains(&keyword)
             || (keyword == Keyword::AS && level.is_in_table_definition)
             || (keyword == Keyword::TABLE && get_keyword(&previous) == Keyword::AS)
-            || (!level.has_started && QUERY_PREFIX_KEYWORDS.contains(&keyword)));
+            || (!level.has_started && QUERY_PREFIX_KEYWORDS.contains(&keyword))
+            || (!level.has_started && (get_keyword(&previous), keyword) == (Keyword::BY, Keyword::NAME)));
         level.is_in_table_definition = (matches!(keyword, Keyword::TABLE | Keyword::VIEW)
             && matches!(
                 get_keyword(&previous),
