@@ -243,14 +243,23 @@ pub fn parse_type(text: &str) -> Result<DataType> {
         return Ok(create_list_type(parse_type(element_text)?));
     }
     if let Some(fields) = text.strip_prefix("STRUCT(").and_then(|text| text.strip_suffix(')')) {
-        let mut depth = 0;
+        let (mut depth, mut is_quoted) = (0, false);
         let fields = fields.split(|character| {
-            depth += i32::from(character == '(') - i32::from(character == ')');
-            character == ',' && depth == 0
+            is_quoted ^= character == '"';
+            depth += if is_quoted { 0 } else { i32::from(character == '(') - i32::from(character == ')') };
+            character == ',' && depth == 0 && !is_quoted
         });
-        let parse_field = |field: &str| match field.trim().split_once(' ') {
-            Some((name, type_text)) => Ok((name.trim_matches('"').to_owned(), parse_type(type_text)?)),
-            None => plan_err!("each field of {text} needs a name and a type"),
+        let parse_field = |field: &str| {
+            let mut is_quoted = false;
+            let ends_name = |character| {
+                is_quoted ^= character == '"';
+                character == ' ' && !is_quoted
+            };
+            let Some((name, type_text)) = field.trim().split_once(ends_name) else {
+                return plan_err!("each field of {text} needs a name and a type");
+            };
+            let unquoted_name = name.strip_prefix('"').and_then(|name| name.strip_suffix('"'));
+            Ok((unquoted_name.unwrap_or(name).replace("\"\"", "\""), parse_type(type_text)?))
         };
         return Ok(create_struct_type(fields.map(parse_field).collect::<Result<Vec<_>>>()?));
     }

@@ -63,8 +63,14 @@ fn list_bounds(minimum: f64, maximum: f64, bin_count: usize, is_rounded: bool, i
     let (mut step, mut last) = (truncate((maximum - minimum) * scale / bin_count as f64), maximum * scale);
     let precision = 10.0 / find_magnitude(step);
     if is_rounded && step > 0.0 {
-        step = round_step(step);
-        last = (last / step).ceil() * step;
+        let rounded_step = round_step(step);
+        // DuckDB divides integers towards zero, which gives a negative maximum one more bin.
+        let step_count = if is_integer {
+            ((last + rounded_step - 1.0) / rounded_step).trunc()
+        } else {
+            (last / rounded_step).ceil()
+        };
+        (step, last) = (rounded_step, step_count * rounded_step);
     }
     let finish_bound = |bound: f64| {
         if is_rounded && !is_integer { (bound * precision).round() / precision } else { truncate(bound / scale) }

@@ -33,7 +33,6 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
 
 /// Integers up to this magnitude are exact in a double.
 const MAX_EXACT_DOUBLE: i128 = 1 << 53;
-const MAX_EXACT_FLOAT: i128 = 1 << 24;
 
 fn cast_argument(arguments: &Arguments, is_try: bool) -> Result<ArrayRef> {
     let zone = Zone::parse(if arguments.get_count() > 1 { arguments.get_constant_string(1)? } else { UTC })?;
@@ -85,14 +84,9 @@ impl Conversion {
                 Arc::new(array.as_primitive::<Float64Type>().unary_opt::<_, Float32Type>(narrow))
             }
             (Decimal128(_, scale), Float64) => Arc::new(convert_decimals_to_doubles(array.as_primitive(), *scale)),
-            (Decimal128(_, scale), Float32) => {
-                let divisor = 10_i128.pow(*scale as u32);
-                let convert = |value: i128| match value.unsigned_abs() <= MAX_EXACT_FLOAT as u128 {
-                    true => value as f32 / divisor as f32,
-                    false => (value / divisor) as f32 + (value % divisor) as f32 / divisor as f32,
-                };
-                Arc::new(array.as_primitive::<Decimal128Type>().unary::<_, Float32Type>(convert))
-            }
+            (Decimal128(_, scale), Float32) => Arc::new(
+                convert_decimals_to_doubles(array.as_primitive(), *scale).unary::<_, Float32Type>(|value| value as f32),
+            ),
             (Float32 | Float64, Decimal128(precision, scale)) => {
                 let (factor, limit) = (10_i128.pow(*scale as u32) as f64, 10_i128.pow((*precision).into()) as f64);
                 let doubles = cast(array, &DOUBLE)?;

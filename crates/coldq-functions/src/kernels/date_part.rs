@@ -252,7 +252,9 @@ fn count_boundaries(arguments: &Arguments) -> Result<ArrayRef> {
     )
 }
 
+/// Adds months to the earlier time, or to the start if the third argument is 1. That differs at the ends of months.
 fn count_whole(arguments: &Arguments) -> Result<ArrayRef> {
+    let counts_from_start = arguments.get_constant_integer(2)? != 0;
     let length = get_part(arguments)?.require_length()?;
     let ticks = get_length_in_ticks(length, &arguments.get_type(0));
     arguments.map_rows(|row| {
@@ -260,12 +262,13 @@ fn count_whole(arguments: &Arguments) -> Result<ArrayRef> {
         if length.months == 0 {
             return Ok(Some(end.checked_sub(start).ok_or_else(create_range_error)? / ticks));
         }
-        let (earlier, later) = (start.min(end), start.max(end));
-        let month_count = get_month_of_timestamp(later)? - get_month_of_timestamp(earlier)?;
-        let days = add_months(earlier.div_euclid(MICROSECONDS_PER_DAY), month_count as i32);
+        let is_swapped = start > end && !counts_from_start;
+        let (origin, limit) = if is_swapped { (end, start) } else { (start, end) };
+        let month_count = get_month_of_timestamp(limit)? - get_month_of_timestamp(origin)?;
+        let days = add_months(origin.div_euclid(MICROSECONDS_PER_DAY), month_count as i32);
         let anniversary =
-            days.ok_or_else(create_range_error)? * MICROSECONDS_PER_DAY + earlier.rem_euclid(MICROSECONDS_PER_DAY);
-        let whole_month_count = month_count - i64::from(anniversary > later);
-        Ok(Some(whole_month_count / i64::from(length.months) * if start > end { -1 } else { 1 }))
+            days.ok_or_else(create_range_error)? * MICROSECONDS_PER_DAY + origin.rem_euclid(MICROSECONDS_PER_DAY);
+        let excess = if origin <= limit { i64::from(anniversary > limit) } else { -i64::from(anniversary < limit) };
+        Ok(Some((month_count - excess) / i64::from(length.months) * if is_swapped { -1 } else { 1 }))
     })
 }

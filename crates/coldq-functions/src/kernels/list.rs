@@ -51,7 +51,9 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
     ("list_reverse", |arguments| select_elements(&arguments.get_list(0)?, |_, range| range.rev().collect())),
     ("list_drop_nulls", |arguments| {
         let lists = arguments.get_list(0)?;
-        select_elements(&lists, |_, range| range.filter(|&index| lists.values().is_valid(index)).collect())
+        let nulls = lists.values().logical_nulls();
+        let is_valid = |index: &usize| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(*index));
+        select_elements(&lists, |_, range| range.filter(is_valid).collect())
     }),
     ("list_where", |arguments| {
         let (lists, masks) = (arguments.get_list(0)?, arguments.get_list(1)?);
@@ -285,13 +287,13 @@ fn find_elements(arguments: &Arguments) -> Result<ArrayRef> {
 
 /// Joins the strings that are not NULL. Without any, the result is NULL.
 fn join_elements(arguments: &Arguments) -> Result<ArrayRef> {
-    let (lists, separator) = (arguments.get_list(0)?, arguments.get_constant_string(1)?);
+    let (lists, separators) = (arguments.get_list(0)?, arguments.get_array(1)?);
     let strings = lists.values().as_string_view();
-    let join = |range: Range<usize>| {
+    let join = |(range, separator): (Range<usize>, Option<&str>)| {
         let mut parts = range.filter(|&index| strings.is_valid(index)).map(|index| strings.value(index)).peekable();
-        parts.peek().is_some().then(|| parts.join(separator))
+        separator.filter(|_| parts.peek().is_some()).map(|separator| parts.join(separator))
     };
-    Ok(Arc::new(iterate_ranges(&lists).map(join).collect::<StringViewArray>()))
+    Ok(Arc::new(iterate_ranges(&lists).zip(separators.as_string_view()).map(join).collect::<StringViewArray>()))
 }
 
 /// Takes the start, stop and step, whether the stop is included, and the zone in which an interval step is added.

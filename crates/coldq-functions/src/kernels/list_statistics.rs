@@ -131,12 +131,12 @@ fn match_element_type(arguments: &Arguments, statistic: Statistic) -> Result<Arr
         }
         DataType::Decimal128(..) => {
             select_primitives::<Decimal128Type, i128>(arguments, statistic, identity, |lower, upper, weight| {
-                lower + (upper.saturating_sub(lower) as f64 * weight) as i128
+                lower.saturating_add_unsigned((upper.abs_diff(lower) as f64 * weight) as u128).min(upper)
             })
         }
         DataType::Int64 | DataType::Timestamp(..) | DataType::Time64(_) => {
             select_primitives::<Int64Type, i64>(arguments, statistic, identity, |lower, upper, weight| {
-                lower + (upper.saturating_sub(lower) as f64 * weight).round() as i64
+                lower.saturating_add_unsigned((upper.abs_diff(lower) as f64 * weight).round() as u64).min(upper)
             })
         }
         // The binder leaves other types only to discrete quantiles, which do not interpolate.

@@ -181,7 +181,8 @@ pub(super) fn parse_timestamp(text: &str, default_zone: Option<&Zone>) -> Option
 
 /// Parses a sequence such as `1 year 2.5 days 03:00:00 ago`. A lone number counts seconds.
 pub(super) fn parse_interval(text: &str) -> Option<IntervalMonthDayNano> {
-    const MILLION: i128 = 1_000_000;
+    const SCALE: i8 = 15;
+    const ONE: i128 = 10_i128.pow(SCALE as u32);
     let mut scanner = Scanner(text.trim_start_matches('@').trim_start());
     let (mut months, mut days, mut nanoseconds) = (0_i128, 0_i128, 0_i128);
     let mut is_first_term = true;
@@ -195,24 +196,25 @@ pub(super) fn parse_interval(text: &str) -> Option<IntervalMonthDayNano> {
             nanoseconds += sign * i128::from(scanner.take_time()? / 1000 * 1000);
         } else {
             let number = scanner.take_while(|character| character.is_ascii_digit() || character == '.');
-            let millionths = sign * parse_decimal(number, 6).filter(|&value| value / MILLION <= i64::MAX.into())?;
+            let count = sign * parse_decimal(number, SCALE).filter(|&value| value / ONE <= i64::MAX.into())?;
             scanner.skip_spaces();
             let unit = match scanner.take_while(|character| character.is_ascii_alphabetic()) {
                 "" if is_first_term && scanner.0.is_empty() => "second",
                 unit => unit,
             };
             let length = DatePart::parse(unit).ok()?.get_length()?;
-            let month_millionths = millionths * i128::from(length.months);
-            months += month_millionths / MILLION;
-            if length.months < 12 {
-                days += month_millionths % MILLION * i128::from(DAYS_PER_MONTH) / MILLION;
-            }
-            let day_millionths = millionths * i128::from(length.days);
-            days += day_millionths / MILLION;
-            nanoseconds += day_millionths % MILLION * i128::from(NANOSECONDS_PER_DAY) / MILLION;
+            // A fraction moves into the shorter fields. That of a year is rounded to months, and that of a quarter to days.
+            let round_if =
+                |condition: bool, value: i128| if condition { divide_rounding(value, ONE) * ONE } else { value };
+            let month_count = round_if(length.months >= 12, count * i128::from(length.months));
+            let day_count = month_count % ONE * i128::from(DAYS_PER_MONTH) + count * i128::from(length.days);
+            let day_count = round_if(length.months == 3, day_count);
+            (months, days) = (months + month_count / ONE, days + day_count / ONE);
+            let time = (day_count % ONE * i128::from(NANOSECONDS_PER_DAY))
+                .checked_add(count.checked_mul(length.nanoseconds.into())?)?;
             nanoseconds += match length.nanoseconds {
-                1 => millionths / MILLION,
-                unit_nanoseconds => millionths.checked_mul(unit_nanoseconds.into())? / MILLION / 1000 * 1000,
+                1 | 1000 => count / ONE * i128::from(length.nanoseconds),
+                _ => divide_rounding(time, ONE * 1000) * 1000,
             };
         }
         is_first_term = false;

@@ -30,6 +30,8 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
     }),
     ("hex", |arguments| arguments.map_rows(|row| Ok(Some(format!("{:X}", row.get_integer(0)))))),
     ("bin", |arguments| arguments.map_rows(|row| Ok(Some(format!("{:b}", row.get_integer(0)))))),
+    ("wide_hex", |arguments| arguments.map_rows(|row| Ok(Some(format!("{:X}", row.get_decimal(0)))))),
+    ("wide_bin", |arguments| arguments.map_rows(|row| Ok(Some(format!("{:b}", row.get_decimal(0)))))),
     ("normalize_uuid", |arguments| map_strings(arguments, normalize_uuid)),
     ("bar", draw_bars),
     ("length", |arguments| {
@@ -147,10 +149,13 @@ fn draw_bars(arguments: &Arguments) -> Result<ArrayRef> {
             return exec_err!("the width of a bar must be between 1 and 1000, but is {width}");
         }
         let length = match value {
-            _ if value.is_nan() || value <= minimum => 0.0,
+            _ if value.is_nan() || minimum.is_nan() || maximum.is_nan() || value <= minimum => 0.0,
             _ if value >= maximum => width,
             _ => width * (value - minimum) / (maximum - minimum),
         };
+        if !length.is_finite() {
+            return exec_err!("a bar has no finite length for value={value}, min={minimum}, max={maximum}");
+        }
         let eighth_count = (length * 8.0) as usize;
         let last_block = ["", "▏", "▎", "▍", "▌", "▋", "▊", "▉"][eighth_count % 8];
         Ok(Some(format!("{:1$}", "█".repeat(eighth_count / 8) + last_block, width as usize)))

@@ -89,6 +89,7 @@ impl BoundCall {
             filter: self.filter.clone(),
             order_by: self.order_by.clone(),
             input_order,
+            is_window: false,
         }
     }
 }

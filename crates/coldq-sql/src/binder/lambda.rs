@@ -1,67 +1,18 @@
 //! Calls that take an expression and not a value: functions with a lambda, list comprehensions and `TRY`.
 
-use coldq_functions::types::{BIGINT, BOOLEAN, create_list_type, get_element_type};
+use coldq_functions::types::{BIGINT, BOOLEAN, get_element_type};
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Column, Result, ScalarValue, plan_err};
-use datafusion::logical_expr::Expr;
+use datafusion::common::{Result, plan_err};
 use datafusion::sql::sqlparser::ast::{self, LambdaFunction};
-use datafusion_proto::bytes::Serializeable;
 
 use super::scope::Scope;
 use super::{Binder, ScopeColumn, check_count};
 use crate::overloads::Typed;
+use crate::overloads::lambda::{call_with_body, transform_list};
 use crate::parser::{COMPREHENSION_MARKER, parse_expression};
 
-/// A nested comprehension copies its condition, so the size can double at each level.
-const MAX_BODY_BYTES: usize = 1 << 20;
 /// Stops a macro that calls itself.
 const MAX_EXPANSION_DEPTH: usize = 100;
-
-/// Calls a kernel of `coldq_functions::kernels::lambda`. Every column in `body` other than `parameters` is captured.
-fn call_with_body(
-    kernel: &str,
-    body: &Typed,
-    parameters: &[Typed],
-    arguments: &[Typed],
-    result: DataType,
-) -> Result<Typed> {
-    let mut inputs: Vec<Expr> = parameters.iter().map(|parameter| parameter.expr.clone()).collect();
-    let number_input = |node: Expr| {
-        if !matches!(node, Expr::Column(_) | Expr::OuterReferenceColumn(..)) {
-            return Ok(Transformed::no(node));
-        }
-        let index = inputs.iter().position(|input| *input == node).unwrap_or_else(|| {
-            inputs.push(node);
-            inputs.len() - 1
-        });
-        Ok(Transformed::yes(Expr::Column(Column::from_name(index.to_string()))))
-    };
-    if body.expr.is_volatile() {
-        return plan_err!("a lambda or TRY cannot call error");
-    }
-    let bytes = body.expr.clone().transform_up(number_input)?.data.to_bytes()?;
-    if bytes.len() > MAX_BODY_BYTES {
-        return plan_err!("the body of a lambda exceeds the limit of {MAX_BODY_BYTES} bytes");
-    }
-    // The kernel reads the types of the captures from their values.
-    let captures = inputs.split_off(parameters.len()).into_iter().map(|expr| Typed::new(expr, DataType::Null));
-    Typed::from_value(ScalarValue::Binary(Some(bytes.to_vec()))).apply(
-        kernel,
-        arguments.iter().cloned().chain(captures),
-        result,
-    )
-}
-
-fn transform_list(list: &Typed, body: &Typed, parameters: &[Typed]) -> Result<Typed> {
-    call_with_body(
-        "list_transform",
-        body,
-        parameters,
-        std::slice::from_ref(list),
-        create_list_type(body.data_type.clone()),
-    )
-}
 
 impl Binder<'_> {
     /// The caller decrements `expansion_depth` when it has bound the body.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use coldq_functions::aggregates::get_aggregate;
 use coldq_functions::row_order::attach_tie_breakers;
-use coldq_functions::types::{BIGINT, DOUBLE, format_type};
+use coldq_functions::types::{BIGINT, DOUBLE, HUGEINT, format_type};
 use coldq_functions::{create_excluding_aggregate, create_variable_lead};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, not_impl_err, plan_datafusion_err, plan_err};
@@ -21,7 +21,7 @@ use super::function_call::BoundCall;
 use super::scope::Scope;
 use super::window_exclusion::{list_exclusion_arguments, merge_plain_frames};
 use super::{check_count, is_same_name, plan};
-use crate::overloads::aggregate::{PrimitiveCall, is_aggregate, is_order_sensitive};
+use crate::overloads::aggregate::{AggregateCall, PrimitiveCall, is_aggregate, is_order_sensitive};
 use crate::overloads::{Arithmetic, Typed};
 use crate::parser::Exclusion;
 
@@ -125,22 +125,27 @@ impl Scope<'_, '_> {
         let definition = self.bind_window_definition(&window, &call.name)?;
         if is_aggregate(&call.name) && !call.ignores_nulls {
             let resolver = self.resolver;
-            return resolver.call_aggregate(call.as_aggregate(&[]), &mut |primitive| {
-                let mut compute = |primitive: &PrimitiveCall, window: &WindowDefinition| {
-                    let PrimitiveCall { function, arguments, is_distinct, filter, return_type } = primitive.clone();
-                    let window = window.create_call(function.into(), arguments, filter, is_distinct, false);
-                    self.register_window(window, &call.name, return_type)
-                };
-                let Some(exclusion) = exclusion else { return Ok(compute(&primitive, &definition)) };
-                if let Some(merged) = merge_plain_frames(resolver, &primitive, &definition, exclusion, &mut compute)? {
-                    return Ok(merged);
-                }
-                let peer_key = resolver.encode_sort_keys(&self.bind_sort_keys(&window.order_by)?)?;
-                let arguments = list_exclusion_arguments(&primitive, exclusion, &peer_key)?;
-                let function = Arc::new(create_excluding_aggregate()).into();
-                let window = definition.create_call(function, arguments, None, false, false);
-                Ok(self.register_window(window, &call.name, primitive.return_type))
-            });
+            return resolver.call_aggregate(
+                AggregateCall { is_window: true, ..call.as_aggregate(&[]) },
+                &mut |primitive| {
+                    let mut compute = |primitive: &PrimitiveCall, window: &WindowDefinition| {
+                        let PrimitiveCall { function, arguments, is_distinct, filter, return_type } = primitive.clone();
+                        let window = window.create_call(function.into(), arguments, filter, is_distinct, false);
+                        self.register_window(window, &call.name, return_type)
+                    };
+                    let Some(exclusion) = exclusion else { return Ok(compute(&primitive, &definition)) };
+                    if let Some(merged) =
+                        merge_plain_frames(resolver, &primitive, &definition, exclusion, &mut compute)?
+                    {
+                        return Ok(merged);
+                    }
+                    let peer_key = resolver.encode_sort_keys(&self.bind_sort_keys(&window.order_by)?)?;
+                    let arguments = list_exclusion_arguments(&primitive, exclusion, &peer_key)?;
+                    let function = Arc::new(create_excluding_aggregate()).into();
+                    let window = definition.create_call(function, arguments, None, false, false);
+                    Ok(self.register_window(window, &call.name, primitive.return_type))
+                },
+            );
         }
         if exclusion.is_some() && call.name.ends_with("_value") {
             return not_impl_err!("EXCLUDE with {}", call.name);
@@ -239,10 +244,11 @@ impl Scope<'_, '_> {
     /// `fill`: replaces a NULL by the value on the line through the two nearest known values, on both sides if possible.
     fn bind_interpolation(&mut self, value: &Typed, key: &Typed, window: &WindowDefinition) -> Result<Typed> {
         // DuckDB truncates an exact number between two values, and beyond them rounds its distance from the smaller one.
-        // `u` is the number of units in 1.
+        // `u` is the number of units in 1, and the result is in units. A DOUBLE would round a value above 2^52 units.
         const OFFSET: &str = "abs(y1 * u - y0 * u) * if(y0 > y1, 1 - d, d)";
         let exact_line = format!(
-            "if(d BETWEEN 0 AND 1, trunc(least(y0, y1) * u + {OFFSET}), least(y0, y1) * u + round_even({OFFSET}, 0)) / u"
+            "if(d BETWEEN 0 AND 1 AND abs(least(y0, y1) * u) < 2 ^ 52, trunc(least(y0, y1) * u + {OFFSET})::HUGEINT, \
+             (least(y0, y1) * u)::HUGEINT + round_even({OFFSET}, 0)::HUGEINT)"
         );
         let resolver = self.resolver;
         let (line, scale) = match &value.data_type {
@@ -282,7 +288,11 @@ impl Scope<'_, '_> {
         };
         values.push(evaluate("(x - x0) / (x1 - x0)", &values)?);
         let formula = format!("CASE WHEN y IS NULL AND x0 <> x1 THEN {line} END");
-        let interpolated = resolver.cast(&evaluate(&formula, &values)?, &value.data_type)?;
+        let mut interpolated = evaluate(&formula, &values)?;
+        if interpolated.data_type == HUGEINT {
+            interpolated = interpolated.relabel(DataType::Decimal128(38, scale as i8))?;
+        }
+        let interpolated = resolver.cast(&interpolated, &value.data_type)?;
         resolver.coalesce(&[value.clone(), interpolated, evaluate("if(x IS NULL, NULL, coalesce(y0, y1))", &values)?])
     }
 

@@ -16,6 +16,7 @@ use datafusion::logical_expr::{AggregateUDF, Expr};
 use itertools::Itertools;
 
 use super::Arithmetic::{Add, Divide, IntegerDivide, Multiply, Subtract};
+use super::lambda::map_elements;
 use super::{Resolver, Typed, create_mismatch_error};
 
 const AGGREGATE_NAMES: &[&str] = &[
@@ -124,6 +125,7 @@ pub(crate) struct AggregateCall<'a> {
     pub order_by: Vec<SortKey>,
     /// Orders the rows that tie on `order_by`. It is empty in a window, whose rows arrive in their order.
     pub input_order: &'a [SortKey],
+    pub is_window: bool,
 }
 
 /// A call of one of `coldq_functions::aggregates`.
@@ -269,6 +271,10 @@ impl Composer<'_> {
     fn compose(&mut self, name: &str, arguments: &[Typed]) -> Result<Typed> {
         let resolver = self.resolver;
         match (name, arguments) {
+            ("weighted_avg" | "wavg", _) if self.call.is_distinct => not_impl_err!("DISTINCT in {name}"),
+            ("first" | "last", _) if self.call.is_distinct && self.call.is_window => {
+                not_impl_err!("DISTINCT in the window function {name}")
+            }
             ("count" | "count_star", []) => self.count(&Typed::from_value(1_i64)),
             ("count", [value]) => self.count(value),
             ("approx_count_distinct", [value]) => {
@@ -562,6 +568,11 @@ impl Composer<'_> {
         self.restrict_rows(value.expr.clone().is_not_null().and(key.expr.clone().is_not_null()));
         self.call.order_by.insert(0, SortKey { value: key.clone(), options: SortOptions::new(is_descending, false) });
         match self.resolver.require_integer(count, &format!("the count in {}", self.call.name))? {
+            count @ 1.. if self.call.is_distinct && value != key => {
+                let pair = self.resolver.call_function("row", &[value.clone(), key.clone()])?;
+                let pairs = self.collect("#head", &pair, &[Typed::from_value(count)])?;
+                map_elements(&pairs, |pair| self.resolver.extract_element(pair, &Typed::from_value(1)))
+            }
             count @ 1.. => self.collect("#head", value, &[Typed::from_value(count)]),
             count => plan_err!("the count in {} must be positive, but is {count}", self.call.name),
         }
@@ -580,6 +591,11 @@ impl Composer<'_> {
             if !name.ends_with("cont") {
                 return not_impl_err!("{name} in descending order");
             }
+            // A decimal is truncated, so the direction of the interpolation shows in its last digit.
+            if value.data_type.is_decimal() && value.data_type != HUGEINT && !parameters[0].data_type.is_nested() {
+                self.call.order_by.clear();
+                return resolver.negate(&self.collect(name, &resolver.negate(value)?, &parameters)?);
+            }
             parameters = vec![resolver.calculate(&Typed::from_value(1), Subtract, &parameters[0])?];
         }
         let Some(statistic) = resolver.describe_list_statistic(name, &value.data_type, &parameters)? else {
@@ -595,6 +611,7 @@ impl Composer<'_> {
             element = element.apply("integer_key", [], BIGINT)?;
         }
         let order = match self.call.is_distinct {
+            true if self.call.is_window && self.call.order_by.is_empty() => Vec::new(),
             // With the rows' positions in its keys, a partial list could not drop repeated values.
             true => {
                 [&self.call.order_by[..], &[SortKey { value: value.clone(), options: SortOptions::new(false, false) }]]

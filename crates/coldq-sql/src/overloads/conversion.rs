@@ -4,9 +4,10 @@ use coldq_functions::types::{
     BIGINT, BOOLEAN, DOUBLE, TIME_NS, TIMESTAMP, TIMESTAMP_NS, UTC, VARCHAR, find_common_type, find_result_type,
     format_type, is_integer, is_tuple, is_zoned, parse_type,
 };
-use datafusion::arrow::datatypes::{DataType, FieldRef, TimeUnit};
+use datafusion::arrow::datatypes::{DataType, Fields, TimeUnit};
 use datafusion::common::{Result, ScalarValue, plan_datafusion_err, plan_err};
 
+use super::lambda::map_elements;
 use super::{Resolver, Typed};
 
 impl Resolver {
@@ -49,18 +50,11 @@ impl Resolver {
         match (source, target) {
             (DataType::Null, _) if value.expr.is_volatile() => value.apply("cast", [], target.clone()),
             (DataType::Null, _) => Typed::create_null(target),
-            // Named fields are matched by name.
-            (DataType::Struct(source_fields), DataType::Struct(fields))
-                if !is_tuple(source_fields)
-                    && !is_tuple(fields)
-                    && !source_fields.iter().map(|field| field.name()).eq(fields.iter().map(|field| field.name())) =>
-            {
-                let convert_field = |field: &FieldRef| {
-                    let source = self.extract_element(value, &Typed::from_text(field.name()))?;
-                    Ok((field.name().clone(), self.convert(&source, field.data_type(), is_try)?))
-                };
-                let converted = self.create_struct(fields.iter().map(convert_field).collect::<Result<_>>()?)?;
-                self.keep_if(value.expr.clone().is_not_null(), converted)
+            (DataType::Struct(_), DataType::Struct(fields)) if needs_nested_conversion(source, target) => {
+                self.convert_fields(value, fields, is_try)
+            }
+            (DataType::List(_), DataType::List(field)) if needs_nested_conversion(source, target) => {
+                map_elements(value, |element| self.convert(element, field.data_type(), is_try))
             }
             (Timestamp(_, Some(_)), Time64(TimeUnit::Nanosecond)) => {
                 convert_plainly(&self.convert(value, &TIMESTAMP_NS, is_try)?, &TIME_NS)
@@ -80,6 +74,29 @@ impl Resolver {
             }
             _ => convert_plainly(value, target),
         }
+    }
+
+    /// Named fields are matched by name, and one that `value` lacks is NULL. Those of a tuple are matched by position.
+    fn convert_fields(&self, value: &Typed, fields: &Fields, is_try: bool) -> Result<Typed> {
+        let source_fields = self.list_fields(value)?;
+        let is_positional = is_tuple(fields) || matches!(&value.data_type, DataType::Struct(own) if is_tuple(own));
+        let find_source = |index: usize, name: &str| match is_positional {
+            true => source_fields.get(index).filter(|_| source_fields.len() == fields.len()),
+            false => source_fields.iter().find(|(source_name, _)| source_name.eq_ignore_ascii_case(name)),
+        };
+        let (mut converted_fields, mut has_match) = (Vec::new(), false);
+        for (index, field) in fields.iter().enumerate() {
+            let source = find_source(index, field.name());
+            has_match |= source.is_some();
+            let converted = source.map(|(_, source)| self.convert(source, field.data_type(), is_try));
+            converted_fields
+                .push((field.name().clone(), converted.unwrap_or_else(|| Typed::create_null(field.data_type()))?));
+        }
+        if !has_match {
+            let target = DataType::Struct(fields.clone());
+            return plan_err!("no field of {} matches one of {}", format_type(&value.data_type), format_type(&target));
+        }
+        self.keep_if(value.expr.clone().is_not_null(), self.create_struct(converted_fields)?)
     }
 
     fn convert_without_shift(&self, value: &Typed, target: &DataType, is_try: bool) -> Result<Typed> {
@@ -182,6 +199,24 @@ impl Resolver {
             return self.cast(value, &TIMESTAMP);
         }
         shift_to_local(&drop_nanoseconds(value)?, &Typed::from_text(self.time_zone))
+    }
+}
+
+/// Whether a cast shifts a time between zones or matches fields by name, at any depth. The `cast` kernel does neither.
+fn needs_nested_conversion(source: &DataType, target: &DataType) -> bool {
+    match (source, target) {
+        (DataType::List(source), DataType::List(target)) => {
+            needs_nested_conversion(source.data_type(), target.data_type())
+        }
+        (DataType::Struct(sources), DataType::Struct(targets)) => {
+            let has_same_names = sources.iter().map(|field| field.name()).eq(targets.iter().map(|field| field.name()));
+            !(has_same_names || is_tuple(sources) || is_tuple(targets))
+                || sources
+                    .iter()
+                    .zip(targets)
+                    .any(|(source, target)| needs_nested_conversion(source.data_type(), target.data_type()))
+        }
+        _ => source.is_temporal() && target.is_temporal() && is_zoned(source) != is_zoned(target),
     }
 }
 

@@ -139,8 +139,7 @@ impl Resolver {
         let part = DatePart::parse(part_name)?;
         let common = self.find_common_type([start, end])?;
         let is_zoned_hour = is_zoned(&common) && part == DatePart::Hour && self.time_zone != UTC;
-        let is_zoned_week = is_zoned(&common) && part == DatePart::Week;
-        if kernel == "date_diff" && (is_zoned_hour || is_zoned_week) {
+        if kernel == "date_diff" && is_zoned_hour {
             let truncate = |time| self.truncate_time(part_name, &self.cast(time, &common)?);
             return self.count_parts("date_sub", part_name, &truncate(start)?, &truncate(end)?);
         }
@@ -168,7 +167,13 @@ impl Resolver {
                 _ => self.get_local_microseconds(&time),
             }
         };
-        prepare_time(start)?.apply(kernel, [prepare_time(end)?, Typed::from_text(part_name.to_lowercase())], BIGINT)
+        // DuckDB counts the months between instants from the start, and else from the earlier time.
+        let counts_from_start = (kernel == "date_sub").then(|| Typed::from_value(i64::from(is_zoned(&common))));
+        let arguments = [prepare_time(end)?]
+            .into_iter()
+            .chain(counts_from_start)
+            .chain([Typed::from_text(part_name.to_lowercase())]);
+        prepare_time(start)?.apply(kernel, arguments, BIGINT)
     }
 
     /// `alignment` is an offset, an origin or the name of a zone. Without a zone, instants are bucketed in UTC.
@@ -197,6 +202,13 @@ impl Resolver {
         if alignment.data_type == INTERVAL {
             if let Some(offset) = self.get_fixed_nanoseconds(alignment, &TIMESTAMP).filter(|_| width.months == 0) {
                 return self.bucket_from_origin(width, time, DEFAULT_ORIGIN_MICROSECONDS + offset / 1000);
+            }
+            if is_zoned(&time.data_type) {
+                let (instant, width) =
+                    (drop_nanoseconds(time)?, Typed::from_value(ScalarValue::IntervalMonthDayNano(Some(width))));
+                return self
+                    .bucket_time(&width, &instant.relabel(TIMESTAMP)?, Some(alignment))?
+                    .relabel(instant.data_type);
             }
             let shifted = self.calculate(time, Arithmetic::Subtract, alignment)?;
             let bucket = self.bucket_from_origin(width, &shifted, DEFAULT_ORIGIN_MICROSECONDS)?;

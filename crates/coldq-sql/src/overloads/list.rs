@@ -153,6 +153,9 @@ impl Resolver {
     }
 
     pub fn create_struct(&self, fields: Vec<(String, Typed)>) -> Result<Typed> {
+        if let Some((name, _)) = fields.iter().duplicates_by(|(name, _)| name.to_ascii_lowercase()).next() {
+            return plan_err!("a struct has two fields named `{name}`");
+        }
         let data_type = create_struct_type(fields.iter().map(|(name, value)| (name.clone(), value.data_type.clone())));
         Typed::call_kernel("struct_pack", fields.into_iter().map(|(_, value)| value), data_type)
     }

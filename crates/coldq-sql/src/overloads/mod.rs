@@ -8,6 +8,7 @@ mod arithmetic;
 mod comparison;
 mod conversion;
 mod date_part;
+pub(crate) mod lambda;
 mod list;
 mod math;
 mod moments;

@@ -67,10 +67,17 @@ impl Composer<'_> {
         self.reduce("co_moment", &[left.clone(), right.clone()], DOUBLE).map(Term)
     }
 
+    /// One value has no spread, even if it is not finite.
+    fn clear_single_row(&self, moment: Term, count: &Term) -> Result<Term> {
+        let is_single = count.0.compare_with(Operator::Eq, Typed::from_value(1.0));
+        self.resolver.create_case(vec![(is_single, Typed::from_value(0.0))], Some(moment.0)).map(Term)
+    }
+
     pub(super) fn compute_deviation(&mut self, name: &str, value: &Typed) -> Result<Typed> {
         let (count, moment) = (self.count_as_double(value)?, self.compute_co_moment(value, value)?);
         let variance = match name {
-            "var_pop" | "stddev_pop" | "sem" => moment / &count,
+            "var_pop" | "stddev_pop" => self.clear_single_row(moment, &count)? / &count,
+            "sem" => moment / &count,
             _ => Term(self.resolver.keep_if(count.exceeds(1.0), (moment / (&count - 1.0)).0)?),
         };
         Ok(match name {
@@ -94,14 +101,18 @@ impl Composer<'_> {
             "regr_count" => resolver.cast(&self.count(x)?, &DataType::UInt32),
             "regr_avgx" => Ok(mean_x.0),
             "regr_avgy" => Ok(mean_y.0),
-            "regr_sxx" => Ok(xx.0),
-            "regr_syy" => Ok(yy.0),
+            "regr_sxx" => Ok(self.clear_single_row(xx, &count)?.0),
+            "regr_syy" => Ok(self.clear_single_row(yy, &count)?.0),
             "regr_sxy" => Ok(xy.0),
             "covar_pop" => Ok((xy / count).0),
             "covar_samp" => resolver.keep_if(count.exceeds(1.0), (xy / (&count - 1.0)).0),
             "corr" => Ok(correlation.0),
             "regr_slope" => Ok(slope.0),
-            "regr_intercept" => resolver.keep_if(xx.exceeds(0.0), (mean_y - slope * mean_x).0),
+            "regr_intercept" => {
+                let has_slope =
+                    xx.exceeds(0.0).and(!resolver.call_function("isnan", std::slice::from_ref(&slope.0))?.expr);
+                resolver.keep_if(has_slope, (mean_y - slope * mean_x).0)
+            }
             "regr_r2" => {
                 let explained = vec![(yy.exceeds(0.0), (&correlation * &correlation).0)];
                 resolver.keep_if(xx.exceeds(0.0), resolver.create_case(explained, Some(Typed::from_value(1.0)))?)

@@ -1,6 +1,6 @@
 //! String functions and pattern matching.
 
-use coldq_functions::types::{BIGINT, BOOLEAN, DOUBLE, VARCHAR, create_list_type, is_integer};
+use coldq_functions::types::{BIGINT, BOOLEAN, DOUBLE, HUGEINT, VARCHAR, create_list_type, is_integer};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, plan_err};
 use itertools::Itertools;
@@ -64,6 +64,12 @@ const SPACES: &str = " \u{a0}\u{1680}\u{2000}\u{2001}\u{2002}\u{2003}\u{2004}\u{
 
 impl Resolver {
     pub(super) fn call_string_function(&self, name: &str, arguments: &[Typed]) -> Result<Option<Typed>> {
+        if let ("hex" | "to_hex" | "bin" | "to_binary", [integer]) = (name, arguments)
+            && [HUGEINT, DataType::UInt64].contains(&integer.data_type)
+        {
+            let kernel = if name.ends_with("hex") { "wide_hex" } else { "wide_bin" };
+            return self.cast(integer, &HUGEINT)?.apply(kernel, [], VARCHAR).map(Some);
+        }
         let is_match = |(names, _, parameters, _): &&(&[&str], &str, &[DataType], DataType)| {
             names.contains(&name) && parameters.len() == arguments.len()
         };
@@ -89,7 +95,19 @@ impl Resolver {
             }
             ("bar", [_, _, _]) => self.call_function(name, &[arguments, &[Typed::from_value(80)]].concat())?,
             ("concat", [_, ..]) => Typed::from_text("").apply("concat_ws", cast_all(arguments)?, VARCHAR)?,
-            ("concat_ws", [_, _, ..]) => Typed::call_kernel(name, cast_all(arguments)?, VARCHAR)?,
+            ("concat_ws", [separator, values @ ..]) if !values.is_empty() && !separator.data_type.is_nested() => {
+                let separator = self.cast(separator, &VARCHAR)?;
+                let format_value = |value: &Typed| match &value.data_type {
+                    DataType::List(field) if matches!(field.data_type(), DataType::List(_)) => {
+                        plan_err!("concat_ws takes no nested lists")
+                    }
+                    DataType::List(_) => {
+                        self.cast(value, &create_list_type(VARCHAR))?.apply("list_join", [separator.clone()], VARCHAR)
+                    }
+                    _ => self.cast(value, &VARCHAR),
+                };
+                separator.apply(name, values.iter().map(format_value).collect::<Result<Vec<_>>>()?, VARCHAR)?
+            }
             ("string_split" | "str_split" | "string_to_array" | "split", [text, separator]) => {
                 let separator = self.coerce_to_text(separator)?;
                 self.coerce_to_text(text)?.apply("string_split", [separator], create_list_type(VARCHAR))?
