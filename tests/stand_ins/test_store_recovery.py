@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -203,6 +204,46 @@ def test_default_bucket_never_takes_the_single_copy_of_another_creation(store):
 
     names = [name for node_index in range(3) for name in store.list_block_names(node_index)]
     assert [name for name in names if names.count(name) < 2] == []
+
+
+def test_group_continues_without_a_leader_whose_disk_hangs(store):
+    def can_write_all_groups():
+        with suppress(ClientError):
+            for directory in range(12):
+                store.put_object(f"{directory}/{time.time_ns()}", BODY[:60_000])
+            return True
+
+    def is_node_named():
+        # Only a growing database makes the node apply entries with the disk.
+        return can_write_all_groups() and address in store.get_status()["slow_index_nodes"]
+
+    address = get_node_address(store.index_nodes[1])
+    with delay_system_calls(store.index_nodes[1], "pwrite64,fdatasync,fsync,ftruncate", 600_000):
+        for _ in range(10):
+            wait_until(is_node_named, "all groups accept writes, and the status names the node")
+
+
+def test_wrong_clock_of_one_index_node_aborts_no_upload_and_stops_no_garbage_collection(store):
+    if not shutil.which("faketime"):
+        pytest.skip("faketime is not installed")
+    library = subprocess.check_output(["faketime", "-f", "+0", "printenv", "LD_PRELOAD"], text=True).strip()
+    variables = {"LD_PRELOAD": library, "FAKETIME": "+2d", "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+    timeout_option, name = "--upload-timeout-seconds=5", {"Bucket": store.cloud.bucket, "Key": "upload"}
+    store.restart_nodes(store.index_nodes + store.nodes, timeout_option)
+    upload_id = store.clients[0].create_multipart_upload(**name)["UploadId"]
+
+    for node in store.index_nodes:
+        store.restart_nodes([node], timeout_option, variables=variables)
+        # The node takes its group back, and starts an epoch.
+        time.sleep(7)
+        store.restart_nodes([node], timeout_option)
+
+    store.clients[0].list_parts(**name, UploadId=upload_id)
+    store.put_object("key")
+    store.clients[0].delete_object(Bucket=store.cloud.bucket, Key="key")
+    # The restart drops the pending deletion, so only a sweep can free the block.
+    store.restart_nodes(store.nodes[:1], timeout_option)
+    wait_until(lambda: not any(map(list_block_paths, store.nodes)), "the block is freed")
 
 
 def open_stalled_upload(bucket, key, size):

@@ -38,7 +38,7 @@ pub struct StoreStatus {
     pub unreachable_store_nodes: Vec<String>,
     /// By address, according to their peers.
     pub impaired_store_nodes: BTreeMap<String, Impairment>,
-    /// Unreachable, or still catching up.
+    /// Unreachable, still catching up, or unable to reach a leader.
     pub unready_index_nodes: BTreeSet<String>,
     /// These leave their groups to other leaders.
     pub slow_index_nodes: BTreeSet<String>,
@@ -130,7 +130,7 @@ impl StoreAdmin {
         }
         for (node, replica) in replica_statuses.into_iter().flatten() {
             let address = &self.index.topology.get_addresses(Role::Index)[usize::from(node)];
-            if !replica.as_ref().is_some_and(|replica| replica.is_voting) {
+            if !replica.as_ref().is_some_and(|replica| replica.is_voting && replica.unreachable_leader.is_none()) {
                 status.unready_index_nodes.insert(address.clone());
             }
             if replica.as_ref().is_some_and(|replica| replica.is_slow) {

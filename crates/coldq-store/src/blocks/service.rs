@@ -50,7 +50,7 @@ pub enum BlockRequest {
         block: LocatedBlock,
         old_node: NodeIndex,
     },
-    /// Replies with a `bool`: whether the node's network is busy.
+    /// Replies with a `bool`: whether the node's network is busy. Both kinds of ping also return their payload.
     Ping,
     /// Succeeds if this node reaches `node` directly.
     RelayPing {
@@ -81,11 +81,14 @@ impl Service for BlockNode {
             BlockRequest::Write { id, mode } => reply.send(self.write_local_block(id, payload, mode).await),
             BlockRequest::Delete { ids } => reply.send(self.delete_local_blocks(ids).await),
             BlockRequest::Adopt { block, old_node } => reply.send(Box::pin(self.adopt_block(&block, old_node)).await),
-            BlockRequest::Ping => reply.send(Ok(self.health.is_network_busy())),
+            BlockRequest::Ping => reply.send_with_payload(Ok(self.health.is_network_busy()), payload),
             BlockRequest::RelayPing { node } => {
                 let is_reachable =
                     self.health.get_route(node) == Route::Direct && Box::pin(self.health.ping_node(node)).await;
-                reply.send(is_reachable.then_some(()).ok_or_else(|| self.create_relay_error(node)));
+                reply.send_with_payload(
+                    is_reachable.then_some(()).ok_or_else(|| self.create_relay_error(node)),
+                    payload,
+                );
             }
             BlockRequest::GetCounts => reply.send(Ok(self.counters.get_counts())),
             BlockRequest::DeleteIfUnreferenced { block, file_id } => {

@@ -22,7 +22,7 @@ use super::throughput::ThroughputMeter;
 use super::{HealthReport, get_report_interval};
 use crate::blocks::{BlockRequest, LatencyTracker};
 use crate::error::StoreResult;
-use crate::rpc::Peer;
+use crate::rpc::{PROBE_PADDING, Peer};
 use crate::topology::{NodeIndex, Role, Topology};
 
 const MONITORED_PEER_COUNT: usize = 8;
@@ -304,7 +304,8 @@ impl PeerHealth {
         call_timeout: Duration,
     ) -> Option<T> {
         let peer = self.monitored_peers.get(&node).or(self.peers.get(usize::from(node)))?;
-        timeout(call_timeout, peer.call(&request, 0)).await.ok()?.ok()
+        let call = peer.call_with_payload(&request, PROBE_PADDING.clone(), 0);
+        Some(timeout(call_timeout, call).await.ok()?.ok()?.0)
     }
 }
 

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -21,7 +22,7 @@ use super::protocol::{Charge, Command, IndexRequest, Operation, Query, StoredBod
 use super::raft_network::{RaftRequest, ReplicaStatus};
 use crate::error::{StoreError, StoreResult};
 use crate::object::Content;
-use crate::rpc::{CallError, Peer};
+use crate::rpc::{CallError, PROBE_PADDING, Peer};
 use crate::topology::{GroupIndex, NodeIndex, Role, Topology};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -32,6 +33,8 @@ const LATE_REPLY_THRESHOLD: Duration = Duration::from_millis(400);
 const UNREACHABLE_GROUP_THRESHOLD: Duration = Duration::from_secs(2);
 const ROUTE_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 const REPLICA_TIMEOUT: Duration = Duration::from_secs(3);
+/// Exceeds an Ethernet packet. All store nodes may send it to one leader at once, so it fills no jumbo frame.
+const ROUTE_PADDING_SIZE: usize = 2000;
 const PROBE_INTERVAL: Duration = Duration::from_millis(60);
 
 pub struct IndexClient {
@@ -246,7 +249,13 @@ impl IndexClient {
             sleep(delay).await;
         }
         loop {
-            let reply = timeout(REQUEST_TIMEOUT / 4, self.probe_peers[usize::from(node)].call(&request, 0)).await;
+            let probe_route = async {
+                let peer = &self.probe_peers[usize::from(node)];
+                peer.call::<()>(&request, 0).await?;
+                let echo = RaftRequest::Echo(PROBE_PADDING.slice(..ROUTE_PADDING_SIZE));
+                peer.call::<Bytes>(&IndexRequest::new(group, None, Operation::Raft(echo.into())), 0).await.map(drop)
+            };
+            let reply = timeout(REQUEST_TIMEOUT / 4, probe_route).await;
             probe_errors.lock().remove(&node);
             match reply {
                 Ok(Ok(())) => return route,

@@ -1,20 +1,18 @@
 //! A replica's background work: recovery, membership, leader placement, checkpoints, epochs and scrubs.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use coldq_profile::get_unix_ms;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, EmptyNode, RaftMetrics};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::protocol::Command;
+use super::epochs::EpochTimer;
 use super::raft_network::STATUS_TIMEOUT;
 use super::replica::Replica;
-use super::rows::ReadRows;
 use super::{RaftId, RaftTypes, get_node_index};
+use crate::data_directory::run_blocking;
 use crate::node::NodeArgs;
 use crate::scrub::{SCRUB_PASS_INTERVAL, ScrubRate};
 
@@ -22,21 +20,20 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 const LATE_SYNC_THRESHOLD: Duration = Duration::from_millis(150);
 const LEADER_TASK_TIMEOUT: Duration = Duration::from_secs(5);
-/// An incomplete multipart upload is aborted after this many upload timeouts: a day, by default.
-const MULTIPART_LIFETIME_IN_TIMEOUTS: u64 = 96;
 
 /// Runs until the replica's storage fails.
 pub async fn maintain_replica(replica: &Replica, args: &NodeArgs) -> anyhow::Result<()> {
     let lead_group = async {
         replica.recover_replica().await?;
-        let mut was_leader = false;
+        let (mut was_leader, mut epoch_timer) = (false, EpochTimer::new(args.upload_timeout_seconds));
         loop {
             sleep(MAINTENANCE_INTERVAL).await;
             if std::mem::replace(&mut was_leader, replica.raft.is_leader()) != was_leader {
                 tracing::info!(nodes = ?replica.nodes, is_leader = was_leader, "this node's role in a group changed");
             }
+            epoch_timer.observe_epoch(replica)?;
             if was_leader {
-                let result = timeout(LEADER_TASK_TIMEOUT, run_leader_tasks(replica, args.upload_timeout_seconds)).await;
+                let result = timeout(LEADER_TASK_TIMEOUT, run_leader_tasks(replica, &epoch_timer)).await;
                 if let Ok(Err(error)) = result {
                     tracing::info!("a task of the group leader failed and will be repeated: {error:#}");
                 }
@@ -45,6 +42,7 @@ pub async fn maintain_replica(replica: &Replica, args: &NodeArgs) -> anyhow::Res
     };
     tokio::select! {
         result = lead_group => result,
+        never = replica.monitor_leadership() => match never {},
         result = maintain_storage(replica) => result,
         result = scrub_periodically(replica, args.scrub_mib_per_second) => result,
     }
@@ -70,7 +68,10 @@ async fn maintain_storage(replica: &Replica) -> anyhow::Result<()> {
         let metrics = get_metrics(replica);
         metrics.running_state?;
         replica.rate_limiter.drop_idle_buckets();
-        replica.is_disk_full.store(replica.data_directory.check_free_space().is_err(), Ordering::Relaxed);
+        let directory = replica.data_directory.clone();
+        replica
+            .is_disk_full
+            .store(run_blocking(move || directory.check_free_space()).await.is_err(), Ordering::Relaxed);
         if replica.log.take_max_sync_duration() > LATE_SYNC_THRESHOLD {
             replica.network.slowness.lock().record_delay(None, Instant::now());
         }
@@ -87,14 +88,8 @@ async fn maintain_storage(replica: &Replica) -> anyhow::Result<()> {
     }
 }
 
-async fn run_leader_tasks(replica: &Replica, upload_timeout_seconds: u32) -> anyhow::Result<()> {
-    let current_epoch = u64::from(replica.state_machine.get_view().read_epochs()?.current);
-    let upload_timeout_ms = u64::from(upload_timeout_seconds) * 1000;
-    if current_epoch > 0 && get_unix_ms() >= (current_epoch + 1) * 1000 + upload_timeout_ms {
-        // The store nodes find the blocks of the aborted uploads when they next reconcile their inventories.
-        let command = Command::AdvanceEpoch { max_upload_age_ms: MULTIPART_LIFETIME_IN_TIMEOUTS * upload_timeout_ms };
-        replica.propose_command(Arc::new(command), None).await?;
-    }
+async fn run_leader_tasks(replica: &Replica, epoch_timer: &EpochTimer) -> anyhow::Result<()> {
+    epoch_timer.advance_epoch_if_due(replica).await?;
     replace_obsolete_members(replica).await?;
     transfer_to_preferred_leader(replica).await
 }
@@ -148,6 +143,7 @@ async fn find_better_leader(replica: &Replica) -> Option<RaftId> {
             && let Ok(status) = replica.network.fetch_status(node, STATUS_TIMEOUT).await
             && status.is_voting
             && !status.is_slow
+            && status.unreachable_leader.is_none()
             && is_caught_up(replica, status.raft_id).await
         {
             return Some(status.raft_id);

@@ -85,6 +85,8 @@ struct State {
     unwritten_bytes: usize,
     synced_position: Position,
     max_sync_duration: Duration,
+    /// Set while the writer thread uses the disk.
+    write_start_time: Option<Instant>,
 }
 
 struct PendingWrite {
@@ -202,6 +204,10 @@ impl RaftLog {
     /// Returns the duration of the longest write since the previous call.
     pub fn take_max_sync_duration(&self) -> Duration {
         std::mem::take(&mut self.state.lock().max_sync_duration)
+    }
+
+    pub fn get_write_start_time(&self) -> Option<Instant> {
+        self.state.lock().write_start_time
     }
 
     pub fn get_purged_log_id(&self) -> Option<LogId> {
@@ -412,7 +418,7 @@ fn write_records(
 ) {
     while let Ok(first_write) = receiver.recv() {
         let writes: Vec<PendingWrite> = std::iter::once(first_write).chain(receiver.try_iter()).collect();
-        let start_time = Instant::now();
+        let start_time = *state.lock().write_start_time.insert(Instant::now());
         let result = writes.chunk_by(|left, right| Arc::ptr_eq(&left.file, &right.file)).try_for_each(|writes| {
             writes.iter().try_for_each(|write| write.file.write_all_at(&write.bytes, write.offset))?;
             writes[0].file.sync_data()?;
@@ -441,6 +447,7 @@ fn write_records(
             let next_segment = Segment::open(directory, number).ok();
             state.lock().next_segment = next_segment;
         }
+        state.lock().write_start_time = None;
     }
 }
 

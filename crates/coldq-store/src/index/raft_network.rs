@@ -27,7 +27,7 @@ use super::{RaftId, RaftTypes, get_node_index};
 use crate::data_directory::run_blocking;
 use crate::error::{StoreError, StoreResult};
 use crate::health::SlownessTracker;
-use crate::rpc::Peer;
+use crate::rpc::{PROBE_PADDING, Peer};
 use crate::topology::{GroupIndex, NodeIndex, Role, Topology};
 
 pub const STATUS_TIMEOUT: Duration = Duration::from_millis(300);
@@ -48,6 +48,8 @@ pub enum RaftRequest {
     ForceMembership { term: u64, voters: BTreeSet<RaftId> },
     /// Replies with `()`. The replica stops waiting for its peers.
     SkipRecovery,
+    /// Replies with the same bytes.
+    Echo(Bytes),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -96,6 +98,10 @@ pub struct ReplicaStatus {
     pub has_discarded_files: bool,
     /// The replica should not lead, because of its network or its disk.
     pub is_slow: bool,
+    pub is_disk_stalled: bool,
+    /// The current leader, if the replica's pings to it fail.
+    pub unreachable_leader: Option<RaftId>,
+    pub time_ms: u64,
     /// Names the peers that the replica waits for.
     pub wait_description: Option<String>,
     pub last_log_id: Option<LogIdOf<RaftTypes>>,
@@ -113,6 +119,8 @@ pub struct RaftNetwork {
     pub obsolete_ids: Arc<Mutex<HashMap<NodeIndex, RaftId>>>,
     /// Concerns this node: if the replies of both peers are late, its own network is the likely cause.
     pub slowness: Arc<Mutex<SlownessTracker>>,
+    /// No Raft message is sent before this time.
+    pub resignation_end_time: Arc<Mutex<Instant>>,
 }
 
 impl RaftNetwork {
@@ -125,11 +133,18 @@ impl RaftNetwork {
             data_peers: create_peers(),
             obsolete_ids: Arc::default(),
             slowness,
+            resignation_end_time: Arc::new(Mutex::new(Instant::now())),
         }
     }
 
     pub async fn fetch_status(&self, node: NodeIndex, timeout: Duration) -> StoreResult<ReplicaStatus> {
         self.call_replica(&self.control_peers[usize::from(node)], RaftRequest::GetStatus, timeout).await
+    }
+
+    /// Exchanges full packets with `node`, on the connection that carries log entries.
+    pub async fn ping_replica(&self, node: NodeIndex) -> StoreResult<()> {
+        let request = RaftRequest::Echo(PROBE_PADDING.clone());
+        self.call_replica::<Bytes>(&self.data_peers[usize::from(node)], request, CONTROL_TIMEOUT).await.map(drop)
     }
 
     async fn call_replica<T: DeserializeOwned>(
@@ -161,6 +176,9 @@ pub struct ReplicaClient {
 impl ReplicaClient {
     async fn deliver_message<T: DeserializeOwned>(&self, message: RaftMessage) -> Result<T, Unreachable<RaftTypes>> {
         let network = &self.network;
+        if Instant::now() < *network.resignation_end_time.lock() {
+            return Err(Unreachable::new(&io::Error::other("this node has resigned as leader")));
+        }
         let (peers, timeout) = match &message {
             RaftMessage::Append(request) if !request.entries.is_empty() => (&network.data_peers, APPEND_TIMEOUT),
             RaftMessage::SnapshotChunk { .. } => (&network.data_peers, APPEND_TIMEOUT),
@@ -204,7 +222,17 @@ impl ReplicaClient {
             self.deliver_message::<()>(RaftMessage::SnapshotChunk { transfer_id, offset, rows }).await?;
             (offset, next_key) = (offset + size, end_key);
         }
-        self.deliver_message(RaftMessage::InstallSnapshot { transfer_id, vote, meta: snapshot.meta }).await
+        // TCP notices that a connection has broken only while it has something to send.
+        let ping_periodically = async {
+            loop {
+                tokio::time::sleep(CONTROL_TIMEOUT).await;
+                let _ = self.network.ping_replica(get_node_index(self.target)).await;
+            }
+        };
+        tokio::select! {
+            result = self.deliver_message(RaftMessage::InstallSnapshot { transfer_id, vote, meta: snapshot.meta }) => result,
+            never = ping_periodically => never,
+        }
     }
 }
 
@@ -266,5 +294,64 @@ impl RaftNetworkV2<RaftTypes> for ReplicaClient {
             result = self.send_snapshot(vote, snapshot) => Ok(result?),
             closed = cancel => Err(closed.into()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use coldq_profile::ClusterSecret;
+    use openraft::{RaftSnapshotBuilder, Vote};
+    use tokio::net::TcpListener;
+    use tokio::sync::Notify;
+
+    use super::*;
+    use crate::index::damage::DamageSignal;
+    use crate::index::state_machine::StateMachine;
+    use crate::rpc::{Reply, Server, Service};
+
+    /// Accepts a snapshot and never answers its installation. It then closes the connection at the next request, as
+    /// the host of a forgotten connection does.
+    #[derive(Default)]
+    struct ForgetfulFollower {
+        reset_signal: Notify,
+    }
+
+    impl Service for ForgetfulFollower {
+        type Request = IndexRequest;
+
+        async fn handle_request(self: Arc<Self>, request: IndexRequest, _: Bytes, reply: Reply) {
+            let Operation::Raft(request) = request.operation else { panic!("the request is not a Raft request") };
+            match *request {
+                RaftRequest::Deliver { message: RaftMessage::SnapshotChunk { .. }, .. } => reply.send(Ok(())),
+                RaftRequest::Deliver { message: RaftMessage::InstallSnapshot { .. }, .. } => {}
+                _ => self.reset_signal.notify_one(),
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn snapshot_fails_when_its_connection_breaks_silently() -> anyhow::Result<()> {
+        let (listener, secret) = (TcpListener::bind("127.0.0.1:0").await?, ClusterSecret::from_text("secret"));
+        let addresses = [listener.local_addr()?.to_string()];
+        let (topology, follower) =
+            (Topology::new(&addresses, &addresses, &secret), Arc::new(ForgetfulFollower::default()));
+        let server = Server::new(follower.clone(), topology.get_identity(Role::Index, 0), secret);
+        tokio::spawn(async move {
+            let (stream, _) = listener.accept().await.unwrap();
+            tokio::select! {
+                () = server.serve_connection(stream) => {}
+                () = follower.reset_signal.notified() => {}
+            }
+        });
+        let directory = tempfile::tempdir()?;
+        let snapshot =
+            StateMachine::open(&directory.path().join("state"), &DamageSignal::default())?.build_snapshot().await?;
+        let client = ReplicaClient { network: RaftNetwork::new(&topology, 0), target: 0 };
+
+        let result =
+            tokio::time::timeout(SNAPSHOT_TIMEOUT / 10, client.send_snapshot(Vote::new(1, 0), snapshot)).await?;
+
+        assert!(result.is_err());
+        Ok(())
     }
 }

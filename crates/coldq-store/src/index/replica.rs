@@ -63,6 +63,8 @@ pub struct Replica {
     bucket_fences: BucketFences,
     pub data_directory: Arc<DataDirectory>,
     pub is_disk_full: AtomicBool,
+    /// The current leader, if this replica's pings to it fail.
+    pub unreachable_leader: Mutex<Option<RaftId>>,
     directory: PathBuf,
     pub has_discarded_files: bool,
     /// The ID and the file of the snapshot that is being received.
@@ -99,6 +101,7 @@ impl Replica {
             proposal_gate: tokio::sync::RwLock::default(),
             data_directory: context.directory.clone(),
             is_disk_full: AtomicBool::new(context.directory.check_free_space().is_err()),
+            unreachable_leader: Mutex::default(),
             directory,
             snapshot_transfer: Mutex::new(None),
             inject_stale_reads: context.args.inject_stale_reads,
@@ -154,11 +157,15 @@ impl Replica {
         let is_voting = matches!(&membership.get_joint_config()[..], [voters] if voters.contains(&raft_id))
             && matches!(*self.recovery.borrow(), Recovery::Complete);
         let is_learner = !membership.voter_ids().any(|id| id == raft_id);
+        let is_disk_stalled = self.is_disk_stalled();
         ReplicaStatus {
             raft_id,
             is_voting,
             is_learner,
-            is_slow: self.is_slow(),
+            is_slow: is_disk_stalled || self.is_slow(),
+            is_disk_stalled,
+            unreachable_leader: *self.unreachable_leader.lock(),
+            time_ms: get_unix_ms(),
             has_discarded_files: self.has_discarded_files,
             wait_description: self.describe_wait(),
             last_log_id: self.log.get_last_log_id(),
@@ -173,6 +180,7 @@ impl Replica {
             RaftRequest::ForceMembership { term, voters } => {
                 send_raft_result(reply, self.force_membership(term, voters).await);
             }
+            RaftRequest::Echo(padding) => reply.send(Ok(padding)),
             RaftRequest::SkipRecovery => {
                 self.recovery.send_replace(Recovery::Complete);
                 reply.send(Ok(()));

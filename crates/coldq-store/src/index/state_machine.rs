@@ -8,6 +8,7 @@ use std::io::{self, BufRead, BufReader, Read};
 use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Instant;
 
 use coldq_profile::sync_parent_directory;
 use futures::{Stream, TryStreamExt};
@@ -49,6 +50,7 @@ struct Shared {
     last_applied_id: Mutex<Option<LogIdOf<RaftTypes>>>,
     /// Locked from the start of a transaction until its view is published, so that views never go back in time.
     database: Mutex<Database>,
+    transaction_start_time: Mutex<Option<Instant>>,
     file: VerifiedFile,
 }
 
@@ -64,11 +66,17 @@ impl StateMachine {
         let ((last_applied_id, _), view) = run_transaction(&database, true, |rows| read_applied_state(rows))?;
         sync_parent_directory(path)?;
         let (view, last_applied_id) = (RwLock::new(view), Mutex::new(last_applied_id));
-        Ok(Self(Arc::new(Shared { view, last_applied_id, database: Mutex::new(database), file })))
+        let (database, transaction_start_time) = (Mutex::new(database), Mutex::default());
+        Ok(Self(Arc::new(Shared { view, last_applied_id, database, transaction_start_time, file })))
     }
 
     pub fn get_last_applied_id(&self) -> Option<LogIdOf<RaftTypes>> {
         *self.0.last_applied_id.lock()
+    }
+
+    /// Returns `None` unless a transaction is running.
+    pub fn get_transaction_start_time(&self) -> Option<Instant> {
+        *self.0.transaction_start_time.lock()
     }
 
     pub async fn scrub_file(&self, rate: &ScrubRate) -> io::Result<()> {
@@ -94,7 +102,9 @@ impl StateMachine {
         let shared = self.0.clone();
         run_blocking(move || {
             let database = shared.database.lock();
+            *shared.transaction_start_time.lock() = Some(Instant::now());
             let (output, view) = run_transaction(&database, is_durable, update).map_err(io::Error::other)?;
+            *shared.transaction_start_time.lock() = None;
             *shared.last_applied_id.lock() = read_applied_state(&*view)?.0;
             let _old_view = std::mem::replace(&mut *shared.view.write(), view.clone());
             Ok((output, view))

@@ -8,6 +8,10 @@ mod frame;
 mod handshake;
 mod server;
 
+use bytes::Bytes;
 pub use client::{CallError, Peer};
 pub use handshake::{Identity, PROTOCOL_MAGIC};
 pub use server::{Reply, Server, Service};
+
+/// Makes a probe fill a packet of any usual MTU, so that it fails on a link that passes only small packets.
+pub static PROBE_PADDING: Bytes = Bytes::from_static(&[0; 9000]);

@@ -6,5 +6,6 @@ mod format_upgrade;
 mod index_recovery;
 mod limits;
 mod linearizability;
+mod one_way_failures;
 mod partial_failures;
 mod support;

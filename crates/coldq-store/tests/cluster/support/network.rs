@@ -11,8 +11,17 @@ use tokio::task::JoinSet;
 
 use super::Node;
 
-/// Returns the delay of the bytes from a sender to a receiver, or `None` if they cannot pass.
-type LinkRule = Box<dyn Fn(Node, Node) -> Option<Duration> + Send + Sync>;
+/// The bytes of one read.
+pub struct Segment {
+    pub sender: Node,
+    pub receiver: Node,
+    /// The end that accepted the connection.
+    pub server: Node,
+    pub size: usize,
+}
+
+/// Returns the delay of a segment, or `None` if it cannot pass.
+type LinkRule = Box<dyn Fn(&Segment) -> Option<Duration> + Send + Sync>;
 
 #[derive(Default)]
 pub struct Network {
@@ -25,7 +34,7 @@ impl Network {
     pub async fn add_link(&mut self, source: Node, target: Node, target_address: &str) -> io::Result<String> {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
         let address = listener.local_addr()?.to_string();
-        let link = Link { ends: [source, target], rule: self.rule.subscribe() };
+        let link = Link { ends: [source, target], server: target, rule: self.rule.subscribe() };
         let target_address = target_address.to_owned();
         self.proxies.spawn(async move {
             loop {
@@ -38,7 +47,12 @@ impl Network {
 
     /// Replaces the conditions. Bytes that cannot pass are delivered when they can, as TCP would retransmit them.
     pub fn delay_links(&self, get_delay: impl Fn(Node, Node) -> Option<Duration> + Send + Sync + 'static) {
-        self.rule.send_replace(Some(Box::new(get_delay)));
+        self.rule.send_replace(Some(Box::new(move |segment| get_delay(segment.sender, segment.receiver))));
+    }
+
+    /// Replaces the conditions. A blocked segment also holds back the later ones of its connection.
+    pub fn block_segments(&self, is_blocked: impl Fn(&Segment) -> bool + Send + Sync + 'static) {
+        self.rule.send_replace(Some(Box::new(move |segment| (!is_blocked(segment)).then_some(Duration::ZERO))));
     }
 
     pub fn cut_links(&self, is_cut: impl Fn(Node, Node) -> bool + Send + Sync + 'static) {
@@ -55,6 +69,7 @@ impl Network {
 #[derive(Clone)]
 struct Link {
     ends: [Node; 2],
+    server: Node,
     rule: watch::Receiver<Option<LinkRule>>,
 }
 
@@ -75,9 +90,11 @@ impl Link {
         let mut buffer = vec![0; 64 << 10];
         loop {
             let byte_count = reader.read(&mut buffer).await?;
+            let segment =
+                Segment { sender: self.ends[0], receiver: self.ends[1], server: self.server, size: byte_count };
             let mut delay = None;
             let is_open = |rule: &Option<LinkRule>| {
-                delay = rule.as_ref().map_or(Some(Duration::ZERO), |get_delay| get_delay(self.ends[0], self.ends[1]));
+                delay = rule.as_ref().map_or(Some(Duration::ZERO), |get_delay| get_delay(&segment));
                 delay.is_some()
             };
             self.rule.wait_for(is_open).await.map(drop).map_err(io::Error::other)?;

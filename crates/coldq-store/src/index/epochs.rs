@@ -1,0 +1,71 @@
+//! Decides when a leader starts a new epoch, so that one wrong clock neither hastens nor stops garbage collection.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use coldq_profile::get_unix_ms;
+use futures::future::join_all;
+use tokio::time::Instant;
+
+use super::get_node_index;
+use super::protocol::Command;
+use super::raft_network::STATUS_TIMEOUT;
+use super::replica::Replica;
+use super::rows::ReadRows;
+
+/// An incomplete multipart upload is aborted after this many upload timeouts: a day, by default.
+const MULTIPART_LIFETIME_IN_TIMEOUTS: u64 = 96;
+
+pub struct EpochTimer {
+    upload_timeout: Duration,
+    epoch: u32,
+    /// When this replica first saw `epoch`. Its number may lie in the future, if a wrong clock chose it.
+    observation_time: Instant,
+}
+
+impl EpochTimer {
+    pub fn new(upload_timeout_seconds: u32) -> Self {
+        let upload_timeout = Duration::from_secs(upload_timeout_seconds.into());
+        Self { upload_timeout, epoch: 0, observation_time: Instant::now() }
+    }
+
+    /// Followers call this too, so that a change of the leader does not restart the timer.
+    pub fn observe_epoch(&mut self, replica: &Replica) -> anyhow::Result<()> {
+        let epoch = replica.state_machine.get_view().read_epochs()?.current;
+        if std::mem::replace(&mut self.epoch, epoch) != epoch {
+            self.observation_time = Instant::now();
+        }
+        Ok(())
+    }
+
+    pub async fn advance_epoch_if_due(&self, replica: &Replica) -> anyhow::Result<()> {
+        let upload_timeout_ms = self.upload_timeout.as_millis() as u64;
+        let is_due = |time_ms: u64| {
+            time_ms >= (u64::from(self.epoch) + 1) * 1000 + upload_timeout_ms
+                || self.observation_time.elapsed() > self.upload_timeout + Duration::from_secs(1)
+        };
+        if self.epoch == 0 || !is_due(get_unix_ms()) {
+            return Ok(());
+        }
+        let quorum_time_ms = fetch_quorum_time_ms(replica).await?;
+        if is_due(quorum_time_ms) {
+            // The command measures ages by this node's clock.
+            let clock_error_ms = get_unix_ms().saturating_sub(quorum_time_ms);
+            let max_upload_age_ms = MULTIPART_LIFETIME_IN_TIMEOUTS * upload_timeout_ms + clock_error_ms;
+            // The store nodes find the blocks of the aborted uploads when they next reconcile their inventories.
+            replica.propose_command(Arc::new(Command::AdvanceEpoch { max_upload_age_ms }), None).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Returns the latest Unix time that the clocks of a quorum have reached.
+async fn fetch_quorum_time_ms(replica: &Replica) -> anyhow::Result<u64> {
+    let peers = replica.nodes.iter().filter(|&&node| node != get_node_index(*replica.raft.node_id()));
+    let statuses = join_all(peers.map(|&node| replica.network.fetch_status(node, STATUS_TIMEOUT))).await;
+    let mut times_ms: Vec<u64> =
+        statuses.iter().flatten().map(|status| status.time_ms).chain([get_unix_ms()]).collect();
+    times_ms.sort_unstable();
+    times_ms.into_iter().nth_back(replica.nodes.len() / 2).context("too few replicas have reported their time")
+}
