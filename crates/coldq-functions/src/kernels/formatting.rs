@@ -113,16 +113,20 @@ fn format_finite_values(array: &ArrayRef, zone: &Zone) -> Result<StringViewArray
     }
 }
 
-/// Formats the elements of a list or struct, quoting those that could be mistaken for its syntax.
+/// Quotes an element of a list or struct if it could be mistaken for NULL or for their syntax.
+pub fn quote_nested_text(text: &str) -> String {
+    let is_ambiguous = text.is_empty() || text.trim() != text || text.eq_ignore_ascii_case("null");
+    if is_ambiguous || text.contains(|character| "\"'(),:=[]{}".contains(character)) {
+        return format!("'{}'", text.replace('\\', "\\\\").replace('\'', "\\'"));
+    }
+    text.to_owned()
+}
+
+/// Formats the elements of a list or struct.
 fn format_nested_values(array: &ArrayRef, zone: &Zone) -> Result<Vec<String>> {
-    let needs_quotes = |text: &str| {
-        let is_ambiguous = text.is_empty() || text.trim() != text || text.eq_ignore_ascii_case("null");
-        !array.data_type().is_nested()
-            && (is_ambiguous || text.contains(|character| "\"'(),:=[]{}".contains(character)))
-    };
     let format_element = |text: Option<&str>| match text {
         None => "NULL".to_owned(),
-        Some(text) if needs_quotes(text) => format!("'{}'", text.replace('\\', "\\\\").replace('\'', "\\'")),
+        Some(text) if !array.data_type().is_nested() => quote_nested_text(text),
         Some(text) => text.to_owned(),
     };
     Ok(format_array(array, zone)?.iter().map(format_element).collect())

@@ -50,6 +50,7 @@ use itertools::Itertools;
 
 use crate::canonicalize_nan;
 pub use arguments::{Arguments, relabel_array};
+pub use formatting::quote_nested_text;
 pub use math::UNARY_FUNCTIONS;
 pub(crate) use timestamp::add_calendar_interval;
 

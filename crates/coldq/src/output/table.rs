@@ -11,7 +11,7 @@ use console::{Alignment, measure_text_width, pad_str};
 use futures::TryStreamExt;
 use itertools::Itertools;
 
-use super::text_types::convert_for_text;
+use super::text_types::{NestedStrings, convert_for_text};
 use super::{BatchStream, Sink};
 
 const MEASURED_ROW_COUNT: usize = 1000;
@@ -45,7 +45,7 @@ pub async fn write_table(
             let Some(batch) = batches.try_next().await? else { break };
             let batch = batch.slice(0, batch.num_rows().min(remaining_row_count));
             remaining_row_count -= batch.num_rows();
-            rows.extend(format_cells(&convert_for_text(&batch)?)?);
+            rows.extend(format_cells(&convert_for_text(&batch, NestedStrings::Quoted)?)?);
         }
         anyhow::Ok(rows)
     };

@@ -11,7 +11,7 @@ use arrow::util::display::{ArrayFormatter, FormatOptions};
 use coldq_encoding::{convert_batch, get_portable_schema};
 use futures::{Stream, TryStreamExt};
 
-use super::text_types::convert_for_text;
+use super::text_types::{NestedStrings, convert_for_text};
 use super::values::{ValueWriter, create_value_writer};
 use super::{BatchStream, Sink};
 
@@ -20,10 +20,11 @@ const TYPICAL_FIELD_BYTES: usize = 16;
 
 fn format_batches(
     batches: BatchStream,
+    strings: NestedStrings,
     format_batch: impl Fn(&RecordBatch) -> Result<Vec<u8>> + Copy + Send + 'static,
 ) -> impl Stream<Item = Result<Vec<u8>>> + Unpin {
     let start_formatting = move |batch| {
-        let task = tokio::task::spawn_blocking(move || format_batch(&convert_for_text(&batch)?));
+        let task = tokio::task::spawn_blocking(move || format_batch(&convert_for_text(&batch, strings)?));
         async { task.await? }
     };
     Box::pin(batches.map_ok(start_formatting).try_buffered(MAX_FORMATTING_BATCH_COUNT))
@@ -47,7 +48,8 @@ pub async fn write_delimited(schema: &Schema, batches: BatchStream, delimiter: u
     header.pop();
     header.push(b'\n');
     sink.write_all(&header)?;
-    write_chunks(format_batches(batches, move |batch| format_delimited(batch, delimiter)), sink).await
+    write_chunks(format_batches(batches, NestedStrings::Quoted, move |batch| format_delimited(batch, delimiter)), sink)
+        .await
 }
 
 fn append_field(text: &str, delimiter: u8, output: &mut Vec<u8>) {
@@ -95,12 +97,12 @@ fn format_delimited(batch: &RecordBatch, delimiter: u8) -> Result<Vec<u8>> {
 }
 
 pub async fn write_json_lines(batches: BatchStream, sink: Sink<'_>) -> Result<()> {
-    write_chunks(format_batches(batches, format_json_lines), sink).await
+    write_chunks(format_batches(batches, NestedStrings::Unchanged, format_json_lines), sink).await
 }
 
 pub async fn write_json_array(batches: BatchStream, sink: Sink<'_>) -> Result<()> {
     let mut separator: &[u8] = b"\n";
-    let mut chunks = format_batches(batches, format_json_lines);
+    let mut chunks = format_batches(batches, NestedStrings::Unchanged, format_json_lines);
     sink.write_all(b"[")?;
     while let Some(chunk) = chunks.try_next().await? {
         for object in std::str::from_utf8(&chunk)?.split_terminator('\n') {

@@ -7,15 +7,26 @@ use arrow::array::{Array, ArrayRef, AsArray, MapArray, RecordBatch, StringArray,
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, FieldRef, Int64Type, TimeUnit};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
+use coldq_functions::kernels::quote_nested_text;
 use itertools::Itertools;
 
 /// Arrow formats about 262,000 years on each side of 1970.
 const MAX_FORMATTED_DAY_COUNT: u64 = 90_000_000;
 
+/// How a text format shows the strings inside a list, a struct or a map.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum NestedStrings {
+    /// Those that look like NULL or contain syntax are quoted, as in a cast to `VARCHAR`.
+    Quoted,
+    /// The format delimits strings itself.
+    Unchanged,
+}
+
 /// Infinite dates and timestamps become `infinity` and `-infinity`, and the keys of maps become strings.
-pub fn convert_for_text(batch: &RecordBatch) -> Result<RecordBatch> {
+pub fn convert_for_text(batch: &RecordBatch, strings: NestedStrings) -> Result<RecordBatch> {
     let columns = std::iter::zip(batch.schema_ref().fields(), batch.columns()).map(|(field, column)| {
-        let column = convert_array(column).with_context(|| format!("cannot format column `{}`", field.name()))?;
+        let column =
+            convert_array(column, strings).with_context(|| format!("cannot format column `{}`", field.name()))?;
         anyhow::Ok((field.name(), column))
     });
     Ok(RecordBatch::try_from_iter(columns.collect::<Result<Vec<_>>>()?)?)
@@ -30,8 +41,22 @@ fn replace_children(array: &StructArray, children: Vec<ArrayRef>) -> Result<Stru
     Ok(StructArray::try_new_with_length(fields, children, array.nulls().cloned(), array.len())?)
 }
 
-fn convert_array(array: &ArrayRef) -> Result<ArrayRef> {
+fn convert_child(array: &ArrayRef, strings: NestedStrings) -> Result<ArrayRef> {
+    if strings == NestedStrings::Unchanged || !array.data_type().is_string() {
+        return convert_array(array, strings);
+    }
+    let texts = cast(array, &DataType::Utf8View)?;
+    Ok(Arc::new(texts.as_string_view().iter().map(|text| text.map(quote_nested_text)).collect::<StringArray>()))
+}
+
+fn convert_array(array: &ArrayRef, strings: NestedStrings) -> Result<ArrayRef> {
+    let convert_child = |child: &ArrayRef| convert_child(child, strings);
     match array.data_type() {
+        DataType::Time64(unit) => {
+            let units_per_second = if *unit == TimeUnit::Microsecond { 1_000_000 } else { 1_000_000_000 };
+            let end_of_day = 86_400 * units_per_second;
+            convert_special_times(array, end_of_day as u64 - 1, &[(end_of_day, "24:00:00")])
+        }
         DataType::Date32 => convert_times(array, i32::MAX.into(), MAX_FORMATTED_DAY_COUNT),
         DataType::Timestamp(unit, _) => {
             let max_seconds = MAX_FORMATTED_DAY_COUNT * 86_400;
@@ -44,17 +69,17 @@ fn convert_array(array: &ArrayRef) -> Result<ArrayRef> {
             convert_times(array, i64::MAX, max_magnitude)
         }
         DataType::Struct(_) => {
-            let children = array.as_struct().columns().iter().map(convert_array).try_collect()?;
+            let children = array.as_struct().columns().iter().map(convert_child).try_collect()?;
             Ok(Arc::new(replace_children(array.as_struct(), children)?))
         }
         DataType::List(field) => {
-            let values = convert_array(array.as_list::<i32>().values())?;
+            let values = convert_child(array.as_list::<i32>().values())?;
             let builder = array.to_data().into_builder().data_type(DataType::List(replace_type(field, &values)));
             Ok(make_array(builder.child_data(vec![values.to_data()]).build()?))
         }
         DataType::Map(field, _) => {
             let map = array.as_map();
-            let children = vec![cast(&convert_array(map.keys())?, &DataType::Utf8)?, convert_array(map.values())?];
+            let children = vec![cast(&convert_child(map.keys())?, &DataType::Utf8)?, convert_child(map.values())?];
             let entries = replace_children(map.entries(), children)?;
             let field = replace_type(field, &entries);
             Ok(Arc::new(MapArray::try_new(field, map.offsets().clone(), entries, map.nulls().cloned(), false)?))
@@ -63,18 +88,21 @@ fn convert_array(array: &ArrayRef) -> Result<ArrayRef> {
     }
 }
 
-/// Returns `array` itself unless a stored value exceeds `max_magnitude`.
 fn convert_times(array: &ArrayRef, infinity: i64, max_magnitude: u64) -> Result<ArrayRef> {
+    convert_special_times(array, max_magnitude, &[(infinity, "infinity"), (-infinity, "-infinity")])
+}
+
+/// Returns `array` itself unless a stored value exceeds `max_magnitude`. `special_texts` has the texts of such values.
+fn convert_special_times(array: &ArrayRef, max_magnitude: u64, special_texts: &[(i64, &str)]) -> Result<ArrayRef> {
     let values = cast(array, &DataType::Int64)?;
     let values = values.as_primitive::<Int64Type>();
     if values.values().iter().map(|value| value.unsigned_abs()).max() <= Some(max_magnitude) {
         return Ok(array.clone());
     }
     let formatter = ArrayFormatter::try_new(array, &FormatOptions::new().with_display_error(false))?;
-    let format_value = |index: usize, value: i64| match value {
-        _ if value == infinity => Ok("infinity".to_owned()),
-        _ if value == -infinity => Ok("-infinity".to_owned()),
-        _ => formatter.value(index).try_to_string(),
+    let format_value = |index: usize, value: i64| match special_texts.iter().find(|(special, _)| *special == value) {
+        Some((_, text)) => Ok((*text).to_owned()),
+        None => formatter.value(index).try_to_string(),
     };
     let texts =
         values.iter().enumerate().map(|(index, value)| value.map(|value| format_value(index, value)).transpose());
