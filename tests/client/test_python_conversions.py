@@ -93,6 +93,24 @@ def test_frame_with_one_column_binds_its_values(connection, create_frame):
     assert connection.sql("SELECT 'A' IN ?", [create_frame({"symbol": ["A", "B"]})]).to_rows() == [(True,)]
 
 
+def test_missing_value_of_series_parameter_is_null(connection):
+    result = connection.sql("SELECT max(size) FROM unnest(?) t(size)", [pandas.Series([1, None, 3])])
+    assert result.to_rows() == [(3,)]
+
+
+def test_categories_in_order_of_their_values_are_accepted(connection):
+    frame = pandas.DataFrame({"bounds": pandas.cut(range(6), 3), "label": pandas.cut(range(6), 2, labels=["a", "b"])})
+    result = connection.sql("SELECT count(DISTINCT bounds), max(label) FROM t", tables={"t": frame})
+    assert result.to_rows() == [(3, "b")]
+
+
+def test_interval_in_row_is_timedelta_unless_it_has_months(connection):
+    frame = polars.read_database("SELECT INTERVAL '1 day 1 second' AS delay", connection)
+    assert frame.rows() == [(timedelta(days=1, seconds=1),)]
+    rows = connection.sql("SELECT INTERVAL 1 MONTH, ?", [pandas.Timedelta(-1)]).to_rows()
+    assert rows == [((1, 0, 0), pandas.Timedelta(-1))]
+
+
 def test_index_labels_become_column(connection):
     def read_columns(table):
         return connection.sql("FROM t", tables={"t": table}).to_arrow().to_pydict()
@@ -113,6 +131,9 @@ def test_index_labels_become_column(connection):
         {"params": pandas.DataFrame({"a": [1]})},
         {"tables": {"t": {"month": pandas.Series(pandas.period_range("2026-01", periods=2, freq="M"))}}},
         {"tables": {"t": {"symbol": "ABC"}}},
+        {"tables": {"t": pandas.DataFrame({"bucket": pandas.qcut(range(6), 3, labels=["low", "medium", "high"])})}},
+        {"tables": {"t": polars.Series(["low"], dtype=polars.Enum(["low", "high"]))}},
+        {"tables": {"t": polars.Series([object()], dtype=polars.Object)}},
         {"tables": {"t": {"a": pandas.Series([1, 2]), "b": pandas.Series([1, 2], index=[1, 0])}}},
     ],
 )
@@ -209,6 +230,18 @@ def test_sqlalchemy_operators_give_values_of_python(engine):
         row = connection.execute(sqlalchemy.select(*(expression for expression, _ in cases))).one()
     assert list(row) == [expected for _, expected in cases]
     assert int(pandas.read_sql("ticks", engine).order_id[0]) == 2**64 - 1
+
+
+@pytest.mark.parametrize("zone", [None, "UTC"])
+def test_to_sql_does_not_append_timestamps_without_their_nanoseconds(coldq, engine, zone):
+    frame = pandas.DataFrame({"ts": [TIMESTAMP.tz_convert(zone)]})
+    engine.raw_connection().sql("CREATE TABLE fills AS FROM frame", tables={"frame": frame})
+    with pytest.raises(coldq.ProgrammingError, match="microseconds"):
+        frame.to_sql("fills", engine, if_exists="append", index=False)
+    with engine.connect() as connection:
+        table = sqlalchemy.Table("fills", sqlalchemy.MetaData(), autoload_with=connection)
+        connection.execute(table.insert(), {"ts": frame["ts"][0]})
+        assert connection.scalars(sqlalchemy.select(table.c.ts)).all() == [frame["ts"][0]] * 2
 
 
 def test_failed_to_sql_keeps_table(engine):

@@ -1,7 +1,7 @@
 """Converts results to Python values and data frames without losing precision."""
 
 from contextlib import suppress
-from datetime import UTC, date, datetime
+from datetime import UTC, date, datetime, timedelta
 from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
@@ -87,13 +87,25 @@ def convert_decimals(table: pa.Table, decimals_as_floats: bool) -> pa.Table:
     return table
 
 
+def convert_interval(interval: pa.MonthDayNano | None) -> timedelta | pa.MonthDayNano | None:
+    """Like a timestamp, a duration with nanoseconds needs pandas."""
+    if interval is None or interval.months:
+        return interval
+    microseconds, nanoseconds = divmod(interval.nanoseconds, 1000)
+    if nanoseconds:
+        return pa.scalar(interval.days * NANOSECONDS_PER_DAY + interval.nanoseconds, pa.duration("ns")).as_py()
+    return timedelta(days=interval.days, microseconds=microseconds)
+
+
 def convert_to_rows(table: pa.Table | pa.RecordBatch) -> list[tuple[Any, ...]]:
-    """A `HUGEINT`, such as a sum of integers, becomes `int`."""
+    """A `HUGEINT`, such as a sum of integers, becomes `int`, and an interval without months `timedelta`."""
 
     def convert_column(column: pa.ChunkedArray | pa.Array) -> list[Any]:
         values: list[Any] = column.to_pylist()
         if column.type == HUGEINT_TYPE:
             return [None if value is None else int(value) for value in values]
+        if column.type == pa.month_day_nano_interval():
+            return [convert_interval(value) for value in values]
         return values
 
     check_times(table, NANOSECONDS_BY_UNIT["us"])

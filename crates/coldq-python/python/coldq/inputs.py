@@ -25,6 +25,15 @@ def is_instance(value: Any, class_name: str, module_names: Iterable[str] = ("pan
     return any(isinstance(value, getattr(sys.modules.get(name), class_name, ())) for name in module_names)
 
 
+def is_pandas_column(value: Any) -> bool:
+    return hasattr(value, "dtype") and any(is_instance(value, name, ["pandas"]) for name in ("Series", "Index"))
+
+
+def replace_nan(values: list[Any]) -> list[Any]:
+    """pandas stores a missing value as NaN."""
+    return [None if isinstance(value, float) and isnan(value) else value for value in values]
+
+
 def convert_parameter(name: str, value: Any) -> pa.Table:
     """Returns a table whose only cell holds `value`."""
     try:
@@ -79,6 +88,8 @@ def unwrap_value(value: Any) -> Any:
         if len(value.columns) != 1:
             raise TypeError(f"the frame has {len(value.columns)} columns; pass one column, or use `tables`")
         return unwrap_value(value[value.columns[0]])
+    if is_pandas_column(value):
+        return replace_nan(value.tolist())
     if hasattr(value, "to_arrow") and hasattr(value, "dtype"):
         # Iterating over a Polars series would drop nanoseconds.
         value = value.to_arrow()
@@ -124,17 +135,42 @@ def split_days(durations: pa.Array) -> pa.Array:
 def convert_table(name: str, table: Any) -> pa.Table:
     """Accepts a pandas or Polars frame or series, an Arrow table or stream, a dict of columns, or a list of dicts."""
     try:
-        if is_instance(table, "LazyFrame", ["polars"]):
-            table = table.collect()
-        if is_instance(table, "Series"):
-            table = table.to_frame()
-        if is_instance(table, "DataFrame", ["pandas"]):
-            return convert_pandas_frame(table)
-        if isinstance(table, list) and all(isinstance(row, Mapping) for row in table):
-            table = transpose_rows(table)
-        return convert_columns(table) if isinstance(table, Mapping) else pa.table(table)
+        arrow_table = convert_frame(table)
+        for field, column in zip(arrow_table.schema, arrow_table.columns, strict=True):
+            check_category_order(field, column)
+        return arrow_table
     except CONVERSION_ERRORS as error:
         raise TypeError(f"cannot use {name!r} of type {type(table).__name__} as a table: {error}") from error
+
+
+def convert_frame(table: Any) -> pa.Table:
+    if is_instance(table, "LazyFrame", ["polars"]):
+        table = table.collect()
+    if is_instance(table, "Series"):
+        table = table.to_frame()
+    if is_instance(table, "DataFrame", ["pandas"]):
+        return convert_pandas_frame(table)
+    if is_instance(table, "DataFrame", ["polars"]):
+        for name, dtype in table.schema.items():
+            check_has_arrow_values(name, dtype)
+    if isinstance(table, list) and all(isinstance(row, Mapping) for row in table):
+        table = transpose_rows(table)
+    return convert_columns(table) if isinstance(table, Mapping) else pa.table(table)
+
+
+def check_category_order(field: pa.Field, column: pa.ChunkedArray) -> None:
+    """The engine has no `ENUM`. It would compare ordered categories, such as low, medium and high, by their text."""
+    if not (pa.types.is_dictionary(field.type) and field.type.ordered):
+        return
+    for chunk in column.chunks:
+        # The intervals of `pandas.cut` are structs of their bounds.
+        categories = getattr(chunk.dictionary, "storage", chunk.dictionary).to_pylist()
+        keys = [tuple(category.values()) if isinstance(category, dict) else category for category in categories]
+        if keys != sorted(keys):
+            raise TypeError(
+                f"column {field.name!r} has ordered categories that SQL would order by value; pass their codes to keep "
+                "the order, or cast the column to strings"
+            )
 
 
 def copy_table(table: pa.Table) -> pa.Table:
@@ -167,17 +203,19 @@ def convert_column(name: Any, column: Any) -> pa.Array | pa.ChunkedArray:
     if isinstance(column, pa.Array | pa.ChunkedArray):
         return column
     if is_instance(column, "Series", ["polars"]):
+        check_has_arrow_values(name, column.dtype)
         return column.to_arrow()
     dtype = getattr(column, "dtype", None)
-    check_is_not_period(name, dtype)
+    check_has_arrow_values(name, dtype)
     if dtype is not None and str(dtype) != "object":
         return pa.array(column)
-    is_from_pandas = any(is_instance(column, class_name, ["pandas"]) for class_name in ("Series", "Index"))
-    return convert_objects(column.tolist() if hasattr(column, "tolist") else list(column), is_from_pandas)
+    return convert_objects(column.tolist() if hasattr(column, "tolist") else list(column), is_pandas_column(column))
 
 
-def check_is_not_period(name: Any, dtype: Any) -> None:
-    """Arrow stores a period as its ordinal number."""
+def check_has_arrow_values(name: Any, dtype: Any) -> None:
+    """Arrow stores a pandas period as its ordinal number, and a Polars object as its address."""
+    if is_instance(dtype, "Object", ["polars"]):
+        raise TypeError(f"column {name!r} has the type Object; convert it to a native Polars type")
     value_type = getattr(getattr(dtype, "categories", None), "dtype", dtype)
     if is_instance(value_type, "PeriodDtype", ["pandas"]):
         raise TypeError(f"column {name!r} has the type {value_type}; convert it with to_timestamp()")
@@ -192,9 +230,7 @@ def convert_objects(values: list[Any], is_nan_null: bool) -> pa.Array | pa.Chunk
     except CONVERSION_ERRORS:
         # `convert_values` accepts some of these values, and raises the error again for the others.
         pass
-    return convert_values(
-        None if is_nan_null and isinstance(value, float) and isnan(value) else value for value in values
-    )
+    return convert_values(replace_nan(values) if is_nan_null else values)
 
 
 def has_time_type(data_type: pa.DataType) -> bool:

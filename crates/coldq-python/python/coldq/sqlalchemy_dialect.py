@@ -1,11 +1,9 @@
 """The SQLAlchemy dialect of URLs such as `coldq://` and `coldq://BUCKET/PREFIX?timeout=120`."""
 
 import re
-from datetime import timedelta
 from types import ModuleType
 from typing import Any
 
-import pyarrow as pa
 from sqlalchemy import exc, types
 from sqlalchemy.dialects.postgresql.base import RESERVED_WORDS
 from sqlalchemy.engine import URL, Connection, default, reflection
@@ -13,7 +11,6 @@ from sqlalchemy.engine.interfaces import ConnectArgsType, ReflectedColumn, Refle
 from sqlalchemy.sql import compiler
 
 import coldq
-from coldq.conversion import convert_interval_array
 
 DEFAULT_SCHEMA = "main"
 OPTION_PARSERS = {"dataset_version": int, "workers": int, "exchange_levels": int, "timeout": float, "max_cost": float}
@@ -49,12 +46,11 @@ class NativeInterval(types.Interval):
         return None
 
     def result_processor(self, dialect: Any, coltype: Any) -> Any:
-        def convert_interval(value: Any) -> timedelta | None:
-            durations = convert_interval_array("interval", pa.array([value], pa.month_day_nano_interval()))
-            duration: timedelta | None = durations[0].as_py()
-            return duration
+        return None
 
-        return convert_interval
+
+class NanosecondTimestamp(types.TIMESTAMP):
+    """The reflected type of `TIMESTAMP_NS` and `TIMESTAMPTZ_NS`."""
 
 
 COLUMN_TYPES: dict[str, types.TypeEngine[Any]] = {
@@ -69,7 +65,9 @@ COLUMN_TYPES: dict[str, types.TypeEngine[Any]] = {
     "BLOB": types.BLOB(),
     "DATE": types.DATE(),
     "TIME": types.TIME(),
-    "TIMESTAMP(_[MN]?S)?": types.TIMESTAMP(),
+    "TIMESTAMP_NS": NanosecondTimestamp(),
+    "TIMESTAMPTZ_NS": NanosecondTimestamp(timezone=True),
+    "TIMESTAMP(_M?S)?": types.TIMESTAMP(),
     r"TIMESTAMP[\w ]+": types.TIMESTAMP(timezone=True),
 }
 
@@ -131,11 +129,33 @@ class TypeCompiler(compiler.GenericTypeCompiler):
     visit_TIMESTAMP = visit_datetime
 
 
+class ExecutionContext(default.DefaultExecutionContext):
+    def pre_exec(self) -> None:
+        """`DataFrame.to_sql` declares a table of its own, and cuts the values of its timestamps to microseconds."""
+        table = getattr(getattr(self.compiled, "statement", None), "table", None)
+        declared_columns = table.columns if self.isinsert and table is not None else []
+        microsecond_names = {
+            column.name.lower()
+            for column in declared_columns
+            if isinstance(column.type, types.DateTime) and not isinstance(column.type, NanosecondTimestamp)
+        }
+        if not microsecond_names:
+            return
+        description = self.cursor.connection.sql(f"DESCRIBE {self.identifier_preparer.format_table(table)}")
+        for name, type_name, *_ in description.to_rows():
+            if name.lower() in microsecond_names and isinstance(parse_column_type(type_name), NanosecondTimestamp):
+                raise coldq.ProgrammingError(
+                    f"column {name!r} is a {type_name}, but was declared with microseconds; reflect the table, or run "
+                    "INSERT .. FROM frame with `tables`"
+                )
+
+
 class ColdqDialect(default.DefaultDialect):
     name = "coldq"
     driver = "coldq"
     preparer = IdentifierPreparer
     statement_compiler = StatementCompiler
+    execution_ctx_cls = ExecutionContext
     ddl_compiler = DefinitionCompiler
     type_compiler_cls = TypeCompiler
     colspecs = {types.Interval: NativeInterval}  # noqa: RUF012
