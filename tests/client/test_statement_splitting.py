@@ -73,6 +73,17 @@ def test_script_with_100000_lines_in_one_statement_finishes(run_script):
     assert completed.stdout == "a\n1\n", completed.stderr
 
 
+def test_script_fails_if_closed_stdout_skips_later_statements(tables):
+    def run_into_head(script):
+        command = ["bash", "-o", "pipefail", "-c", '"$0" shell | head -1', get_binary_path()]
+        environment = build_environment(tables.variables)
+        return subprocess.run(command, input=script, env=environment, capture_output=True, text=True)
+
+    assert run_into_head("FROM range(1000000);\n.quit\n").returncode == 0
+    completed = run_into_head("FROM range(1000000);\nCREATE TABLE t AS SELECT 1;\n")
+    assert completed.returncode == 1 and "did not run" in completed.stderr
+
+
 def test_script_that_reads_itself_fails_with_error(run_script, tmp_path):
     (tmp_path / "loop.sql").write_text(".read loop.sql\n")
     completed = run_script(".read loop.sql\n")

@@ -7,12 +7,13 @@ pub(crate) mod text;
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
+use std::time::Instant;
 
 use coldq_functions::types::format_type;
 use coldq_sql::{References, TextScope, check_parameter_count, number_parameters, parse_setting};
 use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::tokenizer::Token;
-use futures::TryStreamExt;
+use futures::{TryFutureExt, TryStreamExt};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
@@ -61,7 +62,13 @@ impl StatementContext<'_> {
         self.options.local_tables = self.definitions.list_local_tables();
     }
 
-    pub fn has_temporary_relation(&self, name: &str) -> bool {
+    /// Gives the next statement its own timeout. Fails after an interruption, so that nothing later in the text runs.
+    fn start_statement(&mut self) -> Result<()> {
+        self.options.start_time = Some(Instant::now());
+        Ok(self.options.create_deadline(self.watcher).check_can_continue()?)
+    }
+
+    fn has_temporary_relation(&self, name: &str) -> bool {
         let is_defined = |statement: &&str| matches!(Command::parse_statement(statement), Ok(Command::Create(definition)) if definition.has_name(ObjectKind::Table, name));
         self.definitions.find_object(ObjectKind::Table, name).is_some() || self.local_statements.iter().any(is_defined)
     }
@@ -76,7 +83,7 @@ impl StatementContext<'_> {
         let sql = leading_commands().map(|(statement, _)| *statement).chain([query]).join(";");
         let scope = TextScope::new(&sql, &self.options.sql.session)?;
         let version = match scope.depends_on_catalog() {
-            true => self.connection.get_catalog().load_version(self.options.dataset_version).await?,
+            true => self.get_catalog().load_version(self.options.dataset_version).await?,
             false => Default::default(),
         };
         Ok(scope.can_inline_definitions(&version.views, &version.macros, is_estimate)?)
@@ -87,7 +94,9 @@ impl StatementContext<'_> {
         if variable.needs_query() {
             let result =
                 self.prepare_query(&format!("SELECT ({}\n)", variable.sql)).await?.run_query(self.watcher).await?;
-            let batch = result.read_batches()?.1.try_next().await?.expect("the query has one row");
+            let (deadline, mut batches) = (self.options.create_deadline(self.watcher), result.read_batches()?.1);
+            let batch = deadline.run_step(batches.try_next().err_into::<ClientError>()).await?;
+            let batch = batch.expect("the query has one row");
             let (name, value) =
                 (format!("variable_{:x}", rand::random::<u64>()), ScalarValue::try_from_array(batch.column(0), 0)?);
             // An integer parameter gets the narrowest type, as a literal does.
@@ -298,6 +307,7 @@ impl Session {
         mut commands: Commands<'a>,
         is_estimate: bool,
     ) -> Result<(&'a str, Command)> {
+        context.start_statement()?;
         while commands.len() > 1 && !context.can_inline_definitions(&commands, is_estimate).await? {
             let (statement, command) = commands.pop_front().expect("the length is checked");
             if let Command::Create(definition @ Definition { kind, name, .. }) = &command
@@ -310,6 +320,7 @@ impl Session {
             }
             let outlasts_text = commands.iter().all(|(text, command)| command.get_query(text).is_none());
             self.run_command(context, statement, command, outlasts_text).await?;
+            context.start_statement()?;
         }
         let last_command = commands.pop_back().expect("the text has a statement");
         context.local_statements = commands.into_iter().map(|(statement, _)| statement).collect();
@@ -353,6 +364,7 @@ impl Session {
             }
             Command::CopyTo(copy) => context.copy_rows(copy).await?,
         };
+        context.watcher.on_change.iter().for_each(|on_change| on_change(&change));
         Ok(StatementOutput::Change(change))
     }
 

@@ -25,7 +25,7 @@ impl ObjectKind {
 
 impl StatementContext<'_> {
     pub(super) async fn create_shared_definition(&self, definition: &Definition) -> Result<Change> {
-        let (catalog, Definition { kind, name, sql, .. }) = (self.connection.get_catalog(), definition);
+        let (catalog, Definition { kind, name, sql, .. }) = (self.get_catalog(), definition);
         definition.refuse_parameters()?;
         let edit_version = |mut version: DatasetVersion| async move {
             if definition.resolve_conflict(kind.find_in(&version, name)?)?.is_some() {
@@ -53,7 +53,7 @@ impl StatementContext<'_> {
         name: &str,
         may_be_missing: bool,
     ) -> Result<Change> {
-        let catalog = &self.connection.get_catalog();
+        let catalog = &self.get_catalog();
         let describe_absence = || format!("{kind} `{name}` does not exist");
         let edit_version = |mut version: DatasetVersion| async move {
             if !kind.find_in(&version, name)? {

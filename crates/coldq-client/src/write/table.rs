@@ -73,11 +73,6 @@ impl StatementContext<'_> {
     pub(crate) async fn insert_rows(&self, Insert { table_name: name, columns, query }: Insert) -> Result<Change> {
         let version = self.get_catalog().load_version(None).await?;
         ObjectKind::Table.find_in(&version, &name)?;
-        if self.has_temporary_relation(&name) {
-            let message =
-                format!("cannot insert into the temporary or local table `{name}`; use CREATE OR REPLACE TEMP TABLE");
-            return Err(ClientError::Planning(message));
-        }
         let table = version.find_table(&name).ok_or_else(|| CatalogError::TableNotFound(name.clone()))?;
         table.check_is_writable()?;
         let mut options = self.options.clone();

@@ -6,7 +6,7 @@ use std::io::IsTerminal;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Parser, Subcommand};
 use coldq_client::{Connection, Session, is_complete_sql, split_statements, trim_leading_comments};
 use rustyline::error::ReadlineError;
@@ -17,7 +17,7 @@ use self::editing::{SqlHelper, find_command};
 use crate::maintenance::DEFAULT_HISTORY_LENGTH;
 use crate::output::{OutputArgs, OutputFormat};
 use crate::query::{QuerySettings, ReportArgs, run_statement};
-use crate::terminal::{InterruptListener, is_interruption};
+use crate::terminal::{InterruptListener, Interrupted, is_broken_pipe, is_interruption};
 use crate::text_file::{read_sql_file, read_sql_from_stdin};
 
 const MAX_HISTORY_LENGTH: usize = 10_000;
@@ -90,33 +90,53 @@ struct Shell {
     script_depth: usize,
 }
 
+enum ScriptStep<'a> {
+    Statement(&'a str),
+    Command(String),
+}
+
+fn split_script(script: &str) -> Vec<ScriptStep<'_>> {
+    let split_sql = |sql| split_statements(sql).into_iter().map(trim_leading_comments).map(ScriptStep::Statement);
+    let (mut steps, mut sql_start, mut line_start) = (Vec::new(), 0, 0);
+    for line in script.split_inclusive('\n') {
+        let preceding_sql = &script[sql_start..line_start];
+        line_start += line.len();
+        // Only a line that may be a command has the preceding text tokenized, which keeps the time linear.
+        if let Some(command) = find_command(line).filter(|_| is_complete_sql(preceding_sql)) {
+            steps.extend(split_sql(preceding_sql).chain([ScriptStep::Command(command)]));
+            sql_start = line_start;
+        }
+    }
+    steps.extend(split_sql(&script[sql_start..]));
+    steps
+}
+
 impl Shell {
-    /// Runs commands and statements in order, and stops at the first error.
-    async fn run_script(&mut self, script: &str) -> Result<ControlFlow<()>> {
-        let (mut sql_start, mut line_start) = (0, 0);
-        for line in script.split_inclusive('\n') {
-            let preceding_sql = &script[sql_start..line_start];
-            line_start += line.len();
-            // Only a line that may be a command has the preceding text tokenized, which keeps the time linear.
-            if let Some(command) = find_command(line).filter(|_| is_complete_sql(preceding_sql)) {
-                self.run_statements(preceding_sql).await?;
-                if self.run_command(&command).await?.is_break() {
-                    return Ok(ControlFlow::Break(()));
+    /// Runs commands and statements in order, and stops at the first error or interruption.
+    async fn run_script(&mut self, script: &str, listener: &InterruptListener) -> Result<ControlFlow<()>> {
+        let mut steps = split_script(script).into_iter().peekable();
+        while let Some(step) = steps.next() {
+            ensure!(!listener.get_interrupt().is_cancelled(), Interrupted(String::new()));
+            let result = match step {
+                ScriptStep::Statement(sql) => self.run_sql(sql, listener).await.map(ControlFlow::Continue),
+                ScriptStep::Command(line) => self.run_command(&line, listener).await,
+            };
+            let is_last = steps.peek().is_none_or(
+                |next| matches!(next, ScriptStep::Command(line) if [".quit", ".exit"].contains(&line.as_str())),
+            );
+            match result {
+                Ok(ControlFlow::Continue(())) => {}
+                // A closed stdout counts as a success, which would hide that later statements did not run.
+                Err(error) if is_broken_pipe(&error) && !is_last => {
+                    bail!("stdout was closed, so the rest of the script did not run")
                 }
-                sql_start = line_start;
+                result => return result,
             }
         }
-        self.run_statements(&script[sql_start..]).await.map(ControlFlow::Continue)
+        Ok(ControlFlow::Continue(()))
     }
 
-    async fn run_statements(&mut self, sql: &str) -> Result<()> {
-        for statement in split_statements(sql) {
-            self.run_sql(trim_leading_comments(statement)).await?;
-        }
-        Ok(())
-    }
-
-    async fn run_script_file(&mut self, file: &Path) -> Result<ControlFlow<()>> {
+    async fn run_script_file(&mut self, file: &Path, listener: &InterruptListener) -> Result<ControlFlow<()>> {
         let script = read_sql_file(file)?;
         ensure!(
             self.script_depth < MAX_SCRIPT_DEPTH,
@@ -124,27 +144,27 @@ impl Shell {
             file.display()
         );
         self.script_depth += 1;
-        let result = Box::pin(self.run_script(&script)).await;
+        let result = Box::pin(self.run_script(&script, listener)).await;
         self.script_depth -= 1;
         result
     }
 
-    async fn run_sql(&mut self, sql: &str) -> Result<()> {
+    async fn run_sql(&mut self, sql: &str, listener: &InterruptListener) -> Result<()> {
         let mut reports = std::mem::take(&mut self.next_reports);
         if reports.rows.output.is_none() {
             reports.rows = self.stdout_rows.clone();
         }
-        run_statement(&self.session, sql, self.settings.create_options()?, &reports, &InterruptListener::start()?).await
+        run_statement(&self.session, sql, self.settings.create_options()?, &reports, listener).await
     }
 
-    async fn run_command(&mut self, line: &str) -> Result<ControlFlow<()>> {
+    async fn run_command(&mut self, line: &str, listener: &InterruptListener) -> Result<ControlFlow<()>> {
         let words = shlex::split(line).context("the command has an unclosed quote")?;
         let command = match CommandLine::try_parse_from(&words) {
             Ok(command_line) => command_line.command,
             Err(error) if error.use_stderr() => {
                 let message = error.to_string();
                 let cause = message.trim_start_matches("error: ").split("\n\n").next().unwrap_or_default();
-                anyhow::bail!("{cause}; see .help");
+                bail!("{cause}; see .help");
             }
             Err(help) => {
                 eprint!("{help}");
@@ -153,7 +173,9 @@ impl Shell {
         };
         match command {
             Command::Help => eprintln!("{}", <CommandLine as clap::CommandFactory>::command().render_help()),
-            Command::Tables { name } => self.print_tables(name.as_deref()).await?,
+            Command::Tables { name } => {
+                listener.run_interruptible(self.print_tables(name.as_deref()), String::new()).await?
+            }
             Command::Mode { format } => self.stdout_rows.format = Some(format),
             Command::MaxRows { row_count } => self.stdout_rows.max_row_count = Some(row_count),
             Command::Once { file } => self.next_reports.rows.output = Some(file),
@@ -167,16 +189,17 @@ impl Shell {
                 }
                 self.settings = settings;
             }
-            Command::Read { file } => return self.run_script_file(&file).await,
+            Command::Read { file } => return self.run_script_file(&file, listener).await,
             Command::Reset => self.session.clear_definitions(),
-            Command::History => {
-                self.stdout_rows
-                    .write_batch(self.session.get_connection().read_history(DEFAULT_HISTORY_LENGTH.into()).await?)
-                    .await?
-            }
+            Command::History => listener.run_interruptible(self.print_history(), String::new()).await?,
             Command::Quit => return Ok(ControlFlow::Break(())),
         }
         Ok(ControlFlow::Continue(()))
+    }
+
+    async fn print_history(&self) -> Result<()> {
+        let history = self.session.get_connection().read_history(DEFAULT_HISTORY_LENGTH.into()).await?;
+        self.stdout_rows.write_batch(history).await
     }
 
     async fn print_tables(&self, selected_name: Option<&str>) -> Result<()> {
@@ -230,7 +253,8 @@ impl Shell {
             };
             editor.add_history_entry(input.trim())?;
             editor.append_history(&history_path).ok();
-            match self.run_script(&input).await {
+            let result = self.run_script(&input, &InterruptListener::start()?).await;
+            match result {
                 Ok(ControlFlow::Break(())) => return Ok(()),
                 Ok(ControlFlow::Continue(())) => {}
                 Err(error) => {
@@ -258,5 +282,5 @@ pub async fn run_shell_command(args: ShellArgs) -> Result<()> {
     if std::io::stdin().is_terminal() {
         return shell.run_interactively().await;
     }
-    shell.run_script(&read_sql_from_stdin()?).await.map(drop)
+    shell.run_script(&read_sql_from_stdin()?, &InterruptListener::start()?).await.map(drop)
 }
