@@ -74,7 +74,9 @@ def run_sql(cloud, sql, *arguments):
 
 def start_sql(cloud, sql):
     command = [cloud.binary_path, "query", sql]
-    return subprocess.Popen(command, env=build_environment(cloud.variables), stderr=subprocess.PIPE, text=True)
+    return subprocess.Popen(
+        command, env=build_environment(cloud.variables), stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True
+    )
 
 
 def list_table_files(cloud):
@@ -242,12 +244,17 @@ def test_overdue_query_with_a_damaged_plan_gets_its_timeout(installation):
 
 
 def test_losing_attempt_deletes_its_result_files(installation, proxied_cloud):
-    def is_outcome_write(request):
-        return request.method == "PUT" and "/outcomes/" in request.path
+    stored_paths = set()
 
-    with hold_requests(proxied_cloud.worker_proxy, is_outcome_write):
-        query_id = run_sql(installation, LARGE_SQL, "--detach")
-        wait_until(lambda: len(list_paths(installation, "results/")) > 1, "two attempts have stored their file")
+    def wait_for_second_attempt(request):
+        response = forward_request(request)
+        if request.method == "PUT" and request.path.endswith(".parquet"):
+            stored_paths.add(request.path)
+            wait_until(lambda: len(stored_paths) > 1, "two attempts have stored their file", interval_seconds=0.005)
+        return response
+
+    proxied_cloud.worker_proxy.handler = wait_for_second_attempt
+    query_id = installation.run_command("query", LARGE_SQL).stderr.split()[1]
     [url] = installation.run_command("result", query_id, "--urls").stdout.split()
     wait_until(lambda: installation.get_status()["running_worker_count"] == 0, "all workers have exited")
     assert list_paths(installation, "results/") == [url.split(get_root_key(installation))[1]]

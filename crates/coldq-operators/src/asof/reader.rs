@@ -181,7 +181,8 @@ impl ChunkReader {
         batches: Vec<RecordBatch>,
         reservation: MemoryReservation,
     ) -> Result<Option<JoinedChunk>> {
-        if !self.is_left_finished {
+        // An overflow may have some rows of the history. As right rows, they would hide its nearer ones from the next pass.
+        if !self.is_left_finished || self.inputs.history.is_some() {
             self.keep_right_rows(None).await?;
         }
         let (right, inputs) = (self.create_right_plan()?, &mut self.inputs);
