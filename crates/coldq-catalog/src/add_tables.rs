@@ -1,25 +1,26 @@
 //! Indexes the files of some tables and commits the next dataset version.
+//!
+//! Invariant: each committed table derives from its record in the version that is replaced, and so does the URL of a
+//! refreshed one.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
-use bytes::Bytes;
 use coldq_aws::{ObjectLocation, ObjectSummary, StorageClass};
 use coldq_protocol::StageGraph;
-use futures::future::{OptionFuture, try_join_all};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 
-use crate::index_stage::{PinnedObject, list_index_outputs, plan_index_stage};
-use crate::listing::{Candidates, list_candidate_files};
-use crate::manifest::{ManifestFormat, ManifestStorage};
-use crate::table_builder::{CONCURRENT_MANIFEST_COUNT, IndexSource, IndexedFile, PreviousTable, TableBuilder};
-use crate::table_files::{OrphanedCopy, RetainedFile};
+use crate::index_stage::{list_index_outputs, plan_index_stage};
+use crate::manifest::ManifestStorage;
+use crate::table_builder::CONCURRENT_MANIFEST_COUNT;
+use crate::table_listing::{IndexCache, Listing, ListingContext};
 use crate::{
-    Catalog, CatalogError, DataFile, DatasetVersion, ManifestRecord, ResolveSnapshot, Result, SchemaOptions, Snapshot,
-    SnapshotSelection, TableRecord, locate_file,
+    Catalog, CatalogError, DatasetVersion, ManifestRecord, ResolveSnapshot, Result, SnapshotSelection, TableRecord,
 };
 
 /// Every query reads the version record, and 32 KiB adds 0.6 ms to that at 50 MiB/s.
@@ -67,10 +68,44 @@ pub struct AddedTables {
     pub read_footer_count: usize,
 }
 
-/// The footers that workers have read, or `None` for an object that is not a Parquet file.
-type IndexCache = HashMap<PinnedObject, Option<Bytes>>;
+/// The tables that a command indexes.
+#[derive(Debug, Clone)]
+pub enum TableSelection {
+    Sources(Vec<TableSource>),
+    /// Existing tables, at their URLs. Without `names`, all of them.
+    Refresh {
+        names: Vec<String>,
+        declared_types: Vec<(String, DataType)>,
+        snapshot_id: Option<i64>,
+    },
+}
 
-fn validate_sources(catalog: &Catalog, sources: &[TableSource]) -> Result<()> {
+impl TableSelection {
+    fn list_sources(&self, catalog: &Catalog, version: &DatasetVersion) -> Result<Vec<TableSource>> {
+        let (names, declared_types, snapshot_id) = match self {
+            Self::Sources(sources) => return validate_sources(catalog, sources).map(|()| sources.clone()),
+            Self::Refresh { names, declared_types, snapshot_id } => (names, declared_types, *snapshot_id),
+        };
+        for name in names {
+            let table = version.find_table(name).ok_or_else(|| CatalogError::TableNotFound(name.clone()))?;
+            if table.is_created() && (snapshot_id.is_some() || !declared_types.is_empty()) {
+                return Err(CatalogError::CreatedTable(name.clone()));
+            }
+        }
+        let is_selected = |name: &str| names.is_empty() || names.iter().any(|other| other.eq_ignore_ascii_case(name));
+        let create_source = |(name, table): (&String, &Arc<TableRecord>)| {
+            let mut snapshot = table.snapshot.map(|snapshot| snapshot.get_selection()).unwrap_or_default();
+            snapshot.id = snapshot_id.or(snapshot.id);
+            TableSource { name: name.clone(), url: table.url.clone(), declared_types: declared_types.clone(), snapshot }
+        };
+        let sources = version.tables.iter().filter(|(name, _)| is_selected(name)).map(create_source).collect_vec();
+        let is_created = |source: &TableSource| version.tables[&source.name].is_created();
+        validate_sources(catalog, sources.iter().filter(|source| !is_created(source)))?;
+        Ok(sources)
+    }
+}
+
+fn validate_sources<'a>(catalog: &Catalog, sources: impl IntoIterator<Item = &'a TableSource>) -> Result<()> {
     let mut names = HashSet::new();
     for TableSource { name, url, .. } in sources {
         if name.is_empty() || !names.insert(name.to_ascii_lowercase()) {
@@ -85,38 +120,74 @@ fn validate_sources(catalog: &Catalog, sources: &[TableSource]) -> Result<()> {
     Ok(())
 }
 
-/// Replaces the tables in `sources` and keeps all others. `run_graph` runs a graph on workers and returns its rows.
+/// Replaces the tables in `selection` and keeps all others. `run_graph` runs a graph on workers and returns its rows.
+///
+/// A table that another writer changes meanwhile is indexed again, unless `timeout` has passed.
 pub async fn add_tables<E: From<CatalogError>>(
     catalog: &Catalog,
-    sources: &[TableSource],
+    selection: &TableSelection,
+    timeout: Duration,
     resolve_snapshot: ResolveSnapshot,
     run_graph: impl AsyncFn(StageGraph) -> Result<Vec<RecordBatch>, E>,
 ) -> Result<AddedTables, E> {
-    validate_sources(catalog, sources)?;
-    let mut cache = IndexCache::new();
-    let mut read_footer_count = 0;
+    let (start, mut cache, mut tables) = (Instant::now(), IndexCache::new(), Vec::new());
     loop {
         let base = catalog.load_latest_version().await?;
-        let listings =
-            try_join_all(sources.iter().map(|source| list_source(catalog, &base, source, resolve_snapshot))).await?;
-        let new_objects = (listings.iter())
-            .flat_map(|listing| listing.list_new_objects())
-            .filter(|object| !cache.contains_key(object))
-            .unique()
-            .collect_vec();
-        if !new_objects.is_empty() {
-            read_footer_count += new_objects.len();
-            let batches = run_graph(plan_index_stage(&new_objects)?).await?;
-            cache_indexes(new_objects, &batches, &mut cache)?;
-        }
-        let mut tables = Vec::new();
+        let sources = selection.list_sources(catalog, &base)?;
+        tables = rebase_tables(catalog, &base, tables).await?;
+        let is_missing = |source: &&TableSource| !tables.iter().any(|table| table.name == source.name);
+        let context = ListingContext::new(catalog, &base, resolve_snapshot);
+        let mut listings =
+            try_join_all(sources.iter().filter(is_missing).map(|source| context.list_source(source))).await?;
+        index_new_objects(&mut listings, &mut cache, &run_graph).await?;
         for listing in listings {
-            tables.push(build_table(catalog, listing, &cache, &run_graph).await?);
+            tables.push(listing.build_table(catalog, &cache, &run_graph).await?);
         }
+        tables.retain(|table| sources.iter().any(|source| source.name == table.name));
         if let Some(version_number) = commit_tables(catalog, &base, &tables).await? {
-            return Ok(AddedTables { version_number, tables, read_footer_count });
+            tables.sort_by_key(|table| sources.iter().position(|source| source.name == table.name));
+            return Ok(AddedTables { version_number, tables, read_footer_count: cache.len() });
+        } else if start.elapsed() > timeout {
+            return Err(CatalogError::TablesKeepChanging(timeout).into());
         }
     }
+}
+
+/// Returns those of `tables` whose records in `base` are unchanged, or have only gained inserted files.
+async fn rebase_tables(catalog: &Catalog, base: &DatasetVersion, tables: Vec<AddedTable>) -> Result<Vec<AddedTable>> {
+    let rebase_table = async |mut table: AddedTable| {
+        let record = match (&table.changes.previous_record, base.find_table(&table.name)) {
+            (previous, current) if previous.as_ref() == current => return Ok::<_, CatalogError>(Some(table)),
+            (Some(previous), Some(current)) => catalog.repeat_insertions(previous, current, &table.record).await?,
+            _ => None,
+        };
+        table.changes.previous_record = base.find_table(&table.name).cloned();
+        Ok(record.map(|record| AddedTable { record, ..table }))
+    };
+    Ok(try_join_all(tables.into_iter().map(rebase_table)).await?.into_iter().flatten().collect())
+}
+
+/// Reads the footers that `cache` lacks. They may change a table's columns so that its originals replace a copy.
+async fn index_new_objects<E: From<CatalogError>>(
+    listings: &mut [Listing<'_>],
+    cache: &mut IndexCache,
+    run_graph: &impl AsyncFn(StageGraph) -> Result<Vec<RecordBatch>, E>,
+) -> Result<(), E> {
+    let mut has_restored_originals = true;
+    while std::mem::take(&mut has_restored_originals) {
+        let new_objects = listings.iter().flat_map(Listing::list_new_objects);
+        let new_objects = new_objects.filter(|object| !cache.contains_key(object)).unique().collect_vec();
+        if !new_objects.is_empty() {
+            let batches = run_graph(plan_index_stage(&new_objects)?).await?;
+            let indexes = list_index_outputs(&batches, new_objects.len())?;
+            let indexes = indexes.into_iter().map(|index| index.map(bytes::Bytes::copy_from_slice));
+            cache.extend(new_objects.into_iter().zip(indexes));
+        }
+        for listing in &mut *listings {
+            has_restored_originals |= listing.restore_originals(cache)?;
+        }
+    }
+    Ok(())
 }
 
 /// Commits a version without the tables `names`, and returns its number. Earlier versions and the files stay.
@@ -138,158 +209,6 @@ pub(crate) fn check_not_archived<'a>(
 ) -> Result<()> {
     let archived = objects.filter(|object| object.storage_class == StorageClass::Archived);
     CatalogError::refuse_archived_files(&url.bucket, archived.map(|object| (object.key.as_str(), object.size)))
-}
-
-/// A table's current objects, beside its record in the base version.
-struct Listing<'a> {
-    source: &'a TableSource,
-    /// Each object with its description, if `previous` has the same version of it.
-    objects: Vec<(ObjectSummary, Option<IndexedFile>)>,
-    orphaned_copies: Vec<OrphanedCopy>,
-    retained_files: Vec<RetainedFile>,
-    ignored_keys: Vec<String>,
-    changes: TableChanges,
-    previous: Option<PreviousTable<'a>>,
-    snapshot: Option<Snapshot>,
-}
-
-impl Listing<'_> {
-    fn list_new_objects(&self) -> impl Iterator<Item = PinnedObject> {
-        let new_objects = self.objects.iter().filter(|(_, known)| known.is_none());
-        new_objects.map(|(object, _)| PinnedObject::new(&self.source.url.bucket, object))
-    }
-}
-
-async fn list_source<'a>(
-    catalog: &Catalog,
-    base: &'a DatasetVersion,
-    source: &'a TableSource,
-    resolve_snapshot: ResolveSnapshot,
-) -> Result<Listing<'a>> {
-    let record = base.find_table(&source.name);
-    let load_files =
-        async { OptionFuture::from(record.map(|record| catalog.load_files(record, &[]))).await.transpose() };
-    let (Candidates { mut objects, ignored_keys, snapshot }, files) = futures::try_join!(
-        list_candidate_files(&catalog.store, &source.url, source.snapshot, resolve_snapshot),
-        load_files
-    )?;
-    // A pattern or a log may reach another table's written files, which expire with that table's versions.
-    if objects.iter().any(|object| catalog.is_written(&locate_file(&source.url.bucket, &object.key))) {
-        return Err(CatalogError::TableContainsCatalog { url: source.url.clone(), catalog: catalog.root.clone() });
-    }
-    let (retained_files, orphaned_copies) = match &files {
-        Some(files) if files.table.record.url.join("") == source.url.join("") && snapshot.is_none() => {
-            files.retain_written_files(&mut objects)?
-        }
-        Some(files) if files.iterate_files().any(|file| files.find_write(file).is_some()) => {
-            return Err(CatalogError::WrittenFiles(source.name.clone()));
-        }
-        _ => Default::default(),
-    };
-    let file_lists = files.map(|files| files.table.file_lists).unwrap_or_default();
-    let has_same_bucket = record.is_some_and(|record| record.url.bucket == source.url.bucket);
-    let known_files: HashMap<&str, &DataFile> =
-        file_lists.iter().flatten().filter(|_| has_same_bucket).map(|file| (file.key.as_str(), file)).collect();
-    let mut changes = TableChanges { previous_record: record.cloned(), ..TableChanges::default() };
-    let mut kept_keys: HashSet<&String> = retained_files.iter().map(|retained| &retained.file.file.key).collect();
-    for object in &objects {
-        match known_files.get(object.key.as_str()) {
-            None => changes.added_keys.push(object.key.clone()),
-            Some(file) => {
-                kept_keys.insert(&object.key);
-                let logged =
-                    snapshot.as_ref().map(|snapshot| &snapshot.files[&locate_file(&source.url.bucket, &file.key)]);
-                let has_changed =
-                    file.etag != object.etag || logged.is_some_and(|logged| logged.deleted_rows != file.deleted_rows);
-                changes.changed_keys.extend(has_changed.then(|| object.key.clone()));
-            }
-        }
-    }
-    changes.removed_keys =
-        file_lists.iter().flatten().map(|file| &file.key).filter(|key| !kept_keys.contains(key)).cloned().collect();
-    // Format 1 lacks value traits and may have invalid bounds, so its footers are read again.
-    let record = record.filter(|record| has_same_bucket && record.manifests[0].format == ManifestFormat::Version2);
-    let schema_hash = snapshot.as_ref().map(|snapshot| snapshot.record.schema_hash);
-    let record = record.filter(|record| record.snapshot.map(|snapshot| snapshot.schema_hash) == schema_hash);
-    let recognize_object = |object: &ObjectSummary| {
-        let file = *known_files
-            .get(object.key.as_str())
-            .filter(|file| file.etag == object.etag && file.size == object.size)?;
-        Some(IndexedFile {
-            file: DataFile { storage_class: object.storage_class, ..file.clone() },
-            layout: record?.layouts[file.layout_index as usize].clone(),
-            index: IndexSource::PreviousManifest,
-        })
-    };
-    let known = objects.iter().map(recognize_object).collect_vec();
-    check_not_archived(
-        &source.url,
-        objects.iter().zip(&known).filter(|(_, known)| known.is_none()).map(|pair| pair.0),
-    )?;
-    let previous = record.map(|record| PreviousTable { record, file_lists });
-    Ok(Listing {
-        orphaned_copies,
-        source,
-        objects: objects.into_iter().zip(known).collect(),
-        retained_files,
-        ignored_keys,
-        changes,
-        previous,
-        snapshot,
-    })
-}
-
-fn cache_indexes(objects: Vec<PinnedObject>, batches: &[RecordBatch], cache: &mut IndexCache) -> Result<()> {
-    let indexes = list_index_outputs(batches, objects.len())?;
-    cache.extend(objects.into_iter().zip(indexes.into_iter().map(|index| index.map(Bytes::copy_from_slice))));
-    Ok(())
-}
-
-async fn build_table<E: From<CatalogError>>(
-    catalog: &Catalog,
-    listing: Listing<'_>,
-    cache: &IndexCache,
-    run_graph: &impl AsyncFn(StageGraph) -> Result<Vec<RecordBatch>, E>,
-) -> Result<AddedTable, E> {
-    let Listing { orphaned_copies, source, objects, retained_files, ignored_keys, changes, previous, snapshot } =
-        listing;
-    let (mut files, mut skipped_keys) = (Vec::new(), Vec::new());
-    for (object, known) in objects {
-        if let Some(file) = known {
-            files.push(file);
-        } else if let Some(description) = &cache[&PinnedObject::new(&source.url.bucket, &object)] {
-            files.push(IndexedFile::new(object, description)?);
-        } else {
-            skipped_keys.push(object.key);
-        }
-    }
-    let listed_files = files.into_iter().map(|file| RetainedFile { order_key: Some(file.file.key.clone()), file });
-    let files = listed_files
-        .chain(retained_files)
-        .sorted_by_cached_key(|file| (file.order_key.is_none(), file.order_key.clone()));
-    let files = files.map(|retained| retained.file).collect();
-    let columns = previous
-        .iter()
-        .flat_map(|previous| &previous.record.columns)
-        .filter(|column| column.is_declared && snapshot.is_none());
-    let earlier_types = columns.map(|column| (column.name.clone(), column.data_type.clone()));
-    let declared_types = earlier_types.chain(source.declared_types.clone()).collect();
-    let mut builder = TableBuilder::from_listing(
-        source.url.clone(),
-        files,
-        snapshot,
-        &SchemaOptions { declared_types, ignores_partitions: false },
-    )?;
-    if let Some(previous) = &previous {
-        builder.reuse_manifests(catalog.store.as_ref(), previous).await?;
-    }
-    if let Some(graph) = builder.plan_manifest_stage(&catalog.root)? {
-        builder.add_stored_manifests(&run_graph(graph).await?)?;
-    }
-    let mut record = builder.build_record(catalog.store.as_ref()).await?;
-    catalog.check_added_files(&record, &changes.added_keys, &orphaned_copies).await?;
-    store_manifests(catalog, &mut record).await?;
-    Ok(AddedTable { name: source.name.clone(), record: Arc::new(record), skipped_keys, ignored_keys, changes })
 }
 
 /// Moves the inline manifests of `record` into objects, unless there is only one small one.

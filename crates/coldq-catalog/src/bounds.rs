@@ -36,13 +36,11 @@ pub fn decode_bounds(
     bounds: &[RawBounds<'_>],
     table_type: &DataType,
 ) -> Result<(ArrayRef, ArrayRef), ArrowError> {
+    let is_constant = |bounds: &RawBounds<'_>| bounds.minimum == bounds.maximum;
+    let keeps_order = !(column.stored_type.is_numeric() && table_type.is_string()) || bounds.iter().all(is_constant);
     let decode_and_widen = |side| match decode_side(column, bounds, side)? {
         // A column without values may have any type, and numbers have another order as text.
-        Some(array)
-            if array.null_count() < array.len() && !(array.data_type().is_numeric() && table_type.is_string()) =>
-        {
-            cast(&array, table_type).map(Some)
-        }
+        Some(array) if array.null_count() < array.len() && keeps_order => cast(&array, table_type).map(Some),
         _ => Ok(None),
     };
     let (Some(minimums), Some(maximums)) = (decode_and_widen(Side::Minimum)?, decode_and_widen(Side::Maximum)?) else {

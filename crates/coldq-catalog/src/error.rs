@@ -13,6 +13,11 @@ pub type Result<T, E = CatalogError> = std::result::Result<T, E>;
 
 const STALE_VERSION_HINT: &str = "so its rows are no longer readable in this dataset version; `coldq table add` commits a version of the current files";
 
+const MOVE_FILE_HINT: &str =
+    "move that file out of the table's URL, refresh the table, and INSERT those of its rows that the table lacks";
+const ADD_AGAIN_HINT: &str = "`coldq table remove` and `coldq table add` would keep only the rows of the current files, so \
+     first save any inserted rows, and those of deleted files, with CREATE TABLE AS";
+
 /// No type holds the values of a column in all files.
 #[derive(Debug)]
 pub struct SchemaConflict {
@@ -42,18 +47,53 @@ pub enum CatalogError {
 
     #[error(
         "`{0}` changed after `table optimize` copied it, and that copy has rows that no other file has; restore the \
-             file, or save those rows and then remove and add the table"
+         file, or {MOVE_FILE_HINT}. {ADD_AGAIN_HINT}"
     )]
     OriginalChanged(ObjectLocation),
 
-    #[error("table `{0}` has inserted or optimized files, which another URL would drop; remove the table first")]
-    WrittenFiles(String),
+    #[error(
+        "`{0}` now has other values of the partition column than `table optimize` copied from it, so it may be a new \
+         file; if it is, give it another name, and the table keeps the rows of both. {ADD_AGAIN_HINT}"
+    )]
+    OriginalKeyReused(ObjectLocation),
 
     #[error(
-        "the new file `{added_key}` may repeat rows of the deleted `{deleted_key}`, which `table optimize` copied; if it \
-         does, remove and add the table; if not, move it elsewhere and INSERT its rows"
+        "the file `{added_key}` may repeat rows of the deleted `{deleted_key}`, which `table optimize` copied; \
+         {MOVE_FILE_HINT}. {ADD_AGAIN_HINT}"
     )]
     OriginalReplaced { deleted_key: String, added_key: String },
+
+    #[error(
+        "column `{0}` would have other values than `table optimize` copied, and that copy has rows that no other file \
+         has; keep the column's type with `--type`, or move the new files out of the table's URL. {ADD_AGAIN_HINT}"
+    )]
+    CopiedColumnChanged(String),
+
+    #[error(
+        "table `{0}` has inserted or optimized files, which another URL would drop; use another name. {ADD_AGAIN_HINT}"
+    )]
+    WrittenFiles(String),
+
+    #[error("the written file `{0}` is missing, or is not the file that its table recorded; restore it from a backup")]
+    WrittenFileDamaged(ObjectLocation),
+
+    #[error("table `{0}` was made by CREATE TABLE, so it has no snapshot and its types cannot be declared")]
+    CreatedTable(String),
+
+    #[error("other commands kept changing the tables for timeout={0:?}, and nothing was committed")]
+    TablesKeepChanging(std::time::Duration),
+
+    #[error(
+        "`{url}` was indexed without the log of {log}, so it may hold replaced or deleted rows; run `coldq table refresh`"
+    )]
+    IndexedWithoutLog { url: ObjectLocation, log: TableLog },
+
+    #[error(
+        "files under a name that starts with `.` or `_` may be data or copies of data: file_count={file_count}, the first \
+         is `{first_key}`; move them, or use a pattern that excludes that character, as `[!._]*/*.parquet` does, or that \
+         names it, as `[._a-z]*/*.parquet` does"
+    )]
+    AmbiguousFiles { first_key: String, file_count: usize },
 
     #[error("`{0}` was indexed in an earlier format; run `coldq table refresh` first")]
     RefreshRequired(ObjectLocation),

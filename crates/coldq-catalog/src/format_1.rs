@@ -50,7 +50,17 @@ fn convert_table(table: Table) -> TableRecord {
     };
     let columns = columns.into_iter().map(convert_column).collect();
     let manifests = manifests.into_iter().map(convert_manifest).collect();
-    TableRecord { url, columns, layouts, sort_hint, byte_count, manifests, manifest_statistics, snapshot: None }
+    TableRecord {
+        url,
+        columns,
+        layouts,
+        sort_hint,
+        byte_count,
+        manifests,
+        manifest_statistics,
+        snapshot: None,
+        attributes: Default::default(),
+    }
 }
 
 pub fn decode_version(bytes: &[u8]) -> Result<DatasetVersion> {

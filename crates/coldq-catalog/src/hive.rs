@@ -11,7 +11,7 @@ use chrono::{NaiveDate, NaiveTime};
 use itertools::Itertools;
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 
-use crate::{CatalogError, Result, TableColumn, convert_to_table_type};
+use crate::{CatalogError, DataFile, FileLayout, Result, TableColumn, convert_to_table_type};
 
 pub const NULL_DIRECTORY_VALUE: &str = "__HIVE_DEFAULT_PARTITION__";
 
@@ -94,12 +94,25 @@ fn infer_value_type(value: &str) -> Option<DataType> {
     }
 }
 
+/// Iceberg writes a space as `+`, and other writers do not. So a file's own column counts instead of such a directory.
+pub(crate) fn remove_ambiguous_directories(files: &mut [DataFile], layouts: &[FileLayout]) {
+    for file in files.iter_mut().filter(|file| file.partition_path.is_none() && file.key.contains('+')) {
+        let is_ambiguous = |(name, value): &(&str, &str)| {
+            let is_text = value.contains('+') && infer_value_type(value) == Some(DataType::Utf8View);
+            is_text && layouts[file.layout_index as usize].find_column(name).is_some()
+        };
+        let (ambiguous, partitions): (Vec<_>, Vec<_>) = split_partitions(&file.key).into_iter().partition(is_ambiguous);
+        if !ambiguous.is_empty() {
+            file.partition_path = Some(partitions.iter().map(|(name, value)| format!("{name}={value}/")).join(""));
+        }
+    }
+}
+
 /// A name that occurs in `name=value` directories.
 pub struct Partition<'a> {
     pub name: &'a str,
     pub data_type: DataType,
     pub distinct_count: usize,
-    pub has_plus_sign: bool,
 }
 
 /// Returns the partitions in alphabetical order.
@@ -111,8 +124,7 @@ pub fn infer_partitions<'a>(keys: impl Iterator<Item = &'a str>) -> Vec<Partitio
     let describe_partition = |(name, values): (&'a str, HashSet<&str>)| {
         let data_type = values.iter().filter_map(|value| infer_value_type(value)).all_equal_value();
         let data_type = data_type.unwrap_or(DataType::Utf8View);
-        let has_plus_sign = data_type.is_string() && values.iter().any(|value| value.contains('+'));
-        Partition { name, data_type, distinct_count: values.len(), has_plus_sign }
+        Partition { name, data_type, distinct_count: values.len() }
     };
     values_by_name.into_iter().map(describe_partition).collect()
 }

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary, list_objects_concurrently};
 use glob::{MatchOptions, Pattern};
+use itertools::Itertools;
 
+use crate::hidden_names::{HiddenName, classify_hidden_name};
 use crate::table_formats::{find_enclosing_logs, find_logs, refuse_logged_files};
 use crate::{
     CatalogError, ResolveSnapshot, Result, Snapshot, SnapshotRequest, SnapshotSelection, TableFormat, TableLog,
@@ -13,32 +15,8 @@ use crate::{
 const PARQUET_SUFFIXES: [&str; 3] = [".parquet", ".parq", ".pq"];
 /// Directory markers, checksums, backups and unfinished uploads.
 const IGNORED_SUFFIXES: [&str; 8] = ["/", "$folder$", ".crc", ".tmp", ".bak", ".part", ".inprogress", "._copying_"];
-/// After a leading `.` or `_`, these start the names under which tools keep metadata, uncommitted output and copies.
-/// Case matters, because `.SPX` and `_NDX` are symbols.
-const AUXILIARY_NAMES: [&str; 22] = [
-    "archive",
-    "backup",
-    "bak",
-    "cache",
-    "change_data",
-    "checkpoint",
-    "delta_log",
-    "hive",
-    "hoodie",
-    "impala",
-    "ipynb",
-    "magic",
-    "metadata",
-    "old",
-    "part-",
-    "snapshot",
-    "spark",
-    "staging",
-    "temp",
-    "tmp",
-    "trash",
-    "Trash",
-];
+const MATCH_OPTIONS: MatchOptions =
+    MatchOptions { case_sensitive: true, require_literal_separator: true, require_literal_leading_dot: false };
 
 #[derive(Debug, Default)]
 pub struct Candidates {
@@ -60,15 +38,45 @@ pub fn has_parquet_extension(key: &str) -> bool {
     has_suffix(key, &PARQUET_SUFFIXES)
 }
 
-/// `_day=1` is a partition.
-fn is_hidden(name: &str) -> bool {
-    name.starts_with('.') || (name.starts_with('_') && !name.contains('='))
+/// Returns the part of `url` before its first wildcard, if it has one.
+pub(crate) fn find_literal_prefix(url: &ObjectLocation) -> Option<ObjectLocation> {
+    url.key.find(['*', '?', '[']).map(|index| ObjectLocation::new(&url.bucket, &url.key[..index]))
 }
 
-fn is_auxiliary(name: &str) -> bool {
-    // macOS stores the attributes of `NAME` in `._NAME`.
-    name.starts_with("._")
-        || is_hidden(name) && AUXILIARY_NAMES.iter().any(|word| name.trim_start_matches(['.', '_']).starts_with(word))
+impl TableLog {
+    /// Returns true if `url` starts at the table's directory or at its `data/`, and matches all of `files`.
+    pub(crate) fn is_covered_by(&self, url: &ObjectLocation, files: &[ObjectSummary]) -> bool {
+        let pattern = find_literal_prefix(url).and_then(|_| Pattern::new(&url.key).ok());
+        let prefix = find_literal_prefix(url).unwrap_or_else(|| url.join("")).key;
+        let is_match = |key: &str| pattern.as_ref().is_none_or(|pattern| pattern.matches_with(key, MATCH_OPTIONS));
+        prefix.strip_prefix(&self.root.key).is_some_and(|path| ["", "data/"].contains(&path))
+            && files.iter().all(|file| file.key.starts_with(&prefix) && is_match(&file.key))
+    }
+}
+
+/// Returns true if `key` has a hidden name after `directory_length` bytes that may hold copies of other files, and that
+/// `is_match` accepts only through a wildcard.
+fn has_ambiguous_name(
+    key: &str,
+    directory_length: usize,
+    objects: &[ObjectSummary],
+    is_match: impl Fn(&str) -> bool,
+) -> bool {
+    let mut end = directory_length;
+    key[directory_length..].split_inclusive('/').any(|name| {
+        let start = end;
+        end += name.len();
+        let is_ambiguous = match classify_hidden_name(name) {
+            Some(HiddenName::Ambiguous) => true,
+            // `_X/0.parquet` beside `0.parquet` looks like a copy.
+            Some(HiddenName::Symbol) => {
+                let outer_key = format!("{}{}", &key[..start], &key[end..]);
+                end < key.len() && objects.binary_search_by(|object| object.key.cmp(&outer_key)).is_ok()
+            }
+            _ => false,
+        };
+        is_ambiguous && is_match(&format!("{}\0{}", &key[..start], &key[start + 1..]))
+    })
 }
 
 /// Only the part of each key after `directory_length` bytes can hide an object.
@@ -85,15 +93,31 @@ fn select_candidates(
     };
     let mut candidates = Candidates::default();
     for object in objects.iter().filter(|object| is_match(&object.key) && !has_suffix(&object.key, &IGNORED_SUFFIXES)) {
-        let mut names = object.key[directory_length..].split('/');
+        let mut hidden_names = object.key[directory_length..].split('/').filter_map(classify_hidden_name);
         match has_parquet_extension(&object.key) {
             _ if object.size == 0 && is_directory_marker(&object.key) => {}
-            true if names.any(is_auxiliary) => candidates.ignored_keys.push(object.key.clone()),
-            false if names.any(is_hidden) => {}
+            true if hidden_names.contains(&HiddenName::Auxiliary) => candidates.ignored_keys.push(object.key.clone()),
+            false if hidden_names.next().is_some() => {}
             _ => candidates.objects.push(object.clone()),
         }
     }
     candidates
+}
+
+/// Like [`select_candidates`], but fails if the candidates may include replaced rows or copies.
+fn select_plain_files(
+    objects: &[ObjectSummary],
+    directory_length: usize,
+    is_match: impl Fn(&str) -> bool,
+    logs: Vec<TableLog>,
+) -> Result<Candidates> {
+    let candidates = select_candidates(objects, directory_length, &is_match);
+    refuse_logged_files(logs, &candidates.objects)?;
+    let keys = candidates.objects.iter().map(|object| &object.key);
+    match keys.filter(|key| has_ambiguous_name(key, directory_length, objects, &is_match)).collect_vec()[..] {
+        [] => Ok(candidates),
+        ref keys => Err(CatalogError::AmbiguousFiles { first_key: keys[0].clone(), file_count: keys.len() }),
+    }
 }
 
 /// `url` is a directory, with or without a trailing `/`, one file, a pattern, or an Iceberg metadata file.
@@ -106,8 +130,8 @@ pub async fn list_candidate_files(
     let store = shared_store.as_ref();
     let named_log = TableLog::from_key(&url.bucket, &url.key).filter(|log| log.format == TableFormat::Iceberg);
     let directory = named_log.as_ref().map_or_else(|| url.join(""), |log| log.root.clone());
-    let wildcard_index = url.key.find(['*', '?', '[']);
-    let prefix = wildcard_index.map_or(directory.clone(), |index| ObjectLocation::new(&url.bucket, &url.key[..index]));
+    let literal_prefix = find_literal_prefix(url);
+    let prefix = literal_prefix.clone().unwrap_or_else(|| directory.clone());
     let (objects, logs) =
         futures::join!(list_objects_concurrently(store, &directory), find_enclosing_logs(store, &prefix));
     let (objects, mut logs) = (objects?, logs?);
@@ -134,18 +158,16 @@ pub async fn list_candidate_files(
             logs = find_enclosing_logs(store, &directory).await?;
         }
         logs.extend(inner_logs);
-        return refuse_logged_files(logs, &candidates.objects).map(|()| candidates);
+        return select_plain_files(&objects, directory.key.len(), |_| true, logs);
     }
     candidates.objects = store.list_page(url, None, 1).await?.objects;
     candidates.objects.retain(|object| object.key == url.key && !url.key.ends_with('/'));
-    if wildcard_index.is_none() || !candidates.objects.is_empty() {
+    if literal_prefix.is_none() || !candidates.objects.is_empty() {
         return Ok(candidates);
     }
     let pattern = Pattern::new(&url.key).map_err(|error| CatalogError::InvalidPattern(url.clone(), error.msg))?;
-    let options = MatchOptions { require_literal_separator: true, ..MatchOptions::new() };
     let directory_length = prefix.key.rfind('/').map_or(0, |index| index + 1);
     let objects = list_objects_concurrently(store, &prefix).await?;
-    let candidates = select_candidates(&objects, directory_length, |key| pattern.matches_with(key, options));
     logs.extend(find_logs(store, &url.bucket, &objects).await?);
-    refuse_logged_files(logs, &candidates.objects).map(|()| candidates)
+    select_plain_files(&objects, directory_length, |key| pattern.matches_with(key, MATCH_OPTIONS), logs)
 }

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::{decode_record, encode_record};
 use crate::value_traits::ValueTrait;
-use crate::written_paths::relocate_file;
+use crate::written_paths::{is_written_file, relocate_file};
 use crate::{CatalogError, Containers, RangePolicy, Result, create_object, format_1, merge_ranges};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,13 +36,18 @@ pub struct DataFile {
     pub storage_class: StorageClass,
     /// Each with the index of its column in the layout.
     pub value_traits: Vec<(usize, ValueTrait)>,
-    /// `name=value/` for each value that a table's log gives. If it is set, the directories in `key` are ignored.
+    /// `name=value/` for each partition value, if not the directories in `key` give them, but some of those or a log.
     pub partition_path: Option<String>,
     /// The numbers of the rows that a table's log deletes, as a portable 64-bit Roaring bitmap.
     pub deleted_rows: Option<Bytes>,
 }
 
 impl DataFile {
+    /// Returns true if coldq wrote the file for a table.
+    pub(crate) fn is_written(&self) -> bool {
+        is_written_file(&self.key) && self.key.parse::<ObjectLocation>().is_ok()
+    }
+
     pub fn get_partition_path(&self) -> &str {
         self.partition_path.as_ref().unwrap_or(&self.key)
     }
@@ -93,6 +98,23 @@ pub struct ManifestContents {
     pub containers: Containers,
 }
 
+pub(crate) fn compute_object_name(bytes: &[u8]) -> String {
+    format!("{:032x}", xxhash_rust::xxh3::xxh3_128(bytes))
+}
+
+/// Stores `bytes` in `manifests/`, under [`compute_object_name`].
+pub(crate) async fn store_named_object(
+    store: &dyn ObjectStore,
+    catalog_root: &ObjectLocation,
+    bytes: &Bytes,
+) -> Result<ObjectLocation> {
+    let location = catalog_root.join(&format!("manifests/{}", compute_object_name(bytes)));
+    if create_object(store, &location, bytes.clone()).await? != bytes {
+        return Err(CatalogError::CorruptRecord(format!("`{location}` exists with other contents")));
+    }
+    Ok(location)
+}
+
 impl ManifestRecord {
     /// Returns a record with inline storage. `encoded_indexes` has each file's postcard-encoded [`crate::FileIndex`].
     pub(crate) fn encode(
@@ -124,11 +146,7 @@ impl ManifestRecord {
         catalog_root: &ObjectLocation,
     ) -> Result<()> {
         let ManifestStorage::Inline(bytes) = &self.storage else { return Ok(()) };
-        let location = catalog_root.join(&format!("manifests/{:032x}", xxhash_rust::xxh3::xxh3_128(bytes)));
-        if create_object(store, &location, bytes.clone()).await? != bytes {
-            return Err(CatalogError::CorruptRecord(format!("`{location}` exists with other contents")));
-        }
-        self.storage = ManifestStorage::Object(location);
+        self.storage = ManifestStorage::Object(store_named_object(store, catalog_root, bytes).await?);
         Ok(())
     }
 

@@ -25,15 +25,30 @@ impl SchemaOptions {
 }
 
 /// One column of one file, which also stands for the later files that have the same layout and traits.
-struct ColumnSource<'a> {
+pub(crate) struct ColumnSource<'a> {
     file: &'a DataFile,
-    name: &'a str,
-    data_type: DataType,
+    pub name: &'a str,
+    pub data_type: DataType,
     traits: Vec<ValueTrait>,
 }
 
-impl ColumnSource<'_> {
-    fn has_values(&self) -> bool {
+impl<'a> ColumnSource<'a> {
+    pub fn new(file: &'a DataFile, layout: &'a FileLayout, column_index: usize) -> Self {
+        let column = &layout.columns[column_index];
+        let traits = file.value_traits.iter().filter(|(index, _)| *index == column_index);
+        let traits = traits.map(|(_, value_trait)| *value_trait).collect_vec();
+        let data_type = match &column.sql_type {
+            _ if traits.contains(&ValueTrait::HasNanoseconds) => DataType::Timestamp(TimeUnit::Nanosecond, None),
+            // The engine tells `DECIMAL(38, 0)` from `HUGEINT` by giving it one digit less.
+            &HUGEINT if !traits.contains(&ValueTrait::Has38Digits) => {
+                DataType::Decimal128(DECIMAL128_MAX_PRECISION - 1, 0)
+            }
+            sql_type => sql_type.clone(),
+        };
+        Self { file, name: &column.name, data_type, traits }
+    }
+
+    pub fn has_values(&self) -> bool {
         self.file.row_count > 0 && !self.traits.contains(&ValueTrait::AllNull)
     }
 
@@ -66,18 +81,8 @@ fn has_rounding_conversion(file_type: &DataType, table_type: &DataType) -> bool 
 fn collect_sources<'a>(files: &'a [DataFile], layouts: &'a [FileLayout]) -> Vec<Vec<ColumnSource<'a>>> {
     let mut groups: Vec<Vec<ColumnSource<'_>>> = Vec::new();
     for file in files.iter().unique_by(|file| (file.layout_index, &file.value_traits)) {
-        for (column_index, column) in layouts[file.layout_index as usize].columns.iter().enumerate() {
-            let traits = file.value_traits.iter().filter(|(index, _)| *index == column_index);
-            let traits = traits.map(|(_, value_trait)| *value_trait).collect_vec();
-            let data_type = match &column.sql_type {
-                _ if traits.contains(&ValueTrait::HasNanoseconds) => DataType::Timestamp(TimeUnit::Nanosecond, None),
-                // The engine tells `DECIMAL(38, 0)` from `HUGEINT` by giving it one digit less.
-                &HUGEINT if !traits.contains(&ValueTrait::Has38Digits) => {
-                    DataType::Decimal128(DECIMAL128_MAX_PRECISION - 1, 0)
-                }
-                sql_type => sql_type.clone(),
-            };
-            let source = ColumnSource { file, name: &column.name, data_type, traits };
+        let layout = &layouts[file.layout_index as usize];
+        for source in (0..layout.columns.len()).map(|column_index| ColumnSource::new(file, layout, column_index)) {
             match groups.iter_mut().find(|group| group[0].name.eq_ignore_ascii_case(source.name)) {
                 Some(group) => group.push(source),
                 None => groups.push(vec![source]),
@@ -116,19 +121,19 @@ pub fn merge_columns(
     files: &[DataFile],
     layouts: &[FileLayout],
     options: &SchemaOptions,
+    inherited_types: &[(String, DataType)],
 ) -> Result<Vec<TableColumn>> {
     let mut groups = collect_sources(files, layouts).into_iter().map(|sources| (sources, false)).collect_vec();
-    let keys = files.iter().filter(|_| !options.ignores_partitions).map(|file| file.key.as_str());
+    let keys =
+        files.iter().filter(|file| !options.ignores_partitions && !file.is_written()).map(|file| file.key.as_str());
     for partition in infer_partitions(keys) {
         let name = partition.name;
         let is_stored = |file: &&DataFile| layouts[file.layout_index as usize].find_column(name).is_some();
         let (with_directory, without_directory): (Vec<_>, Vec<_>) =
-            files.iter().partition(|file| find_directory_value(&file.key, name).is_some());
+            files.iter().partition(|file| find_directory_value(file.get_partition_path(), name).is_some());
         // `CL=F/` beside `IBM/` is a symbol.
         let is_plain_name = partition.distinct_count == 1 && !without_directory.iter().all(is_stored);
-        // Iceberg writes a space as `+`, and other writers do not.
-        let is_ambiguous = partition.has_plus_sign && with_directory.iter().all(is_stored);
-        if is_plain_name || is_ambiguous {
+        if is_plain_name || with_directory.is_empty() {
             continue;
         }
         let group_index = groups.iter().position(|(sources, _)| sources[0].name.eq_ignore_ascii_case(name));
@@ -146,7 +151,11 @@ pub fn merge_columns(
     if let Some((name, _)) = options.declared_types.iter().find(|(name, _)| !is_column(name)) {
         return Err(CatalogError::DeclaredColumnNotFound(name.clone()));
     }
-    groups.iter().map(|(sources, is_partition)| create_column(bucket, sources, *is_partition, options)).collect()
+    let declared_types = [inherited_types, &options.declared_types].concat();
+    groups
+        .iter()
+        .map(|(sources, is_partition)| create_column(bucket, sources, *is_partition, &declared_types))
+        .collect()
 }
 
 /// If `is_partition`, the first source is the directories.
@@ -154,11 +163,11 @@ fn create_column(
     bucket: &str,
     sources: &[ColumnSource<'_>],
     is_partition: bool,
-    options: &SchemaOptions,
+    declared_types: &[(String, DataType)],
 ) -> Result<TableColumn> {
     let name = sources[0].name.to_owned();
     let create_error = |types| CatalogError::SchemaConflict(Box::new(SchemaConflict { column: name.clone(), types }));
-    let declaration = options.declared_types.iter().rfind(|(declared, _)| declared.eq_ignore_ascii_case(&name));
+    let declaration = declared_types.iter().rfind(|(declared, _)| declared.eq_ignore_ascii_case(&name));
     let data_type = match declaration {
         None => infer_type(sources).map_err(|pair| create_error(pair.map(|source| source.describe_type(bucket))))?,
         Some((_, declared_type)) => {

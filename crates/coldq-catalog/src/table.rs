@@ -8,6 +8,7 @@ use coldq_aws::ObjectLocation;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::encoding::{decode_arrays, get_decompressed_length};
+use crate::version_format::TableAttributes;
 use crate::{ColumnStatistics, Containers, ManifestRecord, Result, SnapshotRecord};
 
 /// Records of formats 1 and 2 may hold gigabytes of unreferenced strings in the statistics of one column.
@@ -66,6 +67,9 @@ pub struct TableRecord {
     pub(crate) manifest_statistics: Vec<Bytes>,
     /// Set if a Delta Lake or Iceberg log names the files.
     pub snapshot: Option<SnapshotRecord>,
+    /// Stored beside the record, by [`crate::version_format`].
+    #[serde(skip)]
+    pub(crate) attributes: TableAttributes,
 }
 
 impl TableRecord {

@@ -3,40 +3,27 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
-use arrow::array::make_comparator;
-use arrow::compute::SortOptions;
 use arrow::datatypes::Schema;
-use coldq_aws::{ObjectLocation, ObjectSummary};
+use coldq_aws::{ObjectLocation, list_objects_concurrently};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 
 use crate::add_tables::store_manifests;
-use crate::manifest::ManifestFormat;
+use crate::copy_sources::{CopySources, describe_written_file};
 use crate::table_builder::{CONCURRENT_MANIFEST_COUNT, IndexSource, PreviousTable, TableBuilder};
 use crate::{
-    Catalog, CatalogError, Containers, DataFile, Granularity, IndexedFile, Result, SchemaOptions, TableRecord,
-    WriteRecord,
+    Catalog, CatalogError, Containers, DataFile, Granularity, IndexedFile, Result, SchemaOptions, TableOrder,
+    TableRecord, WriteRecord,
 };
 
 pub struct TableFiles<'a> {
-    catalog: &'a Catalog,
+    pub(crate) catalog: &'a Catalog,
     pub(crate) table: PreviousTable<'a>,
     /// One container for each file, with the columns that were requested.
     pub statistics: Containers,
     writes: BTreeMap<ObjectLocation, WriteRecord>,
-}
-
-/// A written file that stays in a table whose URL is listed again.
-pub(crate) struct RetainedFile {
-    /// The key at which its rows stand in dataset order. Inserted rows have none, and come last.
-    pub order_key: Option<String>,
-    pub file: IndexedFile,
-}
-
-/// A write of `table optimize`, and one of its originals that has been deleted.
-pub(crate) struct OrphanedCopy {
-    deleted_key: String,
-    write: WriteRecord,
+    /// The ETags to pin instead of those in the manifests, by key.
+    pub(crate) new_etags: HashMap<String, String>,
 }
 
 impl Catalog {
@@ -53,58 +40,52 @@ impl Catalog {
         Ok(Arc::new(record))
     }
 
-    /// Fails if one of `added_keys` may hold rows of one of `copies`. Rewriting a directory deletes its files and adds
-    /// others with the same rows.
-    pub(crate) async fn check_added_files(
+    /// Returns `table`, which derives from `previous`, with the files that `current` has appended to `previous`. Returns
+    /// `None` if `current` has other changes, or if `table` has other columns.
+    pub(crate) async fn repeat_insertions(
         &self,
-        record: &TableRecord,
-        added_keys: &[String],
-        copies: &[OrphanedCopy],
-    ) -> Result<()> {
-        if added_keys.is_empty() || copies.is_empty() {
-            return Ok(());
-        }
-        let find_partition_column = |copy: &OrphanedCopy| {
-            let name = copy.write.order.as_ref()?.partition_columns.first()?;
-            record.columns.iter().position(|column| column.name == *name)
+        previous: &TableRecord,
+        current: &TableRecord,
+        table: &TableRecord,
+    ) -> Result<Option<Arc<TableRecord>>> {
+        let list_definitions = |record: &TableRecord| {
+            record.columns.iter().map(|column| (column.is_partition, column.is_declared)).collect_vec()
         };
-        let column_indices = copies.iter().filter_map(find_partition_column).unique().collect_vec();
-        let (file_lists, statistics) = self.read_file_lists(record, &column_indices).await?;
-        let added_keys: HashSet<&String> = added_keys.iter().collect();
-        let added_files = file_lists
-            .iter()
-            .flatten()
-            .enumerate()
-            .filter(|(_, file)| file.row_count > 0 && added_keys.contains(&file.key))
-            .collect_vec();
-        for copy @ OrphanedCopy { deleted_key, write } in copies {
-            let column = column_indices.iter().position(|&index| Some(index) == find_partition_column(copy));
-            let column = column.map(|index| &statistics.columns[index]);
-            let compare = column
-                .map(|column| make_comparator(&column.maximums, &column.minimums, SortOptions::default()))
-                .transpose()?;
-            // An unknown minimum sorts first.
-            let is_before = |left: usize, right: usize| {
-                column
-                    .zip(compare.as_ref())
-                    .is_some_and(|(column, compare)| column.maximums.is_valid(left) && compare(left, right).is_lt())
-            };
-            let copies = file_lists.iter().flatten().positions(|file| write.file_urls.contains(&file.key));
-            let mut pairs = copies.cartesian_product(&added_files);
-            if let Some((_, (_, file))) =
-                pairs.find(|&(copy, &(added, _))| !is_before(copy, added) && !is_before(added, copy))
-            {
-                return Err(CatalogError::OriginalReplaced {
-                    deleted_key: deleted_key.clone(),
-                    added_key: file.key.clone(),
-                });
+        if !(current.is_same_table(previous) && table.is_same_table(previous))
+            || (list_definitions(current), &current.attributes) != (list_definitions(previous), &previous.attributes)
+            || previous.check_is_writable().and(table.check_is_writable()).is_err()
+        {
+            return Ok(None);
+        }
+        let (previous_files, current_files, files) = futures::try_join!(
+            self.open_files(previous, &[]),
+            self.open_files(current, &[]),
+            self.open_files(table, &[])
+        )?;
+        let mut remaining_files = current_files.iterate_files();
+        let is_prefix = (previous_files.iterate_files())
+            .all(|old| remaining_files.next().is_some_and(|file| (&file.key, &file.etag) == (&old.key, &old.etag)));
+        let inserted_keys: HashSet<&String> = remaining_files.clone().map(|file| &file.key).collect();
+        if !is_prefix || inserted_keys.is_empty() || !remaining_files.all(DataFile::is_written) {
+            return Ok(None);
+        }
+        let mut inserted_files = Vec::new();
+        for (manifest, manifest_files) in std::iter::zip(&current.manifests, &current_files.table.file_lists) {
+            if manifest_files.last().is_some_and(|file| inserted_keys.contains(&file.key)) {
+                let indexes = manifest.read_file_indexes(self.store.as_ref()).await?.into_iter();
+                inserted_files.extend(indexes.filter(|(file, _)| inserted_keys.contains(&file.key)).map(
+                    |(file, index)| IndexedFile {
+                        index: IndexSource::Encoded(index),
+                        ..current_files.reuse_file(&file)
+                    },
+                ));
             }
         }
-        Ok(())
+        files.replace_files(&HashSet::new(), &inserted_files).await.map(Some)
     }
 
     /// Returns the files of each manifest, and one container for each file.
-    async fn read_file_lists(
+    pub(crate) async fn read_file_lists(
         &self,
         record: &TableRecord,
         column_indices: &[usize],
@@ -118,33 +99,108 @@ impl Catalog {
         Ok((file_lists, Containers::concatenate(&statistics)?))
     }
 
-    pub async fn load_files<'a>(&'a self, record: &'a TableRecord, column_indices: &[usize]) -> Result<TableFiles<'a>> {
+    /// Reads no write record.
+    async fn open_files<'a>(&'a self, record: &'a TableRecord, column_indices: &[usize]) -> Result<TableFiles<'a>> {
         let (file_lists, statistics) = self.read_file_lists(record, column_indices).await?;
-        let directories =
-            file_lists.iter().flatten().filter_map(|file| self.find_write_directory(&file.key.parse().ok()?)).collect();
-        Ok(TableFiles {
-            catalog: self,
-            writes: self.read_write_records(directories).await?,
-            statistics,
-            table: PreviousTable { record, file_lists },
-        })
+        let table = PreviousTable { record, file_lists };
+        Ok(TableFiles { catalog: self, table, statistics, writes: BTreeMap::new(), new_etags: HashMap::new() })
+    }
+
+    pub async fn load_files<'a>(&'a self, record: &'a TableRecord, column_indices: &[usize]) -> Result<TableFiles<'a>> {
+        let files = self.open_files(record, column_indices).await?;
+        let directories = files.iterate_files().filter_map(|file| files.find_write_directory(file)).collect();
+        Ok(TableFiles { writes: self.read_write_records(directories).await?, ..files })
     }
 }
 
 impl TableFiles<'_> {
     /// Returns the files in dataset order.
-    pub fn iterate_files(&self) -> impl Iterator<Item = &DataFile> {
+    pub fn iterate_files(&self) -> impl Iterator<Item = &DataFile> + Clone {
         self.table.file_lists.iter().flatten()
+    }
+
+    fn find_write_directory(&self, file: &DataFile) -> Option<ObjectLocation> {
+        self.catalog.find_write_directory(&file.key.parse().ok()?)
+    }
+
+    pub(crate) fn has_written_files(&self) -> bool {
+        !self.writes.is_empty()
+    }
+
+    /// Returns true if some rows were inserted, or were copied from originals whose deletion a refresh has seen.
+    pub fn has_exclusive_rows(&self) -> bool {
+        self.table.record.attributes.deleted_originals.is_some()
+            || self.writes.values().any(|write| write.has_inserted_rows)
     }
 
     /// Returns the record of the write that made `file`, unless it is one of the user's own.
     pub fn find_write(&self, file: &DataFile) -> Option<&WriteRecord> {
-        self.writes.get(&self.catalog.find_write_directory(&file.key.parse().ok()?)?)
+        self.writes.get(&self.find_write_directory(file)?)
+    }
+
+    /// Returns each run of `files` that one write made, with the record of that write.
+    pub(crate) fn group_written_files<'f>(
+        &self,
+        files: impl Iterator<Item = &'f DataFile>,
+    ) -> Vec<(&WriteRecord, Vec<IndexedFile>)> {
+        let mut groups: Vec<(&WriteRecord, Vec<IndexedFile>)> = Vec::new();
+        for (write, file) in files.filter_map(|file| Some((self.find_write(file)?, self.reuse_file(file)))) {
+            match groups.last_mut() {
+                Some((last_write, group)) if std::ptr::eq(*last_write, write) => group.push(file),
+                _ => groups.push((write, vec![file])),
+            }
+        }
+        groups
+    }
+
+    /// Fails if one of the user's files among `files` was deleted or overwritten. In a versioned bucket a scan would
+    /// still read it, and a copy would keep its rows.
+    pub async fn check_originals_exist<'f>(&self, files: impl Iterator<Item = &'f DataFile>) -> Result<()> {
+        let originals = files.filter(|file| !file.is_written()).collect_vec();
+        let Some((first, last)) = originals.iter().map(|file| &file.key).minmax().into_option() else { return Ok(()) };
+        let prefix: String =
+            std::iter::zip(first.chars(), last.chars()).map_while(|(a, b)| (a == b).then_some(a)).collect();
+        let bucket = &self.table.record.url.bucket;
+        let objects =
+            list_objects_concurrently(self.catalog.store.as_ref(), &ObjectLocation::new(bucket, prefix)).await?;
+        let etags: HashMap<&String, &String> = objects.iter().map(|object| (&object.key, &object.etag)).collect();
+        originals.into_iter().try_for_each(|file| match etags.get(&file.key) {
+            Some(&etag) if *etag == file.etag => Ok(()),
+            Some(_) => Err(CatalogError::FileOverwritten(ObjectLocation::new(bucket, &file.key))),
+            None => Err(CatalogError::FileDeleted(ObjectLocation::new(bucket, &file.key))),
+        })
+    }
+
+    /// Returns the record of a write that copies `input_files` in `order`, without its own files.
+    pub fn describe_copy(&self, input_files: &[DataFile], order: TableOrder) -> Result<WriteRecord> {
+        let originals = input_files.iter().filter(|file| self.find_write(file).is_none());
+        let (mut files, columns) =
+            (originals.map(|file| self.reuse_file(file)).collect_vec(), &self.table.record.columns);
+        let (mut has_inserted_rows, mut is_approximate) = (false, false);
+        for (write, written_files) in self.group_written_files(input_files.iter()) {
+            has_inserted_rows |= write.has_inserted_rows;
+            if write.order.is_some() {
+                let sources = CopySources::from_write(write, &written_files, columns)?;
+                is_approximate |= sources.is_approximate;
+                files.extend(sources.list_files());
+            } else {
+                files.append(&mut written_files.into_iter().map(describe_written_file).try_collect()?);
+            }
+        }
+        let sources = CopySources::new(columns.clone(), files, is_approximate);
+        Ok(WriteRecord {
+            replaced_files: sources.list_original_etags(),
+            has_inserted_rows,
+            order: Some(order),
+            sources: Some(sources.encode()?),
+            ..WriteRecord::default()
+        })
     }
 
     fn reuse_file(&self, file: &DataFile) -> IndexedFile {
         let layout = self.table.record.layouts[file.layout_index as usize].clone();
-        IndexedFile { file: file.clone(), layout, index: IndexSource::PreviousManifest }
+        let etag = self.new_etags.get(&file.key).unwrap_or(&file.etag).clone();
+        IndexedFile { file: DataFile { etag, ..file.clone() }, layout, index: IndexSource::PreviousManifest }
     }
 
     async fn build_record(&self, files: Vec<IndexedFile>) -> Result<TableRecord> {
@@ -152,7 +208,8 @@ impl TableFiles<'_> {
         record.check_is_writable()?;
         let mut builder = TableBuilder::with_columns(record.url.clone(), files, &record.columns)?;
         builder.reuse_manifests(self.catalog.store.as_ref(), &self.table).await?;
-        builder.build_record(self.catalog.store.as_ref()).await
+        let new_record = builder.build_record(self.catalog.store.as_ref()).await?;
+        Ok(TableRecord { attributes: record.attributes.clone(), ..new_record })
     }
 
     /// Returns a table of the files with `keys` and of all columns. Nothing is stored.
@@ -177,43 +234,6 @@ impl TableFiles<'_> {
         store_manifests(self.catalog, &mut record).await?;
         Ok(Arc::new(record))
     }
-
-    /// Removes the objects that written files replace from a new listing, and returns those files.
-    ///
-    /// A copy outlives its originals. If one of them has changed, the copy is dropped and the originals return.
-    pub(crate) fn retain_written_files(
-        &self,
-        objects: &mut Vec<ObjectSummary>,
-    ) -> Result<(Vec<RetainedFile>, Vec<OrphanedCopy>)> {
-        let etags: HashMap<&String, &String> = objects.iter().map(|object| (&object.key, &object.etag)).collect();
-        let (mut replaced_keys, mut valid_urls) = (HashSet::<&String>::new(), HashSet::<&String>::new());
-        let mut orphaned_copies = Vec::new();
-        for write in self.writes.values() {
-            let deleted_key = write.replaced_files.keys().find(|key| !etags.contains_key(key)).cloned();
-            let mut originals = write.replaced_files.iter();
-            match originals.find(|(key, etag)| etags.get(key).is_some_and(|listed_etag| listed_etag != etag)) {
-                None => {
-                    replaced_keys.extend(write.replaced_files.keys());
-                    valid_urls.extend(&write.file_urls);
-                    orphaned_copies
-                        .extend(deleted_key.map(|deleted_key| OrphanedCopy { deleted_key, write: write.clone() }));
-                }
-                Some(_) if !write.has_inserted_rows && deleted_key.is_none() => {}
-                Some((key, _)) => {
-                    return Err(CatalogError::OriginalChanged(ObjectLocation::new(&self.table.record.url.bucket, key)));
-                }
-            }
-        }
-        objects.retain(|object| !replaced_keys.contains(&object.key));
-        let retain_file = |file: &DataFile| RetainedFile {
-            order_key: self.find_write(file).and_then(|write| write.replaced_files.keys().next().cloned()),
-            file: self.reuse_file(file),
-        };
-        Ok((
-            self.iterate_files().filter(|file| valid_urls.contains(&file.key)).map(retain_file).collect(),
-            orphaned_copies,
-        ))
-    }
 }
 
 impl TableRecord {
@@ -224,10 +244,11 @@ impl TableRecord {
 
     /// A manifest of format 1 lacks what a new manifest needs to know about the same files.
     pub fn check_is_writable(&self) -> Result<()> {
-        match self.manifests[0].format {
-            ManifestFormat::Version1 { .. } => Err(CatalogError::RefreshRequired(self.url.clone())),
-            _ if self.snapshot.is_some() => Err(CatalogError::ReadOnlyTable(self.url.clone())),
-            _ => Ok(()),
+        if self.has_format_1() || self.attributes.requires_refresh {
+            return Err(CatalogError::RefreshRequired(self.url.clone()));
+        } else if self.snapshot.is_some() {
+            return Err(CatalogError::ReadOnlyTable(self.url.clone()));
         }
+        Ok(())
     }
 }

@@ -21,7 +21,7 @@ const SAMPLE_BYTES: u64 = 5 << 19;
 const SAMPLE_ROW_COUNT: usize = 4096;
 
 /// Manifests store the index of the variant.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum ValueTrait {
     AllNull,
     /// Bounds do not prove that the unscaled integers are within 2^53, so distinct ones may be equal as `DOUBLE`.

@@ -16,11 +16,9 @@ use coldq_aws::{CloudErrorKind, GetOptions, ObjectLocation, ObjectStore, PutMode
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{decode_record, encode_record};
-use crate::{CatalogError, Deadline, Result, TableRecord, format_1};
+use crate::version_format::encode_version;
+use crate::{CatalogError, Deadline, Result, TableRecord};
 
-/// Covers version records and the manifests that they name.
-const FORMAT_VERSION: u32 = 2;
 /// Bounds an update whose caller has no deadline.
 const DEFAULT_UPDATE_TIMEOUT: Duration = Duration::from_secs(120);
 const COMMIT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -95,17 +93,7 @@ impl Catalog {
             Err(error) if error.kind == CloudErrorKind::NotFound => return Ok(None),
             Err(error) => return Err(error.into()),
         };
-        let (header, record) = body
-            .split_first_chunk()
-            .ok_or_else(|| CatalogError::CorruptRecord(format!("`{location}` is truncated")))?;
-        let version = match u32::from_le_bytes(*header) {
-            FORMAT_VERSION => decode_record(record),
-            1 => format_1::decode_version(record),
-            actual => {
-                Err(CatalogError::UnknownFormat { object: format!("`{location}`"), actual, expected: FORMAT_VERSION })
-            }
-        };
-        Ok(Some(self.relocate_version(version?)))
+        self.decode_version(location, &body).map(Some)
     }
 
     pub(crate) async fn find_latest_number(&self) -> Result<u64> {
@@ -203,7 +191,7 @@ impl Catalog {
             return Err(CatalogError::CommitFailed { number, cause });
         }
         (version.created_unix_ms, version.writer_id) = (chrono::Utc::now().timestamp_millis(), rand::random());
-        let body = Bytes::from([&FORMAT_VERSION.to_le_bytes()[..], &encode_record(&version)?].concat());
+        let body = encode_version(&version)?;
         deadline.check_can_continue()?;
         let mut cause = "no response".to_owned();
         let is_own = deadline.run_final_step(self.create_version_object(number, &body, &mut cause)).await;

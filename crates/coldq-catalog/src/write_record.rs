@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use coldq_aws::{CloudErrorKind, GetOptions, ObjectLocation, ObjectSummary};
 use coldq_protocol::{decode_record, encode_record};
 use futures::{StreamExt, TryStreamExt};
@@ -33,6 +34,9 @@ pub struct WriteRecord {
     /// True if some rows are in none of `replaced_files`.
     pub has_inserted_rows: bool,
     pub order: Option<TableOrder>,
+    /// The encoded description of the files that `table optimize` copied. The writes of catalog format 2 lack it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sources: Option<Bytes>,
 }
 
 impl Catalog {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use coldq_aws::{Cloud, CloudConfig, ConfigError, ObjectLocation, ObjectSummary};
-use coldq_catalog::{AddedTables, Catalog, TableSource, add_tables};
+use coldq_catalog::{AddedTables, Catalog, TableSelection, add_tables};
 use coldq_planner::CostModel;
 use coldq_protocol::{Deployment, Outcome, QueryId, SCRATCH_BUCKET_COUNT, StageGraph};
 use coldq_runtime::{GarbageReport, Platform, Policy, QueryClient, QueryRequest};
@@ -65,14 +65,19 @@ impl Connection {
     }
 
     /// Reads the new footers on workers and commits the next dataset version.
-    pub async fn add_tables(&self, sources: &[TableSource], timeout: Duration) -> Result<AddedTables> {
-        let description = format!("-- table add {}", sources.iter().map(|source| &source.name).join(" "));
+    pub async fn add_tables(&self, selection: &TableSelection, timeout: Duration) -> Result<AddedTables> {
+        let description = match selection {
+            TableSelection::Sources(sources) => {
+                format!("-- table add {}", sources.iter().map(|source| &source.name).join(" "))
+            }
+            TableSelection::Refresh { names, .. } => format!("-- table refresh {}", names.join(" ")),
+        };
         let run_graph = async |graph: StageGraph| -> Result<Vec<RecordBatch>> {
             let handle = self.queries.submit_query(self.create_request(&description, timeout), &graph).await?;
             let result = RunningQuery::new(self.clone(), handle).wait_for_result(&QueryWatcher::default()).await?;
             Ok(result.read_batches()?.1.try_collect().await?)
         };
-        add_tables(&self.get_catalog(), sources, coldq_lake::resolve_snapshot, run_graph).await
+        add_tables(&self.get_catalog(), selection, timeout, coldq_lake::resolve_snapshot, run_graph).await
     }
 
     /// Returns a query that any client has submitted, whether it has ended or not.

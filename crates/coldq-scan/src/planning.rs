@@ -132,6 +132,7 @@ pub(crate) fn compute_first_positions(first_position: u64, row_counts: &[u64]) -
 
 impl SplitPlanner<'_> {
     pub async fn plan_splits(&self) -> Result<SplitSet> {
+        self.table.check_is_readable(self.store).await.map_err(convert_error)?;
         let mut summaries = self.table.describe_manifests(self.column_indices).map_err(convert_error)?;
         self.remove_invalid_bounds(&mut summaries);
         let first_positions = compute_first_positions(0, &summaries.row_counts);

@@ -2,17 +2,19 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, anyhow, ensure};
 use arrow::datatypes::DataType;
 use clap::{Args, Subcommand};
-use coldq_aws::ObjectLocation;
-use coldq_catalog::{AddedTables, DatasetVersion, SnapshotSelection, TableRecord, TableSource, remove_tables};
+use coldq_catalog::{
+    AddedTables, Catalog, DatasetVersion, SnapshotSelection, TableRecord, TableSelection, TableSource, remove_tables,
+};
 use coldq_client::{Connection, format_bytes, format_count};
 use coldq_functions::types::{format_type, parse_type};
 use futures::future::try_join_all;
 use itertools::Itertools;
 
 use crate::optimize::{OptimizeArgs, run_optimize_command};
+use crate::terminal::{self, print_message};
 
 #[derive(Args)]
 pub struct TableArgs {
@@ -35,7 +37,7 @@ enum TableCommand {
     },
     /// List the tables' URLs again, report what has changed, and print the new dataset version.
     Refresh {
-        /// [default: all tables that were added from a URL]
+        /// [default: all tables]
         #[arg(value_name = "NAME")]
         names: Vec<String>,
         #[command(flatten)]
@@ -70,16 +72,9 @@ struct IndexOptions {
     /// The Delta Lake version or Iceberg snapshot ID to read instead of the latest. `table refresh` keeps it.
     #[arg(long = "snapshot", value_name = "ID", allow_negative_numbers = true)]
     snapshot_id: Option<i64>,
-    /// The time allowed for reading footers.
+    /// The time allowed for reading footers, and for indexing a table again that other commands change.
     #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
     timeout: Duration,
-}
-
-impl IndexOptions {
-    fn create_source(&self, name: &str, url: ObjectLocation, mut snapshot: SnapshotSelection) -> TableSource {
-        snapshot.id = self.snapshot_id.or(snapshot.id);
-        TableSource { name: name.to_owned(), url, declared_types: self.declared_types.clone(), snapshot }
-    }
 }
 
 pub async fn run_table_command(args: TableArgs) -> anyhow::Result<()> {
@@ -87,31 +82,20 @@ pub async fn run_table_command(args: TableArgs) -> anyhow::Result<()> {
     let catalog = connection.get_catalog();
     match args.command {
         TableCommand::Add { tables, options } => {
-            let sources = parse_sources(&tables, &options)?;
-            print_added_tables(&connection.add_tables(&sources, options.timeout).await.context("cannot add tables")?);
+            let selection = TableSelection::Sources(parse_sources(&tables, &options)?);
+            print_added_tables(&connection.add_tables(&selection, options.timeout).await.context("cannot add tables")?);
         }
-        TableCommand::Refresh { names, options } => {
-            let mut version = catalog.load_version(None).await?;
-            version.tables.retain(|_, table| !catalog.is_written(&table.url));
-            if let Some(name) = names.iter().find(|name| version.find_table(name).is_none()) {
-                bail!("no table `{name}` was added from a URL");
-            }
-            version
-                .tables
-                .retain(|name, _| names.is_empty() || names.iter().any(|other| other.eq_ignore_ascii_case(name)));
-            let sources = version.tables.into_iter().map(|(name, table)| {
-                let selection = table.snapshot.map(|snapshot| snapshot.get_selection());
-                options.create_source(&name, table.url.clone(), selection.unwrap_or_default())
-            });
-            print_added_tables(
-                &connection
-                    .add_tables(&sources.collect_vec(), options.timeout)
-                    .await
-                    .context("cannot refresh tables")?,
-            );
+        TableCommand::Refresh { names, options: IndexOptions { declared_types, snapshot_id, timeout } } => {
+            let selection = TableSelection::Refresh { names, declared_types, snapshot_id };
+            print_added_tables(&connection.add_tables(&selection, timeout).await.context("cannot refresh tables")?);
         }
         TableCommand::Optimize(args) => run_optimize_command(&connection, args).await?,
-        TableCommand::Remove { names } => println!("{}", remove_tables(&catalog, &names).await?),
+        TableCommand::Remove { names } => {
+            let number = remove_tables(&catalog, &names).await?;
+            terminal::print_version(number);
+            // The tables are removed, also if their previous records cannot be read.
+            print_exclusive_rows(&catalog, &names, number - 1).await.ok();
+        }
         TableCommand::List { dataset_version } => {
             let version = catalog.load_version(dataset_version).await?;
             for (name, table) in &version.tables {
@@ -136,6 +120,20 @@ pub async fn run_table_command(args: TableArgs) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Warns of the tables that `table add` would not restore whole.
+async fn print_exclusive_rows(catalog: &Catalog, names: &[String], version_number: u64) -> anyhow::Result<()> {
+    let version = catalog.load_version(Some(version_number)).await?;
+    for (name, table) in names.iter().filter_map(|name| Some((name, version.find_table(name)?))) {
+        if !table.is_created() && catalog.load_files(table, &[]).await?.has_exclusive_rows() {
+            print_message(&format!(
+                "warning: `{name}` had rows that no file under its URL holds; `--dataset-version {version_number}` \
+                 reads them until `coldq gc --version-retention` expires that version"
+            ));
+        }
+    }
+    Ok(())
+}
+
 fn parse_declared_type(text: &str) -> Result<(String, DataType), String> {
     let (name, type_name) = text.rsplit_once('=').ok_or("expected COLUMN=TYPE")?;
     Ok((name.to_owned(), parse_type(type_name).map_err(|error| error.message().into_owned())?))
@@ -147,7 +145,8 @@ fn parse_sources(arguments: &[String], options: &IndexOptions) -> anyhow::Result
     let parse_source = |[name, url]: &[String; 2]| {
         let url =
             url.parse().map_err(|cause| anyhow!("table `{name}`: {cause}; upload local files with an S3 client"))?;
-        Ok(options.create_source(name, url, SnapshotSelection::default()))
+        let snapshot = SnapshotSelection { format: None, id: options.snapshot_id };
+        Ok(TableSource { name: name.clone(), url, declared_types: options.declared_types.clone(), snapshot })
     };
     pairs.iter().map(parse_source).collect()
 }
@@ -164,10 +163,10 @@ fn print_column_changes(table_name: &str, previous: &TableRecord, current: &Tabl
             Some(format_type(&table.columns.iter().find(|column| column.name == *name)?.data_type))
         };
         match (find_type(previous), find_type(current)) {
-            (None, Some(new_type)) => eprintln!("{table_name}: added column `{name}` {new_type}"),
-            (Some(_), None) => eprintln!("{table_name}: removed column `{name}`"),
+            (None, Some(new_type)) => print_message(&format!("{table_name}: added column `{name}` {new_type}")),
+            (Some(_), None) => print_message(&format!("{table_name}: removed column `{name}`")),
             (Some(old_type), Some(new_type)) if old_type != new_type => {
-                eprintln!("{table_name}: changed column `{name}` from {old_type} to {new_type}");
+                print_message(&format!("{table_name}: changed column `{name}` from {old_type} to {new_type}"));
             }
             _ => {}
         }
@@ -176,7 +175,7 @@ fn print_column_changes(table_name: &str, previous: &TableRecord, current: &Tabl
 
 fn print_added_tables(added: &AddedTables) {
     for table in &added.tables {
-        eprintln!("{}: {}", table.name, describe_size(&table.record));
+        print_message(&format!("{}: {}", table.name, describe_size(&table.record)));
         if let Some(previous) = &table.changes.previous_record {
             print_column_changes(&table.name, previous, &table.record);
         }
@@ -188,17 +187,17 @@ fn print_added_tables(added: &AddedTables) {
             ("added", "file", &table.changes.added_keys, "since the previous version"),
         ] {
             if let Some(key) = keys.first() {
-                eprintln!(
+                print_message(&format!(
                     "{}: {action} {} {reason}, such as `{key}`",
                     table.name,
                     format_count(keys.len() as u64, noun)
-                );
+                ));
             }
         }
     }
     let footers = format_count(added.read_footer_count as u64, "footer");
-    eprintln!("read {footers} for dataset version {}", added.version_number);
-    println!("{}", added.version_number);
+    print_message(&format!("read {footers} for dataset version {}", added.version_number));
+    terminal::print_version(added.version_number);
 }
 
 fn print_version(version: &DatasetVersion) {

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::panic::resume_unwind;
 
+use arrow::datatypes::DataType;
 use bytes::Bytes;
 use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary};
 use futures::{StreamExt, TryStreamExt};
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::manifest_stage::{ManifestFiles, ManifestProgram};
 use crate::hints::HintCollector;
+use crate::hive::remove_ambiguous_directories;
 use crate::index_stage::{FileDescription, PinnedObject, index_object};
 use crate::schema_merge::merge_columns;
 use crate::{
@@ -87,11 +89,18 @@ pub(crate) struct TableBuilder {
 impl TableBuilder {
     /// `indexed_files` is in dataset order.
     pub fn new(url: ObjectLocation, indexed_files: Vec<IndexedFile>, options: &SchemaOptions) -> Result<Self> {
-        if indexed_files.is_empty() {
-            return Err(CatalogError::NoFiles(url));
-        }
-        let mut builder = Self::with_columns(url, indexed_files, &[])?;
-        builder.columns = merge_columns(&builder.url.bucket, &builder.files, &builder.layouts, options)?;
+        let columns = infer_columns(&url, &indexed_files, options, &[])?;
+        Self::with_directories(url, indexed_files, &columns)
+    }
+
+    /// `columns` is a result of [`infer_columns`].
+    pub fn with_directories(
+        url: ObjectLocation,
+        indexed_files: Vec<IndexedFile>,
+        columns: &[TableColumn],
+    ) -> Result<Self> {
+        let mut builder = Self::with_columns(url, indexed_files, columns)?;
+        remove_ambiguous_directories(&mut builder.files, &builder.layouts);
         Ok(builder)
     }
 
@@ -112,11 +121,8 @@ impl TableBuilder {
 
     /// `columns` can hold the values of all files.
     pub fn with_columns(url: ObjectLocation, indexed_files: Vec<IndexedFile>, columns: &[TableColumn]) -> Result<Self> {
-        let encoded_layouts = indexed_files.iter().map(|indexed| &indexed.layout).unique().cloned().collect_vec();
-        let layout_indices: HashMap<&Bytes, u32> = encoded_layouts.iter().zip(0..).collect();
-        let (files, indexes): (Vec<_>, _) = (indexed_files.into_iter())
-            .map(|indexed| (DataFile { layout_index: layout_indices[&indexed.layout], ..indexed.file }, indexed.index))
-            .unzip();
+        let (files, encoded_layouts) = separate_layouts(&indexed_files);
+        let indexes = indexed_files.into_iter().map(|indexed| indexed.index).collect();
         let layouts = decode_layouts(&encoded_layouts)?;
         let columns = columns.iter().map(remove_hint).collect();
         Ok(Self { url, files, indexes, encoded_layouts, layouts, columns, snapshot: None, manifests: BTreeMap::new() })
@@ -170,6 +176,7 @@ impl TableBuilder {
             manifests,
             manifest_statistics,
             snapshot,
+            attributes: Default::default(),
         })
     }
 
@@ -268,7 +275,35 @@ impl TableBuilder {
     }
 }
 
-fn decode_layouts(encoded_layouts: &[Bytes]) -> Result<Vec<FileLayout>> {
+/// Returns the files, each with the index of its layout, and the distinct layouts.
+pub(crate) fn separate_layouts(indexed_files: &[IndexedFile]) -> (Vec<DataFile>, Vec<Bytes>) {
+    let layouts = indexed_files.iter().map(|indexed| &indexed.layout).unique().cloned().collect_vec();
+    let layout_indices: HashMap<&Bytes, u32> = layouts.iter().zip(0..).collect();
+    let convert_file = |IndexedFile { file, layout, .. }: &IndexedFile| {
+        // The directories of a written file are those of the catalog's URL.
+        let partition_path = file.partition_path.clone().or_else(|| file.is_written().then(String::new));
+        DataFile { layout_index: layout_indices[layout], partition_path, ..file.clone() }
+    };
+    (indexed_files.iter().map(convert_file).collect(), layouts)
+}
+
+/// `inherited_types` were declared before those of `options`, and need not name a column.
+pub(crate) fn infer_columns(
+    url: &ObjectLocation,
+    indexed_files: &[IndexedFile],
+    options: &SchemaOptions,
+    inherited_types: &[(String, DataType)],
+) -> Result<Vec<TableColumn>> {
+    if indexed_files.is_empty() {
+        return Err(CatalogError::NoFiles(url.clone()));
+    }
+    let (mut files, encoded_layouts) = separate_layouts(indexed_files);
+    let layouts = decode_layouts(&encoded_layouts)?;
+    remove_ambiguous_directories(&mut files, &layouts);
+    merge_columns(&url.bucket, &files, &layouts, options, inherited_types)
+}
+
+pub(crate) fn decode_layouts(encoded_layouts: &[Bytes]) -> Result<Vec<FileLayout>> {
     let layouts = encoded_layouts.iter().map(|bytes| FileLayout::decode(bytes)).try_collect();
     layouts.map_err(|error| CatalogError::CorruptRecord(error.to_string()))
 }

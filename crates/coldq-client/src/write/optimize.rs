@@ -76,6 +76,7 @@ impl TableOptimizer<'_> {
                 let write = files.find_write(&unit[0]).filter(|write| write.order.as_ref() == Some(&order));
                 !write.is_some_and(|write| unit.iter().all(|file| write.file_urls.contains(&file.key)))
             });
+            files.check_originals_exist(units.iter().flatten()).await?;
             Result::Ok((order, files, units))
         };
         let (order, files, units) = deadline.run_step(find_units).await?;
@@ -93,17 +94,7 @@ impl TableOptimizer<'_> {
         input_files: Vec<DataFile>,
         order: &TableOrder,
     ) -> Result<OptimizeStep> {
-        let mut record = WriteRecord { order: Some(order.clone()), ..WriteRecord::default() };
-        let originals = input_files.iter().filter(|file| files.find_write(file).is_none());
-        record.replaced_files.extend(originals.map(|file| (file.key.clone(), file.etag.clone())));
-        for write in input_files
-            .iter()
-            .filter_map(|file| files.find_write(file))
-            .dedup_by(|left, right| std::ptr::eq(*left, *right))
-        {
-            record.replaced_files.extend(write.replaced_files.clone());
-            record.has_inserted_rows |= write.has_inserted_rows;
-        }
+        let record = files.describe_copy(&input_files, order.clone())?;
         let options = QueryOptions { start_time: Some(Instant::now()), ..self.options.clone() };
         let keys = input_files.iter().map(|file| file.key.clone()).collect();
         let table = options.create_deadline(self.watcher).run_step(files.select_files(&keys)).await?;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use coldq_aws::{
     InMemoryStore, MeteredStore, ObjectLocation, ObjectStore, PutMode, RequestCounts, RequestMeter, StorageClass,
 };
-use coldq_catalog::{AddedTables, Catalog, TableSource, add_tables, run_index_task};
+use coldq_catalog::{AddedTables, Catalog, TableSelection, TableSource, add_tables, run_index_task};
 use coldq_fragment::Plan;
 use coldq_protocol::{Piece, StageGraph, TaskError, TaskIo, TaskRequest};
 use coldq_scan::{TableScanExec, open_tables};
@@ -128,7 +128,8 @@ impl Fixture {
         };
         add_tables(
             &self.catalog,
-            &[TableSource::new(name, ObjectLocation::new(BUCKET, name))],
+            &TableSelection::Sources(vec![TableSource::new(name, ObjectLocation::new(BUCKET, name))]),
+            std::time::Duration::MAX,
             |_| unreachable!("no table has a log"),
             run_graph,
         )

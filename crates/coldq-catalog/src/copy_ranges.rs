@@ -1,0 +1,126 @@
+//! Refuses listed files that the values of the partition column cannot tell apart from the rows of a copy.
+//!
+//! A producer that compacts a directory deletes its files and adds others with the same rows, in either order. One that
+//! reuses a key deletes a file and adds one with other rows, which a single listing shows as an overwrite.
+
+use std::collections::{HashMap, HashSet};
+
+use arrow::array::{Array, DynComparator, make_comparator};
+use arrow::compute::SortOptions;
+use coldq_aws::ObjectLocation;
+use itertools::Itertools;
+
+use crate::retained_writes::{RetainedWrites, SortedCopy};
+use crate::{Catalog, CatalogError, ColumnStatistics, DataFile, Result, TableRecord};
+
+/// A table's files, with the statistics of one column if the table has it.
+struct FileRanges {
+    files: Vec<DataFile>,
+    indices_by_key: HashMap<String, usize>,
+    statistics: Option<ColumnStatistics>,
+}
+
+impl FileRanges {
+    async fn load(catalog: &Catalog, record: &TableRecord, column_name: Option<&str>) -> Result<Self> {
+        let column_index = column_name
+            .and_then(|name| record.columns.iter().position(|column| column.name.eq_ignore_ascii_case(name)));
+        let (file_lists, mut statistics) = catalog.read_file_lists(record, column_index.as_slice()).await?;
+        let files = file_lists.concat();
+        let indices_by_key = files.iter().map(|file| file.key.clone()).zip(0..).collect();
+        Ok(Self { files, indices_by_key, statistics: statistics.columns.pop() })
+    }
+
+    /// Returns whether the file at `index` may have nulls, and whether it may have other values.
+    fn classify_file(&self, index: usize) -> (bool, bool) {
+        let null_counts = self.statistics.as_ref().map(|statistics| &statistics.null_counts);
+        let null_count = null_counts.filter(|counts| counts.is_valid(index)).map(|counts| counts.value(index));
+        let row_count = self.files[index].row_count;
+        (row_count > 0 && null_count != Some(0), row_count > 0 && null_count != Some(row_count))
+    }
+
+    /// Returns a test of whether all values of a file of `self` are less than those of a file of `other`.
+    fn create_order_test(&self, other: &Self) -> Result<impl Fn(usize, usize) -> bool> {
+        let pair = self.statistics.as_ref().zip(other.statistics.as_ref());
+        let pair = pair.filter(|(left, right)| left.maximums.data_type() == right.minimums.data_type());
+        let compare: Option<DynComparator> = pair
+            .map(|(left, right)| make_comparator(&left.maximums, &right.minimums, SortOptions::default()))
+            .transpose()?;
+        // An unknown minimum sorts first.
+        Ok(move |left, right| {
+            let has_maximum = self.statistics.as_ref().is_some_and(|statistics| statistics.maximums.is_valid(left));
+            has_maximum && compare.as_ref().is_some_and(|compare| compare(left, right).is_lt())
+        })
+    }
+
+    /// Returns a test of whether a file of `other` may have one of the values of `copy`, whose files are in `self`.
+    fn create_overlap_test(&self, copy: &SortedCopy, other: &Self) -> Result<impl Fn(usize) -> bool> {
+        let copy_indices = copy.files.iter().map(|indexed| self.indices_by_key[&indexed.file.key]).collect_vec();
+        let (is_before, is_after) = (self.create_order_test(other)?, other.create_order_test(self)?);
+        Ok(move |index| {
+            let (has_nulls, has_values) = other.classify_file(index);
+            copy_indices.iter().any(|&copy_index| {
+                let (copy_has_nulls, copy_has_values) = self.classify_file(copy_index);
+                has_nulls && copy_has_nulls
+                    || has_values && copy_has_values && !is_before(copy_index, index) && !is_after(index, copy_index)
+            })
+        })
+    }
+}
+
+impl RetainedWrites {
+    /// Fails if a listed file of `record` may repeat rows of a deleted original. `new_keys` were added or changed.
+    pub async fn refuse_repeated_rows(
+        &self,
+        catalog: &Catalog,
+        record: &TableRecord,
+        new_keys: &HashSet<&String>,
+    ) -> Result<()> {
+        let copies = self.iterate_copies().filter(|copy| copy.has_new_deletion || !new_keys.is_empty());
+        let copies = copies.filter_map(|copy| Some((copy, &copy.deleted_originals.first()?.0)));
+        for (column_name, copies) in copies.into_group_map_by(|(copy, _)| copy.partition_column.as_deref()) {
+            let ranges = FileRanges::load(catalog, record, column_name).await?;
+            let listed_indices = ranges.files.iter().positions(|file| !file.is_written()).collect_vec();
+            let new_indices = ranges.files.iter().positions(|file| new_keys.contains(&file.key)).collect_vec();
+            for (copy, deleted_key) in copies {
+                let has_overlap = ranges.create_overlap_test(copy, &ranges)?;
+                // Earlier refreshes have compared the other files with this copy.
+                let indices = if copy.has_new_deletion { &listed_indices } else { &new_indices };
+                if let Some(&index) = indices.iter().find(|&&index| has_overlap(index)) {
+                    let (deleted_key, added_key) = (deleted_key.clone(), ranges.files[index].key.clone());
+                    return Err(CatalogError::OriginalReplaced { deleted_key, added_key });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if the rows of an overwritten original are all outside the range of the copy that was dropped for it.
+    pub async fn refuse_reused_keys(
+        &self,
+        catalog: &Catalog,
+        previous: &TableRecord,
+        record: &TableRecord,
+    ) -> Result<()> {
+        let copies =
+            self.outdated_copies.iter().filter(|copy| copy.files.iter().any(|indexed| indexed.file.row_count > 0));
+        for (column_name, copies) in copies.into_group_map_by(|copy| copy.partition_column.as_deref()) {
+            let (previous_ranges, ranges) = futures::try_join!(
+                FileRanges::load(catalog, previous, column_name),
+                FileRanges::load(catalog, record, column_name)
+            )?;
+            for copy in copies {
+                let has_overlap = previous_ranges.create_overlap_test(copy, &ranges)?;
+                let indices = copy.changed_keys.iter().filter_map(|key| ranges.indices_by_key.get(key).copied());
+                if let Some(index) =
+                    indices.into_iter().find(|&index| ranges.files[index].row_count > 0 && !has_overlap(index))
+                {
+                    return Err(CatalogError::OriginalKeyReused(ObjectLocation::new(
+                        &record.url.bucket,
+                        &ranges.files[index].key,
+                    )));
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,36 @@
+//! Refuses the tables that an earlier release may have indexed wrongly, until `table refresh` indexes them again.
+
+use coldq_aws::{ObjectLocation, ObjectStore, list_objects_concurrently};
+use itertools::Itertools;
+
+use crate::listing::find_literal_prefix;
+use crate::manifest::ManifestFormat;
+use crate::table_formats::{find_enclosing_logs, find_logs};
+use crate::{CatalogError, Granularity, Result, TableRecord};
+
+impl TableRecord {
+    pub(crate) fn has_format_1(&self) -> bool {
+        matches!(self.manifests[0].format, ManifestFormat::Version1 { .. })
+    }
+
+    /// Format 1 took every data file of a Delta Lake, Iceberg or Hudi table, also those that its log had replaced. Only
+    /// a table of that format takes requests: a listing of its URL.
+    pub async fn check_is_readable(&self, store: &dyn ObjectStore) -> Result<()> {
+        if self.attributes.requires_refresh {
+            return Err(CatalogError::RefreshRequired(self.url.clone()));
+        } else if !self.has_format_1() {
+            return Ok(());
+        }
+        let prefix: ObjectLocation = find_literal_prefix(&self.url).unwrap_or_else(|| self.url.join(""));
+        let (objects, logs) =
+            futures::join!(list_objects_concurrently(store, &prefix), find_enclosing_logs(store, &prefix));
+        let logs = logs?.into_iter().chain(find_logs(store, &prefix.bucket, &objects?).await?).collect_vec();
+        for manifest in self.manifests.iter().filter(|_| !logs.is_empty()) {
+            let files = manifest.read_contents(store, Granularity::File, &[]).await?.files;
+            if let Some(log) = logs.iter().find(|log| files.iter().any(|file| file.key.starts_with(&log.root.key))) {
+                return Err(CatalogError::IndexedWithoutLog { url: self.url.clone(), log: log.clone() });
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,200 @@
+//! Decides which written files stay in a table whose URL is listed again.
+//!
+//! Invariant: the table has the rows that it would have without the copies of `table optimize`, and those of deleted
+//! originals. Where that is not certain, the command fails. An original is identified by its key and its ETag. Once a
+//! refresh has seen its deletion, another object with its key is a new file.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use bytes::Bytes;
+use coldq_aws::{GetOptions, ObjectLocation, ObjectSummary};
+use itertools::Itertools;
+
+use crate::copy_sources::{CopySources, describe_written_file, find_column};
+use crate::encoding::{decode_record, encode_record};
+use crate::manifest::{compute_object_name, store_named_object};
+use crate::{Catalog, CatalogError, IndexedFile, Result, TableColumn, TableFiles, TableRecord, WriteRecord};
+
+/// The key and the ETag of each file.
+type FileVersions = BTreeSet<(String, String)>;
+
+/// One write of `table optimize`.
+pub(crate) struct SortedCopy {
+    pub files: Vec<IndexedFile>,
+    /// The first column by which the rows were partitioned.
+    pub partition_column: Option<String>,
+    sources: CopySources,
+    has_inserted_rows: bool,
+    /// The originals that exist unchanged.
+    originals: Vec<ObjectSummary>,
+    pub deleted_originals: FileVersions,
+    /// True if no earlier refresh has seen one of these deletions.
+    pub has_new_deletion: bool,
+    /// The keys of the originals that were overwritten.
+    pub changed_keys: Vec<String>,
+}
+
+impl SortedCopy {
+    fn has_exclusive_rows(&self) -> bool {
+        self.has_inserted_rows || !self.deleted_originals.is_empty()
+    }
+
+    /// Compares the originals with `objects`, by key. `seen_deletions` are those of earlier refreshes.
+    fn new(
+        write: &WriteRecord,
+        files: Vec<IndexedFile>,
+        table: &TableRecord,
+        objects: &HashMap<&String, &ObjectSummary>,
+        seen_deletions: &FileVersions,
+    ) -> Result<Self> {
+        let sources = CopySources::from_write(write, &files, &table.columns)?;
+        let (mut originals, mut deleted_originals, mut changed_keys) = (Vec::new(), FileVersions::new(), Vec::new());
+        for file in sources.iterate_originals() {
+            let version = (file.key.clone(), file.etag.clone());
+            match objects.get(&file.key) {
+                Some(&object) if object.etag == file.etag => originals.push(object.clone()),
+                Some(_) if !seen_deletions.contains(&version) => changed_keys.push(version.0),
+                _ => drop(deleted_originals.insert(version)),
+            }
+        }
+        Ok(Self {
+            files,
+            partition_column: write.order.as_ref().and_then(|order| order.partition_columns.first().cloned()),
+            sources,
+            has_inserted_rows: write.has_inserted_rows,
+            originals,
+            has_new_deletion: !deleted_originals.is_subset(seen_deletions),
+            deleted_originals,
+            changed_keys,
+        })
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct RetainedWrites {
+    /// In dataset order.
+    writes: Vec<RetainedWrite>,
+    /// The copies that were dropped because an original was overwritten.
+    pub outdated_copies: Vec<SortedCopy>,
+}
+
+enum RetainedWrite {
+    Insertion(Vec<IndexedFile>),
+    Copy(SortedCopy),
+}
+
+/// Returns `files` in the order of their keys. Those without a key come last, and ties keep their order.
+fn sort_files(files: impl Iterator<Item = (Option<String>, IndexedFile)>) -> Vec<IndexedFile> {
+    files
+        .sorted_by(|(left, _), (right, _)| (left.is_none(), left).cmp(&(right.is_none(), right)))
+        .map(|pair| pair.1)
+        .collect()
+}
+
+impl RetainedWrites {
+    /// Removes the originals of the retained copies from `objects`, the new listing of the table's URL.
+    pub async fn new(catalog: &Catalog, files: &TableFiles<'_>, objects: &mut Vec<ObjectSummary>) -> Result<Self> {
+        let table = files.table.record;
+        let seen_deletions = match &table.attributes.deleted_originals {
+            Some(name) => {
+                let location = catalog.root.join(&format!("manifests/{name}"));
+                decode_record(&catalog.store.get_object(&location, GetOptions::default()).await?.body)?
+            }
+            None => FileVersions::new(),
+        };
+        let objects_by_key = objects.iter().map(|object| (&object.key, object)).collect();
+        let mut retained = Self::default();
+        for (write, written_files) in files.group_written_files(files.iterate_files()) {
+            if write.order.is_none() {
+                retained.writes.push(RetainedWrite::Insertion(written_files));
+                continue;
+            }
+            let copy = SortedCopy::new(write, written_files, table, &objects_by_key, &seen_deletions)?;
+            match copy.changed_keys.first() {
+                None => retained.writes.push(RetainedWrite::Copy(copy)),
+                Some(_) if !copy.has_exclusive_rows() => retained.outdated_copies.push(copy),
+                Some(key) => return Err(CatalogError::OriginalChanged(ObjectLocation::new(&table.url.bucket, key))),
+            }
+        }
+        let replaced_keys: HashSet<&String> =
+            retained.iterate_copies().flat_map(|copy| &copy.originals).map(|object| &object.key).collect();
+        objects.retain(|object| !replaced_keys.contains(&object.key));
+        Ok(retained)
+    }
+
+    pub fn iterate_copies(&self) -> impl Iterator<Item = &SortedCopy> {
+        self.writes.iter().filter_map(|write| match write {
+            RetainedWrite::Copy(copy) => Some(copy),
+            RetainedWrite::Insertion(_) => None,
+        })
+    }
+
+    /// Returns the table's files in dataset order. A copy stands at its first original, and inserted rows come last.
+    pub fn merge_files(&self, listed_files: Vec<IndexedFile>) -> Vec<IndexedFile> {
+        let written_files = self.writes.iter().flat_map(|write| {
+            let (key, files) = match write {
+                RetainedWrite::Insertion(files) => (None, files),
+                RetainedWrite::Copy(copy) => {
+                    (copy.sources.iterate_originals().map(|file| &file.key).min(), &copy.files)
+                }
+            };
+            files.iter().map(move |indexed| (key.cloned(), indexed.clone()))
+        });
+        sort_files(
+            written_files.chain(listed_files.into_iter().map(|indexed| (Some(indexed.file.key.clone()), indexed))),
+        )
+    }
+
+    /// Returns the files that the table would have without the copies, and the deleted originals, in dataset order.
+    pub fn merge_sources(&self, mut files: Vec<IndexedFile>) -> Result<Vec<IndexedFile>> {
+        for write in &self.writes {
+            match write {
+                RetainedWrite::Insertion(inserted) => {
+                    files.append(&mut inserted.iter().cloned().map(describe_written_file).try_collect()?);
+                }
+                RetainedWrite::Copy(copy) => files.extend(copy.sources.list_files()),
+            }
+        }
+        let get_key = |indexed: &IndexedFile| (!indexed.file.is_written()).then(|| indexed.file.key.clone());
+        Ok(sort_files(files.into_iter().map(|indexed| (get_key(&indexed), indexed))))
+    }
+
+    /// Drops the copies whose values differ from their sources' under `columns`, and returns their originals.
+    pub fn drop_stale_copies(&mut self, columns: &[TableColumn], previous: &TableRecord) -> Result<Vec<ObjectSummary>> {
+        let mut originals = Vec::new();
+        for write in std::mem::take(&mut self.writes) {
+            if let RetainedWrite::Copy(copy) = &write {
+                let stale_columns = copy.sources.find_stale_columns(columns)?;
+                if !stale_columns.is_empty() && !copy.has_exclusive_rows() {
+                    originals.extend_from_slice(&copy.originals);
+                    continue;
+                }
+                // If an earlier release has changed the column already, no command can restore its values.
+                let is_unchanged = |column: &TableColumn| {
+                    find_column(&previous.columns, &column.name).is_some_and(|old| old.data_type == column.data_type)
+                };
+                if let Some(column) =
+                    stale_columns.iter().find(|column| !(copy.sources.is_approximate && is_unchanged(column)))
+                {
+                    return Err(CatalogError::CopiedColumnChanged(column.name.clone()));
+                }
+            }
+            self.writes.push(write);
+        }
+        Ok(originals)
+    }
+
+    /// Stores the set of the deleted originals unless it is that of `previous_name`, and returns its name.
+    pub async fn store_deletions(&self, catalog: &Catalog, previous_name: Option<&String>) -> Result<Option<String>> {
+        let deletions: FileVersions = self.iterate_copies().flat_map(|copy| copy.deleted_originals.clone()).collect();
+        if deletions.is_empty() {
+            return Ok(None);
+        }
+        let bytes = Bytes::from(encode_record(&deletions)?);
+        let name = compute_object_name(&bytes);
+        if Some(&name) != previous_name {
+            store_named_object(catalog.store.as_ref(), &catalog.root, &bytes).await?;
+        }
+        Ok(Some(name))
+    }
+}

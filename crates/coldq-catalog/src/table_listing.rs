@@ -1,0 +1,281 @@
+//! Compares the objects under a table's URL with its record, and builds its next record.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::DataType;
+use bytes::Bytes;
+use coldq_aws::{ObjectLocation, ObjectSummary};
+use coldq_protocol::{QueryId, StageGraph};
+use futures::future::OptionFuture;
+use itertools::Itertools;
+use tokio::sync::OnceCell;
+
+use crate::add_tables::{TableChanges, check_not_archived, store_manifests};
+use crate::copy_sources::find_column;
+use crate::index_stage::PinnedObject;
+use crate::listing::{Candidates, list_candidate_files};
+use crate::restored_files::WrittenObjects;
+use crate::retained_writes::RetainedWrites;
+use crate::table_builder::{IndexSource, IndexedFile, PreviousTable, TableBuilder, infer_columns};
+use crate::version_format::TableAttributes;
+use crate::{
+    AddedTable, Catalog, CatalogError, DataFile, DatasetVersion, ResolveSnapshot, Result, SchemaOptions, Snapshot,
+    TableColumn, TableFiles, TableRecord, TableSource, locate_file,
+};
+
+/// The footers that workers have read, or `None` for an object that is not a Parquet file.
+pub(crate) type IndexCache = HashMap<PinnedObject, Option<Bytes>>;
+
+/// What the listings for one base version share.
+pub(crate) struct ListingContext<'a> {
+    catalog: &'a Catalog,
+    base: &'a DatasetVersion,
+    resolve_snapshot: ResolveSnapshot,
+    written_objects: OnceCell<WrittenObjects>,
+}
+
+/// A table's current objects, beside its record in the base version.
+pub(crate) struct Listing<'a> {
+    source: TableSource,
+    /// Each object that no copy replaces, with its description if `previous` has the same version of it.
+    objects: Vec<(ObjectSummary, Option<IndexedFile>)>,
+    writes: RetainedWrites,
+    ignored_keys: Vec<String>,
+    previous_record: Option<&'a Arc<TableRecord>>,
+    previous_files: Option<TableFiles<'a>>,
+    /// True if the descriptions of the previous files are valid for the new record.
+    reuses_indexes: bool,
+    snapshot: Option<Snapshot>,
+}
+
+impl Catalog {
+    /// Returns true if `location` is in the directory of a query's result, which is beside the catalog's.
+    fn is_in_result(&self, location: &ObjectLocation) -> bool {
+        let path = location.key.strip_prefix(self.root.key.strip_suffix("catalog/").unwrap_or_default());
+        let directory = path.and_then(|path| path.strip_prefix("results/")?.split_once('/'));
+        location.bucket == self.root.bucket && directory.is_some_and(|(name, _)| name.parse::<QueryId>().is_ok())
+    }
+}
+
+impl<'a> ListingContext<'a> {
+    pub fn new(catalog: &'a Catalog, base: &'a DatasetVersion, resolve_snapshot: ResolveSnapshot) -> Self {
+        Self { catalog, base, resolve_snapshot, written_objects: OnceCell::new() }
+    }
+
+    async fn load_files(&self, record: &'a TableRecord) -> Result<TableFiles<'a>> {
+        let mut files = self.catalog.load_files(record, &[]).await?;
+        if files.has_written_files() {
+            let objects = self.written_objects.get_or_try_init(|| self.catalog.list_written_objects()).await?;
+            files.new_etags = files.find_new_etags(objects).await?;
+        }
+        Ok(files)
+    }
+
+    /// Moves `source` to the directory of a Delta Lake or Iceberg table if format 1 indexed all data files of that.
+    async fn list_candidates(&self, source: &mut TableSource, record: Option<&TableRecord>) -> Result<Candidates> {
+        let record = record.filter(|record| record.url == source.url);
+        if record.is_some_and(TableRecord::is_created) {
+            return Ok(Candidates::default());
+        }
+        let list_url =
+            async |url| list_candidate_files(&self.catalog.store, &url, source.snapshot, self.resolve_snapshot).await;
+        match list_url(source.url.clone()).await {
+            Err(CatalogError::LoggedFiles(log)) if record.is_some_and(TableRecord::has_format_1) => {
+                let candidates = list_url(log.root.clone()).await?;
+                if !log.is_covered_by(&source.url, &candidates.objects) {
+                    return Err(CatalogError::LoggedFiles(log));
+                }
+                source.url = log.root;
+                Ok(candidates)
+            }
+            candidates => candidates,
+        }
+    }
+
+    pub async fn list_source(&self, source: &TableSource) -> Result<Listing<'a>> {
+        let (catalog, record, mut source) = (self.catalog, self.base.find_table(&source.name), source.clone());
+        let load_files = async { OptionFuture::from(record.map(|record| self.load_files(record))).await.transpose() };
+        let (Candidates { mut objects, ignored_keys, snapshot }, previous_files) =
+            futures::try_join!(self.list_candidates(&mut source, record.map(Arc::as_ref)), load_files)?;
+        // A pattern or a log may reach another table's written files, which expire with that table's versions.
+        let names_result = catalog.is_in_result(&source.url.join(""));
+        let mut locations = objects.iter().map(|object| locate_file(&source.url.bucket, &object.key));
+        if locations.any(|location| catalog.is_written(&location) || !names_result && catalog.is_in_result(&location)) {
+            return Err(CatalogError::TableContainsCatalog { url: source.url, catalog: catalog.root.clone() });
+        }
+        let writes = match previous_files.as_ref().filter(|files| files.has_written_files()) {
+            None => RetainedWrites::default(),
+            Some(files) if files.table.record.url.join("") == source.url.join("") && snapshot.is_none() => {
+                RetainedWrites::new(catalog, files, &mut objects).await?
+            }
+            Some(_) => return Err(CatalogError::WrittenFiles(source.name)),
+        };
+        // Format 1 lacks value traits and may have invalid bounds, so its footers are read again.
+        let schema_hash = snapshot.as_ref().map(|snapshot| snapshot.record.schema_hash);
+        let reuses_indexes = record.is_some_and(|record| {
+            record.url.bucket == source.url.bucket
+                && !record.has_format_1()
+                && record.snapshot.map(|snapshot| snapshot.schema_hash) == schema_hash
+        });
+        let mut listing = Listing {
+            source,
+            objects: Vec::new(),
+            writes,
+            ignored_keys,
+            previous_record: record,
+            previous_files,
+            reuses_indexes,
+            snapshot,
+        };
+        listing.add_objects(objects)?;
+        Ok(listing)
+    }
+}
+
+impl Listing<'_> {
+    fn get_reusable_table(&self) -> Option<&PreviousTable<'_>> {
+        self.previous_files.as_ref().filter(|_| self.reuses_indexes).map(|files| &files.table)
+    }
+
+    fn add_objects(&mut self, objects: Vec<ObjectSummary>) -> Result<()> {
+        let previous = self.get_reusable_table();
+        let files = previous.iter().flat_map(|previous| previous.file_lists.iter().flatten());
+        let known_files: HashMap<&String, &DataFile> = files.map(|file| (&file.key, file)).collect();
+        let recognize_object = |object: &ObjectSummary| {
+            let file =
+                *known_files.get(&object.key).filter(|file| file.etag == object.etag && file.size == object.size)?;
+            Some(IndexedFile {
+                file: DataFile { storage_class: object.storage_class, ..file.clone() },
+                layout: previous?.record.layouts[file.layout_index as usize].clone(),
+                index: IndexSource::PreviousManifest,
+            })
+        };
+        let known = objects.iter().map(recognize_object).collect_vec();
+        let new_objects = objects.iter().zip(&known).filter(|(_, known)| known.is_none()).map(|pair| pair.0);
+        check_not_archived(&self.source.url, new_objects)?;
+        self.objects.extend(objects.into_iter().zip(known));
+        Ok(())
+    }
+
+    pub fn list_new_objects(&self) -> impl Iterator<Item = PinnedObject> {
+        let new_objects = self.objects.iter().filter(|(_, known)| known.is_none());
+        new_objects.map(|(object, _)| PinnedObject::new(&self.source.url.bucket, object))
+    }
+
+    /// Returns the Parquet files among the objects, and the keys of the other objects.
+    fn describe_objects(&self, cache: &IndexCache) -> Result<(Vec<IndexedFile>, Vec<String>)> {
+        let (mut files, mut skipped_keys) = (Vec::new(), Vec::new());
+        for (object, known) in &self.objects {
+            if let Some(file) = known {
+                files.push(file.clone());
+            } else if let Some(description) = &cache[&PinnedObject::new(&self.source.url.bucket, object)] {
+                files.push(IndexedFile::new(object.clone(), description)?);
+            } else {
+                skipped_keys.push(object.key.clone());
+            }
+        }
+        Ok((files, skipped_keys))
+    }
+
+    /// Returns the columns whose types earlier commands declared.
+    fn list_declared_columns(&self) -> impl Iterator<Item = &TableColumn> {
+        let record = self.previous_record.filter(|record| record.snapshot.is_none() && !record.has_format_1());
+        let columns =
+            record.into_iter().flat_map(|record| record.columns.iter().chain(&record.attributes.absent_columns));
+        columns.filter(|column| column.is_declared)
+    }
+
+    fn get_schema_options(&self) -> SchemaOptions {
+        SchemaOptions { declared_types: self.source.declared_types.clone(), ignores_partitions: false }
+    }
+
+    fn is_created(&self) -> bool {
+        self.previous_record.is_some_and(|record| record.is_created() && record.url == self.source.url)
+    }
+
+    fn infer_columns(&self, listed_files: Vec<IndexedFile>) -> Result<Vec<TableColumn>> {
+        let inherited_types: Vec<(String, DataType)> =
+            self.list_declared_columns().map(|column| (column.name.clone(), column.data_type.clone())).collect();
+        let files = self.writes.merge_sources(listed_files)?;
+        infer_columns(&self.source.url, &files, &self.get_schema_options(), &inherited_types)
+    }
+
+    /// Replaces the copies that the table's new columns would misread by their originals. Returns true if there are any.
+    pub fn restore_originals(&mut self, cache: &IndexCache) -> Result<bool> {
+        let has_copies = self.writes.iterate_copies().next().is_some() && !self.is_created();
+        let Some(previous) = self.previous_record.filter(|_| has_copies) else { return Ok(false) };
+        let columns = self.infer_columns(self.describe_objects(cache)?.0)?;
+        let originals = self.writes.drop_stale_copies(&columns, previous)?;
+        let has_originals = !originals.is_empty();
+        self.add_objects(originals).map(|()| has_originals)
+    }
+
+    fn compare_files(&self, files: &[IndexedFile]) -> TableChanges {
+        let mut changes = TableChanges { previous_record: self.previous_record.cloned(), ..TableChanges::default() };
+        let previous_files = self.previous_files.iter().flat_map(TableFiles::iterate_files).collect_vec();
+        let has_same_bucket = self.previous_record.is_some_and(|record| record.url.bucket == self.source.url.bucket);
+        let known_files: HashMap<&String, &DataFile> =
+            previous_files.iter().filter(|_| has_same_bucket).map(|&file| (&file.key, file)).collect();
+        let mut kept_keys = HashSet::new();
+        for IndexedFile { file, .. } in files {
+            let Some(known) = known_files.get(&file.key) else {
+                changes.added_keys.push(file.key.clone());
+                continue;
+            };
+            kept_keys.insert(&file.key);
+            let location = || locate_file(&self.source.url.bucket, &file.key);
+            let logged = self.snapshot.as_ref().map(|snapshot| &snapshot.files[&location()]);
+            if known.etag != file.etag || logged.is_some_and(|logged| logged.deleted_rows != known.deleted_rows) {
+                changes.changed_keys.push(file.key.clone());
+            }
+        }
+        changes.removed_keys =
+            previous_files.iter().map(|file| &file.key).filter(|key| !kept_keys.contains(key)).cloned().collect();
+        changes
+    }
+
+    pub async fn build_table<E: From<CatalogError>>(
+        mut self,
+        catalog: &Catalog,
+        cache: &IndexCache,
+        run_graph: &impl AsyncFn(StageGraph) -> Result<Vec<RecordBatch>, E>,
+    ) -> Result<AddedTable, E> {
+        let (store, url) = (catalog.store.as_ref(), self.source.url.clone());
+        let (listed_files, skipped_keys) = self.describe_objects(cache)?;
+        let files = self.writes.merge_files(listed_files.clone());
+        let changes = self.compare_files(&files);
+        let mut builder = match (self.snapshot.take(), self.previous_record) {
+            (snapshot @ Some(_), _) => TableBuilder::from_listing(url, files, snapshot, &self.get_schema_options())?,
+            (None, Some(previous)) if self.is_created() => TableBuilder::with_columns(url, files, &previous.columns)?,
+            (None, _) => TableBuilder::with_directories(url, files, &self.infer_columns(listed_files)?)?,
+        };
+        if let Some(previous) = self.get_reusable_table() {
+            builder.reuse_manifests(store, previous).await?;
+        }
+        if let Some(graph) = builder.plan_manifest_stage(&catalog.root)? {
+            builder.add_stored_manifests(&run_graph(graph).await?)?;
+        }
+        let mut record = builder.build_record(store).await?;
+        let previous_attributes = self.previous_record.map(|record| record.attributes.clone()).unwrap_or_default();
+        if let Some(previous) = self.previous_record {
+            let new_keys = changes.added_keys.iter().chain(&changes.changed_keys).collect();
+            self.writes.refuse_repeated_rows(catalog, &record, &new_keys).await?;
+            self.writes.refuse_reused_keys(catalog, previous, &record).await?;
+        }
+        let is_absent =
+            |column: &&TableColumn| record.snapshot.is_none() && find_column(&record.columns, &column.name).is_none();
+        record.attributes = TableAttributes {
+            absent_columns: self.list_declared_columns().filter(is_absent).cloned().collect(),
+            deleted_originals: self
+                .writes
+                .store_deletions(catalog, previous_attributes.deleted_originals.as_ref())
+                .await?,
+            requires_refresh: false,
+        };
+        store_manifests(catalog, &mut record).await?;
+        let (name, ignored_keys) = (self.source.name, self.ignored_keys);
+        Ok(AddedTable { name, record: Arc::new(record), skipped_keys, ignored_keys, changes })
+    }
+}

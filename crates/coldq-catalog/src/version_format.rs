@@ -1,0 +1,89 @@
+//! The stored form of a dataset version: the format number, and then a compressed postcard record.
+//!
+//! Postcard has no optional fields, so the serialized fields of [`DatasetVersion`] and of its parts are those of format 2
+//! and must not change. Format 3 appends JSON, to which a field with a default can be added without a new number. A
+//! program refuses a version with a field that it does not know, so defaults are not stored.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use coldq_aws::ObjectLocation;
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::{decode_record, encode_record};
+use crate::{Catalog, CatalogError, DatasetVersion, Result, TableColumn, format_1};
+
+/// Covers version records and the manifests that they name.
+const FORMAT_VERSION: u32 = 3;
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+/// The optional fields of a table's record. None holds the catalog's URL, which changes when the catalog is copied.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct TableAttributes {
+    /// The name, in `manifests/`, of the set of the copied originals whose deletion a refresh has seen.
+    #[serde(skip_serializing_if = "is_default")]
+    pub deleted_originals: Option<String>,
+    /// Columns with a declared type that no file has at present.
+    #[serde(skip_serializing_if = "is_default")]
+    pub absent_columns: Vec<TableColumn>,
+    /// True if the manifests may hold wrong values, so that the table is refused until it is refreshed.
+    #[serde(skip_serializing_if = "is_default")]
+    pub requires_refresh: bool,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct VersionAttributes {
+    tables: BTreeMap<String, TableAttributes>,
+}
+
+pub(crate) fn encode_version(version: &DatasetVersion) -> Result<Bytes> {
+    let tables = version.tables.iter().filter(|(_, table)| !is_default(&table.attributes));
+    let tables = tables.map(|(name, table)| (name.clone(), table.attributes.clone())).collect();
+    let json = coldq_protocol::encode_record(&VersionAttributes { tables });
+    Ok([&FORMAT_VERSION.to_le_bytes()[..], &encode_record(&(version, json))?].concat().into())
+}
+
+fn decode_format_3(record: &[u8]) -> Result<DatasetVersion> {
+    let (mut version, json): (DatasetVersion, Bytes) = decode_record(record)?;
+    let mut attributes: VersionAttributes = coldq_protocol::decode_record(&json).map_err(|error| {
+        CatalogError::CorruptRecord(format!("a later release of coldq may have written it: {error}"))
+    })?;
+    for (name, table) in &mut version.tables {
+        Arc::make_mut(table).attributes = attributes.tables.remove(name).unwrap_or_default();
+    }
+    Ok(version)
+}
+
+impl Catalog {
+    /// The manifests of format 2 took a `name=value` directory of the catalog's URL for a partition of written files.
+    fn decode_format_2(&self, record: &[u8]) -> Result<DatasetVersion> {
+        let mut version: DatasetVersion = decode_record(record)?;
+        for table in version.tables.values_mut().map(Arc::make_mut) {
+            table.attributes.requires_refresh =
+                table.snapshot.is_none() && table.columns.iter().any(|column| column.is_in_directory(&self.root.key));
+        }
+        Ok(version)
+    }
+
+    pub(crate) fn decode_version(&self, location: &ObjectLocation, body: &[u8]) -> Result<DatasetVersion> {
+        let (header, record) = body
+            .split_first_chunk()
+            .ok_or_else(|| CatalogError::CorruptRecord(format!("`{location}` is truncated")))?;
+        let version = match u32::from_le_bytes(*header) {
+            FORMAT_VERSION => decode_format_3(record)?,
+            2 => self.decode_format_2(record)?,
+            1 => format_1::decode_version(record)?,
+            actual => {
+                let object = format!("`{location}`");
+                return Err(CatalogError::UnknownFormat { object, actual, expected: FORMAT_VERSION });
+            }
+        };
+        Ok(self.relocate_version(version))
+    }
+}

@@ -1,0 +1,14 @@
+# A list of prefixes guessed whether a hidden directory held data
+
+**Found.** As a documented limit, which a model tester reproduced. A copy under `_copy/` doubled a table, and
+`_oldcorp/` was left out of a query without a warning. Also, one partition value with a `+` decided for all others
+whether the directory or the stored column counts.
+
+**Cause.** Every name that started with one of 22 prefixes was ignored, and every other was read. The rule for `+` was
+applied to the whole table.
+
+**Fix.** Only whole known words are ignored, and only uppercase symbols are read. Any other hidden name is refused, and
+so is a symbol's directory whose file has a namesake beside that directory. A pattern that names the leading character
+reads them. A URL that was accepted may so be refused now. The rule for `+` applies to each file.
+
+**Test.** The last two tests of `tests/test_table_refresh.py`.

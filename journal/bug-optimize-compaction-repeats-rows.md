@@ -1,0 +1,15 @@
+# A compaction after `table optimize` doubled rows
+
+**Found.** By two independent model testers, of the operator's tools and of writes. Rows were counted twice for good if
+the producer compacted into an indexed file, or if a refresh ran between its upload and its deletions.
+
+**Cause.** A copy with a deleted original was compared only with the files that the same refresh added.
+
+**Fix.** Changed files are compared too, and all listed files are compared when a deletion is first seen. That also
+finds the tables that are doubled already. The cost is a refusal when an original is deleted while a late file of its
+day is not optimized yet. A copy of only NULL partition values no longer conflicts with every new file. One order
+remains undecidable: if `table optimize` copies both the compacted file and its inputs, their later deletion looks like
+any other deletion of originals.
+
+**Test.** `test_compaction_that_two_refreshes_see_is_refused_and_the_remedy_loses_no_row` in
+`tests/test_optimized_tables.py`, and `tests/test_catalog_upgrade.py`.

@@ -1,0 +1,93 @@
+"""Catalogs that earlier releases wrote open whole, and the tables that they indexed wrongly are repaired or refused.
+
+Commit e11a78a wrote `catalog-version-2`, and ee8a928 wrote `catalog-version-1-lake`.
+"""
+
+from pathlib import Path
+
+import pytest
+from test_files import encode_file
+from test_table_writes import run_sql
+
+from harness.cloud import start_cloud
+
+DATA_DIRECTORY = Path(__file__).parent / "data"
+TICKS = ["1,08", "2,08", "3,09", "4,09", "5,07"]
+
+
+@pytest.fixture(scope="module")
+def root_cloud(tmp_path_factory):
+    """The records name the keys of the files, so no other test may share the bucket."""
+    with start_cloud(tmp_path_factory.mktemp("cloud"), node_count=1) as cloud:
+        cloud.upload_directory(DATA_DIRECTORY / "catalog-version-2", "version-2")
+        cloud.upload_directory(DATA_DIRECTORY / "catalog-version-1-lake", "version-1-lake")
+        yield cloud
+
+
+@pytest.fixture
+def cloud(root_cloud):
+    """Each test changes only its own table."""
+    return root_cloud.with_catalog("version-2/coldq")
+
+
+def get_error(cloud, *arguments):
+    process = cloud.run_command(*arguments, check=False)
+    assert process.returncode == 1
+    return process.stderr
+
+
+def test_version_2_catalog_opens_whole_before_and_after_a_commit(cloud):
+    expected = {
+        "FROM ticks": TICKS,
+        "FROM bars": ["07,5", "08,3", "09,7", "00,0"],
+        "SELECT twice(sum(total)) FROM doubled": ["60"],
+        "FROM result_e5d0ac16fd635c9b0af908ec": list("12345"),
+    }
+    assert {sql: run_sql(cloud, sql, "--dataset-version", 21) for sql in expected} == expected
+    assert run_sql(cloud, "FROM ticks", "--dataset-version", 2) == ["1,08", "2,08", "4,09", "3,09"]
+    assert "changed" not in cloud.run_command("table", "refresh", "ticks", "bars").stderr
+    assert {sql: run_sql(cloud, sql) for sql in expected} == expected
+
+    key = "version-2/ticks/month=10/0.parquet"
+    cloud.create_client().put_object(Bucket=cloud.bucket, Key=key, Body=encode_file({"id": [6]}))
+    for arguments in (["refresh", "ticks"], ["optimize", "ticks", "--sort-by", "id"], ["refresh", "ticks"]):
+        cloud.run_command("table", *arguments)
+        assert run_sql(cloud, "FROM ticks ORDER BY id") == [*TICKS, "6,10"]
+
+
+@pytest.mark.parametrize(
+    ("name", "expected"),
+    [
+        # Optimized with `--type price=FLOAT`, and then declared as DOUBLE.
+        ("rounded", ["1,16777217.25"]),
+        # The copy of the third day stores NULL for its directory.
+        ("nulled", ["1,1", "2,2", "3,3"]),
+    ],
+)
+def test_refresh_replaces_a_copy_with_wrong_values_by_its_originals(cloud, name, expected):
+    cloud.run_command("table", "refresh", name)
+    assert run_sql(cloud, f"FROM {name} ORDER BY id") == expected
+
+
+def test_refresh_finds_a_compacted_file_that_repeats_a_copy(cloud):
+    assert "`version-2/compacted/day=1/all.parquet` may repeat rows" in get_error(
+        cloud, "table", "refresh", "compacted"
+    )
+
+
+def test_table_with_partition_values_from_the_catalog_url_is_refused_until_a_refresh(root_cloud):
+    cloud = root_cloud.with_catalog("version-2/region=eu")
+    cloud.run_command("query", "CREATE VIEW unrelated AS SELECT 1")
+    assert "coldq table refresh" in get_error(cloud, "query", "FROM regions")
+    cloud.run_command("table", "refresh")
+    assert run_sql(cloud, "FROM regions") == ["1,us", "2,ap"]
+
+
+def test_lake_table_that_was_indexed_without_its_log_is_refused_until_a_refresh(root_cloud):
+    cloud = root_cloud.with_catalog("version-1-lake/coldq")
+    for sql in ("SELECT count(*) FROM whole", "FROM part"):
+        assert "was indexed without the log" in get_error(cloud, "query", sql)
+    assert "Delta Lake version 1" in cloud.run_command("table", "refresh", "whole").stderr
+    assert run_sql(cloud, "FROM whole") == ["1", "3"]
+    # The pattern of `part` may have been meant to select some of the files.
+    assert "use the URL of that directory alone" in get_error(cloud, "table", "refresh", "part")
