@@ -2,6 +2,7 @@
 
 import random
 import uuid
+from datetime import timedelta
 
 import pytest
 
@@ -128,6 +129,49 @@ def test_time_zone_can_be_set_after_variable_and_only_by_its_own_setting(sql):
     assert sql(f"SET TimeZone = 'Europe/Paris'; {query}").to_rows() == [(1,)]
     sql("SET TimeZone = 'Asia/Tokyo'")
     assert sql(query).to_rows() == [(9,)]
+
+
+@pytest.mark.parametrize("kind", ["TEMP TABLE", "TEMP VIEW", "local"])
+def test_qualifier_selects_temporary_or_shared_table(connection, sql, kind):
+    if kind == "local":
+        connection.register_table("trades", {"size": [timedelta(days=1)]})
+    else:
+        sql(f"CREATE {kind} trades AS SELECT 1 AS size")
+    sql("CREATE VIEW everything AS FROM trades; INSERT INTO memory.trades VALUES (1000)")
+    names = ["trades", "main.trades", "temp.trades", '"TEMP".main.trades', "memory.main.trades", "everything"]
+    counts = ", ".join(f"(SELECT count(size) FROM {name})" for name in names)
+    assert sql(f"WITH trades(size) AS (FROM range(2)) SELECT {counts}").to_rows() == [(2, 1, 1, 1, 1001, 1001)]
+
+
+@pytest.mark.parametrize("kind", ["TABLE", "VIEW", "TEMP TABLE"])
+def test_only_ascii_letters_match_without_regard_to_case(sql, kind):
+    sql(f'CREATE {kind} "Übersicht" AS SELECT 1; CREATE {kind} "übersicht" AS SELECT 2')
+    assert sql('SELECT (FROM "ÜBERSICHT"), (FROM übersicht)').to_rows() == [(1, 2)]
+    sql(f'DROP {kind.split()[-1]} "übersicht"')
+    assert sql('FROM "Übersicht"').to_rows() == [(1,)]
+
+
+@pytest.mark.parametrize("is_inlined", [False, True])
+def test_temporary_table_has_its_own_rowid(sql, is_inlined):
+    definition = "CREATE TEMP TABLE t AS FROM trades WHERE size > 996 ORDER BY size DESC;"
+    query = "SELECT t.rowid, *, (SELECT count(*) FROM trades WHERE size IN (SELECT rowid FROM t)) FROM t ORDER BY 1"
+    result = sql(definition + query) if is_inlined else (sql(definition), sql(query))[1]
+    assert result.to_rows() == [(0, 999, 3), (1, 998, 3), (2, 997, 3)]
+
+
+def test_listings_have_views_and_temporary_tables(connection, sql):
+    sql("CREATE TABLE old AS SELECT 1; CREATE VIEW broken AS FROM old; DROP TABLE old")
+    sql("CREATE VIEW large AS SELECT size AS amount FROM trades; CREATE TEMP TABLE scratch AS SELECT 1 AS n")
+    connection.register_table("frame", {"symbol": ["A"]})
+    assert [row[0] for row in sql("SHOW TABLES").to_rows()] == ["broken", "frame", "large", "scratch", "trades"]
+    assert sql(
+        "SELECT table_catalog, table_name, column_name FROM information_schema.columns ORDER BY ALL"
+    ).to_rows() == [
+        ("memory", "large", "amount"),
+        ("memory", "trades", "size"),
+        ("temp", "frame", "symbol"),
+        ("temp", "scratch", "n"),
+    ]
 
 
 def test_unused_positional_parameter_is_refused(coldq, connection):

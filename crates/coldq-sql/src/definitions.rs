@@ -55,6 +55,7 @@ impl<Body> Macro<Body> {
 pub(crate) struct TemporaryTable {
     pub alias: ast::TableAlias,
     pub query: ast::Query,
+    pub is_view: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -146,11 +147,13 @@ impl Definitions {
                     }
                 }
             }
-            Statement::CreateView(view) if view.temporary => self.add_table(&view.name, view.columns, *view.query),
+            Statement::CreateView(view) if view.temporary => {
+                self.add_table(&view.name, Some(view.columns), *view.query)
+            }
             Statement::CreateTable(ast::CreateTable { temporary: true, name, columns, query: Some(query), .. })
                 if columns.is_empty() =>
             {
-                self.add_table(&name, Vec::new(), *query)
+                self.add_table(&name, None, *query)
             }
             Statement::Query(_) => plan_err!("the SQL text has several queries; `coldq shell < FILE` runs a script"),
             _ => not_impl_err!(
@@ -194,15 +197,25 @@ impl Definitions {
         Ok(())
     }
 
-    fn add_table(&mut self, name: &ast::ObjectName, columns: Vec<ast::ViewColumnDef>, query: ast::Query) -> Result<()> {
+    /// `view_columns` is `None` for a table.
+    fn add_table(
+        &mut self,
+        name: &ast::ObjectName,
+        view_columns: Option<Vec<ast::ViewColumnDef>>,
+        query: ast::Query,
+    ) -> Result<()> {
         let name = ast::Ident::new(get_relation_name(name));
         if self.tables.iter().any(|table| table.alias.name == name) {
             return plan_err!("`{name}` is defined twice");
         }
-        let columns =
-            columns.into_iter().map(|column| ast::TableAliasColumnDef::from_name(column.name.value)).collect();
+        let is_view = view_columns.is_some();
+        let columns = view_columns
+            .into_iter()
+            .flatten()
+            .map(|column| ast::TableAliasColumnDef::from_name(column.name.value))
+            .collect();
         let alias = ast::TableAlias { explicit: true, name, columns, at: None };
-        self.tables.push(TemporaryTable { alias, query });
+        self.tables.push(TemporaryTable { alias, query, is_view });
         Ok(())
     }
 }

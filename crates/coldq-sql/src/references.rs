@@ -149,6 +149,11 @@ impl References {
         self.may_vary |= other.may_vary;
     }
 
+    /// Returns true if the statement lists the columns of all tables and views, and so depends on each.
+    pub(crate) fn lists_columns(&self) -> bool {
+        self.table_names.iter().any(|name| name.ends_with("information_schema.columns"))
+    }
+
     /// Returns the tables and files that `other` lacks.
     pub fn subtract_tables(mut self, other: &Self) -> Self {
         self.table_names.retain(|name| !other.table_names.contains(name));
@@ -164,7 +169,11 @@ impl References {
         mut macros: BTreeMap<String, String>,
     ) -> Result<(Vec<String>, Self)> {
         let (mut statements, mut all_references) = Default::default();
-        self.move_definitions(&mut views, &mut macros, &mut statements, &mut all_references)?;
+        let mut references = self.clone();
+        if self.lists_columns() {
+            references.table_names.extend(views.keys().cloned());
+        }
+        references.move_definitions(&mut views, &mut macros, &mut statements, &mut all_references)?;
         Ok((statements, all_references))
     }
 

@@ -57,10 +57,14 @@ impl<'a> TextScope<'a> {
             let (kind, name) = classify_definition(statement)?;
             Some(TextDefinition { kind, name, references: References::from_node(statement) })
         };
+        let mut references = References::from_node(&statements);
+        if references.lists_columns() {
+            references.temporary_names.extend(session.relations.keys().chain(&session.local_table_names).cloned());
+        }
         Ok(Self {
             session,
             definitions: statements.iter().filter_map(create_definition).collect(),
-            references: References::from_node(&statements),
+            references,
             is_explained: matches!(statements.last(), Some(Statement::Explain { .. })),
         })
     }

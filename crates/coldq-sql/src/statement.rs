@@ -145,6 +145,9 @@ pub fn plan_sql(sql: &str, tables: &Tables, options: &SqlOptions) -> Result<Plan
 /// Ignoring a surplus value would make `symbol IN (?)` with two symbols match only the first.
 pub fn check_parameter_count(sql: &str, value_count: usize) -> Result<()> {
     let numbers = if value_count == 0 { Default::default() } else { list_positional_parameters(sql)? };
+    if let Some(number) = numbers.last().filter(|&&number| number > value_count) {
+        return plan_err!("parameter ${number} has no value");
+    }
     match (1..=value_count).find(|number| !numbers.contains(number)) {
         Some(number) => plan_err!(
             "the statement has {} positional parameters, but {value_count} values were given; ${number} is unused",

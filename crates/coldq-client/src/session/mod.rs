@@ -428,7 +428,7 @@ impl Session {
         }
         if kind == ObjectKind::Table {
             let result = context.prepare_query(&definition.sql).await?.run_query(context.watcher).await?;
-            definition.sql = format!("CREATE TEMP VIEW {} AS FROM {}", quote_name(&name), result.get_table_name());
+            definition.sql = format!("CREATE TEMP TABLE {} AS FROM {}", quote_name(&name), result.get_table_name());
             (change.row_count, change.result) = (Some(result.count_rows()), Some(result));
         } else if kind == ObjectKind::Variable {
             context.evaluate_variable(&mut definition).await?;

@@ -15,7 +15,6 @@ use super::function_call::split_function_name;
 use super::random::{inline_random_columns, reads_random_column};
 use super::row_order::RowOrder;
 use super::scope::{Scope, find_column};
-use super::suggestion::describe_candidates;
 use super::{Binder, Relation, ScopeColumn, is_same_name, plan};
 use crate::file_tables::FileTable;
 use crate::overloads::Typed;
@@ -190,46 +189,16 @@ impl Binder<'_> {
         }
     }
 
-    fn bind_table(&mut self, name: &ast::ObjectName) -> Result<Relation> {
-        let (last_name, path) = split_function_name(name);
-        let is_default_schema = |part: &&str| ["main", "memory"].iter().any(|known| is_same_name(known, part));
-        let table_name =
-            path.iter().map(|part| &*part.value).skip_while(is_default_schema).chain([&*last_name]).join(".");
-        let mut common_tables = self.common_tables.iter().filter(|(candidate, _)| is_same_name(candidate, &table_name));
-        // A shared view precedes the temporary table of its name, and that precedes the common table expressions, which
-        // cannot be qualified. As in DuckDB, `main.` reaches a temporary table and `memory.` does not.
-        let is_view = self.options.shared.view_names.iter().any(|view| is_same_name(view, &table_name));
-        let is_temporary = path.first().is_some_and(|part| is_same_name(&part.value, "main"))
-            && self.definitions.tables.iter().any(|table| is_same_name(&table.alias.name.value, &table_name));
-        let common_table = match path.is_empty() {
-            true => common_tables.next_back(),
-            false => common_tables.take(usize::from(is_view) + usize::from(is_temporary)).last(),
-        };
-        if let Some((_, relation)) = common_table.cloned() {
-            self.charge_expansion(&relation.plan)?;
-            return self.rename_columns(relation);
-        }
-        if path.last().is_some_and(|schema| is_same_name(&schema.value, "information_schema")) {
-            return self.bind_information_schema(&last_name);
-        }
-        match self.tables.iter().find(|(candidate, _)| is_same_name(candidate, &table_name)) {
-            Some((table_name, provider)) => self.scan_table(table_name, provider),
-            None => {
-                plan_err!(
-                    "table `{name}` does not exist{}",
-                    describe_candidates(&table_name, "tables", self.tables.keys())
-                )
-            }
-        }
-    }
-
     pub(super) fn scan_table(&mut self, table_name: &str, provider: &Arc<dyn TableProvider>) -> Result<Relation> {
         let qualifier = TableReference::bare(self.create_column(table_name).name);
         let scan = LogicalPlanBuilder::scan(qualifier, provider_as_source(Arc::clone(provider)), None)?.build()?;
         let (mut columns, mut definitions) = (Vec::new(), Vec::new());
         let (mut virtual_columns, mut order) = (Vec::new(), RowOrder::default());
-        let mut original_fields =
-            self.options.original_schemas.get(table_name).into_iter().flat_map(|schema| schema.fields());
+        // The schema of a local table says nothing about the shared table that it hides.
+        let is_hidden = self.options.session.local_table_names.contains(&table_name.to_ascii_lowercase())
+            && self.options.shared.tables.get(table_name).is_some_and(|shared| Arc::ptr_eq(shared, provider));
+        let original_schema = self.options.original_schemas.get(table_name).filter(|_| !is_hidden);
+        let mut original_fields = original_schema.into_iter().flat_map(|schema| schema.fields());
         for (column, field) in plan::list_columns(&scan).into_iter().zip(scan.schema().fields()) {
             if let Some(virtual_column) = VirtualColumn::from_field_name(field.name()) {
                 let value = Typed::new(column, virtual_column.get_data_type());

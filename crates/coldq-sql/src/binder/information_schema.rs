@@ -2,8 +2,10 @@
 
 use coldq_functions::types::{VARCHAR, format_type};
 use datafusion::common::{Result, plan_err};
+use itertools::Itertools;
 
-use super::{Binder, Relation};
+use super::table_lookup::{SHARED_PREFIX, TEMPORARY_PREFIX};
+use super::{Binder, Relation, is_same_name};
 use crate::overloads::Typed;
 
 const TABLE_COLUMNS: &[&str] = &["table_catalog", "table_schema", "table_name", "table_type"];
@@ -18,29 +20,69 @@ const COLUMN_COLUMNS: &[&str] = &[
     "data_type",
 ];
 
+/// A row of `information_schema.tables`.
+struct ListedTable {
+    database: &'static str,
+    name: String,
+    table_type: &'static str,
+}
+
 impl Binder<'_> {
+    fn list_tables(&self) -> Vec<ListedTable> {
+        let (options, definitions) = (self.options, self.definitions);
+        let create_table =
+            |database, name: &String, table_type| ListedTable { database, name: name.clone(), table_type };
+        let shared_names = self.tables.keys().filter(|name| !self.is_local_table(name));
+        // Saved results and files that are named by URL are open for this statement, but are not in the catalog.
+        let is_in_catalog = |name: &&String| {
+            !name.contains("://") && (!options.original_schemas.contains_key(*name) || self.is_local_table(name))
+        };
+        let shared_names = shared_names.chain(options.shared.tables.keys()).unique().filter(is_in_catalog);
+        let mut tables = shared_names.map(|name| create_table("memory", name, "BASE TABLE")).collect_vec();
+        tables.extend(options.shared.view_names.iter().map(|name| create_table("memory", name, "VIEW")));
+        if !definitions.is_shared {
+            let temporary_names = definitions.tables.iter().map(|table| &table.alias.name.value);
+            let temporary_names =
+                temporary_names.chain(options.session.relations.keys()).chain(&options.session.local_table_names);
+            tables.extend(temporary_names.unique().map(|name| create_table("temp", name, "LOCAL TEMPORARY")));
+        }
+        tables
+    }
+
+    /// Returns `None` for a view that cannot be bound.
+    fn bind_listed_table(&mut self, ListedTable { database, name, .. }: &ListedTable) -> Result<Option<Relation>> {
+        let is_temporary = *database == "temp";
+        let prefix = if is_temporary { TEMPORARY_PREFIX } else { SHARED_PREFIX };
+        if let Some(relation) = self.read_common_table(&format!("{prefix}{name}"))? {
+            return Ok(Some(relation));
+        }
+        let tables = if !is_temporary && self.is_local_table(name) { &self.options.shared.tables } else { self.tables };
+        let table = tables.iter().find(|(other, _)| is_same_name(other, name));
+        table.map(|(name, provider)| self.scan_table(name, provider)).transpose()
+    }
+
     pub(super) fn bind_information_schema(&mut self, view_name: &str) -> Result<Relation> {
-        let create_row = |table_name: &str, name: &str| ["memory", "main", table_name, name].map(Typed::from_text);
-        let (names, mut rows) = match view_name {
-            "tables" => {
-                let views = self.options.shared.view_names.iter().map(|name| create_row(name, "VIEW").into());
-                (
-                    TABLE_COLUMNS,
-                    self.tables.keys().map(|name| create_row(name, "BASE TABLE").into()).chain(views).collect(),
-                )
-            }
-            "columns" => (COLUMN_COLUMNS, Vec::new()),
+        let names = match view_name {
+            "tables" => TABLE_COLUMNS,
+            "columns" => COLUMN_COLUMNS,
             _ => return plan_err!("information_schema has only `tables` and `columns`, not `{view_name}`"),
         };
-        for (table_name, provider) in self.tables.iter().filter(|_| view_name == "columns") {
-            for (position, column) in (1_i32..).zip(self.scan_table(table_name, provider)?.columns) {
+        let mut rows = Vec::new();
+        for table in self.list_tables() {
+            let create_row = |last: &str| [table.database, "main", &table.name, last].map(Typed::from_text);
+            if view_name == "tables" {
+                rows.push(create_row(table.table_type).into());
+                continue;
+            }
+            let columns = self.bind_listed_table(&table)?.into_iter().flat_map(|relation| relation.columns);
+            for (position, column) in (1_i32..).zip(columns) {
                 let details = [
                     Typed::from_value(position),
                     Typed::create_null(&VARCHAR)?,
                     Typed::from_text("YES"),
                     Typed::from_text(format_type(&column.value.data_type)),
                 ];
-                rows.push([create_row(table_name, &column.name), details].concat());
+                rows.push([create_row(&column.name), details].concat());
             }
         }
         let get_type =

@@ -39,6 +39,7 @@ mod shared_views;
 mod sharing;
 mod subquery;
 mod suggestion;
+mod table_lookup;
 mod value_counts;
 mod window;
 mod window_exclusion;
@@ -130,6 +131,8 @@ pub(crate) struct Binder<'a> {
     expansion_depth: usize,
     /// The common table expressions in scope, innermost last.
     common_tables: Vec<(String, Relation)>,
+    /// The name and error of each shared view that cannot be bound. Only a statement that reads it fails.
+    view_errors: Vec<(String, String)>,
     materialized_tables: Vec<(MaterializedCteId, String, LogicalPlan)>,
     /// The rewritten body of each shared plan that had outer references.
     decorrelated_tables: HashMap<MaterializedCteId, decorrelation::KeyedPlan>,
@@ -168,6 +171,7 @@ impl<'a> Binder<'a> {
             expanded_node_count: 0,
             expansion_depth: 0,
             common_tables: Vec::new(),
+            view_errors: Vec::new(),
             materialized_tables: Vec::new(),
             decorrelated_tables: HashMap::new(),
             variables: HashMap::new(),

@@ -18,7 +18,7 @@ use crate::overloads::Typed;
 
 const MAX_COMPUTED_ROW_COUNT: usize = 200;
 
-fn count_references(query: &impl ast::Visit, table_name: &str) -> usize {
+pub(super) fn count_references(query: &impl ast::Visit, table_name: &str) -> usize {
     let mut reference_count = 0;
     let _ = ast::visit_relations(query, |name| {
         reference_count += usize::from(is_same_name(&split_function_name(name).0, table_name));
@@ -82,25 +82,7 @@ impl Binder<'_> {
         })
     }
 
-    /// Binds the temporary tables and views that precede `query`.
-    pub(super) fn bind_temporary_tables(&mut self, query: &ast::Query) -> Result<()> {
-        let tables = &self.definitions.tables;
-        tables.iter().try_for_each(|table| {
-            // A macro may be called any number of times.
-            let macros = self.definitions.table_macros.values().flat_map(|definition| [&definition.body; 2]);
-            let readers = tables.iter().map(|table| &table.query).chain(macros).chain([query]);
-            let name = &table.alias.name.value;
-            let scalar_macros = self.definitions.macros.values();
-            let reference_count: usize = (readers.map(|reader| count_references(reader, name)))
-                .chain(scalar_macros.map(|definition| 2 * count_references(&definition.body, name)))
-                .sum();
-            let relation = self.bind_query(&table.query)?.apply_alias(Some(&table.alias))?;
-            let read_count = if calls_random(&relation.plan) { 2 } else { 1 };
-            self.define_table(name, relation, read_count * reference_count)
-        })
-    }
-
-    fn define_table(&mut self, name: &str, mut relation: Relation, reference_count: usize) -> Result<()> {
+    pub(super) fn define_table(&mut self, name: &str, mut relation: Relation, reference_count: usize) -> Result<()> {
         if reference_count > 1 {
             relation = self.rename_columns(relation)?;
             relation.plan = self.share_plan(name, relation.plan)?;
