@@ -1,0 +1,47 @@
+"""Every clause of a statement is applied or refused. The dialect cases have those of queries."""
+
+import pytest
+
+
+@pytest.fixture
+def catalog(cloud, tmp_path):
+    return cloud.with_catalog(tmp_path.name)
+
+
+@pytest.mark.parametrize(
+    ("sql", "expected_message"),
+    [
+        ("CREATE TEMP TABLE e AS SELECT 1 WITH NO DATA; FROM e", "a clause or modifier"),
+        ("EXPLAIN (ANALYZE false) SELECT 1", "a clause or modifier"),
+        ("SHOW TABLES FROM other", "a clause or modifier"),
+        ("SHOW TABLES LIKE 't%'", "a clause or modifier"),
+    ],
+)
+def test_clause_without_effect_is_refused(catalog, sql, expected_message):
+    assert expected_message in catalog.run_command("query", sql, check=False).stderr
+
+
+@pytest.mark.parametrize("clause", ["ORDER BY", "GROUP BY"])
+def test_parameter_is_no_key(catalog, clause):
+    process = catalog.run_command("query", f"SELECT count(*) FROM range(3) {clause} $k", "--param", "k=a", check=False)
+    assert f"cannot be a key of {clause}" in process.stderr
+
+
+def test_string_literals_on_consecutive_lines_are_one_literal(catalog):
+    assert catalog.run_query("SELECT 'AB' -- comment\n  'CD'").table[0].to_pylist() == ["ABCD"]
+
+
+@pytest.mark.parametrize("other_column", ["{'bid size': 1}", "MAP {1: 2}", "(1, 2)"])
+def test_inserted_values_have_the_types_of_their_columns(catalog, other_column):
+    catalog.run_command("query", f"CREATE TABLE t AS SELECT 0::BIGINT AS id, '' AS code, {other_column} AS o LIMIT 0")
+    catalog.run_command("query", "INSERT INTO t VALUES (1767607200123456789, 10, NULL), (1e0, 2.5, NULL)")
+    rows = catalog.run_query("SELECT id, code FROM t ORDER BY id").table.to_pylist()
+    assert rows == [{"id": 1, "code": "2.5"}, {"id": 1767607200123456789, "code": "10"}]
+
+
+def test_inserted_structs_are_matched_by_name_at_every_depth(catalog):
+    columns = "{{'quote': {0}}} AS s, [{0}] AS l"
+    catalog.run_command("query", "CREATE TABLE t AS SELECT " + columns.format("{'bid': 1, 'ask': 2}"))
+    catalog.run_command("query", "INSERT INTO t SELECT " + columns.format("{'ask': 2, 'bid': 1}"))
+    rows = catalog.run_query("SELECT s.quote.bid AS a, l[1].bid AS b FROM t").table.to_pylist()
+    assert rows == [{"a": 1, "b": 1}] * 2
