@@ -27,6 +27,14 @@ def test_parameter_is_no_key(catalog, clause):
     assert f"cannot be a key of {clause}" in process.stderr
 
 
+def test_type_that_workers_cannot_decode_is_refused_before_launch(catalog):
+    def select_list(depth):
+        return catalog.run_command("query", f"SELECT {'[' * depth}1{']' * depth} AS x", check=False)
+
+    assert select_list(60).returncode == 0
+    assert "limit of 60 levels of nesting in a type" in select_list(61).stderr
+
+
 def test_string_literals_on_consecutive_lines_are_one_literal(catalog):
     assert catalog.run_query("SELECT 'AB' -- comment\n  'CD'").table[0].to_pylist() == ["ABCD"]
 

@@ -153,11 +153,11 @@ pub fn find_common_type(left: &DataType, right: &DataType) -> Option<DataType> {
         (Time64(_), Time64(_)) => TIME_NS,
         (List(left), List(right)) => create_list_type(find_common_type(left.data_type(), right.data_type())?),
         (Struct(left), Struct(right)) if left.len() == right.len() => {
-            let combine_fields = |(left, right): (&Arc<Field>, &Arc<Field>)| {
-                let data_type = find_common_type(left.data_type(), right.data_type())?;
-                left.name().eq_ignore_ascii_case(right.name()).then(|| Field::new(left.name(), data_type, true))
+            let combine_field = |left: &Arc<Field>| {
+                let right = right.iter().find(|right| left.name().eq_ignore_ascii_case(right.name()))?;
+                Some(Field::new(left.name(), find_common_type(left.data_type(), right.data_type())?, true))
             };
-            Struct(left.iter().zip(right).map(combine_fields).collect::<Option<Fields>>()?)
+            Struct(left.iter().map(combine_field).collect::<Option<Fields>>()?)
         }
         _ => return None,
     })

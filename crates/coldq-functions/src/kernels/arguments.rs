@@ -237,6 +237,10 @@ impl<'a> Row<'a> {
         self.arrays[argument].as_primitive::<Int64Type>().value(self.locate(argument))
     }
 
+    pub fn get_boolean(&self, argument: usize) -> bool {
+        self.arrays[argument].as_boolean().value(self.locate(argument))
+    }
+
     pub fn get_decimal(&self, argument: usize) -> i128 {
         self.arrays[argument].as_primitive::<Decimal128Type>().value(self.locate(argument))
     }

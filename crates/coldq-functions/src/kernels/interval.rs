@@ -97,20 +97,26 @@ fn divide(arguments: &Arguments) -> Result<ArrayRef> {
     arguments.map_rows(|row| {
         let divisor = row.get_double(1);
         let interval = row.get_interval(0);
-        transform_fields(interval, |field| field / divisor).ok_or_else(create_range_error).map(Some)
+        transform_fields(interval, |field, addend| field / divisor + addend).ok_or_else(create_range_error).map(Some)
     })
 }
 
 fn scale(interval: IntervalMonthDayNano, factor: f64) -> Option<IntervalMonthDayNano> {
-    transform_fields(interval, |field| field * factor)
+    transform_fields(interval, |field, addend| field.mul_add(factor, addend))
 }
 
-/// Scales each field. Fractions of months move into the days, and fractions of days into the time.
-fn transform_fields(interval: IntervalMonthDayNano, transform: impl Fn(f64) -> f64) -> Option<IntervalMonthDayNano> {
+/// Scales each field. Fractions of months move into the days, and fractions of days into the time. `scale_and_add` scales
+/// its first argument and adds the second, so that a product's fraction is not rounded.
+fn transform_fields(
+    interval: IntervalMonthDayNano,
+    scale_and_add: impl Fn(f64, f64) -> f64,
+) -> Option<IntervalMonthDayNano> {
+    let transform = |field| scale_and_add(field, 0.0);
     let round_to_millionths = |value: f64| (value * 1e6).round_ties_even() / 1e6;
     let (months, days) = (transform(interval.months.into()), transform(interval.days.into()));
     let month_days = round_to_millionths(months.fract() * DAYS_PER_MONTH as f64);
-    let seconds = round_to_millionths((days.fract() + month_days.fract()) * SECONDS_PER_DAY as f64);
+    let day_fraction = scale_and_add(interval.days.into(), -days.trunc());
+    let seconds = round_to_millionths((day_fraction + month_days.fract()) * SECONDS_PER_DAY as f64);
     let extra_days = (seconds / SECONDS_PER_DAY as f64).trunc();
     let extra_microseconds = seconds * 1e6 - extra_days * MICROSECONDS_PER_DAY as f64;
     let microseconds = transform(interval.nanoseconds as f64 / 1e3) + extra_microseconds;

@@ -1,25 +1,29 @@
 //! Statistics of the elements of each list. NULL elements are ignored. The aggregates that need all values of a
 //! group at once finish with these kernels.
 
-use std::cmp::Ordering;
+use std::cmp::{Ordering, Reverse};
 use std::convert::identity;
 use std::ops::Range;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{
     Array, ArrayRef, AsArray, Float64Array, Int64Array, ListArray, MapArray, PrimitiveArray, StructArray, UInt32Array,
-    UInt64Array,
+    UInt64Array, new_empty_array,
 };
 use datafusion::arrow::buffer::{NullBuffer, OffsetBuffer};
 use datafusion::arrow::compute::{SortOptions, take};
 use datafusion::arrow::datatypes::{
-    ArrowNativeTypeOp, ArrowPrimitiveType, DataType, Decimal128Type, Float32Type, Float64Type, Int32Type, Int64Type,
-    UInt64Type,
+    ArrowNativeTypeOp, ArrowPrimitiveType, DataType, Decimal128Type, Field, Float32Type, Float64Type, Int32Type,
+    Int64Type, Schema, UInt64Type,
 };
 use datafusion::common::{HashMap, Result, ScalarValue, exec_datafusion_err, internal_err};
+use datafusion::logical_expr::function::AccumulatorArgs;
+use datafusion::physical_expr::expressions::col;
+use itertools::Itertools;
 
 use super::list::{build_lists, create_comparator, encode_rows, iterate_ranges};
 use super::{Arguments, Evaluate, canonicalize_nan, relabel_array};
+use crate::aggregates::get_aggregate;
 use crate::types::{MAX_NARROW_PRECISION, get_element_type};
 
 /// The quantile kernels take the lists and a constant: one fraction or a list of them.
@@ -30,6 +34,8 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
     ("list_histogram", count_elements),
     ("list_mode", select_modes),
     ("histogram_entropy", compute_entropies),
+    ("histogram_top_keys", select_top_keys),
+    ("aggregate_elements", aggregate_elements),
     ("list_count", |arguments| {
         let lists = arguments.get_list(0)?;
         let counts = iterate_ranges(&lists).map(|range| get_valid_indices(&lists, range).count() as i64);
@@ -248,6 +254,51 @@ fn compute_entropies(arguments: &Arguments) -> Result<ArrayRef> {
         counts.fold(0.0, |sum, count| sum + count / total * (total / count).log2())
     };
     Ok(Arc::new(Float64Array::from_iter_values(histograms.as_map().value_offsets().windows(2).map(compute_entropy))))
+}
+
+/// Takes histograms and a count, and returns that many of the most frequent keys. Ties keep the order of the keys.
+fn select_top_keys(arguments: &Arguments) -> Result<ArrayRef> {
+    let (histograms, max_length) = (arguments.get_array(0)?, arguments.get_constant_integer(1)? as usize);
+    let histograms = histograms.as_map();
+    let counts = histograms.values().as_primitive::<UInt64Type>().values();
+    let (mut indices, mut lengths) = (Vec::new(), Vec::new());
+    for offsets in histograms.value_offsets().windows(2) {
+        let entries = offsets[0] as u32..offsets[1] as u32;
+        lengths.push(entries.len().min(max_length));
+        indices.extend(entries.k_smallest_by_key(max_length, |&index| (Reverse(counts[index as usize]), index)));
+    }
+    build_lists(take(histograms.keys(), &UInt32Array::from(indices), None)?, lengths, histograms.nulls().cloned())
+}
+
+/// Takes the name of one of [`crate::aggregates`] and a list for each of its arguments. A NULL list has no elements.
+fn aggregate_elements(arguments: &Arguments) -> Result<ArrayRef> {
+    let name = arguments.get_constant_string(0)?;
+    let lists: Vec<_> = (1..arguments.get_count()).map(|index| arguments.get_list(index)).try_collect()?;
+    let create_field = |(index, list): (usize, &ListArray)| Field::new(index.to_string(), list.value_type(), true);
+    let schema = Schema::new(lists.iter().enumerate().map(create_field).collect_vec());
+    let exprs: Vec<_> = schema.fields().iter().map(|field| col(field.name(), &schema)).try_collect()?;
+    let call = AccumulatorArgs {
+        return_field: Arc::new(Field::new(name, arguments.return_type.clone(), true)),
+        schema: &schema,
+        ignore_nulls: false,
+        order_bys: &[],
+        is_reversed: false,
+        name,
+        is_distinct: false,
+        exprs: &exprs,
+        expr_fields: schema.fields(),
+    };
+    let aggregate_row = |row_index| {
+        let mut accumulator = get_aggregate(name)?.accumulator(call.clone())?;
+        if lists[0].is_valid(row_index) {
+            accumulator.update_batch(&lists.iter().map(|list| list.value(row_index)).collect_vec())?;
+        }
+        accumulator.evaluate()
+    };
+    match lists[0].len() {
+        0 => Ok(new_empty_array(arguments.return_type)),
+        row_count => ScalarValue::iter_to_array((0..row_count).map(aggregate_row).collect::<Result<Vec<_>>>()?),
+    }
 }
 
 /// Maps each distinct element, in ascending order, to its count.

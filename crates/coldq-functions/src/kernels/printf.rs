@@ -63,6 +63,14 @@ fn format_value(placeholder: &Captures, row: &Row, index: usize, data_type: &Dat
     let get_text = |name| placeholder.name(name).map_or("", |found| found.as_str());
     let precision = get_number(placeholder, "precision");
     let mut text = match (data_type, get_text("kind"), precision) {
+        (DataType::Boolean, "" | "s", _) => {
+            row.get_boolean(index).to_string().chars().take(precision.unwrap_or(usize::MAX)).collect()
+        }
+        (DataType::Boolean, "b" | "d" | "i" | "o" | "x" | "X", None)
+            if get_text("sign").is_empty() && get_text("zero").is_empty() =>
+        {
+            u8::from(row.get_boolean(index)).to_string()
+        }
         (DataType::Int64, "" | "d" | "i", None) => row.get_integer(index).to_string(),
         (DataType::Int64, kind @ ("b" | "o" | "x" | "X"), None) => {
             // `printf` shows the bits of a negative number, and `format` its sign.

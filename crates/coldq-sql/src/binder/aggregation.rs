@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 
 use super::expression::remove_parentheses;
-use super::function_call::BoundCall;
+use super::function_call::{BoundCall, find_marked_arguments};
 use super::grouping_keys::{KeyOrigin, is_name, normalize_spelling};
 use super::random::find_same_expression;
 use super::row_order::RowOrder;
@@ -60,6 +60,19 @@ pub(super) fn create_call((column, call): (Column, PrimitiveCall)) -> Expr {
     let filter = call.filter.map(Box::new);
     let function = AggregateFunction::new_udf(call.function, call.arguments, call.is_distinct, filter, vec![], None);
     Expr::AggregateFunction(function).alias(column.name)
+}
+
+/// Returns an element of `GROUPING SETS` as one of `GROUP BY`. sqlparser takes `ROLLUP` and `CUBE` there for calls.
+fn convert_grouping_set(list: &[ast::Expr]) -> ast::Expr {
+    let find_lists = |name| {
+        let list_keys = |argument: &ast::Expr| match argument {
+            ast::Expr::Tuple(keys) => keys.clone(),
+            key => vec![key.clone()],
+        };
+        Some(find_marked_arguments(list.iter().exactly_one().ok()?, name)?.into_iter().map(list_keys).collect())
+    };
+    let nested = find_lists("rollup").map(ast::Expr::Rollup).or_else(|| find_lists("cube").map(ast::Expr::Cube));
+    nested.unwrap_or_else(|| ast::Expr::Tuple(list.to_vec()))
 }
 
 impl Scope<'_, '_> {
@@ -145,7 +158,14 @@ impl Scope<'_, '_> {
             lists.iter().map(|list| list.iter().map(&mut bind_key).collect()).collect::<Result<Vec<Vec<usize>>>>()
         };
         match remove_parentheses(element) {
-            ast::Expr::GroupingSets(lists) => bind_lists(lists),
+            ast::Expr::GroupingSets(lists) => {
+                let mut sets = Vec::new();
+                for list in lists {
+                    sets.extend(self.bind_grouping_element(&convert_grouping_set(list), grouping)?);
+                    super::check_count("grouping sets", sets.len(), MAX_GROUPING_SET_COUNT)?;
+                }
+                Ok(sets)
+            }
             ast::Expr::Rollup(lists) => {
                 bind_lists(lists).map(|lists| (0..=lists.len()).map(|count| lists[..count].concat()).collect())
             }

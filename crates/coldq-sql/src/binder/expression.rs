@@ -16,6 +16,16 @@ use crate::overloads::{Arithmetic, Typed};
 /// Reusing an alias, or a function such as `nullif`, copies its operand, so nesting can double the size at each level.
 const MAX_EXPRESSION_SIZE: usize = 100_000;
 const MAX_COMPARED_FIELD_COUNT: usize = 100;
+/// Arrow's IPC reader, with which workers decode plans and rows, refuses a deeper type.
+const MAX_TYPE_DEPTH: usize = 60;
+
+fn measure_depth(data_type: &DataType) -> usize {
+    match data_type {
+        DataType::List(field) | DataType::Map(field, _) => 1 + measure_depth(field.data_type()),
+        DataType::Struct(fields) => 1 + fields.iter().map(|field| measure_depth(field.data_type())).max().unwrap_or(0),
+        _ => 0,
+    }
+}
 
 /// What happens when an operation on constants fails while it is bound.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -120,6 +130,7 @@ impl Scope<'_, '_> {
         if node_count > MAX_EXPRESSION_SIZE {
             return plan_err!("an expression exceeds the limit of {MAX_EXPRESSION_SIZE} operations and values");
         }
+        check_count("levels of nesting in a type", measure_depth(&value.data_type), MAX_TYPE_DEPTH)?;
         self.replace_computed_key(Some(expr), value)
     }
 
@@ -187,7 +198,10 @@ impl Scope<'_, '_> {
                 self.bind_case(operand.as_deref(), conditions, else_result.as_deref())
             }
             E::Subquery(query) => self.bind_scalar_subquery(query),
-            E::Array(array) => resolver.create_list(&self.bind_all(&array.elem)?),
+            E::Array(array) => {
+                let elements = array.elem.iter().map(|element| self.bind_unpacked(element));
+                resolver.create_list(&elements.collect::<Result<Vec<_>>>()?.concat())
+            }
             E::Dictionary(fields) => {
                 let fields = fields.iter().map(|field| Ok((field.key.value.clone(), self.bind_expr(&field.value)?)));
                 resolver.create_struct(fields.collect::<Result<_>>()?)

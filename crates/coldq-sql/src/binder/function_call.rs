@@ -266,20 +266,10 @@ impl Scope<'_, '_> {
         call.is_distinct = list.duplicate_treatment == Some(ast::DuplicateTreatment::Distinct);
         for argument in &list.args {
             match argument {
-                FunctionArg::Unnamed(FunctionArgExpr::Expr(value))
-                    if let Some(ast::Function { args: ast::FunctionArguments::List(selectors), .. }) =
-                        find_call(value, UNPACK_MARKER).filter(|selection| !has_clause(selection))
-                        && call.argument_names.is_empty()
-                        && let [selector] = selectors.args.as_slice() =>
-                {
-                    for (column, _) in self.select_columns(selector)? {
-                        call.arguments.push(self.replace_computed_key(None, column.value)?);
-                    }
-                }
                 FunctionArg::Unnamed(_) if !call.argument_names.is_empty() => {
                     return plan_err!("in `{}`, the argument `{argument}` follows a named one", call.name);
                 }
-                FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => call.arguments.push(self.bind_expr(value)?),
+                FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => call.arguments.extend(self.bind_unpacked(value)?),
                 FunctionArg::Unnamed(FunctionArgExpr::Wildcard) if call.name == "count" && !call.is_distinct => {}
                 FunctionArg::Named { name, arg: FunctionArgExpr::Expr(value), .. } => {
                     call.argument_names.push(name.value.clone());
@@ -305,6 +295,18 @@ impl Scope<'_, '_> {
             }
         }
         Ok(call)
+    }
+
+    /// Binds `*COLUMNS(..)` as its columns, and any other expression as one value.
+    pub fn bind_unpacked(&mut self, expr: &ast::Expr) -> Result<Vec<Typed>> {
+        if let Some(ast::Function { args: ast::FunctionArguments::List(selectors), .. }) =
+            find_call(expr, UNPACK_MARKER).filter(|selection| !has_clause(selection))
+            && let [selector] = selectors.args.as_slice()
+        {
+            let columns = self.select_columns(selector)?.into_iter();
+            return columns.map(|(column, _)| self.replace_computed_key(None, column.value)).collect();
+        }
+        self.bind_all([expr])
     }
 
     pub fn bind_sort_keys(&mut self, keys: &[ast::OrderByExpr]) -> Result<Vec<SortKey>> {

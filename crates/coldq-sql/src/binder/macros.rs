@@ -104,11 +104,6 @@ const MACROS: &[(&[&str], &[&str], &str)] = &[
     ),
     (&["grade_up"], &["a"], "list_grade_up(a)"),
     (&["map_contains_value"], &["m", "v"], "v IN map_values(m)"),
-    (
-        &["approx_top_k"],
-        &["x", "k"],
-        "[e[2] FOR e IN list_sort([(-e.value::BIGINT, e.key) FOR e IN map_entries(histogram(x))])][:k]",
-    ),
     (&["regexp_split_to_table"], &["s", "pattern"], "unnest(regexp_split_to_array(s, pattern))"),
     (&["regexp_escape"], &["s"], r"regexp_replace(s, '([^\w\x{80}-\x{10FFFF}])', '\\\1', 'g')"),
     (&["#suffix"], &["s", "start"], "substr(s, if(start < 1, 1, start))"),

@@ -68,6 +68,14 @@ fn list_free_names(expr: &ast::Expr) -> Vec<String> {
     names
 }
 
+/// Returns the names or expressions in `(a, b)`, or else `expr` alone.
+fn list_tuple_fields(expr: &ast::Expr) -> Vec<ast::Expr> {
+    match remove_parentheses(expr) {
+        ast::Expr::Tuple(fields) => fields.iter().map(convert_literal_to_name).collect(),
+        field => vec![convert_literal_to_name(field)],
+    }
+}
+
 /// In a list of columns, a literal such as `'bid'` or `2026` is a column's name.
 fn convert_literal_to_name(expr: &ast::Expr) -> ast::Expr {
     match remove_parentheses(expr) {
@@ -101,17 +109,11 @@ impl Binder<'_> {
                 let aggregates = aggregate_functions.iter().map(|call| (&call.expr, call.alias.as_ref())).collect();
                 scope.pivot(input.plan, keys, columns, aggregates, &[])?.apply_alias(alias.as_ref())
             }
-            TableFactor::Unpivot {
-                table,
-                value: ast::Expr::Identifier(value_name),
-                name,
-                columns,
-                null_inclusion,
-                alias,
-            } => {
+            TableFactor::Unpivot { table, value, name, columns, null_inclusion, alias } => {
                 let input = self.bind_table_factor(table).and_then(|input| self.separate_columns(input))?;
                 let keeps_nulls = *null_inclusion == Some(ast::NullInclusion::IncludeNulls);
-                self.unpivot(input, &name.value, &value_name.value, columns, keeps_nulls)?.apply_alias(alias.as_ref())
+                self.unpivot(input, &name.value, &list_tuple_fields(value), columns, keeps_nulls)?
+                    .apply_alias(alias.as_ref())
             }
             _ => not_impl_err!("`{factor}`"),
         }
@@ -160,49 +162,71 @@ impl Binder<'_> {
         scope.pivot(input.plan, key_values, columns, aggregates, group_by)
     }
 
-    /// Turns `columns` into rows of their name and value.
+    /// Turns `columns` into rows of their name and values. An entry has one column for each of `value_columns`.
     fn unpivot(
         &mut self,
         input: Relation,
         name_column: &str,
-        value_column: &str,
+        value_columns: &[ast::Expr],
         columns: &[ExprWithAlias],
         keeps_nulls: bool,
     ) -> Result<Relation> {
         let mut scope = Scope::new(self, input.columns);
         scope.input_order = input.order;
-        let mut sources = Vec::new();
-        let entries = columns.iter().map(|column| convert_literal_to_name(&column.expr)).collect_vec();
-        for (entry, ExprWithAlias { expr: _, alias }) in entries.iter().zip(columns) {
-            for mut source in scope.bind_item(entry, alias.as_ref().map(|alias| alias.value.as_str()))? {
-                let (read_columns, _) = partition_read_columns(&scope.columns, &[source.value.expr.clone()], &[entry]);
-                let ([column], false) = (read_columns.as_slice(), has_subquery(entry)) else {
-                    return plan_err!(
-                        "each entry of UNPIVOT must read one column and no subquery, but `{entry}` does not"
-                    );
-                };
-                if alias.is_none() && !matches!(entry, ast::Expr::CompoundIdentifier(_)) {
-                    source.name.clone_from(&column.name);
-                }
-                sources.push(source);
+        let (mut labels, mut value_lists) = (Vec::new(), vec![Vec::new(); value_columns.len()]);
+        let entries = columns.iter().map(|column| list_tuple_fields(&column.expr)).collect_vec();
+        for (fields, ExprWithAlias { expr, alias }) in entries.iter().zip(columns) {
+            let alias = alias.as_ref().map(|alias| alias.value.as_str());
+            let sources: Vec<_> =
+                fields.iter().map(|field| scope.bind_unpivoted_field(field, alias)).flatten_ok().try_collect()?;
+            if fields.len() != value_columns.len() || (fields.len() > 1 && sources.len() != fields.len()) {
+                return plan_err!(
+                    "UNPIVOT has {} value columns, but `{expr}` has {}",
+                    value_columns.len(),
+                    sources.len()
+                );
+            }
+            for row in sources.chunks(fields.len()) {
+                let named_sources = if alias.is_some() { &row[..1] } else { row };
+                labels.push(Typed::from_text(named_sources.iter().map(|source| &source.name).join("_")));
+                value_lists.iter_mut().zip(row).for_each(|(values, source)| values.push(source.value.clone()));
             }
         }
-        let (labels, values): (Vec<_>, Vec<_>) =
-            sources.into_iter().map(|source| (Typed::from_text(source.name), source.value)).unzip();
-        let read_exprs = values.iter().map(|value| value.expr.clone()).collect_vec();
-        scope.items = partition_read_columns(&scope.columns, &read_exprs, &entries.iter().collect_vec()).1;
-        for (name, elements) in [(name_column, labels), (value_column, values)] {
+        let read_exprs = value_lists.iter().flatten().map(|value| value.expr.clone()).collect_vec();
+        scope.items = partition_read_columns(&scope.columns, &read_exprs, &entries.iter().flatten().collect_vec()).1;
+        let mut outputs = vec![(name_column, labels)];
+        for (name, values) in value_columns.iter().zip(value_lists) {
+            let ast::Expr::Identifier(name) = name else { return plan_err!("`{name}` in UNPIVOT is no column name") };
+            outputs.push((&name.value, values));
+        }
+        for (name, elements) in outputs {
             let element = scope.register_unnest(&scope.resolver.create_list(&elements)?)?;
             scope.items.push(ScopeColumn::new(name, element));
         }
         let mut relation = scope.finish_select(input.plan, None, LateClauses::default())?;
-        let value = relation.columns.last().filter(|_| !keeps_nulls);
-        relation.plan = plan::filter(relation.plan, value.map(|column| column.value.expr.clone().is_not_null()))?;
+        let values = relation.columns.iter().rev().take(if keeps_nulls { 0 } else { value_columns.len() });
+        relation.plan = plan::filter(relation.plan, values.map(|column| column.value.expr.clone().is_not_null()))?;
         Ok(relation)
     }
 }
 
 impl Scope<'_, '_> {
+    /// Without an alias, an expression has the name of the column that it reads.
+    fn bind_unpivoted_field(&mut self, field: &ast::Expr, alias: Option<&str>) -> Result<Vec<ScopeColumn>> {
+        let mut sources = self.bind_item(field, alias)?;
+        for source in &mut sources {
+            let (read_columns, _) =
+                partition_read_columns(&self.columns, std::slice::from_ref(&source.value.expr), &[field]);
+            let ([column], false) = (read_columns.as_slice(), has_subquery(field)) else {
+                return plan_err!("each entry of UNPIVOT must read one column and no subquery, but `{field}` does not");
+            };
+            if alias.is_none() && !matches!(field, ast::Expr::CompoundIdentifier(_)) {
+                source.name.clone_from(&column.name);
+            }
+        }
+        Ok(sources)
+    }
+
     fn bind_pivot_column(
         &mut self,
         keys: &[Typed],

@@ -95,6 +95,9 @@ impl Scope<'_, '_> {
     pub fn bind_any_subquery(&mut self, operand: &ast::Expr, operator: Operator, query: &ast::Query) -> Result<Typed> {
         let operands = self.bind_row(operand)?;
         let mut subquery = self.bind_subquery(Kind::Any(operator), query, operands)?;
+        if subquery.operands.len() > 1 && !matches!(operator, Operator::Eq | Operator::NotEq) {
+            self.pack_rows(&mut subquery)?;
+        }
         let is_tuple = |item: &ast::SelectItem| matches!(item, ast::SelectItem::UnnamedExpr(ast::Expr::Tuple(_)));
         let selects_tuple = query.body.as_select().is_some_and(|select| select.projection.iter().all(is_tuple));
         if let ([tuple], [_, _, ..], Operator::Eq) = (&subquery.relation.columns[..], &subquery.operands[..], operator)
@@ -107,6 +110,25 @@ impl Scope<'_, '_> {
             subquery.kind = Kind::Any(Operator::IsNotDistinctFrom);
         }
         self.register_subquery(subquery)
+    }
+
+    /// Makes one tuple of the operands and one of the subquery's columns. In their order, NULL is above every value.
+    fn pack_rows(&mut self, subquery: &mut Subquery) -> Result<()> {
+        let mut values = subquery.list_values();
+        if let [tuple] = values.as_slice() {
+            values = self.resolver.list_fields(tuple)?.into_iter().map(|(_, value)| value).collect();
+        }
+        if values.len() != subquery.operands.len() {
+            return plan_err!("a subquery returns {} columns, expected {}", values.len(), subquery.operands.len());
+        }
+        for (operand, value) in subquery.operands.iter_mut().zip(&mut values) {
+            let common = self.resolver.find_comparison_type([&*operand, &*value])?;
+            (*operand, *value) = (self.resolver.cast(operand, &common)?, self.resolver.cast(value, &common)?);
+        }
+        subquery.operands = vec![self.resolver.call_function("row", &subquery.operands)?];
+        subquery.relation.columns = vec![ScopeColumn::new("row", self.resolver.call_function("row", &values)?)];
+        subquery.relation = self.binder.rename_columns(subquery.relation.clone())?;
+        Ok(())
     }
 
     /// The parameters of enclosing macros hide this scope's columns.

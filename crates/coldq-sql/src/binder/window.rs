@@ -175,9 +175,15 @@ impl Scope<'_, '_> {
         let require_count = |count: &Typed| resolver.require_integer(count, &format!("the count in {}", call.name));
         match (call.name.as_str(), call.arguments.as_slice()) {
             ("row_number" | "rank" | "dense_rank", []) => resolver.cast(&register(&[], &DataType::UInt64), &BIGINT),
-            ("percent_rank" | "cume_dist", []) => self.bind_distribution(&call.name, 1, window),
+            ("percent_rank" | "cume_dist", []) => self.bind_distribution(&call.name, Typed::from_value(1_i64), window),
+            ("ntile", [count]) if !count.is_constant() => {
+                const CHECK: &str = "if(k < 1, error('the count in ntile must be greater than zero'), k)";
+                let count = self.bind_built_in(CHECK, &["k"], &[resolver.cast(count, &BIGINT)?])?;
+                let bucket = self.bind_distribution(&call.name, count.clone(), window)?;
+                resolver.keep_if(count.expr.is_not_null(), bucket)
+            }
             ("ntile", [count]) => match require_count(count)? {
-                bucket_count @ 1.. => self.bind_distribution(&call.name, bucket_count, window),
+                bucket_count @ 1.. => self.bind_distribution(&call.name, Typed::from_value(bucket_count), window),
                 bucket_count => plan_err!("the count in ntile must be greater than zero, but is {bucket_count}"),
             },
             (_, [value, ..]) if value.data_type == DataType::Null => Ok(value.clone()),
@@ -215,7 +221,7 @@ impl Scope<'_, '_> {
 
     /// `percent_rank`, `cume_dist` and `ntile`, from a rank and the partition's row count. Several tasks can compute
     /// those, and none needs the whole partition in memory.
-    fn bind_distribution(&mut self, name: &str, bucket_count: i64, window: &WindowDefinition) -> Result<Typed> {
+    fn bind_distribution(&mut self, name: &str, bucket_count: Typed, window: &WindowDefinition) -> Result<Typed> {
         // The first `n % k` buckets have one more row.
         const NTILE_FORMULA: &str = "1 + greatest((r - 1) // (n // k + 1), (r - 1 - n % k) // greatest(n // k, 1))";
         let mut count_rows = |window_frame: WindowFrame| {
@@ -237,7 +243,7 @@ impl Scope<'_, '_> {
                 (self.bind_positional_call(&BoundCall::new(rank_name, Vec::new()), &function, window)?, formula)
             }
         };
-        let values = [rank, row_count, Typed::from_value(bucket_count)];
+        let values = [rank, row_count, bucket_count];
         self.bind_built_in(formula, &["r", "n", "k"], &values)
     }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use coldq_functions::aggregates::{ArgExtreme, get_aggregate, get_sum_type};
 use coldq_functions::kernels::list::encode_sort_options;
 use coldq_functions::types::{
-    BIGINT, BOOLEAN, DOUBLE, HUGEINT, INTERVAL, TIMESTAMP, TIMESTAMP_NS, VARCHAR, create_list_type, create_map_type,
-    get_element_type, is_integer,
+    BIGINT, BOOLEAN, DOUBLE, HUGEINT, INTERVAL, TIMESTAMP, TIMESTAMP_NS, VARCHAR, create_decimal_type,
+    create_list_type, create_map_type, get_element_type, get_ticks_per_second, is_integer,
 };
 use datafusion::arrow::compute::SortOptions;
 use datafusion::arrow::datatypes::DataType;
@@ -16,6 +16,7 @@ use datafusion::logical_expr::{AggregateUDF, Expr};
 use itertools::Itertools;
 
 use super::Arithmetic::{Add, Divide, IntegerDivide, Multiply, Subtract};
+use super::distinct_rows::needs_distinct_rows;
 use super::lambda::map_elements;
 use super::{Resolver, Typed, create_mismatch_error};
 
@@ -23,6 +24,7 @@ const AGGREGATE_NAMES: &[&str] = &[
     "any_value",
     "approx_count_distinct",
     "approx_quantile",
+    "approx_top_k",
     "arbitrary",
     "arg_max",
     "arg_max_null",
@@ -275,6 +277,18 @@ impl Composer<'_> {
             ("first" | "last", _) if self.call.is_distinct && self.call.is_window => {
                 not_impl_err!("DISTINCT in the window function {name}")
             }
+            (_, [_, ..]) if self.call.is_distinct && needs_distinct_rows(name) => {
+                let rows = self.collect("list", &resolver.call_function("row", arguments)?, &[])?;
+                resolver.aggregate_listed_rows(name, &rows)
+            }
+            ("approx_top_k", [value, count]) => match resolver.require_integer(count, "the count in approx_top_k")? {
+                count @ 1.. => self.collect("histogram", value, &[])?.apply(
+                    "histogram_top_keys",
+                    [Typed::from_value(count)],
+                    create_list_type(value.data_type.clone()),
+                ),
+                count => plan_err!("the count in approx_top_k must be positive, but is {count}"),
+            },
             ("count" | "count_star", []) => self.count(&Typed::from_value(1_i64)),
             ("count", [value]) => self.count(value),
             ("approx_count_distinct", [value]) => {
@@ -341,6 +355,16 @@ impl Composer<'_> {
             }
             (_, [y, x]) if name == "corr" || name.starts_with("covar_") || name.starts_with("regr_") => {
                 self.compute_regression(name, &resolver.coerce_to_double(y)?, &resolver.coerce_to_double(x)?)
+            }
+            ("mad", [value]) if value.data_type.is_temporal() && value.data_type != INTERVAL => {
+                let time =
+                    if value.data_type == DataType::Date32 { resolver.cast(value, &TIMESTAMP)? } else { value.clone() };
+                // A decimal without a fraction keeps every tick, which a DOUBLE would round.
+                let deviation =
+                    self.collect(name, &resolver.cast(&time.read_ticks()?, &create_decimal_type(20, 0))?, &[])?;
+                let tick_length = Typed::from_value(1_000_000_000 / get_ticks_per_second(&time.data_type));
+                let nanoseconds = resolver.calculate(&resolver.cast(&deviation, &HUGEINT)?, Multiply, &tick_length)?;
+                nanoseconds.apply("nanoseconds_interval", [], INTERVAL)
             }
             ("entropy", [value]) => self.collect("histogram", value, &[])?.apply("histogram_entropy", [], DOUBLE),
             ("histogram", [value, bounds]) => self.count_in_bins(value, bounds),
@@ -588,6 +612,11 @@ impl Composer<'_> {
         let mut parameters = parameters.to_vec();
         if is_quantile && !parameters.is_empty() && self.call.order_by.first().is_some_and(|key| key.options.descending)
         {
+            if let ("percentile_disc" | "quantile" | "quantile_disc", [fraction]) = (name, parameters.as_slice())
+                && !fraction.data_type.is_nested()
+            {
+                return self.select_descending_quantile(value, fraction);
+            }
             if !name.ends_with("cont") {
                 return not_impl_err!("{name} in descending order");
             }
@@ -630,6 +659,18 @@ impl Composer<'_> {
             [&[element], &flags[..], &[Typed::from_text(statistic.kernel)], &statistic.parameters].concat();
         arguments.push(Typed::create_null(&statistic.return_type)?);
         self.add_primitive("collect", &arguments, false, statistic.return_type)
+    }
+
+    /// Takes a discrete quantile of the positions in the descending list of the values.
+    fn select_descending_quantile(&mut self, value: &Typed, fraction: &Typed) -> Result<Typed> {
+        let resolver = self.resolver;
+        self.restrict_rows(value.expr.clone().is_not_null());
+        self.call.order_by = vec![SortKey { value: value.clone(), options: SortOptions::new(true, false) }];
+        let values = self.collect("list", value, &[])?;
+        let length = resolver.call_function("len", std::slice::from_ref(&values))?;
+        let positions = resolver.call_function("generate_series", &[Typed::from_value(1_i64), length])?;
+        let arguments = [positions, Typed::from_text("quantile_disc"), fraction.clone()];
+        resolver.extract_element(&values, &resolver.call_function("list_aggregate", &arguments)?)
     }
 
     /// Takes quantiles of intervals, given as nanoseconds, by treating them as timestamps.

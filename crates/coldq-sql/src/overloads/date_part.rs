@@ -138,6 +138,15 @@ impl Resolver {
     fn count_parts(&self, kernel: &str, part_name: &str, start: &Typed, end: &Typed) -> Result<Typed> {
         let part = DatePart::parse(part_name)?;
         let common = self.find_common_type([start, end])?;
+        if part == DatePart::IsoYear {
+            let extract_year = |time| self.extract_part(part_name, &self.cast(time, &common)?);
+            return match kernel {
+                "date_diff" => self.calculate(&extract_year(end)?, Arithmetic::Subtract, &extract_year(start)?),
+                _ => self.count_parts(kernel, "year", start, end),
+            };
+        }
+        // Any other part without a length is refused before the query starts.
+        part.require_length()?;
         let is_zoned_hour = is_zoned(&common) && part == DatePart::Hour && self.time_zone != UTC;
         if kernel == "date_diff" && is_zoned_hour {
             let truncate = |time| self.truncate_time(part_name, &self.cast(time, &common)?);

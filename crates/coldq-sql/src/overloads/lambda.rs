@@ -57,8 +57,14 @@ pub(crate) fn transform_list(list: &Typed, body: &Typed, parameters: &[Typed]) -
     )
 }
 
+/// Returns the parameters, an element of `list` and its position, for a body that captures nothing.
+pub(super) fn create_element(list: &Typed) -> Result<[Typed; 2]> {
+    let parameters = [("element", get_element_type(&list.data_type)?), ("position", BIGINT)];
+    Ok(parameters.map(|(name, data_type)| Typed::from_column(Column::from_name(name), data_type)))
+}
+
 /// Applies `transform`, which must read nothing but its argument, to each element of `list`.
 pub(super) fn map_elements(list: &Typed, transform: impl FnOnce(&Typed) -> Result<Typed>) -> Result<Typed> {
-    let element = Typed::from_column(Column::from_name("element"), get_element_type(&list.data_type)?);
-    transform_list(list, &transform(&element)?, &[element, Typed::from_column(Column::from_name("position"), BIGINT)])
+    let parameters = create_element(list)?;
+    transform_list(list, &transform(&parameters[0])?, &parameters)
 }

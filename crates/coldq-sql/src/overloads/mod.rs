@@ -8,6 +8,7 @@ mod arithmetic;
 mod comparison;
 mod conversion;
 mod date_part;
+mod distinct_rows;
 pub(crate) mod lambda;
 mod list;
 mod math;

@@ -114,6 +114,7 @@ impl Resolver {
             }
             ("printf" | "format", [template, values @ ..]) => {
                 let cast_value = |value: &Typed| match &value.data_type {
+                    DataType::Boolean => Ok(value.clone()),
                     integer if is_integer(integer) => self.cast(value, &BIGINT),
                     number if number.is_numeric() => self.cast(value, &DOUBLE),
                     _ => self.cast(value, &VARCHAR),

@@ -79,7 +79,7 @@ fn check_statement(statement: &Statement) -> Result<()> {
         Statement::CreateTable(table) if table.temporary => {
             let builder = CreateTableBuilder::new(table.name.clone()).temporary(true).or_replace(table.or_replace);
             let builder = builder.if_not_exists(table.if_not_exists).columns(table.columns.clone());
-            let with_data = table.with_data.clone().filter(|clause| clause.data);
+            let with_data = table.with_data.filter(|clause| clause.data);
             *table == builder.query(table.query.clone()).with_data(with_data).build()
         }
         Statement::CreateView(ast::CreateView {

@@ -3,7 +3,7 @@
 //! | DuckDB | After the rewrite |
 //! |---|---|
 //! | `PIVOT t ON keys USING calls GROUP BY g` | `SELECT * FROM (SELECT "#pivot"(keys), calls FROM t GROUP BY g)` |
-//! | `UNPIVOT t ON columns INTO NAME n VALUE v` | `SELECT * FROM t UNPIVOT (v FOR n IN (columns))` |
+//! | `UNPIVOT t ON columns INTO NAME n VALUE v` | `SELECT * FROM t UNPIVOT ((v) FOR n IN (columns))` |
 
 use datafusion::common::{Result, plan_err};
 use datafusion::sql::sqlparser::keywords::Keyword;
@@ -64,22 +64,21 @@ pub(super) fn rewrite_pivot(tokens: &[TokenWithSpan]) -> Result<(usize, Vec<Toke
         [&start, keys, &tokenize("),"), &calls, &tokenize("FROM"), source, &grouping, &tokenize(")")].concat()
     } else {
         let default_names = tokenize("NAME name VALUE value");
-        let (name, value) = match get_clause(Keyword::INTO).unwrap_or(&default_names) {
-            [first, name, second, value]
+        let (name, values) = match get_clause(Keyword::INTO).unwrap_or(&default_names) {
+            [first, name, second, values @ ..]
                 if is_word(&first.token, "name")
                     && ["value", "values"].iter().any(|word| is_word(&second.token, word)) =>
             {
-                (name, value)
+                (std::slice::from_ref(name), values)
             }
             _ => return plan_err!("expected `INTO NAME name VALUE value` in UNPIVOT"),
         };
-        let (name, value) = (std::slice::from_ref(name), std::slice::from_ref(value));
         [
             &tokenize("SELECT * FROM"),
             source,
-            &tokenize("UNPIVOT ("),
-            value,
-            &tokenize("FOR"),
+            &tokenize("UNPIVOT (("),
+            values,
+            &tokenize(") FOR"),
             name,
             &tokenize("IN ("),
             keys,

@@ -9,6 +9,7 @@
 //! | `LIMIT 5%` | `LIMIT "#percent"(5)` |
 //! | `USING SAMPLE 5% (bernoulli)` | `SORT BY "#sample"("#percent"(5), 'bernoulli', NULL)` |
 //! | `TABLESAMPLE 5 ROWS` | `TABLESAMPLE ("#sample"(5, '', NULL)) OFFSET 0` |
+//! | `trim(LEADING FROM s)` | `ltrim(s)` |
 //! | `* LIKE 'a%'` | `COLUMNS(lambda name: name LIKE 'a%')` |
 
 use datafusion::common::{Result, not_impl_err};
@@ -62,6 +63,7 @@ pub(super) fn rewrite_shorthand(
             .map(|(length, percentage)| (1 + length, [&tokens[..1], &percentage].concat())),
         Keyword::USING if is_word(second, "sample") => Some(rewrite_sample(tokens, 2, &tokenize("SORT BY"), &[])?),
         Keyword::TABLESAMPLE => Some(rewrite_sample(tokens, 1, &tokenize("TABLESAMPLE ("), &tokenize(") OFFSET 0"))?),
+        Keyword::TRIM if *second == Token::LParen => rewrite_trim(tokens),
         _ if has_source && is_word(first, "summarize") => Some(rewrite_description(tokens, SUMMARIZE_MARKER)),
         _ if *first == Token::LBracket => rewrite_comprehension(tokens),
         _ if *first == Token::Mul => rewrite_star_pattern(tokens),
@@ -185,6 +187,24 @@ fn rewrite_sample(
         ]
         .concat(),
     ))
+}
+
+/// Rewrites the start of `trim(LEADING [FROM] s, characters)`. sqlparser lacks that `FROM`, and drops the side.
+fn rewrite_trim(tokens: &[TokenWithSpan]) -> Option<Rewrite> {
+    let (name, side_length) = match get_keyword(&tokens.get(2)?.token) {
+        Keyword::LEADING => ("ltrim", 1),
+        Keyword::TRAILING => ("rtrim", 1),
+        Keyword::BOTH => ("trim", 1),
+        Keyword::FROM => ("trim", 0),
+        _ => return None,
+    };
+    let mut arguments = iterate_top_level(&tokens[2 + side_length..]);
+    let length = match arguments.find(|(_, token)| get_keyword(token) == Keyword::FROM) {
+        Some((0, _)) => 3 + side_length,
+        Some(_) => return None,
+        None => 2 + side_length,
+    };
+    Some((length, tokenize(&format!("{name}("))))
 }
 
 fn rewrite_star_pattern(tokens: &[TokenWithSpan]) -> Option<Rewrite> {

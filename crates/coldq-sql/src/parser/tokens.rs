@@ -211,7 +211,10 @@ pub(super) fn rewrite_tokens(input: Vec<TokenWithSpan>) -> Result<Vec<TokenWithS
             Token::Word(_) if is_word(&token, "unpack") && *peek(1) == Token::LParen && is_word(peek(2), "columns") => {
                 input[index + 2].token = Token::make_word(UNPACK_MARKER, Some('"'));
             }
-            Token::Mul if matches!(previous, Token::LParen | Token::Comma) && is_word(peek(1), "columns") => {
+            Token::Mul
+                if matches!(previous, Token::LParen | Token::LBracket | Token::Comma)
+                    && is_word(peek(1), "columns") =>
+            {
                 emit(Token::make_word(UNPACK_MARKER, Some('"')));
                 index += 1;
             }
