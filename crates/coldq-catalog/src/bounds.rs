@@ -1,7 +1,8 @@
 //! Converts the bounds of row groups and pages from Parquet's plain encoding to arrays of the table's type.
 //!
 //! Invariant: `minimum <= value <= maximum` for every non-null value, in SQL's order, where NaN is the largest float.
-//! A bound that cannot be trusted becomes null. A bound need not occur in the data: writers truncate long strings.
+//! A bound that cannot be trusted, or does not fit the type, becomes null.
+//! A bound need not occur in the data: writers truncate long strings.
 
 use std::sync::Arc;
 
@@ -16,6 +17,7 @@ use arrow::error::ArrowError;
 use parquet::basic::Type as PhysicalType;
 
 use crate::FileColumn;
+use crate::conversion::cast_or_null;
 
 #[derive(Debug, Clone, Copy, Default)]
 pub struct RawBounds<'a> {
@@ -40,7 +42,7 @@ pub fn decode_bounds(
     let keeps_order = !(column.stored_type.is_numeric() && table_type.is_string()) || bounds.iter().all(is_constant);
     let decode_and_widen = |side| match decode_side(column, bounds, side)? {
         // A column without values may have any type, and numbers have another order as text.
-        Some(array) if array.null_count() < array.len() && keeps_order => cast(&array, table_type).map(Some),
+        Some(array) if array.null_count() < array.len() && keeps_order => cast_or_null(&array, table_type).map(Some),
         _ => Ok(None),
     };
     let (Some(minimums), Some(maximums)) = (decode_and_widen(Side::Minimum)?, decode_and_widen(Side::Maximum)?) else {
@@ -91,7 +93,7 @@ fn decode_signed(bytes: &[u8]) -> Option<i64> {
     }
 }
 
-fn decode_big_endian(bytes: &[u8]) -> Option<i128> {
+pub(crate) fn decode_big_endian(bytes: &[u8]) -> Option<i128> {
     let mut extended = [if *bytes.first()? >= 0x80 { 0xFF } else { 0 }; 16];
     extended[16_usize.checked_sub(bytes.len())?..].copy_from_slice(bytes);
     Some(i128::from_be_bytes(extended))

@@ -1,8 +1,10 @@
 //! The types that SQL sees: how Parquet types map to them, and how the types of several files are merged.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, TimeUnit};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Fields, TimeUnit};
+use coldq_encoding::list_leaf_types;
 
 /// The representation of `HUGEINT`.
 pub const HUGEINT: DataType = DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0);
@@ -27,6 +29,18 @@ fn get_map_types(entries: &Field) -> Option<(&DataType, &DataType)> {
     }
 }
 
+/// Like DuckDB, it reads `b` and `B` as `b` and `B_1`.
+pub fn rename_duplicate_fields(fields: &Fields) -> Fields {
+    let mut used_names = HashSet::new();
+    let rename_field = |field: &FieldRef| {
+        let mut names =
+            std::iter::once(field.name().clone()).chain((1..).map(|number| format!("{}_{number}", field.name())));
+        let name = names.find(|name| used_names.insert(name.to_ascii_lowercase())).expect("a suffix is free");
+        field.as_ref().clone().with_name(name)
+    };
+    fields.iter().map(rename_field).collect()
+}
+
 /// Maps a type as the Parquet reader produces it to the type that DuckDB gives the column.
 pub fn normalize_type(data_type: &DataType) -> DataType {
     use DataType::*;
@@ -40,6 +54,7 @@ pub fn normalize_type(data_type: &DataType) -> DataType {
         Timestamp(TimeUnit::Second | TimeUnit::Millisecond, zone) => Timestamp(TimeUnit::Microsecond, zone.clone()),
         List(element) => create_list_type(normalize_type(element.data_type())),
         Struct(fields) => {
+            let fields = rename_duplicate_fields(fields);
             Struct(fields.iter().map(|field| replace_field_type(field, normalize_type(field.data_type()))).collect())
         }
         Map(entries, _) => get_map_types(entries).map_or_else(
@@ -126,11 +141,38 @@ pub fn find_field(fields: &[FieldRef], name: &str) -> Option<usize> {
     exact_index.or_else(|| fields.iter().position(|field| field.name().eq_ignore_ascii_case(name)))
 }
 
+/// Returns, for each leaf of `file_type`, the index of the leaf of `table_type` that gets its values.
+pub fn match_leaves(file_type: &DataType, table_type: &DataType) -> Vec<Option<usize>> {
+    use DataType::*;
+    let count_leaves = |data_type: &DataType| list_leaf_types(data_type).len();
+    match (file_type, table_type) {
+        (List(from), List(to)) | (Map(from, _), Map(to, _)) => match_leaves(from.data_type(), to.data_type()),
+        (Struct(from), Struct(to)) => {
+            let leaf_counts: Vec<usize> = to.iter().map(|field| count_leaves(field.data_type())).collect();
+            let match_field = |field: &FieldRef| match find_field(to, field.name()) {
+                Some(index) => {
+                    let first_leaf: usize = leaf_counts[..index].iter().sum();
+                    let leaves = match_leaves(field.data_type(), to[index].data_type());
+                    leaves.into_iter().map(|leaf| Some(first_leaf + leaf?)).collect()
+                }
+                None => vec![None; count_leaves(field.data_type())],
+            };
+            from.iter().flat_map(match_field).collect()
+        }
+        _ if file_type.is_nested() || table_type.is_nested() => vec![None; count_leaves(file_type)],
+        _ => vec![Some(0)],
+    }
+}
+
 /// Returns true if a file's column of `file_type` can be read as `declared_type`.
 pub fn is_convertible(file_type: &DataType, declared_type: &DataType) -> bool {
     use DataType::*;
     match (file_type, declared_type) {
         (Date32 | Timestamp(..), Timestamp(..)) | (BinaryView, Utf8View) => true,
+        (List(from), List(to)) | (Map(from, _), Map(to, _)) => is_convertible(from.data_type(), to.data_type()),
+        (Struct(from), Struct(to)) => from.iter().all(|field| {
+            find_field(to, field.name()).is_some_and(|index| is_convertible(field.data_type(), to[index].data_type()))
+        }),
         _ if file_type.is_numeric() => {
             declared_type.is_numeric() || file_type.is_integer() && *declared_type == Utf8View
         }

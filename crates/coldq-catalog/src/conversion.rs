@@ -2,14 +2,19 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, ListArray, MapArray, StructArray, new_null_array};
-use arrow::compute::kernels::cmp::neq;
-use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DataType, FieldRef, Float32Type, Float64Type};
+use arrow::array::{
+    Array, ArrayRef, AsArray, BooleanArray, Int64Array, ListArray, MapArray, Scalar, StructArray, new_null_array,
+};
+use arrow::compute::kernels::cmp::distinct;
+use arrow::compute::kernels::numeric::add;
+use arrow::compute::kernels::zip::zip;
+use arrow::compute::{cast, nullif};
+use arrow::datatypes::{DataType, FieldRef, Float32Type, Float64Type, Int64Type};
 use arrow::error::ArrowError;
+use arrow::util::display::array_value_to_string;
 use itertools::Itertools;
 
-use crate::column_types::find_field;
+use crate::column_types::{find_field, rename_duplicate_fields};
 
 /// Every NaN becomes the positive quiet NaN, because Arrow orders a negative NaN first and SQL orders every NaN last.
 pub fn convert_to_table_type(array: ArrayRef, table_type: &DataType) -> Result<ArrayRef, ArrowError> {
@@ -24,6 +29,7 @@ pub fn convert_to_table_type(array: ArrayRef, table_type: &DataType) -> Result<A
             Arc::new(ListArray::try_new(Arc::clone(element), offsets, values, nulls)?)
         }
         (DataType::Struct(file_fields), DataType::Struct(fields)) => {
+            let file_fields = &rename_duplicate_fields(file_fields);
             let convert_field = |field: &FieldRef| match find_field(file_fields, field.name()) {
                 Some(index) => convert_to_table_type(Arc::clone(array.as_struct().column(index)), field.data_type()),
                 None => Ok(new_null_array(field.data_type(), array.len())),
@@ -44,22 +50,60 @@ pub fn convert_to_table_type(array: ArrayRef, table_type: &DataType) -> Result<A
     })
 }
 
-/// Fails if a number would be rounded to an integer or a decimal.
 fn cast_values(array: &ArrayRef, table_type: &DataType) -> Result<ArrayRef, ArrowError> {
-    let options = CastOptions { safe: false, ..Default::default() };
-    let converted = cast_with_options(array, table_type, &options)?;
+    let converted = cast_or_null(array, table_type)?;
+    if converted.logical_null_count() > array.logical_null_count()
+        && let Some(index) = (0..array.len()).find(|&index| array.is_valid(index) && converted.is_null(index))
+    {
+        let value = array_value_to_string(array, index)?;
+        return Err(ArrowError::CastError(format!(
+            "the value {value} is out of range, or has more decimal digits than its column's type"
+        )));
+    }
+    Ok(converted)
+}
+
+/// Converts values and their bounds alike. A value becomes null if it is out of range, or if it would be rounded to an
+/// integer or a decimal.
+pub(crate) fn cast_or_null(array: &ArrayRef, table_type: &DataType) -> Result<ArrayRef, ArrowError> {
     let get_scale = |data_type: &DataType| match data_type {
         DataType::Decimal128(_, scale) | DataType::Decimal256(_, scale) => *scale,
         _ if data_type.is_floating() => i8::MAX,
         _ => 0,
     };
-    if get_scale(array.data_type()) > get_scale(table_type) {
-        let restored = cast_with_options(&converted, array.data_type(), &options)?;
-        if neq(&restored, array)?.true_count() > 0 {
-            return Err(ArrowError::CastError("a value has more decimal digits than the declared type".into()));
+    match (array.data_type(), table_type) {
+        (file_type, _) if file_type == table_type => Ok(Arc::clone(array)),
+        (DataType::Date32 | DataType::Timestamp(..), DataType::Timestamp(..)) => cast_times(array, table_type),
+        (DataType::Float64, DataType::Float32) => {
+            let narrow_float =
+                |value: f64| Some(value as f32).filter(|narrowed| narrowed.is_finite() || !value.is_finite());
+            Ok(Arc::new(array.as_primitive::<Float64Type>().unary_opt::<_, Float32Type>(narrow_float)))
         }
+        (file_type, _) if get_scale(file_type) > get_scale(table_type) => {
+            // Arrow tells -0.0 from 0.0.
+            let original = if file_type.is_floating() { add_zero(array)? } else { Arc::clone(array) };
+            let converted = cast(array, table_type)?;
+            nullif(&converted, &distinct(&cast(&converted, file_type)?, &original)?)
+        }
+        _ => cast(array, table_type),
     }
-    Ok(converted)
+}
+
+fn add_zero(floats: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    add(floats, &Scalar::new(cast(&Int64Array::from_value(0, 1), floats.data_type())?))
+}
+
+/// As in DuckDB's files, an infinite date or timestamp is the largest day or tick count, or its negation.
+fn cast_times(array: &ArrayRef, table_type: &DataType) -> Result<ArrayRef, ArrowError> {
+    let infinity = if *array.data_type() == DataType::Date32 { i32::MAX.into() } else { i64::MAX };
+    let ticks = cast(array, &DataType::Int64)?;
+    let ticks = ticks.as_primitive::<Int64Type>();
+    let is_infinite = BooleanArray::from_unary(ticks, |tick| tick == infinity || tick == -infinity);
+    if is_infinite.true_count() == 0 {
+        return cast(array, table_type);
+    }
+    let infinities: Int64Array = ticks.unary(|tick| tick.signum() * i64::MAX);
+    zip(&is_infinite, &cast(&infinities, table_type)?, &cast(&nullif(array, &is_infinite)?, table_type)?)
 }
 
 fn canonicalize_nans(array: ArrayRef) -> ArrayRef {

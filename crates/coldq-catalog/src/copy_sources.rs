@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use arrow::array::{Array, new_null_array};
 use arrow::datatypes::DataType;
 use bytes::Bytes;
+use coldq_encoding::list_leaf_types;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -34,7 +35,7 @@ pub(crate) struct CopySources {
 pub(crate) fn describe_written_file(mut indexed: IndexedFile) -> Result<IndexedFile> {
     // A `DECIMAL(38, 0)` that coldq has written is a `HUGEINT`.
     let layout = decode_layouts(std::slice::from_ref(&indexed.layout))?.remove(0);
-    let indices = layout.columns.iter().positions(|column| column.sql_type == HUGEINT);
+    let indices = layout.columns.iter().positions(|column| list_leaf_types(&column.sql_type).contains(&HUGEINT));
     indexed.file.value_traits.extend(indices.map(|index| (index, ValueTrait::Has38Digits)));
     Ok(indexed)
 }

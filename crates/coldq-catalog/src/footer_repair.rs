@@ -16,22 +16,21 @@ const SCHEMA_ELEMENT_PATH: &[i64] = &[2];
 const COLUMN_CHUNK_PATH: &[i64] = &[4, 1];
 /// `row_groups`, `columns`, `meta_data`.
 const COLUMN_METADATA_PATH: &[i64] = &[4, 1, 3];
+/// Only a leaf has this field.
+const PHYSICAL_TYPE_FIELD_ID: i64 = 1;
 const LOGICAL_TYPE_FIELD_ID: i64 = 10;
+/// `MAP` and `LIST`, in the union `LogicalType`.
+const GROUP_TYPE_FIELD_IDS: [i64; 2] = [2, 3];
 const COLUMN_INDEX_FIELD_ID: i64 = 6;
 const STATISTICS_FIELD_ID: i64 = 12;
 const BLOOM_FILTER_FIELD_ID: i64 = 14;
 const MAX_DEPTH: usize = 32;
 
-/// Returns true if the Parquet crate can decode and encode the type of a `SchemaElement`.
+/// Returns true if the Parquet crate can decode and encode the type of the `SchemaElement` of a leaf.
 fn is_type_supported(element: &[u8]) -> bool {
     // Field 2 with a list of two structs, of which the first is a group with an empty name and one child.
     const SCHEMA_PREFIX: [u8; 7] = [0x29, 0x2C, 0x48, 0x00, 0x15, 0x02, 0x00];
-    // Only a leaf has field 1, the physical type.
-    let is_leaf = element.starts_with(&[0x15]);
-    !is_leaf
-        || ParquetMetaDataReader::decode_schema(&[&SCHEMA_PREFIX, element, &[0]].concat())
-            .and_then(encode_schema)
-            .is_ok()
+    ParquetMetaDataReader::decode_schema(&[&SCHEMA_PREFIX, element, &[0]].concat()).and_then(encode_schema).is_ok()
 }
 
 /// Copies a message in Thrift's compact protocol.
@@ -41,6 +40,8 @@ struct Copier<'a> {
     /// The field IDs that lead to the current value.
     path: Vec<i64>,
     has_removed_logical_type: bool,
+    /// The ID of the latest field of a `LogicalType`.
+    logical_type_id: i64,
 }
 
 impl<'a> Copier<'a> {
@@ -82,12 +83,16 @@ impl<'a> Copier<'a> {
             _ => i64::MAX,
         };
         let (mut field_id, mut cut_offset, start_offset) = (0, None, self.output.len());
+        let mut is_leaf = false;
         loop {
             let field_offset = self.output.len();
             let header = self.copy_bytes(1)?[0];
             if header == 0 {
                 if self.path == SCHEMA_ELEMENT_PATH {
-                    cut_offset.take_if(|_| is_type_supported(&self.output[start_offset..]));
+                    cut_offset.take_if(|_| match is_leaf {
+                        true => is_type_supported(&self.output[start_offset..]),
+                        false => GROUP_TYPE_FIELD_IDS.contains(&self.logical_type_id),
+                    });
                     self.has_removed_logical_type |= cut_offset.is_some();
                 }
                 self.output.drain(cut_offset.unwrap_or(field_offset)..field_offset);
@@ -97,6 +102,10 @@ impl<'a> Copier<'a> {
                 0 => (self.copy_varint()? >> 1) as i16 as i64,
                 delta => field_id + i64::from(delta),
             };
+            is_leaf |= field_id == PHYSICAL_TYPE_FIELD_ID;
+            if self.path.strip_prefix(SCHEMA_ELEMENT_PATH) == Some(&[LOGICAL_TYPE_FIELD_ID]) {
+                self.logical_type_id = field_id;
+            }
             if field_id >= first_cut_field_id {
                 cut_offset.get_or_insert(field_offset);
             }
@@ -117,6 +126,7 @@ fn remove_unsupported_fields(footer: &[u8]) -> Option<Vec<u8>> {
         output: Vec::with_capacity(footer.len()),
         path: Vec::new(),
         has_removed_logical_type: false,
+        logical_type_id: 0,
     };
     copier.copy_struct(0)?;
     Some(copier.output)

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayRef, BinaryViewArray, Date32Array, Int64Array, StringViewArray, TimestampMicrosecondArray, new_null_array,
+    ArrayRef, BinaryViewArray, Date32Array, Int64Array, StringViewArray, TimestampMicrosecondArray,
+    TimestampNanosecondArray, new_null_array,
 };
 use arrow::datatypes::{DataType, Date32Type, TimeUnit};
-use chrono::{NaiveDate, NaiveTime};
+use chrono::{DateTime, NaiveDate, NaiveDateTime, NaiveTime, TimeDelta, Utc};
 use itertools::Itertools;
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 
@@ -55,16 +56,41 @@ fn parse_date(text: &str) -> Option<i32> {
     }
 }
 
-/// A `TIMESTAMP` has no time zone, so an offset is dropped.
-fn parse_timestamp(text: &str) -> Option<i64> {
+/// Returns the time as it is written, and true if an offset or a zone follows it.
+fn parse_local_time(text: &str) -> Option<(NaiveDateTime, bool)> {
     let (date, time) = parse_leading_date(text.trim())?;
+    if time.is_empty() {
+        return Some((date.into(), false));
+    }
     let time = time.strip_prefix(['T', ' '])?;
     let (time, zone) =
         ["%H:%M:%S%.f", "%H:%M"].iter().find_map(|format| NaiveTime::parse_and_remainder(time, format).ok())?;
     let is_offset =
         |digits: &str| digits.len() >= 2 && digits.bytes().all(|byte| byte.is_ascii_digit() || byte == b':');
     (["", "Z", " UTC"].contains(&zone) || zone.strip_prefix(['+', '-']).is_some_and(is_offset))
-        .then(|| date.and_time(time).and_utc().timestamp_micros())
+        .then(|| (date.and_time(time), !zone.is_empty()))
+}
+
+/// A type without a time zone drops an offset.
+fn parse_timestamp(text: &str) -> Option<DateTime<Utc>> {
+    Some(parse_local_time(text)?.0.and_utc())
+}
+
+/// Converts each directory value of `file` that is a `TIMESTAMPTZ` without an offset from the session's zone to UTC.
+pub(crate) fn add_time_offsets(file: &mut DataFile, columns: &[TableColumn], get_local_offset: impl Fn(i64) -> i64) {
+    let is_zoned =
+        |column: &&TableColumn| column.is_partition && matches!(column.data_type, DataType::Timestamp(_, Some(_)));
+    for column in columns.iter().filter(is_zoned) {
+        let path = file.get_partition_path();
+        let text = find_directory_value(path, &column.name).map(|value| percent_decode_str(value).decode_utf8_lossy());
+        if let Some((time, false)) = text.and_then(|text| parse_local_time(&text)) {
+            let instant = time.and_utc() - TimeDelta::seconds(get_local_offset(time.and_utc().timestamp()));
+            let others =
+                split_partitions(path).into_iter().filter(|(name, _)| !name.eq_ignore_ascii_case(&column.name));
+            let others = others.map(|(name, value)| format!("{name}={value}/")).join("");
+            file.partition_path = Some(format!("{}={}/{others}", column.name, instant.to_rfc3339()));
+        }
+    }
 }
 
 /// Leading zeros and a plus sign make a value a string, so that `007` keeps its digits.
@@ -138,10 +164,16 @@ fn parse_value(text: &str, data_type: &DataType) -> Option<ArrayRef> {
     let text = percent_decode_str(text).decode_utf8().ok()?;
     let parse_inferred_type = || -> Option<ArrayRef> {
         Some(match data_type {
-            DataType::Date32 => Arc::new(Date32Array::from_value(parse_date(&text)?, 1)),
+            DataType::Date32 => {
+                let find_day = || Some(Date32Type::from_naive_date(parse_timestamp(&text)?.date_naive()));
+                Arc::new(Date32Array::from_value(parse_date(&text).or_else(find_day)?, 1))
+            }
             DataType::Int64 => Arc::new(Int64Array::from_value(parse_integer(&text)?, 1)),
             DataType::Timestamp(TimeUnit::Microsecond, None) => {
-                Arc::new(TimestampMicrosecondArray::from_value(parse_timestamp(&text)?, 1))
+                Arc::new(TimestampMicrosecondArray::from_value(parse_timestamp(&text)?.timestamp_micros(), 1))
+            }
+            DataType::Timestamp(TimeUnit::Nanosecond, None) => {
+                Arc::new(TimestampNanosecondArray::from_value(parse_timestamp(&text)?.timestamp_nanos_opt()?, 1))
             }
             _ => return None,
         })

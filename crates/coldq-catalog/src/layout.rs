@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 use bytes::Bytes;
+use coldq_encoding::{list_leaf_types, replace_leaf_types};
 use itertools::Itertools;
 use parquet::arrow::parquet_to_arrow_schema;
 use parquet::basic::{ConvertedType, LogicalType, Type as PhysicalType};
@@ -13,7 +14,7 @@ use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{FileMetaData, ParquetMetaData, ParquetMetaDataReader, ParquetMetaDataWriter};
 use parquet::schema::types::{ColumnDescPtr, SchemaDescPtr};
 
-use crate::column_types::normalize_type;
+use crate::column_types::{match_leaves, normalize_type, rename_duplicate_fields};
 
 /// A top-level column of a file.
 #[derive(Debug)]
@@ -29,6 +30,13 @@ pub struct FileColumn {
 }
 
 impl FileColumn {
+    /// Returns the type that each leaf has in a table's column of `table_type`, or `Null` if the column lacks the leaf.
+    pub fn list_target_types(&self, table_type: &DataType) -> Vec<DataType> {
+        let table_leaves = list_leaf_types(table_type);
+        let leaf_indices = match_leaves(&self.sql_type, table_type).into_iter();
+        leaf_indices.map(|index| index.map_or(DataType::Null, |index| table_leaves[index].clone())).collect()
+    }
+
     pub fn is_int96(&self) -> bool {
         self.flat_leaf.as_ref().is_some_and(|leaf| leaf.physical_type() == PhysicalType::INT96)
     }
@@ -54,22 +62,19 @@ impl FileLayout {
         let arrow_schema = parquet_to_arrow_schema(&schema, None)?;
         let leaves_by_root = (0..schema.num_columns()).chunk_by(|&leaf_index| schema.get_column_root_idx(leaf_index));
         let mut columns: Vec<FileColumn> = Vec::new();
-        for (field, (_, leaves)) in arrow_schema.fields().iter().zip(&leaves_by_root) {
+        for (field, (_, leaves)) in rename_duplicate_fields(arrow_schema.fields()).iter().zip(&leaves_by_root) {
             let first_leaf = columns.last().map_or(0, |column| column.leaf_indices.end);
             let flat_leaf = (!field.data_type().is_nested()).then(|| schema.column(first_leaf));
-            let (stored_type, sql_type) = choose_types(field.data_type(), flat_leaf.as_ref());
             let leaf_indices = first_leaf..first_leaf + leaves.count();
-            // Like DuckDB, it reads `b` and `B` as `b` and `B_1`.
-            let mut names =
-                std::iter::once(field.name().clone()).chain((1..).map(|number| format!("{}_{number}", field.name())));
-            let name = names.find(|name| !columns.iter().any(|column| column.name.eq_ignore_ascii_case(name)));
-            columns.push(FileColumn {
-                name: name.expect("a suffix is free"),
-                stored_type,
-                sql_type,
-                leaf_indices,
-                flat_leaf,
-            });
+            let replace_leaves = |data_type: &DataType, choose_type: fn(&DataType, &ColumnDescPtr) -> DataType| {
+                let mut leaves = schema.columns()[leaf_indices.clone()].iter();
+                replace_leaf_types(data_type, |leaf_type| {
+                    leaves.next().map_or_else(|| leaf_type.clone(), |leaf| choose_type(leaf_type, leaf))
+                })
+            };
+            let stored_type = replace_leaves(field.data_type(), choose_stored_type);
+            let sql_type = normalize_type(&replace_leaves(&stored_type, choose_sql_type));
+            columns.push(FileColumn { name: field.name().clone(), stored_type, sql_type, leaf_indices, flat_leaf });
         }
         Ok(Self { schema, columns })
     }
@@ -97,22 +102,23 @@ pub(crate) fn encode_schema(schema: SchemaDescPtr) -> Result<Bytes> {
     Ok(bytes.into())
 }
 
-/// Returns the stored type and the SQL type of a column that the Parquet reader would decode to `default_type`.
-fn choose_types(default_type: &DataType, flat_leaf: Option<&ColumnDescPtr>) -> (DataType, DataType) {
-    let stored_type = match flat_leaf {
+/// The Parquet reader would decode `leaf` to `default_type`.
+fn choose_stored_type(default_type: &DataType, leaf: &ColumnDescPtr) -> DataType {
+    match (leaf.physical_type(), leaf.converted_type()) {
         // Nanoseconds would overflow on dates such as 9999-12-31, which Spark users write. DuckDB does the same.
-        Some(leaf) if leaf.physical_type() == PhysicalType::INT96 => DataType::Timestamp(TimeUnit::Microsecond, None),
+        (PhysicalType::INT96, _) => DataType::Timestamp(TimeUnit::Microsecond, None),
         // The Parquet reader's own interval type has no months.
-        Some(leaf) if leaf.converted_type() == ConvertedType::INTERVAL => {
-            return (DataType::FixedSizeBinary(12), DataType::Interval(IntervalUnit::MonthDayNano));
-        }
-        Some(leaf) if leaf.logical_type_ref() == Some(&LogicalType::Uuid) => {
-            return (DataType::FixedSizeBinary(16), DataType::Utf8View);
-        }
-        Some(leaf) if leaf.converted_type() == ConvertedType::ENUM => DataType::Utf8View,
+        (_, ConvertedType::INTERVAL) => DataType::FixedSizeBinary(12),
+        (_, ConvertedType::ENUM) => DataType::Utf8View,
         _ if matches!(default_type, DataType::Utf8 | DataType::Binary) => normalize_type(default_type),
         _ => default_type.clone(),
-    };
-    let sql_type = normalize_type(&stored_type);
-    (stored_type, sql_type)
+    }
+}
+
+fn choose_sql_type(stored_type: &DataType, leaf: &ColumnDescPtr) -> DataType {
+    match (leaf.converted_type(), leaf.logical_type_ref()) {
+        (ConvertedType::INTERVAL, _) => DataType::Interval(IntervalUnit::MonthDayNano),
+        (_, Some(LogicalType::Uuid)) => DataType::Utf8View,
+        _ => stored_type.clone(),
+    }
 }

@@ -64,7 +64,7 @@ pub use schema_merge::SchemaOptions;
 pub use snapshot::{ResolveSnapshot, Snapshot, SnapshotFile, SnapshotRecord, SnapshotRequest, SnapshotSelection};
 pub use snapshot_schema::{FieldType, SnapshotField};
 pub use statistics::{ColumnStatistics, Containers, describe_row_groups};
-pub use substituted_types::{SubstitutedType, format_uuid};
+pub use substituted_types::ColumnSubstitution;
 pub use table::{TableColumn, TableRecord};
 pub use table_builder::{IndexedFile, index_objects};
 pub use table_files::TableFiles;

@@ -60,8 +60,12 @@ pub fn locate_file(table_bucket: &str, key: &str) -> ObjectLocation {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum ManifestFormat {
-    Version1 { has_valid_bounds: bool },
+    Version1 {
+        has_valid_bounds: bool,
+    },
+    /// Its bounds may be wrong where [`crate::TableRecord::has_misconverted_bounds`] says so.
     Version2,
+    Version3,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -134,7 +138,7 @@ impl ManifestRecord {
             row_count: row_groups.row_counts.iter().sum(),
             section_lengths: sections.iter().map(|section| section.len() as u64).collect(),
             storage: ManifestStorage::Inline(sections.concat().into()),
-            format: ManifestFormat::Version2,
+            format: ManifestFormat::Version3,
             catalog_root: None,
         })
     }
@@ -158,7 +162,7 @@ impl ManifestRecord {
     fn decode_files(&self, section: &[u8]) -> Result<Vec<DataFile>> {
         let mut files = match self.format {
             ManifestFormat::Version1 { .. } => format_1::decode_files(section)?,
-            ManifestFormat::Version2 => decode_record(section)?,
+            ManifestFormat::Version2 | ManifestFormat::Version3 => decode_record(section)?,
         };
         if let Some(catalog_root) = &self.catalog_root {
             files.iter_mut().for_each(|file| file.key = relocate_file(catalog_root, std::mem::take(&mut file.key)));

@@ -1,16 +1,40 @@
 //! Refuses the tables that an earlier release may have indexed wrongly, until `table refresh` indexes them again.
 
+use arrow::datatypes::{DataType, TimeUnit};
 use coldq_aws::{ObjectLocation, ObjectStore, list_objects_concurrently};
 use itertools::Itertools;
 
+use crate::column_types::merge_types;
 use crate::listing::find_literal_prefix;
 use crate::manifest::ManifestFormat;
 use crate::table_formats::{find_enclosing_logs, find_logs};
-use crate::{CatalogError, Granularity, Result, TableRecord};
+use crate::{CatalogError, Granularity, Result, TableColumn, TableRecord};
 
 impl TableRecord {
     pub(crate) fn has_format_1(&self) -> bool {
         matches!(self.manifests[0].format, ManifestFormat::Version1 { .. })
+    }
+
+    /// Format 2 rounded the bounds of a column whose declared type is narrower than a file's, and converted the offset
+    /// of a directory's time to UTC for the declared types `DATE` and `TIMESTAMP_NS`.
+    pub fn has_misconverted_bounds(&self, column: &TableColumn) -> bool {
+        if !column.is_declared || !self.manifests.iter().any(|manifest| manifest.format == ManifestFormat::Version2) {
+            return false;
+        }
+        let is_narrowed = |file_type: &DataType| match (file_type, &column.data_type) {
+            (DataType::Timestamp(file_unit, _), DataType::Timestamp(unit, _)) => file_unit > unit,
+            (DataType::Float32 | DataType::Float64 | DataType::Decimal128(_, 1..), declared_type) => {
+                merge_types(file_type, declared_type).as_ref() != Some(declared_type)
+            }
+            _ => false,
+        };
+        let layouts = self.decode_layouts();
+        let mut file_columns =
+            layouts.iter().filter_map(|layout| Some(&layout.columns[layout.find_column(&column.name)?]));
+        let is_local_time =
+            matches!(column.data_type, DataType::Date32 | DataType::Timestamp(TimeUnit::Nanosecond, None));
+        file_columns.any(|file_column| is_narrowed(&file_column.sql_type))
+            || column.is_partition && is_local_time && self.snapshot.is_none()
     }
 
     /// Format 1 took every data file of a Delta Lake, Iceberg or Hudi table, also those that its log had replaced. Only

@@ -1,11 +1,15 @@
 //! Derives a table's columns from the schemas and the partition directories of its files.
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Schema, TimeUnit};
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Schema};
+use coldq_encoding::list_leaf_types;
 use itertools::Itertools;
+use parquet::arrow::ArrowSchemaConverter;
 
 use crate::column_types::{HUGEINT, find_field, is_convertible, merge_types};
 use crate::hive::{find_directory_value, infer_partitions};
-use crate::value_traits::ValueTrait;
+use crate::value_traits::{ValueTrait, apply_value_traits};
 use crate::{CatalogError, DataFile, FileLayout, Result, SchemaConflict, TableColumn, locate_file};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
@@ -19,8 +23,14 @@ pub struct SchemaOptions {
 impl SchemaOptions {
     /// For files that coldq wrote with `storage_schema`. In a file, a `HUGEINT` looks like a `DECIMAL(38, 0)`.
     pub fn for_own_files(storage_schema: &Schema) -> Self {
-        let fields = storage_schema.fields().iter().filter(|field| *field.data_type() == HUGEINT);
-        Self { declared_types: fields.map(|field| (field.name().clone(), HUGEINT)).collect(), ignores_partitions: true }
+        let layout =
+            ArrowSchemaConverter::new().convert(storage_schema).and_then(|schema| FileLayout::new(Arc::new(schema)));
+        let columns = layout.into_iter().flat_map(|layout| layout.columns);
+        let columns = columns.filter(|column| list_leaf_types(&column.sql_type).contains(&HUGEINT));
+        Self {
+            declared_types: columns.map(|column| (column.name, column.sql_type)).collect(),
+            ignores_partitions: true,
+        }
     }
 }
 
@@ -37,14 +47,7 @@ impl<'a> ColumnSource<'a> {
         let column = &layout.columns[column_index];
         let traits = file.value_traits.iter().filter(|(index, _)| *index == column_index);
         let traits = traits.map(|(_, value_trait)| *value_trait).collect_vec();
-        let data_type = match &column.sql_type {
-            _ if traits.contains(&ValueTrait::HasNanoseconds) => DataType::Timestamp(TimeUnit::Nanosecond, None),
-            // The engine tells `DECIMAL(38, 0)` from `HUGEINT` by giving it one digit less.
-            &HUGEINT if !traits.contains(&ValueTrait::Has38Digits) => {
-                DataType::Decimal128(DECIMAL128_MAX_PRECISION - 1, 0)
-            }
-            sql_type => sql_type.clone(),
-        };
+        let data_type = apply_value_traits(layout, column, &traits);
         Self { file, name: &column.name, data_type, traits }
     }
 

@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, HashMap};
 use std::fmt;
 use std::sync::Arc;
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use bytes::Bytes;
 use coldq_aws::{CloudErrorKind, GetOptions, ObjectLocation, ObjectStore, ObjectSummary};
 use futures::future::BoxFuture;
@@ -15,11 +14,10 @@ use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::column_types::HUGEINT;
 use crate::hive::format_directory;
 use crate::snapshot_schema::rename_layout;
 use crate::table_builder::IndexSource;
-use crate::value_traits::ValueTrait;
+use crate::value_traits::{ValueTrait, narrow_hugeints};
 use crate::{
     CatalogError, FileLayout, IndexedFile, Result, SnapshotField, TableColumn, TableFormat, TableLog, locate_file,
 };
@@ -148,10 +146,8 @@ impl Snapshot {
         let mut traits = files.iter().flat_map(|indexed| &indexed.file.value_traits);
         let has_38_digits = traits.any(|(_, value_trait)| *value_trait == ValueTrait::Has38Digits);
         let create_column = |field: &SnapshotField| {
-            let data_type = match field.field_type.to_data_type() {
-                HUGEINT if !has_38_digits => DataType::Decimal128(DECIMAL128_MAX_PRECISION - 1, 0),
-                data_type => data_type,
-            };
+            let data_type = field.field_type.to_data_type();
+            let data_type = if has_38_digits { data_type } else { narrow_hugeints(&data_type) };
             TableColumn { is_declared: true, ..TableColumn::new(&field.name, data_type) }
         };
         let mut columns = self.fields.iter().map(create_column).collect_vec();

@@ -13,7 +13,7 @@ use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::ParquetMetaDataReader;
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 
-use crate::column_types::{create_list_type, create_map_type, normalize_type};
+use crate::column_types::{create_list_type, create_map_type, normalize_type, rename_duplicate_fields};
 use crate::layout::encode_schema;
 
 #[derive(Debug, Clone)]
@@ -39,9 +39,10 @@ impl FieldType {
     pub(crate) fn to_data_type(&self) -> DataType {
         match self {
             Self::Primitive(data_type) => normalize_type(data_type),
-            Self::Struct(fields) => DataType::Struct(
-                fields.iter().map(|field| Field::new(&field.name, field.field_type.to_data_type(), true)).collect(),
-            ),
+            Self::Struct(fields) => {
+                let fields = fields.iter().map(|field| Field::new(&field.name, field.field_type.to_data_type(), true));
+                DataType::Struct(rename_duplicate_fields(&fields.collect()))
+            }
             Self::List(element) => create_list_type(element.to_data_type()),
             Self::Map(types) => create_map_type(types[0].to_data_type(), types[1].to_data_type()),
         }
@@ -98,7 +99,13 @@ fn rename_node(node: &Type, name: &str, field_type: Option<&FieldType>) -> Resul
         rebuild_group(entries, entries.name(), children.try_collect()?)
     };
     let children = match (field_type, node.get_fields()) {
-        (Some(FieldType::Struct(fields)), _) => rename_fields(node, fields)?,
+        (Some(struct_type @ FieldType::Struct(fields)), _)
+            if let DataType::Struct(named) = struct_type.to_data_type() =>
+        {
+            let fields = std::iter::zip(fields, &named);
+            let fields = fields.map(|(field, named)| SnapshotField { name: named.name().clone(), ..field.clone() });
+            rename_fields(node, &fields.collect_vec())?
+        }
         (Some(FieldType::Map(types)), [entries]) if entries.is_group() => vec![rename_entries(entries, &types[..])?],
         // Parquet's legacy lists: a repeated group without a wrapper, and a repeated element directly in the wrapper.
         (Some(FieldType::List(element)), _) if info.converted_type() != ConvertedType::LIST => {

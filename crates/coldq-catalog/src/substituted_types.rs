@@ -1,38 +1,93 @@
-//! The Parquet types that the engine lacks, and reads as a similar type.
+//! Finds the leaves of a table's columns whose Parquet type the engine represents by a similar type.
 
-use parquet::basic::LogicalType;
+use arrow::datatypes::DataType;
+use coldq_encoding::{SubstitutedType, SubstitutedTypes, is_substitute, list_leaf_types, replace_leaf_types};
+use itertools::Itertools;
+use parquet::basic::{ConvertedType, LogicalType};
+use parquet::schema::types::ColumnDescPtr;
 
-use crate::{FileLayout, TableRecord};
+use crate::column_types::{match_leaves, normalize_type};
+use crate::{FileLayout, TableColumn, TableRecord};
 
-#[derive(Debug, Clone, Copy)]
-pub enum SubstitutedType {
-    /// Read as the text of [`format_uuid`], which has the same order.
-    Uuid,
-    /// Read as the time in UTC.
-    ZonedTime,
+#[derive(Debug, Clone, Default)]
+pub struct ColumnSubstitution {
+    pub types: SubstitutedTypes,
+    /// True if a UUID is text in some file, where it may have any spelling.
+    pub has_text_files: bool,
 }
 
-pub fn format_uuid(bytes: &[u8]) -> String {
-    let digits: String = bytes.iter().map(|byte| format!("{byte:02x}")).collect();
-    [&digits[..8], &digits[8..12], &digits[12..16], &digits[16..20], &digits[20..]].join("-")
+/// Returns, for each leaf of `column`, the leaves of `layouts` that store it.
+fn list_stored_leaves(column: &TableColumn, layouts: &[FileLayout]) -> Vec<Vec<ColumnDescPtr>> {
+    let mut stored_leaves = vec![Vec::new(); list_leaf_types(&column.data_type).len()];
+    for layout in layouts {
+        let Some(file_column) = layout.find_column(&column.name).map(|index| &layout.columns[index]) else { continue };
+        let table_leaves = match_leaves(&file_column.sql_type, &column.data_type);
+        for (leaf_index, table_leaf) in file_column.leaf_indices.clone().zip(table_leaves) {
+            let leaf = layout.schema.column(leaf_index);
+            if let Some(index) = table_leaf.filter(|_| leaf.logical_type_ref() != Some(&LogicalType::Unknown)) {
+                stored_leaves[index].push(leaf);
+            }
+        }
+    }
+    stored_leaves
+}
+
+fn is_uuid(leaf: &ColumnDescPtr) -> bool {
+    leaf.logical_type_ref() == Some(&LogicalType::Uuid)
+}
+
+fn is_zoned_time(leaf: &ColumnDescPtr) -> bool {
+    matches!(leaf.logical_type_ref(), Some(LogicalType::Time(time)) if time.is_adjusted_to_u_t_c)
+}
+
+/// Formats 1 and 2 gave a nested UUID or enum the type `BLOB`, and did not rename the second of the fields `b` and `B`.
+fn correct_nested_type(column: &TableColumn, layouts: &[FileLayout]) -> DataType {
+    let column = TableColumn { data_type: normalize_type(&column.data_type), ..column.clone() };
+    let mut stored_leaves = list_stored_leaves(&column, layouts).into_iter();
+    replace_leaf_types(&column.data_type, |leaf_type| {
+        let leaves = stored_leaves.next().unwrap_or_default();
+        let is_text = |leaf: &ColumnDescPtr| is_uuid(leaf) || leaf.converted_type() == ConvertedType::ENUM;
+        let is_outdated = *leaf_type == DataType::BinaryView && !leaves.is_empty() && leaves.iter().all(is_text);
+        if is_outdated { DataType::Utf8View } else { leaf_type.clone() }
+    })
 }
 
 impl TableRecord {
-    /// Returns the names of the columns that have such a type in some file.
-    pub fn list_substituted_types(&self) -> Vec<(&str, SubstitutedType)> {
-        let mut types = Vec::new();
-        for file_column in
-            self.layouts.iter().flat_map(|bytes| FileLayout::decode(bytes)).flat_map(|layout| layout.columns)
-        {
-            let find_column = || self.columns.iter().find(|column| column.name.eq_ignore_ascii_case(&file_column.name));
-            types.extend(match file_column.flat_leaf.as_ref().and_then(|leaf| leaf.logical_type_ref()) {
-                Some(LogicalType::Uuid) => find_column().map(|column| (column.name.as_str(), SubstitutedType::Uuid)),
-                Some(LogicalType::Time(time)) if time.is_adjusted_to_u_t_c => find_column()
-                    .filter(|column| !column.is_declared)
-                    .map(|column| (column.name.as_str(), SubstitutedType::ZonedTime)),
-                _ => None,
-            });
-        }
-        types
+    pub(crate) fn decode_layouts(&self) -> Vec<FileLayout> {
+        self.layouts.iter().flat_map(|bytes| FileLayout::decode(bytes)).collect()
+    }
+
+    /// Returns the columns with the types that queries see.
+    pub fn list_current_columns(&self) -> Vec<TableColumn> {
+        let has_nested_blob = |column: &TableColumn| {
+            column.data_type.is_nested() && list_leaf_types(&column.data_type).contains(&DataType::BinaryView)
+        };
+        let layouts = if self.columns.iter().any(has_nested_blob) { self.decode_layouts() } else { Vec::new() };
+        let correct_column = |column: &TableColumn| match column.data_type.is_nested() {
+            true => TableColumn { data_type: correct_nested_type(column, &layouts), ..column.clone() },
+            false => column.clone(),
+        };
+        self.columns.iter().map(correct_column).collect()
+    }
+
+    /// Returns one entry for each column. A leaf has a substituted type if some file gives it one, unless the user has
+    /// declared the type of a time, or that of a column with both UUIDs and text.
+    pub fn list_substitutions(&self) -> Vec<ColumnSubstitution> {
+        let layouts = self.decode_layouts();
+        let describe_column = |column: TableColumn| {
+            let mut substitution = ColumnSubstitution::default();
+            let leaves = list_leaf_types(&column.data_type).into_iter().zip(list_stored_leaves(&column, &layouts));
+            for (leaf_type, leaves) in leaves.filter(|(leaf_type, _)| is_substitute(leaf_type)) {
+                let has_text = !leaves.iter().all(is_uuid) || column.is_partition && self.snapshot.is_none();
+                let has_uuids =
+                    leaf_type.is_string() && leaves.iter().any(is_uuid) && !(has_text && column.is_declared);
+                let is_zoned = !leaf_type.is_string() && leaves.iter().any(is_zoned_time) && !column.is_declared;
+                substitution.has_text_files |= has_uuids && has_text;
+                let zoned_time = is_zoned.then_some(SubstitutedType::ZonedTime);
+                substitution.types.push(has_uuids.then_some(SubstitutedType::Uuid).or(zoned_time));
+            }
+            substitution
+        };
+        self.list_current_columns().into_iter().map(describe_column).collect_vec()
     }
 }

@@ -57,16 +57,23 @@ async fn list_objects(
 }
 
 /// Builds a table that is not in the catalog from the files that `urls`, which is not empty, name now.
+/// `get_local_offset` returns the seconds by which the session's zone is ahead of UTC at a local time in seconds.
 pub async fn index_urls(
     store: &Arc<dyn ObjectStore>,
     urls: &[ObjectLocation],
     options: &SchemaOptions,
     selection: SnapshotSelection,
     resolve_snapshot: ResolveSnapshot,
+    get_local_offset: impl Fn(i64) -> i64,
 ) -> Result<TableRecord> {
     let (objects, snapshot) = list_objects(store, urls, selection, resolve_snapshot).await?;
     let files = read_indexes(store.as_ref(), &urls[0], objects).await?;
-    TableBuilder::from_listing(urls[0].clone(), files, snapshot, options)?.build_record(store.as_ref()).await
+    let is_logged = snapshot.is_some();
+    let mut builder = TableBuilder::from_listing(urls[0].clone(), files, snapshot, options)?;
+    if !is_logged {
+        builder.add_time_offsets(get_local_offset);
+    }
+    builder.build_record(store.as_ref()).await
 }
 
 /// Returns the result of `describe_footer` for each Parquet file that `urls`, which is not empty, name now.

@@ -5,16 +5,16 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, SchemaRef};
-use coldq_aws::{ObjectLocation, convert_to_unix_ms};
-use coldq_catalog::{DatasetVersion, SchemaOptions, index_urls, map_footers};
-use coldq_encoding::{
-    ExchangeError, ResultFile, ResultFileWriter, convert_batch, get_storage_schema, get_table_schema,
-};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
+use bytes::Bytes;
+use coldq_aws::{ObjectLocation, ObjectSummary, convert_to_unix_ms};
+use coldq_catalog::{DatasetVersion, SchemaOptions, index_objects, index_urls, map_footers};
+use coldq_encoding::{ExchangeError, ResultFile, ResultFileWriter, convert_batch, get_table_schema};
+use coldq_functions::kernels::calendar::Zone;
 use coldq_protocol::QueryId;
 use coldq_runtime::RuntimeError;
 use coldq_scan::{ParquetTable, open_tables};
-use coldq_sql::{Dependencies, FileSource, References, SharedDefinitions, Tables, TextScope};
+use coldq_sql::{Dependencies, FileSource, References, SharedDefinitions, Tables, TextScope, find_time_zone};
 use futures::future::try_join_all;
 use itertools::Itertools;
 
@@ -30,8 +30,14 @@ const DELETION_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Debug, Clone)]
 pub struct LocalTable {
     pub name: String,
-    pub schema: SchemaRef,
-    pub batches: Vec<RecordBatch>,
+    contents: LocalContents,
+}
+
+#[derive(Debug, Clone)]
+enum LocalContents {
+    Rows(SchemaRef, Vec<RecordBatch>),
+    /// It is read like a file that a query names by URL.
+    ParquetFile(Bytes),
 }
 
 /// Everything that one statement reads. It is opened once, also if the statement is planned several times.
@@ -48,27 +54,34 @@ pub(crate) struct Snapshot {
 struct ExtraTable {
     name: String,
     files: Arc<ParquetTable>,
-    /// The schema before its conversion to the types of the files.
+    /// The schema before its conversion to the types of the files. It is empty if there was no conversion.
     original_schema: SchemaRef,
 }
 
 impl LocalTable {
-    fn encode_files(&self, schema: &SchemaRef) -> Result<Vec<ResultFile>> {
+    pub fn from_batches(name: String, schema: SchemaRef, batches: Vec<RecordBatch>) -> Self {
+        Self { name, contents: LocalContents::Rows(schema, batches) }
+    }
+
+    pub fn from_parquet_file(name: String, file_bytes: Bytes) -> Self {
+        Self { name, contents: LocalContents::ParquetFile(file_bytes) }
+    }
+
+    fn encode_files(&self, schema: &SchemaRef, batches: &[RecordBatch]) -> Result<Vec<ResultFile>> {
         let create_error = |cause: String| ClientError::InvalidTable { name: self.name.clone(), cause };
         if let Some(field) =
             schema.flattened_fields().iter().find(|field| matches!(field.data_type(), DataType::Union(..)))
         {
             return Err(create_error(format!("column `{}` has a union type, which Parquet lacks", field.name())));
         }
-        let columns = self.batches.iter().flat_map(RecordBatch::columns);
+        let columns = batches.iter().flat_map(RecordBatch::columns);
         let byte_count: usize = columns.map(|column| column.to_data().get_slice_memory_size().unwrap_or(0)).sum();
         if byte_count > MAX_LOCAL_TABLE_BYTES {
             return Err(create_error(format!("it has {byte_count} bytes, and the limit is {MAX_LOCAL_TABLE_BYTES}")));
         }
         let encode_batches = || -> std::result::Result<_, ExchangeError> {
             let mut writer = ResultFileWriter::new(schema.clone());
-            let mut files: Vec<_> = self
-                .batches
+            let mut files: Vec<_> = batches
                 .iter()
                 .map(|batch| writer.write_batch(&convert_batch(batch, schema)?))
                 .flatten_ok()
@@ -127,7 +140,7 @@ impl Connection {
                 |table: &&LocalTable| references.temporary_names.contains(&table.name.to_ascii_lowercase());
             let local_tables = options.local_tables.iter().filter(is_referenced).cloned().collect();
             tokio::try_join!(
-                self.open_file_tables(references),
+                self.open_file_tables(references, sql, options),
                 self.open_result_tables(&references.table_names),
                 self.upload_tables(local_tables, uploads),
             )
@@ -166,22 +179,44 @@ impl Connection {
         Ok(Snapshot { dataset_version: version.number, tables, shared, original_schemas, input_query_ids })
     }
 
-    /// Adds the objects to `uploads` before it writes them.
+    /// Adds the objects to `uploads` before it writes them. `files` is not empty.
+    async fn upload_files(&self, files: Vec<Bytes>, uploads: &mut Uploads) -> Result<Vec<(ObjectLocation, String)>> {
+        let upload_id = QueryId::new(convert_to_unix_ms(SystemTime::now()), rand::random());
+        let prefix = self.deployment.locate_scratch_prefix(upload_id.get_random_bits());
+        let locations =
+            (0..files.len()).map(|index| prefix.join(&format!("{upload_id}.{index}.parquet"))).collect_vec();
+        uploads.0.extend(locations.clone());
+        let writes = std::iter::zip(&locations, files)
+            .map(|(location, file)| self.cloud.store.create_unique_object(location, vec![file]));
+        let etags = try_join_all(writes).await?;
+        Ok(locations.into_iter().zip(etags).collect())
+    }
+
+    async fn upload_parquet_file(&self, name: String, file_bytes: Bytes, uploads: &mut Uploads) -> Result<ExtraTable> {
+        let size = file_bytes.len() as u64;
+        let (location, etag) = self.upload_files(vec![file_bytes], uploads).await?.remove(0);
+        let object = ObjectSummary { key: location.key.clone(), etag, size, ..ObjectSummary::default() };
+        let options = SchemaOptions { ignores_partitions: true, ..SchemaOptions::default() };
+        let record = index_objects(self.cloud.store.as_ref(), &location, vec![object], &options).await?;
+        let files = Arc::new(ParquetTable::new(self.cloud.store.clone(), &name, Arc::new(record)));
+        Ok(ExtraTable { name, files, original_schema: Arc::new(Schema::empty()) })
+    }
+
     async fn upload_tables(&self, local_tables: Vec<LocalTable>, uploads: &mut Uploads) -> Result<Vec<ExtraTable>> {
         let mut tables = Vec::new();
         for table in local_tables {
-            let schema = get_table_schema(&table.schema);
-            let files = table.encode_files(&schema)?;
-            let unix_ms = convert_to_unix_ms(SystemTime::now());
-            let upload_id = QueryId::new(unix_ms, rand::random());
-            let prefix = self.deployment.locate_scratch_prefix(upload_id.get_random_bits());
-            let locations =
-                (0..files.len()).map(|index| prefix.join(&format!("{upload_id}.{index}.parquet"))).collect_vec();
-            uploads.0.extend(locations.clone());
-            let writes = std::iter::zip(&locations, files)
-                .map(|(location, file)| self.cloud.store.create_unique_object(location, vec![file.bytes]));
-            try_join_all(writes).await?;
-            tables.push(self.open_files(table.name, locations, schema).await?);
+            tables.push(match &table.contents {
+                LocalContents::ParquetFile(file_bytes) => {
+                    self.upload_parquet_file(table.name, file_bytes.clone(), uploads).await?
+                }
+                LocalContents::Rows(schema, batches) => {
+                    let schema = get_table_schema(schema);
+                    let files = table.encode_files(&schema, batches)?.into_iter().map(|file| file.bytes).collect();
+                    let objects = self.upload_files(files, uploads).await?;
+                    self.open_files(table.name, objects.into_iter().map(|(location, _)| location).collect(), schema)
+                        .await?
+                }
+            });
         }
         Ok(tables)
     }
@@ -207,12 +242,28 @@ impl Connection {
     }
 
     /// Opens the files that `references` has by URL. The query reads the versions of them that exist now.
-    async fn open_file_tables(&self, references: &References) -> Result<Vec<(String, Arc<ParquetTable>)>> {
+    async fn open_file_tables(
+        &self,
+        references: &References,
+        sql: &str,
+        options: &QueryOptions,
+    ) -> Result<Vec<(String, Arc<ParquetTable>)>> {
         let open_source = async |source: FileSource| {
             let (urls, FileSource { table_name, declared_types, ignores_partitions, snapshot, .. }) =
                 (parse_urls(&source)?, source);
+            let text_zone = if declared_types.is_empty() { None } else { find_time_zone(sql)? };
+            let zone = Zone::parse(text_zone.unwrap_or(&options.sql.time_zone))?;
             let options = SchemaOptions { declared_types, ignores_partitions };
-            let record = index_urls(&self.cloud.store, &urls, &options, snapshot, coldq_lake::resolve_snapshot).await?;
+            let get_local_offset = move |local_seconds| zone.get_local_offset(local_seconds);
+            let record = index_urls(
+                &self.cloud.store,
+                &urls,
+                &options,
+                snapshot,
+                coldq_lake::resolve_snapshot,
+                get_local_offset,
+            )
+            .await?;
             let table = ParquetTable::new(self.cloud.store.clone(), &table_name, Arc::new(record));
             Ok((table_name, Arc::new(table)))
         };
@@ -229,7 +280,7 @@ impl Connection {
                     describe_footer(view, footer)
                 })
                 .await?;
-            tables.push(LocalTable { name: source.table_name.clone(), schema: batches[0].schema(), batches });
+            tables.push(LocalTable::from_batches(source.table_name.clone(), batches[0].schema(), batches));
         }
         Ok(tables)
     }
@@ -242,9 +293,9 @@ impl Connection {
         original_schema: SchemaRef,
     ) -> Result<ExtraTable> {
         let keys = locations.iter().map(|location| location.key.clone()).collect_vec();
-        let schema = get_storage_schema(&original_schema);
         let files =
-            ParquetTable::open_objects(self.cloud.store.clone(), &name, &locations[0].bucket, &keys, &schema).await?;
+            ParquetTable::open_objects(self.cloud.store.clone(), &name, &locations[0].bucket, &keys, &original_schema)
+                .await?;
         Ok(ExtraTable { name, files: Arc::new(files), original_schema })
     }
 }

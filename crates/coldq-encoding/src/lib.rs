@@ -7,14 +7,21 @@ mod error;
 mod frame;
 mod identifiers;
 mod integers;
+mod leaves;
 mod result_file;
 mod result_types;
 mod slice_buffer;
 mod strings;
+mod substituted_types;
 mod wire;
 
 pub use error::ExchangeError;
 pub use frame::{SliceDecoder, decode_slice};
+pub use leaves::{list_leaf_types, replace_leaf_arrays, replace_leaf_types, replace_parquet_leaves};
 pub use result_file::{ResultFile, ResultFileJoiner, ResultFileReader, ResultFileWriter, ResultParquetWriter};
 pub use result_types::{convert_batch, get_portable_schema, get_storage_schema, get_table_schema};
 pub use slice_buffer::{EncodedSlice, SliceBuffer};
+pub use substituted_types::{
+    SubstitutedType, SubstitutedTypes, attach_substituted_types, format_uuid, format_uuids, get_substituted_types,
+    is_substitute, list_leaf_substitutions, parse_uuid,
+};

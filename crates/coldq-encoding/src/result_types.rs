@@ -9,33 +9,21 @@ use arrow::array::{
 };
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{
-    DataType, Field, FieldRef, Fields, Int32Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
-    IntervalUnit, Schema, SchemaRef, TimeUnit,
+    DataType, Field, Fields, Int32Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit,
+    Schema, SchemaRef, TimeUnit,
 };
 use arrow::error::ArrowError;
 
+use crate::leaves::{replace_leaf_fields, replace_leaf_types};
+use crate::{SubstitutedType, attach_substituted_types, format_uuids, is_substitute};
+
+const UUID_EXTENSION_NAME: &str = "arrow.uuid";
 const INTERVAL_TYPE: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 
 /// Parquet's own interval type has millisecond precision and no sign.
 fn get_interval_fields() -> Fields {
     let parts = [("months", DataType::Int32), ("days", DataType::Int32), ("nanoseconds", DataType::Int64)];
     parts.into_iter().map(|(name, data_type)| Field::new(name, data_type, false)).collect()
-}
-
-/// Applies `replace_type` to every type that has no children, and to the values of dictionaries.
-fn replace_leaf_types(data_type: &DataType, replace_type: fn(&DataType) -> DataType) -> DataType {
-    let convert_field = |field: &FieldRef| {
-        Arc::new(field.as_ref().clone().with_data_type(replace_leaf_types(field.data_type(), replace_type)))
-    };
-    match data_type {
-        DataType::Dictionary(_, value_type) => replace_leaf_types(value_type, replace_type),
-        DataType::List(field) => DataType::List(convert_field(field)),
-        DataType::LargeList(field) => DataType::LargeList(convert_field(field)),
-        DataType::FixedSizeList(field, size) => DataType::FixedSizeList(convert_field(field), *size),
-        DataType::Map(field, is_sorted) => DataType::Map(convert_field(field), *is_sorted),
-        DataType::Struct(fields) => DataType::Struct(fields.iter().map(convert_field).collect()),
-        _ => replace_type(data_type),
-    }
 }
 
 fn get_portable_type(data_type: &DataType) -> DataType {
@@ -88,11 +76,24 @@ pub fn get_portable_schema(schema: &Schema) -> SchemaRef {
 
 /// Returns the schema in which to save a client's rows, without the types that Parquet would turn into integers.
 pub fn get_table_schema(schema: &Schema) -> SchemaRef {
-    convert_schema(schema, |data_type| match data_type {
-        DataType::Duration(_) | DataType::Interval(_) => INTERVAL_TYPE,
-        DataType::Date64 => DataType::Date32,
-        _ => data_type.clone(),
-    })
+    let convert_field = |(name, field): (String, &Arc<Field>)| {
+        let mut substituted_types = Vec::new();
+        let data_type = replace_leaf_fields(field, &mut |leaf| {
+            let is_uuid = leaf.extension_type_name() == Some(UUID_EXTENSION_NAME);
+            let leaf_type = match leaf.data_type() {
+                DataType::Duration(_) | DataType::Interval(_) => INTERVAL_TYPE,
+                DataType::Date64 => DataType::Date32,
+                DataType::Time32(_) => DataType::Time64(TimeUnit::Microsecond),
+                DataType::FixedSizeBinary(16) if is_uuid => DataType::Utf8View,
+                other => other.clone(),
+            };
+            substituted_types.extend(is_substitute(&leaf_type).then_some(is_uuid.then_some(SubstitutedType::Uuid)));
+            leaf_type
+        });
+        attach_substituted_types(Field::new(name, data_type, true), &substituted_types)
+    };
+    let fields = get_unique_column_names(schema).into_iter().zip(schema.fields()).map(convert_field);
+    Arc::new(Schema::new(fields.collect::<Fields>()))
 }
 
 /// Converts a batch to its storage or portable schema, or back from it.
@@ -127,6 +128,7 @@ fn convert_array(array: &ArrayRef, target_type: &DataType) -> Result<ArrayRef, A
             cast_with_options(&convert_array(array, value_type)?, target_type, &strict)
         }
         (&INTERVAL_TYPE, DataType::Struct(_)) => split_intervals(array.as_primitive::<IntervalMonthDayNanoType>()),
+        (DataType::FixedSizeBinary(16), DataType::Utf8View) => Ok(format_uuids(array)),
         (DataType::Struct(_), &INTERVAL_TYPE) => Ok(join_intervals(array.as_struct())),
         (source_type, _)
             if std::mem::discriminant(source_type) == std::mem::discriminant(target_type)

@@ -36,15 +36,15 @@ fn convert_fields(fields: &StructType, names: &StoredNames, is_nested: bool) -> 
             !is_nested || field.initial_default.is_none(),
             "the initial default of the nested field `{name}` is not supported"
         );
-        let field_type = convert_type(&name, &field.field_type, names, is_nested)?;
+        let field_type = convert_type(&name, &field.field_type, names)?;
         let stored_names = names.get(&field.id).cloned().unwrap_or_default();
         converted.push(SnapshotField { name, id: Some(field.id), stored_names, field_type });
     }
     Ok(converted)
 }
 
-fn convert_type(name: &str, field_type: &Type, names: &StoredNames, is_nested: bool) -> Result<FieldType> {
-    let convert_child = |child| convert_type(name, child, names, true);
+fn convert_type(name: &str, field_type: &Type, names: &StoredNames) -> Result<FieldType> {
+    let convert_child = |child| convert_type(name, child, names);
     Ok(match field_type {
         Type::Struct(fields) => FieldType::Struct(convert_fields(fields, names, true)?),
         Type::List(list) => FieldType::List(Box::new(convert_child(&list.element_field.field_type)?)),
@@ -68,8 +68,6 @@ fn convert_type(name: &str, field_type: &Type, names: &StoredNames, is_nested: b
             PrimitiveType::Timestamptz => DataType::Timestamp(Microsecond, Some("UTC".into())),
             PrimitiveType::TimestampNs => DataType::Timestamp(Nanosecond, None),
             PrimitiveType::TimestamptzNs => DataType::Timestamp(Nanosecond, Some("UTC".into())),
-            // The scan formats only top-level UUIDs as text.
-            PrimitiveType::Uuid if is_nested => DataType::Binary,
             PrimitiveType::String | PrimitiveType::Uuid => DataType::Utf8,
             PrimitiveType::Fixed(_) | PrimitiveType::Binary => DataType::Binary,
         }),

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use coldq_encoding::{SubstitutedTypes, attach_substituted_types};
 use coldq_fragment::{Operator, Plan, Routing};
 use coldq_protocol::StageGraph;
 use coldq_protocol::cost::{CostModel, MAX_WORKER_COUNT};
@@ -22,7 +23,7 @@ use crate::distribute::window::rewrite_rank_filters;
 use crate::distribute::{Distributor, RequiredOrder, RequiredProperties};
 use crate::estimate::{QueryEstimate, estimate_query};
 use crate::explain::describe_stages;
-use crate::logical::optimize_logical_plan;
+use crate::logical::{apply_substituted_types, optimize_logical_plan};
 use crate::physical::asof::rewrite_asof_joins;
 use crate::physical::{create_physical_plan, create_session_state};
 use crate::stages::FinishedStages;
@@ -62,8 +63,14 @@ impl DistributedPlan {
 
 /// Returns a plan of DataFusion's operators that computes `query` in one process.
 pub async fn plan_single_partition(query: &PlannedQuery) -> Result<Plan> {
+    Ok(plan_operators(query).await?.0)
+}
+
+/// Also returns the substituted types of each result column.
+async fn plan_operators(query: &PlannedQuery) -> Result<(Plan, Vec<SubstitutedTypes>)> {
     let session = create_session_state(&query.time_zone);
-    create_physical_plan(&optimize_logical_plan(query.plan.clone(), &session)?, &session).await
+    let (plan, substituted_types) = apply_substituted_types(query.plan.clone())?;
+    Ok((create_physical_plan(&optimize_logical_plan(plan, &session)?, &session).await?, substituted_types))
 }
 
 pub async fn plan_query(query: &PlannedQuery, options: &PlanOptions) -> Result<DistributedPlan> {
@@ -84,7 +91,9 @@ pub async fn plan_query_into(
             return plan_err!("the number of {name} must be between 1 and {maximum}, not {value}");
         }
     }
-    let plan = PHYSICAL_PASSES.iter().try_fold(plan_single_partition(query).await?, |plan, run_pass| run_pass(plan))?;
+    let (plan, result_types) = plan_operators(query).await?;
+    let substituted_types = sink.as_ref().and_then(|sink| sink.substituted_types.clone()).unwrap_or(result_types);
+    let plan = PHYSICAL_PASSES.iter().try_fold(plan, |plan, run_pass| run_pass(plan))?;
     let scans = summarize_scans(&plan)?;
     let cost_model = CostModel {
         max_task_count: options.worker_count.unwrap_or(options.cost_model.max_task_count),
@@ -106,8 +115,8 @@ pub async fn plan_query_into(
     } else {
         distributor.merge_fragments(relation)?
     };
-    let fields = std::iter::zip(&query.column_names, schema.fields())
-        .map(|(name, field)| Field::new(name, field.data_type().clone(), true));
+    let fields = itertools::izip!(&query.column_names, schema.fields(), &substituted_types)
+        .map(|(name, field, types)| attach_substituted_types(Field::new(name, field.data_type().clone(), true), types));
     let row_schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
     let mut fragment = relabel_fragment(fragment, Arc::clone(&row_schema))?;
     if let Some(sink) = sink {

@@ -44,7 +44,7 @@ fn import_parameter(column: &Bound<PyAny>) -> PyResult<ScalarValue> {
 
 fn import_table(name: &str, table: &Bound<PyAny>) -> PyResult<LocalTable> {
     let ArrowStream { schema, batches } = ArrowStream::import_stream(table)?;
-    Ok(LocalTable { name: name.to_ascii_lowercase(), schema, batches })
+    Ok(LocalTable::from_batches(name.to_ascii_lowercase(), schema, batches))
 }
 
 fn parse_query_id(text: &str) -> PyResult<QueryId> {

@@ -20,7 +20,7 @@ mod top_rows;
 mod virtual_columns;
 
 pub use codec::TableScanCodec;
-pub use coldq_catalog::{ColumnStatistics as ColumnBounds, SubstitutedType};
+pub use coldq_catalog::{ColumnStatistics as ColumnBounds, ColumnSubstitution};
 pub use estimates::{Assumption, FREQUENT_VALUE_FRACTION, LOW_SELECTIVITY};
 pub use exec::{TableScanExec, TaskAssignment};
 pub use join_filter::{

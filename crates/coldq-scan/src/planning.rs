@@ -199,7 +199,11 @@ impl SplitPlanner<'_> {
 
     fn remove_invalid_bounds(&self, containers: &mut Containers) {
         for (statistics, column) in containers.columns.iter_mut().zip(&self.definition.columns) {
-            if !column.is_partition && !self.has_valid_bounds() {
+            // A nested column has no bounds, but the nulls of an earlier format may have another type.
+            if !column.is_partition && !self.has_valid_bounds()
+                || column.data_type.is_nested()
+                || self.table.has_misconverted_bounds(column)
+            {
                 statistics.minimums = new_null_array(&column.data_type, containers.row_counts.len());
                 statistics.maximums = Arc::clone(&statistics.minimums);
             }

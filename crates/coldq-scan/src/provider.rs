@@ -6,7 +6,10 @@ use std::sync::Arc;
 use arrow::datatypes::{Schema, SchemaRef};
 use async_trait::async_trait;
 use coldq_aws::{GetOptions, ObjectLocation, ObjectStore, ObjectSummary};
-use coldq_catalog::{CatalogError, DatasetVersion, SchemaOptions, TableColumn, TableRecord, index_objects};
+use coldq_catalog::{
+    CatalogError, ColumnSubstitution, DatasetVersion, SchemaOptions, TableColumn, TableRecord, index_objects,
+};
+use coldq_encoding::{get_storage_schema, get_substituted_types};
 use coldq_fragment::Plan;
 use coldq_functions::row_order::VirtualColumn;
 use datafusion::catalog::{Session, TableProvider};
@@ -38,6 +41,8 @@ pub struct ParquetTable {
     /// The columns of `record`, then the virtual ones.
     columns: Vec<TableColumn>,
     schema: SchemaRef,
+    /// Set if the files do not show the substituted types.
+    substitutions: Option<Vec<ColumnSubstitution>>,
 }
 
 impl std::fmt::Debug for ParquetTable {
@@ -48,18 +53,19 @@ impl std::fmt::Debug for ParquetTable {
 
 impl ParquetTable {
     pub fn new(store: Arc<dyn ObjectStore>, name: &str, record: Arc<TableRecord>) -> Self {
-        let columns = record.columns.iter().cloned().chain(VirtualColumn::ALL.map(create_table_column)).collect_vec();
-        Self { store, name: name.to_owned(), schema: create_schema(&columns), columns, record }
+        let columns =
+            record.list_current_columns().into_iter().chain(VirtualColumn::ALL.map(create_table_column)).collect_vec();
+        Self { store, name: name.to_owned(), schema: create_schema(&columns), columns, record, substitutions: None }
     }
 
     /// Opens objects of one bucket that are not in the catalog, such as a saved result. This process reads their
-    /// footers, and the order of `keys` is the dataset order.
+    /// footers, and the order of `keys` is the dataset order. `schema` is that of the rows before they were saved.
     pub async fn open_objects(
         store: Arc<dyn ObjectStore>,
         name: &str,
         bucket: &str,
         keys: &[String],
-        storage_schema: &Schema,
+        schema: &Schema,
     ) -> Result<Self, CatalogError> {
         let probe_object = async |key: &String| {
             let probe = store.get_object(&ObjectLocation::new(bucket, key), GetOptions::from_range(0..1)).await?;
@@ -71,9 +77,16 @@ impl ParquetTable {
             })
         };
         let objects = try_join_all(keys.iter().map(probe_object).collect_vec()).await?;
-        let options = SchemaOptions::for_own_files(storage_schema);
+        let options = SchemaOptions::for_own_files(&get_storage_schema(schema));
         let record = index_objects(store.as_ref(), &ObjectLocation::new(bucket, ""), objects, &options).await?;
-        Ok(Self::new(store, name, Arc::new(record)))
+        let substitutions = (schema.fields().iter())
+            .map(|field| ColumnSubstitution { types: get_substituted_types(field), has_text_files: false });
+        Ok(Self { substitutions: Some(substitutions.collect()), ..Self::new(store, name, Arc::new(record)) })
+    }
+
+    /// Returns one entry for each column that is not virtual.
+    pub fn list_substitutions(&self) -> Vec<ColumnSubstitution> {
+        self.substitutions.clone().unwrap_or_else(|| self.record.list_substitutions())
     }
 
     pub fn get_record(&self) -> &TableRecord {

@@ -8,8 +8,13 @@ use coldq_functions::row_order::VirtualColumn;
 use coldq_functions::types::parse_type;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, not_impl_datafusion_err, plan_err};
-use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, FunctionArg, FunctionArgExpr, TableFactor, Value};
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, Expr, FunctionArg, FunctionArgExpr, Statement, TableFactor, Value,
+};
 use itertools::Itertools;
+
+use crate::definitions::Definitions;
+use crate::parser::parse_statements;
 
 const URL_SCHEME: &str = "s3://";
 const FUNCTIONS: [(&str, Option<TableFormat>); 4] = [
@@ -148,6 +153,15 @@ impl<'a> FileTable<'a> {
         }
         Some(())
     }
+}
+
+/// Returns the time zone that `sql` sets before its query, which applies to `hive_types`. Planning reports an invalid one.
+pub fn find_time_zone(sql: &str) -> Result<Option<&'static str>> {
+    let mut definitions = Definitions::default();
+    for setting in parse_statements(sql)?.into_iter().filter(|statement| matches!(statement, Statement::Set(_))) {
+        definitions.add_statement(setting).ok();
+    }
+    Ok(definitions.time_zone)
 }
 
 fn parse_urls(argument: &FunctionArg) -> Option<Vec<String>> {

@@ -14,7 +14,7 @@ mod statement;
 mod table_name;
 
 pub use definitions::parse_setting;
-pub use file_tables::{FileSource, FooterView};
+pub use file_tables::{FileSource, FooterView, find_time_zone};
 pub use parser::{LocatedToken, number_parameters, scan_tokens};
 pub use references::References;
 pub use session::{Dependencies, SessionDefinitions, TextScope};

@@ -4,16 +4,16 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::compute::partition;
-use arrow::datatypes::{DataType, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Schema};
 use bytes::Bytes;
 use coldq_catalog::NULL_DIRECTORY_VALUE;
-use coldq_encoding::{convert_batch, get_storage_schema};
 use coldq_functions::kernels::evaluate_kernel;
 use datafusion::common::exec_err;
 use datafusion::error::Result;
 use datafusion::logical_expr::ColumnarValue;
 use itertools::Itertools;
-use parquet::arrow::{ArrowSchemaConverter, ArrowWriter};
+use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::basic::{Compression, Encoding, ZstdLevel};
 use parquet::file::metadata::SortingColumn;
 use parquet::file::properties::WriterProperties;
@@ -21,6 +21,7 @@ use parquet::schema::types::ColumnPath;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 use crate::FileSink;
+use crate::file_schema::FileSchema;
 
 /// Leaves room for the footer and the page index in a file of 64 MiB.
 const MAX_FILE_DATA_BYTES: usize = 63 << 20;
@@ -38,16 +39,16 @@ pub(crate) struct EncodedFile {
 pub(crate) struct FileEncoder {
     partition_indices: Vec<usize>,
     stored_indices: Vec<usize>,
-    storage_schema: SchemaRef,
+    schema: FileSchema,
     properties: WriterProperties,
     open_file: Option<(ArrowWriter<Vec<u8>>, String)>,
     file_count: usize,
 }
 
 /// The library's defaults give row groups of 2^20 rows, and a page index with pages of 20,000 rows.
-fn create_properties(schema: &Schema, sort_columns: &[String]) -> Result<WriterProperties> {
+fn create_properties(schema: &FileSchema, sort_columns: &[String]) -> WriterProperties {
     let mut properties = WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
-    for field in schema.fields() {
+    for field in schema.arrow_schema.fields() {
         let path = ColumnPath::new(vec![field.name().clone()]);
         if matches!(field.data_type(), DataType::Timestamp(..)) {
             properties = properties.set_column_dictionary_enabled(path.clone(), false);
@@ -57,13 +58,13 @@ fn create_properties(schema: &Schema, sort_columns: &[String]) -> Result<WriterP
             properties = properties.set_column_encoding(path, Encoding::DELTA_BINARY_PACKED);
         }
     }
-    let leaves = ArrowSchemaConverter::new().convert(schema)?;
+    let leaves = &schema.parquet_schema;
     let declare_order = |name: &String| {
         let leaf_index = leaves.columns().iter().position(|leaf| leaf.path().parts() == std::slice::from_ref(name))?;
         Some(SortingColumn { column_idx: leaf_index as i32, descending: false, nulls_first: false })
     };
     let order = sort_columns.iter().map_while(declare_order).collect_vec();
-    Ok(properties.set_sorting_columns((!order.is_empty()).then_some(order)).build())
+    properties.set_sorting_columns((!order.is_empty()).then_some(order)).build()
 }
 
 /// Returns the text of a partition directory for the first value of `values`, which is that of a cast to `VARCHAR`.
@@ -94,13 +95,16 @@ fn count_slice_bytes(array: &dyn Array) -> Result<usize> {
 impl FileEncoder {
     pub fn new(sink: &FileSink, schema: &Schema) -> Result<Self> {
         let (partition_indices, stored_indices) = sink.resolve_columns(schema)?;
-        let storage_schema = get_storage_schema(&schema.project(&stored_indices)?);
-        let properties = create_properties(&storage_schema, &sink.sort_columns)?;
-        Ok(Self { partition_indices, stored_indices, storage_schema, properties, open_file: None, file_count: 0 })
+        let schema = FileSchema::new(&schema.project(&stored_indices)?)?;
+        let properties = create_properties(&schema, &sink.sort_columns);
+        Ok(Self { partition_indices, stored_indices, schema, properties, open_file: None, file_count: 0 })
     }
 
     fn create_writer(&self) -> Result<ArrowWriter<Vec<u8>>> {
-        Ok(ArrowWriter::try_new(Vec::new(), Arc::clone(&self.storage_schema), Some(self.properties.clone()))?)
+        let options = ArrowWriterOptions::new()
+            .with_properties(self.properties.clone())
+            .with_parquet_schema(self.schema.parquet_schema.clone());
+        Ok(ArrowWriter::try_new_with_options(Vec::new(), Arc::clone(&self.schema.arrow_schema), options)?)
     }
 
     /// Returns `name=value/` for each partition column of the first row.
@@ -127,7 +131,7 @@ impl FileEncoder {
             if self.open_file.as_ref().is_some_and(|(_, open_path)| *open_path != partition_path) {
                 files.extend(self.finish_file()?);
             }
-            let rows = convert_batch(&rows.project(&self.stored_indices)?, &self.storage_schema)?;
+            let rows = self.schema.convert_rows(&rows.project(&self.stored_indices)?)?;
             self.write_rows(&rows, &partition_path, &mut files)?;
         }
         Ok(files)

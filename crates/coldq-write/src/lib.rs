@@ -5,6 +5,7 @@
 //! `COPY` then [publishes](plan_publication) those files under names that other programs read.
 
 mod file_encoder;
+mod file_schema;
 mod operator;
 mod publication;
 

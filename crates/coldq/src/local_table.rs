@@ -1,19 +1,20 @@
 //! Reads a local Parquet or CSV file as a table of one statement.
 
 use std::fs::File;
+use std::io::Read;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use arrow::array::{Array, RecordBatch, RecordBatchReader, StringBuilder};
+use arrow::array::{Array, RecordBatch, StringBuilder};
 use coldq_client::{LocalTable, MAX_LOCAL_TABLE_BYTES};
 use itertools::Itertools;
-use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
+use parquet::file::FOOTER_SIZE;
+use parquet::file::metadata::FooterTail;
 
 use crate::csv_columns::{has_decimal_commas, is_typed_value, parse_column};
 use crate::text_file::read_text;
 
 const MAX_CSV_BYTES: u64 = 512 << 20;
-const BATCH_ROW_COUNT: usize = 65_536;
 const DELIMITERS: [u8; 4] = [b',', b';', b'\t', b'|'];
 
 pub fn read_local_table(name: &str, path: &Path) -> Result<LocalTable> {
@@ -23,7 +24,7 @@ pub fn read_local_table(name: &str, path: &Path) -> Result<LocalTable> {
             "parquet" | "parq" | "pq" => read_parquet(name, file),
             "csv" | "tsv" | "txt" | "" => {
                 let batch = parse_csv(&read_text(file, MAX_CSV_BYTES)?)?;
-                Ok(LocalTable { name: name.to_owned(), schema: batch.schema(), batches: vec![batch] })
+                Ok(LocalTable::from_batches(name.to_owned(), batch.schema(), vec![batch]))
             }
             extension => bail!("the extension `{extension}` is none of parquet, csv, tsv and txt"),
         }
@@ -32,19 +33,14 @@ pub fn read_local_table(name: &str, path: &Path) -> Result<LocalTable> {
 }
 
 fn read_parquet(name: &str, file: File) -> Result<LocalTable> {
-    let reader = ParquetRecordBatchReader::try_new(file, BATCH_ROW_COUNT)?;
-    let (mut table, mut byte_count) =
-        (LocalTable { name: name.to_owned(), schema: reader.schema(), batches: Vec::new() }, 0);
-    for batch in reader {
-        let batch = batch?;
-        byte_count += batch.get_array_memory_size();
-        ensure!(
-            byte_count <= MAX_LOCAL_TABLE_BYTES,
-            "its rows have more than {MAX_LOCAL_TABLE_BYTES} bytes; upload it and name its URL"
-        );
-        table.batches.push(batch);
-    }
-    Ok(table)
+    let mut bytes = Vec::new();
+    file.take(MAX_LOCAL_TABLE_BYTES as u64 + 1).read_to_end(&mut bytes)?;
+    ensure!(
+        bytes.len() <= MAX_LOCAL_TABLE_BYTES,
+        "it has more than {MAX_LOCAL_TABLE_BYTES} bytes; upload it and name its URL"
+    );
+    FooterTail::try_new(bytes.last_chunk::<FOOTER_SIZE>().context("it is too short for a Parquet file")?)?;
+    Ok(LocalTable::from_parquet_file(name.to_owned(), bytes.into()))
 }
 
 fn read_records(text: &str, delimiter: u8) -> impl Iterator<Item = csv::Result<csv::StringRecord>> {

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::manifest_stage::{ManifestFiles, ManifestProgram};
 use crate::hints::HintCollector;
-use crate::hive::remove_ambiguous_directories;
+use crate::hive::{add_time_offsets, remove_ambiguous_directories};
 use crate::index_stage::{FileDescription, PinnedObject, index_object};
 use crate::schema_merge::merge_columns;
 use crate::{
@@ -128,6 +128,11 @@ impl TableBuilder {
         Ok(Self { url, files, indexes, encoded_layouts, layouts, columns, snapshot: None, manifests: BTreeMap::new() })
     }
 
+    /// See [`add_time_offsets`].
+    pub fn add_time_offsets(&mut self, get_local_offset: impl Fn(i64) -> i64) {
+        self.files.iter_mut().for_each(|file| add_time_offsets(file, &self.columns, &get_local_offset));
+    }
+
     /// Returns the files of each manifest, and separately those of the last ones, which give the hints.
     fn divide_files(&self) -> (Vec<Range<usize>>, Vec<Range<usize>>) {
         let mut file_ranges = divide_into_manifests(&self.files, self.columns.len());
@@ -182,7 +187,10 @@ impl TableBuilder {
 
     /// Counts the leading manifests that have the same files and columns as before, and whose statistics are known.
     fn count_unchanged_manifests(&self, previous: &PreviousTable<'_>, file_ranges: &[Range<usize>]) -> usize {
-        if previous.record.has_oversized_statistics() {
+        let record = previous.record;
+        if record.has_oversized_statistics()
+            || record.columns.iter().any(|column| record.has_misconverted_bounds(column))
+        {
             return 0;
         }
         let has_same_columns = previous.record.columns.iter().map(remove_hint).eq(self.columns.iter().cloned());

@@ -71,7 +71,13 @@ impl StatementContext<'_> {
         let sql = label_query(&format!("COPY TO {}", copy.url), &self.prepend_definitions(&query));
         let omitted_columns = if copy.writes_partition_columns { Vec::new() } else { partition_columns.clone() };
         let directory = connection.create_staging_directory();
-        let sink = FileSink { directory, partition_columns, omitted_columns, sort_columns: Vec::new() };
+        let sink = FileSink {
+            directory,
+            partition_columns,
+            omitted_columns,
+            sort_columns: Vec::new(),
+            substituted_types: None,
+        };
         let statement = connection.prepare_query(&sql, &self.options, None, Some(&sink), self.watcher).await?;
         let mut write = connection.run_write(statement, sink, self.watcher).await?;
         let commit = self.export_files(&copy, &mut write).await;

@@ -1,8 +1,9 @@
 //! `CREATE TABLE AS` and `INSERT INTO`.
 
 use coldq_catalog::{Catalog, CatalogError, DatasetVersion, WriteRecord};
-use coldq_encoding::get_storage_schema;
+use coldq_encoding::{SubstitutedTypes, get_storage_schema};
 use coldq_sql::InsertTarget;
+use coldq_write::FileSink;
 
 use super::{Write, check_columns, label_query};
 use crate::session::StatementContext;
@@ -51,9 +52,11 @@ impl StatementContext<'_> {
         query: &str,
         options: &QueryOptions,
         base: &DatasetVersion,
+        substituted_types: Option<Vec<SubstitutedTypes>>,
     ) -> Result<Write> {
         let (connection, sql) = (self.connection, label_query(label, &self.prepend_definitions(query)));
-        let (sink, version) = (connection.create_file_sink(), options.dataset_version.is_none().then_some(base));
+        let sink = FileSink { substituted_types, ..connection.create_file_sink() };
+        let version = options.dataset_version.is_none().then_some(base);
         let statement = connection.prepare_query(&sql, options, version, Some(&sink), self.watcher).await?;
         connection.run_write(statement, sink, self.watcher).await
     }
@@ -64,7 +67,8 @@ impl StatementContext<'_> {
         if let Some(change) = definition.resolve_conflict(ObjectKind::Table.find_in(base, name)?)? {
             return Ok(change);
         }
-        let write = self.write_new_rows(&format!("CREATE TABLE {name}"), &definition.sql, &self.options, base).await?;
+        let write =
+            self.write_new_rows(&format!("CREATE TABLE {name}"), &definition.sql, &self.options, base, None).await?;
         let commit = write.commit_new_table(base, name).await;
         write.finish_write(&format!("table `{name}`"), commit.map(Some)).await
     }
@@ -76,8 +80,12 @@ impl StatementContext<'_> {
         let table = version.find_table(&name).ok_or_else(|| CatalogError::TableNotFound(name.clone()))?;
         table.check_is_writable()?;
         let mut options = self.options.clone();
-        options.sql.insert_target = Some(InsertTarget { column_types: table.list_column_types(), columns });
-        let write = self.write_new_rows(&format!("INSERT INTO {name}"), &query, &options, &version).await?;
+        let column_types = table.list_current_columns().into_iter().map(|column| (column.name, column.data_type));
+        options.sql.insert_target = Some(InsertTarget { column_types: column_types.collect(), columns });
+        let substituted_types = table.list_substitutions().into_iter().map(|column| column.types).collect();
+        let write = self
+            .write_new_rows(&format!("INSERT INTO {name}"), &query, &options, &version, Some(substituted_types))
+            .await?;
         let commit_rows = async {
             if write.count_rows() == 0 {
                 return Ok(None);

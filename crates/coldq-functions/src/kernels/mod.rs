@@ -33,6 +33,7 @@ mod string;
 mod string_writer;
 mod strptime;
 mod timestamp;
+mod uuid;
 pub(crate) mod value_runs;
 
 use std::collections::HashMap;
@@ -115,6 +116,7 @@ static KERNELS: LazyLock<HashMap<&'static str, Arc<ScalarUDF>>> = LazyLock::new(
         string::KERNELS,
         strptime::KERNELS,
         timestamp::KERNELS,
+        uuid::KERNELS,
         value_runs::KERNELS,
     ];
     let create_entry = |&(name, evaluate): &(&'static str, Evaluate)| {

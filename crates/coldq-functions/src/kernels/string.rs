@@ -32,7 +32,6 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
     ("bin", |arguments| arguments.map_rows(|row| Ok(Some(format!("{:b}", row.get_integer(0)))))),
     ("wide_hex", |arguments| arguments.map_rows(|row| Ok(Some(format!("{:X}", row.get_decimal(0)))))),
     ("wide_bin", |arguments| arguments.map_rows(|row| Ok(Some(format!("{:b}", row.get_decimal(0)))))),
-    ("normalize_uuid", |arguments| map_strings(arguments, normalize_uuid)),
     ("bar", draw_bars),
     ("length", |arguments| {
         let texts = arguments.get_array(0)?;
@@ -188,15 +187,6 @@ fn format_sizes(arguments: &Arguments, base: u64, units: [&str; 5]) -> Result<Ar
 
 fn count_characters(text: &str) -> i64 {
     text.chars().count() as i64
-}
-
-/// Returns the lowercase, hyphenated form of a UUID that has any case, hyphens and braces. Other text is unchanged.
-fn normalize_uuid(text: &str) -> String {
-    let digits = text.replace(['-', '{', '}'], "").to_lowercase();
-    if digits.len() != 32 || !digits.bytes().all(|digit| digit.is_ascii_hexdigit()) {
-        return text.to_owned();
-    }
-    [0..8, 8..12, 12..16, 16..20, 20..32].map(|range| &digits[range]).join("-")
 }
 
 fn map_strings(arguments: &Arguments, function: impl Fn(&str) -> String) -> Result<ArrayRef> {

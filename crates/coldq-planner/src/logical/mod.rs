@@ -36,6 +36,7 @@ use join_keys::ExtractJoinKeys;
 use local_time_bounds::AddLocalTimeBounds;
 use materialized_tables::{filter_bodies, prune_bodies};
 use row_order::{add_window_sorts, limit_scans, remove_unobservable_tie_breakers, remove_unused_element_indices};
+pub(crate) use substituted_types::apply_substituted_types;
 
 pub(crate) fn optimize_logical_plan(plan: LogicalPlan, session: &SessionState) -> Result<LogicalPlan> {
     let filter_rules: Vec<Arc<dyn OptimizerRule + Send + Sync>> = vec![
@@ -60,7 +61,6 @@ pub(crate) fn optimize_logical_plan(plan: LogicalPlan, session: &SessionState) -
         (Optimizer::with_rules(filter_rules), Optimizer::with_rules(column_rules));
     let push_down_filters = |plan| filter_optimizer.optimize(plan, session, |_, _| {});
     let prune_columns = |plan| column_optimizer.optimize(plan, session, |_, _| {});
-    let plan = substituted_types::apply_substituted_types(plan)?;
     let plan = filter_bodies(push_down_filters(plan)?, push_down_filters)?;
     let prune_plan = |plan| prune_bodies(prune_columns(plan)?, prune_columns);
     let plan = remove_unused_element_indices(prune_plan(limit_scans(plan)?)?)?

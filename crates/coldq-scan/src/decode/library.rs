@@ -4,18 +4,19 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, StringViewArray, new_empty_array};
+use arrow::array::{Array, ArrayRef, new_empty_array};
 use arrow::compute::concat;
-use arrow::datatypes::{DataType, Field, Fields, IntervalMonthDayNano};
-use coldq_catalog::{FileColumn, FileLayout, convert_to_table_type, format_uuid};
+use arrow::datatypes::{DataType, Field, Fields};
+use coldq_catalog::{FileColumn, FileLayout, convert_to_table_type};
+use coldq_encoding::{replace_leaf_arrays, replace_parquet_leaves};
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowGroups, RowSelection};
 use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
-use parquet::basic::{ConvertedType, Type as PhysicalType};
 use parquet::column::page::{PageIterator, PageReader};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::{FileMetaData, ParquetMetaData, RowGroupMetaData};
 use parquet::schema::types::{SchemaDescPtr, SchemaDescriptor, Type};
 
+use super::leaf_conversion::{LeafConversion, choose_read_type};
 use super::pages::ChunkPages;
 use super::{ChunkSource, ColumnDecoder, ColumnValues, RowMask, StoredColumn};
 
@@ -57,37 +58,16 @@ impl RowGroups for SingleColumn {
 }
 
 fn isolate_column(layout: &FileLayout, column: &FileColumn) -> Result<SchemaDescPtr> {
-    let mut root = layout.schema.get_column_root_ptr(column.leaf_indices.start);
-    // Intervals and UUIDs are read as their bytes.
-    if let DataType::FixedSizeBinary(length) = column.stored_type {
-        let builder = Type::primitive_type_builder(root.name(), PhysicalType::FIXED_LEN_BYTE_ARRAY);
-        root = Arc::new(builder.with_repetition(root.get_basic_info().repetition()).with_length(length).build()?);
-    }
+    let root =
+        replace_parquet_leaves(&layout.schema.get_column_root_ptr(column.leaf_indices.start), &mut choose_read_type)?;
     Ok(Arc::new(SchemaDescriptor::new(Arc::new(Type::group_type_builder("schema").with_fields(vec![root]).build()?))))
-}
-
-fn decode_interval(bytes: &[u8]) -> IntervalMonthDayNano {
-    let get_field = |index: usize| u32::from_le_bytes(bytes.as_chunks().0[index]);
-    IntervalMonthDayNano::new(get_field(0) as i32, get_field(1) as i32, i64::from(get_field(2)) * 1_000_000)
-}
-
-fn convert_array(array: ArrayRef, file_type: &DataType, table_type: &DataType) -> Result<ArrayRef> {
-    let array: ArrayRef = match (array.as_fixed_size_binary_opt(), file_type) {
-        (Some(bytes), DataType::Interval(_)) => {
-            Arc::new(bytes.iter().map(|bytes| bytes.map(decode_interval)).collect::<IntervalMonthDayNanoArray>())
-        }
-        (Some(bytes), DataType::Utf8View) => {
-            Arc::new(bytes.iter().map(|bytes| bytes.map(format_uuid)).collect::<StringViewArray>())
-        }
-        _ => array,
-    };
-    Ok(convert_to_table_type(array, table_type)?)
 }
 
 /// Decodes every selected row, and applies masks afterwards.
 pub(super) struct LibraryDecoder {
     reader: ParquetRecordBatchReader,
-    file_type: DataType,
+    /// One for each leaf.
+    conversions: Vec<LeafConversion>,
     table_type: DataType,
     /// The selected rows that have not been returned or skipped.
     selection: VecDeque<Range<usize>>,
@@ -100,16 +80,12 @@ impl LibraryDecoder {
         let StoredColumn { layout, table_type, sources, selection, batch_size, .. } = stored;
         let column = &layout.columns[stored.column_index];
         let schema = isolate_column(layout, column)?;
-        // Only a top-level interval is read as bytes, and the reader would drop the months of a nested one.
-        if schema.columns().iter().any(|leaf| leaf.converted_type() == ConvertedType::INTERVAL) {
-            return Err(ParquetError::NYI("an interval inside a list, struct or map".into()));
-        }
-        let hint = column.flat_leaf.as_ref().map(|leaf| {
-            Fields::from(vec![Field::new(
-                leaf.name(),
-                column.choose_decoded_type(table_type),
-                leaf.max_def_level() > 0,
-            )])
+        let leaves = layout.schema.columns()[column.leaf_indices.clone()].iter();
+        let conversions = leaves
+            .zip(column.list_target_types(table_type))
+            .map(|(leaf, target_type)| LeafConversion::new(leaf, &target_type, stored.allows_rounding));
+        let hint = column.flat_leaf.as_ref().filter(|_| !column.is_int96()).map(|leaf| {
+            Fields::from(vec![Field::new(leaf.name(), column.stored_type.clone(), leaf.max_def_level() > 0)])
         });
         let levels = parquet_to_arrow_field_levels(&schema, ProjectionMask::all(), hint.as_ref())?;
         let row_selection = RowSelection::from_consecutive_ranges(selection.iter().cloned(), sources[0].row_count);
@@ -122,7 +98,7 @@ impl LibraryDecoder {
                 *batch_size,
                 Some(row_selection),
             )?,
-            file_type: column.sql_type.clone(),
+            conversions: conversions.collect(),
             table_type: table_type.clone(),
             selection: selection.iter().cloned().collect(),
             buffered: new_empty_array(&column.stored_type),
@@ -158,6 +134,10 @@ impl ColumnDecoder for LibraryDecoder {
         self.take_values(rows.len(), |part| parts.push(part))?;
         let array = concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>())?;
         let array = mask.map_or_else(|| Ok(Arc::clone(&array)), |mask| mask.filter_array(&array))?;
-        Ok(ColumnValues::Plain(convert_array(array, &self.file_type, &self.table_type)?))
+        let mut conversions = self.conversions.iter();
+        let array = replace_leaf_arrays(&array, &mut |leaf| {
+            conversions.next().expect("each leaf has a conversion").convert_array(leaf)
+        })?;
+        Ok(ColumnValues::Plain(convert_to_table_type(array, &self.table_type)?))
     }
 }

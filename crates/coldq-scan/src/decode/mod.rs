@@ -10,6 +10,7 @@ mod delta;
 mod flat;
 mod generated;
 mod hybrid;
+mod leaf_conversion;
 mod library;
 mod mask;
 mod pages;

@@ -75,13 +75,17 @@ pub(super) struct ChunkPages {
     reader: SerializedPageReader<ChunkSource>,
     /// If set, `reader` returns pages that are still compressed.
     decompress: Option<Decompress>,
+    /// True for a repeated leaf without a page index. Its version 2 pages should start at a row and state their row
+    /// count, but those of pyarrow 10 do not.
+    has_unaligned_pages: bool,
 }
 
 impl ChunkPages {
     pub fn new(source: &ChunkSource, leaf: ColumnDescPtr) -> Result<Self> {
         let open_pages = |decompress: Option<Decompress>| -> Result<Self> {
             let codec = if decompress.is_some() { CompressionCodec::UNCOMPRESSED } else { source.location.get_codec() };
-            Ok(Self { reader: source.open_page_reader(leaf.clone(), codec)?, decompress })
+            let has_unaligned_pages = leaf.max_rep_level() > 0 && source.pages.is_none();
+            Ok(Self { reader: source.open_page_reader(leaf.clone(), codec)?, decompress, has_unaligned_pages })
         };
         open_pages(match source.location.get_codec() {
             CompressionCodec::SNAPPY => Some(decompress_snappy),
@@ -121,7 +125,8 @@ impl PageReader for ChunkPages {
     }
 
     fn peek_next_page(&mut self) -> Result<Option<PageMetadata>> {
-        self.reader.peek_next_page()
+        let page = self.reader.peek_next_page()?;
+        Ok(page.map(|page| PageMetadata { num_rows: page.num_rows.filter(|_| !self.has_unaligned_pages), ..page }))
     }
 
     fn skip_next_page(&mut self) -> Result<()> {
@@ -129,7 +134,11 @@ impl PageReader for ChunkPages {
     }
 
     fn at_record_boundary(&mut self) -> Result<bool> {
-        self.reader.at_record_boundary()
+        if self.has_unaligned_pages {
+            Ok(self.reader.peek_next_page()?.is_none())
+        } else {
+            self.reader.at_record_boundary()
+        }
     }
 }
 

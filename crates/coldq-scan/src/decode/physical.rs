@@ -154,11 +154,33 @@ pub(super) struct Int96Decoder {
 }
 
 impl Int96Decoder {
-    const VALUE_BYTES: usize = 12;
+    pub const VALUE_BYTES: usize = 12;
 
     pub fn new(table_type: &DataType, allows_rounding: bool) -> Self {
         let keeps_nanoseconds = matches!(table_type, DataType::Timestamp(TimeUnit::Nanosecond, _));
         Self { bytes: Bytes::new(), keeps_nanoseconds, allows_rounding }
+    }
+
+    pub fn get_unit(&self) -> TimeUnit {
+        if self.keeps_nanoseconds { TimeUnit::Nanosecond } else { TimeUnit::Microsecond }
+    }
+
+    /// Returns the ticks of the timestamp in `bytes`.
+    #[inline]
+    pub fn decode_value(&self, bytes: &[u8]) -> Result<i64> {
+        let get_word = |index: usize| u32::from_le_bytes(bytes.as_chunks().0[index]);
+        let mut value = Int96::new();
+        value.set_data(get_word(0), get_word(1), get_word(2));
+        let (ticks, is_valid, required_type) = match self.keeps_nanoseconds {
+            true => (value.to_nanos(), value.to_micros().unsigned_abs() < i64::MAX as u64 / 1000, "TIMESTAMP"),
+            false => (value.to_micros(), self.allows_rounding || !has_nanoseconds(&value), "TIMESTAMP_NS"),
+        };
+        if !is_valid {
+            let message =
+                format!("an INT96 value needs the type {required_type}; declare it with `coldq table add --type`");
+            return Err(ParquetError::General(message));
+        }
+        Ok(ticks)
     }
 }
 
@@ -172,19 +194,7 @@ impl PhysicalDecoder for Int96Decoder {
 
     fn append_values(&mut self, count: usize, output: &mut Vec<i64>) -> Result<()> {
         for bytes in take_bytes(&mut self.bytes, count * Self::VALUE_BYTES)?.as_chunks::<{ Self::VALUE_BYTES }>().0 {
-            let get_word = |index: usize| u32::from_le_bytes(bytes.as_chunks().0[index]);
-            let mut value = Int96::new();
-            value.set_data(get_word(0), get_word(1), get_word(2));
-            let (ticks, is_valid, required_type) = match self.keeps_nanoseconds {
-                true => (value.to_nanos(), value.to_micros().unsigned_abs() < i64::MAX as u64 / 1000, "TIMESTAMP"),
-                false => (value.to_micros(), self.allows_rounding || !has_nanoseconds(&value), "TIMESTAMP_NS"),
-            };
-            if !is_valid {
-                let message =
-                    format!("an INT96 value needs the type {required_type}; declare it with `coldq table add --type`");
-                return Err(ParquetError::General(message));
-            }
-            output.push(ticks);
+            output.push(self.decode_value(bytes)?);
         }
         Ok(())
     }

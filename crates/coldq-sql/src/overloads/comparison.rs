@@ -77,7 +77,8 @@ impl Resolver {
     pub fn get_comparison_key(&self, value: &Typed) -> Result<Typed> {
         match &value.data_type {
             DataType::Interval(_) => value.apply("interval_nanoseconds", [], HUGEINT),
-            nested if nested.is_nested() => value.apply("nested_key", [], DataType::Binary),
+            // The planner may have to normalize the UUIDs in a literal.
+            nested if nested.is_nested() => Typed::call_unevaluated("nested_key", [value.clone()], DataType::Binary),
             _ => Ok(value.clone()),
         }
     }

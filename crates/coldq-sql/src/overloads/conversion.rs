@@ -1,5 +1,6 @@
 //! Explicit and implicit casts.
 
+use coldq_encoding::{is_substitute, list_leaf_types};
 use coldq_functions::types::{
     BIGINT, BOOLEAN, DOUBLE, TIME_NS, TIMESTAMP, TIMESTAMP_NS, UTC, VARCHAR, find_common_type, find_result_type,
     format_type, is_integer, is_tuple, is_zoned, parse_type,
@@ -21,11 +22,8 @@ impl Resolver {
             "timestamp_s" | "timestamp(0)" => 1_000_000_i64,
             "timestamp_ms" | "timestamp(3)" => 1000,
             _ => {
-                return self.check_array_length(
-                    self.convert(value, &parse_type(type_name)?, is_try)?,
-                    type_name,
-                    is_try,
-                );
+                let converted = self.convert(value, &parse_type(type_name)?, is_try)?;
+                return self.check_array_length(mark_explicit_cast(converted)?, type_name, is_try);
             }
         };
         // DuckDB reads a TIMESTAMPTZ_NS as UTC here, whatever the session's zone.
@@ -113,7 +111,12 @@ impl Resolver {
         let name = if is_try { "try_cast" } else { "cast" };
         // Casting a NULL reveals an unsupported pair of types before the query starts.
         Typed::create_null(source)?.apply(name, [], target.clone())?;
-        value.apply(name, [Typed::from_text(self.time_zone)], target.clone())
+        let converted = value.apply(name, [Typed::from_text(self.time_zone)], target.clone())?;
+        if matches!(target, DataType::Time64(_)) && !is_try && has_time_offset(value) {
+            // The planner refuses to compare this cast with a time that is stored in UTC.
+            return Typed::call_unevaluated(name, [value.clone(), Typed::from_text(self.time_zone)], target.clone());
+        }
+        Ok(converted)
     }
 
     /// Gives a result column the type that DuckDB exports: an instant is labeled with the session's zone.
@@ -218,6 +221,21 @@ fn needs_nested_conversion(source: &DataType, target: &DataType) -> bool {
         }
         _ => source.is_temporal() && target.is_temporal() && is_zoned(source) != is_zoned(target),
     }
+}
+
+/// Keeps a cast visible even if it changes no type, since the planner takes some text for UUIDs, and some times for zoned.
+fn mark_explicit_cast(value: Typed) -> Result<Typed> {
+    if value.is_constant() || !list_leaf_types(&value.data_type).iter().any(is_substitute) {
+        return Ok(value);
+    }
+    value.apply("explicit_cast", [], value.data_type.clone())
+}
+
+/// Returns true for a literal such as `'09:30:00+02'`, unless its offset is zero.
+fn has_time_offset(value: &Typed) -> bool {
+    let text = value.expr.as_literal().and_then(|text| text.try_as_str().flatten());
+    let parts = text.and_then(|text| text.rsplit_once(['+', '-']));
+    parts.is_some_and(|(time, offset)| time.contains(':') && offset.contains(|digit| ('1'..='9').contains(&digit)))
 }
 
 pub(super) fn drop_nanoseconds(value: &Typed) -> Result<Typed> {

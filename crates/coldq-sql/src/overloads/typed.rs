@@ -51,14 +51,24 @@ impl Typed {
 
     /// Calls a kernel, or evaluates it now if every argument is a literal.
     pub fn call_kernel(name: &str, arguments: impl IntoIterator<Item = Self>, return_type: DataType) -> Result<Self> {
-        let mut arguments: Vec<Expr> = arguments.into_iter().map(|argument| argument.expr).collect();
-        if is_foldable(name) && arguments.iter().all(|argument| argument.as_literal().is_some()) {
-            let values: Vec<_> =
-                arguments.iter().filter_map(Expr::as_literal).cloned().map(ColumnarValue::Scalar).collect();
+        let arguments = arguments.into_iter().collect_vec();
+        if is_foldable(name) && arguments.iter().all(|argument| argument.expr.as_literal().is_some()) {
+            let literals = arguments.iter().filter_map(|argument| argument.expr.as_literal());
+            let values = literals.cloned().map(ColumnarValue::Scalar).collect_vec();
             if let ColumnarValue::Scalar(value) = evaluate_kernel(name, &values, &return_type)? {
                 return Ok(Self::from_value(value));
             }
         }
+        Self::call_unevaluated(name, arguments, return_type)
+    }
+
+    /// Calls a kernel, and leaves literal arguments to the planner.
+    pub fn call_unevaluated(
+        name: &str,
+        arguments: impl IntoIterator<Item = Self>,
+        return_type: DataType,
+    ) -> Result<Self> {
+        let mut arguments: Vec<Expr> = arguments.into_iter().map(|argument| argument.expr).collect();
         // DataFusion's literals are equal whatever their time zone, so a zoned type is marked by a value instead.
         let marker = if is_zoned(&return_type) {
             ScalarValue::new_zero(&return_type)?

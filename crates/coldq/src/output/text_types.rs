@@ -1,5 +1,6 @@
 //! Replaces the values that Arrow's text formats reject or misprint by strings.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -55,7 +56,7 @@ fn convert_array(array: &ArrayRef, strings: NestedStrings) -> Result<ArrayRef> {
         DataType::Time64(unit) => {
             let units_per_second = if *unit == TimeUnit::Microsecond { 1_000_000 } else { 1_000_000_000 };
             let end_of_day = 86_400 * units_per_second;
-            convert_special_times(array, end_of_day as u64 - 1, &[(end_of_day, "24:00:00")])
+            convert_special_times(array, 0..=end_of_day - 1, &[(end_of_day, "24:00:00")])
         }
         DataType::Date32 => convert_times(array, i32::MAX.into(), MAX_FORMATTED_DAY_COUNT),
         DataType::Timestamp(unit, _) => {
@@ -89,14 +90,19 @@ fn convert_array(array: &ArrayRef, strings: NestedStrings) -> Result<ArrayRef> {
 }
 
 fn convert_times(array: &ArrayRef, infinity: i64, max_magnitude: u64) -> Result<ArrayRef> {
-    convert_special_times(array, max_magnitude, &[(infinity, "infinity"), (-infinity, "-infinity")])
+    let max_value = max_magnitude as i64;
+    convert_special_times(array, -max_value..=max_value, &[(infinity, "infinity"), (-infinity, "-infinity")])
 }
 
-/// Returns `array` itself unless a stored value exceeds `max_magnitude`. `special_texts` has the texts of such values.
-fn convert_special_times(array: &ArrayRef, max_magnitude: u64, special_texts: &[(i64, &str)]) -> Result<ArrayRef> {
+/// Returns `array` itself unless a stored value is outside `plain_range`. `special_texts` has the texts of such values.
+fn convert_special_times(
+    array: &ArrayRef,
+    plain_range: RangeInclusive<i64>,
+    special_texts: &[(i64, &str)],
+) -> Result<ArrayRef> {
     let values = cast(array, &DataType::Int64)?;
     let values = values.as_primitive::<Int64Type>();
-    if values.values().iter().map(|value| value.unsigned_abs()).max() <= Some(max_magnitude) {
+    if values.values().iter().fold(true, |is_plain, value| is_plain & plain_range.contains(value)) {
         return Ok(array.clone());
     }
     let formatter = ArrayFormatter::try_new(array, &FormatOptions::new().with_display_error(false))?;

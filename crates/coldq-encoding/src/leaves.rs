@@ -1,0 +1,79 @@
+//! The leaves of a column: its values that are no list, struct or map, in depth-first order as in Parquet.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, ListArray, MapArray, StructArray};
+use arrow::datatypes::{DataType, Field, FieldRef};
+use arrow::error::ArrowError;
+use parquet::errors::ParquetError;
+use parquet::schema::types::{Type, TypePtr};
+
+/// Returns the type of `field` with a new type for each leaf. A dictionary counts as its values.
+pub(crate) fn replace_leaf_fields(field: &Field, replace_type: &mut dyn FnMut(&Field) -> DataType) -> DataType {
+    let mut convert_field =
+        |child: &FieldRef| Arc::new(child.as_ref().clone().with_data_type(replace_leaf_fields(child, replace_type)));
+    match field.data_type() {
+        DataType::List(child) => DataType::List(convert_field(child)),
+        DataType::LargeList(child) => DataType::LargeList(convert_field(child)),
+        DataType::FixedSizeList(child, size) => DataType::FixedSizeList(convert_field(child), *size),
+        DataType::Map(child, is_sorted) => DataType::Map(convert_field(child), *is_sorted),
+        DataType::Struct(children) => DataType::Struct(children.iter().map(convert_field).collect()),
+        DataType::Dictionary(_, values) => {
+            replace_leaf_fields(&field.clone().with_data_type(values.as_ref().clone()), replace_type)
+        }
+        _ => replace_type(field),
+    }
+}
+
+pub fn replace_leaf_types(data_type: &DataType, mut replace_type: impl FnMut(&DataType) -> DataType) -> DataType {
+    replace_leaf_fields(&Field::new("", data_type.clone(), true), &mut |leaf| replace_type(leaf.data_type()))
+}
+
+pub fn list_leaf_types(data_type: &DataType) -> Vec<DataType> {
+    let mut leaf_types = Vec::new();
+    replace_leaf_types(data_type, |leaf_type| {
+        leaf_types.push(leaf_type.clone());
+        DataType::Null
+    });
+    leaf_types
+}
+
+/// `replace_leaf` sees a field of a NULL struct as NULL. It may change the type, but not the length.
+pub fn replace_leaf_arrays<E: From<ArrowError>>(
+    array: &ArrayRef,
+    replace_leaf: &mut dyn FnMut(&ArrayRef) -> Result<ArrayRef, E>,
+) -> Result<ArrayRef, E> {
+    let retype_field =
+        |field: &Field, values: &ArrayRef| Arc::new(field.clone().with_data_type(values.data_type().clone()));
+    let nulls = array.nulls().cloned();
+    Ok(match array.data_type() {
+        DataType::List(field) => {
+            let lists = array.as_list::<i32>();
+            let values = replace_leaf_arrays(lists.values(), replace_leaf)?;
+            Arc::new(ListArray::try_new(retype_field(field, &values), lists.offsets().clone(), values, nulls)?)
+        }
+        DataType::Map(field, is_sorted) => {
+            let maps = array.as_map();
+            let entries = replace_leaf_arrays(&(Arc::new(maps.entries().clone()) as ArrayRef), replace_leaf)?;
+            let (field, entries) = (retype_field(field, &entries), entries.as_struct().clone());
+            Arc::new(MapArray::try_new(field, maps.offsets().clone(), entries, nulls, *is_sorted)?)
+        }
+        DataType::Struct(fields) => {
+            let columns = array.as_struct().flatten().1;
+            let columns = columns.iter().map(|column| replace_leaf_arrays(column, replace_leaf));
+            let columns = columns.collect::<Result<Vec<_>, E>>()?;
+            let fields = fields.iter().zip(&columns).map(|(field, column)| retype_field(field, column)).collect();
+            Arc::new(StructArray::try_new_with_length(fields, columns, nulls, array.len())?)
+        }
+        _ => replace_leaf(array)?,
+    })
+}
+
+pub fn replace_parquet_leaves(
+    node: &TypePtr,
+    replace_leaf: &mut dyn FnMut(&TypePtr) -> Result<TypePtr, ParquetError>,
+) -> Result<TypePtr, ParquetError> {
+    let Type::GroupType { basic_info, fields } = node.as_ref() else { return replace_leaf(node) };
+    let fields = fields.iter().map(|field| replace_parquet_leaves(field, replace_leaf)).collect::<Result<_, _>>()?;
+    Ok(Arc::new(Type::GroupType { basic_info: basic_info.clone(), fields }))
+}

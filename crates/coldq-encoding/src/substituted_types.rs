@@ -1,0 +1,73 @@
+//! The Parquet types that the engine lacks, and represents by a similar type.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, StringViewArray};
+use arrow::datatypes::{DataType, Field};
+
+use crate::list_leaf_types;
+
+/// In the metadata of a top-level field. It has one character for each entry of [`SubstitutedTypes`].
+const METADATA_KEY: &str = "coldq.substituted_types";
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum SubstitutedType {
+    /// Represented by the text of [`format_uuid`], which has the same order.
+    Uuid,
+    /// Represented by the time in UTC.
+    ZonedTime,
+}
+
+/// Has an entry for each leaf of a column that [`is_substitute`], or none if the column has no substituted type.
+pub type SubstitutedTypes = Vec<Option<SubstitutedType>>;
+
+/// Returns true if a leaf of `leaf_type` may represent a [`SubstitutedType`].
+pub fn is_substitute(leaf_type: &DataType) -> bool {
+    leaf_type.is_string() || matches!(leaf_type, DataType::Time64(_))
+}
+
+/// Returns the substituted type of every leaf of `field`.
+pub fn list_leaf_substitutions(field: &Field) -> Vec<Option<SubstitutedType>> {
+    let mut types = get_substituted_types(field).into_iter();
+    let leaf_types = list_leaf_types(field.data_type());
+    leaf_types.iter().map(|leaf_type| is_substitute(leaf_type).then(|| types.next().flatten()).flatten()).collect()
+}
+
+pub fn get_substituted_types(field: &Field) -> SubstitutedTypes {
+    let decode_type = |code| match code {
+        'u' => Some(SubstitutedType::Uuid),
+        'z' => Some(SubstitutedType::ZonedTime),
+        _ => None,
+    };
+    field.metadata().get(METADATA_KEY).into_iter().flat_map(|codes| codes.chars()).map(decode_type).collect()
+}
+
+/// Replaces the metadata of `field`.
+pub fn attach_substituted_types(field: Field, types: &[Option<SubstitutedType>]) -> Field {
+    let encode_type = |substituted_type: &Option<SubstitutedType>| match substituted_type {
+        Some(SubstitutedType::Uuid) => 'u',
+        Some(SubstitutedType::ZonedTime) => 'z',
+        None => '-',
+    };
+    let entry = (METADATA_KEY.to_owned(), types.iter().map(encode_type).collect::<String>());
+    let entry = types.iter().any(Option::is_some).then_some(entry);
+    field.with_metadata(entry.into_iter().collect::<HashMap<_, _>>())
+}
+
+/// Returns the lowercase, hyphenated form of 16 bytes.
+pub fn format_uuid(bytes: &[u8]) -> String {
+    let digits = hex::encode(bytes);
+    [0..8, 8..12, 12..16, 16..20, 20..32].map(|range| &digits[range]).join("-")
+}
+
+/// `uuids` has the type `FixedSizeBinary(16)`.
+pub fn format_uuids(uuids: &ArrayRef) -> ArrayRef {
+    let texts = uuids.as_fixed_size_binary().iter().map(|bytes| bytes.map(format_uuid));
+    Arc::new(texts.collect::<StringViewArray>())
+}
+
+/// Accepts any case, hyphens and braces.
+pub fn parse_uuid(text: &str) -> Option<[u8; 16]> {
+    hex::FromHex::from_hex(text.replace(['-', '{', '}'], "")).ok()
+}

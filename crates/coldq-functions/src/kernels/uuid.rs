@@ -1,0 +1,28 @@
+//! UUIDs, which the engine represents by their lowercase, hyphenated text.
+
+use std::sync::Arc;
+
+use coldq_encoding::{format_uuid, is_substitute, parse_uuid, replace_leaf_arrays};
+use datafusion::arrow::array::{ArrayRef, AsArray, StringViewArray};
+use datafusion::common::Result;
+
+use super::{Arguments, Evaluate};
+
+pub(super) const KERNELS: &[(&str, Evaluate)] = &[
+    // Shows the planner that its argument is no longer a UUID or a zoned time.
+    ("explicit_cast", |arguments| arguments.get_array(0)),
+    ("normalize_uuids", normalize_uuids),
+];
+
+/// Takes a value, and a mask with `1` or `0` for each of its leaves that `is_substitute`. In the leaves with `1`, each
+/// spelling of a UUID becomes the one of `format_uuid`. Other text is unchanged.
+fn normalize_uuids(arguments: &Arguments) -> Result<ArrayRef> {
+    let mut mask = arguments.get_constant_string(1)?.chars();
+    replace_leaf_arrays(&arguments.get_array(0)?, &mut |leaf| {
+        if !is_substitute(leaf.data_type()) || mask.next() != Some('1') {
+            return Ok(Arc::clone(leaf));
+        }
+        let normalize_text = |text: &str| parse_uuid(text).map_or_else(|| text.to_owned(), |uuid| format_uuid(&uuid));
+        Ok(Arc::new(leaf.as_string_view().iter().map(|text| text.map(normalize_text)).collect::<StringViewArray>()))
+    })
+}

@@ -1,0 +1,234 @@
+//! Derives the marks of an expression from those of its operands.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use coldq_encoding::parse_uuid;
+use coldq_functions::types::{BIGINT, UTC, get_element_type};
+use coldq_functions::{create_task_context, get_kernel};
+use datafusion::arrow::datatypes::{DataType, Field, Schema};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue, internal_err, plan_err};
+use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::logical_expr::{Expr, ExprSchemable, lit};
+use datafusion::prelude::SessionConfig;
+use datafusion_proto::bytes::Serializeable;
+use itertools::Itertools;
+
+use super::marks::{Mark, Marks, can_keep_marks, find_zoned_column, list_substitutes, merge_marks, remove_plain_marks};
+
+/// The columns that an expression may read.
+pub(super) struct Scope {
+    pub schema: DFSchema,
+    pub marks: HashMap<Column, Marks>,
+}
+
+/// The binder wraps the result of a written cast in this kernel, since `u::VARCHAR` is no longer a UUID.
+pub(super) fn is_explicit_cast(expression: &Expr) -> bool {
+    matches!(expression, Expr::ScalarFunction(call) if call.name() == "explicit_cast")
+}
+
+/// The binder evaluates every cast of a literal to a time, except one that drops an offset from UTC.
+fn drops_time_offset(expression: &Expr) -> bool {
+    matches!(expression, Expr::ScalarFunction(call) if call.name() == "cast"
+        && call.args[0].as_literal().is_some_and(|text| text.data_type().is_string())
+        && matches!(call.args.last(), Some(Expr::Literal(ScalarValue::Time64Microsecond(_) | ScalarValue::Time64Nanosecond(_), _))))
+}
+
+/// Returns the indices of the children that `expression` compares, or from which it takes its value.
+fn list_unified_children(expression: &Expr) -> Vec<usize> {
+    match expression {
+        Expr::BinaryExpr(_) => vec![0, 1],
+        Expr::InList(list) => (0..=list.list.len()).collect(),
+        Expr::Case(case) => {
+            let (first, branch_count) = (usize::from(case.expr.is_some()), case.when_then_expr.len());
+            let results = (0..branch_count).map(|branch| first + 2 * branch + 1);
+            results.chain(case.else_expr.as_ref().map(|_| first + 2 * branch_count)).collect()
+        }
+        // The last argument of a kernel only has its return type.
+        Expr::ScalarFunction(call) => match call.name() {
+            "greatest" | "least" | "list_value" | "list_concat" | "list_position" => (0..call.args.len() - 1).collect(),
+            _ => Vec::new(),
+        },
+        // The third argument is the default.
+        Expr::WindowFunction(call)
+            if call.params.args.len() > 2 && ["lag", "lead"].iter().any(|name| call.fun.name().ends_with(name)) =>
+        {
+            vec![0, 2]
+        }
+        _ => Vec::new(),
+    }
+}
+
+impl Scope {
+    #[recursive::recursive]
+    pub fn rewrite_expression(&self, expression: Expr) -> Result<(Expr, Marks)> {
+        if let Expr::Column(column) = &expression {
+            let marks = self.marks.get(column).cloned().unwrap_or_default();
+            return Ok((expression, marks));
+        }
+        let mut child_marks = Vec::new();
+        let rewrite_child = |child| {
+            let (child, marks) = self.rewrite_expression(child)?;
+            child_marks.push(marks);
+            Ok(Transformed::yes(child))
+        };
+        let expression = expression.map_children(rewrite_child)?.data;
+        let (is_cast, unified_indices) = (is_explicit_cast(&expression), list_unified_children(&expression));
+        let (expression, marks) = match expression {
+            Expr::ScalarFunction(mut call) if is_cast => return Ok((call.args.swap_remove(0), Marks::new())),
+            _ if child_marks.iter().all(Marks::is_empty) => return Ok((expression, Marks::new())),
+            Expr::Alias(_) => return Ok((expression, child_marks.swap_remove(0))),
+            _ if !unified_indices.is_empty() => self.unify_children(expression, &child_marks, &unified_indices)?,
+            Expr::ScalarFunction(call) => return self.rewrite_call(call, child_marks),
+            // The result of such a call consists of values of its first argument, unless it joins them to one text.
+            Expr::AggregateFunction(ref call) if joins_text(&call.params.args) => (expression, Marks::new()),
+            Expr::WindowFunction(ref call) if joins_text(&call.params.args) => (expression, Marks::new()),
+            Expr::AggregateFunction(_) | Expr::WindowFunction(_) | Expr::Cast(_) => {
+                (expression, child_marks.swap_remove(0))
+            }
+            _ => return Ok((expression, Marks::new())),
+        };
+        let is_kept = can_keep_marks(&marks, &expression.get_type(&self.schema)?);
+        Ok((expression, if is_kept { marks } else { Marks::new() }))
+    }
+
+    /// Returns `expression` with its children at `indices` converted to their merged marks, and those marks.
+    fn unify_children(&self, expression: Expr, child_marks: &[Marks], indices: &[usize]) -> Result<(Expr, Marks)> {
+        let mut merged = merge_marks(indices.iter().map(|&index| &child_marks[index]));
+        let mut children = child_marks.iter().enumerate();
+        let unify_child = |child: Expr| {
+            let (index, marks) = children.next().expect("each child has marks");
+            if indices.binary_search(&index).is_err() {
+                return Ok(Transformed::no(child));
+            }
+            let text = child.as_literal().and_then(|value| value.try_as_str().flatten());
+            if merged == [Mark::Uuid] && text.is_some_and(|text| parse_uuid(text).is_none()) {
+                merged = vec![Mark::UuidOrText];
+            }
+            self.convert_operand(child, marks, &merged).map(Transformed::yes)
+        };
+        let expression = expression.map_children(unify_child)?.data;
+        Ok((expression, merged))
+    }
+
+    pub fn unify_keys(&self, left: &mut Expr, right: &mut Expr) -> Result<()> {
+        let marks = [self.rewrite_expression(left.clone())?.1, self.rewrite_expression(right.clone())?.1];
+        let merged = merge_marks(&marks);
+        for (key, marks) in [left, right].into_iter().zip(&marks) {
+            *key = self.convert_operand(std::mem::take(key), marks, &merged)?;
+        }
+        Ok(())
+    }
+
+    /// Normalizes the leaves of `operand` that are UUIDs in `merged`, but not in its own `marks`.
+    pub fn convert_operand(&self, operand: Expr, marks: &Marks, merged: &Marks) -> Result<Expr> {
+        if let Some(name) = find_zoned_column(merged)
+            && operand.exists(|node| Ok(drops_time_offset(node)))?
+        {
+            return plan_err!(
+                "column `{name}` is stored as TIME WITH TIME ZONE and read in UTC, so it cannot be combined with a time \
+                 that has another offset"
+            );
+        }
+        let is_text = |(index, mark): (usize, &Mark)| mark.is_uuid() && !marks.get(index).is_some_and(Mark::is_uuid);
+        let mask: String = merged.iter().enumerate().map(|leaf| if is_text(leaf) { '1' } else { '0' }).collect();
+        if !mask.contains('1') || operand.as_literal().is_some_and(ScalarValue::is_null) {
+            return Ok(operand);
+        }
+        match operand {
+            Expr::ScalarFunction(mut call) if call.name() == "nested_key" => {
+                call.args[0] = self.convert_operand(std::mem::take(&mut call.args[0]), marks, merged)?;
+                Ok(Expr::ScalarFunction(call))
+            }
+            _ => {
+                let data_type = operand.get_type(&self.schema)?;
+                if !can_keep_marks(merged, &data_type) {
+                    return plan_err!("a nested UUID cannot be matched with text here; compare the fields or elements");
+                }
+                let (mask, marker) = (ScalarValue::Utf8View(Some(mask)), ScalarValue::try_new_null(&data_type)?);
+                Ok(get_kernel("normalize_uuids")?.call(vec![operand, lit(mask), lit(marker)]))
+            }
+        }
+    }
+
+    fn rewrite_call(&self, mut call: ScalarFunction, mut argument_marks: Vec<Marks>) -> Result<(Expr, Marks)> {
+        let types: Vec<DataType> = call.args.iter().map(|argument| argument.get_type(&self.schema)).try_collect()?;
+        let return_type = call.func.return_type(&types).unwrap_or(DataType::Null);
+        let count_marks = |data_type: &DataType| list_substitutes(data_type).len();
+        let first_marks = argument_marks[0].clone();
+        let take_marks =
+            |start: usize| first_marks.iter().skip(start).take(count_marks(&return_type)).cloned().collect();
+        let marks = match (call.name(), &types[0]) {
+            ("struct_pack" | "map", _) => {
+                for (marks, data_type) in argument_marks.iter_mut().zip(&types) {
+                    marks.resize(count_marks(data_type), Mark::Plain);
+                }
+                argument_marks[..types.len() - 1].concat()
+            }
+            ("struct_extract", DataType::Struct(fields))
+                if let Some(&ScalarValue::Int64(Some(index))) = call.args[1].as_literal() =>
+            {
+                take_marks(fields[..index as usize].iter().map(|field| count_marks(field.data_type())).sum())
+            }
+            ("map_keys", _) => take_marks(0),
+            ("map_values", map_type) => take_marks(count_marks(map_type) - count_marks(&return_type)),
+            ("list_transform" | "list_reduce" | "try", _) => rewrite_body(&mut call, &types, &argument_marks)?,
+            // A key keeps the marks of the value that it encodes.
+            ("nested_key" | "with_tie_breakers", _) => first_marks,
+            (name, first_type) => {
+                // Text that is computed from text is no UUID. Other kernels pass on elements, or shift a time.
+                let creates_text = first_type.is_string() && name != "normalize_uuids"
+                    || return_type.is_string() && ["list_join", "cast", "try_cast"].contains(&name);
+                let (source_leaves, result_leaves) = (list_substitutes(first_type), list_substitutes(&return_type));
+                let keeps_leaves =
+                    source_leaves.iter().map(DataType::is_string).eq(result_leaves.iter().map(DataType::is_string));
+                if keeps_leaves && !creates_text {
+                    first_marks
+                } else if let Some(name) = find_zoned_column(argument_marks.iter().flatten())
+                    && result_leaves.iter().any(DataType::is_string)
+                {
+                    return plan_err!(
+                        "column `{name}` is stored as TIME WITH TIME ZONE, which cannot be converted to text; cast it \
+                         to TIME first, or declare it as a plain time with `coldq table add --type '{name}=TIME'`"
+                    );
+                } else {
+                    Marks::new()
+                }
+            }
+        };
+        Ok((Expr::ScalarFunction(call), remove_plain_marks(marks)))
+    }
+}
+
+/// Returns true for the arguments of the aggregate `collect` in `string_agg`.
+fn joins_text(arguments: &[Expr]) -> bool {
+    let kernel_name = arguments.get(3).and_then(Expr::as_literal).and_then(|name| name.try_as_str().flatten());
+    kernel_name == Some("list_join")
+}
+
+/// Rewrites the encoded body of a lambda or of `TRY`, which reads its parameters and then its captures as the columns
+/// `0`, `1`, ... Returns the marks of its value.
+fn rewrite_body(call: &mut ScalarFunction, types: &[DataType], argument_marks: &[Marks]) -> Result<Marks> {
+    let get_argument = |index: usize| (types[index].clone(), argument_marks[index].clone());
+    let get_element = || Result::<_>::Ok((get_element_type(&types[1])?, argument_marks[1].clone()));
+    let position = (BIGINT, Marks::new());
+    let (parameters, first_capture) = match call.name() {
+        "list_transform" => (vec![get_element()?, position], 2),
+        "list_reduce" => (vec![get_argument(2), get_element()?, position], 4),
+        _ => (Vec::new(), 1),
+    };
+    let inputs = parameters.into_iter().chain((first_capture..types.len() - 1).map(get_argument));
+    let (mut fields, mut marks) = (Vec::new(), HashMap::new());
+    for (index, (data_type, input_marks)) in inputs.enumerate() {
+        fields.push(Field::new(index.to_string(), data_type, true));
+        marks.insert(Column::from_name(index.to_string()), input_marks);
+    }
+    let Some(ScalarValue::Binary(Some(bytes))) = call.args[0].as_literal() else {
+        return internal_err!("argument 0 of `{}` must be an encoded expression", call.name());
+    };
+    let body = Expr::from_bytes_with_ctx(bytes, &create_task_context(SessionConfig::new(), Arc::default(), UTC))?;
+    let (body, marks) = Scope { schema: Schema::new(fields).try_into()?, marks }.rewrite_expression(body)?;
+    call.args[0] = lit(ScalarValue::Binary(Some(body.to_bytes()?.to_vec())));
+    Ok(marks)
+}

@@ -1,0 +1,71 @@
+//! What the text and time leaves of a value stand for.
+
+use std::sync::Arc;
+
+use coldq_encoding::{SubstitutedType, is_substitute, list_leaf_types};
+use datafusion::arrow::datatypes::DataType;
+
+/// Where values are merged, the greatest mark holds.
+#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Mark {
+    #[default]
+    Plain,
+    Uuid,
+    /// A UUID, or a literal such as `'none'`. It is stored as text.
+    UuidOrText,
+    /// Has the name of the stored column.
+    ZonedTime(Arc<str>),
+}
+
+/// Has an entry for each result of [`list_substitutes`], or none if all are plain.
+pub(super) type Marks = Vec<Mark>;
+
+impl Mark {
+    pub fn from_types(types: &[Option<SubstitutedType>], column_name: &str) -> Marks {
+        let create_mark = |substituted_type: &Option<SubstitutedType>| match substituted_type {
+            Some(SubstitutedType::Uuid) => Self::Uuid,
+            Some(SubstitutedType::ZonedTime) => Self::ZonedTime(column_name.into()),
+            None => Self::Plain,
+        };
+        remove_plain_marks(types.iter().map(create_mark).collect())
+    }
+
+    pub fn get_stored_type(&self) -> Option<SubstitutedType> {
+        match self {
+            Self::Uuid => Some(SubstitutedType::Uuid),
+            Self::ZonedTime(_) => Some(SubstitutedType::ZonedTime),
+            Self::Plain | Self::UuidOrText => None,
+        }
+    }
+
+    pub fn is_uuid(&self) -> bool {
+        matches!(self, Self::Uuid | Self::UuidOrText)
+    }
+}
+
+pub(super) fn list_substitutes(data_type: &DataType) -> Vec<DataType> {
+    list_leaf_types(data_type).into_iter().filter(is_substitute).collect()
+}
+
+pub(super) fn remove_plain_marks(marks: Marks) -> Marks {
+    if marks.iter().all(|mark| *mark == Mark::Plain) { Marks::new() } else { marks }
+}
+
+pub(super) fn merge_marks<'a>(operands: impl IntoIterator<Item = &'a Marks>) -> Marks {
+    let marked_operands = operands.into_iter().filter(|marks| !marks.is_empty()).cloned();
+    let merge_pair =
+        |left: Marks, right: Marks| std::iter::zip(left, right).map(|(left, right)| left.max(right)).collect();
+    marked_operands.reduce(merge_pair).unwrap_or_default()
+}
+
+/// Returns true if a value of `data_type` has the leaves that `marks` describe.
+pub(super) fn can_keep_marks(marks: &Marks, data_type: &DataType) -> bool {
+    let leaf_types = list_substitutes(data_type);
+    let is_compatible =
+        |(mark, leaf_type): (&Mark, &DataType)| *mark == Mark::Plain || mark.is_uuid() == leaf_type.is_string();
+    marks.len() == leaf_types.len() && marks.iter().zip(&leaf_types).all(is_compatible)
+}
+
+pub(super) fn find_zoned_column<'a>(marks: impl IntoIterator<Item = &'a Mark>) -> Option<&'a str> {
+    marks.into_iter().find_map(|mark| if let Mark::ZonedTime(name) = mark { Some(&**name) } else { None })
+}

@@ -1,0 +1,172 @@
+//! Handles the file types that SQL sees as another type, where the substitution would change a value.
+//!
+//! The binder knows only the substitutes. This pass follows each UUID and zoned time from its scan to the result.
+//! Invariant: text that is compared or merged with a UUID is normalized first, so equal UUIDs have equal text.
+
+mod expressions;
+mod marks;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use coldq_encoding::SubstitutedTypes;
+use coldq_scan::ParquetTable;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, Result};
+use datafusion::datasource::source_as_provider;
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{Expr, LogicalPlan, MaterializedCtePlan, Projection, TableScan};
+use itertools::Itertools;
+
+use self::expressions::{Scope, is_explicit_cast};
+use self::marks::{Mark, Marks, merge_marks};
+
+/// The rows that a scan shares with the first input of an enclosing node.
+#[derive(PartialEq, Eq, Hash)]
+enum SharedRows {
+    Materialized(u64),
+    WorkTable(String),
+}
+
+/// The marks of each output column.
+type ColumnMarks = Vec<Marks>;
+
+#[derive(Default)]
+struct PlanRewriter {
+    shared_marks: HashMap<SharedRows, ColumnMarks>,
+}
+
+/// Replaces the columns of `plan` by the results of `replace_column`, which gets the index of each.
+fn replace_columns(
+    plan: LogicalPlan,
+    replace_column: impl Fn(&Scope, usize, Expr) -> Result<Expr>,
+) -> Result<LogicalPlan> {
+    let scope = Scope { schema: plan.schema().as_ref().clone(), marks: HashMap::new() };
+    let mut outputs = Vec::new();
+    for (index, column) in plan.schema().columns().into_iter().enumerate() {
+        outputs.push(match replace_column(&scope, index, Expr::Column(column.clone()))? {
+            unchanged @ Expr::Column(_) => unchanged,
+            replacement => replacement.alias_qualified(column.relation, column.name),
+        });
+    }
+    if outputs.iter().all(|output| output.try_as_col().is_some()) {
+        return Ok(plan);
+    }
+    Projection::try_new(outputs, Arc::new(plan)).map(LogicalPlan::Projection)
+}
+
+/// Normalizes the columns of each input of `plan` that have a UUID in `merged`.
+fn unify_inputs(plan: LogicalPlan, input_marks: &[ColumnMarks], merged: &ColumnMarks) -> Result<LogicalPlan> {
+    let mut input_marks = input_marks.iter();
+    let mut unify_input = |input| {
+        let marks = input_marks.next().expect("each input has marks");
+        replace_columns(input, |scope, index, column| scope.convert_operand(column, &marks[index], &merged[index]))
+    };
+    Ok(plan.map_children(|input| unify_input(input).map(Transformed::yes))?.data)
+}
+
+impl PlanRewriter {
+    #[recursive::recursive]
+    fn rewrite_plan(&mut self, plan: LogicalPlan) -> Result<(LogicalPlan, ColumnMarks)> {
+        let mut shared_rows = match &plan {
+            LogicalPlan::MaterializedCte(MaterializedCtePlan::Cte(table)) => {
+                Some(SharedRows::Materialized(table.id().as_u64()))
+            }
+            LogicalPlan::RecursiveQuery(query) => Some(SharedRows::WorkTable(query.name.clone())),
+            _ => None,
+        };
+        let mut input_marks = Vec::new();
+        let rewrite_input = |input| {
+            let (input, marks) = self.rewrite_plan(input)?;
+            self.shared_marks.extend(shared_rows.take().map(|rows| (rows, marks.clone())));
+            input_marks.push(marks);
+            Ok(Transformed::yes(input))
+        };
+        let plan = plan.map_children(rewrite_input)?.data;
+        let column_count = plan.schema().fields().len();
+        let find_shared_marks = |rows| self.shared_marks.get(&rows).cloned();
+        let marks = match &plan {
+            LogicalPlan::TableScan(scan) => {
+                match find_shared_marks(SharedRows::WorkTable(scan.table_name.table().into())) {
+                    Some(marks) => marks,
+                    None => return rewrite_scan(scan),
+                }
+            }
+            LogicalPlan::MaterializedCte(MaterializedCtePlan::Scan(scan)) => {
+                let marks = find_shared_marks(SharedRows::Materialized(scan.id().as_u64()));
+                marks.unwrap_or_else(|| vec![Marks::new(); column_count])
+            }
+            LogicalPlan::Union(_) => {
+                let merge_column = |index| merge_marks(input_marks.iter().map(|marks: &ColumnMarks| &marks[index]));
+                let merged = (0..column_count).map(merge_column).collect();
+                return Ok((unify_inputs(plan, &input_marks, &merged)?, merged));
+            }
+            // The first input fixes the types.
+            LogicalPlan::RecursiveQuery(_) => {
+                return Ok((unify_inputs(plan, &input_marks, &input_marks[0])?, input_marks.swap_remove(0)));
+            }
+            _ => return rewrite_expressions(plan, input_marks),
+        };
+        Ok((plan, marks))
+    }
+}
+
+fn rewrite_scan(scan: &TableScan) -> Result<(LogicalPlan, ColumnMarks)> {
+    let provider = source_as_provider(&scan.source).ok();
+    let table = provider.as_ref().and_then(|provider| provider.downcast_ref::<ParquetTable>());
+    let mut substitutions = table.map(ParquetTable::list_substitutions).unwrap_or_default();
+    // The binder's scans have all columns, of which the virtual ones are last.
+    substitutions.resize_with(scan.projected_schema.fields().len(), Default::default);
+    let marks = std::iter::zip(&substitutions, scan.projected_schema.fields())
+        .map(|(substitution, field)| Mark::from_types(&substitution.types, field.name()))
+        .collect_vec();
+    let normalize_column = |scope: &Scope, index: usize, column| match substitutions[index].has_text_files {
+        true => scope.convert_operand(column, &Marks::new(), &marks[index]),
+        false => Ok(column),
+    };
+    Ok((replace_columns(LogicalPlan::TableScan(scan.clone()), normalize_column)?, marks))
+}
+
+fn rewrite_expressions(plan: LogicalPlan, input_marks: Vec<ColumnMarks>) -> Result<(LogicalPlan, ColumnMarks)> {
+    let mut marks: HashMap<Column, Marks> = HashMap::new();
+    for (input, input_marks) in plan.inputs().into_iter().zip(input_marks) {
+        let marked_columns = input_marks.into_iter().enumerate().filter(|(_, marks)| !marks.is_empty());
+        marks.extend(marked_columns.map(|(index, marks)| (input.schema().qualified_field(index).into(), marks)));
+    }
+    let mut has_explicit_cast = false;
+    plan.apply_expressions(|expression| {
+        has_explicit_cast |= expression.exists(|node| Ok(is_explicit_cast(node)))?;
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    if marks.is_empty() && !has_explicit_cast {
+        let column_count = plan.schema().fields().len();
+        return Ok((plan, vec![Marks::new(); column_count]));
+    }
+    let mut scope = Scope { schema: merge_schema(&plan.inputs()), marks };
+    let (names, mut defined_marks, mut plan) = (NamePreserver::new(&plan), Vec::new(), plan);
+    if let LogicalPlan::AsOfJoin(join) = &mut plan {
+        for (left, right) in &mut join.on {
+            scope.unify_keys(left, right)?;
+        }
+    }
+    let defines_columns =
+        matches!(plan, LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_) | LogicalPlan::Window(_));
+    let rewrite_expression = |expression: Expr| {
+        let (name, column) = (names.save(&expression), defines_columns.then(|| expression.qualified_name()));
+        let (expression, marks) = scope.rewrite_expression(expression)?;
+        defined_marks.extend(column.map(|(relation, name)| (Column::new(relation, name), marks)));
+        Ok(Transformed::yes(name.restore(expression)))
+    };
+    let plan = plan.map_expressions(rewrite_expression)?.data;
+    scope.marks.extend(defined_marks);
+    let marks =
+        plan.schema().columns().iter().map(|column| scope.marks.get(column).cloned().unwrap_or_default()).collect();
+    Ok((plan, marks))
+}
+
+/// Also returns the substituted types of each result column.
+pub(crate) fn apply_substituted_types(plan: LogicalPlan) -> Result<(LogicalPlan, Vec<SubstitutedTypes>)> {
+    let (plan, marks) = PlanRewriter::default().rewrite_plan(plan)?;
+    Ok((plan, marks.iter().map(|marks| marks.iter().map(Mark::get_stored_type).collect()).collect()))
+}

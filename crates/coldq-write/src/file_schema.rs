@@ -1,0 +1,95 @@
+//! The types in which rows are stored. A substituted type becomes Parquet's own type again.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, FixedSizeBinaryArray, RecordBatch};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use coldq_encoding::{
+    SubstitutedType, convert_batch, get_storage_schema, list_leaf_substitutions, parse_uuid, replace_leaf_arrays,
+    replace_leaf_types, replace_parquet_leaves,
+};
+use datafusion::common::exec_datafusion_err;
+use datafusion::error::Result;
+use itertools::{Itertools, izip};
+use parquet::arrow::ArrowSchemaConverter;
+use parquet::basic::LogicalType;
+use parquet::errors::ParquetError;
+use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
+
+const UUID_BYTES: i32 = 16;
+
+pub(crate) struct FileSchema {
+    /// Has UUIDs as text.
+    storage_schema: SchemaRef,
+    /// For each column, the substituted type of each leaf.
+    substitutions: Vec<Vec<Option<SubstitutedType>>>,
+    pub arrow_schema: SchemaRef,
+    pub parquet_schema: SchemaDescriptor,
+}
+
+fn annotate_leaf(leaf: &TypePtr, substituted_type: Option<SubstitutedType>) -> Result<TypePtr, ParquetError> {
+    let info = leaf.get_basic_info();
+    let builder =
+        Type::primitive_type_builder(leaf.name(), leaf.get_physical_type()).with_repetition(info.repetition());
+    let builder = match (substituted_type, info.logical_type_ref().cloned()) {
+        (Some(SubstitutedType::Uuid), _) => builder.with_length(UUID_BYTES).with_logical_type(Some(LogicalType::Uuid)),
+        (Some(SubstitutedType::ZonedTime), Some(LogicalType::Time(mut time))) => {
+            time.is_adjusted_to_u_t_c = true;
+            builder.with_logical_type(Some(LogicalType::Time(time)))
+        }
+        _ => return Ok(Arc::clone(leaf)),
+    };
+    Ok(Arc::new(builder.build()?))
+}
+
+fn parse_uuids(texts: &ArrayRef, column_name: &str) -> Result<ArrayRef> {
+    let parse_text = |text: &str| {
+        parse_uuid(text).ok_or_else(|| {
+            exec_datafusion_err!(
+                "column `{column_name}` holds UUIDs, but '{text}' is not a UUID; for a column of text, cast the UUIDs \
+                 to VARCHAR, or declare it with `coldq table add --type`"
+            )
+        })
+    };
+    let texts = cast(texts, &DataType::Utf8)?;
+    let uuids: Vec<_> = texts.as_string::<i32>().iter().map(|text| text.map(parse_text).transpose()).try_collect()?;
+    Ok(Arc::new(FixedSizeBinaryArray::try_from_sparse_iter_with_size(uuids.into_iter(), UUID_BYTES)?))
+}
+
+impl FileSchema {
+    /// `row_schema` has no interval, so storing it keeps its leaves.
+    pub fn new(row_schema: &Schema) -> Result<Self> {
+        let storage_schema = get_storage_schema(row_schema);
+        let substitutions = row_schema.fields().iter().map(|field| list_leaf_substitutions(field)).collect_vec();
+        let mut leaves = substitutions.iter().flatten();
+        let mut choose_leaf_type = |leaf_type: &DataType| match leaves.next() {
+            Some(Some(SubstitutedType::Uuid)) => DataType::FixedSizeBinary(UUID_BYTES),
+            _ => leaf_type.clone(),
+        };
+        let fields = (storage_schema.fields().iter())
+            .map(|field| Field::new(field.name(), replace_leaf_types(field.data_type(), &mut choose_leaf_type), true));
+        let arrow_schema = Arc::new(Schema::new(fields.collect_vec()));
+        let root = ArrowSchemaConverter::new().convert(&arrow_schema)?.root_schema_ptr();
+        let mut leaves = substitutions.iter().flatten().copied();
+        let root = replace_parquet_leaves(&root, &mut |leaf| annotate_leaf(leaf, leaves.next().flatten()))?;
+        Ok(Self { storage_schema, substitutions, arrow_schema, parquet_schema: SchemaDescriptor::new(root) })
+    }
+
+    /// Returns `rows` in `arrow_schema`.
+    pub fn convert_rows(&self, rows: &RecordBatch) -> Result<RecordBatch> {
+        let rows = convert_batch(rows, &self.storage_schema)?;
+        let mut columns = Vec::new();
+        for (column, field, leaves) in izip!(rows.columns(), self.storage_schema.fields(), &self.substitutions) {
+            let mut is_uuid = leaves.iter().map(|leaf| *leaf == Some(SubstitutedType::Uuid));
+            columns.push(match is_uuid.clone().contains(&true) {
+                true => replace_leaf_arrays(column, &mut |leaf| match is_uuid.next() {
+                    Some(true) => parse_uuids(leaf, field.name()),
+                    _ => Ok(Arc::clone(leaf)),
+                })?,
+                false => Arc::clone(column),
+            });
+        }
+        Ok(RecordBatch::try_new(Arc::clone(&self.arrow_schema), columns)?)
+    }
+}

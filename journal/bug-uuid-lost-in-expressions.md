@@ -1,0 +1,18 @@
+# UUIDs and zoned times lost their meaning in most expressions
+
+**Found.** By a model tester who checked a documented limit. An ASOF key, a union with text, `greatest`, `unnest(list(u))` and
+`UNPIVOT` missed an uppercase UUID, while `u::VARCHAR` matched one. `clock = '09:30:00+02'` matched `09:30:00+00`, and
+`[clock]::VARCHAR` dropped the zone. Another tester found that one UUID file made uppercase text in a table's other files unmatchable.
+
+**Cause.** The engine has neither type. A pass over the bound plan traced them, but only through columns, aggregates and `CASE`,
+and it normalized only the other operand of a comparison. The binder removed a cast that changed no Arrow type.
+
+**Fix.** The pass marks each text and time leaf of every expression, also in lambdas, unions and recursive tables. Text is
+normalized wherever it is compared or merged with a UUID, and at the scan if some files store it as text; statistics then cannot
+prune by that column. The binder leaves written casts, nested literals and times with an offset visible to the pass.
+Types of their own in the binder would be more direct, but each Arrow type stands for one SQL type there, and kernels dispatch on it.
+
+An offset is noticed only in a literal beside the zoned time. One that arrives through `VALUES` or a text column is dropped, as in
+any cast to `TIME`.
+
+**Test.** `tests/test_substituted_types.py`, mostly against DuckDB.
