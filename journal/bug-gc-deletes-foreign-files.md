@@ -10,4 +10,6 @@ expired versions.
 **Fix.** Only `catalog/data/WRITE/DIGIT/FILE.parquet`, with 32 hexadecimal digits in both names, is a written file. A marker has
 20 digits.
 
+The same held for a user's file whose name under `results/` starts with a query's ID. Only `ID/ATTEMPT-N.parquet` is deleted there.
+
 **Test.** `tests/test_garbage_collection.py::test_foreign_objects_under_the_catalog_survive`.

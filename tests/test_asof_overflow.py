@@ -1,6 +1,8 @@
 """An ASOF join whose matches exceed memory while it looks back through old right rows."""
 
 import duckdb
+import pyarrow as pa
+from pyarrow import parquet
 
 from harness.cloud import start_cloud
 from harness.dataset import upload_tables
@@ -26,8 +28,11 @@ def test_each_key_gets_its_latest_old_row(tmp_path):
     with duckdb.connect(config={"threads": 2}) as connection:
         connection.sql(POSITIONS_SQL).write_parquet(str(directories["positions"] / "0.parquet"))
         for part in range(FILE_COUNT + 1):
-            sql = f"SELECT k, id, ts, repeat('x', 3500) AS body FROM ({SNAPSHOTS_SQL}) WHERE part = {part} ORDER BY k"
-            connection.sql(sql).write_parquet(str(directories["snapshots"] / f"{part}.parquet"), row_group_size=100_000)
+            rows = connection.sql(
+                f"SELECT k, id, ts FROM ({SNAPSHOTS_SQL}) WHERE part = {part} ORDER BY k"
+            ).to_arrow_table()
+            rows = rows.append_column("body", pa.DictionaryArray.from_arrays([0] * len(rows), ["x" * 3500]))
+            parquet.write_table(rows, directories["snapshots"] / f"{part}.parquet", 100_000, store_schema=False)
         sql = f"SELECT sum(id) FROM (SELECT arg_max(id, ts) AS id FROM ({SNAPSHOTS_SQL}) WHERE k >= 0 GROUP BY k)"
         [(expected_sum,)] = connection.sql(sql).fetchall()
     sql = """

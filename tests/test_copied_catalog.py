@@ -3,7 +3,7 @@
 import pyarrow as pa
 import pytest
 
-from harness.objects import copy_installation, delete_installation, list_paths
+from harness.objects import copy_installation, delete_installation, list_paths, read_object, write_object
 
 SUMMARY_SQL = "SELECT (SELECT count(DISTINCT digest) FROM added) AS a, (SELECT count(DISTINCT digest) FROM v) AS c"
 
@@ -64,3 +64,11 @@ def test_retention_in_a_copy_deletes_nothing_of_its_source(load_tables, tmp_path
     copy.run_command("gc", "--version-retention=0s", "--result-retention=0s")
     assert list_paths(copy, "catalog/data/") == []
     check_contents(source, query_id, 10)
+
+
+def test_copy_of_a_lost_version_is_not_trusted(cloud, tmp_path):
+    lost, restored = (cloud.with_catalog(f"{name}-{tmp_path.name}") for name in ("lost", "restored"))
+    lost.run_command("query", "CREATE VIEW v AS SELECT 'lost' AS name")
+    restored.run_command("query", "CREATE VIEW v AS SELECT 'confirmed' AS name")
+    write_object(restored, "catalog/latest", read_object(lost, "catalog/latest"))
+    assert restored.run_command("query", "FROM v").stdout == "name\nconfirmed\n"

@@ -87,6 +87,8 @@ def test_foreign_objects_under_the_catalog_survive(installation, proxied_cloud):
     run_sql(installation, "CREATE TABLE t AS SELECT 1 AS n")
     run_sql(installation, "INSERT INTO t VALUES (2)")
     paths = ["catalog/data/products/2025.csv", f"catalog/data/{'a' * 32}/0/notes.parquet", "catalog/retained/2024"]
+    query_id = installation.run_command("query", "SELECT 1").stderr.split()[1]
+    paths += [f"results/{query_id}.csv", f"results/{query_id}/notes.parquet"]
     for path in paths:
         write_object(installation, path, b"x")
     proxied_cloud.client_proxy.handler = age_listings(timedelta(days=2))
@@ -229,6 +231,14 @@ def test_table_without_its_write_record_survives(installation, proxied_cloud):
     installation.create_client().delete_object(Bucket=installation.bucket, Key=get_root_key(installation) + path)
     proxied_cloud.client_proxy.handler = age_listings(timedelta(days=2))
     installation.run_command("gc")
+    assert run_sql(installation, "FROM t") == "n\n1"
+
+
+def test_damaged_write_record_is_skipped(installation):
+    run_sql(installation, "CREATE TABLE t AS SELECT 1 AS n")
+    [path] = [path for path in list_paths(installation, "catalog/data/") if path.endswith("write.json")]
+    write_object(installation, path, b"{")
+    assert path in installation.run_command("gc").stderr
     assert run_sql(installation, "FROM t") == "n\n1"
 
 

@@ -38,8 +38,9 @@ impl Catalog {
         }
     }
 
-    /// Deletes the files of attempts that lost and of writes whose client was lost, and returns them.
-    pub async fn collect_garbage(&self, clock: &StoreClock) -> Result<Vec<ObjectSummary>> {
+    /// Deletes the files of attempts that lost and of writes whose client was lost. Returns them, and an error for
+    /// each write that was skipped because its record is damaged.
+    pub async fn collect_garbage(&self, clock: &StoreClock) -> Result<(Vec<ObjectSummary>, Vec<String>)> {
         let objects = self.store.list_objects(&self.locate_writes()).await?;
         let collect_directory = async |(directory, mut files): (ObjectLocation, Vec<ObjectSummary>)| {
             let is_old = files.iter().all(|file| clock.get_time_since(file.modified_unix_ms) >= ABANDONED_WRITE_AGE);
@@ -62,10 +63,20 @@ impl Catalog {
             Some((self.find_write_directory(&ObjectLocation::new(&self.root.bucket, &object.key))?, object))
         });
         let deletions = objects.into_group_map().into_iter().map(collect_directory).collect_vec();
-        let (deleted_files, old_writes): (Vec<Vec<_>>, Vec<Option<_>>) =
-            futures::stream::iter(deletions).buffer_unordered(CONCURRENT_RECORD_COUNT).try_collect().await?;
-        let uncommitted_files = self.delete_uncommitted_writes(old_writes.into_iter().flatten().collect()).await?;
-        Ok([deleted_files.concat(), uncommitted_files].concat())
+        let mut deletions = futures::stream::iter(deletions).buffer_unordered(CONCURRENT_RECORD_COUNT);
+        let (mut deleted_files, mut old_writes, mut read_errors) = (Vec::new(), Writes::new(), Vec::new());
+        while let Some(deletion) = deletions.next().await {
+            match deletion {
+                Ok((files, old_write)) => {
+                    deleted_files.extend(files);
+                    old_writes.extend(old_write);
+                }
+                Err(error @ CatalogError::CorruptRecord(_)) => read_errors.push(error.to_string()),
+                Err(error) => return Err(error),
+            }
+        }
+        deleted_files.extend(self.delete_uncommitted_writes(old_writes).await?);
+        Ok((deleted_files, read_errors))
     }
 
     async fn delete_uncommitted_writes(&self, mut writes: Writes) -> Result<Vec<ObjectSummary>> {

@@ -4,7 +4,8 @@
 //! has stored every manifest that it names. So no writer loses another's tables, and a version never changes.
 //!
 //! Version keys sort newest first, so a LIST of one key finds the latest. A copy of the latest record is read at the
-//! same time, which makes loading one round trip. The copy may be stale, and is used only if the LIST confirms it.
+//! same time, which makes loading one round trip. The copy may be stale, and is used only if it has the listed ETag,
+//! which under SSE-KMS it never does.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -96,14 +97,6 @@ impl Catalog {
         self.decode_version(location, &body).map(Some)
     }
 
-    pub(crate) async fn find_latest_number(&self) -> Result<u64> {
-        let page = self.store.list_page(&self.root.join("versions/"), None, 1).await?;
-        let Some(object) = page.objects.first() else { return Ok(0) };
-        let inverted_number = object.key.rsplit('/').next().and_then(|name| name.parse::<u64>().ok());
-        let create_error = || CatalogError::CorruptRecord(format!("`{}` is not the key of a version", object.key));
-        Ok(u64::MAX - inverted_number.ok_or_else(create_error)?)
-    }
-
     /// Loads version `number`, or the latest one.
     pub async fn load_version(&self, number: Option<u64>) -> Result<DatasetVersion> {
         match &self.deadline {
@@ -130,11 +123,19 @@ impl Catalog {
     }
 
     pub(crate) async fn load_latest_version(&self) -> Result<DatasetVersion> {
-        let copy_location = self.locate_latest_copy();
-        match futures::join!(self.find_latest_number(), self.read_record(&copy_location)) {
-            (Ok(number), Ok(Some(copy))) if copy.number == number => Ok(copy),
-            (number, _) => self.load_numbered_version(number?).await,
+        let (versions, copy_location) = (self.root.join("versions/"), self.locate_latest_copy());
+        let (page, copy) = futures::join!(
+            self.store.list_page(&versions, None, 1),
+            self.store.get_object(&copy_location, GetOptions::default())
+        );
+        let Some(object) = page?.objects.into_iter().next() else { return Ok(DatasetVersion::default()) };
+        // After a restore, the copy may be another version of the same number.
+        if let Some(copy) = copy.ok().filter(|copy| copy.etag.trim_matches('"') == object.etag.trim_matches('"')) {
+            return self.decode_version(&copy_location, &copy.body);
         }
+        let inverted_number = object.key.rsplit('/').next().and_then(|name| name.parse::<u64>().ok());
+        let create_error = || CatalogError::CorruptRecord(format!("`{}` is not the key of a version", object.key));
+        self.load_numbered_version(u64::MAX - inverted_number.ok_or_else(create_error)?).await
     }
 
     /// Returns true if `name` is the same table as `expected` in each of the versions `numbers`.

@@ -27,7 +27,7 @@ pub struct GarbageReport {
     pub timed_out_query_count: u64,
     pub deleted_object_count: u64,
     pub deleted_byte_count: u64,
-    /// One message for each query that was skipped because its record or its outcome cannot be decoded.
+    /// One message for each query or write that was skipped because its record or its outcome cannot be decoded.
     pub read_errors: Vec<String>,
 }
 
