@@ -20,6 +20,7 @@ from harness.cloud import Cloud
 CATALOG_NAME = "table-writes"
 SOURCE_TABLE_NAME = "archive_trades"
 EXPORT_PREFIX = "exports/"
+PLACEHOLDER_PREFIX = b"A COPY statement of coldq is writing"
 WRITER_COUNT = 2
 KIND_WEIGHTS = {WriteKind.INSERT: 4, WriteKind.CREATE: 1, WriteKind.COPY: 2, WriteKind.OPTIMIZE: 1}
 KILL_PROBABILITY = 0.2
@@ -113,11 +114,14 @@ def download_exports(cloud: Cloud, record: Record, directory: Path) -> None:
 
 
 def check_export(write: TableWrite, paths: list[str], connection: DuckDBPyConnection) -> Iterator[str]:
-    """A confirmed export has every row once, and a failed one has no file. A killed client may leave some rows."""
+    """A confirmed export has every row once, and a failed one has no file. No other reads as a part of the rows."""
     sql, exit_code = build_batch_sql(write.batch_index), write.command.exit_code
     expected_rows = Counter(connection.sql(sql).fetchall())
-    actual_rows = Counter(connection.read_parquet(paths, hive_partitioning=False).fetchall() if paths else [])
-    if actual_rows - expected_rows or (exit_code == 0 and actual_rows != expected_rows) or (exit_code > 0 and paths):
+    files = [path for path in paths if not Path(path).read_bytes().startswith(PLACEHOLDER_PREFIX)]
+    actual_rows = Counter(connection.read_parquet(files, hive_partitioning=False).fetchall() if files else [])
+    is_readable = bool(paths) and files == paths
+    is_wrong = actual_rows != expected_rows if is_readable else exit_code == 0
+    if is_wrong or actual_rows - expected_rows or (exit_code > 0 and paths):
         yield f"an export with exit_code={exit_code} has {actual_rows.total()} of {expected_rows.total()} rows: {paths}"
 
 

@@ -16,7 +16,7 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 
-use crate::terminal::{INTERRUPTED_EXIT_CODE, is_broken_pipe, is_interruption, run_client_command};
+use crate::terminal::{INTERRUPTED_EXIT_CODE, is_broken_pipe, is_interruption, print_message, run_client_command};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -90,7 +90,7 @@ fn main() -> ExitCode {
         // The reader of stdout, such as `head`, has all that it needs.
         Err(error) if is_broken_pipe(&error) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            print_message(&format!("error: {error:#}"));
             if is_interruption(&error) { INTERRUPTED_EXIT_CODE.into() } else { ExitCode::FAILURE }
         }
     }

@@ -11,6 +11,7 @@ use coldq_client::{Connection, HistoryFilter, QueryId, format_bytes, format_coun
 use coldq_protocol::FailureKind;
 
 use crate::output::OutputArgs;
+use crate::terminal::print_message;
 
 pub const DEFAULT_HISTORY_LENGTH: usize = 20;
 
@@ -47,13 +48,15 @@ pub async fn run_history_command(mut args: HistoryArgs) -> Result<()> {
     let history = Connection::from_environment()?.read_history(filter).await?;
     let total_dollars = arrow::compute::sum(history["cost_dollars"].as_primitive::<Float64Type>()).unwrap_or(0.0);
     args.output.write_batch(history.clone()).await?;
-    eprintln!("{} listed, ${total_dollars:.4} in total", history.num_rows());
+    print_message(&format!("{} listed, ${total_dollars:.4} in total", history.num_rows()));
     Ok(())
 }
 
 pub async fn run_cancel_command(query_id: QueryId) -> Result<()> {
     match Connection::from_environment()?.cancel_query(query_id).await?.result {
-        Err(failure) if failure.kind == FailureKind::Cancelled => eprintln!("query {query_id} is cancelled"),
+        Err(failure) if failure.kind == FailureKind::Cancelled => {
+            print_message(&format!("query {query_id} is cancelled"))
+        }
         Err(failure) => bail!("query {query_id} had already failed: {failure}"),
         Ok(_) => bail!("query {query_id} had already succeeded"),
     }
@@ -63,24 +66,24 @@ pub async fn run_cancel_command(query_id: QueryId) -> Result<()> {
 pub async fn run_gc_command(result_retention: Option<Duration>, version_retention: Option<Duration>) -> Result<()> {
     let connection = Connection::from_environment()?;
     if let Some(retention) = result_retention {
-        eprintln!("deleted {}", format_count(connection.delete_old_results(retention).await?, "result"));
+        print_message(&format!("deleted {}", format_count(connection.delete_old_results(retention).await?, "result")));
     }
     if let Some(retention) = version_retention {
         let (version_count, files) = connection.expire_versions(retention).await?;
-        eprintln!(
+        print_message(&format!(
             "expired {} and deleted {} ({})",
             format_count(version_count, "dataset version"),
             format_count(files.len() as u64, "written file"),
             format_bytes(files.iter().map(|file| file.size).sum()),
-        );
+        ));
     }
     let report = connection.collect_garbage().await?;
-    report.read_errors.iter().for_each(|error| eprintln!("warning: skipped a query: {error}"));
-    eprintln!(
+    report.read_errors.iter().for_each(|error| print_message(&format!("warning: skipped a query: {error}")));
+    print_message(&format!(
         "deleted {} ({}) and committed {}",
         format_count(report.deleted_object_count, "object"),
         format_bytes(report.deleted_byte_count),
         format_count(report.timed_out_query_count, "overdue timeout"),
-    );
+    ));
     Ok(())
 }

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
-use coldq_catalog::TableOrder;
+use coldq_catalog::{Deadline, TableOrder};
 use coldq_client::{
     Connection, DEFAULT_MAX_COST_DOLLARS, OptimizeStep, QueryOptions, TableOptimizer, format_bytes, format_count,
 };
 
 use crate::query::{parse_dollars, parse_timeout};
-use crate::terminal::{InterruptListener, create_watcher};
+use crate::terminal::{InterruptListener, create_watcher, print_line, print_message, print_version};
 
 #[derive(Args)]
 pub struct OptimizeArgs {
@@ -52,19 +52,22 @@ pub async fn run_optimize_command(connection: &Connection, args: OptimizeArgs) -
         let label = format!("step {step_number} of {step_count} ({files}, {})", format_bytes(byte_count));
         if args.dry_run {
             estimated_dollars += step.statement.estimate_cost_dollars();
-            println!("{label}: {}", step.statement.describe_estimate());
+            print_line(&format!("{label}: {}", step.statement.describe_estimate()))?;
         } else {
-            eprintln!("{label}: {}", optimizer.run_step(step).await?.describe_summary());
+            print_message(&format!("{label}: {}", optimizer.run_step(step).await?.describe_summary()));
         }
         Ok(())
     };
     optimizer.visit_steps(visit_step).await?;
     drop(watcher);
     if args.dry_run {
-        println!("{}, ${estimated_dollars:.4}", format_count(step_number, "step"));
+        print_line(&format!("{}, ${estimated_dollars:.4}", format_count(step_number, "step")))?;
     } else {
-        eprintln!("`{}` is in order after {}", args.name, format_count(step_number, "step"));
-        println!("{}", connection.get_catalog().load_version(None).await?.number);
+        print_message(&format!("`{}` is in order after {}", args.name, format_count(step_number, "step")));
+        let catalog = connection.get_catalog().with_deadline(Deadline::from_timeout(args.timeout));
+        print_version(
+            listener.run_interruptible(async { Ok(catalog.load_version(None).await?) }, String::new()).await?.number,
+        );
     }
     Ok(())
 }

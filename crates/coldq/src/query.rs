@@ -16,7 +16,7 @@ use itertools::Itertools;
 
 use crate::local_table::read_local_table;
 use crate::output::{OutputArgs, check_file_is_writable, write_file};
-use crate::terminal::{InterruptListener, create_watcher, print_message, print_version};
+use crate::terminal::{InterruptListener, create_watcher, print_line, print_message, print_version};
 use crate::text_file::{read_sql_file, read_sql_from_stdin};
 
 #[derive(Debug, Args)]
@@ -179,7 +179,7 @@ impl ReportArgs {
         if let Err(ClientError::Failed { report, .. }) = &outcome
             && let Err(error) = self.write_reports(report).await
         {
-            eprintln!("warning: {error:#}");
+            print_message(&format!("warning: {error:#}"));
         }
         Ok(outcome?)
     }
@@ -189,7 +189,7 @@ impl ReportArgs {
         self.write_reports(&result.report).await?;
         let hint = format!("; the result is saved: coldq result {}", result.report.record.query_id);
         listener.run_interruptible(self.rows.write_result(result), hint).await?;
-        eprintln!("{}", result.report.describe_summary());
+        print_message(&result.report.describe_summary());
         Ok(())
     }
 }
@@ -216,19 +216,18 @@ pub async fn run_query_command(args: QueryArgs) -> Result<()> {
     }
     let statement = session.prepare_text(&sql, &options, &Default::default()).await?;
     if args.detach {
-        println!("{}", statement.launch_query().await?.get_query_id());
-        return Ok(());
+        return print_line(&statement.launch_query().await?.get_query_id().to_string());
     }
-    println!("{}", statement.describe_estimate());
+    let status = print_line(&statement.describe_estimate());
     if let Err(error) = statement.check_cost_limit() {
-        eprintln!("without --dry-run: {error}");
+        print_message(&format!("without --dry-run: {error}"));
     }
     let estimate = statement.get_estimate();
     statement.discard_statement().await;
-    match &args.reports.stats {
-        Some(path) => write_file(path, &format!("{estimate:#}\n")).await,
-        None => Ok(()),
+    if let Some(path) = &args.reports.stats {
+        write_file(path, &format!("{estimate:#}\n")).await?;
     }
+    status
 }
 
 /// Runs a statement to its end. Ctrl-C cancels it.
@@ -246,9 +245,6 @@ pub async fn run_statement(
     drop(watcher);
     match reports.write_failure_reports(output).await? {
         StatementOutput::Change(change) => {
-            if !change.description.is_empty() {
-                print_message(&change.describe_summary());
-            }
             change.dataset_version.into_iter().for_each(print_version);
             if let Some(result) = &change.result
                 && let Err(error) = reports.write_reports(&result.report).await
@@ -273,7 +269,7 @@ pub async fn run_result_command(args: ResultArgs) -> Result<()> {
     let connection = Connection::from_environment()?;
     if args.delete {
         ensure!(connection.delete_result(args.query_id).await?, "query {} has no result", args.query_id);
-        eprintln!("deleted the result of query {}", args.query_id);
+        print_message(&format!("deleted the result of query {}", args.query_id));
         return Ok(());
     }
     let listener = InterruptListener::start()?;
@@ -287,6 +283,5 @@ pub async fn run_result_command(args: ResultArgs) -> Result<()> {
         return args.reports.write_result(&result, &listener).await;
     }
     args.reports.write_reports(&result.report).await?;
-    result.materialize_files().await?.iter().for_each(|location| println!("{location}"));
-    Ok(())
+    result.materialize_files().await?.iter().try_for_each(|location| print_line(&location.to_string()))
 }

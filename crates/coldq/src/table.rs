@@ -14,7 +14,7 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 
 use crate::optimize::{OptimizeArgs, run_optimize_command};
-use crate::terminal::{self, print_message};
+use crate::terminal::{self, print_line, print_message};
 
 #[derive(Args)]
 pub struct TableArgs {
@@ -99,11 +99,12 @@ pub async fn run_table_command(args: TableArgs) -> anyhow::Result<()> {
         TableCommand::List { dataset_version } => {
             let version = catalog.load_version(dataset_version).await?;
             for (name, table) in &version.tables {
-                println!("{name}\t{}\t{}", describe_size(table), table.url);
+                print_line(&format!("{name}\t{}\t{}", describe_size(table), table.url))?;
             }
             for (kind, statements) in [("view", &version.views), ("macro", &version.macros)] {
                 for (name, sql) in statements {
-                    println!("{name}\t{kind}\t{}", sql.replacen("TEMP", "PERSISTENT", 1).replace('\n', "\n\t\t"));
+                    let sql = sql.replacen("TEMP", "PERSISTENT", 1).replace('\n', "\n\t\t");
+                    print_line(&format!("{name}\t{kind}\t{sql}"))?;
                 }
             }
         }
@@ -114,7 +115,7 @@ pub async fn run_table_command(args: TableArgs) -> anyhow::Result<()> {
             try_join_all(numbers.map(|number| catalog.load_version(Some(number))))
                 .await?
                 .iter()
-                .for_each(print_version);
+                .try_for_each(print_version)?;
         }
     }
     Ok(())
@@ -200,8 +201,9 @@ fn print_added_tables(added: &AddedTables) {
     terminal::print_version(added.version_number);
 }
 
-fn print_version(version: &DatasetVersion) {
+fn print_version(version: &DatasetVersion) -> anyhow::Result<()> {
     let created_at = std::time::UNIX_EPOCH + Duration::from_millis(version.created_unix_ms as u64);
     let tables = version.tables.iter().map(|(name, table)| format!("{name} ({} rows)", table.get_row_count()));
-    println!("{}\t{}\t{}", version.number, humantime::format_rfc3339_seconds(created_at), tables.format(", "));
+    let created_at = humantime::format_rfc3339_seconds(created_at);
+    print_line(&format!("{}\t{created_at}\t{}", version.number, tables.format(", ")))
 }

@@ -14,6 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 /// The status of a process that SIGINT ended.
 pub const INTERRUPTED_EXIT_CODE: u8 = 130;
+const LAYOUT_CHARACTERS: &[char] = &['\n', '\t'];
 
 #[derive(Debug, thiserror::Error)]
 #[error("interrupted{0}")]
@@ -139,14 +140,32 @@ impl InterruptListener {
     }
 }
 
-/// Ignores a failure, which must not make a committed statement look failed.
+/// Keeps stored text from acting as terminal escape sequences. The `kept_characters` stay as they are.
+pub fn escape_control_characters(text: &str, kept_characters: &[char]) -> String {
+    let mut escaped = String::with_capacity(text.len());
+    for character in text.chars() {
+        let is_kept = !character.is_control() || kept_characters.contains(&character);
+        if is_kept { escaped.push(character) } else { escaped.extend(character.escape_default()) }
+    }
+    escaped
+}
+
+/// Prints to stderr. Ignores a failure, which must not make a committed statement look failed.
 pub fn print_message(message: &str) {
-    writeln!(std::io::stderr(), "{message}").ok();
+    writeln!(std::io::stderr(), "{}", escape_control_characters(message, LAYOUT_CHARACTERS)).ok();
+}
+
+/// Prints text other than rows to stdout.
+pub fn print_line(line: &str) -> Result<()> {
+    match writeln!(std::io::stdout(), "{}", escape_control_characters(line, LAYOUT_CHARACTERS)) {
+        Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => Err(StdoutClosed.into()),
+        result => Ok(result?),
+    }
 }
 
 /// Prints the number of a version that has been committed, so a failure is only a warning.
 pub fn print_version(number: u64) {
-    if let Err(error) = writeln!(std::io::stdout(), "{number}") {
+    if let Err(error) = print_line(&number.to_string()) {
         print_message(&format!("warning: cannot print dataset version {number}: {error}"));
     }
 }

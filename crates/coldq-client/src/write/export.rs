@@ -24,6 +24,8 @@ const CONCURRENT_DELETION_COUNT: usize = 4;
 const MAX_DELETION_KEY_COUNT: usize = 1000;
 /// Each deletion request gets this long even after the deadline, because `gc` never deletes at a destination.
 const MIN_DELETION_TIMEOUT: Duration = Duration::from_secs(3);
+/// Workers that are not paused stop within 2 s of a query's outcome.
+const WORKER_STOP_DELAY: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 type CloudResult<T> = std::result::Result<T, CloudError>;
@@ -98,6 +100,10 @@ pub(super) struct Export<'a> {
     placeholder: Bytes,
     /// The files of a directory that may exist. Their names are unique to this statement.
     file_keys: Vec<String>,
+    /// The ETag of a placeholder, once workers may replace them.
+    placeholder_etag: Option<String>,
+    /// A key beside the destination that nothing else writes.
+    probe_key: String,
 }
 
 #[derive(PartialEq)]
@@ -120,8 +126,19 @@ impl<'a> Export<'a> {
             whose names start with {file_stem}, and then {claim}.\n",
             copy.url
         );
+        let probe_key = format!("{}.{file_stem}", claim.key);
         let (placeholder, claim_state) = (placeholder.into(), ClaimState::NotOwned);
-        Self { copy, store, deadline, claim, claim_state, placeholder, file_keys: Vec::new() }
+        Self {
+            copy,
+            store,
+            deadline,
+            claim,
+            claim_state,
+            placeholder,
+            file_keys: Vec::new(),
+            placeholder_etag: None,
+            probe_key,
+        }
     }
 
     /// Returns the ETag if the object at `location` is this statement's placeholder.
@@ -154,6 +171,12 @@ impl<'a> Export<'a> {
 
     /// Returns the ETag of the placeholder at each of `destinations`. Call [`Self::finish_export`] even after an error.
     pub async fn reserve_keys(&mut self, destinations: &[ObjectLocation]) -> Result<Vec<String>> {
+        let etags = self.create_placeholders(destinations).await?;
+        self.placeholder_etag = etags.first().cloned();
+        Ok(etags)
+    }
+
+    async fn create_placeholders(&mut self, destinations: &[ObjectLocation]) -> Result<Vec<String>> {
         self.deadline.check_can_continue()?;
         let claim_etag = self.create_placeholder(&self.claim).await;
         self.claim_state = match claim_etag {
@@ -208,9 +231,20 @@ impl<'a> Export<'a> {
         self.delete_keys(std::slice::from_ref(&self.claim.key)).await
     }
 
-    async fn delete_all_keys(&self) -> CloudResult<()> {
+    async fn delete_files(&self) -> CloudResult<()> {
         let deletions = self.file_keys.chunks(MAX_DELETION_KEY_COUNT).map(|keys| self.delete_keys(keys)).collect_vec();
-        stream::iter(deletions).buffer_unordered(CONCURRENT_DELETION_COUNT).try_collect::<()>().await?;
+        stream::iter(deletions).buffer_unordered(CONCURRENT_DELETION_COUNT).try_collect().await
+    }
+
+    /// Returns false if the store accepts `If-Match` for a missing key, as MinIO did until 2025-08.
+    async fn is_deletion_final(&self) -> bool {
+        let Some(etag) = &self.placeholder_etag else { return true };
+        let location = &ObjectLocation::new(&self.claim.bucket, &self.probe_key);
+        let mode = PutMode::Replace { etag: etag.clone() };
+        self.limit_cleanup(self.store.put_object(location, vec![self.placeholder.clone()], mode)).await.is_err()
+    }
+
+    async fn delete_all_keys(&self) -> CloudResult<()> {
         let is_owned = match self.claim_state {
             ClaimState::Unknown => match self.limit_cleanup(retry_request(|| self.read_placeholder(&self.claim))).await
             {
@@ -219,7 +253,15 @@ impl<'a> Export<'a> {
             },
             _ => self.claim_state == ClaimState::Owned,
         };
-        if is_owned { self.delete_claim().await } else { Ok(()) }
+        if !is_owned {
+            return Ok(());
+        }
+        if !self.is_deletion_final().await {
+            self.delete_keys(std::slice::from_ref(&self.probe_key)).await?;
+            sleep(WORKER_STOP_DELAY).await;
+        }
+        self.delete_files().await?;
+        self.delete_claim().await
     }
 
     /// Makes the export readable if `publication` has succeeded, and otherwise deletes it.

@@ -164,10 +164,16 @@ impl QueryClient {
                 })?;
                 HandleState::Ended(outcome.into())
             }
-            Ok(()) if request.is_detached => match supervised.complete_detached_launch().await? {
-                Some(outcome) => HandleState::Ended(outcome.into()),
-                None => HandleState::Running(SupervisedQuery::attach(query).into()),
-            },
+            Ok(()) if request.is_detached => {
+                let launch = request.interrupt.run_until_cancelled(supervised.complete_detached_launch()).await;
+                match (launch.transpose()?, SupervisedQuery::attach(query)) {
+                    (Some(Some(outcome)), _) => HandleState::Ended(outcome.into()),
+                    (Some(None), attached) => HandleState::Running(attached.into()),
+                    (None, attached) => {
+                        HandleState::Ended(attached.commit_failure(create_cancellation()).await?.into())
+                    }
+                }
+            }
             Ok(()) => HandleState::Running(supervised.into()),
         };
         Ok(QueryHandle { record, state })

@@ -13,6 +13,7 @@ use itertools::Itertools;
 
 use super::text_types::{NestedStrings, convert_for_text};
 use super::{BatchStream, Sink};
+use crate::terminal::escape_control_characters;
 
 const MEASURED_ROW_COUNT: usize = 1000;
 /// Text is cut to fit a terminal, but not below this width. Numbers and times are never cut.
@@ -37,7 +38,7 @@ pub async fn write_table(
     limits: TableLimits,
     sink: Sink<'_>,
 ) -> Result<()> {
-    let header = schema.fields().iter().map(|field| escape_control_characters(field.name())).collect_vec();
+    let header = schema.fields().iter().map(|field| escape_control_characters(field.name(), &[])).collect_vec();
     let mut remaining_row_count = row_count.min(limits.max_row_count) as usize;
     let mut read_rows = async || {
         let mut rows = Vec::new();
@@ -73,15 +74,6 @@ pub async fn write_table(
     Ok(())
 }
 
-/// Keeps each row on one line, and keeps stored text from acting as terminal escape sequences.
-fn escape_control_characters(text: &str) -> String {
-    let mut escaped = String::with_capacity(text.len());
-    for character in text.chars() {
-        if character.is_control() { escaped.extend(character.escape_default()) } else { escaped.push(character) }
-    }
-    escaped
-}
-
 fn format_cells(batch: &RecordBatch) -> Result<Vec<Vec<String>>> {
     let options = FormatOptions::new()
         .with_null("NULL")
@@ -92,7 +84,7 @@ fn format_cells(batch: &RecordBatch) -> Result<Vec<Vec<String>>> {
     let format_row = |row_index| {
         formatters
             .iter()
-            .map(|formatter| Ok(escape_control_characters(&formatter.value(row_index).try_to_string()?)))
+            .map(|formatter| Ok(escape_control_characters(&formatter.value(row_index).try_to_string()?, &[])))
             .collect()
     };
     (0..batch.num_rows()).map(format_row).collect()

@@ -17,7 +17,7 @@ use self::editing::{SqlHelper, find_command};
 use crate::maintenance::DEFAULT_HISTORY_LENGTH;
 use crate::output::{OutputArgs, OutputFormat};
 use crate::query::{QuerySettings, ReportArgs, run_statement};
-use crate::terminal::{InterruptListener, Interrupted, is_broken_pipe, is_interruption};
+use crate::terminal::{InterruptListener, Interrupted, is_broken_pipe, is_interruption, print_line, print_message};
 use crate::text_file::{read_sql_file, read_sql_from_stdin};
 
 const MAX_HISTORY_LENGTH: usize = 10_000;
@@ -215,8 +215,7 @@ impl Shell {
             tables.retain(|(name, _)| name.eq_ignore_ascii_case(selected_name));
             ensure!(!tables.is_empty(), "table `{selected_name}` does not exist");
         }
-        tables.iter().for_each(|(name, description)| println!("{name}: {description}"));
-        Ok(())
+        tables.iter().try_for_each(|(name, description)| print_line(&format!("{name}: {description}")))
     }
 
     async fn list_columns(&self) -> Result<Vec<(String, Vec<String>)>> {
@@ -258,7 +257,7 @@ impl Shell {
                 Ok(ControlFlow::Break(())) => return Ok(()),
                 Ok(ControlFlow::Continue(())) => {}
                 Err(error) => {
-                    eprintln!("error: {error:#}");
+                    print_message(&format!("error: {error:#}"));
                     // Ctrl-C empties the terminal's input queue. A new editor also lacks what was read ahead from it.
                     if is_interruption(&error) {
                         let history = std::mem::take(editor.history_mut());

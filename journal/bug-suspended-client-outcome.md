@@ -1,0 +1,8 @@
+# A suspended client called a stored outcome unknown
+
+- Found by: an independent model tester of request histories.
+- Symptom: a client that resumed after its deadline reported "no response within 0.0ns" for a query that had succeeded.
+- Cause: the request that finds the outcome got the time until the deadline.
+- Fix: a client that is already more than 0.25 s late gets 5 s for it, also if it was suspended during the request.
+- Not fixed: a store that needs 0.6 s for every PUT of an outcome, with `--timeout 1s`. Only a stored outcome excludes a later success, so the client can be punctual or certain. It stays punctual, and says that the outcome is unknown.
+- Test: `test_client_that_resumes_after_its_deadline_reports_the_stored_outcome` in `tests/client/test_statement_reports.py`.

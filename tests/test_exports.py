@@ -1,0 +1,177 @@
+"""A confirmed export has every row once, and any other never reads as complete."""
+
+import re
+import signal
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.objects import list_paths
+from harness.process import build_environment, get_binary_path, wait_until
+from harness.proxied_cloud import start_proxied_cloud
+from harness.proxied_command import run_proxied_command
+from harness.proxy import Response, create_s3_error, forward_request
+
+ROWS = "SELECT range AS id, range % 5 AS k FROM range(100)"
+TARGETS = {"directory": ("rows", "(PARTITION_BY (k))"), "file": ("rows.parquet", "")}
+OLD_MINIO_BUG = pytest.mark.xfail(strict=False, reason="before 2025-08, MinIO accepts If-Match for a missing key")
+FENCING_STORES = ["stand-in", pytest.param("minio", marks=OLD_MINIO_BUG)]
+
+
+class Destination:
+    def __init__(self, cloud, name, kind="directory"):
+        self.cloud, self.prefix = cloud, f"exports/{name}/"
+        self.url = f"s3://{cloud.bucket}/{self.prefix}{TARGETS[kind][0]}"
+        self.sql = f"COPY ({ROWS}) TO '{self.url}' {TARGETS[kind][1]}"
+
+    def list_keys(self):
+        return list_paths(self.cloud, self.prefix)
+
+    def count_rows(self):
+        """Returns None if a reader fails."""
+        process = self.cloud.run_command("query", f"SELECT count(*) FROM '{self.url}'", check=False)
+        return int(process.stdout.split()[1]) if process.returncode == 0 else None
+
+    def start_copy(self):
+        environment = build_environment(self.cloud.variables)
+        return subprocess.Popen([get_binary_path(), "query", self.sql], env=environment, stderr=subprocess.DEVNULL)
+
+
+@pytest.fixture
+def proxied(request, tmp_path_factory):
+    minio_binary_path = request.getfixturevalue("minio_binary_path") if request.param == "minio" else None
+    with start_proxied_cloud(tmp_path_factory.mktemp("cloud"), minio_binary_path) as proxied:
+        yield proxied
+
+
+def withhold_first_publications(proxied, withholds_all):
+    """Withholds the workers' first PUT of each file, or all of them, and returns a view of the first ones."""
+    requests = {}
+
+    def handle_request(request):
+        if request.method == "PUT" and "/exports/" in request.path:
+            is_first = requests.setdefault(request.path, request) is request
+            if is_first or withholds_all:
+                return None
+        return forward_request(request)
+
+    proxied.worker_proxy.handler = handle_request
+    return requests.values()
+
+
+@pytest.mark.parametrize("proxied", ["stand-in", "minio"], indirect=True)
+@pytest.mark.parametrize("kind", TARGETS)
+def test_publication_just_after_a_cancellation_leaves_no_file(proxied, tmp_path, kind):
+    destination, first_deletion = Destination(proxied.cloud, tmp_path.name, kind), threading.Semaphore()
+    late_requests = withhold_first_publications(proxied, withholds_all=True)
+
+    def publish_after_deletion(request):
+        response = forward_request(request)
+        if b"<Key>exports/" in request.body and first_deletion.acquire(blocking=False):
+            for late_request in list(late_requests):
+                forward_request(late_request)
+        return response
+
+    proxied.client_proxy.handler = publish_after_deletion
+    with destination.start_copy() as process:
+        wait_until(lambda: late_requests, "a worker publishes a file")
+        process.send_signal(signal.SIGINT)
+        assert process.wait(60) == 130
+    assert destination.list_keys() == []
+
+
+@pytest.mark.parametrize("proxied", FENCING_STORES, indirect=True)
+@pytest.mark.parametrize("kind", TARGETS)
+def test_late_worker_adds_no_file_to_a_cancelled_export(proxied, tmp_path, kind):
+    destination = Destination(proxied.cloud, tmp_path.name, kind)
+    late_requests = withhold_first_publications(proxied, withholds_all=True)
+    with destination.start_copy() as process:
+        wait_until(lambda: late_requests, "a worker publishes a file")
+        process.send_signal(signal.SIGINT)
+        assert process.wait(60) == 130
+    for request in list(late_requests):
+        forward_request(request)
+    assert destination.list_keys() == []
+
+
+@pytest.mark.parametrize("proxied", FENCING_STORES, indirect=True)
+def test_late_worker_adds_no_file_to_the_next_export(proxied, tmp_path):
+    destination, cloud = Destination(proxied.cloud, tmp_path.name), proxied.cloud
+    late_requests = withhold_first_publications(proxied, withholds_all=False)
+    cloud.run_command("query", destination.sql)
+    proxied.worker_proxy.handler = forward_request
+    for key in destination.list_keys():
+        cloud.create_client().delete_object(Bucket=cloud.bucket, Key=key)
+    cloud.run_command("query", destination.sql)
+    for request in list(late_requests):
+        forward_request(request)
+    assert len(late_requests) == 5 and destination.count_rows() == 100
+
+
+@pytest.mark.parametrize("proxied", ["stand-in"], indirect=True)
+def test_export_of_a_killed_client_is_unreadable_and_names_its_files(proxied, tmp_path):
+    destination, cloud = Destination(proxied.cloud, tmp_path.name), proxied.cloud
+    late_requests = withhold_first_publications(proxied, withholds_all=True)
+    with destination.start_copy() as process:
+        wait_until(lambda: late_requests, "a worker publishes a file")
+        process.kill()
+    forward_request(list(late_requests)[0])
+    assert destination.count_rows() is None
+    error = cloud.run_command("query", destination.sql.replace("(k)", "(k), APPEND"), check=False).stderr
+    marker_key = re.search(r"`s3://coldq/(\S+)` names its files", error)[1]
+    marker = cloud.create_client().get_object(Bucket=cloud.bucket, Key=marker_key)["Body"].read().decode()
+    file_stem = re.search(r"start with (\w+)", marker)[1]
+    assert [key for key in destination.list_keys() if file_stem not in key] == [marker_key]
+
+
+@pytest.mark.parametrize("kind", TARGETS)
+def test_one_of_two_overlapping_exports_fails(cloud, tmp_path, kind):
+    destination, barrier = Destination(cloud, tmp_path.name, kind), threading.Barrier(2)
+
+    def run_copy(_):
+        first_record = threading.Semaphore()
+
+        def handle_request(request, _):
+            if request.method == "PUT" and "/queries/" in request.path and first_record.acquire(blocking=False):
+                barrier.wait(60)
+            return forward_request(request)
+
+        return run_proxied_command(cloud, handle_request, "query", destination.sql).returncode
+
+    with ThreadPoolExecutor(2) as executor:
+        assert sorted(executor.map(run_copy, range(2))) == [0, 1]
+    assert destination.count_rows() == 100
+
+
+def test_short_listing_page_does_not_hide_existing_files(cloud, tmp_path):
+    destination = Destination(cloud, tmp_path.name)
+    cloud.create_client().put_object(Bucket=cloud.bucket, Key=f"{destination.prefix}rows/", Body=b"")
+    cloud.run_command("query", destination.sql)
+
+    def keep_first_key(request, _):
+        response = forward_request(request)
+        if "list-type" not in request.target or response.body.count(b"<Contents>") < 2:
+            return response
+        body = re.sub(b"(</Contents>).*</Contents>", rb"\1", response.body)
+        return Response(200, body.replace(b"<IsTruncated>false", b"<IsTruncated>true"))
+
+    assert "not empty" in run_proxied_command(cloud, keep_first_key, "query", destination.sql).stderr
+
+
+def test_export_whose_files_cannot_be_deleted_is_reported_and_unreadable(cloud, tmp_path):
+    destination = Destination(cloud, tmp_path.name)
+
+    def deny_deletion(request, _):
+        is_deletion = request.method == "POST" and b"exports/" in request.body
+        return create_s3_error(403, "AccessDenied") if is_deletion else forward_request(request)
+
+    process = run_proxied_command(cloud, deny_deletion, "query", destination.sql)
+    assert process.returncode == 1 and re.search("unknown.*coldq_incomplete_export", process.stderr)
+    assert destination.count_rows() is None
+
+
+def test_export_to_a_scratch_prefix_is_refused(cloud):
+    sql = f"COPY ({ROWS}) TO 's3://{cloud.bucket}-scratch-00/scratch/rows'"
+    assert "its own records" in cloud.run_command("query", sql, check=False).stderr
