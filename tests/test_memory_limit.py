@@ -46,6 +46,13 @@ QUERIES = {
         SELECT count(*) FILTER (previous < payload) AS rise_count
         FROM (SELECT payload, lag(payload) OVER (PARTITION BY symbol ORDER BY ts) AS previous FROM events)
     """,
+    "calendar_frame": """
+        SELECT sum(n) AS n, sum(ids) AS ids, max(payload) AS payload FROM (
+            SELECT payload, count(*) OVER w AS n, sum(id) OVER w AS ids FROM events
+            WINDOW w AS (ORDER BY DATE '1970-01-01' + (id // 100)::INT
+                         RANGE BETWEEN INTERVAL 1 MONTH PRECEDING AND INTERVAL 1 DAY FOLLOWING)
+        )
+    """,
     "whole_partition_window": """
         SELECT symbol, count(*) FILTER (payload < last_payload) AS n, sum(row_count) AS row_counts
         FROM (

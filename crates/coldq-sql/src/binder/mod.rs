@@ -9,6 +9,7 @@
 mod aggregation;
 mod asof;
 mod asof_condition;
+mod calendar_frame;
 mod column_name;
 mod decorrelation;
 mod description;

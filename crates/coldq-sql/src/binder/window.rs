@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use coldq_functions::aggregates::get_aggregate;
 use coldq_functions::row_order::attach_tie_breakers;
-use coldq_functions::types::{BIGINT, DOUBLE, HUGEINT, format_type};
+use coldq_functions::types::{BIGINT, DOUBLE, HUGEINT, TIMESTAMP, format_type};
 use coldq_functions::{create_excluding_aggregate, create_variable_lead};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, not_impl_err, plan_datafusion_err, plan_err};
@@ -17,9 +17,11 @@ use datafusion::logical_expr::{
 use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 
+use super::calendar_frame::{has_calendar_offset, wrap_calendar_call};
 use super::function_call::BoundCall;
 use super::scope::Scope;
 use super::window_exclusion::{list_exclusion_arguments, merge_plain_frames};
+use super::window_frame::find_infinite_time_frame;
 use super::{check_count, is_same_name, plan};
 use crate::overloads::aggregate::{AggregateCall, PrimitiveCall, is_aggregate, is_order_sensitive};
 use crate::overloads::{Arithmetic, Typed};
@@ -44,7 +46,7 @@ pub(super) fn create_row_number(partition_by: Vec<Expr>, order_by: Vec<SortExpr>
 pub(super) fn create_ranking(name: &str, partition_by: Vec<Expr>, order_by: Vec<SortExpr>) -> Expr {
     let window_frame = WindowFrame::new((!order_by.is_empty()).then_some(true));
     let function = find_window_function(name).expect("DataFusion has row_number and rank");
-    WindowDefinition { partition_by, order_by, window_frame, reads_row_order: false }.create_call(
+    WindowDefinition { partition_by, order_by, window_frame, reads_row_order: false, time: None }.create_call(
         function.into(),
         vec![],
         None,
@@ -60,6 +62,8 @@ pub(super) struct WindowDefinition {
     pub window_frame: WindowFrame,
     /// True if the result depends on the order of the rows that tie on `order_by`.
     pub reads_row_order: bool,
+    /// The date or timestamp that orders a `RANGE` frame. With an offset, `order_by` has only its ticks.
+    pub time: Option<Typed>,
 }
 
 /// Stands for the order of the input rows, which is known only once any aggregation has been planned.
@@ -94,9 +98,15 @@ impl WindowDefinition {
     }
 }
 
+impl BoundCall {
+    fn has_aggregate_clause(&self) -> bool {
+        self.filter.is_some() || self.is_distinct || !self.order_by.is_empty()
+    }
+}
+
 impl Scope<'_, '_> {
     pub fn bind_window_call(&mut self, mut call: BoundCall, window: &ast::WindowType) -> Result<Typed> {
-        let has_aggregate_clause = call.filter.is_some() || call.is_distinct || !call.order_by.is_empty();
+        let has_aggregate_clause = call.has_aggregate_clause();
         call.name = match (call.name.as_str(), has_aggregate_clause) {
             ("first" | "last", false) => format!("{}_value", call.name),
             ("first_value" | "last_value", true) => call.name.trim_end_matches("_value").to_owned(),
@@ -123,6 +133,25 @@ impl Scope<'_, '_> {
             call.name = call.name.trim_end_matches("_value").to_owned();
         }
         let definition = self.bind_window_definition(&window, &call.name)?;
+        let result = self.bind_framed_call(&call, &window, &definition, exclusion)?;
+        let Some((time, window_frame)) =
+            definition.time.clone().zip(find_infinite_time_frame(&definition.window_frame))
+        else {
+            return Ok(result);
+        };
+        let peer_result =
+            self.bind_framed_call(&call, &window, &WindowDefinition { window_frame, ..definition }, exclusion)?;
+        let is_infinite = self.resolver.call_function("isinf", &[time])?.expr;
+        self.resolver.create_case(vec![(is_infinite, peer_result)], Some(result))
+    }
+
+    fn bind_framed_call(
+        &mut self,
+        call: &BoundCall,
+        window: &ast::WindowSpec,
+        definition: &WindowDefinition,
+        exclusion: Option<Exclusion>,
+    ) -> Result<Typed> {
         if is_aggregate(&call.name) && !call.ignores_nulls {
             let resolver = self.resolver;
             return resolver.call_aggregate(
@@ -130,12 +159,11 @@ impl Scope<'_, '_> {
                 &mut |primitive| {
                     let mut compute = |primitive: &PrimitiveCall, window: &WindowDefinition| {
                         let PrimitiveCall { function, arguments, is_distinct, filter, return_type } = primitive.clone();
-                        let window = window.create_call(function.into(), arguments, filter, is_distinct, false);
-                        self.register_window(window, &call.name, return_type)
+                        let expr = window.create_call(function.into(), arguments, filter, is_distinct, false);
+                        self.register_window(expr, window, &call.name, return_type)
                     };
-                    let Some(exclusion) = exclusion else { return Ok(compute(&primitive, &definition)) };
-                    if let Some(merged) =
-                        merge_plain_frames(resolver, &primitive, &definition, exclusion, &mut compute)?
+                    let Some(exclusion) = exclusion else { return Ok(compute(&primitive, definition)) };
+                    if let Some(merged) = merge_plain_frames(resolver, &primitive, definition, exclusion, &mut compute)?
                     {
                         return Ok(merged);
                     }
@@ -143,7 +171,7 @@ impl Scope<'_, '_> {
                     let arguments = list_exclusion_arguments(&primitive, exclusion, &peer_key)?;
                     let function = Arc::new(create_excluding_aggregate()).into();
                     let window = definition.create_call(function, arguments, None, false, false);
-                    Ok(self.register_window(window, &call.name, primitive.return_type))
+                    Ok(self.register_window(window, definition, &call.name, primitive.return_type))
                 },
             );
         }
@@ -151,7 +179,7 @@ impl Scope<'_, '_> {
             return not_impl_err!("EXCLUDE with {}", call.name);
         }
         match find_window_function(&call.name) {
-            Some(function) if !has_aggregate_clause => self.bind_positional_call(&call, &function, &definition),
+            Some(function) if !call.has_aggregate_clause() => self.bind_positional_call(call, &function, definition),
             _ => plan_err!("window function `{}` does not exist or does not take these clauses", call.name),
         }
     }
@@ -170,7 +198,7 @@ impl Scope<'_, '_> {
         let mut register = |arguments: &[Typed], data_type: &DataType| {
             let arguments = arguments.iter().map(|argument| argument.expr.clone()).collect();
             let expr = window.create_call(Arc::clone(function).into(), arguments, None, false, call.ignores_nulls);
-            self.register_window(expr, &call.name, data_type.clone())
+            self.register_window(expr, window, &call.name, data_type.clone())
         };
         let require_count = |count: &Typed| resolver.require_integer(count, &format!("the count in {}", call.name));
         match (call.name.as_str(), call.arguments.as_slice()) {
@@ -228,7 +256,7 @@ impl Scope<'_, '_> {
             let (function, window) =
                 (Arc::clone(get_aggregate("count")?), WindowDefinition { window_frame, ..window.clone() });
             let call = window.create_call(function.into(), vec![lit(1_i64)], None, false, false);
-            Result::<_>::Ok(self.register_window(call, name, BIGINT))
+            Result::<_>::Ok(self.register_window(call, &window, name, BIGINT))
         };
         let row_count = count_rows(WindowFrame::new(None))?;
         let (rank, formula) = match name {
@@ -302,7 +330,19 @@ impl Scope<'_, '_> {
         resolver.coalesce(&[value.clone(), interpolated, evaluate("if(x IS NULL, NULL, coalesce(y0, y1))", &values)?])
     }
 
-    fn register_window(&mut self, window: Expr, hint: &str, data_type: DataType) -> Typed {
+    fn register_window(
+        &mut self,
+        window: Expr,
+        definition: &WindowDefinition,
+        hint: &str,
+        data_type: DataType,
+    ) -> Typed {
+        let window = match (window, &definition.time) {
+            (Expr::WindowFunction(call), Some(time)) if has_calendar_offset(&call.params.window_frame) => {
+                wrap_calendar_call(self.resolver, *call, time, &data_type)
+            }
+            (window, _) => window,
+        };
         if let Some((column, _)) = self.windows.iter().find(|(_, existing)| *existing == window) {
             return Typed::from_column(column.clone(), data_type);
         }
@@ -349,6 +389,7 @@ impl Scope<'_, '_> {
             partition_by.map(|key| resolver.get_sort_key(key).map(|key| key.expr)).collect::<Result<Vec<_>>>()?;
         let mut order_by = self.bind_sort_keys(&window.order_by)?;
         let reads_frame = is_aggregate(function_name) || function_name.ends_with("_value");
+        let first_key = order_by.first().map(|key| key.value.clone());
         let mut window_frame = match window.window_frame.as_ref().filter(|_| reads_frame) {
             Some(frame) => self.bind_frame(frame, &mut order_by)?,
             None => WindowFrame::new((!order_by.is_empty()).then_some(false)),
@@ -362,7 +403,16 @@ impl Scope<'_, '_> {
             || function_name.ends_with("_value")
             || is_order_sensitive(function_name)
             || (reads_frame && window_frame.units == WindowFrameUnits::Rows && !is_whole_partition);
+        let time = first_key.filter(|key| {
+            window_frame.units == WindowFrameUnits::Range
+                && matches!(key.data_type, DataType::Date32 | DataType::Timestamp(..))
+        });
+        let time = match time {
+            Some(date) if date.data_type == DataType::Date32 => Some(resolver.cast(&date, &TIMESTAMP)?),
+            time => time,
+        };
         Ok(WindowDefinition {
+            time,
             reads_row_order,
             partition_by: partition_by.into_iter().unique().collect(),
             order_by: order_by.iter().map(|key| resolver.create_sort_expr(key)).collect::<Result<_>>()?,

@@ -136,6 +136,7 @@ fn split_frame(window: &WindowDefinition, exclusion: Exclusion) -> Option<Vec<Pa
         (_, Exclusion::CurrentRow) => {
             let keys = window.partition_by.iter().chain(window.order_by.iter().map(|key| &key.expr));
             let peers = WindowDefinition {
+                time: None,
                 partition_by: keys.unique().cloned().collect(),
                 order_by: Vec::new(),
                 reads_row_order: false,

@@ -1,11 +1,12 @@
 //! Window frames.
 
-use coldq_functions::types::{BIGINT, DATE, INTERVAL, TIMESTAMP, UTC, format_type, get_ticks_per_second, is_zoned};
+use coldq_functions::types::{BIGINT, DATE, INTERVAL, TIMESTAMP, format_type, get_ticks_per_second};
 use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::{Result, ScalarValue, not_impl_err, plan_err};
 use datafusion::logical_expr::{WindowFrame, WindowFrameBound};
 use datafusion::sql::sqlparser::ast;
 
+use super::calendar_frame::has_calendar_offset;
 use super::scope::Scope;
 use crate::overloads::Typed;
 use crate::overloads::aggregate::SortKey;
@@ -30,14 +31,7 @@ impl Scope<'_, '_> {
         }))?;
         let offsets = match (frame.units, &mut *order_by) {
             _ if offsets.is_empty() => offsets,
-            (ast::WindowFrameUnits::Range, [key]) => {
-                let bounds = bounds.iter().filter(|bound| matches!(bound, Preceding(Some(_)) | Following(Some(_))));
-                for (bound, offset) in bounds.zip(&offsets) {
-                    let is_backward = matches!(bound, Preceding(_)) != key.options.descending;
-                    key.value = self.check_month_offset(&key.value, offset, is_backward)?;
-                }
-                self.align_range_offsets(&mut key.value, &offsets)?
-            }
+            (ast::WindowFrameUnits::Range, [key]) => self.align_range_offsets(&mut key.value, &offsets)?,
             (ast::WindowFrameUnits::Range, _) => {
                 return plan_err!("a RANGE frame with an offset needs exactly one ORDER BY key");
             }
@@ -78,25 +72,8 @@ impl Scope<'_, '_> {
         }
     }
 
-    /// Returns `key`, made to fail where its frame would be wrong. One month before July 30 at 20:00 is later than one
-    /// month before July 31 at 18:00, but DataFusion's search for a bound only moves forward.
-    fn check_month_offset(&mut self, key: &Typed, offset: &Typed, is_backward: bool) -> Result<Typed> {
-        const CHECK: &str = "if(k::TIMESTAMP <> k::DATE AND k::DATE + i IN (k::DATE - 1 + i, k::DATE + 1 + i), \
-            error('a RANGE offset in months is not supported for a time of day near the end of a month; \
-            order by a date, or give the offset in days'), k)";
-        if !matches!(key.data_type, DataType::Timestamp(..)) {
-            return Ok(key.clone());
-        }
-        let offset = self.resolver.cast(offset, &INTERVAL)?;
-        if !matches!(offset.expr.as_literal(), Some(ScalarValue::IntervalMonthDayNano(Some(length))) if length.months != 0)
-        {
-            return Ok(key.clone());
-        }
-        let shift = if is_backward { self.resolver.negate(&offset)? } else { offset };
-        self.bind_built_in(CHECK, &["k", "i"], &[key.clone(), shift])
-    }
-
-    /// Gives the key and the offsets of a `RANGE` frame types that DataFusion can add.
+    /// Gives the key and the offsets of a `RANGE` frame types that DataFusion can add. Offsets without a fixed duration
+    /// stay intervals, for `calendar_frame`.
     fn align_range_offsets(&self, key: &mut Typed, offsets: &[Typed]) -> Result<Vec<Typed>> {
         let resolver = self.resolver;
         let cast_offsets = |data_type: &DataType| {
@@ -120,13 +97,21 @@ impl Scope<'_, '_> {
                 *key = key.relabel(BIGINT)?;
                 Ok(durations.into_iter().map(|duration| Typed::from_value(duration / nanoseconds_per_tick)).collect())
             }
-            (DataType::Timestamp(unit @ (TimeUnit::Microsecond | TimeUnit::Nanosecond), _), None) => {
-                if is_zoned(&key.data_type) && resolver.time_zone != UTC {
-                    *key = key.relabel(DataType::Timestamp(unit, Some(resolver.time_zone.into())))?;
-                }
+            (DataType::Timestamp(TimeUnit::Microsecond | TimeUnit::Nanosecond, _), None) => {
+                *key = key.relabel(BIGINT)?;
                 Ok(intervals)
             }
             (other, _) => plan_err!("a RANGE frame cannot have this offset from a key of type {}", format_type(&other)),
         }
     }
+}
+
+/// Returns the frame of a row whose time is infinite, if `frame` does not include the current row's time. No offset
+/// moves an infinite time, but DataFusion sees only its ticks.
+pub(super) fn find_infinite_time_frame(frame: &WindowFrame) -> Option<WindowFrame> {
+    use WindowFrameBound::{CurrentRow, Following, Preceding};
+    let excludes_current_time = matches!((&frame.start_bound, &frame.end_bound), (Following(_), _) | (_, Preceding(_)));
+    let [start, end] = [&frame.start_bound, &frame.end_bound]
+        .map(|bound| if bound.is_unbounded() { bound.clone() } else { CurrentRow });
+    (excludes_current_time && !has_calendar_offset(frame)).then(|| WindowFrame::new_bounds(frame.units, start, end))
 }

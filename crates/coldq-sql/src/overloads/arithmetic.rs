@@ -215,7 +215,7 @@ impl Resolver {
     }
 
     /// Returns the name of the zone in whose calendar a value of `data_type` moves by days and months.
-    pub(super) fn get_calendar_zone(&self, data_type: &DataType) -> Typed {
+    pub fn get_calendar_zone(&self, data_type: &DataType) -> Typed {
         Typed::from_text(if is_zoned(data_type) { self.time_zone } else { UTC })
     }
 

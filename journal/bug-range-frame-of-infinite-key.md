@@ -1,0 +1,12 @@
+# A `RANGE` frame before an infinite key was empty
+
+**Found by** an independent model tester of split tasks.
+
+**Symptom.** `60 PRECEDING AND 1 PRECEDING` had no rows for `'infinity'`, where DuckDB has its peers.
+
+**Cause.** Frames are computed on the key's integer ticks.
+
+**Fix.** If a frame on a time excludes the current value, infinite rows take their result from a second window that ends at their
+peers. The ticks cannot mark them, since a `BIGINT` has the same values. It costs that second window, without another sort.
+
+**Test.** `tests/test_time_edges.py::test_frame_of_an_infinite_key_has_its_peers`.
