@@ -117,7 +117,7 @@ def test_export_of_a_killed_client_is_unreadable_and_names_its_files(proxied, tm
     with destination.start_copy() as process:
         wait_until(lambda: late_requests, "a worker publishes a file")
         process.kill()
-    forward_request(list(late_requests)[0])
+    forward_request(next(iter(late_requests)))
     assert destination.count_rows() is None
     error = cloud.run_command("query", destination.sql.replace("(k)", "(k), APPEND"), check=False).stderr
     marker_key = re.search(r"`s3://coldq/(\S+)` names its files", error)[1]

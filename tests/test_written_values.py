@@ -81,3 +81,16 @@ def test_file_with_long_values_has_at_most_64_mib(load_tables):
     sizes = sorted(item["Size"] for item in list_objects(cloud, prefix) if item["Key"].endswith(".parquet"))
     assert len(sizes) == 2 and 60 << 20 < sizes[1] <= 64 << 20
     assert read_rows(cloud, "SELECT count(DISTINCT id) AS n FROM t") == [{"n": len(payloads)}]
+
+
+def test_insert_and_optimize_accept_a_column_of_each_type(catalog):
+    values = (
+        "1 AS id, true, 1::TINYINT, 2::UBIGINT, 3::HUGEINT, 1.5, 1.5::FLOAT, 'a', 'b'::BLOB, DATE '2026-01-05', "
+        "TIME '10:00:00', TIMESTAMP '2026-01-05', TIMESTAMP_NS '2026-01-05', TIMESTAMPTZ '2026-01-05', NULL, [NULL], "
+        "['a'], {'a b': [1], 'c': 'd'}, MAP {'k': 1}, 1 AS x, 2 AS X"
+    )
+    catalog.run_command("query", f"CREATE TABLE t AS SELECT {values}; INSERT INTO t SELECT {values}")
+    catalog.run_command("query", "INSERT INTO t FROM t; INSERT INTO t (id) VALUES (2)")
+    expected = read_rows(catalog, "FROM t")
+    catalog.run_command("table", "optimize", "t", "--sort-by", "id")
+    assert read_rows(catalog, "FROM t") == expected == expected[:1] * 4 + expected[4:]

@@ -8,11 +8,13 @@ import subprocess
 import sys
 import threading
 import time
+from contextlib import suppress
+from pathlib import Path
 
 import pyarrow as pa
 import pytest
 
-from harness.process import build_environment, get_binary_path
+from harness.process import build_environment, get_binary_path, wait_until
 from harness.proxied_command import run_proxied_command
 from harness.proxy import Response, create_s3_error, forward_request, start_proxy
 
@@ -221,7 +223,7 @@ def closed_pipe():
 
 
 def test_committed_write_succeeds_with_a_full_stdout(catalog):
-    with open("/dev/full", "w") as stdout:
+    with Path("/dev/full").open("w") as stdout:
         process = run_with_stdout(catalog, stdout, "query", INSERT)
     assert (process.returncode, count_rows(catalog)) == (0, 4) and "dataset version 2" in process.stderr
 
@@ -292,3 +294,14 @@ def test_keyboard_interrupt_cancels_a_submission(tables, package_path, endless_s
     assert "KeyboardInterrupt" in run_python(tables, package_path, handler, script, f"{endless_sql} -- submitted")
     entries = json.loads(tables.run_command("history", "--format", "json").stdout)
     assert [entry["status"] for entry in entries if "-- submitted" in entry["sql"]] == ["cancelled"]
+
+
+@pytest.mark.parametrize("function", ["levenshtein", "jaro_similarity", "jaro_winkler_similarity"])
+def test_planning_stops_after_its_timeout(coldq, connection, function):
+    def count_planning_threads():
+        with suppress(OSError):
+            return [path.read_text() for path in Path("/proc/self/task").glob("*/comm")].count("planning\n")
+
+    with pytest.raises(coldq.OperationalError, match="planning did not finish"):
+        connection.sql(f"SELECT {function}(repeat('a', 2000000), repeat('b', 2000000))", timeout=2)
+    wait_until(lambda: count_planning_threads() == 0, "the planning thread has ended")

@@ -2,6 +2,7 @@
 
 pub mod aggregates;
 mod calendar_frame;
+mod cancellation;
 mod co_moment;
 mod counting_sort;
 mod distinct_rows;
@@ -16,6 +17,7 @@ mod vectorized;
 
 pub use aggregates::get_aggregate;
 pub use calendar_frame::create_calendar_frame;
+pub use cancellation::set_thread_cancellation;
 pub use co_moment::CoMomentState;
 pub use counting_sort::{sort_by_group, sort_integers};
 pub use distinct_rows::DistinctRows;

@@ -49,6 +49,7 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
+use crate::cancellation::check_thread_cancellation;
 use crate::canonicalize_nan;
 pub use arguments::{Arguments, relabel_array};
 pub use formatting::quote_nested_text;
@@ -147,9 +148,10 @@ pub fn get_kernel(name: &str) -> Result<&'static Arc<ScalarUDF>> {
     KERNELS.get(name).ok_or_else(|| internal_datafusion_err!("no kernel is named `{name}`"))
 }
 
-/// Whether a call with constant arguments may be replaced by its value. A series may be far too large for a plan.
+/// Whether a call with constant arguments may be replaced by its value. A series may be far too large for a plan, and
+/// `damerau_levenshtein` takes quadratic time and cannot be cancelled.
 pub fn is_foldable(name: &str) -> bool {
-    name != "series" && !VOLATILE_KERNELS.contains(&name)
+    !["series", "damerau_levenshtein"].contains(&name) && !VOLATILE_KERNELS.contains(&name)
 }
 
 /// Evaluates a kernel outside a plan. `values` excludes the argument that carries the return type.
@@ -194,6 +196,7 @@ impl Kernel {
         };
         let result =
             self.infinity_rule.map_or_else(|| evaluate(&arguments), |rule| rule.evaluate(&arguments, evaluate));
+        check_thread_cancellation()?;
         let result = relabel_array(&result?, return_type)?;
         Ok(match row_count {
             Some(_) => ColumnarValue::Array(result),

@@ -13,6 +13,7 @@ use unicode_segmentation::UnicodeSegmentation;
 use super::arguments::{Row, RowResult};
 use super::string_writer::{Pieces, write_strings};
 use super::{Arguments, Evaluate};
+use crate::cancellation::{CancellableText, Text};
 
 /// `repeat`, `lpad` and `rpad` refuse to build a longer string.
 const MAX_GENERATED_LENGTH: i64 = 1 << 26;
@@ -62,7 +63,11 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
             Ok(Some(text.find(row.get_string(1)).map_or(0, |offset| count_characters(&text[..offset]) + 1)))
         })
     }),
-    ("levenshtein", |arguments| map_pairs(arguments, |left, right| Some(strsim::levenshtein(left, right) as i64))),
+    ("levenshtein", |arguments| {
+        map_pairs(arguments, |left, right| {
+            Some(strsim::generic_levenshtein(&CancellableText(left), &Text(right)) as i64)
+        })
+    }),
     ("damerau_levenshtein", |arguments| {
         map_pairs(arguments, |left, right| Some(strsim::damerau_levenshtein(left, right) as i64))
     }),
@@ -71,10 +76,14 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
     }),
     // DuckDB gives 0 for two empty strings.
     ("jaro_similarity", |arguments| {
-        map_pairs(arguments, |left, right| Some(if left.is_empty() { 0.0 } else { strsim::jaro(left, right) }))
+        map_pairs(arguments, |left, right| {
+            Some(if left.is_empty() { 0.0 } else { strsim::generic_jaro(&CancellableText(left), &Text(right)) })
+        })
     }),
     ("jaro_winkler_similarity", |arguments| {
-        map_pairs(arguments, |left, right| Some(if left.is_empty() { 0.0 } else { strsim::jaro_winkler(left, right) }))
+        map_pairs(arguments, |left, right| {
+            Some(if left.is_empty() { 0.0 } else { strsim::generic_jaro_winkler(&CancellableText(left), &Text(right)) })
+        })
     }),
     ("jaccard", |arguments| {
         map_pairs(arguments, |left, right| {
