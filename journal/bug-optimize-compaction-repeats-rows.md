@@ -7,9 +7,13 @@ the producer compacted into an indexed file, or if a refresh ran between its upl
 
 **Fix.** Changed files are compared too, and all listed files are compared when a deletion is first seen. That also
 finds the tables that are doubled already. The cost is a refusal when an original is deleted while a late file of its
-day is not optimized yet. A copy of only NULL partition values no longer conflicts with every new file. One order
-remains undecidable: if `table optimize` copies both the compacted file and its inputs, their later deletion looks like
-any other deletion of originals.
+day is not optimized yet. A copy of only NULL partition values no longer conflicts with every new file.
+
+If `table optimize` copies both the compacted file and its inputs, their later deletion looks like any other deletion of
+originals. So the command first looks for files of the last day whose row count and bounds equal those of other files,
+confirms with an `EXCEPT ALL` query that the rows are the same, and fails. That costs reading the files' statistics, and
+the query only after a match. A compaction that also changes rows cannot be told from a late file, and is not found.
 
 **Test.** `test_compaction_that_two_refreshes_see_is_refused_and_the_remedy_loses_no_row` in
 `tests/test_optimized_tables.py`, and `tests/test_catalog_upgrade.py`.
+The tests of unfinished compactions follow the first.

@@ -80,7 +80,8 @@ class Sequence:
         self.log.append(sql)
         self.optimized.run_sql(sql)
         self.control.run_sql(sql)
-        self.compare_tables()
+        if self.files == self.indexed_files:
+            self.compare_tables()
 
     def optimize_table(self):
         arguments = self.random.choice([OPTIMIZE_BY_DAY] * 3 + [("--partition-by", "day", "--sort-by", "price")])

@@ -1,5 +1,6 @@
 """`table optimize` is invisible but for row order, or a command fails and changes nothing."""
 
+import time
 from datetime import datetime
 from uuid import uuid4
 
@@ -96,6 +97,45 @@ def test_compaction_that_two_refreshes_see_is_refused_and_the_remedy_loses_no_ro
     assert "--dataset-version 6" in table.cloud.run_command("table", "remove", "t").stderr
 
 
+@pytest.mark.parametrize("outputs", [[[4, 3, 2, 1]], [[1, 2], [3, 4]]])
+def test_optimize_refuses_to_copy_both_sides_of_an_unfinished_compaction(table, outputs):
+    for files in ({"a": [1, 3], "b": [2], "c": [4], "unrelated": [5, 6]}, dict(enumerate(outputs))):
+        # Modification times have a resolution of one second.
+        time.sleep(1.1)
+        for name, ids in files.items():
+            table.put_file(f"day=1/{name}.parquet", id=ids, price=[value / 2 for value in ids])
+    table.add_files()
+    process = table.cloud.run_command("table", "optimize", "t", *OPTIMIZE_BY_DAY, check=False)
+    assert process.returncode == 1 and "unfinished compaction" in process.stderr
+    for name in "abc":
+        table.delete_file(f"day=1/{name}.parquet")
+    table.add_files()
+    table.optimize_files()
+    assert table.run_sql("SELECT id FROM t") == list("123456")
+
+
+def test_optimize_refuses_to_merge_a_copy_with_the_compaction_of_its_originals(table):
+    table.put_file("day=1/a.parquet", id=[2], tags=[["x"]])
+    table.put_file("day=1/b.parquet", id=[1], tags=[["y"]])
+    table.add_files()
+    table.optimize_files()
+    table.put_file("day=1/all.parquet", id=[2, 1], tags=[["x"], ["y"]])
+    table.add_files()
+    assert (
+        "all.parquet` repeats"
+        in table.cloud.run_command("table", "optimize", "t", *OPTIMIZE_BY_DAY, check=False).stderr
+    )
+
+
+def test_optimize_copies_files_that_have_only_the_same_bounds(table):
+    table.put_file("day=1/a.parquet", id=[1, 2, 4])
+    table.put_file("day=1/b.parquet", id=[1, 3])
+    table.put_file("day=1/c.parquet", id=[4])
+    table.add_files()
+    table.optimize_files()
+    assert table.run_sql("SELECT id FROM t") == list("112344")
+
+
 def test_deleted_original_with_null_partition_values_admits_other_days(table):
     table.put_file("0.parquet", day=pa.array([None], pa.int64()), id=[0])
     table.add_files()
@@ -129,10 +169,10 @@ def test_partition_level_that_begins_later_has_the_values_of_all_originals(table
 
 
 def test_corrected_declaration_restores_the_originals_or_is_refused(table):
-    time = pa.array([1767607200123456789], pa.timestamp("ns"))
+    times = pa.array([1767607200123456789], pa.timestamp("ns"))
     rounding_types = ("--type", "price=FLOAT", "--type", "ts=TIMESTAMP", "--type", "symbol=BIGINT")
     exact_types = ("--type", "price=DOUBLE", "--type", "ts=TIMESTAMP_NS", "--type", "symbol=VARCHAR")
-    table.put_file("symbol=0700/0.parquet", price=[16777217.25], ts=time)
+    table.put_file("symbol=0700/0.parquet", price=[16777217.25], ts=times)
     for index in range(0, len(exact_types), 2):
         table.add_files(*rounding_types)
         table.optimize_files("--sort-by", "ts")

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::datatypes::Schema;
-use coldq_aws::{ObjectLocation, list_objects_concurrently};
+use coldq_aws::{ObjectLocation, ObjectSummary, list_objects_concurrently};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 
@@ -153,22 +153,25 @@ impl TableFiles<'_> {
         groups
     }
 
-    /// Fails if one of the user's files among `files` was deleted or overwritten. In a versioned bucket a scan would
-    /// still read it, and a copy would keep its rows.
-    pub async fn check_originals_exist<'f>(&self, files: impl Iterator<Item = &'f DataFile>) -> Result<()> {
+    /// Returns the objects of the user's files among `files`. Fails if one was deleted or overwritten: in a versioned
+    /// bucket a scan would still read it, and a copy would keep its rows.
+    pub async fn list_originals<'f>(&self, files: impl Iterator<Item = &'f DataFile>) -> Result<Vec<ObjectSummary>> {
         let originals = files.filter(|file| !file.is_written()).collect_vec();
-        let Some((first, last)) = originals.iter().map(|file| &file.key).minmax().into_option() else { return Ok(()) };
+        let Some((first, last)) = originals.iter().map(|file| &file.key).minmax().into_option() else {
+            return Ok(Vec::new());
+        };
         let prefix: String =
             std::iter::zip(first.chars(), last.chars()).map_while(|(a, b)| (a == b).then_some(a)).collect();
         let bucket = &self.table.record.url.bucket;
         let objects =
             list_objects_concurrently(self.catalog.store.as_ref(), &ObjectLocation::new(bucket, prefix)).await?;
-        let etags: HashMap<&String, &String> = objects.iter().map(|object| (&object.key, &object.etag)).collect();
-        originals.into_iter().try_for_each(|file| match etags.get(&file.key) {
-            Some(&etag) if *etag == file.etag => Ok(()),
+        let objects: HashMap<&String, &ObjectSummary> = objects.iter().map(|object| (&object.key, object)).collect();
+        let find_object = |file: &DataFile| match objects.get(&file.key) {
+            Some(&object) if object.etag == file.etag => Ok(object.clone()),
             Some(_) => Err(CatalogError::FileOverwritten(ObjectLocation::new(bucket, &file.key))),
             None => Err(CatalogError::FileDeleted(ObjectLocation::new(bucket, &file.key))),
-        })
+        };
+        originals.into_iter().map(find_object).collect()
     }
 
     /// Returns the record of a write that copies `input_files` in `order`, without its own files.
