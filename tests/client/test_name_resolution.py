@@ -3,8 +3,12 @@
 import random
 import uuid
 from datetime import timedelta
+from pathlib import Path
 
+import duckdb
 import pytest
+
+SEED_COUNT = 25
 
 
 @pytest.fixture
@@ -151,6 +155,15 @@ def test_only_ascii_letters_match_without_regard_to_case(sql, kind):
     assert sql('FROM "Übersicht"').to_rows() == [(1,)]
 
 
+def test_definitions_that_were_stored_under_unicode_lowercase_keep_their_names(tables):
+    """Commit e11a78a wrote the catalog: a macro `Änderung`, a view `Über"sicht` that calls it, and a view `Plain`."""
+    tables.upload_directory(Path(__file__).parents[1] / "data/catalog-version-2-names", "old-names")
+    cloud = tables.with_catalog("old-names")
+    query = 'SELECT Änderung(n) AS n FROM plain JOIN "Über""sicht" USING (n)'
+    assert cloud.run_command("query", query).stdout == "n\n3\n"
+    assert cloud.run_command("query", f'CREATE VIEW "über""sicht" AS SELECT 0; {query}').stdout == "n\n3\n"
+
+
 @pytest.mark.parametrize("is_inlined", [False, True])
 def test_temporary_table_has_its_own_rowid(sql, is_inlined):
     definition = "CREATE TEMP TABLE t AS FROM trades WHERE size > 996 ORDER BY size DESC;"
@@ -172,6 +185,47 @@ def test_listings_have_views_and_temporary_tables(connection, sql):
         ("temp", "frame", "symbol"),
         ("temp", "scratch", "n"),
     ]
+
+
+def generate_definitions(rng, count):
+    """Definitions of `t0` to `t3` that read only higher numbers, so that they form no cycle."""
+    kinds, statements = {}, []
+    for _ in range(count):
+        index = rng.randrange(4)
+        source = rng.choice(["{}t{}", "{}t{}", "m{1}()"]).format(
+            rng.choice(["", "", "memory."]), rng.randint(index + 1, 4)
+        )
+        query = f"SELECT n * 3 + coalesce(getvariable('v')::BIGINT, {rng.randrange(3)}) % 7 AS n FROM {source}"
+        action = rng.choice(["VIEW", "VIEW", "TABLE", "VARIABLE", "DROP"])
+        if action == "VARIABLE":
+            statements.append(f"SET VARIABLE v = (FROM {source})")
+        elif action == "DROP" and index in kinds:
+            statements.append(f"DROP {kinds.pop(index)} t{index}")
+        elif action != "DROP":
+            statements.append(f"CREATE OR REPLACE TEMP {kinds.setdefault(index, action)} t{index} AS {query}")
+    return statements
+
+
+def test_random_definitions_give_answer_of_duckdb_however_they_are_grouped_into_texts(coldq, tables):
+    def connect():
+        return coldq.connect(tables.variables["COLDQ_URL"], env_file=tables.directory / "env")
+
+    setup = "".join(
+        f"CREATE TABLE t{index} AS SELECT {10**index}::BIGINT AS n; CREATE PERSISTENT MACRO m{index}() AS TABLE FROM t{index};"
+        for index in range(5)
+    )
+    connect().sql(setup)
+    for seed in range(SEED_COUNT):
+        rng = random.Random(seed)
+        statements = generate_definitions(rng, 7)
+        query = f"SELECT {', '.join(f'(FROM t{index})' for index in rng.sample(range(4), 2))}"
+        with duckdb.connect() as reference:
+            expected = reference.execute(";".join([setup.replace("PERSISTENT", ""), *statements, query])).fetchall()
+        connection, session_count = connect(), rng.randint(0, len(statements))
+        for statement in statements[:session_count]:
+            connection.sql(statement)
+        actual = connection.sql(";".join([*statements[session_count:], query])).to_rows()
+        assert actual == expected, (seed, session_count, statements, query)
 
 
 def test_unused_positional_parameter_is_refused(coldq, connection):

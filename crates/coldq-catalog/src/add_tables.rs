@@ -227,7 +227,7 @@ pub(crate) async fn store_manifests(catalog: &Catalog, record: &mut TableRecord)
 async fn commit_tables(catalog: &Catalog, base: &DatasetVersion, tables: &[AddedTable]) -> Result<Option<u64>> {
     let edit_version = async |mut version: DatasetVersion| {
         for AddedTable { name, record, .. } in tables {
-            if version.views.contains_key(&name.to_lowercase()) {
+            if version.views.contains_key(&name.to_ascii_lowercase()) {
                 return Err(CatalogError::NameOfView(name.clone()));
             } else if version.find_table(name) != base.find_table(name) {
                 return Ok(None);

@@ -60,10 +60,32 @@ fn decode_format_3(record: &[u8]) -> Result<DatasetVersion> {
     Ok(version)
 }
 
+/// Returns the first quoted identifier of a view's or macro's statement, which is its name.
+fn parse_definition_name(statement: &str) -> Option<String> {
+    let (mut name, mut rest) = (String::new(), statement.split_once('"')?.1);
+    loop {
+        let (part, tail) = rest.split_once('"')?;
+        name += part;
+        let Some(tail) = tail.strip_prefix('"') else { return Some(name) };
+        name.push('"');
+        rest = tail;
+    }
+}
+
+/// The keys of format 2 are in Unicode lowercase, but names match without regard to the case of ASCII letters only.
+fn restore_definition_keys(statements: &mut BTreeMap<String, String>) {
+    let restore_key = |(key, statement): (String, String)| {
+        (parse_definition_name(&statement).map_or(key, |name| name.to_ascii_lowercase()), statement)
+    };
+    *statements = std::mem::take(statements).into_iter().map(restore_key).collect();
+}
+
 impl Catalog {
     /// The manifests of format 2 took a `name=value` directory of the catalog's URL for a partition of written files.
     fn decode_format_2(&self, record: &[u8]) -> Result<DatasetVersion> {
         let mut version: DatasetVersion = decode_record(record)?;
+        restore_definition_keys(&mut version.views);
+        restore_definition_keys(&mut version.macros);
         for table in version.tables.values_mut().map(Arc::make_mut) {
             table.attributes.requires_refresh =
                 table.snapshot.is_none() && table.columns.iter().any(|column| column.is_in_directory(&self.root.key));
