@@ -152,6 +152,10 @@ pub fn find_common_type(left: &DataType, right: &DataType) -> Option<DataType> {
         }
         (Time64(_), Time64(_)) => TIME_NS,
         (List(left), List(right)) => create_list_type(find_common_type(left.data_type(), right.data_type())?),
+        (DataType::Map(left, _), DataType::Map(right, _)) => {
+            let Struct(fields) = find_common_type(left.data_type(), right.data_type())? else { return None };
+            create_map_type(fields[0].data_type().clone(), fields[1].data_type().clone())
+        }
         (Struct(left), Struct(right)) if left.len() == right.len() => {
             let combine_field = |left: &Arc<Field>| {
                 let right = right.iter().find(|right| left.name().eq_ignore_ascii_case(right.name()))?;
@@ -225,7 +229,13 @@ pub fn format_type(data_type: &DataType) -> String {
             return format!("TUPLE({})", fields.iter().map(|field| format_type(field.data_type())).join(", "));
         }
         DataType::Struct(fields) => {
-            let mut fields = fields.iter().map(|field| format!("{} {}", field.name(), format_type(field.data_type())));
+            let quote_name =
+                |name: &str| match name.chars().all(|character| character.is_alphanumeric() || character == '_') {
+                    true => name.to_owned(),
+                    false => format!("\"{}\"", name.replace('"', "\"\"")),
+                };
+            let mut fields =
+                fields.iter().map(|field| format!("{} {}", quote_name(field.name()), format_type(field.data_type())));
             return format!("STRUCT({})", fields.join(", "));
         }
         DataType::Map(entries, _) if let DataType::Struct(fields) = entries.data_type() => {
@@ -264,6 +274,11 @@ pub fn parse_type(text: &str) -> Result<DataType> {
         return Ok(create_struct_type(fields.map(parse_field).collect::<Result<Vec<_>>>()?));
     }
     let lowercase_text = text.to_lowercase();
+    if let Some((key_text, value_text)) =
+        lowercase_text.strip_prefix("map(").and_then(|rest| rest.strip_suffix(')')?.split_once(','))
+    {
+        return Ok(create_map_type(parse_type(key_text.trim())?, parse_type(value_text.trim())?));
+    }
     let (name, modifiers) = lowercase_text.trim_end_matches(')').split_once('(').unwrap_or((&lowercase_text, ""));
     Ok(match (name, modifiers) {
         ("boolean" | "bool" | "logical", "") => BOOLEAN,

@@ -2,10 +2,12 @@
 
 use std::cell::Cell;
 
-use chrono::{DateTime, Datelike, Months, NaiveDate, NaiveDateTime, Offset, TimeZone};
+use chrono::{DateTime, Datelike, Months, NaiveDate, NaiveDateTime, Offset, TimeZone as _, Utc};
 use chrono_tz::{TZ_VARIANTS, Tz};
 use datafusion::arrow::datatypes::IntervalMonthDayNano;
 use datafusion::common::{DataFusionError, Result, exec_datafusion_err};
+use jiff::Timestamp;
+use jiff::tz::{TimeZone, TimeZoneDatabase};
 
 pub const SECONDS_PER_DAY: i64 = 86_400;
 pub const MICROSECONDS_PER_SECOND: i64 = 1_000_000;
@@ -90,9 +92,9 @@ fn find_zone_by_alias(name: &str) -> Option<Tz> {
     })
 }
 
-/// chrono-tz lists no transitions after 2099. Returns the same day of an earlier year that has the same calendar.
+/// jiff has no instants after the year 9999. Returns the same day of an earlier year that has the same calendar.
 fn move_into_listed_years(instant: NaiveDateTime) -> Option<NaiveDateTime> {
-    const LAST_LISTED_YEAR: i32 = 2099;
+    const LAST_LISTED_YEAR: i32 = 9998;
     if instant.year() <= LAST_LISTED_YEAR {
         return Some(instant);
     }
@@ -104,24 +106,29 @@ fn move_into_listed_years(instant: NaiveDateTime) -> Option<NaiveDateTime> {
 /// A named time zone that remembers the offset of the last hour that it looked up.
 #[derive(Debug, Clone)]
 pub struct Zone {
-    rules: Tz,
+    /// chrono-tz supplies only the name, which Arrow must know. Its rules are older than those that jiff bundles.
+    identifier: Tz,
+    rules: TimeZone,
     cached_hour_and_offset: Cell<Option<(i64, i64)>>,
 }
 
 impl Zone {
     pub fn parse(name: &str) -> Result<Self> {
         let find_ignoring_case = || TZ_VARIANTS.iter().copied().find(|zone| zone.name().eq_ignore_ascii_case(name));
-        let rules = name.parse().ok().or_else(find_ignoring_case).or_else(|| find_zone_by_alias(name));
-        let rules = rules.ok_or_else(|| exec_datafusion_err!("unknown time zone '{name}'"))?;
-        Ok(Self { rules, cached_hour_and_offset: Cell::new(None) })
+        let identifier = name.parse().ok().or_else(find_ignoring_case).or_else(|| find_zone_by_alias(name));
+        let identifier = identifier.ok_or_else(|| exec_datafusion_err!("unknown time zone '{name}'"))?;
+        let rules =
+            if identifier == Tz::UTC { Ok(TimeZone::UTC) } else { TimeZoneDatabase::bundled().get(identifier.name()) };
+        let rules = rules.map_err(|error| exec_datafusion_err!("unknown time zone '{name}': {error}"))?;
+        Ok(Self { identifier, rules, cached_hour_and_offset: Cell::new(None) })
     }
 
     pub fn get_name(&self) -> &'static str {
-        self.rules.name()
+        self.identifier.name()
     }
 
     pub fn is_utc(&self) -> bool {
-        self.rules == Tz::UTC
+        self.identifier == Tz::UTC
     }
 
     /// Returns the seconds by which local time is ahead of UTC at an instant.
@@ -138,6 +145,12 @@ impl Zone {
                 offset
             }
         }
+    }
+
+    /// Whether Arrow, which formats by the rules of chrono-tz, would show another offset at an instant.
+    pub fn differs_from_arrow(&self, instant: DateTime<Utc>) -> bool {
+        let arrow_offset = self.identifier.offset_from_utc_datetime(&instant.naive_utc()).fix().local_minus_utc();
+        self.get_offset(instant.timestamp()) != i64::from(arrow_offset)
     }
 
     /// Returns the offset of a local time. A repeated time is its later occurrence; a skipped time keeps the offset
@@ -161,6 +174,9 @@ impl Zone {
     fn look_up_offset(&self, utc_seconds: i64) -> i64 {
         let instant =
             DateTime::from_timestamp(utc_seconds, 0).and_then(|instant| move_into_listed_years(instant.naive_utc()));
-        instant.map_or(0, |instant| self.rules.offset_from_utc_datetime(&instant).fix().local_minus_utc().into())
+        instant.map_or(0, |instant| {
+            let instant = Timestamp::from_second(instant.and_utc().timestamp()).unwrap_or(Timestamp::MIN);
+            self.rules.to_offset(instant).seconds().into()
+        })
     }
 }

@@ -2,8 +2,8 @@
 
 use coldq_encoding::{is_substitute, list_leaf_types};
 use coldq_functions::types::{
-    BIGINT, BOOLEAN, DOUBLE, TIME_NS, TIMESTAMP, TIMESTAMP_NS, UTC, VARCHAR, find_common_type, find_result_type,
-    format_type, is_integer, is_tuple, is_zoned, parse_type,
+    BIGINT, BOOLEAN, DOUBLE, TIME_NS, TIMESTAMP, TIMESTAMP_NS, UTC, VARCHAR, create_list_type, find_common_type,
+    find_result_type, format_type, is_integer, is_tuple, is_zoned, parse_type,
 };
 use datafusion::arrow::datatypes::{DataType, Fields, TimeUnit};
 use datafusion::common::{Result, ScalarValue, plan_datafusion_err, plan_err};
@@ -53,6 +53,16 @@ impl Resolver {
             }
             (DataType::List(_), DataType::List(field)) if needs_nested_conversion(source, target) => {
                 map_elements(value, |element| self.convert(element, field.data_type(), is_try))
+            }
+            (DataType::Map(..), DataType::Map(entries, _))
+                if source != target
+                    && let DataType::Struct(fields) = entries.data_type() =>
+            {
+                let convert_list = |function, index: usize| {
+                    let list = self.call_function(function, std::slice::from_ref(value))?;
+                    self.convert(&list, &create_list_type(fields[index].data_type().clone()), is_try)
+                };
+                convert_list("map_keys", 0)?.apply("map", [convert_list("map_values", 1)?], target.clone())
             }
             (Timestamp(_, Some(_)), Time64(TimeUnit::Nanosecond)) => {
                 convert_plainly(&self.convert(value, &TIMESTAMP_NS, is_try)?, &TIME_NS)
@@ -205,7 +215,8 @@ impl Resolver {
     }
 }
 
-/// Whether a cast shifts a time between zones or matches fields by name, at any depth. The `cast` kernel does neither.
+/// Whether a cast shifts a time between zones, matches fields by name or converts a map, at any depth. The `cast` kernel
+/// does none of these.
 fn needs_nested_conversion(source: &DataType, target: &DataType) -> bool {
     match (source, target) {
         (DataType::List(source), DataType::List(target)) => {
@@ -219,6 +230,7 @@ fn needs_nested_conversion(source: &DataType, target: &DataType) -> bool {
                     .zip(targets)
                     .any(|(source, target)| needs_nested_conversion(source.data_type(), target.data_type()))
         }
+        (DataType::Map(..), DataType::Map(..)) => source != target,
         _ => source.is_temporal() && target.is_temporal() && is_zoned(source) != is_zoned(target),
     }
 }

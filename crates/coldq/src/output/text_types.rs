@@ -8,6 +8,8 @@ use arrow::array::{Array, ArrayRef, AsArray, MapArray, RecordBatch, StringArray,
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, FieldRef, Int64Type, TimeUnit};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
+use chrono::{DateTime, FixedOffset, SecondsFormat};
+use coldq_functions::kernels::calendar::Zone;
 use coldq_functions::kernels::quote_nested_text;
 use itertools::Itertools;
 
@@ -59,6 +61,11 @@ fn convert_array(array: &ArrayRef, strings: NestedStrings) -> Result<ArrayRef> {
             convert_special_times(array, 0..=end_of_day - 1, &[(end_of_day, "24:00:00")])
         }
         DataType::Date32 => convert_times(array, i32::MAX.into(), MAX_FORMATTED_DAY_COUNT),
+        DataType::Timestamp(unit, Some(zone_name))
+            if let Some(texts) = format_revised_times(array, *unit, zone_name)? =>
+        {
+            Ok(texts)
+        }
         DataType::Timestamp(unit, _) => {
             let max_seconds = MAX_FORMATTED_DAY_COUNT * 86_400;
             let max_magnitude = match unit {
@@ -87,6 +94,38 @@ fn convert_array(array: &ArrayRef, strings: NestedStrings) -> Result<ArrayRef> {
         }
         _ => Ok(array.clone()),
     }
+}
+
+/// Returns the instants as text if Arrow's rules for their zone are out of date for one of them.
+fn format_revised_times(array: &ArrayRef, unit: TimeUnit, zone_name: &str) -> Result<Option<ArrayRef>> {
+    let Some(zone) = Zone::parse(zone_name).ok().filter(|zone| !zone.is_utc()) else { return Ok(None) };
+    let create_instant = |ticks: i64| match unit {
+        _ if ticks.unsigned_abs() >= i64::MAX as u64 => None,
+        TimeUnit::Second => DateTime::from_timestamp_secs(ticks),
+        TimeUnit::Millisecond => DateTime::from_timestamp_millis(ticks),
+        TimeUnit::Microsecond => DateTime::from_timestamp_micros(ticks),
+        TimeUnit::Nanosecond => Some(DateTime::from_timestamp_nanos(ticks)),
+    };
+    let values = cast(array, &DataType::Int64)?;
+    let values = values.as_primitive::<Int64Type>();
+    let instants = values.iter().flatten().filter_map(create_instant);
+    if !instants
+        .dedup_by(|left, right| left.timestamp() == right.timestamp())
+        .any(|instant| zone.differs_from_arrow(instant))
+    {
+        return Ok(None);
+    }
+    let format_value = |ticks: i64| match ticks {
+        i64::MAX => Ok("infinity".to_owned()),
+        _ if ticks == -i64::MAX => Ok("-infinity".to_owned()),
+        _ => {
+            let instant = create_instant(ticks).context("a timestamp is out of range")?;
+            let offset = FixedOffset::east_opt(zone.get_offset(instant.timestamp()) as i32)
+                .context("an offset is out of range")?;
+            Ok(instant.with_timezone(&offset).to_rfc3339_opts(SecondsFormat::AutoSi, true))
+        }
+    };
+    Ok(Some(Arc::new(values.iter().map(|ticks| ticks.map(format_value).transpose()).collect::<Result<StringArray>>()?)))
 }
 
 fn convert_times(array: &ArrayRef, infinity: i64, max_magnitude: u64) -> Result<ArrayRef> {
