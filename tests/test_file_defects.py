@@ -45,6 +45,7 @@ def encode_int96_file(nanoseconds, **options):
             pa.array(map(Decimal, [11, 77, 99]), pa.decimal128(38, 0)),
             lambda value: value.to_bytes(16, "big"),
         ),
+        ("fastparquet-python version 2026.11.0 (build 0)", [11, 77, 99], lambda value: value.to_bytes(8, "little")),
         ("Arrow2 - Native Rust implementation of Arrow", [11, 77, 99], lambda value: value.to_bytes(8, "little")),
     ],
 )

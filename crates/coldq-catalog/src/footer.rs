@@ -167,7 +167,7 @@ fn index_column(
     );
     let is_signed = is_integer_or_float && leaf.sort_order() != SortOrder::UNSIGNED;
     let writer = metadata.file_metadata().created_by().unwrap_or_default();
-    let is_order_known = !has_invalid_bounds(writer, leaf.physical_type(), &column.stored_type)
+    let is_order_known = !has_invalid_bounds(writer, chunk, &column.stored_type)
         && metadata.file_metadata().column_order(column.leaf_indices.start) != ColumnOrder::UNKNOWN;
     if !is_order_known {
         entry.chunks[0].column_index = None;

@@ -156,7 +156,9 @@ pub fn infer_partitions<'a>(keys: impl Iterator<Item = &'a str>) -> Vec<Partitio
 }
 
 fn parse_value(text: &str, data_type: &DataType) -> Option<ArrayRef> {
-    if text == NULL_DIRECTORY_VALUE || text.eq_ignore_ascii_case("null") && !data_type.is_string() {
+    if text == NULL_DIRECTORY_VALUE
+        || text.eq_ignore_ascii_case("null") && !data_type.is_string() && !data_type.is_binary()
+    {
         return Some(new_null_array(data_type, 1));
     } else if *data_type == DataType::BinaryView {
         return Some(Arc::new(BinaryViewArray::from_iter_values([percent_decode_str(text).collect_vec()])));
@@ -198,9 +200,19 @@ impl TableColumn {
 
 #[cfg(test)]
 mod tests {
+    use arrow::array::AsArray;
     use arrow::util::display::array_value_to_string;
 
     use super::*;
+
+    #[test]
+    fn a_logged_binary_value_is_never_null() {
+        let column = TableColumn { is_partition: true, ..TableColumn::new("k", DataType::BinaryView) };
+        for value in ["null", "NULL", NULL_DIRECTORY_VALUE] {
+            let constant = column.parse_constant(&format_directory("k", Some(value.as_bytes()))).unwrap();
+            assert_eq!(constant.as_binary_view().iter().collect_vec(), [Some(value.as_bytes())]);
+        }
+    }
 
     #[test]
     fn values_get_the_types_that_duckdb_gives_them() {

@@ -3,6 +3,7 @@
 use arrow::datatypes::DataType;
 use itertools::Itertools;
 use parquet::basic::Type as PhysicalType;
+use parquet::file::metadata::ColumnChunkMetaData;
 
 use crate::footer::RowGroupEntry;
 
@@ -14,9 +15,9 @@ fn is_before(writer: &str, fixed_version: &[u32]) -> bool {
     version.split(['.', ' ', '-']).map_while(|number| number.parse::<u32>().ok()).lt(fixed_version.iter().copied())
 }
 
-pub fn has_invalid_bounds(writer: &str, physical_type: PhysicalType, stored_type: &DataType) -> bool {
+pub fn has_invalid_bounds(writer: &str, chunk: &ColumnChunkMetaData, stored_type: &DataType) -> bool {
     let is_byte_decimal =
-        stored_type.is_decimal() && !matches!(physical_type, PhysicalType::INT32 | PhysicalType::INT64);
+        stored_type.is_decimal() && !matches!(chunk.column_type(), PhysicalType::INT32 | PhysicalType::INT64);
     match writer.split(' ').next() {
         // Early releases of Polars wrote with Arrow2, which gave a row group the maximum of its first page.
         Some("Arrow2") => true,
@@ -27,6 +28,8 @@ pub fn has_invalid_bounds(writer: &str, physical_type: PhysicalType, stored_type
         }
         // apache/arrow#42906 and ClickHouse/ClickHouse#83754.
         Some("parquet-cpp" | "ClickHouse") => is_byte_decimal,
+        // Only a categorical has a dictionary, and its bounds follow the order of its categories.
+        Some("fastparquet-python") => chunk.dictionary_page_offset().is_some(),
         _ => false,
     }
 }

@@ -1,0 +1,10 @@
+# Bounds of fastparquet's categoricals pruned matching rows
+
+**Found.** By an independent model tester of file reading. With `stats=True`, `WHERE lot = 1` counted 0 for an integer categorical. DuckDB does the same.
+
+**Cause.** fastparquet's `write_column` takes the minimum and maximum in the order of the categories.
+
+**Fix.** The bounds of its chunks with a dictionary are ignored; it gives only categoricals one. A manifest does not record a file's writer,
+so a table that an earlier release indexed keeps those bounds until it is removed and added again.
+
+**Test.** `test_bounds_of_a_defective_writer_are_not_used` in `tests/test_file_defects.py`.
