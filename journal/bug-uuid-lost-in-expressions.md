@@ -10,6 +10,9 @@ and it normalized only the other operand of a comparison. The binder removed a c
 **Fix.** The pass marks each text and time leaf of every expression, also in lambdas, unions and recursive tables. Text is
 normalized wherever it is compared or merged with a UUID, and at the scan if some files store it as text; statistics then cannot
 prune by that column. The binder leaves written casts, nested literals and times with an offset visible to the pass.
+Two spellings that equal one UUID also broke the binder's own rewrites: a correlated subquery that was grouped by such text repeated
+outer rows, and `INTERSECT` removed duplicates too early. In a statement that reads UUIDs, text keys of a correlated subquery therefore come
+from the outer rows, at the cost of a join with their distinct values, and set operations unify their inputs first.
 Types of their own in the binder would be more direct, but each Arrow type stands for one SQL type there, and kernels dispatch on it.
 
 An offset is noticed only in a literal beside the zoned time. One that arrives through `VALUES` or a text column is dropped, as in

@@ -26,6 +26,7 @@ def expand_uuid(sql):
 
 def load_orders(cloud, directory):
     queries = {"orders": ORDERS, "texts": f"SELECT 1 AS text_id, '{FIRST}' AS u"}
+    queries["spellings"] = f"FROM (VALUES (1, '{FIRST}'), (2, lower('{FIRST}'))) t(number, text)"
     for name, query in queries.items():
         (directory / name).mkdir()
         duckdb.execute(f"COPY ({query}) TO '{directory / name}/0.parquet'")
@@ -104,6 +105,23 @@ def test_conditions_match_any_spelling_of_a_uuid_and_only_one_of_text(orders, co
 def test_operators_keep_a_uuid(orders, rows):
     result = orders.check_query(expand_uuid(f"SELECT count(*) AS n FROM ({rows}) WHERE v = @"))
     assert result.table["n"][0].as_py() > 0
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT id, (SELECT count(*) FROM spellings WHERE text = u) AS n FROM orders",
+        "SELECT id, EXISTS (FROM spellings WHERE text = u) AS is_found FROM orders",
+        "SELECT number, (SELECT max(text || id) FROM orders WHERE text = u) AS own_text FROM spellings",
+        "SELECT id, number FROM orders, LATERAL (FROM spellings WHERE text = u ORDER BY number LIMIT 1)",
+        "SELECT count(*) AS n FROM (SELECT text FROM spellings INTERSECT SELECT u FROM orders)",
+        "SELECT text::VARCHAR AS v FROM (SELECT text FROM spellings EXCEPT ALL SELECT u FROM orders)",
+        "SELECT id, (SELECT count(*) FROM (SELECT text FROM spellings INTERSECT SELECT u)) AS n FROM orders",
+        "SELECT id FROM orders EXCEPT SELECT number + 1 FROM spellings EXCEPT SELECT 7 ORDER BY id",
+    ],
+)
+def test_two_spellings_of_a_uuid_are_one_key(orders, sql):
+    orders.check_query(sql)
 
 
 def test_text_that_is_derived_from_a_uuid_is_plain_text(orders):

@@ -74,6 +74,9 @@ impl TableRecord {
     /// declared the type of a time, or that of a column with both UUIDs and text.
     pub fn list_substitutions(&self) -> Vec<ColumnSubstitution> {
         let layouts = self.decode_layouts();
+        if !layouts.iter().flat_map(|layout| layout.schema.columns()).any(|leaf| is_uuid(leaf) || is_zoned_time(leaf)) {
+            return vec![ColumnSubstitution::default(); self.columns.len()];
+        }
         let describe_column = |column: TableColumn| {
             let mut substitution = ColumnSubstitution::default();
             let leaves = list_leaf_types(&column.data_type).into_iter().zip(list_stored_leaves(&column, &layouts));

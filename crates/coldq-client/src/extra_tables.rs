@@ -9,7 +9,7 @@ use arrow::datatypes::{DataType, Schema, SchemaRef};
 use bytes::Bytes;
 use coldq_aws::{ObjectLocation, ObjectSummary, convert_to_unix_ms};
 use coldq_catalog::{DatasetVersion, SchemaOptions, index_objects, index_urls, map_footers};
-use coldq_encoding::{ExchangeError, ResultFile, ResultFileWriter, convert_batch, get_table_schema};
+use coldq_encoding::{ExchangeError, ResultFile, ResultFileWriter, SubstitutedType, convert_batch, get_table_schema};
 use coldq_functions::kernels::calendar::Zone;
 use coldq_protocol::QueryId;
 use coldq_runtime::RuntimeError;
@@ -46,6 +46,7 @@ pub(crate) struct Snapshot {
     pub tables: Tables,
     pub shared: SharedDefinitions,
     pub original_schemas: BTreeMap<String, SchemaRef>,
+    pub reads_uuids: bool,
     /// The queries whose saved results it has as tables.
     pub input_query_ids: Vec<QueryId>,
 }
@@ -159,6 +160,12 @@ impl Connection {
         file_tables.extend(late_tables.0);
         result_tables.extend(late_tables.1);
         local_tables.extend(late_tables.2);
+        let catalog_tables = references.table_names.iter().filter_map(|name| version.find_table(name));
+        let other_tables = result_tables.iter().chain(&local_tables).map(|table| &table.files);
+        let other_tables = other_tables.chain(file_tables.iter().map(|(_, table)| table));
+        let reads_uuids = (catalog_tables.flat_map(|table| table.list_substitutions()))
+            .chain(other_tables.flat_map(|table| table.list_substitutions()))
+            .any(|column| column.types.contains(&Some(SubstitutedType::Uuid)));
         let (mut tables, mut original_schemas) = (open_tables(&self.cloud.store, &version), BTreeMap::new());
         tables.extend(file_tables.into_iter().map(|(url, table)| (url, table as _)));
         let footer_tables = self.upload_tables(self.read_footer_tables(&references).await?, uploads).await?;
@@ -176,7 +183,7 @@ impl Connection {
             tables.insert(table.name.clone(), table.files);
             original_schemas.insert(table.name, table.original_schema);
         }
-        Ok(Snapshot { dataset_version: version.number, tables, shared, original_schemas, input_query_ids })
+        Ok(Snapshot { dataset_version: version.number, tables, shared, original_schemas, reads_uuids, input_query_ids })
     }
 
     /// Adds the objects to `uploads` before it writes them. `files` is not empty.

@@ -60,6 +60,8 @@ pub struct SqlOptions {
     pub now_microseconds: Option<i64>,
     /// The original schemas of tables whose files hold each interval as a struct of months, days and nanoseconds.
     pub original_schemas: BTreeMap<String, SchemaRef>,
+    /// True if some table of the statement has UUIDs, so that two different texts may both equal one value.
+    pub reads_uuids: bool,
     pub shared: SharedDefinitions,
     pub session: SessionDefinitions,
     /// True if other statements of the text use some of `positional_parameters`.
@@ -77,6 +79,7 @@ impl Default for SqlOptions {
             pivot_values: Vec::new(),
             now_microseconds: None,
             original_schemas: BTreeMap::new(),
+            reads_uuids: false,
             shared: SharedDefinitions::default(),
             session: SessionDefinitions::default(),
             allows_unused_parameters: false,

@@ -278,13 +278,16 @@ impl Decorrelator<'_, '_> {
     }
 
     fn add_keys_to_filter(&mut self, input: &LogicalPlan, predicate: &Expr, columns: &[Column]) -> Result<KeyedPlan> {
-        let references_below = self.list_references(input);
+        let (references_below, reads_uuids) = (self.list_references(input), self.binder.options.reads_uuids);
         let find_equal_value = |column: &Column| {
             let is_reference = |expr: &Expr| matches!(expr, Expr::OuterReferenceColumn(_, other) if other == column);
             split_conjunction(predicate).into_iter().find_map(|conjunct| {
                 let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = conjunct else { return None };
                 let value = [(left, right), (right, left)].into_iter().find(|(side, _)| is_reference(side))?.1;
-                (!value.contains_outer() && !value.is_volatile() && !references_below.contains(column))
+                // Text that equals a UUID need not have its spelling, and so cannot stand for it.
+                let may_differ =
+                    reads_uuids && value.get_type(input.schema()).is_ok_and(|data_type| data_type.is_string());
+                (!value.contains_outer() && !value.is_volatile() && !references_below.contains(column) && !may_differ)
                     .then_some((conjunct, value))
             })
         };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use coldq_functions::types::{TIMESTAMP_NS, VARCHAR, find_result_type, format_type, is_zoned};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{JoinType, Result, not_impl_err, plan_err};
-use datafusion::logical_expr::{Expr, LogicalPlan, Union, Window};
+use datafusion::logical_expr::{Expr, LogicalPlan, Union, Window, lit};
 use datafusion::sql::sqlparser::ast::{SetExpr, SetOperator, SetQuantifier};
 
 use super::row_order::{RowOrder, concatenate_orders};
@@ -132,9 +132,24 @@ impl Binder<'_> {
         Ok(Relation { plan, columns, order })
     }
 
+    /// Unites each input with no rows of the others, where the planner normalizes the text that meets a UUID.
+    fn share_uuid_types(&mut self, inputs: Vec<Relation>) -> Result<Vec<Relation>> {
+        let mut united_inputs = Vec::new();
+        for kept_index in 0..inputs.len() {
+            let mut copies = inputs.clone();
+            for (_, copy) in copies.iter_mut().enumerate().filter(|(index, _)| *index != kept_index) {
+                self.charge_expansion(&copy.plan)?;
+                copy.plan = plan::filter(copy.plan.clone(), [lit(false)])?;
+            }
+            united_inputs.push(self.unite(copies, false)?);
+        }
+        Ok(united_inputs)
+    }
+
     /// Keeps the left rows that are, or are not, among the right rows. With `ALL`, the n-th copy of a row matches only
     /// the n-th copy.
     fn match_rows(&mut self, inputs: Vec<Relation>, join_type: JoinType, is_all: bool) -> Result<Relation> {
+        let inputs = if self.options.reads_uuids { self.share_uuid_types(inputs)? } else { inputs };
         let (names, rows) = self.align_inputs(&inputs, false)?;
         let mut sides = Vec::new();
         for (input, row) in inputs.into_iter().zip(rows) {
