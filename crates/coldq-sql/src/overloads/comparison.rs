@@ -9,6 +9,17 @@ use datafusion::logical_expr::{Expr, Operator, SortExpr, binary_expr, lit};
 use super::aggregate::SortKey;
 use super::{Arithmetic, Resolver, Typed};
 
+/// Returns the operands of `value` if it is the result of `coalesce`.
+fn list_coalesced_operands(value: &Typed) -> Option<Vec<Typed>> {
+    let Expr::Case(Case { expr: None, when_then_expr: branches, else_expr: Some(last) }) = &value.expr else {
+        return None;
+    };
+    let is_coalesce =
+        branches.iter().all(|(condition, result)| matches!(&**condition, Expr::IsNotNull(tested) if tested == result));
+    let operands = branches.iter().map(|(_, result)| result).chain([last]);
+    is_coalesce.then(|| operands.map(|operand| Typed::new((**operand).clone(), value.data_type.clone())).collect())
+}
+
 impl Resolver {
     pub fn compare(&self, left: &Typed, operator: Operator, right: &Typed) -> Result<Typed> {
         let [left, right] = <[Expr; 2]>::try_from(self.align_operands(&[left.clone(), right.clone()])?)
@@ -133,6 +144,12 @@ impl Resolver {
     }
 
     pub fn coalesce(&self, values: &[Typed]) -> Result<Typed> {
+        // An operand appears twice in the result, so nested calls would double its size at each level.
+        let has_one_type = values.iter().all(|value| value.data_type == values[0].data_type);
+        let list_operands = |value: &Typed| {
+            list_coalesced_operands(value).filter(|_| has_one_type).unwrap_or_else(|| vec![value.clone()])
+        };
+        let values: Vec<Typed> = values.iter().flat_map(list_operands).collect();
         let branches = values[..values.len() - 1].iter().map(|value| (value.expr.clone().is_not_null(), value.clone()));
         self.create_case(branches.collect(), values.last().cloned())
     }
