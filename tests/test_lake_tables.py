@@ -468,4 +468,8 @@ def test_ambiguous_iceberg_metadata_is_refused_unless_the_url_or_a_hint_names_it
     assert lake.run_query("FROM '@'").num_rows == 30_001
     (directory / "v3.metadata.json").write_bytes(earlier_metadata)
     (directory / "version-hint.text").write_text("2")
+    with pytest.raises(CommandError, match="was written later"):
+        lake.run_query("FROM '@'")
+    latest_metadata = {**json.loads(earlier_metadata), "last-updated-ms": numbers_table.metadata.last_updated_ms + 1}
+    (directory / "v3.metadata.json").write_text(json.dumps(latest_metadata))
     assert lake.run_query("FROM '@'").num_rows == 30_000

@@ -140,6 +140,19 @@ pub enum CatalogError {
     )]
     LoggedFiles(TableLog),
 
+    #[error(
+        "`{0}` is named like a data file of an Iceberg table, which may hold replaced or deleted rows; use the URL of \
+         that table's metadata, or, to read the files as they are, a pattern that names their first digit, as \
+         `**/[0-9]*.parquet` does"
+    )]
+    IcebergDataFile(String),
+
+    #[error(
+        "listing `{0}` is denied, so the URL may match files of a Delta Lake table, which may hold replaced or deleted \
+         rows; allow s3:ListBucket for that prefix, even if it has no objects"
+    )]
+    LogListingDenied(ObjectLocation),
+
     #[error("cannot read {log}: {cause}")]
     UnreadableSnapshot { log: TableLog, cause: String },
 

@@ -68,7 +68,7 @@ pub use substituted_types::ColumnSubstitution;
 pub use table::{TableColumn, TableRecord};
 pub use table_builder::{IndexedFile, index_objects};
 pub use table_files::TableFiles;
-pub use table_formats::{TableFormat, TableLog, find_enclosing_logs};
+pub use table_formats::{TableFormat, TableLog, find_enclosing_logs, is_iceberg_metadata, starts_with_uuid};
 pub use url_tables::{FileFooter, index_urls, map_footers};
 pub use value_traits::has_nanoseconds;
 pub use version::{Catalog, DatasetVersion};

@@ -7,7 +7,7 @@ use glob::{MatchOptions, Pattern};
 use itertools::Itertools;
 
 use crate::hidden_names::{HiddenName, classify_hidden_name};
-use crate::table_formats::{find_enclosing_logs, find_logs, refuse_logged_files};
+use crate::table_formats::{EnclosingLogs, find_logs, is_iceberg_data_name, probe_enclosing_logs, refuse_logged_files};
 use crate::{
     CatalogError, ResolveSnapshot, Result, Snapshot, SnapshotRequest, SnapshotSelection, TableFormat, TableLog,
 };
@@ -54,6 +54,11 @@ impl TableLog {
     }
 }
 
+/// Returns true if `is_match` accepts any character in place of the ASCII character at `index` of `key`.
+fn matches_by_wildcard(key: &str, index: usize, is_match: impl Fn(&str) -> bool) -> bool {
+    is_match(&format!("{}\0{}", &key[..index], &key[index + 1..]))
+}
+
 /// Returns true if `key` has a hidden name after `directory_length` bytes that may hold copies of other files, and that
 /// `is_match` accepts only through a wildcard.
 fn has_ambiguous_name(
@@ -75,7 +80,7 @@ fn has_ambiguous_name(
             }
             _ => false,
         };
-        is_ambiguous && is_match(&format!("{}\0{}", &key[..start], &key[start + 1..]))
+        is_ambiguous && matches_by_wildcard(key, start, &is_match)
     })
 }
 
@@ -109,40 +114,60 @@ fn select_plain_files(
     objects: &[ObjectSummary],
     directory_length: usize,
     is_match: impl Fn(&str) -> bool,
-    logs: Vec<TableLog>,
+    EnclosingLogs { logs, mut denied_logs }: EnclosingLogs,
 ) -> Result<Candidates> {
     let candidates = select_candidates(objects, directory_length, &is_match);
     refuse_logged_files(logs, &candidates.objects)?;
+    if let Some(log) = denied_logs.pop().filter(|_| !candidates.objects.is_empty()) {
+        return Err(CatalogError::LogListingDenied(log));
+    }
     let keys = candidates.objects.iter().map(|object| &object.key);
+    // `write.data.path` and object storage layouts put an Iceberg table's files where no log encloses them.
+    let may_have_log = |key: &&String| {
+        let start = key.rfind('/').map_or(0, |index| index + 1);
+        is_iceberg_data_name(&key[start..]) && matches_by_wildcard(key, start, &is_match)
+    };
+    if let Some(key) = keys.clone().find(may_have_log) {
+        return Err(CatalogError::IcebergDataFile(key.clone()));
+    }
     match keys.filter(|key| has_ambiguous_name(key, directory_length, objects, &is_match)).collect_vec()[..] {
         [] => Ok(candidates),
         ref keys => Err(CatalogError::AmbiguousFiles { first_key: keys[0].clone(), file_count: keys.len() }),
     }
 }
 
-/// `url` is a directory, with or without a trailing `/`, one file, a pattern, or an Iceberg metadata file.
+/// `url` is a directory, with or without a trailing `/`, one file, a pattern, an Iceberg metadata file, or a
+/// `_delta_log` directory. `is_format_chosen` is true if the format of `selection` is the user's, and not a record's.
 pub async fn list_candidate_files(
     shared_store: &Arc<dyn ObjectStore>,
     url: &ObjectLocation,
     selection: SnapshotSelection,
+    is_format_chosen: bool,
     resolve_snapshot: ResolveSnapshot,
 ) -> Result<Candidates> {
     let store = shared_store.as_ref();
-    let named_log = TableLog::from_key(&url.bucket, &url.key).filter(|log| log.format == TableFormat::Iceberg);
+    let named_log = TableLog::from_url(url);
     let directory = named_log.as_ref().map_or_else(|| url.join(""), |log| log.root.clone());
     let literal_prefix = find_literal_prefix(url);
     let prefix = literal_prefix.clone().unwrap_or_else(|| directory.clone());
-    let (objects, logs) =
-        futures::join!(list_objects_concurrently(store, &directory), find_enclosing_logs(store, &prefix));
-    let (objects, mut logs) = (objects?, logs?);
-    let inner_logs = find_logs(store, &url.bucket, &objects).await?;
+    let (objects, enclosing) =
+        futures::join!(list_objects_concurrently(store, &directory), probe_enclosing_logs(store, &prefix));
+    let (objects, mut enclosing) = (objects?, enclosing?);
+    let mut inner_logs = find_logs(store, &url.bucket, &objects).await?;
+    // A listing does not show the log of a metadata directory with a custom name.
+    let has_metadata = |log: &TableLog| log.format == TableFormat::Iceberg && !objects.is_empty();
+    inner_logs.extend(named_log.clone().filter(has_metadata));
     let format = selection.format.or(named_log.as_ref().map(|log| log.format));
     let own_logs =
         inner_logs.iter().filter(|log| log.root == directory && format.is_none_or(|format| format == log.format));
-    // Delta Lake's UniForm derives Iceberg metadata from the log, some time after each commit.
+    // Only a Delta Lake log tells whether the other logs are derived from it.
     if let Some(log) = own_logs.min_by_key(|log| log.format != TableFormat::DeltaLake).cloned() {
+        let is_chosen = named_log.is_some() || selection.id.is_some() || is_format_chosen;
+        let other_logs = inner_logs.iter().filter(|other| !is_chosen && other.root == directory && **other != log);
+        let other_formats = other_logs.map(|other| other.format).collect();
         let (store, metadata_key) = (Arc::clone(shared_store), named_log.map(|_| url.key.clone()));
-        let request = Arc::new(SnapshotRequest { store, log, objects, metadata_key, snapshot_id: selection.id });
+        let request =
+            Arc::new(SnapshotRequest { store, log, objects, other_formats, metadata_key, snapshot_id: selection.id });
         let snapshot = resolve_snapshot(Arc::clone(&request)).await?;
         return Ok(Candidates {
             objects: request.pin_files(&snapshot).await?,
@@ -155,10 +180,10 @@ pub async fn list_candidate_files(
     let mut candidates = select_candidates(&objects, directory.key.len(), |_| true);
     if !candidates.objects.is_empty() {
         if prefix != directory {
-            logs = find_enclosing_logs(store, &directory).await?;
+            enclosing = probe_enclosing_logs(store, &directory).await?;
         }
-        logs.extend(inner_logs);
-        return select_plain_files(&objects, directory.key.len(), |_| true, logs);
+        enclosing.logs.extend(inner_logs);
+        return select_plain_files(&objects, directory.key.len(), |_| true, enclosing);
     }
     candidates.objects = store.list_page(url, None, 1).await?.objects;
     candidates.objects.retain(|object| object.key == url.key && !url.key.ends_with('/'));
@@ -168,6 +193,6 @@ pub async fn list_candidate_files(
     let pattern = Pattern::new(&url.key).map_err(|error| CatalogError::InvalidPattern(url.clone(), error.msg))?;
     let directory_length = prefix.key.rfind('/').map_or(0, |index| index + 1);
     let objects = list_objects_concurrently(store, &prefix).await?;
-    logs.extend(find_logs(store, &url.bucket, &objects).await?);
-    select_plain_files(&objects, directory_length, |key| pattern.matches_with(key, MATCH_OPTIONS), logs)
+    enclosing.logs.extend(find_logs(store, &url.bucket, &objects).await?);
+    select_plain_files(&objects, directory_length, |key| pattern.matches_with(key, MATCH_OPTIONS), enclosing)
 }

@@ -14,12 +14,14 @@ use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use crate::column_types::HUGEINT;
 use crate::hive::format_directory;
 use crate::snapshot_schema::rename_layout;
 use crate::table_builder::IndexSource;
 use crate::value_traits::{ValueTrait, narrow_hugeints};
 use crate::{
-    CatalogError, FileLayout, IndexedFile, Result, SnapshotField, TableColumn, TableFormat, TableLog, locate_file,
+    CatalogError, DataFile, FileLayout, IndexedFile, Result, SnapshotField, TableColumn, TableFormat, TableLog,
+    TableRecord, locate_file,
 };
 
 const CONCURRENT_PROBE_COUNT: usize = 128;
@@ -37,6 +39,8 @@ pub struct SnapshotRequest {
     pub log: TableLog,
     /// All objects under the log's root, in key order.
     pub objects: Vec<ObjectSummary>,
+    /// The formats of the other logs at the root, unless the user chose `log` or a snapshot of it.
+    pub other_formats: Vec<TableFormat>,
     /// Set if the user named an Iceberg metadata file.
     pub metadata_key: Option<String>,
     pub snapshot_id: Option<i64>,
@@ -75,6 +79,8 @@ pub type ResolveSnapshot = fn(Arc<SnapshotRequest>) -> BoxFuture<'static, Result
 pub struct SnapshotFile {
     /// The name of each column that has one value in the file, with the text of that value. `None` is NULL.
     pub constants: Vec<(String, Option<Vec<u8>>)>,
+    /// The path of each struct field that has one value in the file, which the file must store.
+    pub nested_constants: Vec<Vec<String>>,
     /// See [`crate::DataFile::deleted_rows`].
     pub deleted_rows: Option<Bytes>,
     pub deleted_row_count: u64,
@@ -83,6 +89,7 @@ pub struct SnapshotFile {
 #[derive(Debug)]
 pub struct Snapshot {
     pub record: SnapshotRecord,
+    log: TableLog,
     fields: Vec<SnapshotField>,
     pub(crate) files: BTreeMap<ObjectLocation, SnapshotFile>,
 }
@@ -138,7 +145,25 @@ impl Snapshot {
             schema_hash: xxhash_rust::xxh3::xxh3_64(format!("{fields:?}").as_bytes()),
             deleted_row_count: files.iter().map(|(_, file)| file.deleted_row_count).sum(),
         };
-        Ok(Self { record, fields, files: files.into_iter().collect() })
+        Ok(Self { record, log: request.log.clone(), fields, files: files.into_iter().collect() })
+    }
+
+    /// Fails if `table`, which has `files`, is pinned to the same Delta Lake version, but that now has other files.
+    pub(crate) fn check_pinned_files<'a>(
+        &self,
+        table: &TableRecord,
+        files: impl Iterator<Item = &'a DataFile>,
+    ) -> Result<()> {
+        let is_pinned = table.snapshot.is_some_and(|previous| previous.is_pinned && previous.id == self.record.id);
+        let locations = files.map(|file| locate_file(&table.url.bucket, &file.key));
+        if is_pinned && self.log.format == TableFormat::DeltaLake && !locations.sorted().eq(self.files.keys().cloned())
+        {
+            return Err(self.log.create_error(format!(
+                "{} now has other files, as if the table was created again; run `coldq table add` to accept them",
+                self.record
+            )));
+        }
+        Ok(())
     }
 
     /// Applies the log to the snapshot's indexed `files`, and returns the table's columns.
@@ -146,6 +171,12 @@ impl Snapshot {
         let mut traits = files.iter().flat_map(|indexed| &indexed.file.value_traits);
         let has_38_digits = traits.any(|(_, value_trait)| *value_trait == ValueTrait::Has38Digits);
         let create_column = |field: &SnapshotField| {
+            let mut constants = self.files.values().flat_map(|file| &file.constants);
+            let has_38_digits = has_38_digits
+                || field.field_type.to_data_type() == HUGEINT
+                    && constants.any(|(name, value)| {
+                        *name == field.name && value.iter().flatten().filter(|byte| byte.is_ascii_digit()).count() >= 38
+                    });
             let data_type = field.field_type.to_data_type();
             let data_type = if has_38_digits { data_type } else { narrow_hugeints(&data_type) };
             TableColumn { is_declared: true, ..TableColumn::new(&field.name, data_type) }
@@ -169,6 +200,14 @@ impl Snapshot {
                 layouts.insert(key.clone(), (renamed, decoded));
             }
             let ((renamed, layout), mut partition_path) = (&layouts[&key], String::new());
+            let is_stored =
+                |path: &&Vec<String>| layout.schema.columns().iter().any(|leaf| leaf.path().parts() == *path);
+            if let Some(path) = logged.nested_constants.iter().find(|path| !is_stored(path)) {
+                return Err(self.log.create_error(format!(
+                    "`{location}` lacks the nested field `{}`, and its identity partition value is not supported",
+                    path.join(".")
+                )));
+            }
             for (name, value) in &logged.constants {
                 // Delta Lake's value overrides a stored column. Iceberg's stands in for a missing one.
                 if self.record.format == TableFormat::DeltaLake || layout.find_column(name).is_none() {

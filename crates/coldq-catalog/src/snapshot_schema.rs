@@ -23,6 +23,8 @@ pub struct SnapshotField {
     pub id: Option<i32>,
     /// These identify it otherwise.
     pub stored_names: Vec<String>,
+    /// True if `stored_names` match only names of the same case.
+    pub is_case_sensitive: bool,
     pub field_type: FieldType,
 }
 
@@ -57,6 +59,7 @@ impl SnapshotField {
     fn is_stored_in(&self, node: &Type) -> bool {
         match self.id.zip(get_field_id(node)) {
             Some((id, stored_id)) => id == stored_id,
+            None if self.is_case_sensitive => self.stored_names.iter().any(|name| name == node.name()),
             None => self.stored_names.iter().any(|name| name.eq_ignore_ascii_case(node.name())),
         }
     }
@@ -73,6 +76,12 @@ pub(crate) fn rename_layout(layout: &[u8], fields: &[SnapshotField]) -> Result<B
 }
 
 fn rename_fields(group: &Type, fields: &[SnapshotField]) -> Result<Vec<TypePtr>> {
+    for field in fields {
+        if let Some((left, right)) = group.get_fields().iter().filter(|node| field.is_stored_in(node)).next_tuple() {
+            let (left, right, name) = (left.name(), right.name(), &field.name);
+            return Err(ParquetError::General(format!("both `{left}` and `{right}` match the table's field `{name}`")));
+        }
+    }
     let rename_field = |(index, node): (usize, &TypePtr)| match fields.iter().find(|field| field.is_stored_in(node)) {
         Some(field) => rename_node(node, &field.name, Some(&field.field_type)),
         // A later column may have taken the name of a dropped one.

@@ -79,8 +79,9 @@ impl<'a> ListingContext<'a> {
         if record.is_some_and(TableRecord::is_created) {
             return Ok(Candidates::default());
         }
-        let list_url =
-            async |url| list_candidate_files(&self.catalog.store, &url, source.snapshot, self.resolve_snapshot).await;
+        let list_url = async |url| {
+            list_candidate_files(&self.catalog.store, &url, source.snapshot, false, self.resolve_snapshot).await
+        };
         match list_url(source.url.clone()).await {
             Err(CatalogError::LoggedFiles(log)) if record.is_some_and(TableRecord::has_format_1) => {
                 let candidates = list_url(log.root.clone()).await?;
@@ -99,6 +100,10 @@ impl<'a> ListingContext<'a> {
         let load_files = async { OptionFuture::from(record.map(|record| self.load_files(record))).await.transpose() };
         let (Candidates { mut objects, ignored_keys, snapshot }, previous_files) =
             futures::try_join!(self.list_candidates(&mut source, record.map(Arc::as_ref)), load_files)?;
+        // Only a refresh selects a format. Versions of a Delta Lake table restart when it is created again.
+        if let (Some(snapshot), Some(previous), Some(_)) = (&snapshot, &previous_files, source.snapshot.format) {
+            snapshot.check_pinned_files(previous.table.record, previous.table.file_lists.iter().flatten())?;
+        }
         // A pattern or a log may reach another table's written files, which expire with that table's versions.
         let names_result = catalog.is_in_result(&source.url.join(""));
         let mut locations = objects.iter().map(|object| locate_file(&source.url.bucket, &object.key));

@@ -32,8 +32,11 @@ async fn list_objects(
     selection: SnapshotSelection,
     resolve_snapshot: ResolveSnapshot,
 ) -> Result<(Vec<ObjectSummary>, Option<Snapshot>)> {
-    let listings =
-        try_join_all(urls.iter().map(|url| list_candidate_files(store, url, selection, resolve_snapshot))).await?;
+    let listings = try_join_all(
+        urls.iter()
+            .map(|url| list_candidate_files(store, url, selection, selection.format.is_some(), resolve_snapshot)),
+    )
+    .await?;
     let (mut all_objects, mut only_snapshot) = (Vec::new(), None);
     for (url, Candidates { mut objects, snapshot, .. }) in urls.iter().zip(listings) {
         only_snapshot = match snapshot {

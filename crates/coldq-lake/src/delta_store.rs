@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -14,8 +15,8 @@ use coldq_aws::{CloudErrorKind, ObjectLocation};
 use coldq_catalog::SnapshotRequest;
 use delta_kernel::object_store::path::Path;
 use delta_kernel::object_store::{
-    CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
-    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    CopyOptions, Error, GetOptions, GetRange, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
@@ -24,13 +25,13 @@ use tokio::runtime::Handle;
 use tokio::sync::{Mutex, OnceCell};
 
 /// It may name a checkpoint that is newer than the listing, in which the kernel finds the last one without a request.
-const CHECKPOINT_HINT_NAME: &str = "_last_checkpoint";
+const CHECKPOINT_HINT_SUFFIX: &str = "/_last_checkpoint";
 
 pub struct LogStore {
     request: Arc<SnapshotRequest>,
     /// The runtime of `request.store`. The kernel's engine has its own.
     runtime: Handle,
-    bodies: Mutex<HashMap<Path, Arc<OnceCell<Bytes>>>>,
+    bodies: Mutex<HashMap<ObjectLocation, Arc<OnceCell<Bytes>>>>,
 }
 
 fn wrap_error(source: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Error {
@@ -42,22 +43,37 @@ fn describe_object(location: Path, size: u64, modified_unix_ms: u64) -> ObjectMe
     ObjectMeta { location, last_modified, size, e_tag: None, version: None }
 }
 
+fn resolve_range(range: Option<GetRange>, body: &Bytes) -> Result<Range<u64>> {
+    let size = body.len() as u64;
+    range.map_or(Ok(0..size), |range| range.as_range(size)).map_err(wrap_error)
+}
+
 impl LogStore {
     pub fn new(request: Arc<SnapshotRequest>) -> Self {
         Self { request, runtime: Handle::current(), bodies: Mutex::default() }
     }
 
-    async fn fetch_body(&self, path: &Path) -> Result<Bytes> {
-        if path.filename() == Some(CHECKPOINT_HINT_NAME) {
-            return Err(Error::NotFound { path: path.to_string(), source: "the hint is not used".into() });
+    /// Blocks the thread.
+    pub fn read_blocking(&self, location: ObjectLocation, range: Option<Range<u64>>) -> Result<Bytes> {
+        let body = self.runtime.block_on(self.read_body(location))?;
+        let range = resolve_range(range.map(GetRange::Bounded), &body)?;
+        Ok(body.slice(range.start as usize..range.end as usize))
+    }
+
+    async fn read_body(&self, location: ObjectLocation) -> Result<Bytes> {
+        let cell = Arc::clone(self.bodies.lock().await.entry(location.clone()).or_default());
+        cell.get_or_try_init(|| self.fetch_body(location)).await.cloned()
+    }
+
+    async fn fetch_body(&self, location: ObjectLocation) -> Result<Bytes> {
+        let path = location.to_string();
+        if path.ends_with(CHECKPOINT_HINT_SUFFIX) {
+            return Err(Error::NotFound { path, source: "the hint is not used".into() });
         }
         let store = Arc::clone(&self.request.store);
-        let location = ObjectLocation::new(&self.request.log.root.bucket, path.as_ref());
         match self.runtime.spawn(async move { store.get_object(&location, Default::default()).await }).await? {
             Ok(output) => Ok(output.body),
-            Err(error) if error.kind == CloudErrorKind::NotFound => {
-                Err(Error::NotFound { path: path.to_string(), source: error.into() })
-            }
+            Err(error) if error.kind == CloudErrorKind::NotFound => Err(Error::NotFound { path, source: error.into() }),
             Err(error) => Err(wrap_error(error)),
         }
     }
@@ -82,14 +98,12 @@ impl fmt::Debug for LogStore {
 #[async_trait]
 impl ObjectStore for LogStore {
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        let cell = Arc::clone(self.bodies.lock().await.entry(path.clone()).or_default());
-        let body = cell.get_or_try_init(|| self.fetch_body(path)).await?;
-        let size = body.len() as u64;
-        let range = options.range.map_or(Ok(0..size), |range| range.as_range(size)).map_err(wrap_error)?;
+        let body = self.read_body(ObjectLocation::new(&self.request.log.root.bucket, path.as_ref())).await?;
+        let range = resolve_range(options.range, &body)?;
         let bytes = body.slice(range.start as usize..range.end as usize);
         Ok(GetResult {
             payload: GetResultPayload::Stream(stream::iter([Ok(bytes)]).boxed()),
-            meta: describe_object(path.clone(), size, 0),
+            meta: describe_object(path.clone(), body.len() as u64, 0),
             range,
             attributes: Default::default(),
             extensions: Default::default(),

@@ -1,8 +1,10 @@
 //! Converts Iceberg's schemas and values.
 
-use anyhow::{Result, bail, ensure};
-use arrow::datatypes::DataType;
+use anyhow::{Context, Result, bail, ensure};
 use arrow::datatypes::TimeUnit::{Microsecond, Nanosecond};
+use arrow::datatypes::{DataType, Decimal128Type, DecimalType};
+use arrow::temporal_conversions::MICROSECONDS_IN_DAY;
+use chrono::{DateTime, Utc};
 use coldq_catalog::{FieldType, SnapshotField};
 use iceberg::spec::{
     Literal, MappedField, NameMapping, PrimitiveLiteral, PrimitiveType, Schema, StructType, TableMetadata, Type,
@@ -38,7 +40,7 @@ fn convert_fields(fields: &StructType, names: &StoredNames, is_nested: bool) -> 
         );
         let field_type = convert_type(&name, &field.field_type, names)?;
         let stored_names = names.get(&field.id).cloned().unwrap_or_default();
-        converted.push(SnapshotField { name, id: Some(field.id), stored_names, field_type });
+        converted.push(SnapshotField { name, id: Some(field.id), stored_names, is_case_sensitive: true, field_type });
     }
     Ok(converted)
 }
@@ -76,14 +78,40 @@ fn convert_type(name: &str, field_type: &Type, names: &StoredNames) -> Result<Fi
 
 /// Returns the text that casts to `value`.
 pub fn format_literal(value: &Literal, value_type: &Type) -> Result<Vec<u8>> {
-    Ok(match value {
+    let Literal::Primitive(literal) = value else { return format_as_json(value, value_type) };
+    Ok(match (literal, value_type.as_primitive_type()) {
         // Iceberg's JSON has hexadecimal bytes, and no NaN or infinity.
-        Literal::Primitive(PrimitiveLiteral::Binary(bytes)) => bytes.clone(),
-        Literal::Primitive(PrimitiveLiteral::Float(number)) => f64::from(number.0).to_string().into(),
-        Literal::Primitive(PrimitiveLiteral::Double(number)) => number.to_string().into(),
-        _ => match value.clone().try_into_json(value_type)? {
-            Value::String(text) => text.into(),
-            json => json.to_string().into(),
-        },
+        (PrimitiveLiteral::Binary(bytes), _) => bytes.clone(),
+        (PrimitiveLiteral::Float(number), _) => f64::from(number.0).to_string().into(),
+        (PrimitiveLiteral::Double(number), _) => number.to_string().into(),
+        // The Iceberg crate panics on a value out of range, and on a fraction of a second before 1970.
+        (&PrimitiveLiteral::Int(count), Some(PrimitiveType::Date)) => {
+            convert_microseconds(i64::from(count).saturating_mul(MICROSECONDS_IN_DAY))?.date_naive().to_string().into()
+        }
+        (&PrimitiveLiteral::Long(count), Some(PrimitiveType::Timestamp)) => {
+            convert_microseconds(count)?.naive_utc().to_string().into()
+        }
+        (&PrimitiveLiteral::Long(count), Some(PrimitiveType::Timestamptz)) => {
+            convert_microseconds(count)?.to_rfc3339().into()
+        }
+        (&PrimitiveLiteral::Long(count), Some(PrimitiveType::TimestamptzNs)) => {
+            DateTime::from_timestamp_nanos(count).to_rfc3339().into()
+        }
+        (&PrimitiveLiteral::Int128(number), Some(&PrimitiveType::Decimal { precision, scale })) => {
+            Decimal128Type::format_decimal(number, precision.try_into()?, scale.try_into()?).into()
+        }
+        _ => format_as_json(value, value_type)?,
+    })
+}
+
+fn convert_microseconds(count: i64) -> Result<DateTime<Utc>> {
+    DateTime::from_timestamp_micros(count)
+        .with_context(|| format!("a partition value or default of {count} microseconds since 1970 is out of range"))
+}
+
+fn format_as_json(value: &Literal, value_type: &Type) -> Result<Vec<u8>> {
+    Ok(match value.clone().try_into_json(value_type)? {
+        Value::String(text) => text.into(),
+        json => json.to_string().into(),
     })
 }

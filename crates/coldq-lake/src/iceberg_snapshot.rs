@@ -8,18 +8,19 @@ use coldq_catalog::{Snapshot, SnapshotFile, SnapshotRequest};
 use futures::{StreamExt, TryStreamExt};
 use iceberg::spec::{
     DataContentType, DataFile, DataFileFormat, Manifest, ManifestFile, ManifestList, ManifestMetadata, Schema,
-    Transform,
+    StructType, Transform, Type,
 };
 use itertools::Itertools;
 use tokio::task::spawn_blocking;
 
-use crate::CONCURRENT_READ_COUNT;
 use crate::deleted_rows::DeletedRowEncoder;
 use crate::iceberg_deletes::DeleteIndex;
 use crate::iceberg_metadata::IcebergTable;
 use crate::iceberg_schema::{convert_schema, format_literal};
+use crate::{CONCURRENT_READ_COUNT, check_other_logs};
 
 pub async fn read_snapshot(request: &SnapshotRequest) -> Result<Snapshot> {
+    check_other_logs(request, &[])?;
     let table = &IcebergTable::open(request).await?;
     let metadata = &table.metadata;
     // A schema change creates no snapshot, so the current schema may be newer than that of the current snapshot.
@@ -42,7 +43,10 @@ pub async fn read_snapshot(request: &SnapshotRequest) -> Result<Snapshot> {
             bail!("the partition field `{}` is not supported, because its name is not valid in Avro", partition.name);
         }
         let bytes = table.read_file(&listed.manifest_path, GetOptions::default()).await?;
-        anyhow::Ok((spawn_blocking(move || Manifest::parse_avro(&bytes)).await??, listed.sequence_number))
+        let byte_count = bytes.len();
+        let manifest = spawn_blocking(move || Manifest::parse_avro(&bytes)).await??;
+        check_is_complete(&manifest, byte_count, &listed)?;
+        anyhow::Ok((manifest, listed.sequence_number))
     };
     let live_manifests =
         list.consume_entries().into_iter().filter(|listed| listed.has_added_files() || listed.has_existing_files());
@@ -62,14 +66,41 @@ pub async fn read_snapshot(request: &SnapshotRequest) -> Result<Snapshot> {
             ensure!(format == DataFileFormat::Parquet, "{format} data files, such as `{path}`, are not supported");
             deletes.add_data_file(path, files.len(), sequence_number);
             let constants = list_constants(file, manifest.metadata(), &schema)?;
-            files.push((table.locate_file(path)?, SnapshotFile { constants, ..SnapshotFile::default() }));
+            let nested_constants = list_nested_constants(file, manifest.metadata(), &schema);
+            files.push((
+                table.locate_file(path)?,
+                SnapshotFile { constants, nested_constants, ..SnapshotFile::default() },
+            ));
         }
+    }
+    // An Avro file that ends at a block boundary is valid, and nothing records the length of a manifest list.
+    if let Some(total) = snapshot.summary().additional_properties.get("total-data-files") {
+        ensure!(
+            total.parse().ok().is_none_or(|total: usize| files.len() >= total),
+            "the manifest list `{}` is incomplete: it gives {} data files, but the snapshot has total-data-files={total}",
+            snapshot.manifest_list(),
+            files.len()
+        );
     }
     let mut encoder = DeletedRowEncoder::default();
     for (file_index, rows) in deletes.read_deleted_rows(table).await? {
         encoder.set_deleted_rows(&mut files[file_index].1, rows)?;
     }
     Ok(Snapshot::new(request, Some(snapshot.snapshot_id()), fields, files)?)
+}
+
+/// The length alone does not show a truncation, because tools that rewrite a copied table's paths leave it outdated.
+fn check_is_complete(manifest: &Manifest, byte_count: usize, listed: &ManifestFile) -> Result<()> {
+    let file_count = manifest.entries().iter().filter(|entry| entry.is_alive()).count() as u64;
+    let has_all_files = (listed.added_files_count.zip(listed.existing_files_count))
+        .is_some_and(|(added_count, existing_count)| file_count >= u64::from(added_count) + u64::from(existing_count));
+    ensure!(
+        has_all_files || byte_count as i64 >= listed.manifest_length,
+        "the manifest `{}` is truncated: it has {byte_count} bytes, but manifest_length={}",
+        listed.manifest_path,
+        listed.manifest_length
+    );
+    Ok(())
 }
 
 fn is_avro_name(name: &str) -> bool {
@@ -98,4 +129,22 @@ fn list_constants(
         }
     }
     Ok(constants.into_iter().collect())
+}
+
+/// Returns the paths of the struct fields that have an identity partition value other than NULL.
+fn list_nested_constants(file: &DataFile, manifest: &ManifestMetadata, schema: &Schema) -> Vec<Vec<String>> {
+    let partitions = manifest.partition_spec().fields().iter().zip(file.partition().iter());
+    partitions
+        .filter(|(partition, value)| partition.transform == Transform::Identity && value.is_some())
+        .filter_map(|(partition, _)| find_field_path(schema.as_struct(), partition.source_id))
+        .filter(|path| path.len() > 1)
+        .collect()
+}
+
+fn find_field_path(fields: &StructType, id: i32) -> Option<Vec<String>> {
+    fields.fields().iter().find_map(|field| match field.field_type.as_ref() {
+        _ if field.id == id => Some(vec![field.name.clone()]),
+        Type::Struct(children) => Some([vec![field.name.clone()], find_field_path(children, id)?].concat()),
+        _ => None,
+    })
 }

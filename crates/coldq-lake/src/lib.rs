@@ -4,11 +4,13 @@
 
 mod deleted_rows;
 mod delta;
+mod delta_engine;
 mod delta_store;
 mod iceberg_deletes;
 mod iceberg_metadata;
 mod iceberg_schema;
 mod iceberg_snapshot;
+mod iceberg_versions;
 
 use std::sync::Arc;
 
@@ -32,6 +34,19 @@ pub fn resolve_snapshot(request: Arc<SnapshotRequest>) -> BoxFuture<'static, Res
         snapshot.map_err(|error| error.downcast().unwrap_or_else(|error| request.log.create_error(error)))
     }
     .boxed()
+}
+
+/// A migration leaves a log that is no longer written, and nothing shows which one that is. `derived_formats` are those
+/// that writers generate from the log of `request`.
+fn check_other_logs(request: &SnapshotRequest, derived_formats: &[TableFormat]) -> anyhow::Result<()> {
+    match request.other_formats.iter().find(|format| !derived_formats.contains(format)) {
+        Some(format) => Err(anyhow!(
+            "its directory also has a log of {format}, so the current one is ambiguous; delete the outdated log, or use \
+             the URL `{}` for Delta Lake or that of a metadata file for Iceberg",
+            request.log.root.join("_delta_log")
+        )),
+        None => Ok(()),
+    }
 }
 
 /// Accepts Hadoop's schemes for S3 too.

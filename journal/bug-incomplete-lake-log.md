@@ -1,0 +1,7 @@
+# An incomplete Delta Lake or Iceberg log lost rows
+
+- Found by: an independent model tester of the clients.
+- Symptom: After commit 0 expired, a version before the first checkpoint had only the rows of the remaining commits, and `table refresh` stored that subset for a pinned table. An empty commit was skipped. An Iceberg manifest that ended at an Avro block boundary lost its files.
+- Cause: Delta Kernel checks for gaps between commits, but not where they start, and only logs a warning for an empty commit. Avro has no end marker.
+- Fix: A version needs commit 0 or a checkpoint, and no empty commit. A manifest is refused if it is shorter than `manifest_length` and has fewer files than its list says; the length alone is outdated in copies with rewritten paths. A snapshot needs its `total-data-files`. No request is added. A pinned table with an expired log stays readable, but fails a refresh that includes it.
+- Test: `test_delta_version_without_its_first_commits_is_refused`, `test_empty_delta_commit_is_refused`, `test_iceberg_avro_file_that_ends_at_a_block_boundary_is_refused` in `tests/test_lake_logs.py`.

@@ -1,0 +1,7 @@
+# A table's files were read without its log
+
+- Found by: an independent model tester of the known issues, and one of the AWS interfaces.
+- Symptom: A pattern over an Iceberg table's `write.data.path` counted 5 rows instead of 2. A partition of a Delta Lake table gave its replaced rows if a policy allowed listing only that partition.
+- Cause: Only enclosing logs were looked for, and any 4xx response counted as no log.
+- Fix: Files that are named as Iceberg's libraries name them are refused, unless a pattern names their first digit. Only `403 AccessDenied` counts as no log, and not for a directory of which the URL could be a partition. Plain copies of Iceberg files need a new pattern, and plain partitions under such a policy a wider one. Files of other names outside their table stay unrecognizable: nothing in or above them points to the log.
+- Test: `test_iceberg_data_files_outside_their_table_are_refused_unless_a_pattern_names_them`, `test_rejected_listing_does_not_show_that_a_partition_has_no_log` in `tests/test_lake_logs.py`.
