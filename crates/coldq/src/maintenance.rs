@@ -78,7 +78,7 @@ pub async fn run_gc_command(result_retention: Option<Duration>, version_retentio
         ));
     }
     let report = connection.collect_garbage().await?;
-    report.read_errors.iter().for_each(|error| print_message(&format!("warning: skipped a query: {error}")));
+    report.read_errors.iter().for_each(|error| print_message(&format!("warning: skipped a query or write: {error}")));
     print_message(&format!(
         "deleted {} ({}) and committed {}",
         format_count(report.deleted_object_count, "object"),

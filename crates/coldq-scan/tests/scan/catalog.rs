@@ -111,7 +111,8 @@ async fn reused_manifests_equal_rebuilt_ones() -> Result<()> {
     let first_record = fixture.catalog.load_version(None).await?.tables["t"].clone();
     fixture.put_file("t/000007.parquet", encode_numbered_file(20)).await;
     fixture.put_file("t/000010.parquet", encode_numbered_file(10)).await;
-    let record = fixture.add_table("t").await?.tables.remove(0).record;
+    fixture.add_table("t").await?;
+    let record = fixture.catalog.load_version(None).await?.tables["t"].clone();
     assert_eq!(record.manifests[..3], first_record.manifests[..3]);
 
     let (rebuilt, _) = Fixture::load_files([0, 1, 2, 3, 4, 5, 6, 20, 8, 9, 10].map(encode_numbered_file)).await?;
