@@ -20,7 +20,7 @@ pub struct Cloud {
 impl Cloud {
     pub fn new(config: &CloudConfig) -> Self {
         let meter = Arc::new(RequestMeter::default());
-        let client = S3Client::new(config);
+        let client = S3Client::new(config).with_meter(meter.clone());
         let store_clock = client.get_store_clock();
         let store = wrap_store(Arc::new(client), meter.clone(), rand::random());
         Self { store, invoker: Arc::new(LambdaClient::new(config)), meter, store_clock }

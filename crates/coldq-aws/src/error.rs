@@ -24,11 +24,15 @@ pub struct CloudError {
     pub kind: CloudErrorKind,
     /// Names the operation, the location and the cause.
     pub message: String,
+    /// The HTTP status of the store's response, if there was one.
+    pub(crate) status_code: Option<u16>,
+    /// The keys that a deletion left, if it deleted the others.
+    pub(crate) failed_keys: Vec<String>,
 }
 
 impl CloudError {
     pub fn new(kind: CloudErrorKind, message: impl Into<String>) -> Self {
-        Self { kind, message: message.into() }
+        Self { kind, message: message.into(), status_code: None, failed_keys: Vec::new() }
     }
 
     /// Returns true if the request certainly changed nothing.
@@ -38,7 +42,7 @@ impl CloudError {
 
     /// Prefixes the message with the operation and its target.
     pub(crate) fn add_context(self, operation: &str, target: impl std::fmt::Display) -> Self {
-        Self::new(self.kind, format!("{operation} {target}: {}", self.message))
+        Self { message: format!("{operation} {target}: {}", self.message), ..self }
     }
 
     pub fn is_retryable(&self) -> bool {

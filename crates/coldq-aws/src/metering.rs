@@ -74,7 +74,7 @@ impl RequestMeter {
     }
 
     /// Counts a request when it starts, because an abandoned request is billed too.
-    async fn record_request<T>(
+    pub(crate) async fn record_request<T>(
         &self,
         select_counter: fn(&mut RequestCounts) -> &mut u64,
         request: impl Future<Output = Result<T, CloudError>>,

@@ -10,7 +10,7 @@ use serde::Deserialize;
 use crate::http_client::{HttpRequest, URI_COMPONENT};
 use crate::s3::format_bucket_path;
 use crate::s3_xml::parse_document;
-use crate::{CloudError, ObjectLocation, S3Client, TransferProgress};
+use crate::{CloudError, ObjectLocation, S3Client};
 
 #[derive(Deserialize)]
 struct ListVersionsResult {
@@ -40,7 +40,7 @@ impl S3Client {
             Method::GET,
             format!("{}?versions=&prefix={prefix}", format_bucket_path(&location.bucket)),
         );
-        let response = match self.send_request(request, &TransferProgress::default()).await {
+        let response = match self.send_further_list_request(request).await {
             Err(error) if !error.is_retryable() => return Ok(None),
             response => response?,
         };

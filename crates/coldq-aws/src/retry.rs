@@ -22,7 +22,7 @@ pub struct RetryPolicy {
     pub unreachable_timeout: Duration,
     /// Long enough for a store to elect a leader or bypass a failed node.
     pub transient_timeout: Duration,
-    /// A throttling store is healthy, and eventually serves every request.
+    /// A throttling store is healthy, and eventually serves every request. It applies to every 503.
     pub throttled_timeout: Duration,
 }
 
@@ -34,6 +34,21 @@ impl Default for RetryPolicy {
             throttled_timeout: Duration::from_secs(120),
         }
     }
+}
+
+impl RetryPolicy {
+    pub(crate) fn get_timeout(&self, error: &CloudError) -> Duration {
+        match error.kind {
+            _ if is_overload(error) => self.throttled_timeout,
+            CloudErrorKind::Unreachable => self.unreachable_timeout,
+            _ => self.transient_timeout,
+        }
+    }
+}
+
+/// S3's `ServiceUnavailable` is a 503 too, but is not `Throttled`, because a write may have taken effect.
+fn is_overload(error: &CloudError) -> bool {
+    error.kind == CloudErrorKind::Throttled || error.status_code == Some(503)
 }
 
 #[derive(Debug)]
@@ -71,25 +86,25 @@ impl Retrier {
                 Err(error) if is_repeatable(&error) => error,
                 result => return result,
             };
-            let (initial_delay_ms, max_delay_ms, deadline) = match error.kind {
-                CloudErrorKind::Throttled => {
-                    last_throttled_time = Instant::now();
-                    // The pacer delays the next attempt.
-                    (0, 0, first_attempt_time + self.policy.throttled_timeout)
-                }
-                CloudErrorKind::Unreachable => (50, 400, last_throttled_time + self.policy.unreachable_timeout),
-                _ => (10, 1000, last_throttled_time + self.policy.transient_timeout),
+            let (initial_delay_ms, max_delay_ms) = match error.kind {
+                // The pacer delays the next attempt.
+                CloudErrorKind::Throttled => (0, 0),
+                CloudErrorKind::Unreachable => (50, 400),
+                _ => (10, 1000),
             };
+            let mut start_time = last_throttled_time;
+            if is_overload(&error) {
+                (start_time, last_throttled_time) = (first_attempt_time, Instant::now());
+            }
+            let deadline = start_time + self.policy.get_timeout(&error);
             let delay_limit = Duration::from_millis(max_delay_ms.min(initial_delay_ms << attempt_count.min(16)));
             let delay = delay_limit.mul_f64(self.rng.lock().random_range(0.25..1.0));
             attempt_count += 1;
             // One connect timeout alone exceeds `unreachable_timeout`.
             if attempt_count > 1 && Instant::now() + delay > deadline {
                 let elapsed = first_attempt_time.elapsed();
-                return Err(CloudError::new(
-                    error.kind,
-                    format!("{error} ({attempt_count} attempts in {elapsed:.1?})"),
-                ));
+                let message = format!("{error} ({attempt_count} attempts in {elapsed:.1?})");
+                return Err(CloudError { message, ..error });
             }
             sleep(delay).await;
         }
@@ -157,6 +172,16 @@ impl ObjectStore for RetryingStore {
 
     async fn delete_objects(&self, bucket: &str, keys: &[String]) -> Result<(), CloudError> {
         let scope = RateScope::new(&ObjectLocation::new(bucket, keys.first().map_or("", String::as_str)), true);
-        self.retrier.run(scope, CloudError::is_retryable, || self.inner.delete_objects(bucket, keys)).await
+        let remaining_keys = Mutex::new(Arc::<[String]>::from(keys));
+        let delete_remaining_keys = || async {
+            let keys = remaining_keys.lock().clone();
+            self.inner.delete_objects(bucket, &keys).await.inspect_err(|error| {
+                // XML may not preserve a key, and then only the whole batch is sure to contain it.
+                if !error.failed_keys.is_empty() && error.failed_keys.iter().all(|key| keys.contains(key)) {
+                    *remaining_keys.lock() = error.failed_keys.as_slice().into();
+                }
+            })
+        };
+        self.retrier.run(scope, CloudError::is_retryable, delete_remaining_keys).await
     }
 }

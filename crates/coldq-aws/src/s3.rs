@@ -16,7 +16,7 @@ use crate::http_client::{HttpClient, HttpRequest, HttpResponse, Service, URI_COM
 use crate::s3_xml::{DeleteResponse, ErrorDocument, ListBucketResult, escape_text, parse_document};
 use crate::{
     CloudConfig, CloudError, CloudErrorKind, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, PutMode,
-    StorageClass, StoreClock, TransferProgress,
+    RequestMeter, StorageClass, StoreClock, TransferProgress,
 };
 
 const URI_PATH: &AsciiSet = &URI_COMPONENT.remove(b'/');
@@ -31,6 +31,8 @@ pub struct S3Client {
     region: String,
     /// A prefix of bucket names, and the account that must own such a bucket for a PUT to succeed.
     expected_owner: Option<(String, Arc<CallerAccount>)>,
+    /// Counts the requests after the first of each operation, which [`crate::MeteredStore`] does not see.
+    meter: Arc<RequestMeter>,
 }
 
 impl S3Client {
@@ -38,7 +40,11 @@ impl S3Client {
         let expected_owner = (config.owned_bucket_prefix.clone().zip(config.sts_endpoint.as_ref()))
             .map(|(prefix, sts_endpoint)| (prefix, Arc::new(CallerAccount::new(sts_endpoint, config))));
         let http_client = Arc::new(HttpClient::new(Service::S3, &config.s3_endpoint, config));
-        Self { http_client, region: config.region.clone(), expected_owner }
+        Self { http_client, region: config.region.clone(), expected_owner, meter: Arc::default() }
+    }
+
+    pub(crate) fn with_meter(self, meter: Arc<RequestMeter>) -> Self {
+        Self { meter, ..self }
     }
 
     pub(crate) fn get_store_clock(&self) -> Arc<StoreClock> {
@@ -77,13 +83,22 @@ impl S3Client {
         Err(error)
     }
 
+    /// Sends and meters a LIST that follows the first request of an operation.
+    pub(crate) async fn send_further_list_request(&self, request: HttpRequest) -> Result<HttpResponse, CloudError> {
+        let progress = TransferProgress::default();
+        self.meter.record_request(|counts| &mut counts.list_count, self.send_request(request, &progress)).await
+    }
+
     /// S3 may truncate a page before its first key, and then only the continuation token makes progress.
     async fn list_until_first_key(&self, path_and_query: &str) -> Result<ListPage, CloudError> {
         let mut continuation = String::new();
         loop {
             let mut request = HttpRequest::new(Method::GET, format!("{path_and_query}{continuation}"));
             request.headers.push(("x-amz-optional-object-attributes", "RestoreStatus".into()));
-            let response = self.send_request(request, &TransferProgress::default()).await?;
+            let response = match continuation.is_empty() {
+                true => self.send_request(request, &TransferProgress::default()).await?,
+                false => self.send_further_list_request(request).await?,
+            };
             let mut result: ListBucketResult = parse_document(&response.body)?;
             let (token, page) = (result.next_continuation_token.take(), ListPage::from(result));
             if !page.is_truncated || !page.objects.is_empty() {
@@ -113,7 +128,14 @@ pub(crate) fn classify_error(status: StatusCode, document: &ErrorDocument) -> Cl
     };
     let code = if document.code.is_empty() { status.canonical_reason().unwrap_or_default() } else { &document.code };
     let separator = if document.message.is_empty() { "" } else { ": " };
-    CloudError::new(kind, format!("{} {code}{separator}{}", status.as_u16(), document.message))
+    let message = format!("{} {code}{separator}{}", status.as_u16(), document.message);
+    CloudError { status_code: Some(status.as_u16()), ..CloudError::new(kind, message) }
+}
+
+/// A store may check the range before the ETag, and then answers 416 after an overwrite by a shorter object.
+fn may_be_replaced(error: &CloudError) -> bool {
+    matches!(error.kind, CloudErrorKind::NotFound | CloudErrorKind::PreconditionFailed)
+        || error.status_code == Some(StatusCode::RANGE_NOT_SATISFIABLE.as_u16())
 }
 
 pub(crate) fn format_bucket_path(bucket: &str) -> String {
@@ -174,11 +196,12 @@ impl ObjectStore for S3Client {
         request.headers.extend(options.if_match.clone().map(|etag| ("if-match", etag)));
         let mut response = self.send_request(request.clone(), &options.progress).await;
         if let (Err(error), Some(etag)) = (&response, &options.if_match)
-            && matches!(error.kind, CloudErrorKind::NotFound | CloudErrorKind::PreconditionFailed)
+            && may_be_replaced(error)
             && let Some(version_id) = self.find_earlier_version(location, etag).await?
         {
             request.path_and_query += &format!("?versionId={}", utf8_percent_encode(&version_id, URI_COMPONENT));
-            response = self.send_request(request, &options.progress).await;
+            let version_read = self.send_request(request, &options.progress);
+            response = self.meter.record_request(|counts| &mut counts.get_count, version_read).await;
         }
         response
             .and_then(|response| convert_get_response(response, &options))
@@ -245,6 +268,8 @@ impl ObjectStore for S3Client {
             classify_error(StatusCode::OK, document).add_context("DELETE", ObjectLocation::new(bucket, &document.key))
         };
         // A retryable error takes precedence, so that every key that can be deleted is deleted.
-        key_errors.iter().map(convert_error).min_by_key(|error| !error.is_retryable()).map_or(Ok(()), Err)
+        let error = key_errors.iter().map(convert_error).min_by_key(|error| !error.is_retryable());
+        let failed_keys = key_errors.into_iter().map(|document| document.key).collect();
+        error.map_or(Ok(()), |error| Err(CloudError { failed_keys, ..error }))
     }
 }

@@ -142,12 +142,13 @@ pub trait ObjectStore: Debug + Send + Sync {
     /// Stores a non-empty object at a key that no other caller writes, and returns an ETag that stays valid. Under SSE-KMS
     /// each PUT has another ETag, so a late duplicate of an unconditional PUT would invalidate it.
     async fn create_unique_object(&self, location: &ObjectLocation, chunks: Vec<Bytes>) -> Result<String, CloudError> {
-        let deadline = Instant::now() + RetryPolicy::default().transient_timeout;
+        let start_time = Instant::now();
         loop {
             let error = match self.put_object(location, chunks.clone(), PutMode::Create).await {
                 Err(error) if error.kind != CloudErrorKind::Rejected && !error.is_without_effect() => error,
                 result => return result,
             };
+            let deadline = start_time + RetryPolicy::default().get_timeout(&error);
             match self.get_object(location, GetOptions::from_range(0..1)).await {
                 Err(read_error) if read_error.kind == CloudErrorKind::NotFound && Instant::now() < deadline => {
                     tokio::time::sleep(CREATE_RETRY_DELAY).await;

@@ -2,11 +2,12 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use coldq_aws::{
-    Cloud, CloudConfig, CloudErrorKind, DiscardedRanges, GetOptions, ObjectLocation, ObjectStore, PutMode, S3Client,
-    StorageClass,
+    Cloud, CloudConfig, CloudErrorKind, DiscardedRanges, GetOptions, ObjectLocation, ObjectStore, PutMode, RetryPolicy,
+    RetryingStore, S3Client, StorageClass,
 };
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -170,5 +171,66 @@ async fn discarded_ranges_are_metered_and_do_not_apply_to_an_error_document() ->
     let options = GetOptions { discarded_ranges: DiscardedRanges(vec![2..6, 8..9]), ..GetOptions::from_range(10..20) };
     assert_eq!(cloud.store.get_object(&locate_object("b"), options).await?.body, "abcde");
     assert_eq!(cloud.meter.get_counts().bytes_read, 10);
+    Ok(())
+}
+
+fn create_version_listing() -> Response {
+    let version = "<Version><Key>k</Key><VersionId>v1</VersionId><ETag>\"1\"</ETag></Version>";
+    (200, "", format!("<ListVersionsResult>{version}</ListVersionsResult>"))
+}
+
+#[tokio::test]
+async fn a_read_of_a_replaced_object_finds_its_version_and_meters_every_request() -> Result<()> {
+    // The range is checked before the ETag, so an overwrite by a shorter object can give 416.
+    for (status, code) in [(404, "NoSuchKey"), (412, "PreconditionFailed"), (416, "InvalidRange")] {
+        let object = (206, "content-range: bytes 0-1/9\r\n", "ab".into());
+        let (config, requests) =
+            start_server(vec![(status, "", format_error(code)), create_version_listing(), object]).await?;
+        let cloud = Cloud::new(&config);
+        let options = GetOptions { if_match: Some("\"1\"".into()), ..GetOptions::from_range(0..2) };
+        assert_eq!(cloud.store.get_object(&locate_object("b"), options).await?.body, "ab");
+        assert!(requests.lock().iter().any(|head| head.contains("?versionId=v1 ")));
+        let counts = cloud.meter.get_counts();
+        assert_eq!((counts.get_count - counts.hedge_count, counts.list_count), (2, 1), "status={status}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn every_empty_page_of_a_listing_is_metered() -> Result<()> {
+    let empty_page = create_listing(true, "<NextContinuationToken>a</NextContinuationToken>");
+    let (config, _) = start_server(vec![empty_page, create_listing(false, &format_entry(""))]).await?;
+    let cloud = Cloud::new(&config);
+    cloud.store.list_page(&locate_object("b"), None, 1).await?;
+    let counts = cloud.meter.get_counts();
+    assert_eq!(counts.list_count - counts.hedge_count, 2);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_repeated_deletion_names_only_the_keys_that_failed() -> Result<()> {
+    let create_result = |errors| (200, "", format!("<DeleteResult>{errors}</DeleteResult>"));
+    let responses =
+        [format_error("InternalError"), String::new(), String::new()].into_iter().map(create_result).collect();
+    let (config, requests) = start_server(responses).await?;
+    let store = Cloud::new(&config).store;
+    store.delete_objects("b", &["other".into(), "k".into()]).await?;
+    store.delete_objects("b", &["k".into()]).await?;
+    let find_digest = |head: &String| head.lines().find(|line| line.starts_with("content-md5")).map(str::to_owned);
+    let digests = Vec::from_iter(requests.lock().iter().map(find_digest));
+    assert!(digests[0] != digests[1] && digests[1] == digests[2], "digests={digests:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn any_503_is_repeated_for_as_long_as_throttling() -> Result<()> {
+    let policy = RetryPolicy { transient_timeout: Duration::ZERO, ..RetryPolicy::default() };
+    for (status, code, is_success) in [(503, "ServiceUnavailable", true), (500, "InternalError", false)] {
+        let mut responses = vec![(status, "", format_error(code)); 3];
+        responses.push((200, "", "x".into()));
+        let client = Arc::new(S3Client::new(&start_server(responses).await?.0));
+        let store = RetryingStore::new(client, Arc::default(), policy, 0);
+        assert_eq!(store.get_object(&locate_object("b"), GetOptions::default()).await.is_ok(), is_success, "{code}");
+    }
     Ok(())
 }
