@@ -12,8 +12,9 @@
 //! | Any other replacement | That, and a permit | W / 4 + 16 |
 //! | Helper | A permit for every four, and one second call | 5 x (W / 4 + 8) |
 //!
-//! A worker that reaches the function's time limit has one more replacement. Without a permit a query only gets
-//! slower: a lagging worker keeps its rows, and consumers run the tasks of a lost one.
+//! A worker that reaches the function's time limit has one more replacement. A call that fails is repeated with the same
+//! generation, unless a heartbeat shows that it started the worker. Without a permit a query only gets slower: a lagging
+//! worker keeps its rows, and consumers run the tasks of a lost one.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

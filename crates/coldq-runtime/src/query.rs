@@ -150,22 +150,41 @@ impl Query {
         encoded_plan.1.clone()
     }
 
-    /// Only a watchdog is an `Event`, which the launcher retries for minutes after a refusal, also once the query has ended.
+    /// Waits for the worker's response. Each function has its own concurrency limit, so `refusal_count`, the number of
+    /// earlier calls that failed, selects another one.
     pub async fn invoke_worker(
         &self,
         worker_index: u32,
         generation: u32,
         role: Role,
+        refusal_count: u32,
+    ) -> Result<InvokeOutput, CloudError> {
+        self.send_invocation(worker_index, generation, role, refusal_count, InvocationType::RequestResponse).await
+    }
+
+    /// Invokes a worker as an `Event`, which outlives the caller. The launcher retries it for minutes after a refusal, also
+    /// once the query has ended.
+    pub async fn enqueue_worker(&self, worker_index: u32, generation: u32, role: Role) -> Result<(), CloudError> {
+        let send_event = || self.send_invocation(worker_index, generation, role, 0, InvocationType::Event);
+        self.platform.retry_request(send_event).await.map(drop)
+    }
+
+    async fn send_invocation(
+        &self,
+        worker_index: u32,
+        generation: u32,
+        role: Role,
+        refusal_count: u32,
+        invocation_type: InvocationType,
     ) -> Result<InvokeOutput, CloudError> {
         let blobs = self.plan.select_blobs(&self.payload.blobs, worker_index);
         let shared = SharedPayload { plan: self.encode_plan(), blobs };
         let issued_unix_ms = self.platform.get_unix_ms();
         let payload = encode_invocation(&Invocation { worker_index, generation, role, issued_unix_ms, shared });
         let piece_index = if let Role::Helper { piece, .. } = role { piece.index } else { 0 };
-        let function_index = self.plan.query_id.get_random_bits().wrapping_add(worker_index + generation + piece_index);
+        let function_offset = worker_index + generation + piece_index + refusal_count;
+        let function_index = self.plan.query_id.get_random_bits().wrapping_add(function_offset);
         let function_name = Deployment::format_function_name(function_index);
-        let invocation_type =
-            if role == Role::Watchdog { InvocationType::Event } else { InvocationType::RequestResponse };
         self.platform.invoker.invoke_function(&function_name, invocation_type, payload).await
     }
 }

@@ -65,6 +65,9 @@ impl FunctionInvoker for Process {
         self.transfer_bytes(payload.len(), true).await;
         sleep(rate_delay + Duration::from_secs_f64(profile.invoke_latency_ms / 1e3)).await;
         world.lock_state().counters.client_invocation_count += u64::from(self.is_client);
+        if let Some(kind) = world.lock_state().faults.invoke_error {
+            return Err(CloudError::new(kind, format!("invoke {function_name}: simulated {kind:?}")));
+        }
         let call = Call { world: world.clone(), function_name: function_name.to_owned(), payload };
         if is_event {
             call.spawn_duplicate();
@@ -75,8 +78,11 @@ impl FunctionInvoker for Process {
             return Err(CloudError::new(CloudErrorKind::Throttled, "429 TooManyRequestsException"));
         }
         call.spawn_duplicate();
-        let response =
-            world.spawn_invocation(async move { call.run_worker().await }).await.expect("a worker does not panic");
+        let invocation = world.spawn_invocation(async move { call.run_worker().await });
+        if world.lock_state().faults.are_invoke_responses_lost {
+            return Err(CloudError::new(CloudErrorKind::Transient, "the connection was closed"));
+        }
+        let response = invocation.await.expect("a worker does not panic");
         let is_function_error = response.is_err();
         Ok(InvokeOutput { payload: response.unwrap_or_else(Bytes::from), is_function_error })
     }
@@ -101,7 +107,11 @@ impl Call {
     /// Takes a concurrency slot and a new environment, if the limits allow it.
     fn admit_worker(&self) -> bool {
         let (profile, state, now) = (&self.world.profile.launcher, &mut *self.world.lock_state(), Instant::now());
+        if state.saturated_functions.len() < state.faults.saturated_function_count {
+            state.saturated_functions.insert(self.function_name.clone());
+        }
         let is_admitted = state.counters.running_worker_count < profile.account_concurrency
+            && !state.saturated_functions.contains(&self.function_name)
             && profile.scaling.as_ref().is_none_or(|limit| {
                 let bucket = state.rate_limits.entry((self.function_name.clone(), true));
                 bucket

@@ -1,11 +1,11 @@
 //! The state that all simulated processes share: the clock, the random numbers, the store and the counters.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use coldq_aws::{InMemoryStore, ObjectLocation};
+use coldq_aws::{CloudErrorKind, InMemoryStore, ObjectLocation};
 use coldq_profile::{Profile, TokenBucket};
 use coldq_protocol::{Deployment, QueryId, Usage};
 use coldq_runtime::{QueryClient, QueryRequest};
@@ -46,6 +46,12 @@ pub struct Faults {
     /// Every request gets 503.
     pub is_store_throttling: bool,
     pub is_launcher_unreachable: bool,
+    /// Every Invoke fails with this error, and starts no worker.
+    pub invoke_error: Option<CloudErrorKind>,
+    /// Every `RequestResponse` call fails at once, although its worker starts.
+    pub are_invoke_responses_lost: bool,
+    /// The number of functions that refuse every call. They are the first that are called.
+    pub saturated_function_count: usize,
     pub injected_bug: Option<InjectedBug>,
 }
 
@@ -90,6 +96,7 @@ pub(crate) struct State {
     pub faults: Faults,
     pub counters: Counters,
     pub workers: Vec<WorkerRecord>,
+    pub saturated_functions: BTreeSet<String>,
     pub modified_times: BTreeMap<ObjectLocation, Instant>,
     /// By prefix or function name, and whether the limit is for writes.
     pub rate_limits: BTreeMap<(String, bool), TokenBucket>,
@@ -114,6 +121,7 @@ pub fn run_simulation<T>(profile: Profile, seed: u64, simulate: impl AsyncFnOnce
             faults: Faults::default(),
             counters: Counters::default(),
             workers: Vec::new(),
+            saturated_functions: BTreeSet::new(),
             modified_times: BTreeMap::new(),
             rate_limits: BTreeMap::new(),
         };

@@ -52,7 +52,7 @@ fn create_blank_record(query_id: QueryId) -> QueryRecord {
 }
 
 impl QueryClient {
-    /// Returns the latest queries that pass `filter`, newest first.
+    /// Returns the latest queries that pass `filter`, newest first. Commits the timeouts that are overdue.
     pub async fn list_history(&self, filter: impl Into<HistoryFilter>) -> Result<Vec<HistoryEntry>, RuntimeError> {
         let HistoryFilter { max_query_count, user, start_unix_ms } = filter.into();
         let (prefix, mut entries, mut last_key) = (self.deployment.locate_record_prefix(), Vec::new(), None);
@@ -87,8 +87,15 @@ impl QueryClient {
         let (stored, outcome) = futures::join!(self.read_stored_query(query_id), outcome);
         let (stored, outcome) = (separate_read_error(stored)?, separate_read_error(outcome)?);
         let read_error = outcome.as_ref().err().or(stored.as_ref().err()).cloned();
+        let outcome = match (&stored, outcome) {
+            // No process of the query may be left to commit it. A user who may not write outcomes can still list them.
+            (Ok(stored), Ok(None)) => self.commit_overdue_timeout(stored).await.unwrap_or_else(|error| {
+                tracing::warn!(%error, %query_id, "cannot commit the overdue timeout");
+                None
+            }),
+            (_, outcome) => outcome.ok().flatten().filter(|_| read_error.is_none()),
+        };
         let record = stored.map_or_else(|_| create_blank_record(query_id), |stored| stored.record);
-        let outcome = outcome.ok().flatten().filter(|_| read_error.is_none());
         let has_succeeded = |outcome: &Outcome| {
             outcome.result.as_ref().err().is_none_or(|failure| failure.kind == FailureKind::Deleted)
         };

@@ -154,8 +154,7 @@ impl SupervisedQuery {
             }
             // Under a concurrency limit, it would take the slot of a worker, or start long after the outcome.
             if !query.is_launch_throttled.load(Ordering::Relaxed) {
-                let call = query.platform.retry_request(|| query.invoke_worker(0, 0, Role::Watchdog));
-                timeout(LAUNCH_TIMEOUT, call).await.ok();
+                timeout(LAUNCH_TIMEOUT, query.enqueue_worker(0, 0, Role::Watchdog)).await.ok();
             }
         };
         tokio::select! {

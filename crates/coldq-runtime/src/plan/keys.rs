@@ -11,6 +11,7 @@
 //! | `heartbeat.GROUP.WORKER.GENERATION` | | A worker's state |
 //! | `launch.WORKER` | `If-None-Match` | A launcher of a later phase is invoking its roots, from this one on |
 //! | `permit.KIND.N` | `If-None-Match` | One of the query's permits for further invocations is used |
+//! | `watchdog.GENERATION` | `If-None-Match` | The previous watchdog is invoking this one |
 //! | `failure` | `If-None-Match` | A worker is about to commit a failure |
 //! | `cleanup` | `If-None-Match` | A worker is about to delete all of these |
 
@@ -65,6 +66,10 @@ impl Plan {
 
     pub fn locate_launch_claim(&self, first_worker_index: u32) -> ObjectLocation {
         self.locate_scratch(first_worker_index, format_args!("launch.{first_worker_index}"))
+    }
+
+    pub fn locate_watchdog_claim(&self, generation: u32) -> ObjectLocation {
+        self.locate_scratch(0, format_args!("watchdog.{generation}"))
     }
 
     /// Returns a prefix, which the index of a permit follows.

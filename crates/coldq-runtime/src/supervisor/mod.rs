@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep};
 use self::child::{Child, ListConditions, Phase, find_stragglers};
 use crate::error::convert_to_failure;
 use crate::failure_detector::{START_TIMEOUT, compute_overload_margin};
-use crate::heartbeat::{FIRST_INTERVAL, Heartbeat};
+use crate::heartbeat::{FIRST_INTERVAL, Heartbeat, WorkerState};
 use crate::launch_limit::PermitKind;
 use crate::plan::{CLIENT_CALL_INTERVAL, Plan, Reply, Role, WORKER_CALL_INTERVAL};
 use crate::query::Query;
@@ -82,7 +82,7 @@ pub enum SupervisionEnd {
 enum Event {
     Listed { listed_at: Instant, heartbeats: Result<Vec<Heartbeat>, CloudError> },
     Returned { child_index: usize, generation: u32, result: Result<InvokeOutput, CloudError> },
-    RetryDue { child_index: usize, generation: u32, may_have_started: bool },
+    RetryDue { child_index: usize, generation: u32, needs_next_generation: bool },
     PermitDrawn { child_index: usize, generation: u32, is_acquired: bool },
     Claimed { child_index: usize, generation: u32 },
     ExitChecked { child_index: usize, has_exited: bool },
@@ -210,11 +210,11 @@ impl Supervisor {
             Event::Returned { child_index, generation, result: Err(error) } => {
                 return self.handle_refusal(&mut state, child_index, generation, error, events);
             }
-            Event::RetryDue { child_index, generation, may_have_started } => {
+            Event::RetryDue { child_index, generation, needs_next_generation } => {
                 let child = &mut state.children[child_index];
                 if child.generation == generation && matches!(child.phase, Phase::Refused) {
                     child.start_generation(generation);
-                    events.push(match may_have_started {
+                    events.push(match needs_next_generation {
                         true => self.replace_child(child_index, child),
                         false => self.invoke_child(child_index, generation),
                     });
@@ -358,7 +358,8 @@ impl Supervisor {
         if error.kind == CloudErrorKind::Throttled {
             self.query.is_launch_throttled.store(true, Ordering::Relaxed);
         }
-        let may_have_started = !error.is_without_effect();
+        // Lambda answers 409 while a function is being updated or is pending, and then starts nothing.
+        let may_have_started = error.kind == CloudErrorKind::Transient;
         state.last_launch_error = Some(error.message);
         // A child whose connection broke after it started keeps running, and its heartbeats show whether it does.
         let child = &mut state.children[child_index];
@@ -371,11 +372,32 @@ impl Supervisor {
             let delay = (Duration::from_millis(100) * (1 << child.refusal_count.min(8))).min(max_delay);
             child.refusal_count += 1;
             let delay = self.query.platform.add_jitter(delay);
-            events.push(
-                sleep(delay).map(move |()| Event::RetryDue { child_index, generation, may_have_started }).boxed(),
-            );
+            // Only generation 1 is free for every worker. An outage must not use up the others.
+            let needs_next_generation = may_have_started && generation == 0;
+            let worker_index = child.worker_index;
+            events.push(Box::pin(async move {
+                sleep(delay).await;
+                if may_have_started && generation > 0 && self.check_has_started(worker_index, generation).await {
+                    return Event::Ignored;
+                }
+                Event::RetryDue { child_index, generation, needs_next_generation }
+            }));
         }
         None
+    }
+
+    /// Waits until the first heartbeat of a call that has just failed is due, and returns true if it or that of a later
+    /// generation exists. The next LIST then finds it too.
+    async fn check_has_started(&self, worker_index: u32, generation: u32) -> bool {
+        loop {
+            sleep(START_TIMEOUT).await;
+            if let Ok(heartbeats) = self.query.list_worker_heartbeats(worker_index).await {
+                let has_started = |heartbeat: &Heartbeat| {
+                    heartbeat.generation >= generation && heartbeat.state != WorkerState::Claimed
+                };
+                return heartbeats.iter().any(has_started);
+            }
+        }
     }
 
     fn list_heartbeats(&self, delay: Duration) -> BoxFuture<'_, Event> {
@@ -390,12 +412,12 @@ impl Supervisor {
 
     fn invoke_child(&self, child_index: usize, generation: u32) -> BoxFuture<'_, Event> {
         Box::pin(async move {
-            let worker_index = {
+            let (worker_index, refusal_count) = {
                 let child = &mut self.state.lock().children[child_index];
                 child.is_response_awaited |= child.generation == generation;
-                child.worker_index
+                (child.worker_index, child.refusal_count)
             };
-            let result = self.query.invoke_worker(worker_index, generation, Role::Worker);
+            let result = self.query.invoke_worker(worker_index, generation, Role::Worker, refusal_count);
             Event::Returned { child_index, generation, result: result.await }
         })
     }

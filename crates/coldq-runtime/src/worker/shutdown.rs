@@ -65,7 +65,15 @@ impl Worker {
                 run_step("record the helper's exit", self.exit_running_query()).await;
                 Reply { piece, ..Reply::default() }
             }
-            WorkerEnd::Expired => Reply { needs_replacement: true, ..Reply::default() },
+            WorkerEnd::Expired => {
+                match limit_duration(STEP_TIMEOUT, self.enqueue_replacement()).await {
+                    // Nothing supervises a watchdog, but the launcher repeats a failed `Event`.
+                    Err(error) if self.role == Role::Watchdog => return Err(error),
+                    Err(error) => tracing::warn!(%error, "cannot invoke the replacement"),
+                    Ok(()) => {}
+                }
+                Reply { needs_replacement: true, ..Reply::default() }
+            }
             WorkerEnd::Disconnected(error) => return Err(error),
             WorkerEnd::OutcomeSeen => self.exit_ended_query(None).await,
             WorkerEnd::OutcomeCommitted(outcome) => self.exit_ended_query(Some(*outcome)).await,
@@ -74,6 +82,28 @@ impl Worker {
             }
             WorkerEnd::Failed(failure) => self.fail_query(failure).await,
         })
+    }
+
+    /// The response may reach nobody, since the client may have gone and the parent reaches its time limit first.
+    async fn enqueue_replacement(&self) -> Result<(), CloudError> {
+        let (query, generation) = (&self.query, self.generation + 1);
+        let claim_location = match self.role {
+            Role::Worker if self.is_coordinator() || !self.is_superseded() => {
+                query.locate_heartbeat(self.index, generation)
+            }
+            // A throttled watchdog may hold the concurrency slot for which a coordinator waits.
+            Role::Watchdog if !query.is_launch_throttled.load(Ordering::Relaxed) => {
+                query.plan.locate_watchdog_claim(generation)
+            }
+            _ => return Ok(()),
+        };
+        let is_claimed = query.scratch.acquire_key(&claim_location).await;
+        if query.check_has_ended().await? {
+            query.scratch.delete_unconfirmed_writes().await?;
+        } else if is_claimed {
+            query.enqueue_worker(self.index, generation, self.role).await?;
+        }
+        Ok(())
     }
 
     async fn fail_query(&self, failure: QueryFailure) -> Reply {

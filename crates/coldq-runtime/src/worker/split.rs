@@ -141,7 +141,7 @@ impl Worker {
             calls.push(HelperCall { started_at: Instant::now(), abandoned_at: None, usage: None });
             calls.len() - 1
         };
-        let reply = match self.query.invoke_worker(self.index, self.generation, Role::Helper { task, piece }).await {
+        let reply = match self.query.invoke_worker(self.index, self.generation, Role::Helper { task, piece }, 0).await {
             Ok(response) => decode_record::<Reply>(&response.payload).ok(),
             Err(error) => {
                 self.query.is_launch_throttled.fetch_or(error.kind == CloudErrorKind::Throttled, Ordering::Relaxed);

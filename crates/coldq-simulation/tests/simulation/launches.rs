@@ -1,0 +1,150 @@
+//! A query resumes when the launcher does, and needs no client to pass the function's time limit.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use coldq_aws::CloudErrorKind;
+use coldq_profile::Profile;
+use coldq_protocol::FailureKind;
+use coldq_runtime::{Policy, QueryRequest};
+use coldq_simulation::{Shape, Workload, World, check_result, check_store_after_gc, measure_query, run_simulation};
+use tokio::time::sleep;
+
+use crate::{build_workload, create_builder, run_with_seeds};
+
+async fn fail_invocations(world: &World, kind: CloudErrorKind, duration: Duration) {
+    world.change_faults(|faults| faults.invoke_error = Some(kind));
+    sleep(duration).await;
+    world.change_faults(|faults| faults.invoke_error = None);
+}
+
+#[test]
+fn query_resumes_after_launcher_errors() {
+    for kind in [CloudErrorKind::Transient, CloudErrorKind::Conflict] {
+        for (worker_count, outage_seconds, is_detached) in [(1, 14, false), (8, 120, false), (8, 14, true)] {
+            let (workload, outage) =
+                (build_workload(Shape::Aggregate, worker_count, 0.5), Duration::from_secs(outage_seconds));
+            run_with_seeds("fault-free", 3, async |world| {
+                let query = measure_query(&world, &workload, Policy::default(), is_detached);
+                let ((), run) = futures::join!(fail_invocations(&world, kind, outage), query);
+                let run = run?;
+                ensure!(run.latency < outage + Duration::from_secs(8), "kind={kind:?}, latency={:?}", run.latency);
+                ensure!(run.counters.usage.invocation_count <= u64::from(worker_count) * 2, "run={run:?}");
+                Ok(())
+            });
+        }
+    }
+}
+
+#[test]
+fn workers_that_are_lost_during_and_after_launcher_errors_are_replaced() {
+    let workload = build_workload(Shape::Aggregate, 8, 10.0);
+    run_with_seeds("fault-free", 3, async |world| {
+        let inject_faults = async {
+            for _ in 0..3 {
+                sleep(Duration::from_secs(6)).await;
+                world.kill_workers(0..u64::MAX);
+                fail_invocations(&world, CloudErrorKind::Transient, Duration::from_secs(30)).await;
+            }
+        };
+        futures::join!(inject_faults, measure_query(&world, &workload, Policy::default(), false)).1.map(drop)
+    });
+}
+
+#[test]
+fn failed_calls_that_start_their_workers_are_not_repeated() {
+    let workload = build_workload(Shape::Aggregate, 40, 30.0);
+    run_with_seeds("fault-free", 3, async |world| {
+        world.change_faults(|faults| faults.are_invoke_responses_lost = true);
+        let counters = measure_query(&world, &workload, Policy::default(), false).await?.counters;
+        ensure!(counters.usage.invocation_count <= 2 * 40, "counters={counters:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn refused_worker_is_invoked_on_another_function() {
+    let workload = build_workload(Shape::Scan, 1, 0.1);
+    for saturated_function_count in [1, 15] {
+        run_with_seeds("fault-free", 3, async |world| {
+            world.change_faults(|faults| faults.saturated_function_count = saturated_function_count);
+            let latency = measure_query(&world, &workload, Policy::default(), false).await?.latency;
+            ensure!(latency < Duration::from_secs(10), "latency={latency:?}");
+            Ok(())
+        });
+    }
+}
+
+/// Returns 41 consecutive stages of 4 s.
+fn build_long_workload(worker_count: u32) -> Workload {
+    let mut builder = create_builder(4.0);
+    builder.add_scan(worker_count, 8);
+    (0..40).for_each(|_| builder.add_direct_exchange(worker_count));
+    builder.build_workload()
+}
+
+/// Runs a query whose client exits after the launch, and kills all workers after `kill_delay`.
+async fn run_without_client(
+    world: Arc<World>,
+    workload: &Workload,
+    is_detached: bool,
+    kill_delay: Option<Duration>,
+) -> Result<()> {
+    let request = QueryRequest { is_detached, ..world.create_request(Duration::from_secs(600)) };
+    let handle = world.start_client().submit_query(request, &workload.graph).await?;
+    let query_id = handle.get_record().query_id;
+    sleep(Duration::from_secs(2)).await;
+    drop(handle);
+    if let Some(delay) = kill_delay {
+        sleep(delay).await;
+        world.kill_workers(0..u64::MAX);
+    }
+    world.wait_until_idle().await;
+    ensure!(world.get_outcome_time(query_id).is_some(), "the workers left the query unfinished");
+    let outcome = world.start_client().open_query(query_id).await?.wait_for_outcome().await?;
+    outcome.result.as_ref().map_err(Clone::clone)?;
+    check_result(&world, workload, query_id, &outcome).await?;
+    check_store_after_gc(&world).await
+}
+
+fn create_profile(time_limit_seconds: f64) -> Profile {
+    let mut profile = Profile::load("fault-free").unwrap();
+    profile.launcher.worker.timeout_seconds = time_limit_seconds;
+    profile
+}
+
+#[test]
+fn query_without_a_client_outlasts_a_short_time_limit() {
+    for (worker_count, is_detached, concurrency) in [(1, false, 9), (1, true, 1), (4, false, 99), (4, true, 99)] {
+        let (workload, mut profile) = (build_long_workload(worker_count), create_profile(30.0));
+        profile.launcher.account_concurrency = concurrency;
+        run_simulation(profile, 0, async |world| run_without_client(world, &workload, is_detached, None).await)
+            .unwrap_or_else(|error| panic!("worker_count={worker_count}, is_detached={is_detached}: {error}"));
+    }
+}
+
+#[test]
+fn detached_query_survives_the_loss_of_all_workers_after_the_time_limit() {
+    let (workload, kill_delay) = (build_long_workload(4), Some(Duration::from_secs(70)));
+    run_simulation(create_profile(30.0), 0, async |world| run_without_client(world, &workload, true, kill_delay).await)
+        .unwrap();
+}
+
+#[test]
+fn history_commits_the_timeout_of_a_query_that_has_lost_all_processes() {
+    let (workload, timeout) = (build_workload(Shape::Aggregate, 4, 100.0), Duration::from_secs(20));
+    run_with_seeds("fault-free", 1, async |world| {
+        let handle = world.start_client().submit_query(world.create_request(timeout), &workload.graph).await?;
+        let query_id = handle.get_record().query_id;
+        sleep(Duration::from_secs(1)).await;
+        drop(handle);
+        world.kill_workers(0..u64::MAX);
+        ensure!(world.start_client().list_history(1).await?[0].outcome.is_none());
+        sleep(timeout).await;
+        let outcome = world.start_client().list_history(1).await?.remove(0).outcome;
+        let kind = outcome.and_then(|outcome| outcome.result.err()).map(|failure| failure.kind);
+        ensure!(kind == Some(FailureKind::Timeout) && world.get_outcome_time(query_id).is_some(), "kind={kind:?}");
+        Ok(())
+    });
+}
