@@ -34,9 +34,8 @@ impl Binder<'_> {
             |database, name: &String, table_type| ListedTable { database, name: name.clone(), table_type };
         let shared_names = self.tables.keys().filter(|name| !self.is_local_table(name));
         // Saved results and files that are named by URL are open for this statement, but are not in the catalog.
-        let is_in_catalog = |name: &&String| {
-            !name.contains("://") && (!options.original_schemas.contains_key(*name) || self.is_local_table(name))
-        };
+        let is_result = |name: &String| name.starts_with("result_") && options.original_schemas.contains_key(name);
+        let is_in_catalog = |name: &&String| !name.contains("://") && !is_result(name);
         let shared_names = shared_names.chain(options.shared.tables.keys()).unique().filter(is_in_catalog);
         let mut tables = shared_names.map(|name| create_table("memory", name, "BASE TABLE")).collect_vec();
         tables.extend(options.shared.view_names.iter().map(|name| create_table("memory", name, "VIEW")));
