@@ -15,7 +15,7 @@ outer rows, and `INTERSECT` removed duplicates too early. In a statement that re
 from the outer rows, at the cost of a join with their distinct values, and set operations unify their inputs first.
 Types of their own in the binder would be more direct, but each Arrow type stands for one SQL type there, and kernels dispatch on it.
 
-An offset is noticed only in a literal beside the zoned time. One that arrives through `VALUES` or a text column is dropped, as in
-any cast to `TIME`.
+An offset is noticed only in the literal of a time. One in a column of text, also of the query of an `INSERT`, is dropped, as in any cast to `TIME`:
+see `tests/known_issues/test_type_issues.py`.
 
 **Test.** `tests/test_substituted_types.py`, mostly against DuckDB.

@@ -139,6 +139,7 @@ def test_a_nested_literal_may_have_any_spelling(orders, condition):
     [
         "clock = '09:30:00+02'",
         "clock IN ('09:30:00-05', '10:30:00')",
+        "clock IN (FROM (VALUES ('09:30:00+02'::TIME), ('10:30:00')))",
         "greatest(clock, clock)::VARCHAR",
         "(clock + INTERVAL 1 HOUR)::VARCHAR",
         "[clock]::VARCHAR",
@@ -154,6 +155,7 @@ def test_a_zoned_time_does_not_lose_its_zone_silently(orders, value):
 def test_a_zoned_time_may_be_cast_to_a_plain_one_or_order_text(orders):
     sql = "SELECT clock::TIME::VARCHAR AS a, lag(parent.note) OVER (ORDER BY clock) AS b, '09:30:00+02'::TIME AS c"
     orders.check_query(f"{sql} FROM orders ORDER BY id")
+    orders.check_query("SELECT col0::VARCHAR AS text FROM (VALUES ('09:30:00+02'::TIME), ('10:30:00'))")
 
 
 def test_written_tables_keep_the_types(cloud, tmp_path):
@@ -190,6 +192,9 @@ def test_insert_gives_values_the_types_of_its_table(cloud, tmp_path):
     assert read_values(cloud, f"SELECT [u, items[1]] FROM orders WHERE u = '{THIRD}'") == [[THIRD.lower()] * 2]
     with pytest.raises(CommandError, match="column `u` holds UUIDs, but 'none' is not a UUID"):
         cloud.run_command("query", "INSERT INTO orders (id, u) VALUES (4, 'none')")
+    for rows in ["VALUES ('09:30:00'), ('09:30:00+02')", "SELECT TIME '09:30:00+02'"]:
+        with pytest.raises(CommandError, match="a time that has another offset"):
+            cloud.run_command("query", f"INSERT INTO orders (clock) {rows}")
     assert read_values(cloud, "SELECT count(*) FROM orders") == [3]
 
     cloud.run_command("query", "INSERT INTO texts SELECT id + 1, u FROM orders")

@@ -63,13 +63,14 @@ impl DistributedPlan {
 
 /// Returns a plan of DataFusion's operators that computes `query` in one process.
 pub async fn plan_single_partition(query: &PlannedQuery) -> Result<Plan> {
-    Ok(plan_operators(query).await?.0)
+    Ok(plan_operators(query, None).await?.0)
 }
 
 /// Also returns the substituted types of each result column.
-async fn plan_operators(query: &PlannedQuery) -> Result<(Plan, Vec<SubstitutedTypes>)> {
+async fn plan_operators(query: &PlannedQuery, sink: Option<&FileSink>) -> Result<(Plan, Vec<SubstitutedTypes>)> {
     let session = create_session_state(&query.time_zone);
-    let (plan, substituted_types) = apply_substituted_types(query.plan.clone())?;
+    let table_types = sink.and_then(|sink| sink.substituted_types.as_deref());
+    let (plan, substituted_types) = apply_substituted_types(query, table_types)?;
     Ok((create_physical_plan(&optimize_logical_plan(plan, &session)?, &session).await?, substituted_types))
 }
 
@@ -91,8 +92,7 @@ pub async fn plan_query_into(
             return plan_err!("the number of {name} must be between 1 and {maximum}, not {value}");
         }
     }
-    let (plan, result_types) = plan_operators(query).await?;
-    let substituted_types = sink.as_ref().and_then(|sink| sink.substituted_types.clone()).unwrap_or(result_types);
+    let (plan, substituted_types) = plan_operators(query, sink.as_ref()).await?;
     let plan = PHYSICAL_PASSES.iter().try_fold(plan, |plan, run_pass| run_pass(plan))?;
     let scans = summarize_scans(&plan)?;
     let cost_model = CostModel {

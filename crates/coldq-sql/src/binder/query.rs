@@ -14,7 +14,7 @@ use super::row_order::RowOrder;
 use super::scope::Scope;
 use super::sharing::calls_random;
 use super::{Binder, Relation, ScopeColumn, check_count, is_same_name, plan};
-use crate::overloads::Typed;
+use crate::overloads::{Typed, drops_time_offset};
 
 const MAX_COMPUTED_ROW_COUNT: usize = 200;
 
@@ -166,8 +166,11 @@ impl Binder<'_> {
         columns: Vec<(String, DataType)>,
         rows: &[Vec<Typed>],
     ) -> Result<Relation> {
-        let evaluate_row =
-            |row: &Vec<Typed>| row.iter().map(|value| value.require_constant("an entry of VALUES").map(lit)).collect();
+        let evaluate_entry = |value: &Typed| match drops_time_offset(&value.expr) {
+            true => Ok(value.expr.clone()),
+            false => value.require_constant("an entry of VALUES").map(lit),
+        };
+        let evaluate_row = |row: &Vec<Typed>| row.iter().map(evaluate_entry).collect();
         let mut values = rows.iter().map(evaluate_row).collect::<Result<Vec<Vec<Expr>>>>()?;
         (0_i64..).zip(&mut values).for_each(|(row_index, row)| row.push(lit(row_index)));
         let (mut fields, mut scope_columns) = (Vec::new(), Vec::new());

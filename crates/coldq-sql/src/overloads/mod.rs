@@ -24,6 +24,7 @@ use itertools::Itertools;
 
 pub(crate) use arithmetic::Arithmetic;
 pub(crate) use typed::Typed;
+pub use typed::drops_time_offset;
 
 /// The settings on which the meaning of an expression depends.
 #[derive(Debug)]

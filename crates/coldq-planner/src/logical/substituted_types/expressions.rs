@@ -6,6 +6,7 @@ use std::sync::Arc;
 use coldq_encoding::parse_uuid;
 use coldq_functions::types::{BIGINT, UTC, get_element_type};
 use coldq_functions::{create_task_context, get_kernel};
+use coldq_sql::drops_time_offset;
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue, internal_err, plan_err};
@@ -15,7 +16,9 @@ use datafusion::prelude::SessionConfig;
 use datafusion_proto::bytes::Serializeable;
 use itertools::Itertools;
 
-use super::marks::{Mark, Marks, can_keep_marks, find_zoned_column, list_substitutes, merge_marks, remove_plain_marks};
+use super::marks::{
+    Mark, Marks, can_keep_marks, check_offsets, find_zoned_column, list_substitutes, merge_marks, remove_plain_marks,
+};
 
 /// The columns that an expression may read.
 pub(super) struct Scope {
@@ -26,13 +29,6 @@ pub(super) struct Scope {
 /// The binder wraps the result of a written cast in this kernel, since `u::VARCHAR` is no longer a UUID.
 pub(super) fn is_explicit_cast(expression: &Expr) -> bool {
     matches!(expression, Expr::ScalarFunction(call) if call.name() == "explicit_cast")
-}
-
-/// The binder evaluates every cast of a literal to a time, except one that drops an offset from UTC.
-fn drops_time_offset(expression: &Expr) -> bool {
-    matches!(expression, Expr::ScalarFunction(call) if call.name() == "cast"
-        && call.args[0].as_literal().is_some_and(|text| text.data_type().is_string())
-        && matches!(call.args.last(), Some(Expr::Literal(ScalarValue::Time64Microsecond(_) | ScalarValue::Time64Nanosecond(_), _))))
 }
 
 /// Returns the indices of the children that `expression` compares, or from which it takes its value.
@@ -66,6 +62,8 @@ impl Scope {
         if let Expr::Column(column) = &expression {
             let marks = self.marks.get(column).cloned().unwrap_or_default();
             return Ok((expression, marks));
+        } else if drops_time_offset(&expression) {
+            return Ok((expression, vec![Mark::DroppedOffset]));
         }
         let mut child_marks = Vec::new();
         let rewrite_child = |child| {
@@ -123,14 +121,7 @@ impl Scope {
 
     /// Normalizes the leaves of `operand` that are UUIDs in `merged`, but not in its own `marks`.
     pub fn convert_operand(&self, operand: Expr, marks: &Marks, merged: &Marks) -> Result<Expr> {
-        if let Some(name) = find_zoned_column(merged)
-            && operand.exists(|node| Ok(drops_time_offset(node)))?
-        {
-            return plan_err!(
-                "column `{name}` is stored as TIME WITH TIME ZONE and read in UTC, so it cannot be combined with a time \
-                 that has another offset"
-            );
-        }
+        check_offsets(marks, merged)?;
         let is_text = |(index, mark): (usize, &Mark)| mark.is_uuid() && !marks.get(index).is_some_and(Mark::is_uuid);
         let mask: String = merged.iter().enumerate().map(|leaf| if is_text(leaf) { '1' } else { '0' }).collect();
         if !mask.contains('1') || operand.as_literal().is_some_and(ScalarValue::is_null) {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use coldq_encoding::{SubstitutedType, is_substitute, list_leaf_types};
 use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{Result, plan_err};
 
 /// Where values are merged, the greatest mark holds.
 #[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -13,6 +14,8 @@ pub(super) enum Mark {
     Uuid,
     /// A UUID, or a literal such as `'none'`. It is stored as text.
     UuidOrText,
+    /// A time from a literal with an offset from UTC, which its cast has dropped.
+    DroppedOffset,
     /// Has the name of the stored column.
     ZonedTime(Arc<str>),
 }
@@ -34,7 +37,7 @@ impl Mark {
         match self {
             Self::Uuid => Some(SubstitutedType::Uuid),
             Self::ZonedTime(_) => Some(SubstitutedType::ZonedTime),
-            Self::Plain | Self::UuidOrText => None,
+            Self::Plain | Self::UuidOrText | Self::DroppedOffset => None,
         }
     }
 
@@ -64,6 +67,18 @@ pub(super) fn can_keep_marks(marks: &Marks, data_type: &DataType) -> bool {
     let is_compatible =
         |(mark, leaf_type): (&Mark, &DataType)| *mark == Mark::Plain || mark.is_uuid() == leaf_type.is_string();
     marks.len() == leaf_types.len() && marks.iter().zip(&leaf_types).all(is_compatible)
+}
+
+/// Fails if a time of `marks` has lost its offset, and meets a zoned time of `merged`.
+pub(super) fn check_offsets(marks: &Marks, merged: &Marks) -> Result<()> {
+    let counterparts = marks.iter().zip(merged).filter(|(mark, _)| **mark == Mark::DroppedOffset);
+    match find_zoned_column(counterparts.map(|(_, counterpart)| counterpart)) {
+        Some(name) => plan_err!(
+            "column `{name}` is stored as TIME WITH TIME ZONE and read in UTC, so it cannot be combined with a time \
+             that has another offset"
+        ),
+        None => Ok(()),
+    }
 }
 
 pub(super) fn find_zoned_column<'a>(marks: impl IntoIterator<Item = &'a Mark>) -> Option<&'a str> {

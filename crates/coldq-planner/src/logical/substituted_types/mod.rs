@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use coldq_encoding::SubstitutedTypes;
 use coldq_scan::ParquetTable;
+use coldq_sql::{PlannedQuery, drops_time_offset};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result};
 use datafusion::datasource::source_as_provider;
@@ -20,7 +21,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, MaterializedCtePlan, Projectio
 use itertools::Itertools;
 
 use self::expressions::{Scope, is_explicit_cast};
-use self::marks::{Mark, Marks, merge_marks};
+use self::marks::{Mark, Marks, check_offsets, merge_marks};
 
 /// The rows that a scan shares with the first input of an enclosing node.
 #[derive(PartialEq, Eq, Hash)]
@@ -97,6 +98,12 @@ impl PlanRewriter {
                 let marks = find_shared_marks(SharedRows::Materialized(scan.id().as_u64()));
                 marks.unwrap_or_else(|| vec![Marks::new(); column_count])
             }
+            LogicalPlan::Values(rows) => {
+                let has_offset = |index: usize| rows.values.iter().any(|row| drops_time_offset(&row[index]));
+                (0..column_count)
+                    .map(|index| Marks::from_iter(has_offset(index).then_some(Mark::DroppedOffset)))
+                    .collect()
+            }
             LogicalPlan::Union(_) => {
                 let merge_column = |index| merge_marks(input_marks.iter().map(|marks: &ColumnMarks| &marks[index]));
                 let merged = (0..column_count).map(merge_column).collect();
@@ -134,12 +141,12 @@ fn rewrite_expressions(plan: LogicalPlan, input_marks: Vec<ColumnMarks>) -> Resu
         let marked_columns = input_marks.into_iter().enumerate().filter(|(_, marks)| !marks.is_empty());
         marks.extend(marked_columns.map(|(index, marks)| (input.schema().qualified_field(index).into(), marks)));
     }
-    let mut has_explicit_cast = false;
+    let mut has_visible_cast = false;
     plan.apply_expressions(|expression| {
-        has_explicit_cast |= expression.exists(|node| Ok(is_explicit_cast(node)))?;
+        has_visible_cast |= expression.exists(|node| Ok(is_explicit_cast(node) || drops_time_offset(node)))?;
         Ok(TreeNodeRecursion::Continue)
     })?;
-    if marks.is_empty() && !has_explicit_cast {
+    if marks.is_empty() && !has_visible_cast {
         let column_count = plan.schema().fields().len();
         return Ok((plan, vec![Marks::new(); column_count]));
     }
@@ -165,8 +172,17 @@ fn rewrite_expressions(plan: LogicalPlan, input_marks: Vec<ColumnMarks>) -> Resu
     Ok((plan, marks))
 }
 
-/// Also returns the substituted types of each result column.
-pub(crate) fn apply_substituted_types(plan: LogicalPlan) -> Result<(LogicalPlan, Vec<SubstitutedTypes>)> {
-    let (plan, marks) = PlanRewriter::default().rewrite_plan(plan)?;
-    Ok((plan, marks.iter().map(|marks| marks.iter().map(Mark::get_stored_type).collect()).collect()))
+/// Also returns the substituted types of each result column, which are `table_types` if the rows go into a table.
+pub(crate) fn apply_substituted_types(
+    query: &PlannedQuery,
+    table_types: Option<&[SubstitutedTypes]>,
+) -> Result<(LogicalPlan, Vec<SubstitutedTypes>)> {
+    let (plan, marks) = PlanRewriter::default().rewrite_plan(query.plan.clone())?;
+    let Some(table_types) = table_types else {
+        return Ok((plan, marks.iter().map(|marks| marks.iter().map(Mark::get_stored_type).collect()).collect()));
+    };
+    for (marks, types, name) in itertools::izip!(&marks, table_types, &query.column_names) {
+        check_offsets(marks, &Mark::from_types(types, name))?;
+    }
+    Ok((plan, table_types.to_vec()))
 }

@@ -1,0 +1,41 @@
+"""Open bugs of stored types and bounds. Commit e11a78a wrote `catalog-version-2-types`."""
+
+from contextlib import suppress
+from pathlib import Path
+
+import duckdb
+import pytest
+
+from harness.cloud import start_cloud
+from harness.dataset import load_dataset
+from harness.process import CommandError
+
+
+@pytest.fixture(scope="module")
+def upgraded_cloud(tmp_path_factory):
+    """The records name the keys of the files, so no other test may share the bucket."""
+    with start_cloud(tmp_path_factory.mktemp("cloud"), node_count=1) as cloud:
+        cloud.upload_directory(Path(__file__).parents[1] / "data" / "catalog-version-2-types", "version-2-types")
+        yield cloud.with_catalog("version-2-types/coldq")
+
+
+def count_rows(cloud, source):
+    return cloud.run_query(f"SELECT count(*) FROM {source}").table.column(0)[0].as_py()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a manifest does not record the writer of its files")
+def test_stored_bounds_of_a_fastparquet_categorical_are_ignored(upgraded_cloud):
+    assert count_rows(upgraded_cloud, "lots WHERE lot = 11") == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="format 2 wrote UUIDs as text, and recorded no type")
+def test_a_uuid_column_of_a_table_created_in_format_2_matches_any_spelling(upgraded_cloud):
+    assert count_rows(upgraded_cloud, "copied WHERE u = 'A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11'") == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cast of a text column to TIME drops its offset")
+def test_a_zoned_time_does_not_equal_text_with_another_offset(cloud, tmp_path):
+    duckdb.execute(f"COPY (SELECT TIMETZ '09:30:00+00' AS clock, '09:30:00+02' AS text) TO '{tmp_path}/0.parquet'")
+    cloud = load_dataset(cloud, {"t": tmp_path}).cloud
+    with suppress(CommandError):
+        assert count_rows(cloud, "t WHERE clock = text") == 0
