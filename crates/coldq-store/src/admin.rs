@@ -16,6 +16,7 @@ use crate::blocks::BlockRequest;
 use crate::counters::{BlockCounts, NodeCounts, RequestCounts, RequestCountsByClass};
 use crate::gateway::buckets::create_bucket;
 use crate::health::HEALTH_GROUP;
+use crate::index::READ_LEASE;
 use crate::index::client::IndexClient;
 use crate::index::protocol::{BucketRecord, Query};
 use crate::object::Redundancy;
@@ -95,12 +96,11 @@ impl StoreAdmin {
     /// Restarts every index group that has no leader from its most recent reachable replica, and returns those groups.
     /// Acknowledged writes that only the other replicas hold are lost.
     pub async fn accept_index_loss(&self) -> anyhow::Result<Vec<u8>> {
+        // A leader that has just lost its quorum answers until its lease ends.
+        sleep(READ_LEASE).await;
         let restart_group = |group| async move {
-            if self.index.run_query::<()>(group, None, Query::ConfirmLeader).await.is_ok() {
-                return anyhow::Ok(None);
-            }
-            self.index.force_restart(group).await.with_context(|| format!("cannot restart index group {group}"))?;
-            Ok(Some(group))
+            let result = self.index.restart_leaderless_group(group).await;
+            anyhow::Ok(result.with_context(|| format!("cannot restart index group {group}"))?.then_some(group))
         };
         let results = join_all((0..self.index.topology.get_group_count()).map(restart_group)).await;
         results.into_iter().filter_map(Result::transpose).collect()

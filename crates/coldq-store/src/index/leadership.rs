@@ -68,6 +68,7 @@ impl Replica {
         if self.network.slowness.lock().try_start_exclusion(0.0, now) {
             tracing::warn!("this node stops leading index group {}, because {cause}", self.group);
         }
-        *self.network.resignation_end_time.lock() = now + RESIGNATION_PERIOD;
+        let mut end_time = self.network.silence_end_time.lock();
+        *end_time = (now + RESIGNATION_PERIOD).max(*end_time);
     }
 }

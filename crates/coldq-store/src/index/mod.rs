@@ -40,6 +40,7 @@ use tokio::task::JoinSet;
 
 use self::protocol::{IndexRequest, Operation, Proposal, WriteOutcome};
 use self::queries::{PlacementHints, answer_query};
+pub use self::replica::READ_LEASE;
 use self::replica_host::ReplicaHost;
 use crate::error::{StoreError, StoreResult};
 use crate::node::NodeContext;

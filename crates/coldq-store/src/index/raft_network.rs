@@ -44,8 +44,10 @@ pub enum RaftRequest {
     GetStatus,
     /// Refused unless the replica has the ID `target`. A replica that lost its disk has a new one.
     Deliver { target: RaftId, message: RaftMessage },
-    /// Replies with `()` once the replica's log ends with a membership of `voters` in `term`.
-    ForceMembership { term: u64, voters: BTreeSet<RaftId> },
+    /// Replies with [`ReplicaStatus`]. A suspended replica neither sends nor handles Raft messages.
+    SetSuspension { is_suspended: bool },
+    /// Replies with `()` once the suspended replica has `vote`, and its log ends with a membership of any `voters`.
+    ForceVote { vote: VoteOf<RaftTypes>, voters: Option<BTreeSet<RaftId>> },
     /// Replies with `()`. The replica stops waiting for its peers.
     SkipRecovery,
     /// Replies with the same bytes.
@@ -120,7 +122,7 @@ pub struct RaftNetwork {
     /// Concerns this node: if the replies of both peers are late, its own network is the likely cause.
     pub slowness: Arc<Mutex<SlownessTracker>>,
     /// No Raft message is sent before this time.
-    pub resignation_end_time: Arc<Mutex<Instant>>,
+    pub silence_end_time: Arc<Mutex<Instant>>,
 }
 
 impl RaftNetwork {
@@ -133,7 +135,7 @@ impl RaftNetwork {
             data_peers: create_peers(),
             obsolete_ids: Arc::default(),
             slowness,
-            resignation_end_time: Arc::new(Mutex::new(Instant::now())),
+            silence_end_time: Arc::new(Mutex::new(Instant::now())),
         }
     }
 
@@ -176,8 +178,8 @@ pub struct ReplicaClient {
 impl ReplicaClient {
     async fn deliver_message<T: DeserializeOwned>(&self, message: RaftMessage) -> Result<T, Unreachable<RaftTypes>> {
         let network = &self.network;
-        if Instant::now() < *network.resignation_end_time.lock() {
-            return Err(Unreachable::new(&io::Error::other("this node has resigned as leader")));
+        if Instant::now() < *network.silence_end_time.lock() {
+            return Err(Unreachable::new(&io::Error::other("this replica has resigned or is suspended")));
         }
         let (peers, timeout) = match &message {
             RaftMessage::Append(request) if !request.entries.is_empty() => (&network.data_peers, APPEND_TIMEOUT),

@@ -6,18 +6,18 @@
 //! campaign and supports no candidate that is behind them. Peers that are themselves recovering answer too, so a group
 //! survives the restart of all its replicas.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use openraft::raft::{AppendEntriesRequest, VoteRequest};
+use openraft::Membership;
+use openraft::raft::VoteRequest;
 use openraft::type_config::alias::{LogIdOf, VoteOf};
-use openraft::{Entry, EntryPayload, LogId, Membership};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::raft_network::{RaftMessage, ReplicaStatus, STATUS_TIMEOUT};
 use super::replica::Replica;
-use super::{RaftId, RaftTypes, generate_raft_id, get_node_index};
+use super::{RaftTypes, get_node_index};
 use crate::error::{StoreError, StoreResult};
 use crate::topology::{NodeIndex, Role};
 
@@ -142,19 +142,5 @@ impl Replica {
             _ => return Ok(()),
         }
         Err(StoreError::Unavailable("the replica is recovering".to_owned()))
-    }
-
-    /// Makes this replica's log the group's, by appending a membership of `voters` as a leader of `term` would.
-    pub async fn force_membership(&self, term: u64, voters: BTreeSet<RaftId>) -> anyhow::Result<()> {
-        let vote = VoteOf::<RaftTypes>::new_committed(term, generate_raft_id(self.nodes[0]));
-        let prev_log_id = self.log.get_last_log_id();
-        let entries = vec![Entry {
-            log_id: LogId::new(vote.leader_id, prev_log_id.map_or(0, |log_id| log_id.index + 1)),
-            payload: EntryPayload::Membership(Membership::new_with_defaults(vec![voters], [])),
-        }];
-        let request = AppendEntriesRequest { vote, prev_log_id, entries, leader_commit: None };
-        anyhow::ensure!(self.raft.append_entries(request).await?.is_ok(), "the replica has found a leader meanwhile");
-        tracing::warn!("index group {} continues from this replica; writes that it lacks are lost", self.group);
-        Ok(())
     }
 }

@@ -42,7 +42,7 @@ const HEARTBEAT_INTERVAL_MS: u64 = 150;
 /// A follower campaigns after the lease, which equals the maximum, plus a timeout in this range: 0.95 to 1.2 s.
 const ELECTION_TIMEOUT_MS: (u64, u64) = (350, 600);
 /// Half of the followers' lease, so reads stay correct even if clock rates differ by a factor of two.
-const READ_LEASE: Duration = Duration::from_millis(ELECTION_TIMEOUT_MS.1 / 2);
+pub const READ_LEASE: Duration = Duration::from_millis(ELECTION_TIMEOUT_MS.1 / 2);
 
 pub const DISCARDED_EXTENSION: &str = "discarded";
 
@@ -59,6 +59,8 @@ pub struct Replica {
     pub damage: DamageSignal,
     /// Held shared by every proposal. A transfer of leadership holds it exclusively, so that it interrupts none.
     pub proposal_gate: tokio::sync::RwLock<()>,
+    /// Held shared while a Raft message is handled.
+    pub suspension_end_time: tokio::sync::RwLock<Instant>,
     proposals: ProposalQueue,
     bucket_fences: BucketFences,
     pub data_directory: Arc<DataDirectory>,
@@ -99,6 +101,7 @@ impl Replica {
             damage,
             has_discarded_files: directory.with_extension(DISCARDED_EXTENSION).try_exists()?,
             proposal_gate: tokio::sync::RwLock::default(),
+            suspension_end_time: Instant::now().into(),
             data_directory: context.directory.clone(),
             is_disk_full: AtomicBool::new(context.directory.check_free_space().is_err()),
             unreachable_leader: Mutex::default(),
@@ -155,7 +158,8 @@ impl Replica {
         let raft_id = *self.raft.node_id();
         let membership = self.raft.metrics().borrow_watched().membership_config.clone();
         let is_voting = matches!(&membership.get_joint_config()[..], [voters] if voters.contains(&raft_id))
-            && matches!(*self.recovery.borrow(), Recovery::Complete);
+            && matches!(*self.recovery.borrow(), Recovery::Complete)
+            && Instant::now() >= *self.network.silence_end_time.lock();
         let is_learner = !membership.voter_ids().any(|id| id == raft_id);
         let is_disk_stalled = self.is_disk_stalled();
         ReplicaStatus {
@@ -177,9 +181,10 @@ impl Replica {
         match request {
             RaftRequest::GetStatus => reply.send(Ok(self.get_status())),
             RaftRequest::Deliver { target, message } => self.handle_raft_message(target, message, reply).await,
-            RaftRequest::ForceMembership { term, voters } => {
-                send_raft_result(reply, self.force_membership(term, voters).await);
+            RaftRequest::SetSuspension { is_suspended } => {
+                send_raft_result(reply, self.set_suspension(is_suspended).await)
             }
+            RaftRequest::ForceVote { vote, voters } => send_raft_result(reply, self.force_vote(vote, voters).await),
             RaftRequest::Echo(padding) => reply.send(Ok(padding)),
             RaftRequest::SkipRecovery => {
                 self.recovery.send_replace(Recovery::Complete);
@@ -191,6 +196,10 @@ impl Replica {
     async fn handle_raft_message(&self, target: RaftId, message: RaftMessage, reply: Reply) {
         if target != *self.raft.node_id() {
             return reply.send::<()>(Err(StoreError::PreconditionFailed));
+        }
+        let suspension_end_time = self.suspension_end_time.read().await;
+        if Instant::now() < *suspension_end_time {
+            return reply.send::<()>(Err(StoreError::Unavailable("the replica is suspended".to_owned())));
         }
         if let Err(error) = self.check_recovery(&message).await.and_then(|()| self.check_history(&message)) {
             return reply.send::<()>(Err(error));
