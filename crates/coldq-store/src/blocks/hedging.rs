@@ -24,9 +24,12 @@ impl LatencyTracker {
         Self { min_threshold, mean_latency_us: 0.into() }
     }
 
+    pub fn get_mean_latency(&self) -> Duration {
+        Duration::from_micros(self.mean_latency_us.load(Ordering::Relaxed))
+    }
+
     pub fn get_late_threshold(&self) -> Duration {
-        let mean_latency = Duration::from_micros(self.mean_latency_us.load(Ordering::Relaxed));
-        (3 * mean_latency).clamp(self.min_threshold, 8 * self.min_threshold)
+        (3 * self.get_mean_latency()).clamp(self.min_threshold, 8 * self.min_threshold)
     }
 
     pub fn record_latency(&self, latency: Duration) {

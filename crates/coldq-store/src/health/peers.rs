@@ -5,6 +5,7 @@
 //! reads through that relay. Probes are rate-limited and use open connections, because overload triggers them too.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,6 +33,11 @@ const MIN_LATE_PING_THRESHOLD: Duration = Duration::from_millis(160);
 /// A ping times out after this many times the threshold for a late one.
 const PING_TIMEOUT_FACTOR: u32 = 4;
 const MIN_BUSY_PING_TIMEOUT: Duration = Duration::from_secs(1);
+/// Many small requests saturate the CPUs but not the link. Single replies then take this many times the mean.
+const OVERLOAD_LATENCY_FACTOR: u32 = 16;
+const MAX_PING_TIMEOUT: Duration = Duration::from_secs(8);
+/// A ping's timeout is counted in steps, so that a stall of this process uses up only one.
+const PING_TIMEOUT_STEP: Duration = Duration::from_millis(160);
 /// Large overlay networks close a path that is idle for half a minute, and take seconds to open it again.
 const IDLE_PATH_THRESHOLD: Duration = Duration::from_secs(20);
 const IDLE_PATH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -194,10 +200,12 @@ impl PeerHealth {
         }
     }
 
-    /// A reply to any request counts, because a saturated link can delay a ping for long.
+    /// A reply to any request counts, also to one that a hedge has replaced, because a ping can wait behind many.
     pub async fn ping_node(&self, node: NodeIndex) -> bool {
         let (start_time, threshold) = (Instant::now(), self.ping_latency.get_late_threshold());
-        if let Some(is_peer_busy) = self.call_peer::<bool>(node, BlockRequest::Ping, self.get_ping_timeout()).await {
+        let count_replies = || self.peers.get(usize::from(node)).map(Peer::get_reply_count);
+        let initial_reply_count = count_replies();
+        if let Some(is_peer_busy) = self.call_peer::<bool>(node, BlockRequest::Ping).await {
             let latency = start_time.elapsed();
             if self.monitored_peers.contains_key(&node) && !is_peer_busy && !self.is_network_busy() {
                 self.ping_latency.record_latency(latency);
@@ -207,11 +215,17 @@ impl PeerHealth {
             self.record_direct_reply(node, latency);
         }
         self.update_link(node, |link| link.reply_time >= Some(start_time)) == Some(true)
+            || count_replies() > initial_reply_count
     }
 
     fn get_ping_timeout(&self) -> Duration {
+        let overload_timeout = MAX_PING_TIMEOUT.min(OVERLOAD_LATENCY_FACTOR * self.transfer_latency.get_mean_latency());
         let ping_timeout = PING_TIMEOUT_FACTOR * self.ping_latency.get_late_threshold();
-        if self.is_network_busy() { ping_timeout.max(self.transfer_latency.get_late_threshold()) } else { ping_timeout }
+        if self.is_network_busy() {
+            ping_timeout.max(self.transfer_latency.get_late_threshold())
+        } else {
+            ping_timeout.max(overload_timeout)
+        }
     }
 
     pub(super) fn take_report(&self) -> HealthReport {
@@ -289,23 +303,24 @@ impl PeerHealth {
     }
 
     async fn find_relay(&self, node: NodeIndex, candidates: impl IntoIterator<Item = NodeIndex>) -> Option<NodeIndex> {
-        let call_timeout = self.get_ping_timeout();
-        let try_relay = |relay| async move {
-            self.call_peer(relay, BlockRequest::RelayPing { node }, call_timeout).await.map(|()| relay)
-        };
+        let try_relay =
+            |relay| async move { self.call_peer(relay, BlockRequest::RelayPing { node }).await.map(|()| relay) };
         let attempts: FuturesUnordered<_> = candidates.into_iter().map(try_relay).collect();
         attempts.filter_map(std::future::ready).next().await
     }
 
-    async fn call_peer<T: DeserializeOwned>(
-        &self,
-        node: NodeIndex,
-        request: BlockRequest,
-        call_timeout: Duration,
-    ) -> Option<T> {
+    async fn call_peer<T: DeserializeOwned>(&self, node: NodeIndex, request: BlockRequest) -> Option<T> {
         let peer = self.monitored_peers.get(&node).or(self.peers.get(usize::from(node)))?;
-        let call = peer.call_with_payload(&request, PROBE_PADDING.clone(), 0);
-        Some(timeout(call_timeout, call).await.ok()?.ok()?.0)
+        let mut call = pin!(peer.call_with_payload(&request, PROBE_PADDING.clone(), 0));
+        let mut step_count = 0;
+        // The timeout grows if an overload begins during the call.
+        while step_count * PING_TIMEOUT_STEP < self.get_ping_timeout() {
+            if let Ok(reply) = timeout(PING_TIMEOUT_STEP, &mut call).await {
+                return Some(reply.ok()?.0);
+            }
+            step_count += 1;
+        }
+        None
     }
 }
 
@@ -318,10 +333,12 @@ fn list_monitored_nodes(observer: NodeIndex, node_count: usize) -> Vec<NodeIndex
 
 #[cfg(test)]
 mod tests {
+    use bytes::Bytes;
     use coldq_profile::ClusterSecret;
     use tokio::net::TcpListener;
 
     use super::*;
+    use crate::rpc::{Reply, Server, Service};
 
     /// Returns how long node 0 takes to report node 1, which accepts connections and never answers.
     async fn measure_report_delay(prepare: impl Fn(&PeerHealth)) -> anyhow::Result<Duration> {
@@ -350,6 +367,56 @@ mod tests {
         assert!(active_delay < Duration::from_millis(1500), "active_delay={active_delay:?}");
         assert!(measure_report_delay(saturate_link).await? > Duration::from_secs(3));
         assert!(measure_report_delay(|_| {}).await? > IDLE_PATH_TIMEOUT);
+        Ok(())
+    }
+
+    /// Answers every request but a ping, a little late.
+    struct BackloggedService;
+
+    impl Service for BackloggedService {
+        type Request = BlockRequest;
+
+        async fn handle_request(self: Arc<Self>, request: BlockRequest, _: Bytes, reply: Reply) {
+            if !matches!(request, BlockRequest::Ping) {
+                sleep(Duration::from_millis(50)).await;
+                reply.send(Ok(()));
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn peer_that_answers_only_abandoned_requests_is_reachable() -> anyhow::Result<()> {
+        let (listener, secret) = (TcpListener::bind("127.0.0.1:0").await?, ClusterSecret::from_text("secret"));
+        let addresses = vec![listener.local_addr()?.to_string(); 2];
+        let topology = Topology::new(&addresses, &addresses, &secret);
+        let server = Server::new(Arc::new(BackloggedService), topology.get_identity(Role::Store, 1), secret);
+        tokio::spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                tokio::spawn(server.clone().serve_connection(stream));
+            }
+        });
+        let peers: Arc<[Peer]> = topology.create_peers(Role::Store).into();
+        let health = PeerHealth::new(0, &topology, peers.clone());
+        peers[1].call::<()>(&BlockRequest::GetCounts, 0).await?;
+        let abandon_requests = async {
+            loop {
+                let _ = timeout(Duration::from_millis(10), peers[1].call::<()>(&BlockRequest::GetCounts, 0)).await;
+            }
+        };
+
+        tokio::select! {
+            is_reachable = health.ping_node(1) => assert!(is_reachable),
+            () = abandon_requests => {}
+        }
+        Ok(())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn silent_peer_is_reported_later_while_small_requests_are_slow() -> anyhow::Result<()> {
+        let delay_requests =
+            |health: &PeerHealth| (0..100).for_each(|_| health.record_direct_reply(1, Duration::from_millis(200)));
+
+        assert!(measure_report_delay(delay_requests).await? > Duration::from_secs(3));
         Ok(())
     }
 }

@@ -50,7 +50,13 @@ pub struct Peer {
     secret: ClusterSecret,
     batch_delay: Duration,
     connection: Mutex<Option<Arc<Connection>>>,
-    disconnection_count: Arc<AtomicU64>,
+    counts: Arc<PeerCounts>,
+}
+
+#[derive(Default)]
+struct PeerCounts {
+    disconnection_count: AtomicU64,
+    reply_count: AtomicU64,
 }
 
 impl Peer {
@@ -61,7 +67,7 @@ impl Peer {
             secret,
             batch_delay: Duration::ZERO,
             connection: Mutex::new(None),
-            disconnection_count: Arc::default(),
+            counts: Arc::default(),
         }
     }
 
@@ -129,7 +135,12 @@ impl Peer {
 
     /// Returns how many established connections have ended. A restarted peer answers only after this has grown.
     pub fn get_disconnection_count(&self) -> u64 {
-        self.disconnection_count.load(Ordering::SeqCst)
+        self.counts.disconnection_count.load(Ordering::SeqCst)
+    }
+
+    /// Includes the replies to cancelled calls.
+    pub fn get_reply_count(&self) -> u64 {
+        self.counts.reply_count.load(Ordering::Relaxed)
     }
 
     /// Starts connecting, unless a connection is open.
@@ -150,13 +161,13 @@ impl Peer {
         let state = Arc::new(Mutex::new(State::Open(HashMap::new())));
         let connection = Arc::new(Connection { queue, state: state.clone(), next_call_id: AtomicU64::new(0) });
         let (address, identity, secret) = (self.address.clone(), self.identity, self.secret.clone());
-        let (batch_delay, disconnection_count) = (self.batch_delay, self.disconnection_count.clone());
+        let (batch_delay, counts) = (self.batch_delay, self.counts.clone());
         tokio::spawn(async move {
             let (was_connected, error) = match connect_to_peer(&address, identity, &secret).await {
-                Ok(stream) => (true, exchange_frames(stream, queue_receiver, &state, batch_delay).await),
+                Ok(stream) => (true, exchange_frames(stream, queue_receiver, &state, &counts, batch_delay).await),
                 Err(error) => (false, error),
             };
-            disconnection_count.fetch_add(was_connected.into(), Ordering::SeqCst);
+            counts.disconnection_count.fetch_add(was_connected.into(), Ordering::SeqCst);
             *state.lock() = State::Closed(Failure { error, was_connected, time: Instant::now() });
         });
         slot.insert(connection).clone()
@@ -205,20 +216,22 @@ async fn exchange_frames(
     stream: TcpStream,
     queue: mpsc::UnboundedReceiver<Weak<Frame>>,
     state: &Mutex<State>,
+    counts: &PeerCounts,
     batch_delay: Duration,
 ) -> io::Error {
     let (reader, writer) = stream.into_split();
     let result = tokio::select! {
-        result = receive_replies(FrameReader::new(reader), state) => result,
+        result = receive_replies(FrameReader::new(reader), state, counts) => result,
         result = send_calls(writer, queue, batch_delay) => result,
     };
     result.err().unwrap_or_else(|| io::ErrorKind::ConnectionAborted.into())
 }
 
-async fn receive_replies(mut reader: FrameReader, state: &Mutex<State>) -> io::Result<()> {
+async fn receive_replies(mut reader: FrameReader, state: &Mutex<State>, counts: &PeerCounts) -> io::Result<()> {
     loop {
         let header = reader.read_header().await?;
         let reply = reader.read_body(&header).await?;
+        counts.reply_count.fetch_add(1, Ordering::Relaxed);
         if let State::Open(pending_calls) = &mut *state.lock()
             && let Some(reply_sender) = pending_calls.remove(&header.call_id)
         {
