@@ -172,6 +172,11 @@ def test_temporary_table_has_its_own_rowid(sql, is_inlined):
     assert result.to_rows() == [(0, 999, 3), (1, 998, 3), (2, 997, 3)]
 
 
+def test_temporary_table_keeps_intervals_inside_map(sql):
+    sql("CREATE TEMP TABLE t AS SELECT MAP {'a': INTERVAL 1 DAY} AS delays")
+    assert sql("SELECT delays['a'] FROM t").to_rows() == [(timedelta(days=1),)]
+
+
 def test_listings_have_views_and_temporary_tables(connection, sql):
     sql("CREATE TABLE old AS SELECT 1; CREATE VIEW broken AS FROM old; DROP TABLE old")
     sql("CREATE VIEW large AS SELECT size AS amount FROM trades; CREATE TEMP TABLE scratch AS SELECT 1 AS n")
