@@ -446,6 +446,7 @@ impl Scope<'_, '_> {
                 }
                 _ => return not_impl_err!("the accessor `{access}`"),
             };
+            value = self.replace_computed_key(None, value)?;
         }
         Ok(value)
     }

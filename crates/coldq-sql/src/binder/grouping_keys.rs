@@ -116,7 +116,7 @@ impl Scope<'_, '_> {
         plan::extend(input, definitions)
     }
 
-    /// Returns the key's column if `value` is a computed key, and else `value`. `expr` is its text, unless `*` gave it.
+    /// Returns the key's column if `value` is a computed key, and else `value`. `expr` is its text, if it has a node.
     pub fn replace_computed_key(&self, expr: Option<&ast::Expr>, value: Typed) -> Result<Typed> {
         if self.computed_keys.is_empty() || self.is_in_built_in_function {
             return Ok(value);

@@ -10,6 +10,7 @@ use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 
 use super::function_call::split_function_name;
+use super::recursion::reads_work_table;
 use super::row_order::RowOrder;
 use super::scope::Scope;
 use super::sharing::calls_random;
@@ -77,7 +78,7 @@ impl Binder<'_> {
                 _ => self.bind_recursive_table(alias, definition)?,
             };
             // One reference in the text may be bound or evaluated many times, as under `COLUMNS` or in a recursive term.
-            let read_count = if calls_random(&relation.plan) { 2 } else { 1 };
+            let read_count = if calls_random(&relation.plan) && !reads_work_table(&relation.plan) { 2 } else { 1 };
             self.define_table(name, relation, read_count * (count_references(query, name) - own_reference_count))
         })
     }

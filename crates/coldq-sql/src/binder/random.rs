@@ -4,7 +4,7 @@
 //! and a copy of a call does not. The column is defined just below the first plan node that reads it.
 
 use coldq_functions::types::DOUBLE;
-use datafusion::common::{Column, Result, not_impl_err};
+use datafusion::common::{Column, JoinType, Result, not_impl_err};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use itertools::Itertools;
 
@@ -66,6 +66,19 @@ pub(super) fn reads_random_column(expr: &Expr) -> bool {
     expr.column_refs().into_iter().any(is_random_column)
 }
 
+fn list_random_columns<'p>(nodes: impl Iterator<Item = &'p LogicalPlan>) -> Vec<Column> {
+    nodes.flat_map(|node| node.schema().columns()).filter(is_random_column).unique().collect()
+}
+
+/// Whether decorrelation can evaluate the inputs of `node` for each outer row. If not, they draw their random values once.
+fn accepts_outer_rows(node: &LogicalPlan) -> bool {
+    match node {
+        LogicalPlan::Join(join) => join.join_type != JoinType::Full,
+        LogicalPlan::Aggregate(aggregate) => !matches!(aggregate.group_expr.as_slice(), [Expr::GroupingSet(_)]),
+        other => !matches!(other, LogicalPlan::AsOfJoin(_) | LogicalPlan::RecursiveQuery(_)),
+    }
+}
+
 impl Scope<'_, '_> {
     pub fn create_random_column(&mut self) -> Typed {
         let column = Column::from_name(format!("{NAME_PREFIX}{}", self.binder.create_column("").name));
@@ -76,8 +89,12 @@ impl Scope<'_, '_> {
     /// If `plan`, that of this scope's query, is correlated, marks the random columns in it, those of its inputs too.
     pub fn classify_random_columns(&mut self, plan: &LogicalPlan) {
         if !self.binder.outer_scopes.is_empty() && !plan::list_outer_references(plan).is_empty() {
-            let columns = plan::list_nodes(plan).into_iter().flat_map(|node| node.schema().columns());
-            self.binder.correlated_random_columns.extend(columns.filter(is_random_column).unique());
+            let nodes = plan::list_nodes(plan);
+            let fixed_nodes =
+                nodes.iter().filter(|node| !accepts_outer_rows(node)).flat_map(|node| plan::list_nodes(node));
+            let fixed_columns = list_random_columns(fixed_nodes);
+            let columns = list_random_columns(nodes.into_iter()).into_iter();
+            self.binder.correlated_random_columns.extend(columns.filter(|column| !fixed_columns.contains(column)));
         }
     }
 }

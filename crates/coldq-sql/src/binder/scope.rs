@@ -110,8 +110,9 @@ impl<'a, 'b> Scope<'a, 'b> {
             [table] => return self.resolve_row(&table.value),
             _ => return Ok(None),
         };
-        let extract_field =
-            |value: Typed, field: &ast::Ident| self.resolver.extract_element(&value, &Typed::from_text(&field.value));
+        let extract_field = |value: Typed, field: &ast::Ident| {
+            self.replace_computed_key(None, self.resolver.extract_element(&value, &Typed::from_text(&field.value))?)
+        };
         fields.iter().try_fold(value, extract_field).map(Some)
     }
 

@@ -104,12 +104,7 @@ impl Scope<'_, '_> {
             for mut item in items {
                 match self.key_items.iter().find(|(index, _)| *index == self.items.len()) {
                     Some((_, key)) => item.value.expr = key.clone(),
-                    None if !self.computed_keys.is_empty()
-                        && self.columns.iter().any(|input| input.value == item.value) =>
-                    {
-                        item.value = self.replace_computed_key(None, item.value)?
-                    }
-                    None => {}
+                    None => item.value = self.replace_computed_key(None, item.value)?,
                 }
                 self.items.push(item);
             }

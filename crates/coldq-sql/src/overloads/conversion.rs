@@ -36,7 +36,14 @@ impl Resolver {
 
     /// An array such as `DOUBLE[3]` is a list whose length the cast checks.
     fn check_array_length(&self, list: Typed, type_name: &str, is_try: bool) -> Result<Typed> {
-        let length = type_name.strip_suffix(']').and_then(|name| name.rsplit_once('[')?.1.parse::<i64>().ok());
+        let Some((element_name, length)) = type_name.strip_suffix(']').and_then(|name| name.rsplit_once('[')) else {
+            return Ok(list);
+        };
+        let list = match element_name.trim_end_matches("[]").ends_with(']') {
+            true => map_elements(&list, |element| self.check_array_length(element.clone(), element_name, is_try))?,
+            false => list,
+        };
+        let length = length.parse::<i64>().ok();
         let Some(length) = length else { return Ok(list) };
         list.apply("check_list_length", [Typed::from_value(length), Typed::from_value(is_try)], list.data_type.clone())
     }
