@@ -10,5 +10,7 @@ applied to the whole table.
 **Fix.** Only whole known words are ignored, and only uppercase symbols are read. Any other hidden name is refused, and
 so is a symbol's directory whose file has a namesake beside that directory. A pattern that names the leading character
 reads them. A URL that was accepted may so be refused now. The rule for `+` applies to each file.
+A scan of a table that format 2 indexed applies the same rule to the manifests that it reads, without a further request.
 
 **Test.** The last two tests of `tests/test_table_refresh.py`.
+And, for format 2, `tests/test_catalog_upgrade.py`.

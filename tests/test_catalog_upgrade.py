@@ -83,6 +83,16 @@ def test_table_with_partition_values_from_the_catalog_url_is_refused_until_a_ref
     assert run_sql(cloud, "FROM regions") == ["1,us", "2,ap"]
 
 
+def test_table_that_was_indexed_with_a_hidden_copy_is_refused_until_that_is_gone(root_cloud):
+    cloud, key = root_cloud.with_catalog("version-2/hidden"), "version-2/orders/_copy/0.parquet"
+    assert run_sql(cloud, "INSERT INTO directory VALUES (2); FROM chosen") == ["1"]
+    for name in ("directory", "pattern"):
+        assert f"the first is `{key}`" in get_error(cloud, "query", f"SELECT count(*) FROM {name}")
+    cloud.create_client().delete_object(Bucket=cloud.bucket, Key=key)
+    cloud.run_command("table", "refresh", "directory", "pattern")
+    assert run_sql(cloud, "FROM directory UNION ALL FROM pattern ORDER BY id") == ["1", "1", "2"]
+
+
 def test_lake_table_that_was_indexed_without_its_log_is_refused_until_a_refresh(root_cloud):
     cloud = root_cloud.with_catalog("version-1-lake/coldq")
     for sql in ("SELECT count(*) FROM whole", "FROM part"):

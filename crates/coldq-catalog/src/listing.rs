@@ -84,6 +84,22 @@ fn has_ambiguous_name(
     })
 }
 
+/// Fails if a listing of `url` would refuse some of `keys`, which it matched earlier, by their hidden names alone.
+pub(crate) fn refuse_ambiguous_keys<'a>(url: &ObjectLocation, keys: impl Iterator<Item = &'a String>) -> Result<()> {
+    let (directory, pattern) = (url.join("").key, Pattern::new(&url.key).ok());
+    let pattern_directory_length =
+        find_literal_prefix(url).map(|prefix| prefix.key.rfind('/').map_or(0, |index| index + 1));
+    let is_ambiguous = |key: &&String| match pattern.as_ref().zip(pattern_directory_length) {
+        _ if key.starts_with(&directory) => has_ambiguous_name(key, directory.len(), &[], |_| true),
+        Some((pattern, length)) => has_ambiguous_name(key, length, &[], |key| pattern.matches_with(key, MATCH_OPTIONS)),
+        None => false,
+    };
+    match keys.filter(is_ambiguous).collect_vec()[..] {
+        [] => Ok(()),
+        ref keys => Err(CatalogError::AmbiguousFiles { first_key: keys[0].clone(), file_count: keys.len() }),
+    }
+}
+
 /// Only the part of each key after `directory_length` bytes can hide an object.
 fn select_candidates(
     objects: &[ObjectSummary],

@@ -5,10 +5,10 @@ use coldq_aws::{ObjectLocation, ObjectStore, list_objects_concurrently};
 use itertools::Itertools;
 
 use crate::column_types::merge_types;
-use crate::listing::find_literal_prefix;
+use crate::listing::{find_literal_prefix, refuse_ambiguous_keys};
 use crate::manifest::ManifestFormat;
 use crate::table_formats::{find_enclosing_logs, find_logs};
-use crate::{CatalogError, Granularity, Result, TableColumn, TableRecord};
+use crate::{CatalogError, DataFile, Granularity, Result, TableColumn, TableRecord};
 
 impl TableRecord {
     pub(crate) fn has_format_1(&self) -> bool {
@@ -35,6 +35,12 @@ impl TableRecord {
             matches!(column.data_type, DataType::Date32 | DataType::Timestamp(TimeUnit::Nanosecond, None));
         file_columns.any(|file_column| is_narrowed(&file_column.sql_type))
             || column.is_partition && is_local_time && self.snapshot.is_none()
+    }
+
+    /// Format 2 took the files under any hidden name that it did not know. `files` are those of one manifest.
+    pub fn check_file_names(&self, files: &[DataFile]) -> Result<()> {
+        let unchecked_files = files.iter().filter(|file| self.attributes.has_unchecked_names && !file.is_written());
+        refuse_ambiguous_keys(&self.url, unchecked_files.map(|file| &file.key))
     }
 
     /// Format 1 took every data file of a Delta Lake, Iceberg or Hudi table, also those that its log had replaced. Only

@@ -277,7 +277,7 @@ impl Listing<'_> {
                 .writes
                 .store_deletions(catalog, previous_attributes.deleted_originals.as_ref())
                 .await?,
-            requires_refresh: false,
+            ..TableAttributes::default()
         };
         store_manifests(catalog, &mut record).await?;
         let (name, ignored_keys) = (self.source.name, self.ignored_keys);

@@ -34,6 +34,9 @@ pub(crate) struct TableAttributes {
     /// True if the manifests may hold wrong values, so that the table is refused until it is refreshed.
     #[serde(skip_serializing_if = "is_default")]
     pub requires_refresh: bool,
+    /// True if the table may have files under hidden names that a listing refuses.
+    #[serde(skip_serializing_if = "is_default")]
+    pub has_unchecked_names: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -87,6 +90,7 @@ impl Catalog {
         restore_definition_keys(&mut version.views);
         restore_definition_keys(&mut version.macros);
         for table in version.tables.values_mut().map(Arc::make_mut) {
+            table.attributes.has_unchecked_names = table.snapshot.is_none() && !table.has_format_1();
             table.attributes.requires_refresh =
                 table.snapshot.is_none() && table.columns.iter().any(|column| column.is_in_directory(&self.root.key));
         }

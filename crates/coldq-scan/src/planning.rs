@@ -226,7 +226,9 @@ impl SplitPlanner<'_> {
         granularity: Granularity,
     ) -> Result<SplitSet> {
         let contents = self.table.manifests[index].read_contents(self.store, granularity, self.column_indices).await;
-        let mut set = create_splits(contents.map_err(convert_error)?, granularity, first_position);
+        let contents = contents.map_err(convert_error)?;
+        self.table.check_file_names(&contents.files).map_err(convert_error)?;
+        let mut set = create_splits(contents, granularity, first_position);
         self.remove_invalid_bounds(&mut set.containers);
         for column in self.list_virtual_columns() {
             let containers = set.splits.iter().map(|split| (&*split.file, split.get_rows())).collect_vec();
