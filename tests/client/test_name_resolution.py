@@ -216,7 +216,8 @@ def test_random_definitions_give_answer_of_duckdb_however_they_are_grouped_into_
         return coldq.connect(tables.variables["COLDQ_URL"], env_file=tables.directory / "env")
 
     setup = "".join(
-        f"CREATE TABLE t{index} AS SELECT {10**index}::BIGINT AS n; CREATE PERSISTENT MACRO m{index}() AS TABLE FROM t{index};"
+        f"CREATE TABLE t{index} AS SELECT {10**index}::BIGINT AS n;"
+        f"CREATE PERSISTENT MACRO m{index}() AS TABLE FROM t{index};"
         for index in range(5)
     )
     connect().sql(setup)
