@@ -1,6 +1,6 @@
 //! Infers the types of a CSV file's columns, whose numbers and dates may have a regional format.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
 use anyhow::{Result, bail, ensure};
 use arrow::array::{Array, ArrayRef, StringArray};
@@ -9,6 +9,8 @@ use arrow::datatypes::{DataType, TimeUnit};
 use chrono::{Datelike, NaiveDate};
 use itertools::Itertools;
 use regex::Regex;
+
+use crate::csv_numbers::NumberFormat;
 
 /// A column gets the first type whose pattern matches all its values. A number with a leading zero, or an integer that
 /// a `DOUBLE` would round, is an identifier and stays text.
@@ -36,26 +38,37 @@ static TYPE_PATTERNS: LazyLock<Vec<(DataType, Regex)>> = LazyLock::new(|| {
         .map(|(data_type, pattern)| (data_type, compile_pattern(&pattern)))
         .collect()
 });
-static DECIMAL_COMMA: LazyLock<Regex> =
-    LazyLock::new(|| compile_pattern(r"[+-]?(0|[1-9][0-9]*|[1-9][0-9]{0,2}([.\s][0-9]{3})+)(,[0-9]+)?"));
-static DIGIT_GROUPS: LazyLock<Regex> =
-    LazyLock::new(|| compile_pattern(r"[+-]?(0|[1-9][0-9]{0,2}(,[0-9]{3})*)(\.[0-9]+)?"));
 static REGIONAL_DATE: LazyLock<Regex> =
     LazyLock::new(|| compile_pattern("([0-9]{1,2})([/.-])([0-9]{1,2})[/.-]([0-9]{4}|[0-9]{2})(?: ([0-9]{1,2})(:.*))?"));
 static WITHOUT_SECONDS: LazyLock<Regex> = LazyLock::new(|| compile_pattern("(.{16})([Z+-].*)?"));
+static UNPADDED_HOUR: LazyLock<Regex> = LazyLock::new(|| Regex::new("^([T ])([0-9]:)").expect("the pattern is valid"));
+/// As text, dates in this format sort correctly.
+static SORTABLE_DATE: LazyLock<Regex> =
+    LazyLock::new(|| compile_pattern("[0-9]{4}-[0-9]{2}-[0-9]{2}([T ][0-9]{2}:[^AaPp]*)?"));
+static ANY_DATE_OR_CLOCK: LazyLock<Regex> = LazyLock::new(|| {
+    let month = r"(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\.?";
+    let (day, year) = ("[0-9]{1,2}(st|nd|rd|th)?", "([0-9]{4}|[0-9]{2})");
+    let date = format!(
+        "[0-9]{{4}}[/.-][0-9]{{1,2}}[/.-]{day}|{day}[/.-][0-9]{{1,2}}[/.-]{year}|{day}[ /.-]+{month}[ ,/.-]+{year}|\
+         {month}[ /.-]+{day}[ ,/.-]+{year}"
+    );
+    let weekday = "((mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?";
+    compile_pattern(&format!("(?i){weekday}({date})([T, ]+[0-9]{{1,2}}:[0-9]{{2}}.*)?|[0-9]{{1,2}}:[0-9:.]+ ?[ap]m"))
+});
 
-const UNAMBIGUOUS_DATE_FORMATS: [&str; 5] = ["%Y/%m/%d", "%Y.%m.%d", "%d %B %Y", "%d-%B-%Y", "%B %d, %Y"];
+const UNAMBIGUOUS_DATE_FORMATS: [&str; 6] = ["%Y-%m-%d", "%Y/%m/%d", "%Y.%m.%d", "%d %B %Y", "%d-%B-%Y", "%B %d, %Y"];
 
-fn compile_pattern(pattern: &str) -> Regex {
+pub fn compile_pattern(pattern: &str) -> Regex {
     Regex::new(&format!("^(?:{pattern})$")).expect("the pattern is valid")
 }
 
-fn matches_all(pattern: &Regex, texts: &StringArray) -> bool {
+pub fn matches_all(pattern: &Regex, texts: &StringArray) -> bool {
     texts.null_count() < texts.len() && texts.iter().flatten().all(|text| pattern.is_match(text))
 }
 
-fn map_texts(texts: &StringArray, convert_text: impl Fn(&str) -> String) -> StringArray {
-    texts.iter().map(|text| text.map(&convert_text)).collect()
+/// An empty result becomes NULL.
+pub fn map_texts(texts: &StringArray, convert_text: impl Fn(&str) -> String) -> StringArray {
+    texts.iter().map(|text| text.map(&convert_text).filter(|text| !text.is_empty())).collect()
 }
 
 /// Rewrites dates such as `12/31/2025` and `31.12.2025 9:30` in ISO 8601, if they show whether the day comes first.
@@ -79,7 +92,7 @@ fn convert_regional_dates(texts: &StringArray) -> Result<StringArray> {
 fn convert_dates(texts: &StringArray, format: &str) -> Option<StringArray> {
     let convert_date = |text| {
         let (date, time) = NaiveDate::parse_and_remainder(text, format).ok().filter(|(date, _)| date.year() >= 1000)?;
-        Some(format!("{date}{time}")).filter(|text| is_typed_value(text))
+        Some(format!("{date}{}", UNPADDED_HOUR.replace(time, "${1}0$2"))).filter(|text| is_typed_value(text))
     };
     texts.iter().map(|text| text.map_or(Some(None), |text| convert_date(text).map(Some))).collect()
 }
@@ -88,43 +101,39 @@ pub fn is_typed_value(text: &str) -> bool {
     TYPE_PATTERNS.iter().any(|(_, pattern)| pattern.is_match(text))
 }
 
-/// Whether `texts` are numbers with commas that cannot separate thousands.
-pub fn has_decimal_commas(texts: &StringArray) -> bool {
-    texts.value_data().contains(&b',') && matches_all(&DECIMAL_COMMA, texts) && !matches_all(&DIGIT_GROUPS, texts)
-}
-
-pub fn parse_column(mut texts: StringArray, delimiter: u8, uses_decimal_commas: bool) -> Result<ArrayRef> {
-    // Spreadsheets delimit by semicolons where a point separates thousands.
-    let has_separator = |text: &&str| text.contains(',') || (delimiter == b';' && text.contains('.'));
-    if uses_decimal_commas && matches_all(&DECIMAL_COMMA, &texts) {
-        let is_separator = |character: char| character == '.' || character.is_whitespace();
-        texts = map_texts(&texts, |text| text.replace(is_separator, "").replace(',', "."));
-    } else if let Some(example) = texts.iter().flatten().find(has_separator)
-        && matches_all(&DIGIT_GROUPS, &texts)
-    {
-        if matches_all(&DECIMAL_COMMA, &texts) {
-            bail!(
-                "the separator of `{example}` may mean thousands or decimals; save numbers as 1234.5, with commas between fields"
-            );
-        }
-        texts = map_texts(&texts, |text| text.replace(',', ""));
-    }
-    if matches_all(&REGIONAL_DATE, &texts) {
-        texts = convert_regional_dates(&texts)?;
-    } else if let Some(dates) = UNAMBIGUOUS_DATE_FORMATS.iter().find_map(|format| convert_dates(&texts, format)) {
-        texts = dates;
-    }
+/// Returns `None` unless all `texts` are valid values of one type.
+fn cast_texts(texts: &StringArray) -> Option<ArrayRef> {
     // NAN and INF are also symbols.
     let has_digits = texts.value_data().iter().any(u8::is_ascii_digit);
     let mut patterns = TYPE_PATTERNS.iter().filter(|(data_type, _)| has_digits || !data_type.is_floating());
-    let Some((data_type, _)) = patterns.find(|(_, pattern)| matches_all(pattern, &texts)) else {
-        return Ok(Arc::new(texts));
+    let (data_type, _) = patterns.find(|(_, pattern)| matches_all(pattern, texts))?;
+    let texts = match data_type {
+        DataType::Timestamp(..) => &map_texts(texts, |text| WITHOUT_SECONDS.replace(text, "$1:00$2").into_owned()),
+        _ => texts,
     };
-    if matches!(data_type, DataType::Timestamp(..)) {
-        texts = map_texts(&texts, |text| WITHOUT_SECONDS.replace(text, "$1:00$2").into_owned());
+    cast_with_options(texts, data_type, &CastOptions { safe: false, ..CastOptions::default() }).ok()
+}
+
+/// Returns `None` for a column of text.
+pub fn parse_column(texts: &StringArray, number_format: &NumberFormat) -> Result<Option<ArrayRef>> {
+    if let Some(numbers) = number_format.normalize_numbers(texts)? {
+        return Ok(cast_texts(&numbers));
+    } else if let Some(values) = cast_texts(texts) {
+        return Ok(Some(values));
     }
-    match cast_with_options(&texts, data_type, &CastOptions { safe: false, ..CastOptions::default() }) {
-        Err(_) if data_type.is_integer() => Ok(Arc::new(texts)),
-        values => Ok(values?),
+    let dates = match matches_all(&REGIONAL_DATE, texts) {
+        true => Some(convert_regional_dates(texts)?),
+        false => UNAMBIGUOUS_DATE_FORMATS.iter().find_map(|format| convert_dates(texts, format)),
+    };
+    let values = dates.as_ref().and_then(cast_texts);
+    if values.is_none()
+        && matches_all(&ANY_DATE_OR_CLOCK, texts)
+        && let Some(example) = texts.iter().flatten().find(|text| !SORTABLE_DATE.is_match(text))
+    {
+        bail!(
+            "dates or times such as `{example}` are ambiguous, invalid or of several formats; save dates as \
+             YYYY-MM-DD, and times with 24 hours"
+        );
     }
+    Ok(values)
 }

@@ -1,6 +1,9 @@
 //! The `coldq` command line.
 
 mod csv_columns;
+mod csv_numbers;
+mod csv_records;
+mod csv_table;
 mod demo;
 mod local_table;
 mod maintenance;

@@ -1,0 +1,110 @@
+//! Decides whether the separators in a CSV file's numbers mean thousands or decimals.
+
+use std::net::Ipv4Addr;
+use std::sync::LazyLock;
+
+use anyhow::{Result, bail};
+use arrow::array::StringArray;
+use regex::Regex;
+
+use crate::csv_columns::{compile_pattern, map_texts, matches_all};
+
+static DECIMAL_COMMA: LazyLock<Regex> = LazyLock::new(|| compile_number_pattern(r"\.", ","));
+static DECIMAL_POINT: LazyLock<Regex> = LazyLock::new(|| compile_number_pattern(",", r"\."));
+
+fn compile_number_pattern(group_separator: &str, decimal_separator: &str) -> Regex {
+    let groups = format!(r"({group_separator}[0-9]{{3}})+|([\s'’][0-9]{{3}})+");
+    compile_pattern(&format!("[+-]?(0|[1-9][0-9]*|[1-9][0-9]{{0,2}}({groups}))({decimal_separator}[0-9]+)?"))
+}
+
+fn is_separator(character: char) -> bool {
+    !character.is_ascii_digit() && !['+', '-'].contains(&character)
+}
+
+/// The readings that all numbers of one column allow.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Notation {
+    /// Such as `1,234.5` and `2.25`.
+    DecimalPoint,
+    /// Such as `1.234,5` and `1.234.567`.
+    GroupedDecimalComma,
+    /// Such as `12,37`, which may also be a list of codes.
+    DecimalComma,
+    /// Such as `1,234` and `101.250`.
+    Ambiguous,
+    /// Such as `1 000`.
+    Integer,
+}
+
+fn classify_numbers(texts: &StringArray) -> Option<Notation> {
+    let values = || texts.iter().flatten();
+    Some(match (matches_all(&DECIMAL_POINT, texts), matches_all(&DECIMAL_COMMA, texts)) {
+        (true, true) if values().any(|text| text.contains([',', '.'])) => Notation::Ambiguous,
+        (true, true) => Notation::Integer,
+        (true, false) => Notation::DecimalPoint,
+        (false, true) if values().all(|text| text.parse::<Ipv4Addr>().is_ok()) => return None,
+        (false, true) if values().any(|text| text.replace(',', "").contains(is_separator)) => {
+            Notation::GroupedDecimalComma
+        }
+        (false, true) => Notation::DecimalComma,
+        (false, false) => return None,
+    })
+}
+
+/// What all columns of a file show about its separators.
+pub struct NumberFormat {
+    delimiter: char,
+    notations: Vec<Notation>,
+}
+
+impl NumberFormat {
+    pub fn new(columns: &[StringArray], delimiter: char) -> Self {
+        Self { delimiter, notations: columns.iter().filter_map(classify_numbers).collect() }
+    }
+
+    /// Returns `texts` with decimal points and without digit groups, or `None` if they are not numbers with separators.
+    pub fn normalize_numbers(&self, texts: &StringArray) -> Result<Option<StringArray>> {
+        let values = || texts.iter().flatten();
+        let Some(notation) = classify_numbers(texts) else { return Ok(None) };
+        let Some(example) = values()
+            .find(|text| text.contains([',', '.']))
+            .or_else(|| values().find(|text| text.contains(is_separator)))
+        else {
+            return Ok(None);
+        };
+        let has_points = self.notations.contains(&Notation::DecimalPoint);
+        let has_grouped_commas = self.notations.contains(&Notation::GroupedDecimalComma);
+        let has_commas = self.notations.contains(&Notation::DecimalComma);
+        let is_comma_in_column = values().any(|text| text.contains(','));
+        // Spreadsheets delimit by semicolons where the comma separates decimals.
+        let is_semicolon = self.delimiter == ';';
+        let decimal_separator = match notation {
+            Notation::DecimalPoint | Notation::Integer => '.',
+            Notation::GroupedDecimalComma => ',',
+            Notation::DecimalComma | Notation::Ambiguous if has_grouped_commas && !has_points => ',',
+            Notation::DecimalComma if self.delimiter == ',' => return Ok(None),
+            Notation::DecimalComma if !has_points => ',',
+            Notation::DecimalComma => bail!(
+                "`{example}` may be a number or a list, since another column has decimal points; save numbers as \
+                 1234.5, with commas between fields"
+            ),
+            Notation::Ambiguous
+                if is_semicolon && has_commas && !has_points && values().all(|text| !text.contains('.')) =>
+            {
+                ','
+            }
+            Notation::Ambiguous
+                if !is_comma_in_column
+                    && (self.delimiter == ',' || !is_semicolon && !has_commas && !has_grouped_commas) =>
+            {
+                '.'
+            }
+            Notation::Ambiguous => bail!(
+                "the separator of `{example}` may mean thousands or decimals; save numbers as 1234.5, with commas \
+                 between fields"
+            ),
+        };
+        let is_group_separator = |character| is_separator(character) && character != decimal_separator;
+        Ok(Some(map_texts(texts, |text| text.replace(is_group_separator, "").replace(',', "."))))
+    }
+}

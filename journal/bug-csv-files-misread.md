@@ -1,0 +1,13 @@
+# `--table` misread CSV files
+
+- Found by: independent model testers of the clients and of the known issues.
+- Symptom: the codes `12,37` in one column turned `101.250` in another into 101250. `Total,300` and `Grand Total` doubled sums. A title made a semicolon file
+  one column. `1, "AAPL"` kept its quotes, `" x "` lost its spaces, and `""` in a one-column file lost its row. `1 000`, `1.234.567`, `2026-01-05 9:30:00` and
+  `25-Jan-26` stayed text and sorted wrongly, while `45:10` failed the whole file.
+- Cause: any decimal comma decided the separators of all columns; only one label of totals was known; the delimiter came from the first line alone; and whatever
+  no pattern matched became text. The `csv` crate trims after it unquotes, and does not report whether a field was quoted.
+- Fix: a reader of about 80 lines replaces that crate. Only a number with both separators, or with two groups, decides another column's point. Conflicting separators,
+  two fitting delimiters, and dates that cannot be typed and would sort wrongly are refused with an example. Invalid ISO dates and times stay text.
+- Cost: a semicolon file with `2,25` and `1.500`, which was read as 1500, is now refused, as is a last row whose name really is `Total`.
+  Numbers with a currency sign, a unit or parentheses stay text, as does a column with `n/a`.
+- Test: `tests/client/test_csv_ambiguity.py`.
