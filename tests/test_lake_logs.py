@@ -233,17 +233,27 @@ def test_iceberg_name_mapping_that_matches_two_columns_is_refused(lake):
         read_ids(lake)
 
 
-def test_iceberg_file_that_lacks_a_nested_partition_source_is_refused(lake):
-    rows = pa.table({"venue": [{"country": "FR", "city": "Paris"}]})
+def test_struct_field_that_an_iceberg_file_lacks_has_its_partition_value(lake):
+    venues = [{"city": "Paris", "country": "FR"}, {"city": "Bonn", "country": "a/b=c"}, {"city": "", "country": None}]
+    rows = pa.table({"id": [1, 2, 3], "trade": [{"venue": venue} for venue in venues]})
     table = lake.create_iceberg(rows.schema)
-    table.update_spec().add_field("venue.country", IdentityTransform(), "country").commit()
+    table.update_spec().add_field("trade.venue.country", IdentityTransform(), "country").commit()
     table.append(rows)
-    assert lake.run_query("FROM '@'").to_pylist() == rows.to_pylist()
-    [path] = lake.path.rglob("*.parquet")
-    field = parquet.read_schema(path).field("venue")
-    schema = pa.schema([field.with_type(pa.struct([field.type.field("city")]))])
-    parquet.write_table(pa.table({"venue": [{"city": "Paris"}]}, schema), path)
-    with pytest.raises(CommandError, match=r"lacks the nested field `venue.country`"):
+    paths = list(lake.path.rglob("*.parquet"))
+    for path in paths:
+        stored = parquet.ParquetFile(path).read()
+        id_field, trade = stored.schema
+        venue = trade.type.field("venue")
+        trade = trade.with_type(pa.struct([venue.with_type(pa.struct([venue.type.field("city")]))]))
+        parquet.write_table(pa.Table.from_pylist(stored.to_pylist(), pa.schema([id_field, trade])), path)
+    lake.run_table_command("add", "t", lake.url)
+    lake.run_table_command("refresh")
+    assert lake.run_query("FROM t ORDER BY id").to_pylist() == rows.to_pylist()
+    assert read_ids(lake, "t WHERE trade.venue.country = 'FR'") == [1]
+
+    for path in paths:
+        parquet.write_table(parquet.ParquetFile(path).read(["id"]), path)
+    with pytest.raises(CommandError, match=r"lacks the whole struct of the partition source `trade.venue.country`"):
         lake.run_query("FROM '@'")
 
 

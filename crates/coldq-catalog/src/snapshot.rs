@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::column_types::HUGEINT;
 use crate::hive::format_directory;
+use crate::nested_constants::format_nested_directory;
 use crate::snapshot_schema::rename_layout;
 use crate::table_builder::IndexSource;
 use crate::value_traits::{ValueTrait, narrow_hugeints};
@@ -79,8 +80,8 @@ pub type ResolveSnapshot = fn(Arc<SnapshotRequest>) -> BoxFuture<'static, Result
 pub struct SnapshotFile {
     /// The name of each column that has one value in the file, with the text of that value. `None` is NULL.
     pub constants: Vec<(String, Option<Vec<u8>>)>,
-    /// The path of each struct field that has one value in the file, which the file must store.
-    pub nested_constants: Vec<Vec<String>>,
+    /// The path of each struct field that has one value in the file other than NULL, with the text of that value.
+    pub nested_constants: Vec<(Vec<String>, Vec<u8>)>,
     /// See [`crate::DataFile::deleted_rows`].
     pub deleted_rows: Option<Bytes>,
     pub deleted_row_count: u64,
@@ -201,12 +202,16 @@ impl Snapshot {
             }
             let ((renamed, layout), mut partition_path) = (&layouts[&key], String::new());
             let is_stored =
-                |path: &&Vec<String>| layout.schema.columns().iter().any(|leaf| leaf.path().parts() == *path);
-            if let Some(path) = logged.nested_constants.iter().find(|path| !is_stored(path)) {
-                return Err(self.log.create_error(format!(
-                    "`{location}` lacks the nested field `{}`, and its identity partition value is not supported",
-                    path.join(".")
-                )));
+                |path: &[String]| layout.schema.columns().iter().any(|leaf| leaf.path().parts().starts_with(path));
+            for (path, value) in logged.nested_constants.iter().filter(|(path, _)| !is_stored(path)) {
+                // Nothing tells whether the struct is NULL.
+                if !is_stored(&path[..path.len() - 1]) {
+                    return Err(self.log.create_error(format!(
+                        "`{location}` lacks the whole struct of the partition source `{}`, which is not supported",
+                        path.join(".")
+                    )));
+                }
+                partition_path += &format_nested_directory(path, value);
             }
             for (name, value) in &logged.constants {
                 // Delta Lake's value overrides a stored column. Iceberg's stands in for a missing one.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use coldq_aws::GetOptions;
 use coldq_catalog::{Snapshot, SnapshotFile, SnapshotRequest};
 use futures::{StreamExt, TryStreamExt};
@@ -44,7 +44,9 @@ pub async fn read_snapshot(request: &SnapshotRequest) -> Result<Snapshot> {
         }
         let bytes = table.read_file(&listed.manifest_path, GetOptions::default()).await?;
         let byte_count = bytes.len();
-        let manifest = spawn_blocking(move || Manifest::parse_avro(&bytes)).await??;
+        let manifest = spawn_blocking(move || Manifest::parse_avro(&bytes)).await?.map_err(|error| {
+            anyhow!("the manifest `{}` is invalid, or has an unsupported encoding: {error}", listed.manifest_path)
+        })?;
         check_is_complete(&manifest, byte_count, &listed)?;
         anyhow::Ok((manifest, listed.sequence_number))
     };
@@ -66,7 +68,7 @@ pub async fn read_snapshot(request: &SnapshotRequest) -> Result<Snapshot> {
             ensure!(format == DataFileFormat::Parquet, "{format} data files, such as `{path}`, are not supported");
             deletes.add_data_file(path, files.len(), sequence_number);
             let constants = list_constants(file, manifest.metadata(), &schema)?;
-            let nested_constants = list_nested_constants(file, manifest.metadata(), &schema);
+            let nested_constants = list_nested_constants(file, manifest.metadata(), &schema)?;
             files.push((
                 table.locate_file(path)?,
                 SnapshotFile { constants, nested_constants, ..SnapshotFile::default() },
@@ -131,14 +133,22 @@ fn list_constants(
     Ok(constants.into_iter().collect())
 }
 
-/// Returns the paths of the struct fields that have an identity partition value other than NULL.
-fn list_nested_constants(file: &DataFile, manifest: &ManifestMetadata, schema: &Schema) -> Vec<Vec<String>> {
-    let partitions = manifest.partition_spec().fields().iter().zip(file.partition().iter());
-    partitions
-        .filter(|(partition, value)| partition.transform == Transform::Identity && value.is_some())
-        .filter_map(|(partition, _)| find_field_path(schema.as_struct(), partition.source_id))
-        .filter(|path| path.len() > 1)
-        .collect()
+/// Returns the paths and the identity partition values of struct fields, apart from NULL.
+fn list_nested_constants(
+    file: &DataFile,
+    manifest: &ManifestMetadata,
+    schema: &Schema,
+) -> Result<Vec<(Vec<String>, Vec<u8>)>> {
+    let mut constants = Vec::new();
+    for (partition, value) in manifest.partition_spec().fields().iter().zip(file.partition().iter()) {
+        if partition.transform == Transform::Identity
+            && let Some((value, field)) = value.zip(manifest.schema().field_by_id(partition.source_id))
+            && let Some(path) = find_field_path(schema.as_struct(), field.id).filter(|path| path.len() > 1)
+        {
+            constants.push((path, format_literal(value, &field.field_type)?));
+        }
+    }
+    Ok(constants)
 }
 
 fn find_field_path(fields: &StructType, id: i32) -> Option<Vec<String>> {

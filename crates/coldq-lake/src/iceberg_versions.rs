@@ -142,9 +142,11 @@ async fn check_lineage(
     let get_uuid = |metadata: &Value| metadata["table-uuid"].as_str().map(str::to_ascii_lowercase);
     for (file, other) in samples.iter().zip(try_join_all(reads).await?) {
         let is_later = other["last-updated-ms"].as_i64() > metadata["last-updated-ms"].as_i64();
+        // Each Hadoop name is a commit, so their versions order them even if the writers' clocks differ.
+        let is_ordered = file.version == current.version || [file.scheme, current.scheme] == [NamingScheme::Hadoop; 2];
         let cause = if get_uuid(metadata).zip(get_uuid(&other)).is_some_and(|(left, right)| left != right) {
             "has another `table-uuid`"
-        } else if is_later && file.version != current.version {
+        } else if is_later && !is_ordered {
             "was written later"
         } else {
             continue;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, new_empty_array};
 use arrow::compute::concat;
 use arrow::datatypes::{DataType, Field, Fields};
-use coldq_catalog::{FileColumn, FileLayout, convert_to_table_type};
+use coldq_catalog::{FileColumn, FileLayout, NestedConstant, convert_to_table_type};
 use coldq_encoding::{replace_leaf_arrays, replace_parquet_leaves};
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowGroups, RowSelection};
 use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
@@ -69,6 +69,7 @@ pub(super) struct LibraryDecoder {
     /// One for each leaf.
     conversions: Vec<LeafConversion>,
     table_type: DataType,
+    nested_constants: Vec<NestedConstant>,
     /// The selected rows that have not been returned or skipped.
     selection: VecDeque<Range<usize>>,
     /// The decoded values of the first rows of `selection`.
@@ -100,6 +101,7 @@ impl LibraryDecoder {
             )?,
             conversions: conversions.collect(),
             table_type: table_type.clone(),
+            nested_constants: stored.nested_constants.clone(),
             selection: selection.iter().cloned().collect(),
             buffered: new_empty_array(&column.stored_type),
         })
@@ -138,6 +140,9 @@ impl ColumnDecoder for LibraryDecoder {
         let array = replace_leaf_arrays(&array, &mut |leaf| {
             conversions.next().expect("each leaf has a conversion").convert_array(leaf)
         })?;
-        Ok(ColumnValues::Plain(convert_to_table_type(array, &self.table_type)?))
+        let array = convert_to_table_type(array, &self.table_type)?;
+        Ok(ColumnValues::Plain(
+            self.nested_constants.iter().try_fold(array, |array, constant| constant.fill_field(array))?,
+        ))
     }
 }

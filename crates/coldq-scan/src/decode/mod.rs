@@ -24,7 +24,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use coldq_catalog::FileLayout;
+use coldq_catalog::{FileLayout, NestedConstant};
 use parquet::basic::Type as PhysicalType;
 use parquet::errors::Result;
 
@@ -47,6 +47,7 @@ pub(crate) struct StoredColumn {
     pub column_index: usize,
     pub table_type: DataType,
     pub allows_rounding: bool,
+    pub nested_constants: Vec<NestedConstant>,
     /// One for each leaf.
     pub sources: Vec<ChunkSource>,
     /// Only these rows may be requested.

@@ -265,6 +265,7 @@ impl RowGroupReader {
             column_index: stored_index,
             table_type: column.data_type.clone(),
             allows_rounding: column.is_declared,
+            nested_constants: column.parse_nested_constants(file.file.get_partition_path()).map_err(convert_error)?,
             sources: plan.chunks[column_index].iter().map(create_source).collect(),
             selection: plan.selection.iter().map(|selected| selected.rows.clone()).collect(),
             batch_size: self.context.batch_size,

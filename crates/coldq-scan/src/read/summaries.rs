@@ -53,6 +53,7 @@ async fn read_dictionary(
     let requests = merge_ranges(vec![chunk.get_byte_range()], RangePolicy::METADATA);
     let bytes = context.fetch_ranges(file, requests).await?;
     let column = StoredColumn {
+        nested_constants: Vec::new(),
         layout: Arc::clone(&file.layout),
         column_index: file.stored_columns[column_index].expect("the file has a chunk of the column"),
         allows_rounding: true,
