@@ -86,3 +86,16 @@ def test_calls_avoid_a_node_that_cannot_start_processes(tmp_path):
             return any(record["node_index"] == 1 for record in list_records(cloud))
 
         wait_until(is_node_used, "the node runs a worker again")
+
+
+def test_damaged_event_file_stops_neither_the_node_nor_its_other_events(tmp_path):
+    with start_scripted_cloud(tmp_path / "cloud", 1) as cloud:
+        (node,) = list_nodes(cloud.directory, "launcher")
+        start_blocked_events(create_node_client(cloud, node), tmp_path, 1)
+        damaged_path = Path(node["data_directory"], "events", "damaged")
+        damaged_path.write_bytes(b"not an event")
+
+        with restart_node(cloud, node):
+            release_events(tmp_path, 1)
+
+            assert cloud.get_status()["discarded_event_count"] == 1 and damaged_path.exists()

@@ -47,7 +47,7 @@ declare_counters! {
     /// Refusals with 429 and postponements of an `Event`.
     throttle_count: u64,
     retry_count: u64,
-    /// `Event` calls that failed in every attempt or expired.
+    /// `Event` calls that failed in every attempt, expired, or had a damaged file.
     discarded_event_count: u64,
     slow_worker_count: u64,
     duplicate_count: u64,

@@ -90,7 +90,11 @@ impl EventQueue {
         let (spool, invocations) = EventSpool::open(spool_directory)?;
         let memory = Arc::new(Semaphore::new(MAX_QUEUE_BYTES));
         let queue = Arc::new(Self { context, dispatcher, spool, memory, owned_events: Mutex::default() });
-        for invocation in invocations {
+        let report_damage = |error: anyhow::Error| {
+            tracing::error!("a spooled event does not run, and its file is kept: {error:#}");
+            queue.context.recorder.update_counters(|counters| counters.discarded_event_count += 1);
+        };
+        for invocation in invocations.into_iter().filter_map(|result| result.map_err(report_damage).ok()) {
             let memory = queue.reserve_memory(&invocation).context("the spooled events exceed the queue's size")?;
             if let Some(event) = queue.take_ownership(invocation, memory) {
                 tokio::spawn(event.run_to_completion(Some(SecondCopy::Spooled), Attempt::Retry(1), Instant::now()));

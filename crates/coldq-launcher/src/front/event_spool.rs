@@ -16,8 +16,8 @@ pub(super) struct EventSpool {
 }
 
 impl EventSpool {
-    /// Also returns the events that the directory holds.
-    pub fn open(directory: &Path) -> anyhow::Result<(Self, Vec<Invocation>)> {
+    /// Also returns the result of reading each event that the directory holds.
+    pub fn open(directory: &Path) -> anyhow::Result<(Self, Vec<anyhow::Result<Invocation>>)> {
         fs::create_dir_all(directory).with_context(|| format!("cannot create `{}`", directory.display()))?;
         let mut invocations = Vec::new();
         for entry in fs::read_dir(directory)? {
@@ -25,7 +25,7 @@ impl EventSpool {
             if path.extension().is_some_and(|extension| extension == TEMPORARY_EXTENSION) {
                 fs::remove_file(path)?;
             } else {
-                invocations.push(read_event(&path).with_context(|| format!("cannot read `{}`", path.display()))?);
+                invocations.push(read_event(&path).with_context(|| format!("cannot read `{}`", path.display())));
             }
         }
         Ok((Self { directory: directory.to_owned() }, invocations))

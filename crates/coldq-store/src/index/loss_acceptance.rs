@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use futures::future::join_all;
 use openraft::raft::AppendEntriesRequest;
-use openraft::type_config::alias::{LogIdOf, VoteOf};
+use openraft::type_config::alias::VoteOf;
 use openraft::{Entry, EntryPayload, LogId, Membership};
 use tokio::time::{Instant, timeout};
 
@@ -74,7 +74,7 @@ fn list_answering_nodes(statuses: &ReplicaStatuses) -> Vec<NodeIndex> {
 }
 
 /// Returns what changes when the group elects a leader, or when a replica hears from a node that has returned.
-fn summarize_statuses(statuses: &ReplicaStatuses) -> Vec<(NodeIndex, Option<LogIdOf<RaftTypes>>, &Option<String>)> {
+fn summarize_statuses(statuses: &ReplicaStatuses) -> Vec<impl PartialEq> {
     let answers = statuses.iter().filter_map(|(node, status)| Some((*node, status.as_ref()?)));
     answers.map(|(node, status)| (node, status.last_log_id, &status.wait_description)).collect()
 }

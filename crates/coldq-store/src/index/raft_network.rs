@@ -52,6 +52,8 @@ pub enum RaftRequest {
     SkipRecovery,
     /// Replies with the same bytes.
     Echo(Bytes),
+    /// Replies with a `bool`: whether the replica holds any object.
+    HasObjects,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -15,7 +15,8 @@ use openraft::raft::VoteRequest;
 use openraft::type_config::alias::{LogIdOf, VoteOf};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::raft_network::{RaftMessage, ReplicaStatus, STATUS_TIMEOUT};
+use super::client::IndexClient;
+use super::raft_network::{RaftMessage, RaftRequest, ReplicaStatus, STATUS_TIMEOUT};
 use super::replica::Replica;
 use super::{RaftTypes, get_node_index};
 use crate::error::{StoreError, StoreResult};
@@ -35,7 +36,8 @@ pub enum Recovery {
 }
 
 impl Replica {
-    /// Returns when the replica may campaign. The first replica founds the group if all replicas are new.
+    /// Returns when the replica may campaign. The first replica founds the group if all replicas and
+    /// the cluster are new.
     pub async fn recover_replica(&self) -> anyhow::Result<()> {
         let mut recovery = self.recovery.subscribe();
         tokio::select! {
@@ -78,7 +80,7 @@ impl Replica {
                 let last_log_id = *required_log_id.insert(last_log_id.min(required_log_id.unwrap_or(last_log_id)));
                 self.update_recovery(Recovery::Behind(last_log_id));
                 let is_new = |status: &ReplicaStatus| status.last_log_id.is_none() && !status.has_discarded_files;
-                if own_node == self.nodes[0] && statuses.values().all(is_new) {
+                if own_node == self.nodes[0] && statuses.values().all(is_new) && self.is_cluster_new().await {
                     let voters = statuses.values().map(|status| status.raft_id).collect();
                     self.raft.initialize(Membership::new_with_defaults(vec![voters], [])).await?;
                 }
@@ -88,6 +90,25 @@ impl Replica {
             }
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Returns false if a node outside this group holds objects. The group has then lost all its replicas, and with
+    /// them the directory rows that lead listings to those objects.
+    async fn is_cluster_new(&self) -> bool {
+        let client = IndexClient::new(self.topology.clone(), Duration::ZERO);
+        let mut calls = Vec::new();
+        for group in 0..self.topology.get_group_count() {
+            let other_nodes = self.topology.get_replicas(group).into_iter().filter(|node| !self.nodes.contains(node));
+            calls.extend(other_nodes.map(|node| client.call_replica::<bool>(group, node, RaftRequest::HasObjects)));
+        }
+        let has_objects = join_all(calls).await.into_iter().flatten().any(|has_objects| has_objects);
+        if has_objects {
+            tracing::warn!(
+                "index group {} has lost all its replicas. Restore them, or run `coldq cloud accept-index-loss`",
+                self.group
+            );
+        }
+        !has_objects
     }
 
     fn update_recovery(&self, new_recovery: Recovery) {

@@ -29,6 +29,7 @@ use super::raft_log::RaftLog;
 use super::raft_network::{AppendRefusal, RaftMessage, RaftNetwork, RaftRequest, ReplicaStatus, SNAPSHOT_TIMEOUT};
 use super::rate_limiter::RateLimiter;
 use super::recovery::Recovery;
+use super::rows::ReadRows;
 use super::state_machine::{SnapshotData, StateMachine};
 use super::{RaftId, RaftTypes, generate_raft_id, get_node_index};
 use crate::data_directory::{DataDirectory, create_directory, run_blocking};
@@ -185,6 +186,7 @@ impl Replica {
                 send_raft_result(reply, self.set_suspension(is_suspended).await)
             }
             RaftRequest::ForceVote { vote, voters } => send_raft_result(reply, self.force_vote(vote, voters).await),
+            RaftRequest::HasObjects => send_raft_result(reply, self.state_machine.get_view().has_objects()),
             RaftRequest::Echo(padding) => reply.send(Ok(padding)),
             RaftRequest::SkipRecovery => {
                 self.recovery.send_replace(Recovery::Complete);

@@ -21,6 +21,7 @@ pub const APPLIED_STATE_KEY: &[u8] = b"a";
 /// [`Epochs`].
 pub const EPOCHS_KEY: &[u8] = b"e";
 pub const BUCKET_TAG: &[u8] = b"b";
+const OBJECT_TAG: &[u8] = b"o";
 pub const UPLOAD_TAG: &[u8] = b"u";
 
 /// [`BucketRecord`].
@@ -30,7 +31,7 @@ pub fn encode_bucket_key(bucket: &str) -> Vec<u8> {
 
 /// [`ObjectRecord`].
 pub fn encode_object_key(bucket: &str, key: &str) -> Vec<u8> {
-    encode_name(b"o", bucket, key)
+    encode_name(OBJECT_TAG, bucket, key)
 }
 
 /// The raw body of a non-empty inline object, or else its `Vec<Block>`. Listings do not touch these rows.
@@ -184,6 +185,10 @@ pub trait ReadRows: ReadableTable<Raw, Raw> {
 
     fn read_parts(&self, upload_id: &UploadId) -> io::Result<Vec<PartRecord>> {
         self.collect_rows(&encode_parts_prefix(upload_id), &[], usize::MAX)
+    }
+
+    fn has_objects(&self) -> io::Result<bool> {
+        Ok(self.scan_rows(OBJECT_TAG, &[], |_, _| Ok(ControlFlow::Break(())))?.is_some())
     }
 
     fn read_epochs(&self) -> io::Result<Epochs> {

@@ -96,6 +96,31 @@ async fn group_with_two_empty_replicas_restarts_only_at_the_operators_request() 
 }
 
 #[tokio::test]
+async fn group_that_has_lost_all_replicas_waits_for_the_operator_and_then_lists_the_other_groups() -> Result<()> {
+    let mut cluster = Cluster::start(ClusterOptions { index_count: 5, ..Default::default() }).await?;
+    let client = cluster.create_client(0);
+    let locations = Vec::from_iter((0..40).map(|index| locate_key(format!("{index}/nested/key"))));
+    for location in &locations {
+        write_object(&client, location, 1).await?;
+    }
+
+    (0..3).try_for_each(|node_index| cluster.destroy_node(Node::Index(node_index)))?;
+    (0..3).try_for_each(|node_index| cluster.start_node(Node::Index(node_index)))?;
+
+    let is_reported = async || Ok(cluster.read_log(Node::Index(0)).contains("group 0 has lost all its replicas"));
+    wait_until("the loss is reported", is_reported).await?;
+    assert!(cluster.admin.accept_index_loss().await?.contains(&0));
+    cluster.wait_until_healthy().await?;
+    let buckets = [BUCKET.to_owned()];
+    retry_request(|| cluster.admin.create_buckets(&buckets, Default::default())).await?;
+    for (index, location) in locations.iter().enumerate() {
+        let is_stored = verify_object(&client, location, 1).await.is_ok();
+        assert!(!is_stored || client.list_objects(&locate_key(format!("{index}/"))).await?.len() == 1, "{location}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn replica_with_a_flipped_bit_is_rebuilt_from_its_peers() -> Result<()> {
     let mut cluster = Cluster::start(ClusterOptions::default()).await?;
     write_samples(&cluster, 0, "samples").await?;
