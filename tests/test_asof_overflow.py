@@ -10,9 +10,10 @@ from harness.launcher import write_profile
 
 KEY_COUNT = 400_000
 FILE_COUNT = 4
-# Each key has one old row in each file, and the files overlap in time. One further row is as recent as the left ones.
+# Each key has one old row in each file, and the files overlap in time. One further row is recent.
 SNAPSHOTS_SQL = f"""
-    SELECT k, k + part * {KEY_COUNT} AS id, make_timestamp((hash(k, part) % 50)::BIGINT * {FILE_COUNT} + part) AS ts, part
+    SELECT k, k + part * {KEY_COUNT} AS id,
+           make_timestamp((hash(k, part) % 50)::BIGINT * {FILE_COUNT} + part) AS ts, part
     FROM range({KEY_COUNT}) keys(k), range({FILE_COUNT}) parts(part)
     UNION ALL SELECT -1, -1, make_timestamp(1000000000), {FILE_COUNT}
 """

@@ -6,7 +6,7 @@ import pytest
 from harness.dataset import load_dataset
 
 ZONE = "America/New_York"
-# Every 17 minutes around both changes of 2026, and around the ends of February and March. Some rows tie or have no time.
+# Every 17 minutes around both changes of 2026 and the ends of February and March. Some rows tie or have no time.
 TICKS_SQL = """
     SELECT i AS id, i % 2 AS k, nullif(i % 7, 0) AS v, ts, ts::TIMESTAMP AS local_ts, ts::DATE AS day
     FROM (

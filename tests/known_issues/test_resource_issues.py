@@ -52,6 +52,10 @@ STATEMENTS_BEYOND_MEMORY = {
         f"SELECT count(x) FROM (SELECT lead(payload, 257 IGNORE NULLS) OVER (ORDER BY ts) AS x FROM {EVENTS})",
         3_999_743,
     ),
+    "asof_join_on_one_key": (
+        f"SELECT count(*) FILTER (a.payload <> b.payload) FROM {EVENTS} a ASOF JOIN {EVENTS} b ON a.ts > b.ts",
+        3_999_999,
+    ),
     "chain_of_asof_joins": (
         f"SELECT sum(strlen(a.body || b.body || c.body || d.body)) FROM {WIDE_ROWS} a "
         + " ".join(f"ASOF JOIN {WIDE_ROWS} {name} USING (k, ts)" for name in "bcd"),
@@ -83,11 +87,11 @@ def test_small_statement_finishes(small_cloud, name):
     assert fetch_value(small_cloud, sql, 5) == expected
 
 
-@mark_issue("the operator does not spill")
+@mark_issue("the operator does not spill, or takes quadratic time once it does")
 @pytest.mark.parametrize("name", STATEMENTS_BEYOND_MEMORY)
 def test_statement_beyond_memory_finishes(small_cloud, name):
     sql, expected = STATEMENTS_BEYOND_MEMORY[name]
-    assert fetch_value(small_cloud, sql, 30) == expected
+    assert fetch_value(small_cloud, sql, 15) == expected
 
 
 @mark_issue("a scan's batches have 8,192 rows, whatever their bytes")
@@ -141,6 +145,18 @@ def test_sort_of_an_unnest_is_divided(tmp_path):
     profile = write_profile(tmp_path, memory_mb=256, temporary_disk_mb=100)
     with start_cloud(tmp_path / "cloud", profile=profile, node_count=1, scales_plans=False) as cloud:
         assert len(cloud.run_query(sql, worker_count=8, timeout_seconds=20).table) == 4_000_000
+
+
+@mark_issue("the rows of a frequent key are spilled by one task, and exceed its disk")
+def test_join_on_a_frequent_key_is_divided(tmp_path):
+    (tmp_path / "events").mkdir()
+    duckdb.execute(f"COPY {EVENTS} TO '{tmp_path}/events/0.parquet' (ROW_GROUP_SIZE 100000)")
+    sql = """SELECT count(*) FILTER (a.payload || b.payload > '')
+             FROM (SELECT if(id % 10 = 0, id, 0) AS k, payload FROM events) a JOIN events b ON a.k = b.id"""
+    profile = write_profile(tmp_path, memory_mb=256, temporary_disk_mb=100)
+    with start_cloud(tmp_path / "cloud", profile=profile, node_count=1, scales_plans=False) as cloud:
+        result = upload_tables(cloud, {"events": tmp_path / "events"})[0].run_query(sql, worker_count=8)
+    assert result.table[0][0].as_py() == 4_000_000
 
 
 @pytest.mark.xfail(
