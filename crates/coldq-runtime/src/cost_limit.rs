@@ -26,6 +26,8 @@ const CENSUS_AGE_FACTOR: f64 = 1.5;
 const MAX_NORMAL_CENSUS_DURATION: Duration = Duration::from_secs(1);
 /// Workers that get no answer from the store for this long exit by themselves.
 const MAX_STOP_DELAY: Duration = Duration::from_secs(10);
+/// A worker exits after two round trips: its poll for the outcome, and the deletion of its last writes.
+const STOP_REQUEST_DELAY_COUNT: u32 = 4;
 
 /// The cost at one age of the query.
 #[derive(Default)]
@@ -34,6 +36,8 @@ struct CostSample {
     age: Duration,
     dollars_per_second: f64,
     planned_worker_count: u32,
+    /// From the outcome until the workers exit. Their requests can be slow while those of the checking process are not.
+    stop_delay: Duration,
 }
 
 fn compute_worker_rate(worker_count: u32) -> f64 {
@@ -59,9 +63,10 @@ impl Query {
             let (own_usage, age) = (measure_own_usage(), self.get_age());
             let own_rate = (own_usage.compute_cost_dollars() / own_usage.worker_seconds).max(compute_worker_rate(1));
             let max_rate = get_rate(&sample).max(own_rate * f64::from(self.plan.count_workers())) * RATE_MARGIN_FACTOR;
+            let projected_time = age.saturating_sub(sample.age) + sample.stop_delay.div_f64(RATE_MARGIN_FACTOR);
             if turn_age.is_some_and(|turn_age| age >= turn_age) {
                 turn_age = Some(scale_age(age, self.plan.count_coordinators()));
-            } else if sample.dollars + max_rate * age.saturating_sub(sample.age).as_secs_f64() <= limit_dollars {
+            } else if sample.dollars + max_rate * projected_time.as_secs_f64() <= limit_dollars {
                 continue;
             }
             let (mut census, started_at) = (pin!(self.wait_for_census()), Instant::now());
@@ -70,18 +75,25 @@ impl Query {
                 if let Ok(census) = timeout(MAX_NORMAL_CENSUS_DURATION, &mut census).await {
                     let (dollars, age) =
                         (census.usage.compute_cost_dollars().max(own_usage.compute_cost_dollars()), self.get_age());
-                    let measured_rate =
-                        (dollars - sample.dollars) / age.saturating_sub(sample.age).max(CHECK_INTERVAL).as_secs_f64();
+                    let stop_delay = (census.measure_request_delay() * STOP_REQUEST_DELAY_COUNT).min(MAX_STOP_DELAY);
+                    let measured_rate = if stop_delay.is_zero() {
+                        (dollars - sample.dollars) / age.saturating_sub(sample.age).max(CHECK_INTERVAL).as_secs_f64()
+                    } else {
+                        // With late heartbeats, two censuses differ by their errors more than by what was spent.
+                        dollars / census.usage.worker_seconds * f64::from(census.running_worker_count)
+                    };
                     let dollars_per_second = measured_rate.max(compute_worker_rate(census.running_worker_count));
                     sample = CostSample {
                         dollars,
                         age,
                         dollars_per_second,
                         planned_worker_count: self.plan.count_workers(),
+                        stop_delay,
                     };
                     is_pending = false;
                 }
-                let stop_delay = started_at.elapsed().saturating_sub(MAX_NORMAL_CENSUS_DURATION).min(MAX_STOP_DELAY);
+                let census_delay = started_at.elapsed().saturating_sub(MAX_NORMAL_CENSUS_DURATION);
+                let stop_delay = census_delay.max(sample.stop_delay).min(MAX_STOP_DELAY);
                 let unobserved_time = self.get_age().saturating_sub(sample.age).min(HEARTBEAT_TIMEOUT);
                 let dollars = sample.dollars + get_rate(&sample) * (unobserved_time + stop_delay).as_secs_f64();
                 if dollars > limit_dollars {

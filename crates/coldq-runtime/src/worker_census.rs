@@ -11,8 +11,10 @@ use coldq_protocol::Usage;
 use futures::future::try_join_all;
 use itertools::Itertools;
 
+use crate::failure_detector::START_TIMEOUT;
 use crate::heartbeat::{HEARTBEAT_TIMEOUT, Heartbeat, HeartbeatBody, WorkerProgress, WorkerState};
 use crate::plan::TaskId;
+use crate::platform::find_median;
 use crate::query::Query;
 use crate::usage_ledger::{create_usage, project_client_usage};
 
@@ -40,6 +42,17 @@ pub struct WorkerCensus {
     pub usage: Usage,
     /// The sampled workers that are running.
     pub running_workers: Vec<(Heartbeat, HeartbeatBody)>,
+}
+
+impl WorkerCensus {
+    /// Returns the median time that a heartbeat took to reach the store. S3 truncates its timestamps to whole seconds, so
+    /// this is zero unless the workers' requests are slow.
+    pub fn measure_request_delay(&self) -> Duration {
+        let workers = self.running_workers.iter();
+        let delays_ms =
+            workers.map(|(heartbeat, body)| heartbeat.modified_unix_ms.saturating_sub(body.written_unix_ms));
+        Duration::from_millis(find_median(delays_ms).unwrap_or_default())
+    }
 }
 
 pub type Commits = BTreeMap<TaskId, ObjectSummary>;
@@ -89,6 +102,9 @@ struct Liveness<'a> {
     /// The fraction of the workers with work left that have no recent heartbeat. A silent worker that has been replaced
     /// is taken to run with this probability: it is lost if the others' heartbeats arrive, and only delayed if none do.
     overdue_fraction: f64,
+    /// The same among those that have stored a heartbeat. A worker whose first one is overdue is taken to run with this
+    /// probability: if the others' heartbeats arrive, the launcher has refused a call of some process.
+    started_overdue_fraction: f64,
 }
 
 impl<'a> Liveness<'a> {
@@ -103,15 +119,20 @@ impl<'a> Liveness<'a> {
         };
         let end_unix_ms = (0..plan.count_workers()).map(find_end_unix_ms).collect_vec();
         let (mut latest_generations, mut is_recent) = (vec![0; end_unix_ms.len()], vec![false; end_unix_ms.len()]);
+        let mut has_started = vec![false; end_unix_ms.len()];
         for heartbeat in &listing.heartbeats {
             let index = heartbeat.worker_index as usize;
             latest_generations[index] = heartbeat.generation.max(latest_generations[index]);
+            has_started[index] |= heartbeat.state != WorkerState::Claimed;
             is_recent[index] |= query.find_recent_progress(heartbeat).is_some();
         }
         let open_indices = end_unix_ms.iter().positions(Option::is_none).collect_vec();
         let overdue_count = open_indices.iter().filter(|&&index| !is_recent[index]).count();
         let overdue_fraction = overdue_count as f64 / open_indices.len() as f64;
-        Self { query, end_unix_ms, latest_generations, overdue_fraction }
+        let started_count = open_indices.iter().filter(|&&index| has_started[index]).count();
+        let recent_count = open_indices.len() - overdue_count;
+        let started_overdue_fraction = 1.0 - recent_count as f64 / started_count.max(1) as f64;
+        Self { query, end_unix_ms, latest_generations, overdue_fraction, started_overdue_fraction }
     }
 
     fn classify_heartbeat(&self, heartbeat: &Heartbeat) -> WorkerClass {
@@ -150,7 +171,11 @@ impl<'a> Liveness<'a> {
             };
         }
         call_times.into_iter().map(|((worker_index, generation), call_unix_ms)| {
-            self.estimate_runtime(worker_index, generation, call_unix_ms + START_DELAY.as_millis() as u64, false)
+            let (seconds, probability) =
+                self.estimate_runtime(worker_index, generation, call_unix_ms + START_DELAY.as_millis() as u64, false);
+            let is_overdue = self.query.platform.get_time_since(call_unix_ms) > START_TIMEOUT;
+            let weight = if is_overdue { self.started_overdue_fraction } else { 1.0 };
+            (seconds * weight, probability * weight)
         })
     }
 }

@@ -148,3 +148,18 @@ fn history_commits_the_timeout_of_a_query_that_has_lost_all_processes() {
         Ok(())
     });
 }
+
+#[test]
+fn cost_limit_does_not_count_refused_workers() {
+    let (limit_dollars, workload) = (0.02, build_workload(Shape::Aggregate, 40, 600.0));
+    run_with_seeds("throttled", 4, async |world| {
+        let request = world.create_request(Duration::from_secs(300));
+        let request = QueryRequest { cost_limit_dollars: Some(limit_dollars), ..request };
+        let outcome = world.start_client().submit_query(request, &workload.graph).await?.wait_for_outcome().await?;
+        ensure!(outcome.result.is_err_and(|failure| failure.kind == FailureKind::CostLimit));
+        world.wait_until_idle().await;
+        let ratio = world.get_counters().usage.compute_cost_dollars() / limit_dollars;
+        ensure!((0.8..1.4).contains(&ratio), "ratio={ratio}");
+        Ok(())
+    });
+}
