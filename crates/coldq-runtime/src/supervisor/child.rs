@@ -15,6 +15,8 @@ use crate::platform::find_median;
 /// and may do so before that worker can report it.
 const CONTENTION_MARGIN: Duration = Duration::from_millis(700);
 
+/// A heartbeat may be this many times as late as earlier ones were.
+const LATENESS_FACTOR: u32 = 4;
 /// By how much each heartbeat of a healthy worker can follow its schedule.
 const SCHEDULE_DRIFT: Duration = Duration::from_millis(20);
 /// If many children are silent at once, the cause is more likely the store or the launcher, and timeouts grow by this.
@@ -171,14 +173,18 @@ pub fn find_stragglers(children: &[Child], conditions: &ListConditions) -> Vec<u
     }));
     let is_contended = conditions.own_progress.is_contended
         || children.iter().any(|child| child.progress.is_contended && child.is_running());
-    let margin =
-        conditions.extra_margin + (lateness.unwrap_or_default() * 4).max(CONTENTION_MARGIN * is_contended.into());
+    let margin = (lateness.unwrap_or_default() * LATENESS_FACTOR).max(CONTENTION_MARGIN * is_contended.into());
+    // The last workers on overloaded machines are a minority, so the median says nothing about their heartbeats.
+    let contended_children = children.iter().filter(|child| child.progress.is_contended && child.is_running());
+    let contended_lateness = find_median(contended_children.map(|child| child.max_lateness)).unwrap_or_default();
     // The supervisor counts as a peer, and the upper median is used, so that an only child can be slow too.
     let cpu_percents =
         children.iter().filter_map(|child| child.progress.cpu_percent).chain(conditions.own_progress.cpu_percent);
     let median_cpu_percent = find_median(cpu_percents.map(Reverse)).map(|median| median.0);
 
     let classify_child = |child: &Child, timeout_factor| {
+        let own_lateness = child.max_lateness.max(contended_lateness) * child.progress.is_contended.into();
+        let margin = conditions.extra_margin + margin.max(own_lateness * LATENESS_FACTOR);
         let mut tolerance = Tolerance { margin, timeout_factor, peer_cpu_percent: median_cpu_percent };
         let observation = match child.phase {
             Phase::Starting { since } => {

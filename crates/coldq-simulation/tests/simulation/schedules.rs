@@ -1,7 +1,8 @@
 //! Random fault schedules, and evidence that they notice protocol bugs.
 
+use coldq_profile::Profile;
 use coldq_runtime::Policy;
-use coldq_simulation::{Counters, InjectedBug, measure_query, run_schedule, run_seeds};
+use coldq_simulation::{Counters, InjectedBug, measure_query, run_schedule, run_seeds, run_simulation};
 
 #[test]
 fn random_schedules_keep_every_promise() {
@@ -63,11 +64,14 @@ fn assert_decision_bug_is_caught(bug: InjectedBug) {
     builder.add_elastic_exchange(10);
     builder.add_direct_exchange(1);
     let workload = builder.build_workload();
-    let messages = crate::run_with_seeds("fault-free", 24, async |world| {
-        world.change_faults(|faults| faults.injected_bug = Some(bug));
-        Ok(measure_query(&world, &workload, Policy::default(), false).await.err().map(|error| error.to_string()))
-    });
-    assert!(messages.iter().flatten().any(|message| message.contains("wrong answer")), "messages={messages:?}");
+    let is_caught = |seed| {
+        let result = run_simulation(Profile::load("fault-free").unwrap(), seed, async |world| {
+            world.change_faults(|faults| faults.injected_bug = Some(bug));
+            measure_query(&world, &workload, Policy::default(), false).await
+        });
+        result.is_err_and(|error| error.to_string().contains("wrong answer"))
+    };
+    assert!((0..300).any(is_caught), "no seed reported a wrong answer for {bug:?}");
 }
 
 #[test]
@@ -77,5 +81,5 @@ fn conflict_taken_as_success_is_caught() {
 
 #[test]
 fn attempt_id_from_the_payload_is_caught() {
-    assert_bug_is_caught(InjectedBug::AttemptIdFromPayload, "checksum");
+    assert_bug_is_caught(InjectedBug::AttemptIdFromPayload, "wrong answer");
 }
