@@ -245,3 +245,14 @@ async fn a_hedge_waits_until_the_link_is_idle() {
     futures::try_join!(fixture.get_object(), fixture.get_object()).unwrap();
     assert!((430..470).contains(&fixture.get_elapsed_ms()), "elapsed_ms={}", fixture.get_elapsed_ms());
 }
+
+/// Known issue: every request that times out is repeated after 10 ms, while an overloaded store still serves the first.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "retries after timeouts have no budget")]
+async fn timeouts_do_not_double_the_load_of_the_store() {
+    let fixture = Fixture::new(&[Response::Fail { delay_ms: 8000, kind: Transient }]);
+    let requests = futures::future::join_all((0..100).map(|_| fixture.get_object()));
+    tokio::time::timeout(Duration::from_secs(12), requests).await.ok();
+    let get_count = fixture.meter.get_counts().get_count;
+    assert!(get_count <= 150, "retries after timeouts have no budget: get_count={get_count}");
+}

@@ -4,6 +4,7 @@ mod commit_lists;
 mod decisions;
 mod diagnosis;
 mod failures;
+mod known_issues;
 mod launches;
 mod limits;
 mod overload;
