@@ -8,4 +8,4 @@
 
 **Fix.** A nested call of the same type contributes its operands, so the size is linear. The type can widen only a few times.
 
-**Test.** `tests/test_long_join_chains.py`.
+**Test.** `tests/test_linear_growth.py`.

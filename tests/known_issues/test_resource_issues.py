@@ -33,7 +33,6 @@ QUADRATIC_STATEMENTS = {
         f"SELECT count(*) FROM {NUMBERS} WHERE 'S' || i IN getvariable('names')",
         30_000,
     ),
-    "approx_top_k": ("SELECT approx_top_k(if(i % 2 = 0, 0, i), 1)[1] FROM range(400000) r(i)", 0),
     "flatten": ("SELECT len(flatten([[i, i] FOR i IN range(n)])) FROM range(400000, 400001) r(n)", 800_000),
     "list_intersect": (f"SELECT len(list_intersect(a, b)) FROM {LISTS}", 50_000),
     "list_dot_product": (f"SELECT sign(list_dot_product(a, b)) FROM {LISTS}", 1),

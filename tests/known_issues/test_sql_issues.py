@@ -20,6 +20,7 @@ QUERIES = {
     "like_column_with_escape": "SELECT name LIKE name || '%' ESCAPE '$' FROM t",
     "glob_of_column": "SELECT name GLOB name FROM t",
     "cast_of_text_to_list": "SELECT '[1, 2]'::INT[]",
+    "type_nested_70_levels": f"SELECT len({'[' * 70}i{']' * 70}) FROM t",
 }
 
 

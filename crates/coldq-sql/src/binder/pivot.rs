@@ -107,7 +107,9 @@ impl Binder<'_> {
                     .map(|value| scope.bind_pivot_column(&keys, &value.expr, value.alias.as_ref()))
                     .try_collect()?;
                 let aggregates = aggregate_functions.iter().map(|call| (&call.expr, call.alias.as_ref())).collect();
-                scope.pivot(input.plan, keys, columns, aggregates, &[])?.apply_alias(alias.as_ref())
+                scope
+                    .pivot(input.plan, (keys, value_column.iter().collect()), columns, aggregates, &[])?
+                    .apply_alias(alias.as_ref())
             }
             TableFactor::Unpivot { table, value, name, columns, null_inclusion, alias } => {
                 let input = self.bind_table_factor(table).and_then(|input| self.separate_columns(input))?;
@@ -123,9 +125,10 @@ impl Binder<'_> {
         let mut input = self.bind_from(&select.from).and_then(|input| self.separate_columns(input))?;
         let mut scope = Scope::new(self, input.columns.clone());
         scope.input_order.clone_from(&input.order);
-        let (mut key_values, mut columns_by_key) = (Vec::new(), Vec::new());
+        let (mut key_values, mut key_syntax, mut columns_by_key) = (Vec::new(), Vec::new(), Vec::new());
         for key in keys {
             let FunctionArg::Unnamed(FunctionArgExpr::Expr(key)) = key else { return not_impl_err!("PIVOT ON {key}") };
+            key_syntax.push(if let ast::Expr::InList { expr, negated: false, .. } = key { &**expr } else { key });
             let (key, values) = match key {
                 ast::Expr::InList { expr, list, negated: false } => (scope.bind_row(expr)?, Some(list)),
                 _ => (vec![scope.bind_expr(key)?], None),
@@ -159,7 +162,7 @@ impl Binder<'_> {
         let ast::GroupByExpr::Expressions(group_by, _) = &select.group_by else {
             return not_impl_err!("PIVOT with GROUP BY ALL");
         };
-        scope.pivot(input.plan, key_values, columns, aggregates, group_by)
+        scope.pivot(input.plan, (key_values, key_syntax), columns, aggregates, group_by)
     }
 
     /// Turns `columns` into rows of their name and values. An entry has one column for each of `value_columns`.
@@ -294,7 +297,7 @@ impl Scope<'_, '_> {
     fn pivot(
         mut self,
         input: LogicalPlan,
-        keys: Vec<Typed>,
+        (keys, key_syntax): (Vec<Typed>, Vec<&ast::Expr>),
         columns: Vec<PivotColumn>,
         aggregates: Vec<(&ast::Expr, Option<&ast::Ident>)>,
         group_by: &[ast::Expr],
@@ -330,7 +333,7 @@ impl Scope<'_, '_> {
             }
         }
         self.items = match group_by {
-            [] => partition_read_columns(&self.columns, &read_exprs, &calls).1,
+            [] => partition_read_columns(&self.columns, &read_exprs, &[calls, key_syntax].concat()).1,
             _ => group_by
                 .iter()
                 .map(|key| self.bind_item(&convert_literal_to_name(key), None))
