@@ -83,6 +83,14 @@ def test_table_with_partition_values_from_the_catalog_url_is_refused_until_a_ref
     assert run_sql(cloud, "FROM regions") == ["1,us", "2,ap"]
 
 
+def test_copy_of_a_catalog_under_a_partition_directory_is_refused_too(root_cloud):
+    root_cloud.upload_directory(DATA_DIRECTORY / "catalog-version-2/region=eu", "moved")
+    cloud = root_cloud.with_catalog("moved")
+    assert "coldq table refresh" in get_error(cloud, "query", "SELECT count(*) FROM regions WHERE region = 'us'")
+    cloud.run_command("table", "refresh")
+    assert run_sql(cloud, "FROM regions") == ["1,us", "2,ap"]
+
+
 def test_table_that_was_indexed_with_a_hidden_copy_is_refused_until_that_is_gone(root_cloud):
     cloud, key = root_cloud.with_catalog("version-2/hidden"), "version-2/orders/_copy/0.parquet"
     assert run_sql(cloud, "INSERT INTO directory VALUES (2); FROM chosen") == ["1"]

@@ -72,3 +72,12 @@ def test_copy_of_a_lost_version_is_not_trusted(cloud, tmp_path):
     restored.run_command("query", "CREATE VIEW v AS SELECT 'confirmed' AS name")
     write_object(restored, "catalog/latest", read_object(lost, "catalog/latest"))
     assert restored.run_command("query", "FROM v").stdout == "name\nconfirmed\n"
+
+
+def test_table_that_is_added_from_another_catalogs_write_keeps_its_rows(cloud, tmp_path):
+    source, reader = (cloud.with_catalog(f"{name}-{tmp_path.name}") for name in ("source", "reader"))
+    source.run_command("query", "CREATE TABLE t AS SELECT 7 AS n")
+    source.run_command("gc")
+    reader.add_tables({"t": source.run_command("table", "list").stdout.split()[-1]})
+    reader.run_command("table", "refresh")
+    assert reader.run_command("query", "SELECT DISTINCT n FROM t").stdout == "n\n7\n"

@@ -101,8 +101,8 @@ def test_calendar_frame_has_the_rows_between_its_bounds(times, order, frame, con
 )
 @pytest.mark.parametrize("worker_count", [1, 5])
 def test_frame_of_an_infinite_key_has_its_peers(times, window, worker_count):
-    sql = f"SELECT id, count(*) OVER w AS n, bit_or(k) OVER w AS bits FROM versions WINDOW w AS ({window}) ORDER BY id"
-    check_query(times, sql, worker_count=worker_count)
+    sql = f"SELECT id, count(*) OVER w AS n, count(DISTINCT k) OVER w AS keys FROM versions WINDOW w AS ({window})"
+    check_query(times, f"{sql} ORDER BY id", worker_count=worker_count)
 
 
 SHIFTED_JOINS = [

@@ -165,9 +165,10 @@ impl HedgingStore {
             tokio::select! {
                 biased;
                 Some(result) = attempts.next() => match result {
-                    Err(error) if error.is_retryable() => {
-                        // The caller must know whether any attempt may have taken effect.
-                        let error = earlier_error.take().filter(|earlier| !earlier.is_without_effect()).unwrap_or(error);
+                    Err(error) if error.is_retryable() || error.kind == CloudErrorKind::Rejected => {
+                        // The caller must know whether any attempt may have taken effect, and a refusal says that none has.
+                        let is_ambiguous = |error: &CloudError| error.is_retryable() && !error.is_without_effect();
+                        let error = earlier_error.take().filter(is_ambiguous).unwrap_or(error);
                         if attempts.is_empty() {
                             return Err(error);
                         }

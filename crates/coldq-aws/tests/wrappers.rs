@@ -196,6 +196,16 @@ async fn throttled_hedge_does_not_hide_that_a_create_may_have_taken_effect() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn rejected_hedge_does_not_decide_a_create() {
+    let rejection = Response::Fail { delay_ms: 10, kind: CloudErrorKind::Rejected };
+    let fixture = Fixture::new(&[Response::Succeed { delay_ms: 1000 }, rejection]);
+    fixture.put_object(PutMode::Create).await.unwrap();
+    let fixture = Fixture::new(&[Response::Fail { delay_ms: 1000, kind: Transient }, rejection]);
+    assert_eq!(fixture.put_object(PutMode::Create).await.unwrap_err().kind, Transient);
+    assert!(fixture.meter.get_counts().hedge_count > 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn late_first_byte_is_hedged() {
     let fixture = Fixture::new(&[Response::Succeed { delay_ms: 10_000 }, FAST]);
     fixture.get_object().await.unwrap();

@@ -170,6 +170,17 @@ impl ManifestRecord {
         Ok(files)
     }
 
+    /// Returns keys under the root that the catalog had when this manifest was written. Call it before any relocation.
+    pub(crate) fn list_original_keys(&self) -> Result<Vec<String>> {
+        Ok(match &self.storage {
+            ManifestStorage::Object(location) => vec![location.key.clone()],
+            ManifestStorage::Inline(bytes) => {
+                let files = self.decode_files(bytes.get(..self.section_lengths[0] as usize).unwrap_or_default())?;
+                files.iter().filter_map(|file| Some(file.key.parse::<ObjectLocation>().ok()?.key)).collect()
+            }
+        })
+    }
+
     fn locate_section(&self, section_index: usize) -> Range<u64> {
         let start = self.section_lengths[..section_index].iter().sum();
         start..start + self.section_lengths[section_index]

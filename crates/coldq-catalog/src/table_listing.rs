@@ -50,6 +50,11 @@ pub(crate) struct Listing<'a> {
     snapshot: Option<Snapshot>,
 }
 
+/// A table from `table add` may have the URL of another catalog's write. Its files then have plain keys.
+fn is_created_table(files: &TableFiles<'_>) -> bool {
+    files.table.record.is_created() && files.iterate_files().all(|file| files.find_write(file).is_some())
+}
+
 impl Catalog {
     /// Returns true if `location` is in the directory of a query's result, which is beside the catalog's.
     fn is_in_result(&self, location: &ObjectLocation) -> bool {
@@ -76,7 +81,9 @@ impl<'a> ListingContext<'a> {
     /// Moves `source` to the directory of a Delta Lake or Iceberg table if format 1 indexed all data files of that.
     async fn list_candidates(&self, source: &mut TableSource, record: Option<&TableRecord>) -> Result<Candidates> {
         let record = record.filter(|record| record.url == source.url);
-        if record.is_some_and(TableRecord::is_created) {
+        if let Some(record) = record.filter(|record| record.is_created())
+            && is_created_table(&self.catalog.load_files(record, &[]).await?)
+        {
             return Ok(Candidates::default());
         }
         let list_url = async |url| {
@@ -197,7 +204,9 @@ impl Listing<'_> {
     }
 
     fn is_created(&self) -> bool {
-        self.previous_record.is_some_and(|record| record.is_created() && record.url == self.source.url)
+        self.previous_files
+            .as_ref()
+            .is_some_and(|files| is_created_table(files) && files.table.record.url == self.source.url)
     }
 
     fn infer_columns(&self, listed_files: Vec<IndexedFile>) -> Result<Vec<TableColumn>> {

@@ -91,8 +91,14 @@ impl Catalog {
         restore_definition_keys(&mut version.macros);
         for table in version.tables.values_mut().map(Arc::make_mut) {
             table.attributes.has_unchecked_names = table.snapshot.is_none() && !table.has_format_1();
-            table.attributes.requires_refresh =
-                table.snapshot.is_none() && table.columns.iter().any(|column| column.is_in_directory(&self.root.key));
+            if table.snapshot.is_none() && table.columns.iter().any(|column| column.is_partition) {
+                let mut keys = vec![self.root.key.clone()];
+                for manifest in &table.manifests {
+                    keys.extend(manifest.list_original_keys()?);
+                }
+                table.attributes.requires_refresh =
+                    keys.iter().any(|key| table.columns.iter().any(|column| column.is_in_directory(key)));
+            }
         }
         Ok(version)
     }

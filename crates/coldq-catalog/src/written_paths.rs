@@ -18,7 +18,8 @@ fn is_hexadecimal(name: &str, length: usize) -> bool {
 
 /// Splits a key or URL in any catalog's write directory into that directory's name and the rest.
 fn split_write_path(path: &str) -> Option<(&str, &str)> {
-    let (name, rest) = path.rsplit_once(WRITES_PATH)?.1.split_once('/')?;
+    let (_, path) = path.rsplit_once(WRITES_PATH).filter(|(root, _)| root.is_empty() || root.ends_with('/'))?;
+    let (name, rest) = path.split_once('/')?;
     is_hexadecimal(name, RANDOM_NAME_LENGTH).then_some((name, rest))
 }
 
