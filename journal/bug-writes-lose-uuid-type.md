@@ -12,4 +12,7 @@ metadata, so their format is unchanged. Arrow's `arrow.uuid` gets the same metad
 UUID columns are not used, so such a written column no longer prunes. A table that an earlier release optimized or created has
 only text files, which nothing tells from text.
 
+An independent tester of writes found that `COPY` to one file then failed with such a column if it had several tasks, because the joined
+file got its schema from the Arrow types. It now gets the Parquet schema of its first part (`tests/test_written_types.py`).
+
 **Test.** `tests/test_substituted_types.py`, `tests/test_type_upgrade.py` and `tests/client/test_python_uuids.py`.

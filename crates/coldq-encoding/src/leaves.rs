@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, ListArray, MapArray, StructArray};
+use arrow::compute::{is_null, nullif};
 use arrow::datatypes::{DataType, Field, FieldRef};
 use arrow::error::ArrowError;
 use parquet::errors::ParquetError;
@@ -59,8 +60,13 @@ pub fn replace_leaf_arrays<E: From<ArrowError>>(
             Arc::new(MapArray::try_new(field, maps.offsets().clone(), entries, nulls, *is_sorted)?)
         }
         DataType::Struct(fields) => {
-            let columns = array.as_struct().flatten().1;
-            let columns = columns.iter().map(|column| replace_leaf_arrays(column, replace_leaf));
+            // An array of the type `Null` must not get a null buffer, so `StructArray::flatten` would panic.
+            let columns = array.as_struct().columns().iter().map(|column| {
+                match array.null_count() == 0 || column.data_type().is_null() {
+                    true => replace_leaf_arrays(column, replace_leaf),
+                    false => replace_leaf_arrays(&nullif(column, &is_null(array)?)?, replace_leaf),
+                }
+            });
             let columns = columns.collect::<Result<Vec<_>, E>>()?;
             let fields = fields.iter().zip(&columns).map(|(field, column)| retype_field(field, column)).collect();
             Arc::new(StructArray::try_new_with_length(fields, columns, nulls, array.len())?)

@@ -133,6 +133,17 @@ impl<W: Write + Send> ResultFileJoiner<W> {
         Ok(Self { writer: ResultParquetWriter::new(output, schema)?.writer.into_serialized_writer()?.0 })
     }
 
+    /// Gives the output the Parquet schema and the key-value metadata of `file_bytes`, and appends its rows.
+    pub fn from_first_file(output: W, file_bytes: &Bytes) -> Result<Self> {
+        let footer = ParquetMetaDataReader::new().parse_and_finish(file_bytes)?;
+        let metadata = footer.file_metadata();
+        let properties = WriterProperties::builder().set_key_value_metadata(metadata.key_value_metadata().cloned());
+        let schema = metadata.schema_descr().root_schema_ptr();
+        let mut joiner = Self { writer: SerializedFileWriter::new(output, schema, properties.build().into())? };
+        joiner.append_file(file_bytes)?;
+        Ok(joiner)
+    }
+
     pub fn append_file(&mut self, file_bytes: &Bytes) -> Result<()> {
         for row_group in ParquetMetaDataReader::new().parse_and_finish(file_bytes)?.row_groups() {
             let mut row_group_writer = self.writer.next_row_group()?;

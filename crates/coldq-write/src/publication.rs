@@ -14,7 +14,6 @@ use coldq_fragment::{classify_error, decode_record};
 use coldq_protocol::{ProgramKind, StageGraph, TaskError, TaskMetrics, TaskRequest};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
-use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use serde::{Deserialize, Serialize};
 
 /// One worker holds a joined file in memory.
@@ -49,11 +48,9 @@ impl Publication {
         let describe_error = |cause: &dyn ToString| {
             TaskError::Deterministic(format!("cannot write `{}`: {}", self.destination, cause.to_string()))
         };
-        let reader =
-            ParquetRecordBatchReaderBuilder::try_new(first_file.clone()).map_err(|error| describe_error(&error))?;
         let output = Vec::with_capacity(self.count_bytes() as usize);
-        let mut joiner = ResultFileJoiner::new(output, reader.schema()).map_err(|error| describe_error(&error))?;
-        joiner.append_file(&first_file).map_err(|error| describe_error(&error))?;
+        let mut joiner =
+            ResultFileJoiner::from_first_file(output, &first_file).map_err(|error| describe_error(&error))?;
         for source in &self.sources[1..] {
             joiner.append_file(&read_file(store, source).await?).map_err(|error| describe_error(&error))?;
         }
