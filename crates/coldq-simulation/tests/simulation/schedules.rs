@@ -1,8 +1,7 @@
 //! Random fault schedules, and evidence that they notice protocol bugs.
 
-use coldq_profile::Profile;
 use coldq_runtime::Policy;
-use coldq_simulation::{Counters, InjectedBug, measure_query, run_schedule, run_seeds, run_simulation};
+use coldq_simulation::{Counters, InjectedBug, measure_query, run_schedule, run_seeds};
 
 #[test]
 fn random_schedules_keep_every_promise() {
@@ -64,14 +63,13 @@ fn assert_decision_bug_is_caught(bug: InjectedBug) {
     builder.add_elastic_exchange(10);
     builder.add_direct_exchange(1);
     let workload = builder.build_workload();
-    let is_caught = |seed| {
-        let result = run_simulation(Profile::load("fault-free").unwrap(), seed, async |world| {
-            world.change_faults(|faults| faults.injected_bug = Some(bug));
-            measure_query(&world, &workload, Policy::default(), false).await
-        });
-        result.is_err_and(|error| error.to_string().contains("wrong answer"))
-    };
-    assert!((0..300).any(is_caught), "no seed reported a wrong answer for {bug:?}");
+    // Any change of the requests reshuffles which seeds catch the bug, so the test requires a rate: one seed in 24.
+    let messages = crate::run_with_seeds("fault-free", 240, async |world| {
+        world.change_faults(|faults| faults.injected_bug = Some(bug));
+        Ok(measure_query(&world, &workload, Policy::default(), false).await.err().map(|error| error.to_string()))
+    });
+    let caught_count = messages.iter().flatten().filter(|message| message.contains("wrong answer")).count();
+    assert!(caught_count >= 10, "caught_count={caught_count}, messages={messages:?}");
 }
 
 #[test]
