@@ -19,11 +19,16 @@ pub struct Cloud {
 
 impl Cloud {
     pub fn new(config: &CloudConfig) -> Self {
+        Self::create_with_s3_client(config).0
+    }
+
+    /// Also returns the client under `store`, for a caller that must know the result of each attempt.
+    pub fn create_with_s3_client(config: &CloudConfig) -> (Self, Arc<S3Client>) {
         let meter = Arc::new(RequestMeter::default());
-        let client = S3Client::new(config).with_meter(meter.clone());
+        let client = Arc::new(S3Client::new(config).with_meter(meter.clone()));
         let store_clock = client.get_store_clock();
-        let store = wrap_store(Arc::new(client), meter.clone(), rand::random());
-        Self { store, invoker: Arc::new(LambdaClient::new(config)), meter, store_clock }
+        let store = wrap_store(client.clone(), meter.clone(), rand::random());
+        (Self { store, invoker: Arc::new(LambdaClient::new(config)), meter, store_clock }, client)
     }
 
     pub fn from_environment() -> Result<Self, ConfigError> {

@@ -83,6 +83,39 @@ impl S3Client {
         Err(error)
     }
 
+    /// Deletes `location` if it has `etag`, and otherwise fails with `PreconditionFailed`. A missing key is not an error.
+    /// MinIO ignores `etag`.
+    pub async fn delete_matching_object(&self, location: &ObjectLocation, etag: &str) -> Result<(), CloudError> {
+        let [key, etag] = [&location.key, etag.trim_matches('"')].map(escape_text);
+        let object = format!("<Object><Key>{key}</Key><ETag>{etag}</ETag></Object>");
+        let request = self.send_deletion(&location.bucket, &object);
+        match self.meter.record_request(|counts| &mut counts.delete_count, request).await {
+            Err(error) if error.kind == CloudErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    }
+
+    /// `objects` is a sequence of `<Object>` elements.
+    async fn send_deletion(&self, bucket: &str, objects: &str) -> Result<(), CloudError> {
+        let document = format!("<Delete><Quiet>true</Quiet>{objects}</Delete>");
+        let mut request = HttpRequest::new(Method::POST, format!("{}?delete=", format_bucket_path(bucket)));
+        request.headers.push(("content-md5", BASE64.encode(Md5::digest(&document))));
+        request.body = vec![document.into()];
+        let response = self.send_request(request, &TransferProgress::default()).await;
+        let key_errors = response.and_then(|response| match parse_document(&response.body)? {
+            DeleteResponse::DeleteResult { errors } => Ok(errors),
+            DeleteResponse::Error(document) => Err(classify_error(StatusCode::INTERNAL_SERVER_ERROR, &document)),
+        });
+        let key_errors = key_errors.map_err(|error| error.add_context("DELETE in bucket", bucket))?;
+        let convert_error = |document: &ErrorDocument| {
+            classify_error(StatusCode::OK, document).add_context("DELETE", ObjectLocation::new(bucket, &document.key))
+        };
+        // A retryable error takes precedence, so that every key that can be deleted is deleted.
+        let error = key_errors.iter().map(convert_error).min_by_key(|error| !error.is_retryable());
+        let failed_keys = key_errors.into_iter().map(|document| document.key).collect();
+        error.map_or(Ok(()), |error| Err(CloudError { failed_keys, ..error }))
+    }
+
     /// Sends and meters a LIST that follows the first request of an operation.
     pub(crate) async fn send_further_list_request(&self, request: HttpRequest) -> Result<HttpResponse, CloudError> {
         let progress = TransferProgress::default();
@@ -114,10 +147,11 @@ impl S3Client {
 
 pub(crate) fn classify_error(status: StatusCode, document: &ErrorDocument) -> CloudError {
     let kind = match (status.as_u16(), document.code.as_str()) {
-        (404, "NoSuchKey") => CloudErrorKind::NotFound,
-        (412, _) => CloudErrorKind::PreconditionFailed,
+        // DeleteObjects reports the error of a key with status 200.
+        (404 | 200, "NoSuchKey") => CloudErrorKind::NotFound,
+        (412, _) | (200, "PreconditionFailed") => CloudErrorKind::PreconditionFailed,
         (501, _) => CloudErrorKind::Rejected,
-        (409, _) => CloudErrorKind::Conflict,
+        (409, _) | (200, "ConditionalRequestConflict") => CloudErrorKind::Conflict,
         (429, _) | (_, "SlowDown" | "Throttling" | "ThrottlingException" | "KMS.ThrottlingException") => {
             CloudErrorKind::Throttled
         }
@@ -254,22 +288,6 @@ impl ObjectStore for S3Client {
         }
         let objects: String =
             keys.iter().map(|key| format!("<Object><Key>{}</Key></Object>", escape_text(key))).collect();
-        let document = format!("<Delete><Quiet>true</Quiet>{objects}</Delete>");
-        let mut request = HttpRequest::new(Method::POST, format!("{}?delete=", format_bucket_path(bucket)));
-        request.headers.push(("content-md5", BASE64.encode(Md5::digest(&document))));
-        request.body = vec![document.into()];
-        let response = self.send_request(request, &TransferProgress::default()).await;
-        let key_errors = response.and_then(|response| match parse_document(&response.body)? {
-            DeleteResponse::DeleteResult { errors } => Ok(errors),
-            DeleteResponse::Error(document) => Err(classify_error(StatusCode::INTERNAL_SERVER_ERROR, &document)),
-        });
-        let key_errors = key_errors.map_err(|error| error.add_context("DELETE in bucket", bucket))?;
-        let convert_error = |document: &ErrorDocument| {
-            classify_error(StatusCode::OK, document).add_context("DELETE", ObjectLocation::new(bucket, &document.key))
-        };
-        // A retryable error takes precedence, so that every key that can be deleted is deleted.
-        let error = key_errors.iter().map(convert_error).min_by_key(|error| !error.is_retryable());
-        let failed_keys = key_errors.into_iter().map(|document| document.key).collect();
-        error.map_or(Ok(()), |error| Err(CloudError { failed_keys, ..error }))
+        self.send_deletion(bucket, &objects).await
     }
 }

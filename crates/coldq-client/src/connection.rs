@@ -1,22 +1,24 @@
 //! A client's access to one installation.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use coldq_aws::{Cloud, CloudConfig, ConfigError, ObjectLocation, ObjectSummary};
+use coldq_aws::{Cloud, CloudConfig, ConfigError, ObjectLocation, ObjectSummary, S3Client};
 use coldq_catalog::{AddedTables, Catalog, TableSelection, add_tables};
 use coldq_planner::CostModel;
-use coldq_protocol::{Deployment, Outcome, QueryId, SCRATCH_BUCKET_COUNT, StageGraph};
+use coldq_protocol::{Deployment, Outcome, QueryId, SCRATCH_BUCKET_COUNT, StageGraph, WriteOutcome};
 use coldq_runtime::{GarbageReport, Platform, Policy, QueryClient, QueryRequest};
 use futures::TryStreamExt;
 use itertools::Itertools;
 
-use crate::{QueryWatcher, Result, RunningQuery};
+use crate::{ClientError, QueryWatcher, Result, RunningQuery};
 
 /// Holds no state of its own on any server. Use it from one Tokio runtime.
 #[derive(Clone)]
 pub struct Connection {
     pub(crate) cloud: Cloud,
+    pub(crate) s3_client: Arc<S3Client>,
     pub(crate) deployment: Deployment,
     pub(crate) queries: QueryClient,
     pub(crate) cost_model: CostModel,
@@ -45,11 +47,11 @@ impl Connection {
         let deployment =
             Deployment { scratch_bucket_count: bucket_count.unwrap_or(SCRATCH_BUCKET_COUNT), ..Deployment::new(root) };
         config.owned_bucket_prefix = Some(deployment.format_scratch_bucket_prefix());
-        let cloud = Cloud::new(&config);
+        let (cloud, s3_client) = Cloud::create_with_s3_client(&config);
         let queries =
             QueryClient::new(Platform::new(&cloud), deployment.clone()).with_policy(policy.unwrap_or_default());
         let user = ["COLDQ_USER", "USER", "LOGNAME"].into_iter().find_map(get_variable).unwrap_or_default();
-        Ok(Self { cloud, deployment, queries, cost_model: cost_model.unwrap_or_default(), user })
+        Ok(Self { cloud, s3_client, deployment, queries, cost_model: cost_model.unwrap_or_default(), user })
     }
 
     pub fn get_coldq_url(&self) -> &ObjectLocation {
@@ -85,9 +87,27 @@ impl Connection {
         Ok(RunningQuery::from_opened_query(self.clone(), self.queries.open_query(query_id).await?))
     }
 
-    /// Returns the stored outcome, which is not a cancellation if the query had already ended.
+    /// Returns the stored outcome, which is not a cancellation if the query had already ended. That of a write
+    /// includes its commit, and is [`ClientError::WriteUnknown`] until its client has reported on that.
     pub async fn cancel_query(&self, query_id: QueryId) -> Result<Outcome> {
-        Ok(self.queries.cancel_query(query_id).await?)
+        let mut outcome = self.queries.cancel_query(query_id).await?;
+        if outcome.result.is_err() {
+            return Ok(outcome);
+        }
+        let handle = self.queries.open_query(query_id).await?;
+        if handle.get_record().is_write {
+            let cause = match self.queries.read_write_outcome(handle.get_record()).await? {
+                Some(WriteOutcome::Committed { .. }) => return Ok(outcome),
+                Some(WriteOutcome::Failed(failure)) => {
+                    outcome.result = Err(failure);
+                    return Ok(outcome);
+                }
+                Some(WriteOutcome::Unknown(cause)) => cause,
+                None => "its client has not yet reported whether it committed the write".into(),
+            };
+            return Err(ClientError::WriteUnknown(format!("query {query_id} can no longer be cancelled: {cause}")));
+        }
+        Ok(outcome)
     }
 
     pub async fn collect_garbage(&self) -> Result<GarbageReport> {

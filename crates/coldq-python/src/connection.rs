@@ -187,9 +187,16 @@ impl Connection {
     }
 
     fn cancel_query(&self, py: Python, query_id: &str) -> PyResult<bool> {
-        let outcome =
-            self.runtime.wait_for(py, self.session.get_connection().cancel_query(parse_query_id(query_id)?))?;
-        Ok(outcome.result.is_err_and(|failure| failure.kind == coldq_client::FailureKind::Cancelled))
+        let cancellation = self.session.get_connection().cancel_query(parse_query_id(query_id)?);
+        let is_cancelled = async {
+            match cancellation.await {
+                Err(coldq_client::ClientError::WriteUnknown(_)) => Ok(false),
+                outcome => outcome.map(|outcome| {
+                    outcome.result.is_err_and(|failure| failure.kind == coldq_client::FailureKind::Cancelled)
+                }),
+            }
+        };
+        self.runtime.wait_for(py, is_cancelled)
     }
 
     fn delete_result(&self, py: Python, query_id: &str) -> PyResult<bool> {

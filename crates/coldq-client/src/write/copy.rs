@@ -81,18 +81,21 @@ impl StatementContext<'_> {
         let statement = connection.prepare_query(&sql, &self.options, None, Some(&sink), self.watcher).await?;
         let mut write = connection.run_write(statement, sink, self.watcher).await?;
         let commit = self.export_files(&copy, &mut write).await;
-        write.finish_write(&format!("`{}`", copy.url), commit.map(|()| None)).await
+        let warning = commit.as_ref().ok().and_then(|warning| Some(format!(" (warning: {})", warning.as_ref()?)));
+        write.finish_write(&format!("`{}`{}", copy.url, warning.unwrap_or_default()), commit.map(|_| None)).await
     }
 
-    async fn export_files(&self, copy: &CopyTo, write: &mut Write) -> Result<()> {
+    /// Returns a warning for the user if there is one.
+    async fn export_files(&self, copy: &CopyTo, write: &mut Write) -> Result<Option<String>> {
         if write.count_rows() == 0 && !copy.partition_columns.is_empty() {
-            return Ok(());
+            return Ok(None);
         }
         let (connection, deadline) = (self.connection, write.deadline.clone());
         // Names sort after those of earlier statements.
         let file_stem = format!("data_{}_{:08x}", connection.cloud.store_clock.get_unix_ms(), rand::random::<u32>());
         let (destinations, sources) = copy.assign_files(&write.files, &file_stem)?;
-        let mut export = Export::new(copy, &file_stem, connection.cloud.store.as_ref(), &deadline);
+        let query_id = write.result.report.record.query_id;
+        let mut export = Export::new(copy, &file_stem, query_id, connection, &deadline);
         let publish_files = async {
             let initial_usage = connection.get_usage();
             let etags = export.reserve_keys(&destinations).await?;

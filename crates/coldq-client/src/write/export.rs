@@ -4,19 +4,23 @@
 //! only that placeholder, with `If-Match`, so a deletion is final however late the worker is. A directory also gets a marker
 //! that is not Parquet, which is created first and deleted last. So an export that was not confirmed makes a reader fail,
 //! and of two exports that need an empty directory, one fails.
+//!
+//! A request without a response may take effect after the statement has ended. So the deletion of a key that later
+//! statements use is conditional on its ETag, and the statement reports each such request that no condition prevents.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use coldq_aws::{CloudError, CloudErrorKind, GetOptions, ObjectLocation, ObjectStore, PutMode};
+use coldq_aws::{CloudError, CloudErrorKind, GetOptions, ObjectLocation, ObjectStore, PutMode, S3Client};
 use coldq_catalog::{CatalogError, Deadline};
+use coldq_protocol::QueryId;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use tokio::time::sleep;
 
 use crate::session::command::CopyTo;
-use crate::{ClientError, Result};
+use crate::{ClientError, Connection, Result};
 
 const MARKER_STEM: &str = "coldq_incomplete_export";
 const CONCURRENT_PLACEHOLDER_COUNT: usize = 128;
@@ -92,6 +96,7 @@ async fn retry_request<T, F: Future<Output = CloudResult<T>>>(send_request: impl
 pub(super) struct Export<'a> {
     copy: &'a CopyTo,
     store: &'a dyn ObjectStore,
+    s3_client: &'a S3Client,
     deadline: &'a Deadline,
     /// The marker of a directory, or the only file. Another statement may own this key.
     claim: ObjectLocation,
@@ -104,25 +109,35 @@ pub(super) struct Export<'a> {
     placeholder_etag: Option<String>,
     /// A key beside the destination that nothing else writes.
     probe_key: String,
+    /// The PUTs of the marker and the placeholders that may still take effect once their keys are deleted.
+    unanswered_put_count: AtomicUsize,
+    /// Whether one of them is for `claim`.
+    has_unanswered_claim: bool,
 }
 
-#[derive(PartialEq)]
 enum ClaimState {
     NotOwned,
     Unknown,
-    Owned,
+    Owned { etag: String },
 }
 
 impl<'a> Export<'a> {
     /// `file_stem` is unique, and starts the name of each file in a directory.
-    pub fn new(copy: &'a CopyTo, file_stem: &str, store: &'a dyn ObjectStore, deadline: &'a Deadline) -> Self {
+    pub fn new(
+        copy: &'a CopyTo,
+        file_stem: &str,
+        query_id: QueryId,
+        connection: &'a Connection,
+        deadline: &'a Deadline,
+    ) -> Self {
         let claim = if copy.may_append && !copy.is_one_file() {
             copy.url.join(&format!("{MARKER_STEM}_{file_stem}.parquet"))
         } else {
             copy.locate_exclusive_claim()
         };
         let placeholder = format!(
-            "A COPY statement of coldq is writing to {}, or was killed. If it no longer runs, delete any files there \
+            "A COPY statement of coldq is writing to {}, or was killed. If `coldq history` shows that query \
+            {query_id} succeeded, delete only {claim}. Otherwise, if it no longer runs, delete any files there \
             whose names start with {file_stem}, and then {claim}.\n",
             copy.url
         );
@@ -130,7 +145,8 @@ impl<'a> Export<'a> {
         let (placeholder, claim_state) = (placeholder.into(), ClaimState::NotOwned);
         Self {
             copy,
-            store,
+            store: connection.cloud.store.as_ref(),
+            s3_client: &connection.s3_client,
             deadline,
             claim,
             claim_state,
@@ -138,6 +154,8 @@ impl<'a> Export<'a> {
             file_keys: Vec::new(),
             placeholder_etag: None,
             probe_key,
+            unanswered_put_count: AtomicUsize::new(0),
+            has_unanswered_claim: false,
         }
     }
 
@@ -151,22 +169,34 @@ impl<'a> Export<'a> {
     /// Returns `None` if another object has the key. A request is awaited after an interruption, so that it does not take
     /// effect after the deletion.
     async fn create_placeholder(&self, location: &ObjectLocation) -> Result<Option<String>> {
-        loop {
-            let request = self.store.put_object(location, vec![self.placeholder.clone()], PutMode::CreateUnhedged);
-            match self.deadline.run_final_step(request).await {
-                Some(Ok(etag)) => return Ok(Some(etag)),
-                Some(Err(error)) if error.kind == CloudErrorKind::Rejected => return Err(error.into()),
-                _ => {}
-            }
-            match self.deadline.run_step(async { Ok::<_, CatalogError>(self.read_placeholder(location).await) }).await?
-            {
-                Err(error) if error.is_retryable() || error.kind == CloudErrorKind::NotFound => {
-                    sleep(RETRY_DELAY).await
+        let mut unanswered_count: usize = 0;
+        let send_requests = async {
+            loop {
+                let request = self.store.put_object(location, vec![self.placeholder.clone()], PutMode::CreateUnhedged);
+                match self.deadline.run_final_step(request).await {
+                    Some(Ok(etag)) => return Ok(Some(etag)),
+                    Some(Err(error)) if error.kind == CloudErrorKind::Rejected => return Err(error.into()),
+                    Some(Err(error)) if error.kind != CloudErrorKind::Transient => {}
+                    _ => unanswered_count += 1,
                 }
-                etag => return Ok(etag?),
+                let read = async { Ok::<_, CatalogError>(self.read_placeholder(location).await) };
+                match self.deadline.run_step(read).await? {
+                    Ok(Some(etag)) => {
+                        // One of the requests has taken effect.
+                        unanswered_count = unanswered_count.saturating_sub(1);
+                        return Ok(Some(etag));
+                    }
+                    Err(error) if error.is_retryable() || error.kind == CloudErrorKind::NotFound => {
+                        sleep(RETRY_DELAY).await
+                    }
+                    etag => return Ok(etag?),
+                }
+                self.deadline.check_can_continue()?;
             }
-            self.deadline.check_can_continue()?;
-        }
+        };
+        let etag = send_requests.await;
+        self.unanswered_put_count.fetch_add(unanswered_count, Ordering::Relaxed);
+        etag
     }
 
     /// Returns the ETag of the placeholder at each of `destinations`. Call [`Self::finish_export`] even after an error.
@@ -179,9 +209,11 @@ impl<'a> Export<'a> {
     async fn create_placeholders(&mut self, destinations: &[ObjectLocation]) -> Result<Vec<String>> {
         self.deadline.check_can_continue()?;
         let claim_etag = self.create_placeholder(&self.claim).await;
-        self.claim_state = match claim_etag {
-            Ok(Some(_)) => ClaimState::Owned,
-            Ok(None) | Err(ClientError::Cloud(_)) => ClaimState::NotOwned,
+        self.has_unanswered_claim = *self.unanswered_put_count.get_mut() > 0;
+        self.claim_state = match &claim_etag {
+            Ok(Some(etag)) => ClaimState::Owned { etag: etag.clone() },
+            Ok(None) => ClaimState::NotOwned,
+            Err(ClientError::Cloud(_)) if !self.has_unanswered_claim => ClaimState::NotOwned,
             Err(_) => ClaimState::Unknown,
         };
         let claim_etag = claim_etag?.ok_or_else(|| self.copy.describe_existing_claim())?;
@@ -227,8 +259,45 @@ impl<'a> Export<'a> {
         self.limit_cleanup(retry_request(|| self.store.delete_objects(&self.claim.bucket, keys))).await
     }
 
-    async fn delete_claim(&self) -> CloudResult<()> {
-        self.delete_keys(std::slice::from_ref(&self.claim.key)).await
+    /// Returns the result of the last attempt, and whether an earlier one was unanswered.
+    async fn delete_matching_claim(&self, etag: &str) -> (CloudResult<()>, bool) {
+        let has_unanswered_attempt = AtomicBool::new(false);
+        let send_request = || async {
+            self.s3_client.delete_matching_object(&self.claim, etag).await.inspect_err(|error| {
+                has_unanswered_attempt.fetch_or(error.kind == CloudErrorKind::Transient, Ordering::Relaxed);
+            })
+        };
+        let result = self.limit_cleanup(retry_request(send_request)).await;
+        (result, has_unanswered_attempt.into_inner())
+    }
+
+    /// `etag` is that of the marker or the placeholder, so no object of another statement has it.
+    async fn delete_claim(&self, etag: &str) -> CloudResult<()> {
+        let may_be_published = self.copy.is_one_file() && self.placeholder_etag.is_some();
+        match self.delete_matching_claim(etag).await {
+            (Err(error), has_unanswered_attempt) if error.kind == CloudErrorKind::PreconditionFailed => {
+                match (may_be_published, has_unanswered_attempt) {
+                    (false, _) => Ok(()),
+                    (true, false) => self.delete_published_file().await,
+                    // The file may be that of another statement.
+                    (true, true) => Err(error),
+                }
+            }
+            (result, _) => result,
+        }
+    }
+
+    /// Deletes the only file. The same rows may give the file of a later statement the same ETag.
+    async fn delete_published_file(&self) -> CloudResult<()> {
+        let read_file = || self.store.get_object(&self.claim, GetOptions::from_range(0..1));
+        let file = self.limit_cleanup(retry_request(read_file)).await?;
+        match self.delete_matching_claim(&file.etag).await {
+            (_, true) => Err(CloudError::new(
+                CloudErrorKind::Transient,
+                "an unanswered request may still delete an identical file there, so repeat the COPY with another URL",
+            )),
+            (result, false) => result,
+        }
     }
 
     async fn delete_files(&self) -> CloudResult<()> {
@@ -245,35 +314,51 @@ impl<'a> Export<'a> {
     }
 
     async fn delete_all_keys(&self) -> CloudResult<()> {
-        let is_owned = match self.claim_state {
+        let owned_etag = match &self.claim_state {
+            ClaimState::NotOwned => None,
+            ClaimState::Owned { etag } => Some(etag.clone()),
             ClaimState::Unknown => match self.limit_cleanup(retry_request(|| self.read_placeholder(&self.claim))).await
             {
-                Err(error) if error.kind == CloudErrorKind::NotFound => false,
-                etag => etag?.is_some(),
+                Err(error) if error.kind == CloudErrorKind::NotFound => None,
+                etag => etag?,
             },
-            _ => self.claim_state == ClaimState::Owned,
         };
-        if !is_owned {
-            return Ok(());
-        }
+        let Some(claim_etag) = owned_etag else { return Ok(()) };
         if !self.is_deletion_final().await {
             self.delete_keys(std::slice::from_ref(&self.probe_key)).await?;
             sleep(WORKER_STOP_DELAY).await;
         }
         self.delete_files().await?;
-        self.delete_claim().await
+        self.delete_claim(&claim_etag).await
     }
 
-    /// Makes the export readable if `publication` has succeeded, and otherwise deletes it.
-    pub async fn finish_export(self, publication: Result<()>) -> Result<()> {
+    /// Makes the export readable, and returns a warning for the user if there is one.
+    async fn confirm_export(&self) -> Result<Option<String>> {
+        let (claim, ClaimState::Owned { etag }) = (&self.claim, &self.claim_state) else {
+            return Err(ClientError::Internal(format!("`{}` was published without a claim", self.copy.url)));
+        };
+        if self.copy.is_one_file() {
+            return Ok(None);
+        }
+        self.delete_claim(etag).await.map_err(|cause| ClientError::CopyUnknown {
+            url: self.copy.url.clone(),
+            cause: format!("all files are written, but readers fail until `{claim}` is deleted: {cause}"),
+        })?;
+        Ok(self.has_unanswered_claim.then(|| {
+            format!("an unanswered request may still create `{claim}`; if readers fail on it, delete only that file")
+        }))
+    }
+
+    /// Confirms the export if `publication` has succeeded, and otherwise deletes it. Returns a warning if there is one.
+    pub async fn finish_export(self, publication: Result<()>) -> Result<Option<String>> {
         let (url, claim) = (self.copy.url.clone(), &self.claim);
         match publication {
-            Ok(()) if self.copy.is_one_file() => Ok(()),
-            Ok(()) => self.delete_claim().await.map_err(|cause| ClientError::CopyUnknown {
-                url,
-                cause: format!("all files are written, but readers fail until `{claim}` is deleted: {cause}"),
-            }),
+            Ok(()) => self.confirm_export().await,
             Err(error) => Err(match self.delete_all_keys().await {
+                Ok(()) if self.unanswered_put_count.load(Ordering::Relaxed) > 0 => {
+                    let consequence = "an unanswered request may still create a text file there, which must be deleted";
+                    ClientError::CopyUnknown { url, cause: format!("no row was kept, but {consequence}: {error}") }
+                }
                 Ok(()) => match error {
                     // No worker can publish a file any more, whatever the query's outcome is.
                     _ if error.is_outcome_unknown() => self.copy.create_error(&format!("no file was kept: {error}")),

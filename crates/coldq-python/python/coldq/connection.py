@@ -124,7 +124,7 @@ class Connection:
         return Result(None, self._native.wait_for_result(query_id))
 
     def cancel_query(self, query_id: str) -> bool:
-        """Returns false if the query had already succeeded or failed."""
+        """Returns false if the query had already succeeded or failed, or is a write whose client is committing it."""
         return self._native.cancel_query(query_id)
 
     def delete_result(self, query_id: str) -> bool:
