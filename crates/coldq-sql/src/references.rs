@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
-use datafusion::common::Result;
+use datafusion::common::{Result, plan_err};
 use datafusion::sql::sqlparser::ast::{
-    Distinct, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Query, SetExpr, TableFactor, Visit,
-    Visitor,
+    Distinct, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Query, SetExpr, TableFactor,
+    TrimWhereField, Visit, Visitor, visit_expressions,
 };
 
 use crate::definitions::get_name;
@@ -14,6 +14,10 @@ use crate::file_tables::{FileSource, FileTable};
 use crate::overloads::aggregate::is_aggregate;
 use crate::parser::{PIVOT_MARKER, SAMPLE_MARKER, parse_statements};
 use crate::table_name::TableName;
+
+/// The functions whose first argument, a date part, must be a constant.
+const DATE_PART_FUNCTIONS: &[&str] =
+    &["date_diff", "date_part", "date_sub", "date_trunc", "datediff", "datepart", "datesub", "datetrunc"];
 
 /// Names are in ASCII lowercase. Those of common table expressions are left out.
 #[derive(Debug, Clone, Default)]
@@ -31,6 +35,34 @@ pub struct References {
     pub(crate) has_open_pivot: bool,
     /// True if two evaluations may differ: through a sample, `random()`, a limit, ties or the order of a float sum.
     pub(crate) may_vary: bool,
+    /// True if the node contains a query. For a variable, that is a subquery.
+    pub(crate) has_query: bool,
+    /// True if `getvariable` is in a `LIMIT`, an `OFFSET` or a date part.
+    pub(crate) needs_constant_variable: bool,
+}
+
+fn reads_variable(node: &impl Visit) -> bool {
+    let find_call = |expr: &Expr| match expr {
+        Expr::Function(call) if get_name(&call.name) == "getvariable" => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    visit_expressions(node, find_call).is_break()
+}
+
+/// Returns the name of a function that has a syntax node of its own. A macro of that name replaces it.
+fn get_keyword_function_name(expr: &Expr) -> Option<&'static str> {
+    Some(match expr {
+        Expr::Ceil { .. } => "ceil",
+        Expr::Floor { .. } => "floor",
+        Expr::Overlay { .. } => "overlay",
+        Expr::Position { .. } => "position",
+        Expr::Substring { shorthand: true, .. } => "substr",
+        Expr::Substring { .. } => "substring",
+        Expr::Trim { trim_where: Some(TrimWhereField::Leading), .. } => "ltrim",
+        Expr::Trim { trim_where: Some(TrimWhereField::Trailing), .. } => "rtrim",
+        Expr::Trim { .. } => "trim",
+        _ => return None,
+    })
 }
 
 /// The `WITH` clause of a query that encloses the visited node.
@@ -75,6 +107,9 @@ impl ReferenceVisitor {
                 self.references.has_open_pivot |= values.any(|key| !matches!(key, Some(Expr::InList { .. })))
             }
             SAMPLE_MARKER | "random" => self.references.may_vary = true,
+            name if DATE_PART_FUNCTIONS.contains(&name) => {
+                self.references.needs_constant_variable |= arguments.first().is_some_and(reads_variable)
+            }
             _ => self.references.may_vary |= call.over.is_some() || is_aggregate(&name),
         }
         self.references.function_names.insert(name);
@@ -88,6 +123,8 @@ impl Visitor for ReferenceVisitor {
         let tables = query.with.iter().flat_map(|with| &with.cte_tables);
         let tables = tables.map(|table| (table.alias.name.value.clone(), std::ptr::from_ref(&*table.query))).collect();
         self.scopes.push(CommonTableScope { tables, visible_count: 0 });
+        self.references.has_query = true;
+        self.references.needs_constant_variable |= reads_variable(&query.limit_clause) || reads_variable(&query.fetch);
         self.references.may_vary |= query.limit_clause.is_some()
             || query.fetch.is_some()
             || matches!(&*query.body, SetExpr::Select(select) if matches!(select.distinct, Some(Distinct::On(_))));
@@ -124,6 +161,7 @@ impl Visitor for ReferenceVisitor {
         if let Expr::Function(call) = expr {
             self.add_call(call);
         }
+        self.references.function_names.extend(get_keyword_function_name(expr).map(str::to_owned));
         ControlFlow::Continue(())
     }
 }
@@ -147,11 +185,18 @@ impl References {
         self.file_sources.extend(other.file_sources);
         self.has_open_pivot |= other.has_open_pivot;
         self.may_vary |= other.may_vary;
+        self.has_query |= other.has_query;
+        self.needs_constant_variable |= other.needs_constant_variable;
     }
 
     /// Returns true if the statement lists the columns of all tables and views, and so depends on each.
     pub(crate) fn lists_columns(&self) -> bool {
         self.table_names.iter().any(|name| name.ends_with("information_schema.columns"))
+    }
+
+    /// Returns true if the statement reads any view of `information_schema`.
+    pub(crate) fn lists_tables(&self) -> bool {
+        self.lists_columns() || self.table_names.iter().any(|name| name.ends_with("information_schema.tables"))
     }
 
     /// Returns the tables and files that `other` lacks.
@@ -168,32 +213,62 @@ impl References {
         mut views: BTreeMap<String, String>,
         mut macros: BTreeMap<String, String>,
     ) -> Result<(Vec<String>, Self)> {
-        let (mut statements, mut all_references) = Default::default();
-        let mut references = self.clone();
-        if self.lists_columns() {
-            references.table_names.extend(views.keys().cloned());
+        let mut definitions = Vec::new();
+        self.move_definitions(&mut views, &mut macros, &mut definitions, false)?;
+        if self.lists_columns() || definitions.iter().any(|definition| definition.references.lists_columns()) {
+            let listed_views = Self { table_names: views.keys().cloned().collect(), ..Self::default() };
+            listed_views.move_definitions(&mut views, &mut macros, &mut definitions, true)?;
         }
-        references.move_definitions(&mut views, &mut macros, &mut statements, &mut all_references)?;
-        Ok((statements, all_references))
+        let mut all_references = Self::default();
+        definitions.iter().for_each(|definition| all_references.add_references(definition.references.clone()));
+        Ok((order_statements(definitions), all_references))
     }
 
+    /// An earlier release may have stored a statement that no longer parses. With `skips_invalid`, it is omitted.
     fn move_definitions(
         &self,
         views: &mut BTreeMap<String, String>,
         macros: &mut BTreeMap<String, String>,
-        statements: &mut Vec<String>,
-        all_references: &mut Self,
+        definitions: &mut Vec<SelectedDefinition>,
+        skips_invalid: bool,
     ) -> Result<()> {
         for name in self.table_names.union(&self.function_names) {
             let view = if self.table_names.contains(name) { views.remove(name) } else { None };
             let called_macro = if self.function_names.contains(name) { macros.remove(name) } else { None };
-            for statement in view.into_iter().chain(called_macro) {
-                let references = Self::from_sql(&statement)?;
-                references.move_definitions(views, macros, statements, all_references)?;
-                all_references.add_references(references);
-                statements.push(statement);
+            for (kind, statement) in [("view", view), ("macro", called_macro)] {
+                let Some(statement) = statement else { continue };
+                let references = match Self::from_sql(&statement) {
+                    Ok(references) => references,
+                    Err(_) if skips_invalid => continue,
+                    Err(error) => return plan_err!("in {kind} `{name}`: {}", error.find_root().message()),
+                };
+                references.move_definitions(views, macros, definitions, skips_invalid)?;
+                definitions.push(SelectedDefinition { name: name.clone(), statement, references });
             }
         }
         Ok(())
     }
+}
+
+#[derive(Debug)]
+pub(crate) struct SelectedDefinition {
+    pub name: String,
+    pub statement: String,
+    pub references: References,
+}
+
+/// Each of `definitions` follows those that it reads. Those that reach `information_schema.columns` move to the end,
+/// because it has the columns of only the views that are bound already.
+pub(crate) fn order_statements(definitions: Vec<SelectedDefinition>) -> Vec<String> {
+    let (mut statements, mut listing_statements, mut listing_names) = (Vec::new(), Vec::new(), BTreeSet::new());
+    for SelectedDefinition { name, statement, references } in definitions {
+        let input_names = [&references.table_names, &references.temporary_names, &references.function_names];
+        if references.lists_columns() || input_names.iter().any(|names| !names.is_disjoint(&listing_names)) {
+            listing_names.insert(name);
+            listing_statements.push(statement);
+        } else {
+            statements.push(statement);
+        }
+    }
+    [statements, listing_statements].concat()
 }

@@ -11,7 +11,7 @@ use itertools::Itertools;
 
 use crate::definitions::{DefinitionKind, classify_definition};
 use crate::parser::parse_statements;
-use crate::references::References;
+use crate::references::{References, SelectedDefinition, order_statements};
 
 /// The defining statements that outlast a text, by name in ASCII lowercase. Tables and variables are evaluated already.
 #[derive(Debug, Clone, Default)]
@@ -32,6 +32,10 @@ pub struct Dependencies {
     pub relation_statements: Vec<String>,
     /// The temporary names that `relation_statements` read.
     relation_input_names: BTreeSet<String>,
+    /// True if one of `relation_statements` reads `information_schema.columns`.
+    has_listing_relation: bool,
+    /// `relation_statements` before their final ordering.
+    relations: Vec<SelectedDefinition>,
     visited_names: BTreeSet<String>,
 }
 
@@ -57,14 +61,10 @@ impl<'a> TextScope<'a> {
             let (kind, name) = classify_definition(statement)?;
             Some(TextDefinition { kind, name, references: References::from_node(statement) })
         };
-        let mut references = References::from_node(&statements);
-        if references.lists_columns() {
-            references.temporary_names.extend(session.relations.keys().chain(&session.local_table_names).cloned());
-        }
         Ok(Self {
             session,
             definitions: statements.iter().filter_map(create_definition).collect(),
-            references,
+            references: References::from_node(&statements),
             is_explained: matches!(statements.last(), Some(Statement::Explain { .. })),
         })
     }
@@ -81,6 +81,13 @@ impl<'a> TextScope<'a> {
     ) -> Result<Dependencies> {
         let mut dependencies = Dependencies::default();
         self.add_dependencies(references.clone(), shared_macros, &mut Vec::new(), &mut dependencies)?;
+        if dependencies.references.lists_columns() {
+            let mut listed_tables = References::default();
+            let names = self.session.relations.keys().chain(&self.session.local_table_names);
+            listed_tables.temporary_names.extend(names.cloned());
+            self.add_dependencies(listed_tables, shared_macros, &mut Vec::new(), &mut dependencies)?;
+        }
+        dependencies.relation_statements = order_statements(std::mem::take(&mut dependencies.relations));
         Ok(dependencies)
     }
 
@@ -109,10 +116,12 @@ impl<'a> TextScope<'a> {
                 reader_names.push(name.clone());
                 self.add_dependencies(References::from_sql(sql)?, shared_macros, reader_names, dependencies)?;
                 reader_names.pop();
-                dependencies.relation_statements.push(sql.clone());
             }
         }
-        if !reader_names.is_empty() {
+        if let Some(name) = reader_names.last() {
+            let (name, statement) = (name.clone(), self.session.relations[name].clone());
+            dependencies.relations.push(SelectedDefinition { name, statement, references: references.clone() });
+            dependencies.has_listing_relation |= references.lists_columns();
             dependencies.relation_input_names.extend(references.temporary_names.iter().cloned());
         }
         dependencies.references.add_references(references);
@@ -176,8 +185,11 @@ impl<'a> TextScope<'a> {
         let is_evaluated_twice = !is_estimate
             && !self.is_explained
             && (text_dependencies.references.has_open_pivot || shared_references.has_open_pivot);
+        let needs_constant_variable = !is_estimate
+            && (text_dependencies.references.needs_constant_variable || shared_references.needs_constant_variable);
         let mut may_vary = false;
-        for (index, TextDefinition { kind, name, references }) in self.definitions.iter().enumerate() {
+        for (index, definition) in self.definitions.iter().enumerate() {
+            let TextDefinition { kind, name, references } = definition;
             if matches!(kind, DefinitionKind::TimeZone | DefinitionKind::Macro) {
                 continue;
             }
@@ -188,13 +200,17 @@ impl<'a> TextScope<'a> {
             let has_conflict = if *kind == DefinitionKind::Variable {
                 // A variable is bound where it is read, which may be inside a shared view, and without any view.
                 !relation_statements.is_empty()
+                    || definition.is_read_by(&references)
+                    || (needs_constant_variable && references.has_query)
                     || references.table_names.iter().any(|name| shared_views.contains_key(name))
                     || (!shared_references.variable_names.is_empty() && self.reads_private_name(&references))
             } else {
                 // The session's relations are bound before those of the text.
-                text_dependencies.relation_input_names.contains(name)
+                text_dependencies.relation_input_names.contains(name) || text_dependencies.has_listing_relation
             };
+            // A listing must have exactly the tables that precede its definition.
             if has_conflict
+                || references.lists_tables()
                 || self.definitions[index + 1..].iter().any(|later| later.is_read_by(&references))
                 || (is_evaluated_twice && may_vary && *kind != DefinitionKind::View)
             {

@@ -163,9 +163,11 @@ pub fn check_parameter_count(sql: &str, value_count: usize) -> Result<()> {
 fn bind_statement(statement: &Statement, binder: Binder) -> Result<BoundQuery> {
     match statement {
         Statement::Query(query) => binder.bind_statement(query),
-        Statement::ShowTables { .. } => {
-            let sql = "SELECT table_name AS name FROM information_schema.tables ORDER BY name";
-            bind_statement(&parse_statements(sql)?[0], binder)
+        Statement::ShowTables { show_options, .. } => {
+            // The parser accepts only the qualifiers of the shared objects.
+            let filter = if show_options.show_in.is_some() { "WHERE table_catalog = 'memory'" } else { "" };
+            let sql = format!("SELECT table_name AS name FROM information_schema.tables {filter} ORDER BY name");
+            bind_statement(&parse_statements(&sql)?[0], binder)
         }
         _ => {
             let keyword = statement.to_string().split(' ').next().unwrap_or_default().to_owned();

@@ -1,7 +1,7 @@
 //! Recognizes the statements that define or write something. The queries inside them stay text.
 
 use coldq_aws::ObjectLocation;
-use coldq_sql::{InsertColumns, LocatedToken, TableName};
+use coldq_sql::{InsertColumns, LocatedToken, TableName, scan_tokens};
 use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use itertools::Itertools;
@@ -71,6 +71,8 @@ pub(crate) enum Command {
         kind: ObjectKind,
         name: TableName,
         may_be_missing: bool,
+        /// True for `DROP MACRO TABLE`, which ignores a scalar macro.
+        requires_table_macro: bool,
     },
     Insert(TableName, Insert),
     CopyTo(CopyTo),
@@ -98,9 +100,11 @@ impl Command {
         } else if parser.accept_words("create") {
             parser.parse_create().map(Self::Create)
         } else if parser.accept_words("drop") {
-            let (kind, may_be_missing) = (parser.parse_kind()?, parser.accept_words("if exists"));
+            let requires_table_macro = parser.accept_words("macro table");
+            let kind = if requires_table_macro { ObjectKind::Macro } else { parser.parse_kind()? };
+            let may_be_missing = parser.accept_words("if exists");
             let name = TableName::from_parts(&parser.parse_path()?);
-            parser.expect_end().map(|()| Self::Drop { kind, name, may_be_missing })
+            parser.expect_end().map(|()| Self::Drop { kind, name, may_be_missing, requires_table_macro })
         } else if parser.accept_words("insert") {
             parser.parse_insert()
         } else if parser.accept_words("copy") {
@@ -109,6 +113,17 @@ impl Command {
             Ok(Self::Query)
         }
     }
+}
+
+/// Takes a `CREATE MACRO` statement. It is not parsed, so that one with syntax of an earlier release can be dropped.
+pub(super) fn is_table_macro(sql: &str) -> bool {
+    let tokens = scan_tokens(sql).0;
+    let mut depth = 0;
+    let closing_index = tokens.iter().position(|next| {
+        depth += i32::from(next.token == Token::LParen) - i32::from(next.token == Token::RParen);
+        depth == 0 && next.token == Token::RParen
+    });
+    closing_index.is_some_and(|index| CommandParser { sql, tokens: &tokens[index + 1..] }.accept_words("as table"))
 }
 
 struct CommandParser<'a> {

@@ -17,7 +17,7 @@ use futures::{TryFutureExt, TryStreamExt};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
-use self::command::{Command, ConflictAction, Definition, ObjectKind};
+use self::command::{Command, ConflictAction, Definition, ObjectKind, is_table_macro};
 use self::temporary::{TemporaryDefinitions, TemporaryObject};
 use self::text::{quote_name, split_statements, tokenize_sql};
 use crate::{
@@ -94,11 +94,18 @@ impl StatementContext<'_> {
         if variable.needs_query() {
             let result =
                 self.prepare_query(&format!("SELECT ({}\n)", variable.sql)).await?.run_query(self.watcher).await?;
+            if result.count_rows() > 1 {
+                let message =
+                    format!("the expression of variable `{}` has {} rows", variable.name, result.count_rows());
+                return Err(ClientError::Planning(message));
+            }
             let (deadline, mut batches) = (self.options.create_deadline(self.watcher), result.read_batches()?.1);
             let batch = deadline.run_step(batches.try_next().err_into::<ClientError>()).await?;
-            let batch = batch.expect("the query has one row");
-            let (name, value) =
-                (format!("variable_{:x}", rand::random::<u64>()), ScalarValue::try_from_array(batch.column(0), 0)?);
+            let value = match batch.filter(|_| result.count_rows() == 1) {
+                Some(batch) => ScalarValue::try_from_array(batch.column(0), 0)?,
+                None => ScalarValue::Null,
+            };
+            let name = format!("variable_{:x}", rand::random::<u64>());
             // An integer parameter gets the narrowest type, as a literal does.
             variable.sql = if value.data_type().is_integer() {
                 format!("${name}::{}", format_type(&value.data_type()))
@@ -347,11 +354,20 @@ impl Session {
                 Change::default()
             }
             Command::Create(definition) => self.create_object(context, definition, outlasts_text).await?,
-            Command::Drop { kind, name, may_be_missing } => {
+            Command::Drop { kind, name, may_be_missing, requires_table_macro } => {
                 let find_object = |name: String| Some((context.definitions.find_object(kind, &name)?, name));
-                match name.temporary_name.and_then(find_object) {
+                let macros = &context.options.sql.session.macros;
+                let has_required_kind = |name: &String| {
+                    !requires_table_macro
+                        || macros.get(&name.to_ascii_lowercase()).is_some_and(|sql| is_table_macro(sql))
+                };
+                match name.temporary_name.filter(has_required_kind).and_then(find_object) {
                     Some((object, name)) => self.drop_temporary_object(context, object, kind, &name)?,
-                    None => context.drop_shared_object(kind, &name.shared_name, may_be_missing).await?,
+                    None => {
+                        context
+                            .drop_shared_object(kind, &name.shared_name, may_be_missing, requires_table_macro)
+                            .await?
+                    }
                 }
             }
             Command::Insert(name, insert) => {

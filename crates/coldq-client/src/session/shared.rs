@@ -3,7 +3,7 @@
 use coldq_catalog::DatasetVersion;
 
 use super::StatementContext;
-use super::command::{Definition, ObjectKind};
+use super::command::{Definition, ObjectKind, is_table_macro};
 use crate::{Change, ClientError, QueryOptions, Result};
 
 impl ObjectKind {
@@ -52,11 +52,15 @@ impl StatementContext<'_> {
         kind: ObjectKind,
         name: &str,
         may_be_missing: bool,
+        requires_table_macro: bool,
     ) -> Result<Change> {
         let catalog = &self.get_catalog();
-        let describe_absence = || format!("{kind} `{name}` does not exist");
+        let describe_absence =
+            || format!("{}{kind} `{name}` does not exist", if requires_table_macro { "table " } else { "" });
         let edit_version = |mut version: DatasetVersion| async move {
-            if !kind.find_in(&version, name)? {
+            if !kind.find_in(&version, name)?
+                || (requires_table_macro && !is_table_macro(&version.macros[&name.to_ascii_lowercase()]))
+            {
                 return if may_be_missing { Ok(None) } else { Err(ClientError::Planning(describe_absence())) };
             }
             match kind {

@@ -1,8 +1,8 @@
 """Converts parameters and local tables to Arrow. A value arrives unchanged, or raises `TypeError`."""
 
 import sys
-from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
+from copy import deepcopy
 from datetime import date, datetime, time, timedelta
 from itertools import accumulate, chain
 from math import isnan
@@ -17,6 +17,18 @@ if TYPE_CHECKING:
 
 INT64_RANGE = range(-(2**63), 2**63)
 SCALAR_COLLECTIONS = (str, bytes, bytearray, memoryview, Mapping, pa.Scalar, pa.MonthDayNano)
+OFFSET_UNITS = (
+    "years",
+    "months",
+    "weeks",
+    "days",
+    "hours",
+    "minutes",
+    "seconds",
+    "milliseconds",
+    "microseconds",
+    "nanoseconds",
+)
 CONVERSION_ERRORS = (pa.ArrowException, OverflowError, TypeError, ValueError)
 
 
@@ -42,29 +54,30 @@ def convert_parameter(name: str, value: Any) -> pa.Table:
         raise TypeError(f"cannot bind parameter {name} of type {type(value).__name__}: {error}") from error
 
 
-def convert_values(values: Iterable[Any], has_calendar_days: bool = False) -> pa.Array:
+def convert_values(values: Iterable[Any], has_calendar_days: bool = False, is_nan_null: bool = False) -> pa.Array:
     """Like `pyarrow.array`, which converts all times to the type of the first, and pandas' times to microseconds.
 
     With `has_calendar_days`, the whole days of a duration are those of an `INTERVAL`, which follow the time zone.
     """
     values = [unwrap_value(value) for value in values]
+    values = replace_nan(values) if is_nan_null else values
     present_values = [value for value in values if value is not None]
     if not present_values:
         return pa.nulls(len(values))
     if all(isinstance(value, Collection) and not isinstance(value, SCALAR_COLLECTIONS) for value in present_values):
         offsets = list(accumulate((0 if value is None else len(value) for value in values), initial=0))
-        elements = convert_values(chain.from_iterable(present_values), has_calendar_days)
+        elements = convert_values(chain.from_iterable(present_values), has_calendar_days, is_nan_null)
         return pa.ListArray.from_arrays(offsets, elements, mask=create_null_mask(values))
     if all(isinstance(value, Mapping) and value for value in present_values):
         columns = transpose_rows([value or {} for value in values])
-        fields = [convert_values(column, has_calendar_days) for column in columns.values()]
+        fields = [convert_values(column, has_calendar_days, is_nan_null) for column in columns.values()]
         return pa.StructArray.from_arrays(fields, list(columns), mask=create_null_mask(values))
     if any(isinstance(value, date | time | timedelta) for value in present_values):
         array = convert_times(values)
     elif any(isinstance(value, int) and int(value) not in INT64_RANGE for value in present_values):
         array = pa.array(values, HUGEINT_TYPE)
     else:
-        array = pa.array(values)
+        array = pa.array(values, from_pandas=is_nan_null)
     return split_days(array) if has_calendar_days and pa.types.is_duration(array.type) else array
 
 
@@ -83,6 +96,8 @@ def unwrap_value(value: Any) -> Any:
         return None
     if type_name == "datetime64" and value.dtype == "datetime64[D]":
         return value.item()
+    if type_name == "DateOffset":
+        return convert_date_offset(value)
     if type_name.endswith("DataFrame"):
         # Iterating over a pandas frame would give its column names.
         if len(value.columns) != 1:
@@ -94,6 +109,14 @@ def unwrap_value(value: Any) -> Any:
         # Iterating over a Polars series would drop nanoseconds.
         value = value.to_arrow()
     return list(value) if isinstance(value, pa.Array | pa.ChunkedArray) else value
+
+
+def convert_date_offset(offset: "pandas.DateOffset") -> pa.MonthDayNano:
+    """PyArrow ignores the multiplier, fractions, and the arguments that replace a part, such as `month`."""
+    if offset.normalize or any(unit not in OFFSET_UNITS or count % 1 != 0 for unit, count in offset.kwds.items()):
+        raise TypeError(f"{offset!r} is not an interval; use whole numbers of plural units, and no `normalize`")
+    parts = pa.array([offset])[0].as_py() if offset.kwds else (0, 1, 0)
+    return pa.MonthDayNano([offset.n * part for part in parts])
 
 
 def convert_times(values: list[Any]) -> pa.Array:
@@ -175,10 +198,17 @@ def check_category_order(field: pa.Field, column: pa.ChunkedArray) -> None:
 
 def copy_table(table: pa.Table) -> pa.Table:
     """Returns a table that shares no buffer with the frame or the arrays from which `table` was made."""
-    sink = pa.BufferOutputStream()
+    return pa.Table.from_arrays([copy_column(column) for column in table.columns], schema=table.schema)
+
+
+def copy_column(column: pa.ChunkedArray) -> pa.ChunkedArray:
+    """IPC copies only the rows of a slice, but cannot read a dictionary of an extension type, as `pandas.cut` gives."""
+    if pa.types.is_dictionary(column.type):
+        return deepcopy(column)
+    sink, table = pa.BufferOutputStream(), pa.table([column], ["value"])
     with pa.ipc.new_stream(sink, table.schema) as writer:
         writer.write_table(table)
-    return pa.ipc.open_stream(sink.getvalue()).read_all()
+    return pa.ipc.open_stream(sink.getvalue()).read_all().column(0)
 
 
 def convert_columns(columns: Mapping[Any, Any]) -> pa.Table:
@@ -188,8 +218,8 @@ def convert_columns(columns: Mapping[Any, Any]) -> pa.Table:
         index = {} if all(isinstance(label, int) for label in labels) else {find_unused_name("index", columns): labels}
         columns = index | {name: [column.get(label) for label in labels] for name, column in columns.items()}
     indexes = [column.index for column in columns.values() if is_instance(column, "Series", ["pandas"])]
-    if any(not index.equals(indexes[0]) and Counter(index) == Counter(indexes[0]) for index in indexes[1:]):
-        raise TypeError("its series have their index labels in different orders; make a DataFrame, or reset them")
+    if any(not index.equals(indexes[0]) for index in indexes[1:]):
+        raise TypeError("its series differ in their index labels or in their order; make a DataFrame, or reset them")
     return pa.table({name: convert_column(name, column) for name, column in columns.items()})
 
 
@@ -230,7 +260,7 @@ def convert_objects(values: list[Any], is_nan_null: bool) -> pa.Array | pa.Chunk
     except CONVERSION_ERRORS:
         # `convert_values` accepts some of these values, and raises the error again for the others.
         pass
-    return convert_values(replace_nan(values) if is_nan_null else values)
+    return convert_values(values, is_nan_null=is_nan_null)
 
 
 def has_time_type(data_type: pa.DataType) -> bool:

@@ -99,12 +99,17 @@ fn split_script(script: &str) -> Vec<ScriptStep<'_>> {
     let split_sql = |sql| split_statements(sql).into_iter().map(trim_leading_comments).map(ScriptStep::Statement);
     let (mut steps, mut sql_start, mut line_start) = (Vec::new(), 0, 0);
     for line in script.split_inclusive('\n') {
-        let preceding_sql = &script[sql_start..line_start];
+        let (preceding_sql, sql_end) = (&script[sql_start..line_start], line_start);
         line_start += line.len();
-        // Only a line that may be a command has the preceding text tokenized, which keeps the time linear.
-        if let Some(command) = find_command(line).filter(|_| is_complete_sql(preceding_sql)) {
+        // Only a line that may be a command has the preceding text tokenized, and complete statements are then consumed.
+        let Some(command) = find_command(line) else { continue };
+        if is_complete_sql(preceding_sql) {
             steps.extend(split_sql(preceding_sql).chain([ScriptStep::Command(command)]));
             sql_start = line_start;
+        } else if let Some(incomplete_sql) = split_statements(preceding_sql).pop() {
+            let statement_start = sql_end - incomplete_sql.len();
+            steps.extend(split_sql(&script[sql_start..statement_start]));
+            sql_start = statement_start;
         }
     }
     steps.extend(split_sql(&script[sql_start..]));
