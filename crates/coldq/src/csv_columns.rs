@@ -42,9 +42,10 @@ static REGIONAL_DATE: LazyLock<Regex> =
     LazyLock::new(|| compile_pattern("([0-9]{1,2})([/.-])([0-9]{1,2})[/.-]([0-9]{4}|[0-9]{2})(?: ([0-9]{1,2})(:.*))?"));
 static WITHOUT_SECONDS: LazyLock<Regex> = LazyLock::new(|| compile_pattern("(.{16})([Z+-].*)?"));
 static UNPADDED_HOUR: LazyLock<Regex> = LazyLock::new(|| Regex::new("^([T ])([0-9]:)").expect("the pattern is valid"));
-/// As text, dates in this format sort correctly.
-static SORTABLE_DATE: LazyLock<Regex> =
-    LazyLock::new(|| compile_pattern("[0-9]{4}-[0-9]{2}-[0-9]{2}([T ][0-9]{2}:[^AaPp]*)?"));
+/// As text, dates and times in this format sort correctly if they have the same `zone`.
+static SORTABLE_DATE: LazyLock<Regex> = LazyLock::new(|| {
+    compile_pattern("[0-9]{4}-[0-9]{2}-[0-9]{2}([T ][0-9]{2}:[0-9:.,]*(?<zone>[^AaPp]+)?)?|[0-9]{2}:[0-9:.]+")
+});
 static ANY_DATE_OR_CLOCK: LazyLock<Regex> = LazyLock::new(|| {
     let month = r"(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\.?";
     let (day, year) = ("[0-9]{1,2}(st|nd|rd|th)?", "([0-9]{4}|[0-9]{2})");
@@ -53,7 +54,8 @@ static ANY_DATE_OR_CLOCK: LazyLock<Regex> = LazyLock::new(|| {
          {month}[ /.-]+{day}[ ,/.-]+{year}"
     );
     let weekday = "((mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?";
-    compile_pattern(&format!("(?i){weekday}({date})([T, ]+[0-9]{{1,2}}:[0-9]{{2}}.*)?|[0-9]{{1,2}}:[0-9:.]+ ?[ap]m"))
+    let clock = r"[0-9]{1,2}:([0-9:.]+ ?[ap]m|[0-9]{2}(:[0-9]{2}(\.[0-9]+)?)?)";
+    compile_pattern(&format!("(?i){weekday}({date})([T, ]+[0-9]{{1,2}}:[0-9]{{2}}.*)?|{clock}"))
 });
 
 const UNAMBIGUOUS_DATE_FORMATS: [&str; 6] = ["%Y-%m-%d", "%Y/%m/%d", "%Y.%m.%d", "%d %B %Y", "%d-%B-%Y", "%B %d, %Y"];
@@ -114,6 +116,15 @@ fn cast_texts(texts: &StringArray) -> Option<ArrayRef> {
     cast_with_options(texts, data_type, &CastOptions { safe: false, ..CastOptions::default() }).ok()
 }
 
+fn find_unsortable_date(texts: &StringArray) -> Option<&str> {
+    let mut first_zone = None;
+    texts.iter().flatten().find(|&text| {
+        SORTABLE_DATE.captures(text).is_none_or(|date| {
+            date.name("zone").is_some_and(|zone| *first_zone.get_or_insert(zone.as_str()) != zone.as_str())
+        })
+    })
+}
+
 /// Returns `None` for a column of text.
 pub fn parse_column(texts: &StringArray, number_format: &NumberFormat) -> Result<Option<ArrayRef>> {
     if let Some(numbers) = number_format.normalize_numbers(texts)? {
@@ -128,7 +139,7 @@ pub fn parse_column(texts: &StringArray, number_format: &NumberFormat) -> Result
     let values = dates.as_ref().and_then(cast_texts);
     if values.is_none()
         && matches_all(&ANY_DATE_OR_CLOCK, texts)
-        && let Some(example) = texts.iter().flatten().find(|text| !SORTABLE_DATE.is_match(text))
+        && let Some(example) = find_unsortable_date(texts)
     {
         bail!(
             "dates or times such as `{example}` are ambiguous, invalid or of several formats; save dates as \

@@ -13,7 +13,7 @@ static DECIMAL_COMMA: LazyLock<Regex> = LazyLock::new(|| compile_number_pattern(
 static DECIMAL_POINT: LazyLock<Regex> = LazyLock::new(|| compile_number_pattern(",", r"\."));
 
 fn compile_number_pattern(group_separator: &str, decimal_separator: &str) -> Regex {
-    let groups = format!(r"({group_separator}[0-9]{{3}})+|([\s'’][0-9]{{3}})+");
+    let groups = format!(r"({group_separator}[0-9]{{3}})+|([\p{{Zs}}'’][0-9]{{3}})+");
     compile_pattern(&format!("[+-]?(0|[1-9][0-9]*|[1-9][0-9]{{0,2}}({groups}))({decimal_separator}[0-9]+)?"))
 }
 
@@ -26,8 +26,10 @@ fn is_separator(character: char) -> bool {
 enum Notation {
     /// Such as `1,234.5` and `2.25`.
     DecimalPoint,
-    /// Such as `1.234,5` and `1.234.567`.
+    /// Such as `1.234,5`.
     GroupedDecimalComma,
+    /// Such as `1.234.567`, which may also be an identifier.
+    DottedGroups,
     /// Such as `12,37`, which may also be a list of codes.
     DecimalComma,
     /// Such as `1,234` and `101.250`.
@@ -40,9 +42,12 @@ fn classify_numbers(texts: &StringArray) -> Option<Notation> {
     let values = || texts.iter().flatten();
     Some(match (matches_all(&DECIMAL_POINT, texts), matches_all(&DECIMAL_COMMA, texts)) {
         (true, true) if values().any(|text| text.contains([',', '.'])) => Notation::Ambiguous,
+        // `110'165` may be a price in 32nds.
+        (true, true) if values().any(|text| text.contains(['\'', '’'])) => return None,
         (true, true) => Notation::Integer,
         (true, false) => Notation::DecimalPoint,
         (false, true) if values().all(|text| text.parse::<Ipv4Addr>().is_ok()) => return None,
+        (false, true) if values().all(|text| !text.contains(',')) => Notation::DottedGroups,
         (false, true) if values().any(|text| text.replace(',', "").contains(is_separator)) => {
             Notation::GroupedDecimalComma
         }
@@ -81,6 +86,8 @@ impl NumberFormat {
         let decimal_separator = match notation {
             Notation::DecimalPoint | Notation::Integer => '.',
             Notation::GroupedDecimalComma => ',',
+            Notation::DottedGroups if !has_points && (has_grouped_commas || is_semicolon) => ',',
+            Notation::DottedGroups => return Ok(None),
             Notation::DecimalComma | Notation::Ambiguous if has_grouped_commas && !has_points => ',',
             Notation::DecimalComma if self.delimiter == ',' => return Ok(None),
             Notation::DecimalComma if !has_points => ',',
