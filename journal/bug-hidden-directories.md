@@ -14,3 +14,7 @@ A scan of a table that format 2 indexed applies the same rule to the manifests t
 
 **Test.** The last two tests of `tests/test_table_refresh.py`.
 And, for format 2, `tests/test_catalog_upgrade.py`.
+
+**Follow-up.** An independent model tester of this fix found that `.AAPL.parquet` beside `AAPL.parquet`, and `_tmp.day=1/`
+beside `day=1/`, counted twice; both are refused. The check of a format 2 table had no keys to compare, so it missed
+`_X/0.parquet` beside `0.parquet`; it now compares the keys of each manifest. The tests are in the same files.

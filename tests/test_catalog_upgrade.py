@@ -1,6 +1,6 @@
 """Catalogs that earlier releases wrote open whole, and the tables that they indexed wrongly are repaired or refused.
 
-Commit e11a78a wrote `catalog-version-2`, and ee8a928 wrote `catalog-version-1-lake`.
+Commit e11a78a wrote `catalog-version-2` and `catalog-version-2-copies`, and ee8a928 wrote `catalog-version-1-lake`.
 """
 
 from pathlib import Path
@@ -99,6 +99,14 @@ def test_table_that_was_indexed_with_a_hidden_copy_is_refused_until_that_is_gone
     cloud.create_client().delete_object(Bucket=cloud.bucket, Key=key)
     cloud.run_command("table", "refresh", "directory", "pattern")
     assert run_sql(cloud, "FROM directory UNION ALL FROM pattern ORDER BY id") == ["1", "1", "2"]
+
+
+def test_table_that_was_indexed_with_iceberg_data_or_a_copy_under_a_symbol_is_refused(root_cloud):
+    root_cloud.upload_directory(DATA_DIRECTORY / "catalog-version-2-copies", "version-2-copies")
+    cloud = root_cloud.with_catalog("version-2-copies/coldq")
+    assert "named like a data file of an Iceberg table" in get_error(cloud, "query", "FROM iceberg")
+    assert "symbols/_X/0.parquet" in get_error(cloud, "query", "FROM symbols")
+    assert run_sql(cloud, "FROM chosen") == ["1"]
 
 
 def test_lake_table_that_was_indexed_without_its_log_is_refused_until_a_refresh(root_cloud):

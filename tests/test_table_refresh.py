@@ -108,6 +108,30 @@ def test_hidden_directory_that_may_hold_a_copy_is_refused_unless_a_pattern_decid
     assert table.run_sql(f"SELECT sum(id) FROM '{table.url}/[._a-z]*/*.parquet'") == ["6"]
 
 
+@pytest.mark.parametrize(
+    ("path", "copy_path"),
+    [
+        ("day=1/0.parquet", "_backup_day=1/0.parquet"),
+        ("day=1/0.parquet", "_tmp.day=2/0.parquet"),
+        ("AAPL.parquet", ".AAPL.parquet"),
+    ],
+)
+def test_hidden_name_is_refused_only_beside_the_name_that_it_extends(cloud, path, copy_path):
+    table = Table(cloud)
+    table.put_file(copy_path, id=[1])
+    table.add_files()
+    table.put_file(path, id=[1])
+    assert copy_path in table.assert_refresh_fails("may be data or copies")
+
+
+@pytest.mark.parametrize("prefix", ["20260105-093000", "1767605400-0"])
+def test_file_with_a_timestamp_and_a_uuid_is_not_iceberg_data(cloud, prefix):
+    table = Table(cloud)
+    table.put_file(f"{prefix}-67072fb1-bda6-4101-ac6e-00774ca9ed37.parquet", id=[1])
+    table.add_files()
+    assert table.run_sql("FROM t") == ["1"]
+
+
 def test_plus_sign_in_one_directory_changes_no_other_value(cloud):
     table = Table(cloud)
     table.put_file("symbol=META/0.parquet", symbol=["FB"])

@@ -60,23 +60,27 @@ fn matches_by_wildcard(key: &str, index: usize, is_match: impl Fn(&str) -> bool)
 }
 
 /// Returns true if `key` has a hidden name after `directory_length` bytes that may hold copies of other files, and that
-/// `is_match` accepts only through a wildcard.
-fn has_ambiguous_name(
-    key: &str,
-    directory_length: usize,
-    objects: &[ObjectSummary],
-    is_match: impl Fn(&str) -> bool,
-) -> bool {
+/// `is_match` accepts only through a wildcard. `all_keys` is sorted.
+fn has_ambiguous_name(key: &str, directory_length: usize, all_keys: &[&str], is_match: impl Fn(&str) -> bool) -> bool {
+    let has_key = |key: String| all_keys.binary_search(&key.as_str()).is_ok();
+    let has_prefix = |prefix: String| {
+        all_keys.get(all_keys.partition_point(|key| *key < prefix.as_str())).is_some_and(|key| key.starts_with(&prefix))
+    };
     let mut end = directory_length;
     key[directory_length..].split_inclusive('/').any(|name| {
         let start = end;
         end += name.len();
         let is_ambiguous = match classify_hidden_name(name) {
             Some(HiddenName::Ambiguous) => true,
-            // `_X/0.parquet` beside `0.parquet` looks like a copy.
-            Some(HiddenName::Symbol) => {
-                let outer_key = format!("{}{}", &key[..start], &key[end..]);
-                end < key.len() && objects.binary_search_by(|object| object.key.cmp(&outer_key)).is_ok()
+            // `_X/0.parquet` beside `0.parquet` looks like a copy, as does `.X.parquet` beside `X.parquet`.
+            Some(HiddenName::Symbol) => [end, start + 1]
+                .into_iter()
+                .any(|index| index < key.len() && has_key(format!("{}{}", &key[..start], &key[index..]))),
+            // So does `_tmp.day=1/` beside `day=2/`.
+            None if name.starts_with('_') && name.ends_with('/') => {
+                let column = name.split('=').next().unwrap_or_default();
+                let mut suffixes = column.match_indices(['_', '.', '-']).map(|(index, _)| &column[index + 1..]);
+                suffixes.any(|suffix| has_prefix(format!("{}{suffix}=", &key[..start])))
             }
             _ => false,
         };
@@ -84,19 +88,35 @@ fn has_ambiguous_name(
     })
 }
 
-/// Fails if a listing of `url` would refuse some of `keys`, which it matched earlier, by their hidden names alone.
+/// `write.data.path` and object storage layouts put an Iceberg table's files where no log encloses them.
+fn refuse_iceberg_data_key(key: &str, is_match: impl Fn(&str) -> bool) -> Result<()> {
+    let start = key.rfind('/').map_or(0, |index| index + 1);
+    if is_iceberg_data_name(&key[start..]) && matches_by_wildcard(key, start, is_match) {
+        return Err(CatalogError::IcebergDataFile(key.to_owned()));
+    }
+    Ok(())
+}
+
+/// Fails if a listing of `url` would refuse some of `keys`, which it matched earlier, by their names alone.
 pub(crate) fn refuse_ambiguous_keys<'a>(url: &ObjectLocation, keys: impl Iterator<Item = &'a String>) -> Result<()> {
     let (directory, pattern) = (url.join("").key, Pattern::new(&url.key).ok());
     let pattern_directory_length =
         find_literal_prefix(url).map(|prefix| prefix.key.rfind('/').map_or(0, |index| index + 1));
-    let is_ambiguous = |key: &&String| match pattern.as_ref().zip(pattern_directory_length) {
-        _ if key.starts_with(&directory) => has_ambiguous_name(key, directory.len(), &[], |_| true),
-        Some((pattern, length)) => has_ambiguous_name(key, length, &[], |key| pattern.matches_with(key, MATCH_OPTIONS)),
-        None => false,
-    };
-    match keys.filter(is_ambiguous).collect_vec()[..] {
+    let keys = keys.map(String::as_str).sorted_unstable().collect_vec();
+    let mut ambiguous_keys = Vec::new();
+    for &key in &keys {
+        let (pattern, directory_length) = match pattern.as_ref().zip(pattern_directory_length) {
+            _ if key.starts_with(&directory) => (None, directory.len()),
+            Some((pattern, length)) => (Some(pattern), length),
+            None => continue,
+        };
+        let is_match = |key: &str| pattern.is_none_or(|pattern| pattern.matches_with(key, MATCH_OPTIONS));
+        refuse_iceberg_data_key(key, is_match)?;
+        ambiguous_keys.extend(has_ambiguous_name(key, directory_length, &keys, is_match).then_some(key));
+    }
+    match ambiguous_keys[..] {
         [] => Ok(()),
-        ref keys => Err(CatalogError::AmbiguousFiles { first_key: keys[0].clone(), file_count: keys.len() }),
+        ref keys => Err(CatalogError::AmbiguousFiles { first_key: keys[0].to_owned(), file_count: keys.len() }),
     }
 }
 
@@ -138,15 +158,9 @@ fn select_plain_files(
         return Err(CatalogError::LogListingDenied(log));
     }
     let keys = candidates.objects.iter().map(|object| &object.key);
-    // `write.data.path` and object storage layouts put an Iceberg table's files where no log encloses them.
-    let may_have_log = |key: &&String| {
-        let start = key.rfind('/').map_or(0, |index| index + 1);
-        is_iceberg_data_name(&key[start..]) && matches_by_wildcard(key, start, &is_match)
-    };
-    if let Some(key) = keys.clone().find(may_have_log) {
-        return Err(CatalogError::IcebergDataFile(key.clone()));
-    }
-    match keys.filter(|key| has_ambiguous_name(key, directory_length, objects, &is_match)).collect_vec()[..] {
+    keys.clone().try_for_each(|key| refuse_iceberg_data_key(key, &is_match))?;
+    let all_keys = objects.iter().map(|object| object.key.as_str()).collect_vec();
+    match keys.filter(|key| has_ambiguous_name(key, directory_length, &all_keys, &is_match)).collect_vec()[..] {
         [] => Ok(candidates),
         ref keys => Err(CatalogError::AmbiguousFiles { first_key: keys[0].clone(), file_count: keys.len() }),
     }

@@ -37,9 +37,11 @@ impl TableRecord {
             || column.is_partition && is_local_time && self.snapshot.is_none()
     }
 
-    /// Format 2 took the files under any hidden name that it did not know. `files` are those of one manifest.
+    /// Format 2 took the files under any hidden name that it did not know, and both earlier formats took Iceberg's data
+    /// files outside their table. `files` are those of one manifest.
     pub fn check_file_names(&self, files: &[DataFile]) -> Result<()> {
-        let unchecked_files = files.iter().filter(|file| self.attributes.has_unchecked_names && !file.is_written());
+        let has_unchecked_names = self.attributes.has_unchecked_names || self.has_format_1();
+        let unchecked_files = files.iter().filter(|file| has_unchecked_names && !file.is_written());
         refuse_ambiguous_keys(&self.url, unchecked_files.map(|file| &file.key))
     }
 

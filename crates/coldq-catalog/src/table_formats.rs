@@ -96,7 +96,7 @@ pub fn starts_with_uuid(name: &str) -> bool {
 pub(crate) fn is_iceberg_data_name(name: &str) -> bool {
     let is_number = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
     name.splitn(3, '-').collect_tuple().is_some_and(|(partition, task, rest)| {
-        partition.len() >= 5 && is_number(partition) && is_number(task) && starts_with_uuid(rest)
+        partition.len() == 5 && is_number(partition) && is_number(task) && starts_with_uuid(rest)
     })
 }
 
