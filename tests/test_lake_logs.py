@@ -191,6 +191,57 @@ def test_iceberg_metadata_files_that_left_the_metadata_log_are_no_conflict(lake)
     assert read_ids(lake) == list(range(5))
 
 
+@pytest.mark.parametrize(
+    "response", [create_s3_error(404, "NoSuchKey"), Response(200, b"", [("ETag", '"0"')])], ids=["deleted", "empty"]
+)
+def test_old_iceberg_metadata_file_may_be_deleted_after_the_listing_or_be_empty(lake, response):
+    append_ids(lake.create_iceberg(SCHEMA, **{"write.metadata.previous-versions-max": "1"}), range(3))
+    lake.upload_table()
+    replaced_targets = []
+
+    def replace_first_version(request):
+        if "/metadata/00000-" not in request.target:
+            return forward_request(request)
+        replaced_targets.append(request.target)
+        return response
+
+    with start_proxy(lake.cloud.variables["AWS_ENDPOINT_URL_S3"], replace_first_version) as proxy:
+        cloud = replace(lake.cloud, variables={**lake.cloud.variables, "AWS_ENDPOINT_URL_S3": proxy.url})
+        assert cloud.run_query(f"FROM '{lake.url}'").table.num_rows == 3
+    assert replaced_targets
+
+
+def test_iceberg_versions_that_continue_in_another_directory_are_refused(lake):
+    table = lake.create_iceberg(SCHEMA)
+    append_ids(table, [1])
+    shutil.copytree(lake.path / "metadata", lake.path / "copy")
+    assert read_ids(lake) == [1]
+    table.transaction().set_properties({"write.metadata.path": f"{table.location()}/manifests"}).commit_transaction()
+    table.overwrite(pa.table({"id": [7]}))
+    with pytest.raises(CommandError, match="in another directory"):
+        read_ids(lake)
+
+
+def test_iceberg_total_may_be_too_high_after_a_duplicate_file_is_removed(lake):
+    table = lake.create_iceberg(SCHEMA)
+    parquet.write_table(pa.table({"id": [1]}), lake.path / "added.parquet")
+    for _ in range(2):
+        table.add_files([f"file://{lake.path}/added.parquet"], check_duplicate_files=False)
+    table.overwrite(pa.table({"id": [7]}))
+    append_ids(table, [8])
+    assert read_ids(lake) == [7, 8]
+
+
+def test_iceberg_version_1_manifest_may_have_a_removed_partition_before_another(lake):
+    rows = pa.table({"id": [1], "venue": ["N"]})
+    table = lake.create_iceberg(rows.schema, **{"format-version": "1"})
+    table.update_spec().add_identity("venue").add_identity("id").commit()
+    table.append(rows)
+    table.update_spec().remove_field("venue").commit()
+    table.append(pa.table({"id": [2], "venue": ["Q"]}))
+    assert lake.run_query("FROM '@' ORDER BY id").to_pydict() == {"id": [1, 2], "venue": ["N", "Q"]}
+
+
 def test_temporary_file_of_a_hadoop_catalog_has_no_version(lake):
     append_ids(lake.create_iceberg(SCHEMA), [1, 2, 3])
     last_path = rename_to_hadoop_layout(lake)

@@ -1,16 +1,19 @@
 //! Reads the metadata file of an Iceberg table, and locates the files that it names.
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
+use apache_avro::types::Value as AvroValue;
+use apache_avro::{Schema as AvroSchema, from_avro_datum, to_avro_datum};
 use bytes::Bytes;
 use coldq_aws::{GetOptions, ObjectLocation};
 use coldq_catalog::SnapshotRequest;
 use flate2::read::GzDecoder;
-use iceberg::spec::TableMetadata;
+use iceberg::spec::{Manifest, TableMetadata};
 use serde_json::Value;
 
 use crate::iceberg_versions::{HIGHEST_VERSION_PATTERN, read_current_metadata};
 use crate::parse_location;
 
+const AVRO_MAGIC: &[u8] = b"Obj\x01";
 const GZIP_MAGIC: [u8; 2] = [0x1F, 0x8B];
 const METADATA_PATH_PROPERTY: &str = "write.metadata.path";
 
@@ -79,6 +82,27 @@ fn find_unlisted_root(metadata: &TableMetadata, listed_root: &ObjectLocation) ->
 fn remove_void_partitions(metadata: &mut Value) {
     let specs = metadata.get_mut("partition-specs").and_then(Value::as_array_mut).into_iter().flatten();
     for fields in specs.filter_map(|spec| spec.get_mut("fields")?.as_array_mut()) {
-        fields.retain(|field| field["transform"] != "void");
+        fields.retain(|field| !is_void_partition(field));
     }
+}
+
+fn is_void_partition(field: &Value) -> bool {
+    field["transform"] == "void"
+}
+
+/// Omits the `void` partition fields from the Avro header, since the Iceberg crate rejects one with a column's name.
+pub fn parse_manifest(bytes: &[u8]) -> Result<Manifest> {
+    let header_schema = AvroSchema::map(AvroSchema::Bytes);
+    let mut rest = bytes.strip_prefix(AVRO_MAGIC).context("it is not an Avro file")?;
+    let mut header = from_avro_datum(&header_schema, &mut rest, None)?;
+    if let AvroValue::Map(entries) = &mut header
+        && let Some(AvroValue::Bytes(spec)) = entries.get_mut("partition-spec")
+        && let Ok(mut fields) = serde_json::from_slice::<Vec<Value>>(spec)
+        && fields.iter().any(is_void_partition)
+    {
+        fields.retain(|field| !is_void_partition(field));
+        *spec = serde_json::to_vec(&fields)?;
+        return Ok(Manifest::parse_avro(&[AVRO_MAGIC, &to_avro_datum(&header_schema, header)?, rest].concat())?);
+    }
+    Ok(Manifest::parse_avro(bytes)?)
 }

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use anyhow::{Context, Result, bail, ensure};
-use coldq_aws::{GetOptions, ObjectLocation, ObjectSummary};
+use coldq_aws::{CloudError, CloudErrorKind, GetOptions, ObjectLocation, ObjectSummary};
 use coldq_catalog::{SnapshotRequest, is_iceberg_metadata, starts_with_uuid};
 use futures::future::try_join_all;
 use itertools::Itertools;
@@ -74,6 +74,7 @@ pub async fn read_current_metadata(
     // A snapshot ID is random, so metadata that has it describes the requested snapshot.
     if request.snapshot_id.is_none() {
         check_lineage(request, &files, current, &metadata).await?;
+        check_other_directories(request, directory, current, &metadata).await?;
     }
     Ok((current.location.clone(), metadata))
 }
@@ -111,6 +112,44 @@ fn check_last_version(
     Ok(())
 }
 
+/// Returns `None` if the file is not JSON, or was deleted after the listing, as by
+/// `write.metadata.delete-after-commit.enabled`. Such a file is not the current one.
+async fn read_other_metadata(request: &SnapshotRequest, location: &ObjectLocation) -> Result<Option<Value>> {
+    match read_metadata(request, location).await {
+        Err(error)
+            if error.downcast_ref::<CloudError>().is_some_and(|error| error.kind != CloudErrorKind::NotFound) =>
+        {
+            Err(error)
+        }
+        metadata => Ok(metadata.ok()),
+    }
+}
+
+/// Fails if the table's versions continue in another listed directory, as after a change of `write.metadata.path`.
+async fn check_other_directories(
+    request: &SnapshotRequest,
+    directory: &ObjectLocation,
+    current: &MetadataFile<'_>,
+    metadata: &Value,
+) -> Result<()> {
+    let keys = request.objects.iter().map(|object| &object.key).filter(|key| is_iceberg_metadata(key));
+    let directory_keys = keys.map(|key| &key[..key.rfind('/').map_or(0, |index| index + 1)]).unique().collect_vec();
+    for key in directory_keys.into_iter().filter(|key| *key != directory.key) {
+        let files = list_metadata_files(request, &ObjectLocation::new(&directory.bucket, key));
+        if let Some(last) = files.iter().max_by_key(|file| file.version).filter(|file| file.version > current.version)
+            && let Some(other) = read_other_metadata(request, &last.location).await?
+            && ["table-uuid", "location"].iter().all(|name| other[name] == metadata[name])
+        {
+            bail!(
+                "`{}` has a higher version than `{}`, in another directory; {ADVICE}",
+                last.object.key,
+                current.object.key
+            );
+        }
+    }
+    Ok(())
+}
+
 /// Fails if a file with a lower version belongs to another table, or supersedes `current`. Versions restart when a table
 /// is created again or registered in a catalog.
 ///
@@ -138,9 +177,10 @@ async fn check_lineage(
     }
     let samples = samples.into_iter().sorted_by_key(|file| file.name).dedup_by(|left, right| left.name == right.name);
     let samples = samples.collect_vec();
-    let reads = samples.iter().map(|file| read_metadata(request, &file.location)).collect_vec();
+    let reads = samples.iter().map(|file| read_other_metadata(request, &file.location)).collect_vec();
     let get_uuid = |metadata: &Value| metadata["table-uuid"].as_str().map(str::to_ascii_lowercase);
     for (file, other) in samples.iter().zip(try_join_all(reads).await?) {
+        let Some(other) = other else { continue };
         let is_later = other["last-updated-ms"].as_i64() > metadata["last-updated-ms"].as_i64();
         // Each Hadoop name is a commit, so their versions order them even if the writers' clocks differ.
         let is_ordered = file.version == current.version || [file.scheme, current.scheme] == [NamingScheme::Hadoop; 2];
