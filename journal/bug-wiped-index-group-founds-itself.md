@@ -6,8 +6,13 @@ group then lacked the directory rows that lead listings to the keys of other gro
 **Cause.** Three empty replicas were taken for a new cluster.
 
 **Fix.** Before it founds a group, its first node asks the index nodes outside the group whether they hold objects. If
-one does, the group waits for `accept-index-loss`, after which its listings ask all groups. A node that does not answer
-in 3 s counts as empty, so that a new cluster can start without it.
+one does, the group waits for `accept-index-loss`, after which its listings ask all groups.
+
+An independent model tester of the store found two gaps in the first version, each of which left 49 of 141 stored objects
+unlisted: a stopped node counted as empty, and a restarted one reported only its last checkpoint. Now every node must
+answer, and each also searches its unapplied log entries. A new cluster thus founds no group until all its index nodes
+run, which creating a bucket needed anyway.
 
 **Test.** `crates/coldq-store/tests/cluster/index_recovery.rs`:
-`group_that_has_lost_all_replicas_waits_for_the_operator_and_then_lists_the_other_groups`.
+`group_that_has_lost_all_replicas_waits_for_the_operator_and_then_lists_the_other_groups` and
+`group_that_has_lost_all_replicas_waits_for_stopped_nodes_and_their_unapplied_entries`.

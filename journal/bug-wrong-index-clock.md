@@ -10,5 +10,10 @@ that waited for the clock to reach that number.
 lasted the upload timeout by the monotonic clock. This costs two status requests per epoch. A single index node has only
 its own clock.
 
+Another model tester then ran one clock two days behind, and lost 12 of 24 new uploads within 13 s of correcting it,
+because the leader had stored its own time as their creation time. It now stores a peer's time if all peers that reply are
+more than 1 s ahead. This adds a round trip between replicas to `CreateMultipartUpload`.
+
 **Test.** `tests/stand_ins/test_store_recovery.py`:
-`test_wrong_clock_of_one_index_node_aborts_no_upload_and_stops_no_garbage_collection`.
+`test_wrong_clock_of_one_index_node_aborts_no_upload_and_stops_no_garbage_collection` and
+`test_upload_created_while_the_leader_clock_is_behind_does_not_expire_early`.

@@ -223,11 +223,38 @@ def test_group_continues_without_a_leader_whose_disk_hangs(store):
             wait_until(is_node_named, "all groups accept writes, and the status names the node")
 
 
-def test_wrong_clock_of_one_index_node_aborts_no_upload_and_stops_no_garbage_collection(store):
+def create_faketime_variables(clock_offset):
     if not shutil.which("faketime"):
         pytest.skip("faketime is not installed")
     library = subprocess.check_output(["faketime", "-f", "+0", "printenv", "LD_PRELOAD"], text=True).strip()
-    variables = {"LD_PRELOAD": library, "FAKETIME": "+2d", "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+    return {"LD_PRELOAD": library, "FAKETIME": clock_offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+
+
+def test_upload_created_while_the_leader_clock_is_behind_does_not_expire_early(store):
+    timeout_option, client, bucket = "--upload-timeout-seconds=3", store.clients[0], store.cloud.bucket
+    store.restart_nodes(store.index_nodes[1:], timeout_option)
+    store.restart_nodes(store.index_nodes[:1], timeout_option, variables=create_faketime_variables("-2d"))
+    keys = [f"directory-{index:02}/key" for index in range(24)]
+
+    def is_leader_clock_behind():
+        with suppress(ClientError):
+            for key in keys:
+                store.put_object(key, b"")
+        objects = client.list_objects_v2(Bucket=bucket).get("Contents", [])
+        return any(item["LastModified"].timestamp() < time.time() - 86400 for item in objects)
+
+    wait_until(is_leader_clock_behind, "the node leads a group")
+    for key in keys:
+        client.create_multipart_upload(Bucket=bucket, Key=key)
+    store.restart_nodes(store.index_nodes[:1], timeout_option)
+    # Every group starts an epoch, which aborts the expired uploads.
+    time.sleep(6)
+
+    assert [upload["Key"] for upload in client.list_multipart_uploads(Bucket=bucket)["Uploads"]] == keys
+
+
+def test_wrong_clock_of_one_index_node_aborts_no_upload_and_stops_no_garbage_collection(store):
+    variables = create_faketime_variables("+2d")
     timeout_option, name = "--upload-timeout-seconds=5", {"Bucket": store.cloud.bucket, "Key": "upload"}
     store.restart_nodes(store.index_nodes + store.nodes, timeout_option)
     upload_id = store.clients[0].create_multipart_upload(**name)["UploadId"]

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use coldq_profile::get_unix_ms;
-use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use futures::{Stream, StreamExt};
 use tokio::time::Instant;
 
 use super::get_node_index;
@@ -16,6 +17,8 @@ use super::rows::ReadRows;
 
 /// An incomplete multipart upload is aborted after this many upload timeouts: a day, by default.
 const MULTIPART_LIFETIME_IN_TIMEOUTS: u64 = 96;
+/// A peer's clock that is ahead by at most this much confirms the local clock.
+const CLOCK_TOLERANCE_MS: u64 = 1000;
 
 pub struct EpochTimer {
     upload_timeout: Duration,
@@ -60,12 +63,29 @@ impl EpochTimer {
     }
 }
 
+/// Yields the Unix times of the peers that reply, in the order of their replies.
+fn fetch_peer_times_ms(replica: &Replica) -> impl Stream<Item = u64> + Unpin {
+    let peers = replica.nodes.iter().filter(|&&node| node != get_node_index(*replica.raft.node_id()));
+    let replies = FuturesUnordered::from_iter(peers.map(|&node| replica.network.fetch_status(node, STATUS_TIMEOUT)));
+    replies.filter_map(|reply| std::future::ready(reply.ok().map(|status| status.time_ms)))
+}
+
+/// Returns the creation time of a multipart upload: the local time, unless all peers that reply are ahead of it.
+pub async fn fetch_upload_creation_time_ms(replica: &Replica) -> u64 {
+    let (mut peer_times_ms, mut later_times_ms) = (fetch_peer_times_ms(replica), Vec::new());
+    while let Some(time_ms) = peer_times_ms.next().await {
+        if time_ms <= get_unix_ms() + CLOCK_TOLERANCE_MS {
+            return get_unix_ms();
+        }
+        later_times_ms.push(time_ms);
+    }
+    later_times_ms.into_iter().min().unwrap_or_else(get_unix_ms)
+}
+
 /// Returns the latest Unix time that the clocks of a quorum have reached.
 async fn fetch_quorum_time_ms(replica: &Replica) -> anyhow::Result<u64> {
-    let peers = replica.nodes.iter().filter(|&&node| node != get_node_index(*replica.raft.node_id()));
-    let statuses = join_all(peers.map(|&node| replica.network.fetch_status(node, STATUS_TIMEOUT))).await;
-    let mut times_ms: Vec<u64> =
-        statuses.iter().flatten().map(|status| status.time_ms).chain([get_unix_ms()]).collect();
+    let mut times_ms: Vec<u64> = fetch_peer_times_ms(replica).collect().await;
+    times_ms.push(get_unix_ms());
     times_ms.sort_unstable();
     times_ms.into_iter().nth_back(replica.nodes.len() / 2).context("too few replicas have reported their time")
 }

@@ -52,7 +52,7 @@ pub enum RaftRequest {
     SkipRecovery,
     /// Replies with the same bytes.
     Echo(Bytes),
-    /// Replies with a `bool`: whether the replica holds any object.
+    /// Replies with a `bool`: whether the replica holds any object, in its rows or in unapplied log entries.
     HasObjects,
 }
 

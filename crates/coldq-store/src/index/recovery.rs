@@ -7,17 +7,22 @@
 //! survives the restart of all its replicas.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::time::Duration;
 
+use anyhow::{Context, ensure};
 use futures::future::join_all;
-use openraft::Membership;
 use openraft::raft::VoteRequest;
+use openraft::storage::RaftLogReader;
 use openraft::type_config::alias::{LogIdOf, VoteOf};
+use openraft::{EntryPayload, Membership};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::client::IndexClient;
+use super::protocol::Command;
 use super::raft_network::{RaftMessage, RaftRequest, ReplicaStatus, STATUS_TIMEOUT};
 use super::replica::Replica;
+use super::rows::ReadRows;
 use super::{RaftTypes, get_node_index};
 use crate::error::{StoreError, StoreResult};
 use crate::topology::{NodeIndex, Role};
@@ -25,6 +30,7 @@ use crate::topology::{NodeIndex, Role};
 const POLL_INTERVAL: Duration = Duration::from_millis(30);
 /// A message waits this long for the peers' statuses, since refusing a vote would cost an election timeout.
 const MESSAGE_WAIT_TIMEOUT: Duration = Duration::from_millis(200);
+const FOUNDING_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const FIRST_WARNING_DELAY: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
@@ -55,7 +61,7 @@ impl Replica {
         let own_node = get_node_index(*self.raft.node_id());
         let peers: Vec<NodeIndex> = self.nodes.iter().copied().filter(|&node| node != own_node).collect();
         let mut statuses = BTreeMap::new();
-        let mut required_log_id = None;
+        let (mut required_log_id, mut logged_refusal) = (None, String::new());
         let (start_time, mut warning_delay) = (Instant::now(), FIRST_WARNING_DELAY);
         loop {
             let replies = join_all(peers.iter().map(|&node| self.network.fetch_status(node, STATUS_TIMEOUT))).await;
@@ -80,7 +86,16 @@ impl Replica {
                 let last_log_id = *required_log_id.insert(last_log_id.min(required_log_id.unwrap_or(last_log_id)));
                 self.update_recovery(Recovery::Behind(last_log_id));
                 let is_new = |status: &ReplicaStatus| status.last_log_id.is_none() && !status.has_discarded_files;
-                if own_node == self.nodes[0] && statuses.values().all(is_new) && self.is_cluster_new().await {
+                if own_node == self.nodes[0] && statuses.values().all(is_new) {
+                    if let Err(error) = self.check_cluster_is_new().await {
+                        let refusal = error.to_string();
+                        if start_time.elapsed() > FIRST_WARNING_DELAY && refusal != logged_refusal {
+                            tracing::warn!("{error:#}");
+                            logged_refusal = refusal;
+                        }
+                        sleep(FOUNDING_RETRY_INTERVAL).await;
+                        continue;
+                    }
                     let voters = statuses.values().map(|status| status.raft_id).collect();
                     self.raft.initialize(Membership::new_with_defaults(vec![voters], [])).await?;
                 }
@@ -92,23 +107,47 @@ impl Replica {
         }
     }
 
-    /// Returns false if a node outside this group holds objects. The group has then lost all its replicas, and with
-    /// them the directory rows that lead listings to those objects.
-    async fn is_cluster_new(&self) -> bool {
-        let client = IndexClient::new(self.topology.clone(), Duration::ZERO);
+    /// Fails unless every node outside this group replies that it holds no objects. If one does hold some, the group
+    /// has lost all its replicas, and with them the directory rows that lead listings to those objects.
+    async fn check_cluster_is_new(&self) -> anyhow::Result<()> {
+        let client = &IndexClient::new(self.topology.clone(), Duration::ZERO);
         let mut calls = Vec::new();
         for group in 0..self.topology.get_group_count() {
             let other_nodes = self.topology.get_replicas(group).into_iter().filter(|node| !self.nodes.contains(node));
-            calls.extend(other_nodes.map(|node| client.call_replica::<bool>(group, node, RaftRequest::HasObjects)));
+            calls.extend(other_nodes.map(|node| async move {
+                client.call_replica::<bool>(group, node, RaftRequest::HasObjects).await.with_context(|| {
+                    let address = &self.topology.get_addresses(Role::Index)[usize::from(node)];
+                    format!("index group {} is empty, and waits for {address}, which may hold objects", self.group)
+                })
+            }));
         }
-        let has_objects = join_all(calls).await.into_iter().flatten().any(|has_objects| has_objects);
-        if has_objects {
-            tracing::warn!(
-                "index group {} has lost all its replicas. Restore them, or run `coldq cloud accept-index-loss`",
-                self.group
-            );
+        let replies = join_all(calls).await;
+        ensure!(
+            !replies.iter().flatten().any(|&has_objects| has_objects),
+            "index group {} has lost all its replicas. Restore them, or run `coldq cloud accept-index-loss`",
+            self.group
+        );
+        replies.into_iter().try_for_each(|reply| reply.map(drop))
+    }
+
+    /// Also reads the log, because a restarted replica has only the rows of its last checkpoint until it has a leader.
+    pub async fn has_objects(&self) -> io::Result<bool> {
+        let mut start_index = self.state_machine.get_last_applied_id().map_or(0, |log_id| log_id.index + 1);
+        let end_index = self.log.get_last_log_id().map_or(0, |log_id| log_id.index + 1);
+        while start_index < end_index {
+            let entries = self.log.clone().limited_get_log_entries(start_index, end_index).await?;
+            let Some(last_entry) = entries.last() else { break };
+            start_index = last_entry.log_id.index + 1;
+            for entry in &entries {
+                if let EntryPayload::Normal(proposal) = &entry.payload
+                    && matches!(*proposal.command, Command::PutObject { .. } | Command::CompleteUpload { .. })
+                {
+                    return Ok(true);
+                }
+            }
         }
-        !has_objects
+        // The rows are read last, so that they include the entries that were purged in the meantime.
+        self.state_machine.get_view().has_objects()
     }
 
     fn update_recovery(&self, new_recovery: Recovery) {

@@ -23,13 +23,13 @@ use tokio::time::Instant;
 
 use super::bucket_fences::BucketFences;
 use super::damage::DamageSignal;
+use super::epochs::fetch_upload_creation_time_ms;
 use super::proposals::ProposalQueue;
 use super::protocol::{Charge, Command, Proposal, WriteOutcome};
 use super::raft_log::RaftLog;
 use super::raft_network::{AppendRefusal, RaftMessage, RaftNetwork, RaftRequest, ReplicaStatus, SNAPSHOT_TIMEOUT};
 use super::rate_limiter::RateLimiter;
 use super::recovery::Recovery;
-use super::rows::ReadRows;
 use super::state_machine::{SnapshotData, StateMachine};
 use super::{RaftId, RaftTypes, generate_raft_id, get_node_index};
 use crate::data_directory::{DataDirectory, create_directory, run_blocking};
@@ -127,6 +127,11 @@ impl Replica {
     }
 
     pub async fn propose_command(&self, command: Arc<Command>, charge: Option<&Charge>) -> StoreResult<WriteOutcome> {
+        let upload_creation_time_ms = match *command {
+            // Boxed, because its future is large and every write would pay for moving it.
+            Command::CreateUpload { .. } => Some(Box::pin(fetch_upload_creation_time_ms(self)).await),
+            _ => None,
+        };
         let _gate = self.proposal_gate.read().await;
         // A node without a quorum refuses here, where the outcome is still certain.
         let _ = self.confirm_leadership().await?;
@@ -136,7 +141,8 @@ impl Replica {
         if adds_data && self.is_disk_full.load(Ordering::Relaxed) {
             return Err(StoreError::DiskFull);
         }
-        self.proposals.submit_proposal(Proposal { time_ms: get_unix_ms(), command }).await
+        let time_ms = upload_creation_time_ms.unwrap_or_else(get_unix_ms);
+        self.proposals.submit_proposal(Proposal { time_ms, command }).await
     }
 
     /// Returns when every proposal that was admitted before a new fence has been applied.
@@ -186,7 +192,7 @@ impl Replica {
                 send_raft_result(reply, self.set_suspension(is_suspended).await)
             }
             RaftRequest::ForceVote { vote, voters } => send_raft_result(reply, self.force_vote(vote, voters).await),
-            RaftRequest::HasObjects => send_raft_result(reply, self.state_machine.get_view().has_objects()),
+            RaftRequest::HasObjects => send_raft_result(reply, self.has_objects().await),
             RaftRequest::Echo(padding) => reply.send(Ok(padding)),
             RaftRequest::SkipRecovery => {
                 self.recovery.send_replace(Recovery::Complete);

@@ -121,6 +121,29 @@ async fn group_that_has_lost_all_replicas_waits_for_the_operator_and_then_lists_
 }
 
 #[tokio::test]
+async fn group_that_has_lost_all_replicas_waits_for_stopped_nodes_and_their_unapplied_entries() -> Result<()> {
+    let mut cluster = Cluster::start(ClusterOptions { index_count: 5, ..Default::default() }).await?;
+    let client = cluster.create_client(0);
+    for index in 0..20 {
+        write_object(&client, &locate_key(format!("{index}/key")), 1).await?;
+    }
+
+    (3..5).try_for_each(|node_index| cluster.kill_node(Node::Index(node_index)))?;
+    (0..3).try_for_each(|node_index| cluster.destroy_node(Node::Index(node_index)))?;
+    // The log then has the only record of the objects, as it does before their first checkpoint.
+    let intact_files = [3, 4].map(|node_index| list_files(&cluster.get_data_directory(Node::Index(node_index))));
+    intact_files.iter().flatten().filter(|path| path.ends_with("state.redb")).try_for_each(fs::remove_file)?;
+
+    for (node_indexes, expected_warning) in [(0..3, "group 0 is empty, and waits"), (3..5, "group 0 has lost all")] {
+        node_indexes.into_iter().try_for_each(|node_index| cluster.start_node(Node::Index(node_index)))?;
+        let is_reported = async || Ok(cluster.read_log(Node::Index(0)).contains(expected_warning));
+        wait_until(expected_warning, is_reported).await?;
+    }
+    assert!(cluster.admin.accept_index_loss().await?.contains(&0));
+    Ok(())
+}
+
+#[tokio::test]
 async fn replica_with_a_flipped_bit_is_rebuilt_from_its_peers() -> Result<()> {
     let mut cluster = Cluster::start(ClusterOptions::default()).await?;
     write_samples(&cluster, 0, "samples").await?;
