@@ -8,6 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 import pytest
+from botocore.auth import S3SigV4QueryAuth
+from botocore.awsrequest import AWSRequest
+from botocore.credentials import Credentials
 from test_s3_behavior import MIB, create_body, create_bucket
 
 from harness.cloud import create_boto3_client
@@ -36,6 +39,8 @@ def compute_crc32(body):
         ("DELETE", "key?annotation&annotationName=owner", {}),
         ("GET", "key?annotation", {}),
         ("DELETE", "?metadataConfiguration", {}),
+        ("PUT", "key?x-amz-acl=public-read", {}),
+        ("PUT", "key?x-amz-copy-source=other", {}),
         ("PUT", "key", {"x-amz-tagging": "owner=alice"}),
         ("PUT", "key", {"x-amz-acl": "public-read"}),
         ("PUT", "key", {"x-amz-checksum-unknown": "AAAAAA=="}),
@@ -75,6 +80,34 @@ def test_presigned_upload_url_accepts_only_signed_headers(bucket, signature_vers
             assert bucket.send_request("PUT", key, b"", headers | unsigned_header, payload_hash=None)[0] == 403
 
     assert bucket.read_object("key") == b"body"
+
+
+def send_presigned_put(bucket, query):
+    variables = bucket.variables
+    request = AWSRequest("PUT", f"{variables['AWS_ENDPOINT_URL_S3']}/{bucket.name}/key?{query}")
+    credentials = Credentials(variables["AWS_ACCESS_KEY_ID"], variables["AWS_SECRET_ACCESS_KEY"])
+    S3SigV4QueryAuth(credentials, "s3", variables["AWS_REGION"]).add_auth(request)
+    return bucket.send_request("PUT", "key?" + urlsplit(request.url).query, b"body", payload_hash=None)[0]
+
+
+def test_presigned_upload_url_accepts_hoisted_headers(bucket):
+    # The AWS SDK for JavaScript adds the checksum of an empty body to every upload URL.
+    query = "x-amz-checksum-crc32=AAAAAA%3D%3D&x-amz-sdk-checksum-algorithm=CRC32"
+    upload_id = bucket.call_operation("create_multipart_upload", "key")["UploadId"]
+
+    assert send_presigned_put(bucket, f"{query}&partNumber=1&uploadId={upload_id}") == 200
+    assert send_presigned_put(bucket, f"{query}&X-Amz-Acl=private&x-amz-meta-owner=a%20b") == 200
+    assert send_presigned_put(bucket, "x-amz-meta-owner=a%0Ab") == 400
+
+    assert bucket.read_object("key") == b"body"
+    assert bucket.call_operation("head_object", "key")["Metadata"] == {"owner": "a b"}
+
+
+def test_sigv2_url_refuses_metadata_added_to_its_query(bucket):
+    client = create_boto3_client("s3", bucket.variables, signature_version=None)
+    query = urlsplit(client.generate_presigned_url("put_object", {"Bucket": bucket.name, "Key": "key"})).query
+
+    assert bucket.send_request("PUT", f"key?{query}&x-amz-meta-owner=a", payload_hash=None)[0] == 501
 
 
 def test_header_added_after_signing_and_sigv2_header_are_refused(bucket):
@@ -148,6 +181,36 @@ def test_copy_of_a_key_onto_itself_does_not_undo_a_concurrent_write(bucket, oper
     assert bucket.expect_error("copy_object", "key", IfMatch='"other"', **copy) == (412, "PreconditionFailed")
     bucket.call_operation("copy_object", "key", **copy)
     assert bucket.call_operation("head_object", "key")["Metadata"] == {"reviewed": "yes"}
+
+
+def test_copy_of_a_key_onto_itself_accepts_a_storage_class(bucket):
+    bucket.put_object("key", b"body", Metadata={"owner": "a"})
+    copy = {"CopySource": f"{bucket.name}/key", "StorageClass": "STANDARD_IA"}
+
+    result = bucket.call_operation("copy_object", "key", **copy)["CopyObjectResult"]
+
+    head = bucket.call_operation("head_object", "key")
+    assert (head["ETag"], head["LastModified"]) == (result["ETag"], result["LastModified"])
+    assert (head["Metadata"], bucket.read_object("key")) == ({"owner": "a"}, b"body")
+    assert bucket.expect_error("copy_object", "key", IfMatch='"other"', **copy) == (412, "PreconditionFailed")
+    assert bucket.expect_error("copy_object", "key", CopySource=copy["CopySource"]) == (400, "InvalidRequest")
+
+
+def test_bucket_creation_that_overlaps_a_deletion_leaves_no_partial_bucket(bucket):
+    name_prefix = bucket.name
+    for trial_index in range(300):
+        bucket.name = f"{name_prefix}-{trial_index}"
+        assert bucket.send_request("PUT", "")[0] == 200
+
+        with ThreadPoolExecutor(1) as executor:
+            deletion = executor.submit(bucket.send_request, "DELETE", "")
+            time.sleep(trial_index % 20 / 5000)
+            assert (bucket.send_request("PUT", "")[0], deletion.result()[0]) == (200, 204)
+
+        # Deleting an absent key needs the bucket's record in the group of the key's directory.
+        expected_status = 204 if bucket.send_request("HEAD", "")[0] == 200 else 404
+        assert {bucket.send_request("DELETE", f"{index}/key")[0] for index in range(6)} == {expected_status}
+        bucket.send_request("DELETE", "")
 
 
 def test_refused_bucket_deletion_keeps_multipart_uploads(cloud):

@@ -47,6 +47,9 @@ pub enum StoreError {
     Unavailable(String),
     #[error("storage failure: {0}")]
     Storage(String),
+    /// The request had no effect.
+    #[error("bucket `{0}` is being deleted")]
+    BucketIsFenced(String),
 }
 
 impl From<std::io::Error> for StoreError {

@@ -4,10 +4,13 @@
 //! bucket operations report. Repeating an interrupted creation or deletion completes it.
 //! The first record to be created decides the redundancy, so interrupted and concurrent creations agree on it.
 
+use std::time::Duration;
+
 use coldq_profile::REGION;
 use futures::future::{join_all, try_join_all};
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
+use tokio::time::{Instant, sleep};
 
 use super::routing::Route;
 use super::s3_format::convert_time;
@@ -19,6 +22,9 @@ use crate::object::Redundancy;
 use crate::topology::GroupIndex;
 
 const COPY_COUNT_HEADER: &str = "x-coldq-copy-count";
+/// How long a creation is retried while it overlaps deletions of the bucket.
+const CREATION_RETRY_TIMEOUT: Duration = Duration::from_secs(5);
+const CREATION_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Returns the group of the bucket's root directory, and the other groups.
 fn split_groups(index: &IndexClient, bucket: &str) -> (GroupIndex, Vec<GroupIndex>) {
@@ -42,6 +48,17 @@ async fn fetch_records(index: &IndexClient, bucket: &str) -> StoreResult<Vec<Buc
 /// Creates the bucket if it does not exist. An existing or partly created bucket keeps its redundancy, which is an
 /// error if it has none and `redundancy` asks for some.
 pub async fn create_bucket(index: &IndexClient, bucket: &str, redundancy: Redundancy) -> StoreResult<()> {
+    let deadline = Instant::now() + CREATION_RETRY_TIMEOUT;
+    loop {
+        match create_bucket_records(index, bucket, redundancy).await {
+            Err(StoreError::BucketIsFenced(_)) if Instant::now() < deadline => sleep(CREATION_RETRY_INTERVAL).await,
+            result => return result,
+        }
+    }
+}
+
+/// Fails with `BucketIsFenced` if a deletion overlaps it.
+async fn create_bucket_records(index: &IndexClient, bucket: &str, redundancy: Redundancy) -> StoreResult<()> {
     let (root_group, other_groups) = split_groups(index, bucket);
     let create_in_group = |group, redundancy| {
         index.run_command(group, None, Command::CreateBucket { bucket: bucket.to_owned(), redundancy })
@@ -54,8 +71,13 @@ pub async fn create_bucket(index: &IndexClient, bucket: &str, redundancy: Redund
     let stored_redundancy = record.map_or(redundancy, |record| record.redundancy);
     try_join_all(other_groups.into_iter().map(|group| create_in_group(group, stored_redundancy))).await?;
     create_in_group(root_group, stored_redundancy).await?;
+    let records = fetch_records(index, bucket).await?;
+    if records.len() < usize::from(index.topology.get_group_count()) {
+        // A whole deletion may have run between two of the commands, so that no fence refused one.
+        return Err(StoreError::BucketIsFenced(bucket.to_owned()));
+    }
     let has_single_copy = |record: &BucketRecord| record.redundancy == Redundancy::SingleCopy;
-    if redundancy != Redundancy::SingleCopy && fetch_records(index, bucket).await?.iter().any(has_single_copy) {
+    if redundancy != Redundancy::SingleCopy && records.iter().any(has_single_copy) {
         return Err(StoreError::BucketHasSingleCopy(bucket.to_owned()));
     }
     Ok(())
@@ -100,11 +122,17 @@ impl Gateway {
         let delete_fenced_bucket = async {
             set_fences(Some(bucket)).await.into_iter().collect::<StoreResult<()>>()?;
             self.check_bucket_is_empty(bucket).await?;
-            self.delete_bucket_records(bucket, record.redundancy).await
+            StoreResult::Ok(self.delete_bucket_records(bucket).await)
         };
         let result = delete_fenced_bucket.await;
         set_fences(None).await;
-        result?;
+        let deletion_result = result?;
+        if let Err(StoreError::BucketNotEmpty(_)) = deletion_result {
+            // A new leader, which has no fence, has accepted an object. Repeating either request also repairs this.
+            let _ = create_bucket(&self.index, bucket, record.redundancy).await;
+        }
+        // Some groups may have aborted their multipart uploads.
+        deletion_result.map_err(|_| StoreError::OutcomeUnknown)?;
         Ok(S3Response::new(DeleteBucketOutput {}))
     }
 
@@ -113,19 +141,11 @@ impl Gateway {
         if has_objects { Err(StoreError::BucketNotEmpty(bucket.to_owned())) } else { Ok(()) }
     }
 
-    /// Every failure is an unknown outcome, because some groups may have aborted their multipart uploads.
-    async fn delete_bucket_records(&self, bucket: &str, redundancy: Redundancy) -> StoreResult<()> {
+    async fn delete_bucket_records(&self, bucket: &str) -> StoreResult<()> {
         let (root_group, other_groups) = split_groups(&self.index, bucket);
         let results = join_all(other_groups.into_iter().map(|group| self.delete_bucket_record(group, bucket))).await;
-        let mut result: StoreResult<()> = results.into_iter().collect();
-        if result.is_ok() {
-            result = self.delete_bucket_record(root_group, bucket).await;
-        }
-        if let Err(StoreError::BucketNotEmpty(_)) = result {
-            // A new leader, which has no fence, has accepted an object. Repeating either request also repairs this.
-            let _ = create_bucket(&self.index, bucket, redundancy).await;
-        }
-        result.map_err(|_| StoreError::OutcomeUnknown)
+        results.into_iter().collect::<StoreResult<()>>()?;
+        self.delete_bucket_record(root_group, bucket).await
     }
 
     async fn delete_bucket_record(&self, group: GroupIndex, bucket: &str) -> StoreResult<()> {

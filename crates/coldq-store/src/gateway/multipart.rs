@@ -25,7 +25,7 @@ impl Gateway {
         _: RequestContext,
     ) -> S3Result<S3Response<CreateMultipartUploadOutput>> {
         let name = parse_object_name(request.input.bucket, request.input.key)?;
-        let headers = extract_stored_headers(&request.headers)?;
+        let headers = extract_stored_headers(&request.headers, &request.uri)?;
         let upload_id: UploadId = rand::random();
         let route = self.route_key(&name, Access::Write).await?;
         self.commit_command(route, Command::CreateUpload { name: name.clone(), upload_id, headers }).await?;

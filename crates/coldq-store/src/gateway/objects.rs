@@ -23,7 +23,7 @@ use super::upload::UploadKind;
 use super::{Gateway, RequestContext};
 use crate::error::StoreError;
 use crate::index::protocol::{Command, FoundObject, Query, WriteCondition};
-use crate::object::{ByteRange, EntityTag, ObjectName, StoredHeaders, get_directory};
+use crate::object::{ByteRange, ObjectName, ObjectSummary, StoredHeaders, get_directory};
 use crate::topology::GroupIndex;
 
 const MAX_DELETE_COUNT: usize = 1000;
@@ -121,7 +121,7 @@ impl Gateway {
         let input = request.input;
         let name = parse_object_name(input.bucket, input.key)?;
         let (headers, condition) =
-            (extract_stored_headers(&request.headers)?, parse_write_condition(&request.headers)?);
+            (extract_stored_headers(&request.headers, &request.uri)?, parse_write_condition(&request.headers)?);
         let body =
             RequestBody::from_request(input.body, input.content_length, request.headers, request.trailing_headers)?;
         let create_command = |name, body| Command::PutObject { name, body, headers, condition };
@@ -129,14 +129,14 @@ impl Gateway {
         Ok(S3Response::with_headers(PutObjectOutput { e_tag: convert_etag(etag), ..Default::default() }, checksums))
     }
 
-    /// Returns the bytes of a copy's source as the body of an upload, and the source's headers and ETag.
+    /// Returns the bytes of a copy's source as the body of an upload, and the source's headers and summary.
     pub(super) async fn open_copy_source(
         &self,
         name: ObjectName,
         range: ByteRange,
         condition: &ReadCondition,
         context: RequestContext,
-    ) -> S3Result<(RequestBody, StoredHeaders, EntityTag)> {
+    ) -> S3Result<(RequestBody, StoredHeaders, ObjectSummary)> {
         let object = self.find_object(name, Some(range), condition).await.map_err(|error| match error.code() {
             S3ErrorCode::NotModified => StoreError::PreconditionFailed.into(),
             _ => error,
@@ -144,11 +144,7 @@ impl Gateway {
         let slice = object.slice.ok_or_else(|| create_range_error(object.summary.size))?;
         let size = slice.range.end - slice.range.start;
         let stream = Download::new(self, slice, Pacer::create_unlimited(context.start_time)).into_stream(None);
-        Ok((
-            RequestBody::new(stream.err_into().boxed(), size, HeaderMap::new(), None)?,
-            object.headers,
-            object.summary.etag,
-        ))
+        Ok((RequestBody::new(stream.err_into().boxed(), size, HeaderMap::new(), None)?, object.headers, object.summary))
     }
 
     pub(super) async fn copy_object(
@@ -167,39 +163,43 @@ impl Gateway {
         };
         let replaces_headers =
             input.metadata_directive.is_some_and(|directive| directive.as_str() == MetadataDirective::REPLACE);
-        let new_headers = replaces_headers.then(|| extract_stored_headers(&request.headers)).transpose()?;
+        let new_headers =
+            replaces_headers.then(|| extract_stored_headers(&request.headers, &request.uri)).transpose()?;
         let source = parse_copy_source(input.copy_source)?;
         let is_self_copy = (&source.bucket, &source.key) == (&name.bucket, &name.key);
-        if is_self_copy && !replaces_headers {
+        if is_self_copy && !replaces_headers && input.storage_class.is_none() {
             return Err(s3_error!(
                 InvalidRequest,
-                "a copy of a key onto itself needs x-amz-metadata-directive: REPLACE"
+                "a copy of a key onto itself needs x-amz-metadata-directive: REPLACE or x-amz-storage-class"
             ));
         }
         let mut attempt_count = 0;
-        let etag = loop {
-            let (body, source_headers, source_etag) =
+        let (etag, last_modified) = loop {
+            let (body, source_headers, source_summary) =
                 self.open_copy_source(source.clone(), ByteRange::All, &source_condition, context).await?;
             let (headers, mut condition) = (new_headers.clone().unwrap_or(source_headers), condition.clone());
             if is_self_copy {
                 // The copy must replace the bytes that it has read, or it would undo a concurrent write.
-                let source_etag = source_etag.to_string();
+                let source_etag = source_summary.etag.to_string();
                 if condition.must_be_absent || condition.etag.is_some_and(|etag| etag != source_etag) {
                     return Err(StoreError::PreconditionFailed.into());
+                }
+                if !replaces_headers {
+                    // The storage class is not stored, and a write could undo a concurrent change of the metadata.
+                    break (source_summary.etag, convert_time(source_summary.modified_time_ms));
                 }
                 condition = WriteCondition { must_be_absent: false, must_exist: true, etag: Some(source_etag) };
             }
             let create_command = |name, body| Command::PutObject { name, body, headers, condition };
             match self.upload_body(context, UploadKind::CopiedObject, name.clone(), body, create_command).await {
                 Err(error) if is_self_copy && *error.code() == S3ErrorCode::PreconditionFailed => attempt_count += 1,
-                result => break result?.0,
+                result => break (result?.0, Some(std::time::SystemTime::now().into())),
             }
             if attempt_count == MAX_SELF_COPY_ATTEMPTS {
                 let message = format!("key `{}` was overwritten during {attempt_count} attempts to copy it", name.key);
                 return Err(StoreError::Unavailable(message).into());
             }
         };
-        let last_modified = Some(std::time::SystemTime::now().into());
         let result = CopyObjectResult { e_tag: convert_etag(etag), last_modified, ..Default::default() };
         Ok(S3Response::new(CopyObjectOutput { copy_object_result: Some(result), ..Default::default() }))
     }

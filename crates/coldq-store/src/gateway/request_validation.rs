@@ -81,18 +81,21 @@ impl S3Access for RequestValidator {
             .ok_or_else(|| s3_error!(NotImplemented, "operation {operation} is not supported"))?;
         let parameters = parse_parameters(context.uri().query().unwrap_or_default())?;
         check_signature_coverage(&parameters, headers, context.s3_path().as_object().is_some())?;
-        let is_known_parameter = |name: &str| {
+        let is_read = matches!(*context.method(), Method::GET | Method::HEAD);
+        // SigV2 does not sign the query.
+        let accepts_hoisted_headers = !is_read && !parameters.contains_key("Signature");
+        let is_known_parameter = |name: &str, value: &str| {
             // boto3 copies the headers that it signs into the query of a SigV2 URL.
             let is_header_copy =
                 (name.starts_with("x-amz-") || name.starts_with("content-")) && headers.contains_key(name);
             operation_parameters.contains(&name)
                 || COMMON_PARAMETERS.iter().any(|common_name| name.eq_ignore_ascii_case(common_name))
                 || is_header_copy
+                || (accepts_hoisted_headers && is_hoisted_header_supported(operation, name, value))
         };
-        if let Some(name) = parameters.keys().find(|name| !is_known_parameter(name)) {
+        if let Some((name, _)) = parameters.iter().find(|(name, value)| !is_known_parameter(name, value)) {
             return Err(s3_error!(NotImplemented, "query parameter {name:?} is not supported in {operation}"));
         }
-        let is_read = matches!(*context.method(), Method::GET | Method::HEAD);
         for (name, value) in headers {
             if let Some(suffix) = name.as_str().strip_prefix("x-amz-")
                 && !is_header_supported(operation, is_read, suffix, value.as_bytes())
@@ -176,6 +179,17 @@ fn check_signature_coverage(parameters: &Parameters, headers: &HeaderMap, is_obj
         }
     }
     Ok(())
+}
+
+/// Presigners hoist `x-amz-*` headers into the query. There, `extract_stored_headers` reads the metadata, and a
+/// checksum is ignored, as in S3: the AWS SDK for JavaScript signs that of an empty body.
+fn is_hoisted_header_supported(operation: &str, name: &str, value: &str) -> bool {
+    name.to_ascii_lowercase().strip_prefix("x-amz-").is_some_and(|suffix| {
+        let is_hoistable = matches!(suffix, "acl" | "tagging" | "storage-class" | "sdk-checksum-algorithm")
+            || suffix.starts_with("meta-")
+            || suffix.starts_with("checksum-");
+        is_hoistable && is_header_supported(operation, false, suffix, value.as_bytes())
+    })
 }
 
 /// `suffix` is the header's name after `x-amz-`.

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
+use http::{HeaderMap, HeaderName, HeaderValue, StatusCode, Uri};
 use s3s::dto::{CopySource, ETag, Range, Timestamp};
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 
@@ -32,9 +32,10 @@ impl From<StoreError> for S3Error {
             StoreError::DiskFull => {
                 return create_custom_error("InsufficientStorage", StatusCode::INSUFFICIENT_STORAGE, error.to_string());
             }
-            StoreError::NotLeader | StoreError::AwaitingPeers(_) | StoreError::Unavailable(_) => {
-                S3ErrorCode::ServiceUnavailable
-            }
+            StoreError::NotLeader
+            | StoreError::AwaitingPeers(_)
+            | StoreError::Unavailable(_)
+            | StoreError::BucketIsFenced(_) => S3ErrorCode::ServiceUnavailable,
             StoreError::MissingBlock(_)
             | StoreError::CorruptBlock(_)
             | StoreError::OutcomeUnknown
@@ -90,10 +91,24 @@ pub fn convert_time(unix_time_ms: u64) -> Option<Timestamp> {
     Some((SystemTime::UNIX_EPOCH + Duration::from_secs(unix_time_ms / 1000)).into())
 }
 
-pub fn extract_stored_headers(headers: &HeaderMap) -> S3Result<StoredHeaders> {
+/// Returns the metadata that a presigner has hoisted into the query of `uri`, except copies of `headers`.
+fn parse_hoisted_metadata(headers: &HeaderMap, uri: &Uri) -> S3Result<HeaderMap> {
+    let mut metadata = HeaderMap::new();
+    for (name, value) in url::form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes()) {
+        if name.to_ascii_lowercase().starts_with(METADATA_PREFIX) && !headers.contains_key(&*name) {
+            let create_error = || s3_error!(InvalidArgument, "query parameter {name:?} is not a valid header");
+            let header_name = HeaderName::try_from(&*name).map_err(|_| create_error())?;
+            let header_value = HeaderValue::try_from(&*value).map_err(|_| create_error())?;
+            metadata.try_append(header_name, header_value).map_err(|_| create_error())?;
+        }
+    }
+    Ok(metadata)
+}
+
+pub fn extract_stored_headers(headers: &HeaderMap, uri: &Uri) -> S3Result<StoredHeaders> {
     let mut stored_headers = StoredHeaders::new();
     let (mut metadata_bytes, mut total_bytes) = (0, 0);
-    for (name, value) in headers {
+    for (name, value) in headers.iter().chain(&parse_hoisted_metadata(headers, uri)?) {
         let name = name.as_str();
         let metadata_name = name.strip_prefix(METADATA_PREFIX);
         if metadata_name.is_none() && !STORED_HEADER_NAMES.contains(&name) {

@@ -1,4 +1,4 @@
-//! Keeps new objects out of a bucket while it is being deleted.
+//! Refuses new objects in a bucket, and its creation, while it is being deleted.
 //!
 //! A deletion needs every group, and a group's part of it, which aborts its multipart uploads, cannot be undone. So
 //! the gateway first sets a fence at every leader, and checks only then that the bucket is empty. A fence is not
@@ -27,11 +27,16 @@ impl BucketFences {
         fences.extend(bucket.map(|bucket| (token, (bucket, now + FENCE_LIFETIME))));
     }
 
-    /// Fails if `command` would add an object to a fenced bucket.
+    /// Fails if `command` would create a fenced bucket, or add an object to it.
     pub fn check_command(&self, command: &Command) -> StoreResult<()> {
-        let (Command::PutObject { name, .. } | Command::CompleteUpload { name, .. }) = command else { return Ok(()) };
-        if self.0.lock().values().any(|(bucket, expiry_time)| *bucket == name.bucket && *expiry_time > Instant::now()) {
-            return Err(StoreError::Unavailable(format!("bucket `{}` is being deleted", name.bucket)));
+        let target_bucket = match command {
+            Command::PutObject { name, .. } | Command::CompleteUpload { name, .. } => &name.bucket,
+            Command::CreateBucket { bucket, .. } => bucket,
+            _ => return Ok(()),
+        };
+        if self.0.lock().values().any(|(bucket, expiry_time)| bucket == target_bucket && *expiry_time > Instant::now())
+        {
+            return Err(StoreError::BucketIsFenced(target_bucket.clone()));
         }
         Ok(())
     }
