@@ -10,3 +10,8 @@
 peers. The ticks cannot mark them, since a `BIGINT` has the same values. It costs that second window, without another sort.
 
 **Test.** `tests/test_time_edges.py::test_frame_of_an_infinite_key_has_its_peers`.
+
+**NULL keys.** An independent model tester of SQL found that `count(DISTINCT ..)` and `nth_value` of an infinite row included the rows
+with a NULL key. They use DataFusion's search, as does every function over a partition beyond memory, and it moves a bound that overflows
+to the partition's edge. That search now gets a 128-bit key: in memory if a key is NULL, and beyond memory always. Its cost was not
+measured. Tests: `tests/test_expression_rewrites.py`, and `overflowing_range_bounds_exclude_null_keys_beyond_the_memory_limit`.

@@ -16,6 +16,7 @@ use super::WindowCall;
 use super::aggregates::compute_aggregate;
 use super::frames::{FrameCache, find_peer_bounds};
 use super::partitions::Partitions;
+use super::range_overflow::widen_range_key;
 
 pub(super) const NO_ROW: u32 = u32::MAX;
 
@@ -29,6 +30,11 @@ pub(super) fn evaluate_window(
     {
         return Ok(result);
     }
+    let wide_window = match widen_range_key(window) {
+        Some(_) if evaluate_to_array(&window.order_by()[0].expr, &partitions.rows)?.null_count() == 0 => None,
+        wide_window => wide_window,
+    };
+    let window = wide_window.as_deref().unwrap_or(window);
     let evaluate_partition = |range: &Range<usize>| window.evaluate(&partitions.rows.slice(range.start, range.len()));
     let results = partitions.ranges.iter().map(evaluate_partition).collect::<Result<Vec<_>>>()?;
     Ok(concat(&results.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)

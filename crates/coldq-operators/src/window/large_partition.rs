@@ -18,6 +18,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::first_pass::{FirstPass, OffsetPastNulls};
 use super::partitions::{Partitions, WORKING_BYTES_PER_ROW};
+use super::range_overflow::widen_range_key;
 use super::{compute_windows, get_window_expressions};
 use crate::batch_buffer::BatchBuffer;
 use crate::batches::{concatenate_batches, release_unused_buffers, split_into_batches};
@@ -76,7 +77,9 @@ pub(super) async fn compute_large_partition(
         })
     };
     let states = std::iter::zip(windows, first_passes).map(create_state).collect::<Result<_>>()?;
-    let mut evaluator = Evaluator { node, states, rows: RecordBatch::new_empty(schema), emitted_row_count: 0 };
+    let windows =
+        windows.iter().map(|window| widen_range_key(window.as_ref()).unwrap_or_else(|| Arc::clone(window))).collect();
+    let mut evaluator = Evaluator { node, windows, states, rows: RecordBatch::new_empty(schema), emitted_row_count: 0 };
     let outputs = batches.map_ok(Some).chain(stream::iter([Ok(None)])).map(move |batch| evaluator.add_rows(batch?));
     Ok(outputs.try_filter(|output| std::future::ready(output.num_rows() > 0)).boxed())
 }
@@ -112,6 +115,8 @@ enum FunctionState {
 /// Evaluates the functions batch by batch, and retains only the rows that a later frame includes.
 struct Evaluator {
     node: Plan,
+    /// The functions of `node`, after [`widen_range_key`].
+    windows: Vec<Arc<dyn WindowExpr>>,
     states: Vec<FunctionState>,
     rows: RecordBatch,
     /// The leading `rows` whose results were returned.
@@ -133,7 +138,7 @@ impl Evaluator {
         let mut partition = PartitionBatchState::new_with_batch(rows.clone());
         partition.is_end = batch.is_none();
         let partitions = PartitionBatches::from_iter([(Vec::new(), partition)]);
-        for (window, state) in std::iter::zip(get_windows(&self.node), &mut self.states) {
+        for (window, state) in std::iter::zip(&self.windows, &mut self.states) {
             if let FunctionState::Incremental(states) = state {
                 window.evaluate_stateful(&partitions, states, &WindowEvalContext::default())?;
             } else if let (FunctionState::Offset(function, results), Some(batch)) = (state, &batch) {

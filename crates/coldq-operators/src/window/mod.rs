@@ -11,6 +11,7 @@ mod frames;
 mod kernels;
 mod large_partition;
 mod partitions;
+mod range_overflow;
 mod sort;
 mod task_index;
 #[cfg(test)]

@@ -123,10 +123,32 @@ async fn short_frames_are_whole_where_a_large_partition_is_divided() -> Result<(
     Ok(())
 }
 
-#[tokio::test]
-async fn partitions_beyond_the_memory_limit_match_those_in_memory() -> Result<()> {
+/// Whether `sql` has the same rows if its partitions exceed the memory limit.
+async fn matches_beyond_memory_limit(context: &SessionContext, sql: &str) -> Result<bool> {
     let runtime = RuntimeEnvBuilder::new().with_memory_limit(9_000, 1.0).build_arc()?;
     let limited_context = Arc::new(TaskContext::default().with_runtime(runtime));
+    // The sort below the window runs without the limit.
+    let plan = context.sql(sql).await?.create_physical_plan().await?;
+    let mut node = &plan;
+    while !node.is::<SortExec>() {
+        node = node.children()[0];
+    }
+    let sorted_batches = collect(Arc::clone(node), context.task_ctx()).await?;
+    let replace_sort = |node: Plan| match node.is::<SortExec>() {
+        true => StreamSource::create_plan_like(stream::iter(sorted_batches.clone()).map(Ok).boxed(), &node)
+            .map(Transformed::yes),
+        false => Ok(Transformed::no(node)),
+    };
+    let limited_plan = plan_with_kernels(context, sql).await?.transform_up(replace_sort)?.data;
+    let expected_rows = format_rows(plan_with_kernels(context, sql).await?, context.task_ctx()).await?;
+
+    let rows = format_rows(limited_plan, limited_context).await?;
+
+    Ok(rows == expected_rows)
+}
+
+#[tokio::test]
+async fn partitions_beyond_the_memory_limit_match_those_in_memory() -> Result<()> {
     for (seed, (function, frame)) in (0..).zip(FUNCTIONS.into_iter().cartesian_product(FRAMES)) {
         if function.starts_with("bit_xor") && !(frame.is_empty() || frame.contains("UNBOUNDED PRECEDING")) {
             continue;
@@ -137,24 +159,24 @@ async fn partitions_beyond_the_memory_limit_match_those_in_memory() -> Result<()
             "SELECT *, {function} OVER (w {frame}) AS a, count(value) OVER (w {other_frame}) AS b \
              FROM ticks WINDOW w AS (PARTITION BY key % 2 ORDER BY time)"
         );
-        // The sort below the window runs without the limit.
-        let plan = context.sql(&sql).await?.create_physical_plan().await?;
-        let mut node = &plan;
-        while !node.is::<SortExec>() {
-            node = node.children()[0];
-        }
-        let sorted_batches = collect(Arc::clone(node), context.task_ctx()).await?;
-        let replace_sort = |node: Plan| match node.is::<SortExec>() {
-            true => StreamSource::create_plan_like(stream::iter(sorted_batches.clone()).map(Ok).boxed(), &node)
-                .map(Transformed::yes),
-            false => Ok(Transformed::no(node)),
-        };
-        let limited_plan = plan_with_kernels(&context, &sql).await?.transform_up(replace_sort)?.data;
-        let expected_rows = format_rows(plan_with_kernels(&context, &sql).await?, context.task_ctx()).await?;
 
-        let rows = format_rows(limited_plan, Arc::clone(&limited_context)).await?;
+        assert!(matches_beyond_memory_limit(&context, &sql).await?, "seed={seed}, {sql}");
+    }
+    Ok(())
+}
 
-        assert!(rows == expected_rows, "seed={seed}, {sql}");
+#[tokio::test]
+async fn overflowing_range_bounds_exclude_null_keys_beyond_the_memory_limit() -> Result<()> {
+    let context = create_context(&mut StdRng::seed_from_u64(0), 500)?;
+    let key = format!("CASE WHEN time > 35 THEN {0} WHEN time < 4 THEN -{0} ELSE time END", i64::MAX);
+    let frames = ["2 PRECEDING AND 3 FOLLOWING", "2 FOLLOWING AND 6 FOLLOWING", "UNBOUNDED PRECEDING AND 2 FOLLOWING"];
+    for (frame, direction) in frames.into_iter().cartesian_product(["", "DESC", "NULLS FIRST", "DESC NULLS LAST"]) {
+        let sql = format!(
+            "SELECT *, count(value) OVER w AS a, last_value(value) OVER w AS b \
+             FROM (SELECT {key} AS time, value FROM ticks) WINDOW w AS (ORDER BY time {direction} RANGE BETWEEN {frame})"
+        );
+
+        assert!(matches_beyond_memory_limit(&context, &sql).await?, "{sql}");
     }
     Ok(())
 }
