@@ -103,17 +103,23 @@ fn shift_zone(arguments: &Arguments, convert: impl Fn(&Zone, i64, i64) -> Option
     })
 }
 
-/// Adds months and days on the calendar of `zone`, then the fixed duration.
+/// Adds the months and then the days on the calendar of `zone`, and then the fixed duration.
 pub(super) fn add_interval(ticks: i64, interval: IntervalMonthDayNano, per_second: i64, zone: &Zone) -> Option<i64> {
-    let mut ticks = ticks;
-    if interval.months == 0 && zone.is_utc() {
-        ticks = ticks.checked_add(i64::from(interval.days).checked_mul(per_second * SECONDS_PER_DAY)?)?;
-    } else if interval.months != 0 || interval.days != 0 {
-        let ticks_per_day = per_second * SECONDS_PER_DAY;
+    let (mut ticks, ticks_per_day) = (ticks, per_second * SECONDS_PER_DAY);
+    if interval.months != 0 {
+        let local = zone.convert_to_local(ticks, per_second)?;
+        let days = add_months(local.div_euclid(ticks_per_day), interval.months)?;
+        let local = days.checked_mul(ticks_per_day)?.checked_add(local.rem_euclid(ticks_per_day))?;
+        // As in DuckDB, a repeated local time is its later occurrence.
+        ticks = zone.convert_to_utc(local, per_second)?;
+    }
+    let day_ticks = i64::from(interval.days).checked_mul(ticks_per_day)?;
+    if zone.is_utc() {
+        ticks = ticks.checked_add(day_ticks)?;
+    } else if interval.days != 0 {
         let local = zone.convert_to_local(ticks, per_second)?;
         let offset_ticks = local - ticks;
-        let days = add_months(local.div_euclid(ticks_per_day), interval.months)? + i64::from(interval.days);
-        let local = days.checked_mul(ticks_per_day)?.checked_add(local.rem_euclid(ticks_per_day))?;
+        let local = local.checked_add(day_ticks)?;
         // A repeated local time keeps the offset that the addition started from.
         let same_offset = local.checked_sub(offset_ticks)?;
         ticks = if zone.convert_to_local(same_offset, per_second)? == local {
