@@ -67,6 +67,14 @@ pub fn has_interval(data_type: &DataType) -> bool {
     }
 }
 
+/// Whether `data_type` is a map, or a struct with a map among its fields at any depth.
+pub fn has_map_field(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::Struct(fields) => fields.iter().any(|field| has_map_field(field.data_type())),
+        other => matches!(other, DataType::Map(..)),
+    }
+}
+
 pub fn get_element_type(data_type: &DataType) -> Result<DataType> {
     match data_type {
         DataType::List(field) => Ok(field.data_type().clone()),

@@ -5,6 +5,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use coldq_functions::types::has_map_field;
 use datafusion::arrow::datatypes::FieldRef;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result, ScalarValue};
@@ -86,6 +87,11 @@ pub(super) fn prune_bodies(
         let keep_if_used = |(column, field): (Column, &FieldRef)| {
             Ok(match used_columns.contains(&column) {
                 true => Expr::Column(column),
+                // `new_default` panics for a map.
+                false if has_map_field(field.data_type()) => match field.is_nullable() {
+                    true => lit(ScalarValue::try_new_null(field.data_type())?).alias(column.name),
+                    false => Expr::Column(column),
+                },
                 false => lit(ScalarValue::new_default(field.data_type())?).alias(column.name),
             })
         };

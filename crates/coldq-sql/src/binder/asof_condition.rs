@@ -195,7 +195,12 @@ impl AsofCondition {
 
 /// Returns keys that are never NULL, and are equal where `left IS NOT DISTINCT FROM right`.
 pub(super) fn create_null_safe_keys(left: Expr, right: Expr, left_schema: &DFSchema) -> Result<[(Expr, Expr); 2]> {
-    let substitute = lit(ScalarValue::new_default(&left.get_type(left_schema)?)?);
+    let key_type = left.get_type(left_schema)?;
+    // `new_default` panics for a map.
+    if coldq_functions::types::has_map_field(&key_type) {
+        return plan_err!("a MAP cannot be a key of this ASOF JOIN");
+    }
+    let substitute = lit(ScalarValue::new_default(&key_type)?);
     let replace_null = |key: &Expr| when(key.clone().is_null(), substitute.clone()).otherwise(key.clone());
     Ok([(replace_null(&left)?, replace_null(&right)?), (left.is_null(), right.is_null())])
 }
