@@ -9,3 +9,7 @@
 **Fix.** A nested call of the same type contributes its operands, so the size is linear. The type can widen only a few times.
 
 **Test.** `tests/test_linear_growth.py`.
+
+**Regression.** An independent model tester of SQL found that flattening hid a grouping key: `coalesce(g, -1)` over `FULL JOIN .. USING (g)
+GROUP BY g` was refused. Now only the merged keys of `USING` are always flat, and a written call is flattened beyond 6 levels. A key
+with exactly 6 levels is still not matched inside a seventh. Test: `tests/test_expression_rewrites.py`.

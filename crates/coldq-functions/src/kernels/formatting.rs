@@ -173,9 +173,10 @@ fn append_fraction(text: &mut String, nanoseconds: u32) {
 
 pub(super) fn format_offset(offset_seconds: i64) -> String {
     let (sign, minutes) = (if offset_seconds < 0 { '-' } else { '+' }, offset_seconds.abs() / 60);
-    match minutes % 60 {
-        0 => format!("{sign}{:02}", minutes / 60),
-        remainder => format!("{sign}{:02}:{remainder:02}", minutes / 60),
+    match (minutes % 60, offset_seconds.abs() % 60) {
+        (0, 0) => format!("{sign}{:02}", minutes / 60),
+        (remainder, 0) => format!("{sign}{:02}:{remainder:02}", minutes / 60),
+        (remainder, seconds) => format!("{sign}{:02}:{remainder:02}:{seconds:02}", minutes / 60),
     }
 }
 

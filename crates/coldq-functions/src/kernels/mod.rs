@@ -148,10 +148,19 @@ pub fn get_kernel(name: &str) -> Result<&'static Arc<ScalarUDF>> {
     KERNELS.get(name).ok_or_else(|| internal_datafusion_err!("no kernel is named `{name}`"))
 }
 
-/// Whether a call with constant arguments may be replaced by its value. A series may be far too large for a plan, and
-/// `damerau_levenshtein` takes quadratic time and cannot be cancelled.
-pub fn is_foldable(name: &str) -> bool {
-    !["series", "damerau_levenshtein"].contains(&name) && !VOLATILE_KERNELS.contains(&name)
+/// Whether a call with the constant `arguments` may be replaced by its value. A series may be far too large for a plan.
+pub fn is_foldable(name: &str, arguments: &[&ScalarValue]) -> bool {
+    /// The limit on the product of the byte lengths of the two texts.
+    const MAX_DISTANCE_MATRIX_SIZE: usize = 1 << 22;
+    match name {
+        "series" => false,
+        // It takes quadratic time and cannot be cancelled.
+        "damerau_levenshtein" => {
+            let lengths = arguments.iter().filter_map(|argument| argument.try_as_str().flatten()).map(str::len);
+            lengths.fold(1, usize::saturating_mul) <= MAX_DISTANCE_MATRIX_SIZE
+        }
+        _ => !VOLATILE_KERNELS.contains(&name),
+    }
 }
 
 /// Evaluates a kernel outside a plan. `values` excludes the argument that carries the return type.
@@ -251,8 +260,8 @@ impl ScalarUDFImpl for Kernel {
         self.evaluate_values(values, (!is_constant).then_some(call.number_rows), call.return_type())
     }
 
-    fn should_evaluate_const(&self, _arguments: &[&ScalarValue]) -> bool {
-        is_foldable(self.name)
+    fn should_evaluate_const(&self, arguments: &[&ScalarValue]) -> bool {
+        is_foldable(self.name, arguments)
     }
 
     fn preserves_lex_ordering(&self, _inputs: &[ExprProperties]) -> Result<bool> {

@@ -131,7 +131,7 @@ impl Scope<'_, '_> {
             return plan_err!("an expression exceeds the limit of {MAX_EXPRESSION_SIZE} operations and values");
         }
         check_count("levels of nesting in a type", measure_depth(&value.data_type), MAX_TYPE_DEPTH)?;
-        self.replace_computed_key(Some(expr), value)
+        self.replace_negated_key(expr, self.replace_computed_key(Some(expr), value)?)
     }
 
     /// Binds operands whose errors count only if they are raised for a row.
@@ -156,7 +156,10 @@ impl Scope<'_, '_> {
         let mut branches = Vec::new();
         for ast::CaseWhen { condition, result } in conditions {
             let condition = match &operand {
-                Some(operand) => resolver.compare(operand, Operator::Eq, &self.bind_expr(condition)?)?.expr,
+                Some(operand) => {
+                    let is_equal = resolver.compare(operand, Operator::Eq, &self.bind_expr(condition)?)?;
+                    self.replace_computed_key(None, is_equal)?.expr
+                }
                 None => self.bind_condition(condition)?,
             };
             branches.push((condition, self.defer_errors(|scope| scope.bind_expr(result))?));

@@ -357,7 +357,7 @@ impl Binder<'_> {
         let ((index, left), (_, right)) = (hide_column(left_columns)?, hide_column(right_columns)?);
         let condition = self.resolver.compare(&left, operator, &right)?.expr;
         let merged = match join_type {
-            JoinType::Full => self.resolver.coalesce(&[left, right])?,
+            JoinType::Full => self.resolver.create_flat_coalesce(&[left, right])?,
             JoinType::Right => right,
             _ => left,
         };

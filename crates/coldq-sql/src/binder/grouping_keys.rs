@@ -3,7 +3,8 @@
 //! A key is NULL in the sets that lack it, so an expression that merely equals a key must not be replaced by it: neither
 //! a part of a function's expansion, nor an implicit cast, nor another column with the same definition.
 //!
-//! Invariant: each key has a plan column of its own, and only a node of the SQL text is replaced by that column.
+//! Invariant: each key has a plan column of its own, and only a node of the SQL text is replaced by that column, or a
+//! node that DuckDB's parser adds: the `x = y` of `CASE x WHEN y`, and the `x IN ..` of `x NOT IN ..` and the like.
 
 use std::ops::ControlFlow;
 
@@ -50,6 +51,23 @@ pub(super) fn normalize_spelling(expr: &ast::Expr) -> String {
         ControlFlow::<()>::Continue(())
     });
     get_column_name(&expr).to_lowercase()
+}
+
+/// Returns `operand` if DuckDB parses `expr` as `NOT operand`, although it is not written so.
+fn find_negated_operand(expr: &ast::Expr) -> Option<ast::Expr> {
+    use ast::Expr::{Between, BinaryOp, InList, InUnnest, SimilarTo};
+    let mut operand = expr.clone();
+    let is_negated = match &mut operand {
+        Between { negated, .. } | InList { negated, .. } | InUnnest { negated, .. } | SimilarTo { negated, .. } => {
+            std::mem::take(negated)
+        }
+        BinaryOp { op: operator @ ast::BinaryOperator::PGRegexNotMatch, .. } => {
+            *operator = ast::BinaryOperator::PGRegexMatch;
+            true
+        }
+        _ => false,
+    };
+    is_negated.then_some(operand)
 }
 
 impl Binder<'_> {
@@ -114,6 +132,19 @@ impl Scope<'_, '_> {
             .collect();
         self.bind_select_list(select_list)?;
         plan::extend(input, definitions)
+    }
+
+    /// Returns the negation of a key's column if `expr`, bound as `value`, is the negated form of that key.
+    pub fn replace_negated_key(&self, expr: &ast::Expr, value: Typed) -> Result<Typed> {
+        let operand = match &value.expr {
+            _ if self.computed_keys.is_empty() => return Ok(value),
+            Expr::Not(operand) => (**operand).clone(),
+            Expr::InList(list) if list.negated => (*list.expr).clone().in_list(list.list.clone(), false),
+            _ => return Ok(value),
+        };
+        let Some(syntax) = find_negated_operand(expr) else { return Ok(value) };
+        let key = self.replace_computed_key(Some(&syntax), Typed::from_predicate(operand.clone()))?;
+        Ok(if key.expr == operand { value } else { Typed::from_predicate(!key.expr) })
     }
 
     /// Returns the key's column if `value` is a computed key, and else `value`. `expr` is its text, if it has a node.

@@ -47,10 +47,9 @@ mod window_exclusion;
 mod window_frame;
 
 use std::collections::HashMap;
-use std::sync::Arc;
 
 use datafusion::common::{Column, Result, plan_err};
-use datafusion::logical_expr::{Expr, LogicalPlan, MaterializedCte, MaterializedCteId, MaterializedCtePlan};
+use datafusion::logical_expr::{Expr, LogicalPlan, MaterializedCteId};
 use datafusion::sql::sqlparser::ast;
 
 use self::row_order::RowOrder;
@@ -195,8 +194,7 @@ impl<'a> Binder<'a> {
         }
         let mut plan = plan::project(relation.plan, outputs)?;
         for (id, name, body) in self.materialized_tables.into_iter().rev() {
-            let node = MaterializedCte::try_new(id, name, Arc::new(body), Arc::new(plan))?;
-            plan = LogicalPlan::MaterializedCte(MaterializedCtePlan::Cte(node));
+            plan = sharing::attach_shared_body(plan, id, name, body)?;
         }
         Ok(BoundQuery {
             plan,

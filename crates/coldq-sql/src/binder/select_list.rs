@@ -324,6 +324,11 @@ impl Scope<'_, '_> {
             {
                 self.bind_number(&format!("-{digits}")).map(Some)
             }
+            ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr: operand }
+                if matches!(remove_parentheses(operand), ast::Expr::UnaryOp { .. }) =>
+            {
+                self.find_literal(operand)?.map(|number| self.resolver.negate(&number)).transpose()
+            }
             ast::Expr::Identifier(name) => {
                 let parameter = self.parameters.iter().rfind(|parameter| is_same_name(&parameter.name, &name.value));
                 let argument = match parameter {

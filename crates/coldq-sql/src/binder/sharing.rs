@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, not_impl_err};
 use datafusion::logical_expr::{
     Expr, LogicalPlan, MaterializedCte, MaterializedCteId, MaterializedCtePlan, MaterializedCteScan,
@@ -37,6 +37,28 @@ fn is_worth_materializing(plan: &LogicalPlan) -> bool {
     use LogicalPlan::{Aggregate, Limit, RecursiveQuery, Window};
     has_unshared_node(plan, |node| matches!(node, Aggregate(_) | Limit(_) | Window(_) | RecursiveQuery(_)))
         || calls_random(plan)
+}
+
+/// Makes `body` the source of the scans of the table `id` in `plan`.
+///
+/// A table with random values is shared before its readers are known. If it is read only once, `body` replaces the scan,
+/// so that a `LIMIT` can be pushed into it.
+pub(super) fn attach_shared_body(
+    plan: LogicalPlan,
+    id: MaterializedCteId,
+    name: String,
+    body: LogicalPlan,
+) -> Result<LogicalPlan> {
+    let is_scan = |node: &LogicalPlan| matches!(node, LogicalPlan::MaterializedCte(MaterializedCtePlan::Scan(scan)) if scan.id() == id);
+    let count_scans = |root: &LogicalPlan| plan::list_nodes(root).into_iter().filter(|node| is_scan(node)).count();
+    let repeats_scan = |node: &LogicalPlan| matches!(node, LogicalPlan::RecursiveQuery(_)) && count_scans(node) > 0;
+    if calls_random(&body) && count_scans(&plan) == 1 && !plan::list_nodes(&plan).into_iter().any(repeats_scan) {
+        let replace_scan =
+            |node: LogicalPlan| Ok(if is_scan(&node) { Transformed::yes(body.clone()) } else { Transformed::no(node) });
+        return plan.transform_up(replace_scan).data();
+    }
+    let table = MaterializedCte::try_new(id, name, Arc::new(body), Arc::new(plan))?;
+    Ok(LogicalPlan::MaterializedCte(MaterializedCtePlan::Cte(table)))
 }
 
 impl Binder<'_> {

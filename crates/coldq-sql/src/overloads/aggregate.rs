@@ -360,8 +360,11 @@ impl Composer<'_> {
                 let time =
                     if value.data_type == DataType::Date32 { resolver.cast(value, &TIMESTAMP)? } else { value.clone() };
                 // A decimal without a fraction keeps every tick, which a DOUBLE would round.
-                let deviation =
-                    self.collect(name, &resolver.cast(&time.read_ticks()?, &create_decimal_type(20, 0))?, &[])?;
+                let deviation = self.collect(
+                    name,
+                    &resolver.cast(&self.read_filtered_ticks(&time)?, &create_decimal_type(20, 0))?,
+                    &[],
+                )?;
                 let tick_length = Typed::from_value(1_000_000_000 / get_ticks_per_second(&time.data_type));
                 let nanoseconds = resolver.calculate(&resolver.cast(&deviation, &HUGEINT)?, Multiply, &tick_length)?;
                 nanoseconds.apply("nanoseconds_interval", [], INTERVAL)
@@ -428,12 +431,20 @@ impl Composer<'_> {
         if self.call.is_distinct { self.sum(value) } else { self.reduce("fsum", std::slice::from_ref(value), DOUBLE) }
     }
 
+    /// Returns the ticks of `time`. An infinite value is an error, unless the call's filter excludes its row.
+    fn read_filtered_ticks(&self, time: &Typed) -> Result<Typed> {
+        match self.call.filter.clone() {
+            Some(filter) => self.resolver.keep_if(filter, time.clone())?.read_ticks(),
+            None => time.read_ticks(),
+        }
+    }
+
     fn average(&mut self, value: &Typed) -> Result<Typed> {
         let resolver = self.resolver;
         match &value.data_type {
             DataType::Date32 => self.average(&resolver.cast(value, &TIMESTAMP_NS)?),
             DataType::Timestamp(..) | DataType::Time64(_) => {
-                let ticks = value.read_ticks()?;
+                let ticks = self.read_filtered_ticks(value)?;
                 let (sum, count) = (self.sum(&ticks)?, self.count(&ticks)?);
                 // A remainder of more than half rounds up.
                 let bias = resolver.calculate(
@@ -610,7 +621,11 @@ impl Composer<'_> {
             return self.collect_interval_quantiles(name, &nanoseconds, parameters);
         }
         let mut parameters = parameters.to_vec();
-        if is_quantile && !parameters.is_empty() && self.call.order_by.first().is_some_and(|key| key.options.descending)
+        // In a window, DuckDB ignores the direction, and has no `percentile_cont` or `percentile_disc`.
+        let has_direction = is_quantile && (!self.call.is_window || name.starts_with("percentile"));
+        if has_direction
+            && !parameters.is_empty()
+            && self.call.order_by.first().is_some_and(|key| key.options.descending)
         {
             if let ("percentile_disc" | "quantile" | "quantile_disc", [fraction]) = (name, parameters.as_slice())
                 && !fraction.data_type.is_nested()

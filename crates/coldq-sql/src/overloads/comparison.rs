@@ -9,6 +9,9 @@ use datafusion::logical_expr::{Expr, Operator, SortExpr, binary_expr, lit};
 use super::aggregate::SortKey;
 use super::{Arithmetic, Resolver, Typed};
 
+/// An operand appears twice in the result of `coalesce`, so each level of nested calls doubles its size.
+const MAX_COALESCE_DEPTH: usize = 6;
+
 /// Returns the operands of `value` if it is the result of `coalesce`.
 fn list_coalesced_operands(value: &Typed) -> Option<Vec<Typed>> {
     let Expr::Case(Case { expr: None, when_then_expr: branches, else_expr: Some(last) }) = &value.expr else {
@@ -18,6 +21,24 @@ fn list_coalesced_operands(value: &Typed) -> Option<Vec<Typed>> {
         branches.iter().all(|(condition, result)| matches!(&**condition, Expr::IsNotNull(tested) if tested == result));
     let operands = branches.iter().map(|(_, result)| result).chain([last]);
     is_coalesce.then(|| operands.map(|operand| Typed::new((**operand).clone(), value.data_type.clone())).collect())
+}
+
+/// Returns the number of levels of directly nested `coalesce` calls in `value`.
+fn measure_coalesce_depth(value: &Typed) -> usize {
+    list_coalesced_operands(value)
+        .iter()
+        .flatten()
+        .map(|operand| 1 + measure_coalesce_depth(operand))
+        .max()
+        .unwrap_or(0)
+}
+
+/// Replaces each `coalesce` call in `values` by its operands, recursively.
+fn flatten_operands(values: &[Typed]) -> Vec<Typed> {
+    let flatten_value = |value: &Typed| {
+        list_coalesced_operands(value).map_or_else(|| vec![value.clone()], |operands| flatten_operands(&operands))
+    };
+    values.iter().flat_map(flatten_value).collect()
 }
 
 impl Resolver {
@@ -143,13 +164,23 @@ impl Resolver {
         self.create_case(vec![(condition, value)], None)
     }
 
+    /// Up to `MAX_COALESCE_DEPTH`, each of `values` remains a subexpression, so that it can match a grouping key.
     pub fn coalesce(&self, values: &[Typed]) -> Result<Typed> {
-        // An operand appears twice in the result, so nested calls would double its size at each level.
-        let has_one_type = values.iter().all(|value| value.data_type == values[0].data_type);
-        let list_operands = |value: &Typed| {
-            list_coalesced_operands(value).filter(|_| has_one_type).unwrap_or_else(|| vec![value.clone()])
-        };
-        let values: Vec<Typed> = values.iter().flat_map(list_operands).collect();
+        match values.iter().any(|value| measure_coalesce_depth(value) >= MAX_COALESCE_DEPTH) {
+            true => self.create_flat_coalesce(values),
+            false => self.create_coalesce(values),
+        }
+    }
+
+    /// `coalesce`, in which a nested call of the same type contributes its operands.
+    pub fn create_flat_coalesce(&self, values: &[Typed]) -> Result<Typed> {
+        match values.iter().all(|value| value.data_type == values[0].data_type) {
+            true => self.create_coalesce(&flatten_operands(values)),
+            false => self.create_coalesce(values),
+        }
+    }
+
+    fn create_coalesce(&self, values: &[Typed]) -> Result<Typed> {
         let branches = values[..values.len() - 1].iter().map(|value| (value.expr.clone().is_not_null(), value.clone()));
         self.create_case(branches.collect(), values.last().cloned())
     }

@@ -61,9 +61,9 @@ impl Typed {
     /// Calls a kernel, or evaluates it now if every argument is a literal.
     pub fn call_kernel(name: &str, arguments: impl IntoIterator<Item = Self>, return_type: DataType) -> Result<Self> {
         let arguments = arguments.into_iter().collect_vec();
-        if is_foldable(name) && arguments.iter().all(|argument| argument.expr.as_literal().is_some()) {
-            let literals = arguments.iter().filter_map(|argument| argument.expr.as_literal());
-            let values = literals.cloned().map(ColumnarValue::Scalar).collect_vec();
+        let literals: Option<Vec<_>> = arguments.iter().map(|argument| argument.expr.as_literal()).collect();
+        if let Some(literals) = literals.filter(|literals| is_foldable(name, literals)) {
+            let values = literals.into_iter().cloned().map(ColumnarValue::Scalar).collect_vec();
             if let ColumnarValue::Scalar(value) = evaluate_kernel(name, &values, &return_type)? {
                 return Ok(Self::from_value(value));
             }

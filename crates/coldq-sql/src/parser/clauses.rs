@@ -322,9 +322,6 @@ fn is_chained_comparison(expr: &Expr) -> bool {
             matches!(**left, Expr::IsDistinctFrom(_, _) | Expr::IsNotDistinctFrom(_, _))
         }
         Expr::Between { expr: left, negated: _, low: _, high: _ } => matches!(**left, Expr::Between { .. }),
-        Expr::AnyOp { left, compare_op: _, right: _, is_some: _ } | Expr::AllOp { left, compare_op: _, right: _ } => {
-            find_compared_operand(left).is_some()
-        }
         _ => find_compared_operand(expr).and_then(find_compared_operand).is_some(),
     }
 }

@@ -11,6 +11,8 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use super::MAX_CHAIN_LENGTH;
 use super::tokens::is_word;
 
+/// `a < b = ANY (..)` is `a < (b = ANY (..))`.
+const QUANTIFIED_COMPARISON_PRECEDENCE: u8 = 19;
 /// `||`, `&`, `<<`, `~` and other operators without a precedence of their own.
 const OTHER_OPERATOR_PRECEDENCE: u8 = 25;
 const EXPONENT_PRECEDENCE: u8 = 43;
@@ -95,6 +97,11 @@ impl Dialect for AnalystDialect {
             | Token::ExclamationMarkTildeAsterisk
             | Token::DoubleTilde
             | Token::ExclamationMarkDoubleTilde => OTHER_OPERATOR_PRECEDENCE,
+            Token::Eq | Token::DoubleEq | Token::Neq | Token::Lt | Token::LtEq | Token::Gt | Token::GtEq
+                if ["any", "some", "all"].iter().any(|word| is_word(&parser.peek_nth_token_ref(1).token, word)) =>
+            {
+                QUANTIFIED_COMPARISON_PRECEDENCE
+            }
             Token::Colon => self.prec_unknown(),
             _ => return None,
         }))
