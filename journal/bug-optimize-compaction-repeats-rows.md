@@ -14,6 +14,11 @@ originals. So the command first looks for files of the last day whose row count 
 confirms with an `EXCEPT ALL` query that the rows are the same, and fails. That costs reading the files' statistics, and
 the query only after a match. A compaction that also changes rows cannot be told from a late file, and is not found.
 
+A later tester showed that a third file within the bounds, or a copy with further rows, hid the compaction. Now it is
+also enough that files or originals with consecutive keys have the row count, and the query then tests containment.
+Arbitrary subsets are not tried: among many files one nearly always has the row count, and tables without a unique
+column would be refused. So inputs with another file between them can still be missed.
+
 **Test.** `test_compaction_that_two_refreshes_see_is_refused_and_the_remedy_loses_no_row` in
 `tests/test_optimized_tables.py`, and `tests/test_catalog_upgrade.py`.
-The tests of unfinished compactions follow the first.
+The tests of unfinished compactions follow the first, and are in `tests/test_partial_compactions.py`.

@@ -153,6 +153,18 @@ impl TableFiles<'_> {
         groups
     }
 
+    /// Returns the originals whose rows the copies among `files` hold. Catalog format 2 did not record their row counts.
+    pub fn list_copied_originals<'f>(&self, files: impl Iterator<Item = &'f DataFile>) -> Result<Vec<DataFile>> {
+        let mut originals = Vec::new();
+        for (write, written_files) in self.group_written_files(files) {
+            if write.order.is_some() {
+                let sources = CopySources::from_write(write, &written_files, &self.table.record.columns)?;
+                originals.extend(sources.iterate_originals().cloned());
+            }
+        }
+        Ok(originals)
+    }
+
     /// Returns the objects of the user's files among `files`. Fails if one was deleted or overwritten: in a versioned
     /// bucket a scan would still read it, and a copy would keep its rows.
     pub async fn list_originals<'f>(&self, files: impl Iterator<Item = &'f DataFile>) -> Result<Vec<ObjectSummary>> {

@@ -110,7 +110,9 @@ impl TableOptimizer<'_> {
         let column_indices = (0..table.columns.len().min(MAX_COMPARED_COLUMN_COUNT)).collect_vec();
         let files = catalog.load_files(table, &column_indices).await?;
         let finder = CompactionFinder::new(&files, &table.columns)?;
-        Ok(units.iter().map(|unit| finder.find_compaction(unit, &ages)).collect())
+        let find_compaction =
+            |unit: &Vec<DataFile>| Ok(finder.find_compaction(unit, &files.list_copied_originals(unit.iter())?, &ages));
+        units.iter().map(find_compaction).collect()
     }
 
     async fn plan_compaction_check(
