@@ -67,6 +67,15 @@ def test_drop_macro_table_keeps_scalar_macro(coldq, connection, lifetime):
     assert connection.sql("SELECT m(1)").to_rows() == [(2,)]
 
 
+def test_qualifier_selects_table_macro(coldq, connection):
+    connection.sql("CREATE PERSISTENT MACRO m() AS TABLE SELECT 1 AS n")
+    connection.sql("CREATE TEMP MACRO m() AS TABLE SELECT n + 1 FROM memory.m()")
+    connection.sql("CREATE VIEW v AS FROM memory.main.m()")
+    assert connection.sql("FROM memory.m(), m(), main.M(), temp.m(), v").to_rows() == [(1, 2, 2, 2, 1)]
+    with pytest.raises(coldq.ProgrammingError, match="table function"):
+        connection.sql("FROM nosuch.m()")
+
+
 def test_stored_view_with_refused_syntax_fails_only_its_readers(tables):
     """Commit e11a78a wrote the catalog: the views `plain`, `chained`, which has `0 < n < 3`, and `reader` of that."""
     tables.upload_directory(Path(__file__).parents[1] / "data/catalog-version-2-syntax", "old-syntax")

@@ -155,7 +155,7 @@ impl Binder<'_> {
             return self.sample_relation(relation, &quantity.value);
         }
         if let TableFactor::Table { name, alias, args: Some(arguments), with_ordinality: false, .. } = factor
-            && let Some(relation) = self.call_table_macro(&split_function_name(name).0, &arguments.args)?
+            && let Some(relation) = self.call_table_macro(name, &arguments.args)?
         {
             return relation.apply_alias(alias.as_ref());
         }

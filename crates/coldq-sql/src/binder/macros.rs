@@ -9,7 +9,9 @@ use datafusion::sql::sqlparser::ast;
 use super::function_call::BoundCall;
 use super::scope::Scope;
 use super::{Binder, Relation, ScopeColumn, is_same_name, plan};
+use crate::definitions::get_name;
 use crate::overloads::Typed;
+use crate::table_name::TableName;
 
 /// The names, the parameters and the body of each function. A name with `list_` may also be written with `array_`.
 const MACROS: &[(&[&str], &[&str], &str)] = &[
@@ -152,9 +154,19 @@ impl ast::VisitorMut for ArgumentInserter<'_> {
 }
 
 impl Binder<'_> {
-    /// Returns `None` unless the text defines a table macro `name`. Its arguments must not read columns.
-    pub(super) fn call_table_macro(&mut self, name: &str, arguments: &[ast::FunctionArg]) -> Result<Option<Relation>> {
-        let Some(definition) = self.definitions.table_macros.get(name) else { return Ok(None) };
+    /// Returns `None` unless the text defines a table macro `path`. Its arguments must not read columns.
+    pub(super) fn call_table_macro(
+        &mut self,
+        path: &ast::ObjectName,
+        arguments: &[ast::FunctionArg],
+    ) -> Result<Option<Relation>> {
+        let (name, TableName { shared_name, temporary_name, .. }) = (&get_name(path), TableName::from_path(path));
+        let has_all_names = temporary_name.is_some() || self.definitions.is_shared;
+        let definitions = if has_all_names { Some(self.definitions) } else { self.definitions.shared.as_deref() };
+        let key = temporary_name.unwrap_or(shared_name).to_ascii_lowercase();
+        let Some(definition) = definitions.and_then(|definitions| definitions.table_macros.get(&key)) else {
+            return Ok(None);
+        };
         let (mut values, mut names) = (Vec::new(), Vec::new());
         for argument in arguments {
             values.push(match argument {
