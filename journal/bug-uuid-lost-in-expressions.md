@@ -15,7 +15,9 @@ outer rows, and `INTERSECT` removed duplicates too early. In a statement that re
 from the outer rows, at the cost of a join with their distinct values, and set operations unify their inputs first.
 Types of their own in the binder would be more direct, but each Arrow type stands for one SQL type there, and kernels dispatch on it.
 
-An offset is noticed only in the literal of a time. One in a column of text, also of the query of an `INSERT`, is dropped, as in any cast to `TIME`:
-see `tests/known_issues/test_type_issues.py`.
+An independent tester of writes found that an offset was noticed only in a literal, so `INSERT ... SELECT '12:00:00+02'` stored 12:00 UTC. In a
+statement that reads or writes a zoned time, each implicit cast of text to a time now fails for an offset, also if its result is a plain time.
+An instant that the session's zone has shifted is refused for a zoned column. A plain time that meets a zoned one is still in UTC whatever the
+session's zone: see `tests/known_issues/test_type_issues.py`.
 
-**Test.** `tests/test_substituted_types.py`, mostly against DuckDB.
+**Test.** `tests/test_substituted_types.py`, mostly against DuckDB, and `tests/test_written_types.py`.

@@ -15,4 +15,7 @@ only text files, which nothing tells from text.
 An independent tester of writes found that `COPY` to one file then failed with such a column if it had several tasks, because the joined
 file got its schema from the Arrow types. It now gets the Parquet schema of its first part (`tests/test_written_types.py`).
 
+Testers of writes and of upkeep found that a copy of `table optimize` kept normalized text after `--type u=VARCHAR`, since only Arrow types were
+compared, and that the declaration had no effect while all files had UUIDs. Such a copy is now dropped, and a declared column is plain text.
+
 **Test.** `tests/test_substituted_types.py`, `tests/test_type_upgrade.py` and `tests/client/test_python_uuids.py`.

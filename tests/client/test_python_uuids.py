@@ -24,3 +24,22 @@ def test_a_uuid_column_matches_any_spelling(connection, frame, value):
     cursor = connection.cursor()
     cursor.execute(f"SELECT {value} FROM orders WHERE {value} = '{str(ORDER_ID).upper()}'")
     assert cursor.fetchall() == [(str(ORDER_ID),)]
+
+
+@pytest.mark.parametrize(
+    "column", [UUIDS, [str(ORDER_ID).upper(), None], [ORDER_ID.bytes, None]], ids=["uuid", "text", "blob"]
+)
+@pytest.mark.parametrize(
+    ("condition", "parameter"), [("id = ?", ORDER_ID), ("id IN ?", [ORDER_ID]), ("id IN (VALUES (?))", ORDER_ID)]
+)
+def test_a_uuid_parameter_matches_its_row(connection, column, condition, parameter):
+    sql = f"SELECT count(*) FROM orders WHERE {condition}"
+    assert connection.sql(sql, [parameter], tables={"orders": {"id": column}}).to_rows() == [(1,)]
+
+
+def test_a_uuid_parameter_is_inserted_in_the_type_of_its_column(connection):
+    name, columns = f"orders_{uuid.uuid4().hex}", {"id": UUIDS, "text": ["", ""], "bytes": [b"", b""]}
+    connection.sql(f"CREATE TABLE {name} AS FROM orders LIMIT 0", tables={"orders": columns})
+    connection.sql(f"INSERT INTO {name} VALUES ($1, $1, $1)", [ORDER_ID])
+    assert connection.sql(f"FROM {name}").to_rows() == [(str(ORDER_ID), str(ORDER_ID), ORDER_ID.bytes)]
+    connection.sql(f"DROP TABLE {name}")

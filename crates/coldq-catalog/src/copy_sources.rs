@@ -16,6 +16,7 @@ use crate::column_types::{HUGEINT, is_convertible, merge_types};
 use crate::encoding::{decode_record, encode_record};
 use crate::hive::find_directory_value;
 use crate::schema_merge::ColumnSource;
+use crate::substituted_types::has_stale_uuids;
 use crate::table_builder::{IndexSource, decode_layouts, separate_layouts};
 use crate::value_traits::ValueTrait;
 use crate::{DataFile, FileLayout, IndexedFile, Result, TableColumn, WriteRecord, convert_to_table_type};
@@ -117,10 +118,18 @@ impl CopySources {
         })
     }
 
-    /// Returns those of `columns` whose values in the copy may differ from those in its sources.
-    pub fn find_stale_columns<'a>(&self, columns: &'a [TableColumn]) -> Result<Vec<&'a TableColumn>> {
+    /// Returns those of `columns` whose values in `copy_files` may differ from those in the sources.
+    pub fn find_stale_columns<'a>(
+        &self,
+        copy_files: &[IndexedFile],
+        columns: &'a [TableColumn],
+    ) -> Result<Vec<&'a TableColumn>> {
         let layouts = decode_layouts(&self.layouts)?;
+        let copy_layouts = decode_layouts(&separate_layouts(copy_files).1)?;
         let is_stale = |column: &&TableColumn| {
+            if has_stale_uuids(column, &copy_layouts, &layouts) {
+                return true;
+            }
             let copied = self.find_column(&column.name);
             if copied.is_some_and(|copied| copied.has_same_values(column)) {
                 return false;

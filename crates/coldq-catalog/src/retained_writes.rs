@@ -164,7 +164,7 @@ impl RetainedWrites {
         let mut originals = Vec::new();
         for write in std::mem::take(&mut self.writes) {
             if let RetainedWrite::Copy(copy) = &write {
-                let stale_columns = copy.sources.find_stale_columns(columns)?;
+                let stale_columns = copy.sources.find_stale_columns(&copy.files, columns)?;
                 if !stale_columns.is_empty() && !copy.has_exclusive_rows() {
                     originals.extend_from_slice(&copy.originals);
                     continue;

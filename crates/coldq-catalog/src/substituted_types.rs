@@ -2,11 +2,11 @@
 
 use arrow::datatypes::DataType;
 use coldq_encoding::{SubstitutedType, SubstitutedTypes, is_substitute, list_leaf_types, replace_leaf_types};
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 use parquet::basic::{ConvertedType, LogicalType};
 use parquet::schema::types::ColumnDescPtr;
 
-use crate::column_types::{match_leaves, normalize_type};
+use crate::column_types::{HUGEINT, match_leaves, normalize_type};
 use crate::{FileLayout, TableColumn, TableRecord};
 
 #[derive(Debug, Clone, Default)]
@@ -40,6 +40,18 @@ fn is_zoned_time(leaf: &ColumnDescPtr) -> bool {
     matches!(leaf.logical_type_ref(), Some(LogicalType::Time(time)) if time.is_adjusted_to_u_t_c)
 }
 
+/// Returns true if a copy has converted between UUIDs and text, and `column` reads its sources without that conversion.
+pub(crate) fn has_stale_uuids(column: &TableColumn, copy_layouts: &[FileLayout], layouts: &[FileLayout]) -> bool {
+    let (copy_leaves, source_leaves) = (list_stored_leaves(column, copy_layouts), list_stored_leaves(column, layouts));
+    izip!(list_leaf_types(&column.data_type), copy_leaves, source_leaves).any(|(leaf_type, copied, sources)| {
+        let is_blob = leaf_type == DataType::BinaryView;
+        let has_normalized_text = copied.iter().any(is_uuid) && !sources.iter().all(is_uuid);
+        let is_text = |leaf: &ColumnDescPtr| leaf.converted_type() == ConvertedType::UTF8;
+        let has_formatted_uuids = copied.iter().any(is_text) && sources.iter().any(is_uuid);
+        has_normalized_text && (column.is_declared || is_blob) || has_formatted_uuids && is_blob
+    })
+}
+
 /// Formats 1 and 2 gave a nested UUID or enum the type `BLOB`, and did not rename the second of the fields `b` and `B`.
 fn correct_nested_type(column: &TableColumn, layouts: &[FileLayout]) -> DataType {
     let column = TableColumn { data_type: normalize_type(&column.data_type), ..column.clone() };
@@ -71,7 +83,7 @@ impl TableRecord {
     }
 
     /// Returns one entry for each column. A leaf has a substituted type if some file gives it one, unless the user has
-    /// declared the type of a time, or that of a column with both UUIDs and text.
+    /// declared the column's type.
     pub fn list_substitutions(&self) -> Vec<ColumnSubstitution> {
         let layouts = self.decode_layouts();
         if !layouts.iter().flat_map(|layout| layout.schema.columns()).any(|leaf| is_uuid(leaf) || is_zoned_time(leaf)) {
@@ -79,11 +91,14 @@ impl TableRecord {
         }
         let describe_column = |column: TableColumn| {
             let mut substitution = ColumnSubstitution::default();
+            // A snapshot and format 1 mark every column as declared, and a write those with a `HUGEINT`.
+            let is_declared_implicitly =
+                self.snapshot.is_some() || self.has_format_1() || list_leaf_types(&column.data_type).contains(&HUGEINT);
             let leaves = list_leaf_types(&column.data_type).into_iter().zip(list_stored_leaves(&column, &layouts));
             for (leaf_type, leaves) in leaves.filter(|(leaf_type, _)| is_substitute(leaf_type)) {
                 let has_text = !leaves.iter().all(is_uuid) || column.is_partition && self.snapshot.is_none();
-                let has_uuids =
-                    leaf_type.is_string() && leaves.iter().any(is_uuid) && !(has_text && column.is_declared);
+                let is_plain_text = column.is_declared && (has_text || !is_declared_implicitly);
+                let has_uuids = leaf_type.is_string() && leaves.iter().any(is_uuid) && !is_plain_text;
                 let is_zoned = !leaf_type.is_string() && leaves.iter().any(is_zoned_time) && !column.is_declared;
                 substitution.has_text_files |= has_uuids && has_text;
                 let zoned_time = is_zoned.then_some(SubstitutedType::ZonedTime);

@@ -3,10 +3,12 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, StringViewArray};
+use arrow::array::{ArrayRef, AsArray, FixedSizeBinaryArray, StringViewArray};
+use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field};
+use arrow::error::ArrowError;
 
-use crate::list_leaf_types;
+use crate::{list_leaf_types, replace_leaf_arrays};
 
 /// In the metadata of a top-level field. It has one character for each entry of [`SubstitutedTypes`].
 const METADATA_KEY: &str = "coldq.substituted_types";
@@ -70,4 +72,21 @@ pub fn format_uuids(uuids: &ArrayRef) -> ArrayRef {
 /// Accepts any case, hyphens and braces.
 pub fn parse_uuid(text: &str) -> Option<[u8; 16]> {
     hex::FromHex::from_hex(text.replace(['-', '{', '}'], "")).ok()
+}
+
+/// Returns `values` as a parameter, in which a leaf has the type `FixedSizeBinary(16)` only if `field` marks it as a
+/// UUID. A leaf with text that is no UUID stays text.
+pub fn encode_parameter(field: &Field, values: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    let mut substitutions = list_leaf_substitutions(field).into_iter();
+    replace_leaf_arrays(values, &mut |leaf| match (substitutions.next().flatten(), leaf.data_type()) {
+        (Some(SubstitutedType::Uuid), leaf_type) if leaf_type.is_string() => {
+            let texts = cast(leaf, &DataType::Utf8View)?;
+            let uuids =
+                texts.as_string_view().iter().map(|text| text.map_or(Some(None), |text| parse_uuid(text).map(Some)));
+            let Some(uuids) = uuids.collect::<Option<Vec<_>>>() else { return Ok(Arc::clone(leaf)) };
+            Ok(Arc::new(FixedSizeBinaryArray::try_from_sparse_iter_with_size(uuids.into_iter(), 16)?) as ArrayRef)
+        }
+        (None, DataType::FixedSizeBinary(_)) => cast(leaf, &DataType::Binary),
+        _ => Ok(Arc::clone(leaf)),
+    })
 }

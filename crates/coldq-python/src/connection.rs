@@ -7,6 +7,7 @@ use coldq_client::{
     DEFAULT_MAX_COST_DOLLARS, DEFAULT_TIMEOUT, HistoryFilter, LocalTable, QueryId, QueryOptions, QueryWatcher, Session,
     StatementOutput,
 };
+use coldq_encoding::{encode_parameter, get_table_schema};
 use datafusion::common::ScalarValue;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -36,10 +37,11 @@ fn convert_timeout(seconds: f64) -> PyResult<Duration> {
 }
 
 fn import_parameter(column: &Bound<PyAny>) -> PyResult<ScalarValue> {
-    let batches = ArrowStream::import_stream(column)?.batches;
+    let ArrowStream { schema, batches } = ArrowStream::import_stream(column)?;
     let column = batches.first().and_then(|batch| batch.columns().first());
-    ScalarValue::try_from_array(column.ok_or_else(|| create_error("a parameter has no value"))?, 0)
-        .map_err(convert_error)
+    let column = column.ok_or_else(|| create_error("a parameter has no value"))?;
+    let column = encode_parameter(get_table_schema(&schema).field(0), column).map_err(create_error)?;
+    ScalarValue::try_from_array(&column, 0).map_err(convert_error)
 }
 
 fn import_table(name: &str, table: &Bound<PyAny>) -> PyResult<LocalTable> {

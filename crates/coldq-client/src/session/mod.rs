@@ -9,9 +9,10 @@ use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::time::Instant;
 
+use coldq_encoding::encode_parameter;
 use coldq_functions::types::format_type;
 use coldq_sql::{References, TextScope, check_parameter_count, number_parameters, parse_setting};
-use datafusion::common::ScalarValue;
+use datafusion::common::{DataFusionError, ScalarValue};
 use datafusion::sql::sqlparser::tokenizer::Token;
 use futures::{TryFutureExt, TryStreamExt};
 use itertools::Itertools;
@@ -102,7 +103,10 @@ impl StatementContext<'_> {
             let (deadline, mut batches) = (self.options.create_deadline(self.watcher), result.read_batches()?.1);
             let batch = deadline.run_step(batches.try_next().err_into::<ClientError>()).await?;
             let value = match batch.filter(|_| result.count_rows() == 1) {
-                Some(batch) => ScalarValue::try_from_array(batch.column(0), 0)?,
+                Some(batch) => {
+                    let values = encode_parameter(result.get_schema()?.field(0), batch.column(0));
+                    ScalarValue::try_from_array(&values.map_err(DataFusionError::from)?, 0)?
+                }
                 None => ScalarValue::Null,
             };
             let name = format!("variable_{:x}", rand::random::<u64>());

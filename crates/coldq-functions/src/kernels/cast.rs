@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use coldq_encoding::replace_leaf_arrays;
 use datafusion::arrow::array::{
     Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, Decimal128Array, Float64Array, ListArray, PrimitiveArray,
     StructArray, new_null_array,
@@ -25,6 +26,7 @@ use crate::types::{
 
 /// Each takes the value and, for conversions from or to text, the session's time zone.
 pub(super) const KERNELS: &[(&str, Evaluate)] = &[
+    ("check_time_offsets", check_time_offsets),
     ("cast", |arguments| cast_argument(arguments, false)),
     ("monotonic_cast", |arguments| cast_argument(arguments, false)),
     ("try_cast", |arguments| cast_argument(arguments, true)),
@@ -211,6 +213,24 @@ impl Conversion {
             _ => return not_impl_err!("cannot cast VARCHAR to {}", format_type(target)),
         })
     }
+}
+
+/// Takes a value, and a mask with `1` or `0` for each of its leaves. Returns the value, unless a text in a leaf with `1`
+/// has an offset.
+fn check_time_offsets(arguments: &Arguments) -> Result<ArrayRef> {
+    let (values, mut mask) = (arguments.get_array(0)?, arguments.get_constant_string(1)?.chars());
+    replace_leaf_arrays(&values, &mut |leaf| {
+        if mask.next() == Some('1')
+            && let Some(text) = leaf.as_string_view().iter().flatten().find(|text| parsing::has_nonzero_offset(text))
+        {
+            return exec_err!(
+                "a column that is stored as TIME WITH TIME ZONE is read in UTC, so it cannot be combined with '{text}', \
+                 a time that has another offset; a cast to TIME drops the offset"
+            );
+        }
+        Ok(leaf.clone())
+    })?;
+    Ok(values)
 }
 
 /// Gives NULL where `convert` gives `None`. Unlike `unary_opt`, it builds no bitmap unless there is such a value.

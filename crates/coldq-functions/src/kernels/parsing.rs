@@ -142,6 +142,12 @@ pub(super) fn parse_date(text: &str) -> Option<i32> {
     Scanner(text).take_date().or(text.eq_ignore_ascii_case("epoch").then_some(0))
 }
 
+/// Returns true for a text such as `09:30:00+02`, unless its offset is zero.
+pub fn has_nonzero_offset(text: &str) -> bool {
+    let parts = text.rsplit_once(['+', '-']);
+    parts.is_some_and(|(time, offset)| time.contains(':') && offset.contains(|digit| ('1'..='9').contains(&digit)))
+}
+
 /// Returns the nanoseconds since midnight of a time or timestamp.
 pub(super) fn parse_time(text: &str) -> Option<i64> {
     let mut scanner = Scanner(text);

@@ -1,5 +1,6 @@
 //! Literals and bound parameters.
 
+use coldq_encoding::{format_uuids, is_substitute, list_leaf_types, replace_leaf_arrays};
 use coldq_functions::kernels::date_part::DatePart;
 use coldq_functions::types::{
     BIGINT, DOUBLE, HUGEINT, INTERVAL, MAX_DECIMAL_PRECISION, create_decimal_type, normalize_type,
@@ -50,13 +51,18 @@ impl Scope<'_, '_> {
             Err(_) => options.named_parameters.iter().find(|(key, _)| is_same_name(key, name)).map(|(_, value)| value),
         };
         let value = value.ok_or_else(|| plan_datafusion_err!("parameter {placeholder} has no value"))?;
+        let (value, uuid_mask) = format_uuid_leaves(value)?;
         let value = match value.cast_to(&normalize_type(&value.data_type()))? {
             ScalarValue::Float64(Some(double)) => coldq_functions::canonicalize_nan(double).into(),
             ScalarValue::Int64(Some(integer)) => return self.bind_number(&integer.to_string()),
             other => other,
         };
         let is_text = value.data_type().is_string();
-        Ok(Typed { is_adaptable: is_text, ..Typed::from_value(value) })
+        let mut value = Typed::from_value(value);
+        if let Some(mask) = uuid_mask {
+            value = Typed::call_unevaluated("mark_uuids", [value.clone(), Typed::from_text(mask)], value.data_type)?;
+        }
+        Ok(Typed { is_adaptable: is_text, ..value })
     }
 
     pub fn bind_interval(&mut self, interval: &ast::Interval) -> Result<Typed> {
@@ -69,4 +75,23 @@ impl Scope<'_, '_> {
             None => self.resolver.cast(&value, &INTERVAL),
         }
     }
+}
+
+/// Replaces the UUIDs of `parameter` by their text. If it has any, also returns the mask of the kernel `mark_uuids`.
+fn format_uuid_leaves(parameter: &ScalarValue) -> Result<(ScalarValue, Option<String>)> {
+    const UUID: DataType = DataType::FixedSizeBinary(16);
+    if !list_leaf_types(&parameter.data_type()).contains(&UUID) {
+        return Ok((parameter.clone(), None));
+    }
+    let mut mask = String::new();
+    let values = replace_leaf_arrays(&parameter.to_array()?, &mut |leaf| -> Result<_> {
+        if *leaf.data_type() == UUID {
+            mask.push('1');
+            return Ok(format_uuids(leaf));
+        }
+        let leaf_types = list_leaf_types(&normalize_type(leaf.data_type()));
+        mask.extend(leaf_types.into_iter().filter(is_substitute).map(|_| '0'));
+        Ok(leaf.clone())
+    })?;
+    Ok((ScalarValue::try_from_array(&values, 0)?, mask.contains('1').then_some(mask)))
 }

@@ -1,12 +1,15 @@
 //! Explicit and implicit casts.
 
 use coldq_encoding::{is_substitute, list_leaf_types};
+use coldq_functions::kernels::parsing::has_nonzero_offset;
 use coldq_functions::types::{
     BIGINT, BOOLEAN, DOUBLE, TIME_NS, TIMESTAMP, TIMESTAMP_NS, UTC, VARCHAR, create_list_type, find_common_type,
     find_result_type, format_type, is_integer, is_tuple, is_zoned, parse_type,
 };
 use datafusion::arrow::datatypes::{DataType, Fields, TimeUnit};
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Result, ScalarValue, plan_datafusion_err, plan_err};
+use datafusion::logical_expr::Expr;
 
 use super::lambda::map_elements;
 use super::{Resolver, Typed};
@@ -242,9 +245,17 @@ fn needs_nested_conversion(source: &DataType, target: &DataType) -> bool {
     }
 }
 
+/// Returns true if `expr` has a parameter with UUIDs. Evaluating it before the planner does would make them plain text.
+pub fn has_uuid_parameter(expr: &Expr) -> bool {
+    let is_marked = |node: &Expr| Ok(matches!(node, Expr::ScalarFunction(call) if call.name() == "mark_uuids"));
+    expr.exists(is_marked).is_ok_and(|is_found| is_found)
+}
+
 /// Keeps a cast visible even if it changes no type, since the planner takes some text for UUIDs, and some times for zoned.
 fn mark_explicit_cast(value: Typed) -> Result<Typed> {
-    if value.is_constant() || !list_leaf_types(&value.data_type).iter().any(is_substitute) {
+    if value.is_constant() && !has_uuid_parameter(&value.expr)
+        || !list_leaf_types(&value.data_type).iter().any(is_substitute)
+    {
         return Ok(value);
     }
     value.apply("explicit_cast", [], value.data_type.clone())
@@ -252,9 +263,7 @@ fn mark_explicit_cast(value: Typed) -> Result<Typed> {
 
 /// Returns true for a literal such as `'09:30:00+02'`, unless its offset is zero.
 fn has_time_offset(value: &Typed) -> bool {
-    let text = value.expr.as_literal().and_then(|text| text.try_as_str().flatten());
-    let parts = text.and_then(|text| text.rsplit_once(['+', '-']));
-    parts.is_some_and(|(time, offset)| time.contains(':') && offset.contains(|digit| ('1'..='9').contains(&digit)))
+    value.expr.as_literal().and_then(|text| text.try_as_str().flatten()).is_some_and(has_nonzero_offset)
 }
 
 pub(super) fn drop_nanoseconds(value: &Typed) -> Result<Typed> {

@@ -11,7 +11,7 @@ use datafusion::common::{Result, ScalarValue, plan_err};
 
 use itertools::Itertools;
 
-use super::{Arithmetic, Resolver, Typed};
+use super::{Arithmetic, Resolver, Typed, has_uuid_parameter};
 
 impl Resolver {
     pub(super) fn call_list_function(&self, name: &str, arguments: &[Typed]) -> Result<Option<Typed>> {
@@ -222,7 +222,12 @@ impl Resolver {
     }
 
     fn find_element(&self, list: &Typed, element: &Typed) -> Result<Typed> {
-        let common = self.find_common_type([&Typed::create_null(&get_element_type(&list.data_type)?)?, element])?;
+        let mut candidate = Typed::create_null(&get_element_type(&list.data_type)?)?;
+        // The UUIDs of a parameter also match a `BLOB`.
+        candidate.is_adaptable = element.data_type == DataType::BinaryView
+            && has_uuid_parameter(&list.expr)
+            && candidate.data_type == VARCHAR;
+        let common = self.find_common_type([&candidate, element])?;
         self.cast(list, &create_list_type(common.clone()))?.apply(
             "list_position",
             [self.cast(element, &common)?],

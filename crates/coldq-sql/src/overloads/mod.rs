@@ -23,6 +23,7 @@ use datafusion::common::{DataFusionError, Result, plan_datafusion_err, plan_err}
 use itertools::Itertools;
 
 pub(crate) use arithmetic::Arithmetic;
+pub use conversion::has_uuid_parameter;
 pub(crate) use typed::Typed;
 pub use typed::drops_time_offset;
 

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use coldq_encoding::parse_uuid;
+use coldq_encoding::{is_substitute, list_leaf_types, parse_uuid};
 use coldq_functions::types::{BIGINT, UTC, get_element_type};
 use coldq_functions::{create_task_context, get_kernel};
 use coldq_sql::drops_time_offset;
@@ -19,6 +19,7 @@ use itertools::Itertools;
 use super::marks::{
     Mark, Marks, can_keep_marks, check_offsets, find_zoned_column, list_substitutes, merge_marks, remove_plain_marks,
 };
+use super::time_offsets::drops_session_offset;
 
 /// The columns that an expression may read.
 pub(super) struct Scope {
@@ -75,6 +76,12 @@ impl Scope {
         let (is_cast, unified_indices) = (is_explicit_cast(&expression), list_unified_children(&expression));
         let (expression, marks) = match expression {
             Expr::ScalarFunction(mut call) if is_cast => return Ok((call.args.swap_remove(0), Marks::new())),
+            Expr::ScalarFunction(mut call) if call.name() == "mark_uuids" => {
+                let mask = call.args[1].as_literal().and_then(|mask| mask.try_as_str().flatten()).unwrap_or_default();
+                let marks = mask.chars().map(|flag| if flag == '1' { Mark::Uuid } else { Mark::Plain }).collect();
+                return Ok((call.args.swap_remove(0), marks));
+            }
+            _ if drops_session_offset(&expression) => return Ok((expression, vec![Mark::DroppedOffset])),
             _ if child_marks.iter().all(Marks::is_empty) => return Ok((expression, Marks::new())),
             Expr::Alias(_) => return Ok((expression, child_marks.swap_remove(0))),
             _ if !unified_indices.is_empty() => self.unify_children(expression, &child_marks, &unified_indices)?,
@@ -137,8 +144,7 @@ impl Scope {
                 if !can_keep_marks(merged, &data_type) {
                     return plan_err!("a nested UUID cannot be matched with text here; compare the fields or elements");
                 }
-                let (mask, marker) = (ScalarValue::Utf8View(Some(mask)), ScalarValue::try_new_null(&data_type)?);
-                Ok(get_kernel("normalize_uuids")?.call(vec![operand, lit(mask), lit(marker)]))
+                call_with_mask("normalize_uuids", operand, mask, &data_type)
             }
         }
     }
@@ -188,8 +194,30 @@ impl Scope {
                 }
             }
         };
-        Ok((Expr::ScalarFunction(call), remove_plain_marks(marks)))
+        let is_cast = ["cast", "try_cast"].contains(&call.name());
+        let mut expression = Expr::ScalarFunction(call);
+        if is_cast {
+            expression = parse_uuid_blobs(expression, (&types[0], &argument_marks[0]), &return_type)?;
+        }
+        Ok((expression, remove_plain_marks(marks)))
     }
+}
+
+/// Makes `cast` give the 16 bytes of each UUID that it converts to a `BLOB`, instead of the bytes of its text.
+fn parse_uuid_blobs(cast: Expr, (source, marks): (&DataType, &Marks), target: &DataType) -> Result<Expr> {
+    let mut marks = marks.iter();
+    let get_flag = |(source, target): (DataType, DataType)| {
+        let is_uuid = is_substitute(&source) && marks.next().is_some_and(Mark::is_uuid);
+        if is_uuid && target == DataType::BinaryView { '1' } else { '0' }
+    };
+    let mask: String = std::iter::zip(list_leaf_types(source), list_leaf_types(target)).map(get_flag).collect();
+    if mask.contains('1') { call_with_mask("parse_uuid_blobs", cast, mask, target) } else { Ok(cast) }
+}
+
+/// Calls a kernel that keeps the `data_type` of `operand`, and reads `mask` to select its leaves.
+pub(super) fn call_with_mask(kernel_name: &str, operand: Expr, mask: String, data_type: &DataType) -> Result<Expr> {
+    let (mask, marker) = (ScalarValue::Utf8View(Some(mask)), ScalarValue::try_new_null(data_type)?);
+    Ok(get_kernel(kernel_name)?.call(vec![operand, lit(mask), lit(marker)]))
 }
 
 /// Returns true for the arguments of the aggregate `collect` in `string_agg`.

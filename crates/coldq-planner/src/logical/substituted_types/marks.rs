@@ -14,7 +14,7 @@ pub(super) enum Mark {
     Uuid,
     /// A UUID, or a literal such as `'none'`. It is stored as text.
     UuidOrText,
-    /// A time from a literal with an offset from UTC, which its cast has dropped.
+    /// A time from a literal or an instant with an offset from UTC, which its cast has dropped.
     DroppedOffset,
     /// Has the name of the stored column.
     ZonedTime(Arc<str>),

@@ -5,23 +5,25 @@
 
 mod expressions;
 mod marks;
+mod time_offsets;
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use coldq_encoding::SubstitutedTypes;
-use coldq_scan::ParquetTable;
-use coldq_sql::{PlannedQuery, drops_time_offset};
+use coldq_scan::{ColumnSubstitution, ParquetTable};
+use coldq_sql::{PlannedQuery, drops_time_offset, has_uuid_parameter};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, Result};
+use datafusion::common::{Column, DFSchema, Result};
 use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Expr, LogicalPlan, MaterializedCtePlan, Projection, TableScan};
+use datafusion::logical_expr::{Expr, LogicalPlan, MaterializedCtePlan, Projection, TableScan, Values};
 use itertools::Itertools;
 
 use self::expressions::{Scope, is_explicit_cast};
 use self::marks::{Mark, Marks, check_offsets, merge_marks};
+use self::time_offsets::{add_offset_checks, drops_session_offset};
 
 /// The rows that a scan shares with the first input of an enclosing node.
 #[derive(PartialEq, Eq, Hash)]
@@ -98,12 +100,7 @@ impl PlanRewriter {
                 let marks = find_shared_marks(SharedRows::Materialized(scan.id().as_u64()));
                 marks.unwrap_or_else(|| vec![Marks::new(); column_count])
             }
-            LogicalPlan::Values(rows) => {
-                let has_offset = |index: usize| rows.values.iter().any(|row| drops_time_offset(&row[index]));
-                (0..column_count)
-                    .map(|index| Marks::from_iter(has_offset(index).then_some(Mark::DroppedOffset)))
-                    .collect()
-            }
+            LogicalPlan::Values(rows) => return rewrite_values(rows.clone()),
             LogicalPlan::Union(_) => {
                 let merge_column = |index| merge_marks(input_marks.iter().map(|marks: &ColumnMarks| &marks[index]));
                 let merged = (0..column_count).map(merge_column).collect();
@@ -119,10 +116,28 @@ impl PlanRewriter {
     }
 }
 
-fn rewrite_scan(scan: &TableScan) -> Result<(LogicalPlan, ColumnMarks)> {
+fn rewrite_values(mut rows: Values) -> Result<(LogicalPlan, ColumnMarks)> {
+    let (scope, mut column_marks) = (Scope { schema: DFSchema::empty(), marks: HashMap::new() }, ColumnMarks::new());
+    for index in 0..rows.schema.fields().len() {
+        let entries = rows.values.iter_mut().map(|row| scope.rewrite_expression(std::mem::take(&mut row[index])));
+        let entries: Vec<_> = entries.try_collect()?;
+        let merged = merge_marks(entries.iter().map(|(_, marks)| marks));
+        for (row, (entry, marks)) in rows.values.iter_mut().zip(entries) {
+            row[index] = scope.convert_operand(entry, &marks, &merged)?;
+        }
+        column_marks.push(merged);
+    }
+    Ok((LogicalPlan::Values(rows), column_marks))
+}
+
+fn list_scan_substitutions(scan: &TableScan) -> Vec<ColumnSubstitution> {
     let provider = source_as_provider(&scan.source).ok();
     let table = provider.as_ref().and_then(|provider| provider.downcast_ref::<ParquetTable>());
-    let mut substitutions = table.map(ParquetTable::list_substitutions).unwrap_or_default();
+    table.map(ParquetTable::list_substitutions).unwrap_or_default()
+}
+
+fn rewrite_scan(scan: &TableScan) -> Result<(LogicalPlan, ColumnMarks)> {
+    let mut substitutions = list_scan_substitutions(scan);
     // The binder's scans have all columns, of which the virtual ones are last.
     substitutions.resize_with(scan.projected_schema.fields().len(), Default::default);
     let marks = std::iter::zip(&substitutions, scan.projected_schema.fields())
@@ -143,7 +158,8 @@ fn rewrite_expressions(plan: LogicalPlan, input_marks: Vec<ColumnMarks>) -> Resu
     }
     let mut has_visible_cast = false;
     plan.apply_expressions(|expression| {
-        has_visible_cast |= expression.exists(|node| Ok(is_explicit_cast(node) || drops_time_offset(node)))?;
+        let is_visible = |node: &Expr| is_explicit_cast(node) || drops_time_offset(node) || drops_session_offset(node);
+        has_visible_cast |= has_uuid_parameter(expression) || expression.exists(|node| Ok(is_visible(node)))?;
         Ok(TreeNodeRecursion::Continue)
     })?;
     if marks.is_empty() && !has_visible_cast {
@@ -177,7 +193,8 @@ pub(crate) fn apply_substituted_types(
     query: &PlannedQuery,
     table_types: Option<&[SubstitutedTypes]>,
 ) -> Result<(LogicalPlan, Vec<SubstitutedTypes>)> {
-    let (plan, marks) = PlanRewriter::default().rewrite_plan(query.plan.clone())?;
+    let plan = add_offset_checks(query.plan.clone(), table_types.unwrap_or_default())?;
+    let (plan, marks) = PlanRewriter::default().rewrite_plan(plan)?;
     let Some(table_types) = table_types else {
         return Ok((plan, marks.iter().map(|marks| marks.iter().map(Mark::get_stored_type).collect()).collect()));
     };
