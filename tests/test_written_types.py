@@ -49,6 +49,7 @@ def test_insert_refuses_a_computed_time_with_another_offset(cloud, tmp_path):
         "INSERT INTO orders (clock) SELECT '12:00:00+02'",
         "INSERT INTO orders (clock) SELECT '12:00:00+0' || id FROM orders",
         "INSERT INTO orders (parent) SELECT {'clock': '12:00:00+0' || id} FROM orders",
+        f"{NEW_YORK} INSERT INTO orders (clock) VALUES (TIMESTAMPTZ '2026-01-01 10:00:00+00')",
         f"{NEW_YORK} INSERT INTO orders (clock) SELECT TIMESTAMPTZ '2026-01-01 10:00:00+00'",
     ]:
         with pytest.raises(CommandError, match="a time that has another offset"):
@@ -82,9 +83,8 @@ def test_a_uuid_column_that_is_declared_as_text_takes_any_text(cloud, tmp_path):
 
 
 def test_a_uuid_as_the_default_of_lag_does_not_change_text(cloud, tmp_path):
-    load_orders(cloud, tmp_path).check_query(
-        "SELECT lag(parent.note, 1, u) OVER (ORDER BY id) AS v FROM orders ORDER BY id"
-    )
+    sql = "SELECT lag(parent.note, 1, u) OVER (ORDER BY id) AS v FROM orders ORDER BY id"
+    load_orders(cloud, tmp_path).check_query(sql)
 
 
 def test_a_variable_keeps_the_uuid_type(cloud, tmp_path):

@@ -186,7 +186,7 @@ impl Scope<'_, '_> {
             E::UnaryOp { op, expr: operand } => self.bind_unary_operator(op, operand),
             E::BinaryOp { left, op, right } => self.bind_binary_operator(left, op, right),
             E::Cast { expr: value, data_type, .. } if let Some(target) = self.binder.find_inserted_type(data_type) => {
-                resolver.cast(&self.bind_expr(value)?, &target)
+                resolver.cast_inserted_value(&self.bind_expr(value)?, &target)
             }
             E::Cast { kind, expr: value, data_type, format: None } => resolver.cast_to_named_type(
                 &self.bind_expr(value)?,

@@ -19,6 +19,17 @@ impl Resolver {
         self.convert(value, target, false)
     }
 
+    /// Casts an entry of `INSERT ... VALUES`. An instant becomes a time through its text, which shows the planner its offset.
+    pub fn cast_inserted_value(&self, value: &Typed, target: &DataType) -> Result<Typed> {
+        if is_zoned(&value.data_type) && matches!(target, DataType::Time64(_)) {
+            let text = self.cast(value, &VARCHAR)?;
+            if has_time_offset(&text) {
+                return self.cast(&text, target);
+            }
+        }
+        self.cast(value, target)
+    }
+
     /// A timestamp type that is coarser than microseconds gives a rounded `TIMESTAMP`.
     pub fn cast_to_named_type(&self, value: &Typed, type_name: &str, is_try: bool) -> Result<Typed> {
         let unit_microseconds = match type_name.to_lowercase().as_str() {
@@ -252,7 +263,7 @@ pub fn has_uuid_parameter(expr: &Expr) -> bool {
 }
 
 /// Keeps a cast visible even if it changes no type, since the planner takes some text for UUIDs, and some times for zoned.
-fn mark_explicit_cast(value: Typed) -> Result<Typed> {
+pub(crate) fn mark_explicit_cast(value: Typed) -> Result<Typed> {
     if value.is_constant() && !has_uuid_parameter(&value.expr)
         || !list_leaf_types(&value.data_type).iter().any(is_substitute)
     {
