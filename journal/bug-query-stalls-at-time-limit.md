@@ -17,3 +17,6 @@ A heartbeat state for expiry was rejected: a sole coordinator has no supervisor 
 **Left.** A query still times out if it loses all workers and has no watchdog, or if Lambda repeats the watchdog only after its deadline ([detached-watchdog.md](detached-watchdog.md)).
 
 **Tests.** `launches.rs` of the simulation: the two tests that name the time limit, and `history_commits_the_timeout_of_a_query_that_has_lost_all_processes`.
+
+**A flaw of that fix,** found by an independent tester of launches: while Invoke failed, an expiring worker repeated its `Event` for 20 s, also after a cancellation and until the platform
+killed it. It now polls for the outcome meanwhile, and gives up before the time limit. Test: `expiring_worker_exits_during_launcher_errors`.

@@ -28,6 +28,8 @@ const MAX_NORMAL_CENSUS_DURATION: Duration = Duration::from_secs(1);
 const MAX_STOP_DELAY: Duration = Duration::from_secs(10);
 /// A worker exits after two round trips: its poll for the outcome, and the deletion of its last writes.
 const STOP_REQUEST_DELAY_COUNT: u32 = 4;
+/// Slow heartbeats do not prove that the workers exit late, so they stop a query at most this fraction below its limit.
+const MAX_STOP_COST_FRACTION: f64 = 0.2;
 
 /// The cost at one age of the query.
 #[derive(Default)]
@@ -93,9 +95,12 @@ impl Query {
                     is_pending = false;
                 }
                 let census_delay = started_at.elapsed().saturating_sub(MAX_NORMAL_CENSUS_DURATION);
-                let stop_delay = census_delay.max(sample.stop_delay).min(MAX_STOP_DELAY);
+                let rate = get_rate(&sample);
+                let stop_dollars = (rate * sample.stop_delay.as_secs_f64())
+                    .min(limit_dollars * MAX_STOP_COST_FRACTION)
+                    .max(rate * census_delay.min(MAX_STOP_DELAY).as_secs_f64());
                 let unobserved_time = self.get_age().saturating_sub(sample.age).min(HEARTBEAT_TIMEOUT);
-                let dollars = sample.dollars + get_rate(&sample) * (unobserved_time + stop_delay).as_secs_f64();
+                let dollars = sample.dollars + rate * unobserved_time.as_secs_f64() + stop_dollars;
                 if dollars > limit_dollars {
                     let message = format!(
                         "the query was stopped at a cost of ${dollars:.6}, above its limit of ${limit_dollars}"

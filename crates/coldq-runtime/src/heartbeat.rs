@@ -19,6 +19,7 @@ pub const FIRST_INTERVAL: Duration = Duration::from_millis(300);
 const MAX_INTERVAL: Duration = Duration::from_secs(10);
 /// A worker exits if one heartbeat takes this long to store, which bounds the time that it can run unobserved.
 pub const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(32);
+pub const MAX_FAST_WRITE_DURATION: Duration = Duration::from_millis(250);
 /// A heartbeat announces the next one after this multiple of the interval.
 pub const INTERVAL_FACTORS: [u32; 4] = [1, 2, 4, 8];
 const MAX_NARROW_WORKER_COUNT: u32 = 1000;
@@ -79,6 +80,8 @@ pub struct HeartbeatBody {
     /// The description and the age of the oldest store request.
     pub pending_request: Option<(String, Duration)>,
     pub last_error: Option<String>,
+    /// True if the previous heartbeat was stored within [`MAX_FAST_WRITE_DURATION`] by the worker's monotonic clock.
+    pub was_last_write_fast: bool,
 }
 
 /// What a LIST shows of a heartbeat.

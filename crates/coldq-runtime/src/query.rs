@@ -32,6 +32,8 @@ pub struct Query {
     pub ended: CancellationToken,
     /// Set once the launcher has refused a call of this process for lack of capacity.
     pub is_launch_throttled: AtomicBool,
+    /// Set in the client that invokes the roots.
+    pub is_launching_client: AtomicBool,
     /// What this process's latest heartbeat says.
     pub progress: Mutex<WorkerProgress>,
     pub diagnosis: tokio::sync::OnceCell<Diagnosis>,
@@ -59,6 +61,7 @@ impl Query {
             payload,
             ended: CancellationToken::new(),
             is_launch_throttled: AtomicBool::new(false),
+            is_launching_client: AtomicBool::new(false),
             progress: Mutex::default(),
             diagnosis: Default::default(),
             used_permits: UsedPermits::default(),

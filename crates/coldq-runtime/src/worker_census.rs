@@ -46,11 +46,12 @@ pub struct WorkerCensus {
 
 impl WorkerCensus {
     /// Returns the median time that a heartbeat took to reach the store. S3 truncates its timestamps to whole seconds, so
-    /// this is zero unless the workers' requests are slow.
+    /// this is zero unless the workers' requests are slow. After a fast write, the difference is taken for clock skew.
     pub fn measure_request_delay(&self) -> Duration {
         let workers = self.running_workers.iter();
-        let delays_ms =
-            workers.map(|(heartbeat, body)| heartbeat.modified_unix_ms.saturating_sub(body.written_unix_ms));
+        let delays_ms = workers.map(|(heartbeat, body)| {
+            if body.was_last_write_fast { 0 } else { heartbeat.modified_unix_ms.saturating_sub(body.written_unix_ms) }
+        });
         Duration::from_millis(find_median(delays_ms).unwrap_or_default())
     }
 }
@@ -103,7 +104,8 @@ struct Liveness<'a> {
     /// is taken to run with this probability: it is lost if the others' heartbeats arrive, and only delayed if none do.
     overdue_fraction: f64,
     /// The same among those that have stored a heartbeat. A worker whose first one is overdue is taken to run with this
-    /// probability: if the others' heartbeats arrive, the launcher has refused a call of some process.
+    /// probability: if the others' heartbeats arrive, the launcher has refused a call of some process. This applies only to a
+    /// process that may not know of a refusal.
     started_overdue_fraction: f64,
 }
 
@@ -170,11 +172,13 @@ impl<'a> Liveness<'a> {
                 (_, key) => call_times.remove(&key),
             };
         }
-        call_times.into_iter().map(|((worker_index, generation), call_unix_ms)| {
+        // The launching client knows its own refusals, and workers report theirs in their heartbeats.
+        let knows_refusals = self.query.is_launching_client.load(Ordering::Relaxed);
+        call_times.into_iter().map(move |((worker_index, generation), call_unix_ms)| {
             let (seconds, probability) =
                 self.estimate_runtime(worker_index, generation, call_unix_ms + START_DELAY.as_millis() as u64, false);
             let is_overdue = self.query.platform.get_time_since(call_unix_ms) > START_TIMEOUT;
-            let weight = if is_overdue { self.started_overdue_fraction } else { 1.0 };
+            let weight = if is_overdue && !knows_refusals { self.started_overdue_fraction } else { 1.0 };
             (seconds * weight, probability * weight)
         })
     }
@@ -200,8 +204,11 @@ pub async fn take_census(query: &Query, listing: &QueryListing) -> Result<Worker
     let (mut running_count, mut is_launch_throttled) = (0.0, query.is_launch_throttled.load(Ordering::Relaxed));
     for (((class, heartbeat), weight), body) in sample.into_iter().zip(bodies) {
         let Some((state, body)) = body else { continue };
-        parts.push((body.usage, weight));
         is_launch_throttled |= body.is_launch_throttled;
+        // Both invocations of a raced only worker run its task, and overwrite one heartbeat.
+        let has_twin = query.plan.is_only_worker_raced() && heartbeat.generation == 0 && !is_launch_throttled;
+        let invocation_count = if has_twin { 2.0 } else { 1.0 };
+        parts.push((body.usage, weight * invocation_count));
         if state != WorkerState::Finished {
             // A replaced worker may have crashed early in a long interval.
             let is_recent = query.is_heartbeat_recent(WorkerProgress::default(), body.written_unix_ms);
@@ -214,7 +221,7 @@ pub async fn take_census(query: &Query, listing: &QueryListing) -> Result<Worker
             let weight = weight * f64::from(1 + body.running_helper_count);
             parts.push((
                 if class == WorkerClass::Overdue { OVERDUE_USAGE } else { create_usage(1.0, 0, 0) },
-                worker_seconds * weight,
+                worker_seconds * weight * invocation_count,
             ));
             running_count += weight * probability;
             running_workers.extend((probability > 0.5).then(|| (heartbeat.clone(), body)));

@@ -111,10 +111,11 @@ impl Process {
             machine,
             run_queue_time: Mutex::default(),
         };
+        let clock_skew_ms = world.lock_state().faults.worker_clock_skew_ms;
         Self {
             world,
             is_client,
-            clock_skew_ms: 0,
+            clock_skew_ms,
             is_partitioned: false,
             connected_at: Instant::now(),
             store_clock: Arc::default(),

@@ -52,6 +52,8 @@ impl World {
         }
         if state.faults.are_heartbeats_lost
             && (&operation, classify_object(location)) == (&Operation::Put(PutMode::Overwrite), "heartbeat")
+            && location.key.rsplit('.').nth(1).and_then(|index| index.parse().ok())
+                >= Some(state.faults.first_silent_worker_index)
         {
             return RequestBehavior {
                 latency: RESPONSE_TIMEOUT,

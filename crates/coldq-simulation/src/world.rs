@@ -40,6 +40,10 @@ pub struct Faults {
     pub slow_connection_probability: f64,
     /// Every PUT that overwrites a heartbeat times out, and stores nothing.
     pub are_heartbeats_lost: bool,
+    /// `are_heartbeats_lost` applies only to the workers from this index on.
+    pub first_silent_worker_index: u32,
+    /// The time of a new worker minus the true time.
+    pub worker_clock_skew_ms: i64,
     /// No scan can stop early, as in an ASOF join.
     pub are_scans_unstoppable: bool,
     pub is_store_unreachable: bool,

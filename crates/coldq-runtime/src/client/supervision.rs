@@ -81,6 +81,7 @@ impl SupervisedQuery {
 
     /// Starts to invoke the roots `worker_indices` in the background.
     pub fn launch(query: Arc<Query>, worker_indices: Range<u32>) -> Self {
+        query.is_launching_client.store(true, Ordering::Relaxed);
         let handle = Self::new(query, worker_indices, LaunchMode::LaunchAll);
         *handle.launch_task.lock() = Some(AbortOnDropHandle::new(tokio::spawn(handle.supervision.clone())));
         handle

@@ -168,6 +168,7 @@ impl Worker {
             attempts: self.running_attempts.0.lock().iter().filter_map(Weak::upgrade).map(|attempt| *attempt).collect(),
             pending_request: meter.pending_requests.find_oldest_request(),
             last_error: last_error.map(|error| error.message.chars().take(MAX_ERROR_LENGTH).collect()),
+            was_last_write_fast: self.was_last_heartbeat_fast.load(Ordering::Relaxed),
         }
     }
 }

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::activity::ActivityMonitor;
 use super::context::{Worker, WorkerEnd};
 use crate::error::convert_to_failure;
-use crate::heartbeat::{FIRST_INTERVAL, HEARTBEAT_TIMEOUT, WorkerProgress, encode_heartbeat};
+use crate::heartbeat::{FIRST_INTERVAL, HEARTBEAT_TIMEOUT, MAX_FAST_WRITE_DURATION, WorkerProgress, encode_heartbeat};
 use crate::plan::Role;
 use crate::platform::limit_duration;
 
@@ -108,6 +108,7 @@ impl Worker {
                     result => result?,
                 }
                 latency = measured_at.elapsed();
+                self.was_last_heartbeat_fast.store(latency < MAX_FAST_WRITE_DURATION, Ordering::Relaxed);
             }
             sleep_until(due_at.min(measured_at + interval)).await;
         }

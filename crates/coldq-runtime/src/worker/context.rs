@@ -41,8 +41,10 @@ pub enum WorkerEnd {
     /// The failure has yet to be committed.
     Failed(QueryFailure),
     TimedOut,
-    /// The function's time limit is near, and a replacement must continue.
-    Expired,
+    /// The function's time limit is near, and a replacement must continue. The invocation must end by `exit_deadline`.
+    Expired {
+        exit_deadline: Instant,
+    },
     /// The store does not answer.
     Disconnected(CloudError),
 }
@@ -81,6 +83,7 @@ pub struct Worker {
     /// `None` until a heartbeat check finds a lost worker. Then the number of healthy ones that were found since the last.
     pub healthy_owner_count: Mutex<Option<u32>>,
     pub has_heartbeat: AtomicBool,
+    pub was_last_heartbeat_fast: AtomicBool,
     /// The keys of the result files that this worker's attempts have uploaded.
     pub result_keys: Mutex<Vec<String>>,
     is_superseded: AtomicBool,
@@ -134,6 +137,7 @@ impl Worker {
             steal_lock: tokio::sync::Mutex::default(),
             healthy_owner_count: Mutex::default(),
             has_heartbeat: AtomicBool::new(false),
+            was_last_heartbeat_fast: AtomicBool::new(false),
             result_keys: Mutex::default(),
             is_superseded: AtomicBool::new(false),
             task_durations_ms: Mutex::default(),

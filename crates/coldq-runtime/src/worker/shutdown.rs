@@ -33,6 +33,8 @@ const LAST_WRITE_MARGIN: Duration = Duration::from_millis(200);
 const TIME_LIMIT_MARGIN_FRACTION: f64 = 0.04;
 /// A replacement has no more time for an attempt that has computed for this fraction of the invocation.
 const MAX_ATTEMPT_FRACTION: f64 = 0.9;
+/// An expired worker tries to invoke its replacement for this fraction of the remaining time.
+const MAX_REPLACEMENT_FRACTION: f64 = 0.9;
 
 /// Returns `None` after logging why the step did not finish.
 async fn run_step<T>(name: &str, step: impl Future<Output = Result<T, RuntimeError>>) -> Option<T> {
@@ -47,7 +49,9 @@ impl Worker {
         let duration = time_limit.mul_f64(1.0 - TIME_LIMIT_MARGIN_FRACTION * f64::from(margin_count));
         sleep(duration).await;
         if self.committing_task.lock().is_some() || self.get_busy_time() < duration.mul_f64(MAX_ATTEMPT_FRACTION) {
-            return WorkerEnd::Expired;
+            return WorkerEnd::Expired {
+                exit_deadline: Instant::now() + (time_limit - duration).mul_f64(MAX_REPLACEMENT_FRACTION),
+            };
         }
         let (worker_index, seconds) = (self.index, time_limit.as_secs_f64());
         WorkerEnd::Failed(convert_to_failure(format!(
@@ -65,8 +69,14 @@ impl Worker {
                 run_step("record the helper's exit", self.exit_running_query()).await;
                 Reply { piece, ..Reply::default() }
             }
-            WorkerEnd::Expired => {
-                match limit_duration(STEP_TIMEOUT, self.enqueue_replacement()).await {
+            WorkerEnd::Expired { exit_deadline } => {
+                let max_duration = exit_deadline.saturating_duration_since(Instant::now()).min(STEP_TIMEOUT);
+                let result = tokio::select! {
+                    biased;
+                    result = limit_duration(max_duration, self.enqueue_replacement()) => result,
+                    () = self.wait_for_query_end() => return Ok(self.exit_ended_query(None).await),
+                };
+                match result {
                     // Nothing supervises a watchdog, but the launcher repeats a failed `Event`.
                     Err(error) if self.role == Role::Watchdog => return Err(error),
                     Err(error) => tracing::warn!(%error, "cannot invoke the replacement"),
@@ -82,6 +92,15 @@ impl Worker {
             }
             WorkerEnd::Failed(failure) => self.fail_query(failure).await,
         })
+    }
+
+    async fn wait_for_query_end(&self) {
+        loop {
+            sleep(self.query.get_outcome_poll_interval()).await;
+            if matches!(self.query.check_has_ended().await, Ok(true)) {
+                return;
+            }
+        }
     }
 
     /// The response may reach nobody, since the client may have gone and the parent reaches its time limit first.

@@ -5,12 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use coldq_aws::CloudErrorKind;
 use coldq_profile::{LatencyQuantiles, Profile};
 use coldq_protocol::{AttemptKind, FailureKind, Outcome};
 use coldq_runtime::{Policy, QueryRequest};
 use coldq_simulation::{GraphBuilder, Shape, Workload, World, measure_query, run_simulation};
 use tokio::time::sleep;
 
+use crate::launches::run_with_cost_limit;
 use crate::{build_workload, create_builder};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
@@ -223,4 +225,42 @@ fn query_that_is_cancelled_early_reports_its_cost() {
     assert!(measure_reported_fraction(TIMEOUT) > 0.75, "control");
     let fraction = measure_reported_fraction(Duration::from_millis(700));
     assert!(fraction > 0.75, "the reported cost is too low: fraction={fraction}");
+}
+
+/// Known issue: only a 429 tells the census that the planned workers have not started.
+#[test]
+#[should_panic(expected = "the launcher outage was charged")]
+fn cost_limit_does_not_count_workers_during_launcher_errors() {
+    let workload = build_workload(Shape::Aggregate, 40, 0.5);
+    let check_succeeds = |kind| {
+        simulate(create_profile(|_| {}), async |world| {
+            let fail_invocations = crate::launches::fail_invocations(&world, kind, Duration::from_secs(20));
+            Ok(futures::join!(fail_invocations, run_with_cost_limit(&world, &workload, 0.01, false)).1?.0)
+        })
+    };
+    assert!(check_succeeds(CloudErrorKind::Throttled), "control");
+    assert!(check_succeeds(CloudErrorKind::Conflict), "the launcher outage was charged");
+}
+
+/// Known issue: a coordinator cannot tell a worker without a heartbeat from one whose launch by the client was refused.
+#[test]
+#[should_panic(expected = "workers without a heartbeat were not charged")]
+fn cost_limit_of_a_killed_client_counts_workers_that_never_store_a_heartbeat() {
+    let (limit_dollars, workload) = (0.025, build_workload(Shape::Aggregate, 34, 600.0));
+    let measure_cost_ratio = |are_heartbeats_lost| {
+        simulate(create_profile(|_| {}), async |world| {
+            world.change_faults(|faults| {
+                (faults.are_heartbeats_lost, faults.first_silent_worker_index) = (are_heartbeats_lost, 3)
+            });
+            let request = QueryRequest { cost_limit_dollars: Some(limit_dollars), ..world.create_request(TIMEOUT * 5) };
+            let handle = world.start_client().submit_query(request, &workload.graph).await?;
+            sleep(Duration::from_secs(1)).await;
+            drop(handle);
+            world.wait_until_idle().await;
+            Ok(world.get_counters().usage.compute_cost_dollars() / limit_dollars)
+        })
+    };
+    assert!(measure_cost_ratio(false) < 1.4, "control");
+    let ratio = measure_cost_ratio(true);
+    assert!(ratio < 1.4, "workers without a heartbeat were not charged: ratio={ratio}");
 }

@@ -13,7 +13,7 @@ use tokio::time::sleep;
 
 use crate::{build_workload, create_builder, run_with_seeds};
 
-async fn fail_invocations(world: &World, kind: CloudErrorKind, duration: Duration) {
+pub async fn fail_invocations(world: &World, kind: CloudErrorKind, duration: Duration) {
     world.change_faults(|faults| faults.invoke_error = Some(kind));
     sleep(duration).await;
     world.change_faults(|faults| faults.invoke_error = None);
@@ -160,6 +160,100 @@ fn cost_limit_does_not_count_refused_workers() {
         world.wait_until_idle().await;
         let ratio = world.get_counters().usage.compute_cost_dollars() / limit_dollars;
         ensure!((0.8..1.4).contains(&ratio), "ratio={ratio}");
+        Ok(())
+    });
+}
+
+/// Returns true if the query succeeded, and its metered cost divided by `limit_dollars`.
+pub async fn run_with_cost_limit(
+    world: &Arc<World>,
+    workload: &Workload,
+    limit_dollars: f64,
+    is_detached: bool,
+) -> Result<(bool, f64)> {
+    let request = world.create_request(Duration::from_secs(300));
+    let request = QueryRequest { cost_limit_dollars: Some(limit_dollars), is_detached, ..request };
+    let mut handle = world.start_client().submit_query(request, &workload.graph).await?;
+    if is_detached {
+        let query_id = handle.get_record().query_id;
+        drop(handle);
+        world.wait_until_idle().await;
+        handle = world.start_client().open_query(query_id).await?;
+    }
+    let result = handle.wait_for_outcome().await?.result;
+    ensure!(result.as_ref().err().is_none_or(|failure| failure.kind == FailureKind::CostLimit), "result={result:?}");
+    world.wait_until_idle().await;
+    Ok((result.is_ok(), world.get_counters().usage.compute_cost_dollars() / limit_dollars))
+}
+
+#[test]
+fn cost_limit_counts_workers_that_never_store_a_heartbeat() {
+    let workload = build_workload(Shape::Aggregate, 34, 600.0);
+    run_with_seeds("fault-free", 3, async |world| {
+        world.change_faults(|faults| (faults.are_heartbeats_lost, faults.first_silent_worker_index) = (true, 3));
+        let (_, ratio) = run_with_cost_limit(&world, &workload, 0.025, false).await?;
+        ensure!((0.8..1.4).contains(&ratio), "ratio={ratio}");
+        Ok(())
+    });
+}
+
+#[test]
+fn cost_limit_of_a_detached_query_does_not_count_refused_workers() {
+    let workload = build_workload(Shape::Aggregate, 40, 600.0);
+    run_with_seeds("throttled", 4, async |world| {
+        let (_, ratio) = run_with_cost_limit(&world, &workload, 0.02, true).await?;
+        ensure!((0.8..1.4).contains(&ratio), "ratio={ratio}");
+        Ok(())
+    });
+}
+
+#[test]
+fn cost_limit_does_not_take_clock_skew_for_slow_requests() {
+    let workload = build_workload(Shape::Aggregate, 8, 600.0);
+    run_with_seeds("fault-free", 3, async |world| {
+        world.change_faults(|faults| faults.worker_clock_skew_ms = -3000);
+        let (_, ratio) = run_with_cost_limit(&world, &workload, 0.008, false).await?;
+        ensure!((0.8..1.4).contains(&ratio), "ratio={ratio}");
+        Ok(())
+    });
+}
+
+#[test]
+fn expiring_worker_exits_during_launcher_errors() {
+    let workload = build_long_workload(1);
+    // The worker expires at 73.6 s.
+    for (cancellation_seconds, max_exit_seconds) in [(75, 77.0), (100, 80.0)] {
+        run_simulation(create_profile(80.0), 0, async |world| {
+            let request = world.create_request(Duration::from_secs(600));
+            let handle = world.start_client().submit_query(request, &workload.graph).await?;
+            sleep(Duration::from_secs(5)).await;
+            world.change_faults(|faults| faults.invoke_error = Some(CloudErrorKind::Transient));
+            sleep(Duration::from_secs(cancellation_seconds - 5)).await;
+            handle.cancel_query().await?;
+            world.wait_until_idle().await;
+            let workers = world.list_workers();
+            let seconds = workers.iter().map(|worker| (worker.exited_at - worker.started_at).as_secs_f64());
+            let seconds = seconds.fold(0.0, f64::max);
+            ensure!((73.0..max_exit_seconds).contains(&seconds), "seconds={seconds}");
+            Ok(())
+        })
+        .unwrap();
+    }
+}
+
+#[test]
+fn cost_limit_counts_both_invocations_of_a_raced_worker() {
+    let mut builder = create_builder(100.0);
+    builder.underestimate_factor = 10_000.0;
+    builder.add_scan(1, 8);
+    let workload = builder.build_workload();
+    run_with_seeds("fault-free", 3, async |world| {
+        let (_, ratio) = run_with_cost_limit(&world, &workload, 0.002, false).await?;
+        let invocation_count = world.get_counters().usage.invocation_count;
+        ensure!(
+            invocation_count == 2 && (0.8..1.4).contains(&ratio),
+            "ratio={ratio}, invocation_count={invocation_count}"
+        );
         Ok(())
     });
 }
