@@ -1,0 +1,47 @@
+# The speed cost of the correctness fixes
+
+## Problem
+
+Many fixes after `e11a78a` add a request or a check to queries and writes. They stay whatever they cost, but the cost must be known.
+
+## Method
+
+`e11a78a` and `e68267d` ran alternately on 32 AMD EPYC cores of a shared host: one warmup and three timed runs each, with the
+profile `standard`, 4 nodes and a new cloud for each run.
+
+- Queries: all 64 of the benchmark on both layouts, at `--real-size 0.005` (about 30 million ticks), once for each run. Four
+  benchmark processes ran concurrently on 8 cores each. A run's figure is the geometric mean of the class.
+- Statements and windows: 3 sorted days of 5 million quotes, alone on all cores. A run's figure is the median of 5 executions.
+
+## Results
+
+Each cell has the median and range of the three runs. "Start" is `e11a78a`. A bold ratio means that each run of the candidate was
+slower than each run of the start. `*` means that the candidate's median is above the start's range, but the ranges overlap.
+
+| Figure | Elapsed s, start | Elapsed s, candidate | Ratio | Worker CPU s, start | Worker CPU s, candidate | Ratio |
+|---|---|---|---|---|---|---|
+| sorted lookup | 0.523 (0.496–0.543) | 0.580 (0.559–0.586) | **1.11** | 0.039 (0.035–0.044) | 0.045 (0.040–0.050) | 1.16* |
+| sorted scan | 0.851 (0.837–0.901) | 0.922 (0.859–0.978) | 1.08* | 1.26 (1.20–1.39) | 1.46 (1.34–1.61) | 1.16* |
+| sorted join | 0.984 (0.979–0.997) | 1.024 (0.997–1.039) | 1.04* | 1.06 (1.03–1.13) | 1.23 (1.09–1.32) | 1.16* |
+| sorted shuffle | 1.048 (1.017–1.054) | 1.101 (1.012–1.183) | 1.05* | 1.55 (1.53–1.73) | 1.86 (1.56–1.97) | 1.20* |
+| sorted study | 0.841 (0.827–0.883) | 0.883 (0.865–0.938) | 1.05 | 0.56 (0.56–0.66) | 0.71 (0.61–0.78) | 1.26* |
+| arrival lookup | 0.665 (0.616–0.698) | 0.648 (0.633–0.685) | 0.97 | 0.186 (0.186–0.221) | 0.233 (0.190–0.264) | 1.25* |
+| arrival scan | 0.973 (0.919–0.980) | 0.988 (0.935–1.068) | 1.02* | 1.49 (1.46–1.72) | 1.88 (1.60–2.02) | 1.26* |
+| arrival join | 1.293 (1.206–1.354) | 1.431 (1.292–1.470) | 1.11* | 2.19 (2.14–2.47) | 2.50 (2.19–2.80) | 1.14* |
+| arrival shuffle | 1.278 (1.256–1.347) | 1.429 (1.229–1.472) | 1.12* | 2.45 (2.38–2.68) | 3.02 (2.47–3.10) | 1.23* |
+| arrival study | 0.935 (0.923–0.967) | 0.990 (0.926–1.034) | 1.06* | 0.88 (0.85–1.00) | 1.05 (0.88–1.15) | 1.20* |
+| CREATE TABLE AS | 1.007 (0.999–1.099) | 1.180 (1.096–1.296) | 1.17* | 0.62 (0.54–0.64) | 0.73 (0.60–0.81) | 1.18* |
+| One-row INSERT | 0.702 (0.643–0.722) | 0.785 (0.773–0.802) | **1.12** | 0.03 (0.03–0.03) | 0.03 (0.03–0.03) | 1.00 |
+| COPY, 105 files | 2.329 (2.305–2.397) | 2.655 (2.604–2.879) | **1.14** | 1.46 (1.31–1.50) | 1.43 (1.27–1.65) | 0.98 |
+| table refresh | 0.370 (0.362–0.379) | 0.310 (0.273–0.324) | 0.84 | 0.00 (0.00–0.00) | 0.00 (0.00–0.00) | - |
+| Window, 1 minute to 1 second | 0.846 (0.820–0.846) | 0.847 (0.829–0.884) | 1.00* | 1.74 (1.57–2.00) | 1.79 (1.77–2.22) | 1.03 |
+| Window, 1 day, New York | 3.959 (3.642–4.426) | 3.443 (3.389–4.019) | 0.87 | 30.41 (24.52–32.75) | 25.53 (24.09–31.00) | 0.84 |
+
+Over all 128 queries, the three ratios of the geometric means were 1.01, 1.12 and 1.03 in elapsed time, and 1.06, 1.32 and 1.07 in
+worker CPU time. The host was contended during the candidate's second run (116 s of steal time, against at most 12 s in the
+others), which is included. No query failed or answered wrongly. The statements' results were not compared with DuckDB.
+
+## Decision
+
+The fixes stay. Lookups on sorted files, `INSERT` and `COPY` take 11 to 14% longer. The cost was not attributed to single fixes,
+and commits after `e68267d` were not measured.
