@@ -15,3 +15,6 @@ leader of the health group, no longer restarts the repair delay; no test shows t
 
 **Test.** `tests/stand_ins/test_store_recovery.py`: `test_failed_disk_is_named_and_evacuated`, `test_hung_disk_is_named`
 and `test_damaged_block_on_a_full_disk_moves_to_another_node`.
+
+**Regression.** An independent model tester of the store saw a node stay `disk_failed` after it had died, because its last
+report overrode `unreachable`. `unreachable` now has priority. Test: `test_node_that_dies_after_its_disk_is_named_unreachable`.

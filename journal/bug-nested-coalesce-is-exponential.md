@@ -11,5 +11,5 @@
 **Test.** `tests/test_linear_growth.py`.
 
 **Regression.** An independent model tester of SQL found that flattening hid a grouping key: `coalesce(g, -1)` over `FULL JOIN .. USING (g)
-GROUP BY g` was refused. Now only the merged keys of `USING` are always flat, and a written call is flattened beyond 6 levels. A key
-with exactly 6 levels is still not matched inside a seventh. Test: `tests/test_expression_rewrites.py`.
+GROUP BY g` was refused. Now only the merged keys of `USING` are always flat, and a written call is flattened beyond 6 levels.
+Test: `tests/test_expression_rewrites.py`.

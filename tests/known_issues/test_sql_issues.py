@@ -20,6 +20,10 @@ QUERIES = {
     "like_column_with_escape": "SELECT name LIKE name || '%' ESCAPE '$' FROM t",
     "glob_of_column": "SELECT name GLOB name FROM t",
     "cast_of_text_to_list": "SELECT '[1, 2]'::INT[]",
+    "series_up_to_the_largest_bigint": f"SELECT count(*) FROM generate_series({2**63 - 100_001}, {2**63 - 1})",
+    "failing_operand_before_a_true_one": "SELECT i FROM t WHERE g::UTINYINT - 1::UTINYINT < 4 OR g = 0",
+    "failing_operand_after_a_subquery": """SELECT i FROM t
+        WHERE i NOT IN (SELECT i FROM t WHERE g > 0) OR (1 / g)::INT = 1""",
     "type_nested_70_levels": f"SELECT len({'[' * 70}i{']' * 70}) FROM t",
 }
 

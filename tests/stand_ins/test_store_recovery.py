@@ -136,6 +136,17 @@ def test_failed_disk_is_named_and_evacuated(store):
     assert all(store.read_object(key) == BODY for key in keys)
 
 
+def test_node_that_dies_after_its_disk_is_named_unreachable(store):
+    directory = Path(store.nodes[2]["data_directory"])
+    directory.rename(directory.with_name("failed"))
+    directory.touch()
+    wait_until(lambda: store.get_impairment(2) == "disk_failed", "the disk is named")
+
+    kill_node(store.nodes[2])
+
+    wait_until(lambda: store.get_impairment(2) == "unreachable", "the node is named")
+
+
 def test_hung_disk_is_named(store):
     with delay_system_calls(store.nodes[1], "fdatasync", 600_000):
         store.put_object("key", node_index=1)

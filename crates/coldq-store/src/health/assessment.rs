@@ -72,8 +72,12 @@ impl HealthAssessment {
         if now - self.assessment_time >= ASSESSMENT_INTERVAL {
             let mut impaired_nodes = self.find_disconnected_nodes(now);
             self.add_slow_nodes(&mut impaired_nodes, now);
-            let failed_nodes = self.records.iter().zip(0..).filter(|(record, _)| record.has_disk_failed);
-            impaired_nodes.extend(failed_nodes.map(|(_, node)| (node, Impairment::DiskFailed)));
+            for (_, node) in self.records.iter().zip(0..).filter(|(record, _)| record.has_disk_failed) {
+                // The last report of an unreachable node is outdated.
+                if impaired_nodes.get(&node) != Some(&Impairment::Unreachable) {
+                    impaired_nodes.insert(node, Impairment::DiskFailed);
+                }
+            }
             let nodes: BTreeSet<_> = impaired_nodes.keys().chain(self.impaired_nodes.keys()).collect();
             for node in nodes.into_iter().filter(|node| impaired_nodes.get(node) != self.impaired_nodes.get(node)) {
                 tracing::warn!(impairment = ?impaired_nodes.get(node), "the health of store node {node} has changed");
