@@ -43,3 +43,31 @@ def test_a_uuid_parameter_is_inserted_in_the_type_of_its_column(connection):
     connection.sql(f"INSERT INTO {name} VALUES ($1, $1, $1)", [ORDER_ID])
     assert connection.sql(f"FROM {name}").to_rows() == [(str(ORDER_ID), str(ORDER_ID), ORDER_ID.bytes)]
     connection.sql(f"DROP TABLE {name}")
+
+
+@pytest.mark.parametrize("entry", ["$1", "(SELECT id FROM orders WHERE id = $1)"])
+def test_an_inserted_uuid_does_not_change_the_text_of_other_rows(connection, entry):
+    name, digest = f"labels_{uuid.uuid4().hex}", "d41d8cd98f00b204e9800998ecf8427e"
+    connection.sql(f"CREATE TABLE {name} AS SELECT '' AS label LIMIT 0")
+    connection.sql(f"INSERT INTO {name} VALUES ({entry}), ('{digest}')", [ORDER_ID], tables={"orders": {"id": UUIDS}})
+    assert connection.sql(f"FROM {name} ORDER BY label").to_rows() == [(str(ORDER_ID),), (digest,)]
+    connection.sql(f"DROP TABLE {name}")
+
+
+def test_a_uuid_default_of_lag_over_blobs_has_16_bytes(connection):
+    sql = "SELECT lag(id, 1, ?) OVER () FROM orders"
+    assert connection.sql(sql, [ORDER_ID], tables={"orders": {"id": [b""]}}).to_rows() == [(ORDER_ID.bytes,)]
+
+
+@pytest.mark.xfail(strict=True, reason="inside a lambda or a list, a UUID parameter is plain text")
+@pytest.mark.parametrize(
+    ("condition", "parameter"),
+    [
+        ("len(list_filter([id], lambda x: x = ?)) = 1", ORDER_ID),
+        ("list_has_any([id], ?)", [ORDER_ID]),
+        ("[id] = ?", [ORDER_ID]),
+    ],
+)
+def test_a_nested_uuid_parameter_matches_a_blob(connection, condition, parameter):
+    sql = f"SELECT {condition} FROM orders"
+    assert connection.sql(sql, [parameter], tables={"orders": {"id": [ORDER_ID.bytes]}}).to_rows() == [(True,)]

@@ -20,6 +20,16 @@ QUERIES = {
         "America/New_York",
         "SELECT date_sub('day', TIMESTAMPTZ '2024-03-09 02:30', TIMESTAMPTZ '2024-03-10 03:15')",
     ),
+    "subtraction_onto_a_skipped_day": ("Pacific/Apia", "SELECT TIMESTAMPTZ '2011-12-31 12:00' - INTERVAL 1 DAY"),
+    "subtraction_across_a_skipped_day": (
+        "Pacific/Apia",
+        "SELECT TIMESTAMPTZ '2012-01-30 12:00' - INTERVAL '1 month 1 day'",
+    ),
+    "any_after_between": ("UTC", "SELECT 1 BETWEEN 0 AND 2 = ANY([true])"),
+    "grouping_key_inside_seven_coalesce_calls": (
+        "UTC",
+        f"SELECT {'coalesce(' * 8}nullif(g, 0), i){', 1::BIGINT)' * 7} FROM {ROWS} GROUP BY coalesce(nullif(g, 0), i)",
+    ),
     "mad_of_timestamps": ("UTC", "SELECT mad(make_timestamp(i)) FROM unnest([1, 2, 6, 13]) r(i)"),
     "array_length_in_a_struct": ("UTC", "SELECT TRY_CAST({'a': [1, 2, 3]} AS STRUCT(a INT[2]))"),
     "try_cast_of_map_keys": ("UTC", "SELECT TRY_CAST(MAP {'a': 1} AS MAP(INT, INT))"),

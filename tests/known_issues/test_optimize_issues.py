@@ -9,7 +9,7 @@ from pyarrow import parquet
 
 def encode_ids(ids):
     sink = pa.BufferOutputStream()
-    parquet.write_table(pa.table({"id": ids}), sink)
+    parquet.write_table(pa.table({"id": pa.array(ids, pa.int64())}), sink)
     return sink.getvalue().to_pybytes()
 
 
@@ -26,11 +26,20 @@ def test_compaction_with_new_rows_that_is_optimized_before_its_input_is_deleted(
     assert is_refused or cloud.run_query("FROM t ORDER BY id").table["id"].to_pylist() == [1, 2]
 
 
-@pytest.mark.xfail(strict=True, reason="a compaction is missed if another file lies between its inputs by name")
-def test_optimize_refuses_an_unfinished_compaction_of_files_that_are_not_consecutive(cloud):
+@pytest.mark.xfail(strict=True, reason="only some groups of files are tested for a compaction")
+@pytest.mark.parametrize(
+    "files",
+    [
+        {"a": [1, 10], "b": [3, 4, 5, 6, 7], "c": [2, 9], "output": [1, 10, 2, 9]},
+        {"a": [1, 2, 3], "b": [4, 5, 6], "c": [7, 8], "output1": [1, 2, 3, 4], "output2": [5, 6, 7, 8], "z": [100]},
+        {"a": [1, 10], "b": [], "output": [1, 10]},
+    ],
+    ids=["inputs_not_consecutive", "later_file", "empty_input"],
+)
+def test_optimize_refuses_an_unfinished_compaction(cloud, files):
     prefix = f"data/{uuid4().hex}"
     cloud, client = cloud.with_catalog(f"catalogs/{uuid4().hex}"), cloud.create_client()
-    for name, ids in {"a": [1, 10], "b": [3, 4, 5, 6, 7], "c": [2, 9], "output": [1, 10, 2, 9]}.items():
+    for name, ids in files.items():
         client.put_object(Bucket=cloud.bucket, Key=f"{prefix}/{name}.parquet", Body=encode_ids(ids))
     cloud.add_tables({"t": f"s3://{cloud.bucket}/{prefix}"})
     assert cloud.run_command("table", "optimize", "t", "--sort-by", "id", check=False).returncode != 0

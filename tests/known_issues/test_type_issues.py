@@ -48,3 +48,10 @@ def test_an_output_file_has_the_uuid_type(cloud, tmp_path):
     path = tmp_path / "output.parquet"
     cloud.run_command("query", "--table", f"t={tmp_path}/input.parquet", "--output", str(path), "FROM t")
     assert duckdb.execute(f"SELECT typeof(u) FROM '{path}'").fetchall() == [("UUID",)]
+
+
+@pytest.mark.xfail(strict=True, raises=CommandError, reason="every implicit cast of the plan gets the offset check")
+def test_a_plain_time_is_compared_with_text_beside_an_unused_zoned_time(cloud, tmp_path):
+    columns = "TIMETZ '10:00:00+00' AS clock, TIME '10:00:00' AS plain, '10:00:00+02' AS text"
+    duckdb.execute(f"COPY (SELECT {columns}) TO '{tmp_path}/0.parquet'")
+    assert count_rows(load_dataset(cloud, {"t": tmp_path}).cloud, "t WHERE plain = text") == 1

@@ -24,7 +24,7 @@ use super::window_exclusion::{list_exclusion_arguments, merge_plain_frames};
 use super::window_frame::find_infinite_time_frame;
 use super::{check_count, is_same_name, plan};
 use crate::overloads::aggregate::{AggregateCall, PrimitiveCall, is_aggregate, is_order_sensitive};
-use crate::overloads::{Arithmetic, Typed, mark_explicit_cast};
+use crate::overloads::{Arithmetic, Typed};
 use crate::parser::Exclusion;
 
 const MAX_WINDOW_ORDER_COUNT: usize = 64;
@@ -229,8 +229,7 @@ impl Scope<'_, '_> {
                     false => Typed::from_value(rest.first().map_or(Ok(1), require_count)?),
                 };
                 // A default that is a UUID must not make `value` one.
-                let cast_default =
-                    |default: &Typed| resolver.cast(&mark_explicit_cast(default.clone())?, &value.data_type);
+                let cast_default = |default: &Typed| resolver.cast_to_unmarked_type(default, &value.data_type);
                 let default = rest.get(1).map(cast_default).transpose()?;
                 match default {
                     _ if offset == Typed::from_value(0_i64) => Ok(value.clone()),

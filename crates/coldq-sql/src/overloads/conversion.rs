@@ -27,7 +27,19 @@ impl Resolver {
                 return self.cast(&text, target);
             }
         }
-        self.cast(value, target)
+        match has_time_leaf(target) {
+            true => self.cast(value, target),
+            false => self.cast_to_unmarked_type(value, target),
+        }
+    }
+
+    /// Casts `value` so that its UUIDs or zoned times do not change the type of the values that it is merged with.
+    pub fn cast_to_unmarked_type(&self, value: &Typed, target: &DataType) -> Result<Typed> {
+        match has_time_leaf(target) {
+            // The planner checks the offset of text only in an implicit cast.
+            true => self.cast(&mark_explicit_cast(value.clone())?, target),
+            false => mark_explicit_cast(self.cast(value, target)?),
+        }
     }
 
     /// A timestamp type that is coarser than microseconds gives a rounded `TIMESTAMP`.
@@ -262,8 +274,12 @@ pub fn has_uuid_parameter(expr: &Expr) -> bool {
     expr.exists(is_marked).is_ok_and(|is_found| is_found)
 }
 
+fn has_time_leaf(data_type: &DataType) -> bool {
+    list_leaf_types(data_type).iter().any(|leaf| matches!(leaf, DataType::Time64(_)))
+}
+
 /// Keeps a cast visible even if it changes no type, since the planner takes some text for UUIDs, and some times for zoned.
-pub(crate) fn mark_explicit_cast(value: Typed) -> Result<Typed> {
+fn mark_explicit_cast(value: Typed) -> Result<Typed> {
     if value.is_constant() && !has_uuid_parameter(&value.expr)
         || !list_leaf_types(&value.data_type).iter().any(is_substitute)
     {

@@ -24,7 +24,6 @@ use itertools::Itertools;
 
 pub(crate) use arithmetic::Arithmetic;
 pub use conversion::has_uuid_parameter;
-pub(crate) use conversion::mark_explicit_cast;
 pub(crate) use typed::Typed;
 pub use typed::drops_time_offset;
 
