@@ -11,6 +11,7 @@ mod prefetch;
 mod progress;
 mod request_budget;
 mod row_group;
+mod row_size;
 mod summaries;
 mod window;
 
@@ -50,6 +51,8 @@ use crate::{ScanFile, Split, convert_error};
 /// The read-ahead takes a quarter as much memory as the operators' pool, within these bounds.
 const MIN_BUFFERED_BYTES: u64 = 16 << 20;
 const MAX_BUFFERED_BYTES: u64 = 256 << 20;
+/// Batches are outside the memory pool, so one with long values has fewer rows.
+const MAX_BATCH_BYTES: usize = 16 << 20;
 
 /// What all files of one execution share.
 pub(crate) struct ReadContext {
@@ -180,6 +183,8 @@ struct ScanStream {
     progress: ScanProgress,
     /// Joins the small batches that a selective filter or small files leave. Large batches pass through uncopied.
     coalescer: BatchCoalescer,
+    /// The estimated bytes of the long values in the unfinished batch of `coalescer`.
+    coalesced_bytes: usize,
     missing_row_count: usize,
 }
 
@@ -237,7 +242,15 @@ impl ScanStream {
             Some(batch) => {
                 let batch = batch.slice(0, batch.num_rows().min(self.missing_row_count));
                 self.missing_row_count -= batch.num_rows();
+                let (row_count, row_bytes) = (batch.num_rows(), reader.row_bytes);
                 self.coalescer.push_batch(batch)?;
+                self.coalesced_bytes = match self.coalescer.get_buffered_rows() {
+                    buffered_count if buffered_count > row_count => self.coalesced_bytes + row_count * row_bytes,
+                    buffered_count => buffered_count * row_bytes,
+                };
+                if self.coalesced_bytes > MAX_BATCH_BYTES / 2 {
+                    self.coalescer.finish_buffered_batch()?;
+                }
             }
             None => {
                 self.prefetcher.record_row_group(reader.has_output_rows);
@@ -262,6 +275,7 @@ pub(crate) fn read_splits(
         progress,
         coalescer: BatchCoalescer::new(Arc::clone(&schema), context.batch_size)
             .with_biggest_coalesce_batch_size(Some(context.batch_size / 4)),
+        coalesced_bytes: 0,
         missing_row_count: context.definition.limit.unwrap_or(usize::MAX),
         context,
     };

@@ -22,18 +22,17 @@ use super::{OpenFile, ReadContext};
 
 /// Each part fetches the dictionaries again, which are about 1 MiB for a column.
 pub(super) const MAX_PART_BYTES: u64 = 48 << 20;
-/// Finding the pages of a chunk without a page index fetches it a second time, so it is done only to bound memory.
-const MAX_UNINDEXED_BYTES: u64 = 256 << 20;
 const WINDOW_BYTES: u64 = 8 << 20;
 /// Windows overlap by this much, so that each page header lies within the window in which it starts.
-const MAX_HEADER_BYTES: u64 = 64 << 10;
+pub(super) const MAX_HEADER_BYTES: u64 = 64 << 10;
 const CONCURRENT_WINDOW_COUNT: usize = 6;
 
 pub(super) async fn divide_row_group(context: &ReadContext, mut plan: RowGroupPlan) -> Result<Vec<RowGroupPlan>> {
     let count_unindexed_bytes = |plan: &RowGroupPlan| -> u64 {
         plan.list_needed_chunks(context).filter(|chunk| chunk.pages.is_none()).map(|chunk| chunk.location.length).sum()
     };
-    if count_unindexed_bytes(&plan) > MAX_UNINDEXED_BYTES {
+    // Finding the pages of a chunk without a page index fetches it a second time, so it is done only to bound memory.
+    if count_unindexed_bytes(&plan) > context.max_buffered_bytes.max(MAX_PART_BYTES) {
         // One row group at a time, because the files of a scan are planned concurrently.
         let _guard = context.page_search_lock.lock().await;
         let (file, satisfied) = (Arc::clone(&plan.file), plan.get_satisfied_conjuncts());
@@ -45,13 +44,15 @@ pub(super) async fn divide_row_group(context: &ReadContext, mut plan: RowGroupPl
             }
         }
     }
-    let byte_count = count_bytes(&plan.list_byte_ranges(context));
-    // Every part would fetch the chunks without page locations whole.
-    if byte_count <= MAX_PART_BYTES || count_unindexed_bytes(&plan) > MAX_PART_BYTES / 2 {
+    // Every part fetches the chunks without page locations whole, so it gets up to as many bytes of the others.
+    let unindexed_bytes = count_unindexed_bytes(&plan);
+    let indexed_bytes = count_bytes(&plan.list_byte_ranges(context)).saturating_sub(unindexed_bytes);
+    let part_count = indexed_bytes.div_ceil(MAX_PART_BYTES.max(unindexed_bytes));
+    if part_count <= 1 {
         return Ok(vec![plan]);
     }
     let selected_rows = plan.selection[0].rows.start..plan.selection[plan.selection.len() - 1].rows.end;
-    let part_row_count = selected_rows.len().div_ceil(byte_count.div_ceil(MAX_PART_BYTES) as usize);
+    let part_row_count = selected_rows.len().div_ceil(part_count as usize);
     let create_part = |start: usize| {
         let clip_rows = |selected: &SelectedRows| SelectedRows {
             rows: selected.rows.start.max(start)..selected.rows.end.min(start + part_row_count),
@@ -106,6 +107,12 @@ fn measure_page(
     let is_last = matches!(reader.peek_next_page(), Ok(None));
     let end = if is_last { rest.end } else { probe.last_offset.load(Ordering::Relaxed) };
     Ok((end, page.num_levels.filter(|_| !page.is_dict)))
+}
+
+/// Returns the end of the page at the start of `rest`. `window` starts there too, and covers the page's header.
+pub(super) fn find_page_end(window: Bytes, leaf: &ColumnDescPtr, rest: Range<u64>) -> Result<u64, ParquetError> {
+    let probe = Arc::new(HeaderProbe { window_offset: rest.start, window, last_offset: AtomicU64::new(0) });
+    Ok(measure_page(&probe, leaf, rest)?.0)
 }
 
 /// Streams through the chunk of a flat column, and keeps only the locations of its data pages.

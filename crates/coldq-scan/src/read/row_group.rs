@@ -15,10 +15,11 @@ use datafusion::error::Result;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use parking_lot::Mutex;
 
-use super::ReadContext;
 use super::file_plan::{ChunkPlan, RowGroupPlan};
 use super::filter_order::Predicate;
 use super::prefetch::FetchedRowGroup;
+use super::row_size::estimate_row_bytes;
+use super::{MAX_BATCH_BYTES, ReadContext};
 use crate::convert_error;
 use crate::decode::{
     ChunkSource, ColumnDecoder, ColumnValues, ConstantDecoder, Dictionary, EntryResults, RowMask, StoredColumn,
@@ -42,6 +43,9 @@ pub(super) struct RowGroupReader {
     dictionary_results: Vec<Option<DictionaryResults>>,
     selection_index: usize,
     next_row: usize,
+    batch_size: usize,
+    /// An estimate for the columns whose values may be long, at most [`MAX_BATCH_BYTES`].
+    pub row_bytes: usize,
     pub has_output_rows: bool,
 }
 
@@ -79,7 +83,13 @@ impl PartialBatch {
 
 impl RowGroupReader {
     pub fn new(context: Arc<ReadContext>, FetchedRowGroup { plan, bytes }: FetchedRowGroup) -> Self {
+        let satisfied = plan.get_satisfied_conjuncts();
+        let column_indices =
+            (0..plan.chunks.len()).filter(|&index| context.definition.is_column_needed(index, satisfied));
+        let row_bytes = estimate_row_bytes(&plan, column_indices, &bytes).clamp(1, MAX_BATCH_BYTES);
         Self {
+            batch_size: context.batch_size.min(MAX_BATCH_BYTES / row_bytes),
+            row_bytes,
             decoders: plan.chunks.iter().map(|_| None).collect(),
             dictionary_results: vec![None; context.predicates.len()],
             context,
@@ -178,7 +188,7 @@ impl RowGroupReader {
     fn take_next_rows(&mut self) -> Option<(Range<usize>, ConjunctSet)> {
         let selected = self.plan.selection.get(self.selection_index)?;
         let start = self.next_row.max(selected.rows.start);
-        self.next_row = selected.rows.end.min(start + self.context.batch_size);
+        self.next_row = selected.rows.end.min(start + self.batch_size);
         self.selection_index += usize::from(self.next_row == selected.rows.end);
         Some((start..self.next_row, selected.satisfied))
     }
@@ -268,7 +278,7 @@ impl RowGroupReader {
             nested_constants: column.parse_nested_constants(file.file.get_partition_path()).map_err(convert_error)?,
             sources: plan.chunks[column_index].iter().map(create_source).collect(),
             selection: plan.selection.iter().map(|selected| selected.rows.clone()).collect(),
-            batch_size: self.context.batch_size,
+            batch_size: self.batch_size,
         };
         stored.create_decoder().map_err(|error| self.report_column_error(column_index, error))
     }
