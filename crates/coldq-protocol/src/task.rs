@@ -49,6 +49,13 @@ pub enum TaskError {
     Deterministic(String),
 }
 
+impl TaskError {
+    /// True if an operator was refused memory or temporary disk, which all attempts of a worker share.
+    pub fn is_resource_exhaustion(&self) -> bool {
+        matches!(self, Self::Deterministic(message) if message.starts_with("Resources exhausted"))
+    }
+}
+
 /// A running attempt, as another thread sees it.
 pub trait TaskProgress: Send + Sync {
     /// Returns the fraction of the work that is done, or 0 if that is unknown.

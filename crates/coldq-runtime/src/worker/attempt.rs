@@ -147,11 +147,19 @@ impl Worker {
         if let StageKind::Decision { measured_stage_indices, .. } = &self.query.plan.get_stage(task.stage_index).kind {
             return self.attempt_decision(task, measured_stage_indices).await;
         }
-        let output = match self.can_split(task) {
-            true => self.compute_splittable_attempt(task, kind).await?,
-            false => self.compute_attempt(task, Piece::WHOLE_TASK, kind, None).await?,
-        };
+        let output = self.compute_task_within_memory(task, kind).await?;
         self.commit_task(task, output).await
+    }
+
+    pub async fn compute_whole_task(
+        self: &Arc<Self>,
+        task: TaskId,
+        kind: AttemptKind,
+    ) -> Result<AttemptOutput, TaskError> {
+        match self.can_split(task) {
+            true => self.compute_splittable_attempt(task, kind).await,
+            false => self.compute_attempt(task, Piece::WHOLE_TASK, kind, None).await,
+        }
     }
 
     /// Reads its inputs from `local_outputs` if that is set, and otherwise from their commits.

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use super::activity::RunningAttempts;
 use super::forecast::SharedForecast;
+use super::memory_sharing::MemorySharing;
 use super::readiness::KnownCommits;
 use super::scope::Scope;
 use super::split::HelperCall;
@@ -80,6 +81,7 @@ pub struct Worker {
 
     /// Held while a stolen task runs, which bounds memory to that of two attempts.
     pub steal_lock: tokio::sync::Mutex<()>,
+    pub memory_sharing: MemorySharing,
     /// `None` until a heartbeat check finds a lost worker. Then the number of healthy ones that were found since the last.
     pub healthy_owner_count: Mutex<Option<u32>>,
     pub has_heartbeat: AtomicBool,
@@ -135,6 +137,7 @@ impl Worker {
             wait_time: Stopwatch::default(),
 
             steal_lock: tokio::sync::Mutex::default(),
+            memory_sharing: MemorySharing::default(),
             healthy_owner_count: Mutex::default(),
             has_heartbeat: AtomicBool::new(false),
             was_last_heartbeat_fast: AtomicBool::new(false),

@@ -12,6 +12,7 @@ mod decision;
 mod forecast;
 mod input;
 mod local_completion;
+mod memory_sharing;
 mod output;
 mod readiness;
 mod scope;

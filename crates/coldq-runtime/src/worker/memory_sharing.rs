@@ -1,0 +1,51 @@
+//! Keeps a stolen task from failing a query for lack of the memory or disk that another attempt holds.
+//!
+//! A consumer runs a late producer while its own operators keep their reservations. Once either exhausts what they
+//! share, the invocation abandons its running attempts, and computes one at a time, each after its inputs are committed.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use coldq_protocol::{AttemptKind, TaskError};
+use futures::channel::mpsc::unbounded;
+use futures::future::try_join_all;
+use tokio_util::sync::CancellationToken;
+
+use super::attempt::AttemptOutput;
+use super::context::Worker;
+use crate::plan::TaskId;
+
+#[derive(Default)]
+pub struct MemorySharing {
+    has_stolen_task: AtomicBool,
+    /// Cancelled when attempts may no longer overlap.
+    sharing: CancellationToken,
+    /// Held by the only attempt that computes after that.
+    exclusive_lock: tokio::sync::Mutex<()>,
+}
+
+impl Worker {
+    pub async fn compute_task_within_memory(
+        self: &Arc<Self>,
+        task: TaskId,
+        kind: AttemptKind,
+    ) -> Result<AttemptOutput, TaskError> {
+        let MemorySharing { has_stolen_task, sharing, exclusive_lock } = &self.memory_sharing;
+        has_stolen_task.fetch_or(kind == AttemptKind::Stolen, Ordering::Relaxed);
+        tokio::select! {
+            biased;
+            () = sharing.cancelled() => {}
+            result = self.compute_whole_task(task, kind) => match result {
+                Err(error) if error.is_resource_exhaustion() && has_stolen_task.load(Ordering::Relaxed) => {
+                    tracing::warn!(?task, %error, "attempts no longer overlap");
+                    sharing.cancel();
+                }
+                result => return result,
+            },
+        }
+        let sources = self.query.plan.list_inputs(task);
+        try_join_all(sources.iter().map(|source| self.watch_commits(source, None, unbounded().0))).await?;
+        let _exclusive_guard = exclusive_lock.lock().await;
+        self.compute_whole_task(task, kind).await
+    }
+}
