@@ -19,6 +19,10 @@ use crate::table_name::TableName;
 const DATE_PART_FUNCTIONS: &[&str] =
     &["date_diff", "date_part", "date_sub", "date_trunc", "datediff", "datepart", "datesub", "datetrunc"];
 
+/// The functions that search or index the list in their first argument. `array_` may replace `list_`.
+const LIST_SEARCH_FUNCTIONS: &[&str] =
+    &["contains", "list_contains", "list_element", "list_extract", "list_has", "list_indexof", "list_position"];
+
 /// Names are in ASCII lowercase. Those of common table expressions are left out.
 #[derive(Debug, Clone, Default)]
 pub struct References {
@@ -37,7 +41,8 @@ pub struct References {
     pub(crate) may_vary: bool,
     /// True if the node contains a query. For a variable, that is a subquery.
     pub(crate) has_query: bool,
-    /// True if `getvariable` is in a `LIMIT`, an `OFFSET` or a date part.
+    /// True if `getvariable` is in a `LIMIT`, an `OFFSET` or a date part, or is a list that each row searches or indexes.
+    /// A list that is not a constant would be copied for each row.
     pub(crate) needs_constant_variable: bool,
 }
 
@@ -107,7 +112,9 @@ impl ReferenceVisitor {
                 self.references.has_open_pivot |= values.any(|key| !matches!(key, Some(Expr::InList { .. })))
             }
             SAMPLE_MARKER | "random" => self.references.may_vary = true,
-            name if DATE_PART_FUNCTIONS.contains(&name) => {
+            name if DATE_PART_FUNCTIONS.contains(&name)
+                || LIST_SEARCH_FUNCTIONS.contains(&&*name.replace("array_", "list_")) =>
+            {
                 self.references.needs_constant_variable |= arguments.first().is_some_and(reads_variable)
             }
             _ => self.references.may_vary |= call.over.is_some() || is_aggregate(&name),
@@ -158,8 +165,17 @@ impl Visitor for ReferenceVisitor {
     }
 
     fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
-        if let Expr::Function(call) = expr {
-            self.add_call(call);
+        match expr {
+            Expr::Function(call) => self.add_call(call),
+            Expr::InUnnest { array_expr: list, .. } | Expr::CompoundFieldAccess { root: list, .. } => {
+                self.references.needs_constant_variable |= reads_variable(list)
+            }
+            Expr::AnyOp { right: list, .. } | Expr::AllOp { right: list, .. }
+                if !matches!(**list, Expr::Subquery(_)) =>
+            {
+                self.references.needs_constant_variable |= reads_variable(list)
+            }
+            _ => {}
         }
         self.references.function_names.extend(get_keyword_function_name(expr).map(str::to_owned));
         ControlFlow::Continue(())

@@ -13,7 +13,7 @@ use datafusion::arrow::compute::{SortOptions, interleave, is_null, nullif, take}
 use datafusion::arrow::datatypes::{DataType, Field, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType};
 use datafusion::arrow::row::{RowConverter, Rows, SortField};
 use datafusion::common::float_semantics::normalize_floats;
-use datafusion::common::{HashSet, Result, exec_err, internal_err};
+use datafusion::common::{HashMap, HashSet, Result, exec_err, internal_err};
 use itertools::Itertools;
 
 use super::calendar::{Zone, create_range_error};
@@ -24,6 +24,9 @@ use crate::types::{get_element_type, get_ticks_per_second, has_interval};
 
 /// The most values that `range` and `generate_series` produce for one batch of rows.
 const MAX_SERIES_LENGTH: usize = 100_000_000;
+
+/// With up to this many elements or targets, comparing each pair is faster than hashing.
+const MAX_COMPARED_COUNT: usize = 32;
 
 /// The kernels whose first argument may also be a list view.
 pub(super) const LIST_VIEW_KERNELS: &[&str] = &["list_extract", "list_length"];
@@ -47,7 +50,9 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
     ("list_extract", extract_elements),
     ("list_slice", slice_lists),
     ("list_concat", concatenate_lists),
+    ("list_flatten", flatten_lists),
     ("list_position", find_elements),
+    ("list_contains_each", find_each_element),
     ("list_reverse", |arguments| select_elements(&arguments.get_list(0)?, |_, range| range.rev().collect())),
     ("list_drop_nulls", |arguments| {
         let lists = arguments.get_list(0)?;
@@ -85,6 +90,10 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
     }),
     ("sort_key", create_sort_keys),
     ("nested_key", |arguments| encode_nested_keys(&arguments.get_array(0)?)),
+    // Two results are equal if their values are not distinct, and a NULL has a result too.
+    ("non_null_key", |arguments| {
+        Ok(Arc::new(encode_rows(&arguments.get_array(0)?, SortOptions::default())?.try_into_binary()?))
+    }),
 ];
 
 pub fn encode_sort_options(options: SortOptions) -> i64 {
@@ -236,6 +245,16 @@ fn read_lists(lists: &ArrayRef) -> (&ArrayRef, Vec<Range<usize>>) {
     (views.values(), (0..views.len()).map(get_range).collect())
 }
 
+/// Like [`read_lists`] for argument `index`. All rows of a constant have the same range.
+fn read_list_argument(arguments: &Arguments, index: usize) -> Result<(ArrayRef, Vec<Range<usize>>)> {
+    let lists = arguments.get_compact_array(index)?;
+    let (values, mut ranges) = read_lists(&lists);
+    if let [range] = &ranges[..] {
+        ranges = vec![range.clone(); arguments.row_count];
+    }
+    Ok((Arc::clone(values), ranges))
+}
+
 fn create_lists(arguments: &Arguments) -> Result<ArrayRef> {
     let arrays = arguments.get_arrays()?;
     let values = if arrays.is_empty() {
@@ -248,12 +267,11 @@ fn create_lists(arguments: &Arguments) -> Result<ArrayRef> {
 }
 
 fn extract_elements(arguments: &Arguments) -> Result<ArrayRef> {
-    let (lists, positions) = (arguments.get_array(0)?, arguments.get_primitive::<Int64Type>(1)?);
-    let (values, ranges) = read_lists(&lists);
+    let ((values, ranges), positions) = (read_list_argument(arguments, 0)?, arguments.get_primitive::<Int64Type>(1)?);
     let find_index = |(range, position): (Range<usize>, Option<i64>)| {
         Some(range.start as u32 + resolve_index(range.len() as i64, position?)? as u32)
     };
-    Ok(take(values, &ranges.into_iter().zip(&positions).map(find_index).collect::<UInt32Array>(), None)?)
+    Ok(take(&values, &ranges.into_iter().zip(&positions).map(find_index).collect::<UInt32Array>(), None)?)
 }
 
 fn slice_lists(arguments: &Arguments) -> Result<ArrayRef> {
@@ -276,13 +294,72 @@ fn concatenate_lists(arguments: &Arguments) -> Result<ArrayRef> {
     build_lists(interleave(&[left.values(), right.values()], &sources)?, lengths, None)
 }
 
+/// A NULL among the inner lists counts as empty.
+fn flatten_lists(arguments: &Arguments) -> Result<ArrayRef> {
+    let lists = arguments.get_list(0)?;
+    let (values, inner_ranges) = read_lists(lists.values());
+    let (mut indices, mut lengths) = (Vec::new(), Vec::new());
+    for range in iterate_ranges(&lists) {
+        let earlier_count = indices.len();
+        indices.extend(inner_ranges[range].iter().cloned().flatten().map(|index| index as u32));
+        lengths.push(indices.len() - earlier_count);
+    }
+    build_lists(take(values, &UInt32Array::from(indices), None)?, lengths, lists.nulls().cloned())
+}
+
+/// Each search has a range of `values` and one of `targets`. Returns for each target of each search the offset of the
+/// first equal value in that range. NULL equals NULL.
+fn find_offsets(
+    values: &ArrayRef,
+    targets: &ArrayRef,
+    searches: impl Iterator<Item = (Range<usize>, Range<usize>)>,
+) -> Result<Vec<Option<usize>>> {
+    let (compare, mut offsets) = (create_comparator(values, targets)?, Vec::new());
+    for (value_range, target_range) in searches {
+        if value_range.len().min(target_range.len()) <= MAX_COMPARED_COUNT {
+            let find_offset = |target| value_range.clone().position(|index| compare(index, target).is_eq());
+            offsets.extend(target_range.map(find_offset));
+            continue;
+        }
+        let encode_range = |array: &ArrayRef, range: Range<usize>| {
+            encode_rows(
+                &take(array, &UInt32Array::from_iter_values(range.map(|index| index as u32)), None)?,
+                SortOptions::default(),
+            )
+        };
+        let (value_rows, target_rows) = (encode_range(values, value_range)?, encode_range(targets, target_range)?);
+        let mut first_offsets: HashMap<&[u8], Option<usize>> =
+            target_rows.iter().map(|row| (row.data(), None)).collect();
+        for (offset, row) in value_rows.iter().enumerate() {
+            if let Some(first_offset) = first_offsets.get_mut(row.data()) {
+                first_offset.get_or_insert(offset);
+            }
+        }
+        offsets.extend(target_rows.iter().map(|row| first_offsets[row.data()]));
+    }
+    Ok(offsets)
+}
+
 fn find_elements(arguments: &Arguments) -> Result<ArrayRef> {
-    let (lists, targets) = (arguments.get_list(0)?, arguments.get_array(1)?);
-    let compare = create_comparator(lists.values(), &targets)?;
-    let find_position = |(row, mut range): (usize, Range<usize>)| {
-        range.position(|index| compare(index, row).is_eq()).map(|offset| offset as i64 + 1)
+    let ((values, ranges), targets) = (read_list_argument(arguments, 0)?, arguments.get_array(1)?);
+    let searches = ranges.into_iter().dedup_with_count().scan(0, |end, (row_count, range)| {
+        *end += row_count;
+        Some((range, *end - row_count..*end))
+    });
+    let offsets = find_offsets(&values, &targets, searches)?;
+    Ok(Arc::new(offsets.into_iter().map(|offset| Some(offset? as i64 + 1)).collect::<Int64Array>()))
+}
+
+/// Returns for each element of argument 1 whether argument 0 contains it. No list contains NULL.
+fn find_each_element(arguments: &Arguments) -> Result<ArrayRef> {
+    let ((values, ranges), targets) = (read_list_argument(arguments, 0)?, arguments.get_list(1)?);
+    let offsets = find_offsets(&values, targets.values(), ranges.into_iter().zip(iterate_ranges(&targets)))?;
+    let nulls = targets.values().logical_nulls();
+    let is_contained = |(index, offset): (usize, Option<usize>)| {
+        Some(offset.is_some() && nulls.as_ref().is_none_or(|nulls| nulls.is_valid(index)))
     };
-    Ok(Arc::new(iterate_ranges(&lists).enumerate().map(find_position).collect::<Int64Array>()))
+    let flags: BooleanArray = iterate_ranges(&targets).flatten().zip(offsets).map(is_contained).collect();
+    build_lists(Arc::new(flags), iterate_ranges(&targets).map(|range| range.len()).collect(), targets.nulls().cloned())
 }
 
 /// Joins the strings that are not NULL. Without any, the result is NULL.

@@ -1,6 +1,6 @@
 //! Calls that take an expression and not a value: functions with a lambda, list comprehensions and `TRY`.
 
-use coldq_functions::types::{BIGINT, BOOLEAN, get_element_type};
+use coldq_functions::types::{BIGINT, BOOLEAN, create_list_type, get_element_type};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, plan_err};
 use datafusion::sql::sqlparser::ast::{self, LambdaFunction};
@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::ast::{self, LambdaFunction};
 use super::scope::Scope;
 use super::{Binder, ScopeColumn, check_count};
 use crate::overloads::Typed;
-use crate::overloads::lambda::{call_with_body, transform_list};
+use crate::overloads::lambda::{call_with_body, call_with_captures};
 use crate::parser::{COMPREHENSION_MARKER, parse_expression};
 
 /// Stops a macro that calls itself.
@@ -40,26 +40,41 @@ impl Scope<'_, '_> {
         let parameters = [self.create_parameter(get_element_type(&list.data_type)?), self.create_parameter(BIGINT)];
         Ok(Some(match (name.trim_start_matches("list_").trim_start_matches("array_"), rest) {
             ("transform" | "apply" | COMPREHENSION_MARKER, []) => {
-                transform_list(&list, &self.bind_lambda_body(lambda, &parameters)?, &parameters)?
+                let element = self.bind_lambda_body(lambda, &parameters)?;
+                self.transform_list(&list, &element, &parameters)?
             }
             ("filter", []) => {
                 let condition = self.resolver.cast(&self.bind_lambda_body(lambda, &parameters)?, &BOOLEAN)?;
-                list.apply("list_where", [transform_list(&list, &condition, &parameters)?], list.data_type.clone())?
+                list.apply(
+                    "list_where",
+                    [self.transform_list(&list, &condition, &parameters)?],
+                    list.data_type.clone(),
+                )?
             }
             (COMPREHENSION_MARKER, [ast::Expr::Lambda(condition)]) => {
                 let condition = self.resolver.cast(&self.bind_lambda_body(condition, &parameters)?, &BOOLEAN)?;
                 let element =
                     self.resolver.keep_if(condition.expr.clone(), self.bind_lambda_body(lambda, &parameters)?)?;
-                let elements = transform_list(&list, &element, &parameters)?;
+                let elements = self.transform_list(&list, &element, &parameters)?;
                 elements.apply(
                     "list_where",
-                    [transform_list(&list, &condition, &parameters)?],
+                    [self.transform_list(&list, &condition, &parameters)?],
                     elements.data_type.clone(),
                 )?
             }
             ("reduce", [] | [_]) => self.bind_reduction(list, lambda, parameters, rest.first().copied())?,
             _ => return plan_err!("function `{name}` does not take a lambda and these arguments"),
         }))
+    }
+
+    /// A built-in function evaluates each list among its arguments once, however often its definition indexes it.
+    fn transform_list(&self, list: &Typed, body: &Typed, parameters: &[Typed]) -> Result<Typed> {
+        let values = self.parameters.iter().filter(|_| self.is_in_built_in_function).map(|parameter| &parameter.value);
+        let is_computed_list =
+            |value: &&Typed| matches!(value.data_type, DataType::List(_)) && value.expr.as_literal().is_none();
+        let shared_values = Vec::from_iter(values.filter(is_computed_list).map(|value| &value.expr));
+        let result_type = create_list_type(body.data_type.clone());
+        call_with_captures("list_transform", body, parameters, &shared_values, std::slice::from_ref(list), result_type)
     }
 
     fn bind_try(&mut self, operand: &ast::Expr) -> Result<Typed> {

@@ -15,9 +15,9 @@ use crate::table_name::TableName;
 
 /// The names, the parameters and the body of each function. A name with `list_` may also be written with `array_`.
 const MACROS: &[(&[&str], &[&str], &str)] = &[
-    (&["list_has_any"], &["a", "b"], "if(b IS NULL, NULL, len([x FOR x IN a IF x IN b]) > 0)"),
-    (&["list_has_all"], &["a", "b"], "if(a IS NULL, NULL, len([x FOR x IN b IF x NOTNULL AND x NOT IN a]) = 0)"),
-    (&["list_intersect"], &["a", "b"], "list_distinct([x FOR x IN a IF x IN b])"),
+    (&["list_has_any"], &["a", "b"], "if(b IS NULL, NULL, len(\"#select_members\"(a, b)) > 0)"),
+    (&["list_has_all"], &["a", "b"], "if(a IS NULL, NULL, len(\"#select_members\"(b, a)) = list_count(b))"),
+    (&["list_intersect"], &["a", "b"], "list_distinct(\"#select_members\"(a, b))"),
     (&["list_select"], &["a", "positions"], "if(a IS NULL, NULL, [a[i] FOR i IN positions])"),
     (&["list_where"], &["a", "mask"], "if(a IS NULL, NULL, [a[i] FOR x, i IN mask IF x])"),
     (&["list_resize"], &["a", "n"], "list_select(a, generate_series(1, coalesce(n::UBIGINT, 0)::BIGINT))"),
@@ -28,7 +28,6 @@ const MACROS: &[(&[&str], &[&str], &str)] = &[
     (&["list_pop_back"], &["a"], "a[:-2]"),
     (&["list_push_back"], &["a", "x"], "list_append(a, x)"),
     (&["list_push_front"], &["a", "x"], "list_prepend(x, a)"),
-    (&["flatten"], &["a"], "list_reduce(a, lambda result, x: list_concat(result, x), list_concat(a[1][1:0], []))"),
     (&["list_bool_and"], &["a"], "list_min(a::BOOLEAN[])"),
     (&["list_bool_or"], &["a"], "list_max(a::BOOLEAN[])"),
     (

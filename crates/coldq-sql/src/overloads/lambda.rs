@@ -20,9 +20,21 @@ pub(crate) fn call_with_body(
     arguments: &[Typed],
     result: DataType,
 ) -> Result<Typed> {
+    call_with_captures(kernel, body, parameters, &[], arguments, result)
+}
+
+/// Also captures the subexpressions in `shared_values`, which are then evaluated once for each row and not each element.
+pub(crate) fn call_with_captures(
+    kernel: &str,
+    body: &Typed,
+    parameters: &[Typed],
+    shared_values: &[&Expr],
+    arguments: &[Typed],
+    result: DataType,
+) -> Result<Typed> {
     let mut inputs: Vec<Expr> = parameters.iter().map(|parameter| parameter.expr.clone()).collect();
     let number_input = |node: Expr| {
-        if !matches!(node, Expr::Column(_) | Expr::OuterReferenceColumn(..)) {
+        if !matches!(node, Expr::Column(_) | Expr::OuterReferenceColumn(..)) && !shared_values.contains(&&node) {
             return Ok(Transformed::no(node));
         }
         let index = inputs.iter().position(|input| *input == node).unwrap_or_else(|| {
@@ -34,7 +46,7 @@ pub(crate) fn call_with_body(
     if body.expr.is_volatile() {
         return plan_err!("a lambda or TRY cannot call error");
     }
-    let bytes = body.expr.clone().transform_up(number_input)?.data.to_bytes()?;
+    let bytes = body.expr.clone().transform_down(number_input)?.data.to_bytes()?;
     if bytes.len() > MAX_BODY_BYTES {
         return plan_err!("the body of a lambda exceeds the limit of {MAX_BODY_BYTES} bytes");
     }

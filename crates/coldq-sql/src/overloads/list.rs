@@ -2,7 +2,7 @@
 
 use coldq_functions::kernels::list::encode_sort_options;
 use coldq_functions::types::{
-    BIGINT, DATE, DOUBLE, INTERVAL, TIMESTAMP, VARCHAR, create_list_type, create_map_type, create_struct_type,
+    BIGINT, BOOLEAN, DATE, DOUBLE, INTERVAL, TIMESTAMP, VARCHAR, create_list_type, create_map_type, create_struct_type,
     format_type, get_element_type, get_tuple_field_name,
 };
 use datafusion::arrow::compute::SortOptions;
@@ -11,7 +11,11 @@ use datafusion::common::{Result, ScalarValue, plan_err};
 
 use itertools::Itertools;
 
+use super::lambda::map_elements;
 use super::{Arithmetic, Resolver, Typed, has_uuid_parameter};
+
+/// A longer constant list is not expanded into `IN (..)`, which would exceed the limit on the size of an expression.
+const MAX_EXPANDED_LENGTH: usize = 90_000;
 
 impl Resolver {
     pub(super) fn call_list_function(&self, name: &str, arguments: &[Typed]) -> Result<Option<Typed>> {
@@ -63,6 +67,12 @@ impl Resolver {
                     }
                 }
             }
+            ("flatten", [lists]) => match get_element_type(&lists.data_type)? {
+                DataType::Null => self.keep_if(lists.expr.clone().is_not_null(), self.create_list(&[])?)?,
+                inner_type @ DataType::List(_) => lists.apply("list_flatten", [], inner_type)?,
+                _ => return plan_err!("flatten takes a list of lists, not {}", format_type(&lists.data_type)),
+            },
+            ("#select_members", [list, members]) => self.select_members(list, members)?,
             (_, [list, rest @ ..]) if is_list(list) => return self.call_function_of_list(&name, list, rest),
             _ => return Ok(None),
         }))
@@ -82,9 +92,7 @@ impl Resolver {
                 self.cast(&self.find_element(list, element)?, &DataType::Int32)?
             }
             // `IN (..)` uses a hash set, and scans prune by it.
-            ("list_contains" | "list_has" | "contains", [element])
-                if let Some(candidates) = list.list_constant_elements().filter(|elements| !elements.is_empty()) =>
-            {
+            ("list_contains" | "list_has" | "contains", [element]) if let Some(candidates) = list_candidates(list) => {
                 self.test_membership(element, &candidates, false)?
             }
             ("list_contains" | "list_has" | "contains", [element]) => {
@@ -221,13 +229,31 @@ impl Resolver {
         Typed::call_kernel("list_concat", lists, list_type)
     }
 
-    fn find_element(&self, list: &Typed, element: &Typed) -> Result<Typed> {
+    /// Returns the elements of `list` that `members` contains.
+    fn select_members(&self, list: &Typed, members: &Typed) -> Result<Typed> {
+        let mask = if list_candidates(members).is_some() {
+            map_elements(list, |element| self.call_function("list_contains", &[members.clone(), element.clone()]))?
+        } else {
+            let element = Typed::create_null(&get_element_type(&list.data_type)?)?;
+            let common = create_list_type(self.find_search_type(members, &element)?);
+            let targets = self.cast(list, &common)?;
+            self.cast(members, &common)?.apply("list_contains_each", [targets], create_list_type(BOOLEAN))?
+        };
+        list.apply("list_where", [mask], list.data_type.clone())
+    }
+
+    /// Returns the type in which `element` is compared with the elements of `list`.
+    fn find_search_type(&self, list: &Typed, element: &Typed) -> Result<DataType> {
         let mut candidate = Typed::create_null(&get_element_type(&list.data_type)?)?;
         // The UUIDs of a parameter also match a `BLOB`.
         candidate.is_adaptable = element.data_type == DataType::BinaryView
             && has_uuid_parameter(&list.expr)
             && candidate.data_type == VARCHAR;
-        let common = self.find_common_type([&candidate, element])?;
+        self.find_common_type([&candidate, element])
+    }
+
+    fn find_element(&self, list: &Typed, element: &Typed) -> Result<Typed> {
+        let common = self.find_search_type(list, element)?;
         self.cast(list, &create_list_type(common.clone()))?.apply(
             "list_position",
             [self.cast(element, &common)?],
@@ -256,6 +282,11 @@ impl Resolver {
         ];
         Typed::call_kernel("series", arguments, create_list_type(element_type))
     }
+}
+
+/// Returns the elements of a constant list that `IN (..)` can test.
+fn list_candidates(list: &Typed) -> Option<Vec<Typed>> {
+    list.list_constant_elements().filter(|elements| (1..=MAX_EXPANDED_LENGTH).contains(&elements.len()))
 }
 
 fn sort_list(list: &Typed, options: SortOptions) -> Result<Typed> {

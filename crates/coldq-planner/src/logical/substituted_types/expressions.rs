@@ -44,7 +44,9 @@ fn list_unified_children(expression: &Expr) -> Vec<usize> {
         }
         // The last argument of a kernel only has its return type.
         Expr::ScalarFunction(call) => match call.name() {
-            "greatest" | "least" | "list_value" | "list_concat" | "list_position" => (0..call.args.len() - 1).collect(),
+            "greatest" | "least" | "list_value" | "list_concat" | "list_position" | "list_contains_each" => {
+                (0..call.args.len() - 1).collect()
+            }
             _ => Vec::new(),
         },
         // The third argument is the default.
