@@ -1,6 +1,11 @@
 """Small statements whose plans or states must not grow faster than their input."""
 
+import subprocess
+
 import pyarrow as pa
+import pytest
+
+from harness.process import build_environment
 
 
 def test_full_join_of_many_tables_merges_their_keys(load_tables):
@@ -17,3 +22,20 @@ def test_deeply_nested_coalesce_gives_the_first_value(load_tables):
 def test_approx_top_k_of_many_distinct_values_fits_in_memory(cloud):
     sql = "SELECT approx_top_k(if(i % 2 = 0, 0, i), 1)[1] AS value FROM range(400000) r(i)"
     assert cloud.run_query(sql, worker_count=1).table.to_pylist() == [{"value": 0}]
+
+
+@pytest.mark.parametrize(
+    ("query", "expected"),
+    [
+        ("FROM c30 ORDER BY size LIMIT 1", 0),
+        ("FROM c30 ORDER BY size DESC LIMIT 1 OFFSET 1", 5),
+        ("SELECT size FROM c30 LEFT JOIN range(3) r(i) ON size = i ORDER BY size LIMIT 1", 0),
+        ("SELECT size FROM range(3) r(i) RIGHT JOIN c30 ON size = i ORDER BY size LIMIT 1", 0),
+    ],
+)
+def test_top_rows_above_a_chain_of_steps_are_planned(cloud, query, expected):
+    step = ", c{1} AS (SELECT CASE WHEN size > {0} THEN size - 1 ELSE size END AS size FROM c{0})"
+    sql = f"WITH c0 AS (FROM range(12) r(size)){''.join(step.format(index, index + 1) for index in range(30))} {query}"
+    command = ["prlimit", "--data=2000000000", "--core=0", cloud.binary_path, "query", sql]
+    output = subprocess.check_output(command, env=build_environment(cloud.variables), text=True)
+    assert output == f"size\n{expected}\n"

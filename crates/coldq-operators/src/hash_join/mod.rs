@@ -5,6 +5,7 @@
 //! A partition that is still too large, because of a frequent key, is joined in several passes. No order is kept.
 
 mod build_side;
+mod existence;
 mod key_filter;
 mod key_set;
 mod passes;

@@ -1,7 +1,7 @@
 //! Joins probe rows to a build side in memory.
 //!
 //! Every join type lists the pairs with equal keys and tests them with the join's filter. It then emits the pairs, or
-//! only records which rows have one. Probe rows with or without a pair follow their batch, and build rows the last one.
+//! only records which rows have one, and skips their further pairs. Probe rows with or without a pair follow their batch, and build rows the last one.
 
 use std::sync::Arc;
 
@@ -19,6 +19,7 @@ use datafusion::physical_plan::joins::utils::{ColumnIndex, JoinFilter, build_joi
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::build_side::{KeyIndex, NO_MATCH, RowsByKey};
+use super::existence::{ExistenceSearch, SearchPosition};
 use super::passes::Pass;
 use super::runtime_filters::RuntimeFilters;
 use crate::batches::{coalesce_batches, concatenate_batches, limit_batch_size, split_into_batches};
@@ -59,8 +60,15 @@ pub(super) fn join_in_memory(
     let emits_pairs = matches!(join_type, JoinType::Inner | JoinType::Left | JoinType::Right | JoinType::Full);
     let needs_pairs = emits_pairs || join.filter().is_some();
     let key_count = index.get_key_count();
+    let (rows_by_key, existence_search) = match needs_pairs.then(|| RowsByKey::new(&build_key_ids, key_count)) {
+        Some(RowsByKey::Repeated { offsets, row_indices }) if !emits_pairs => {
+            (None, Some(ExistenceSearch::new(offsets, row_indices)))
+        }
+        rows_by_key => (rows_by_key, None),
+    };
     let prober = Prober {
-        rows_by_key: needs_pairs.then(|| RowsByKey::new(&build_key_ids, key_count)),
+        rows_by_key,
+        existence_search,
         are_build_rows_matched: vec![false; build_rows.num_rows()],
         are_keys_matched: vec![false; key_count],
         key_source: if input.has_probe_keys {
@@ -139,8 +147,7 @@ enum KeySource {
 struct Cursor {
     batch: RecordBatch,
     key_ids: Vec<u32>,
-    row_index: usize,
-    match_index: usize,
+    position: SearchPosition,
     /// For the output batches of `batch`.
     batch_size: usize,
     /// Empty unless the join has a filter and emits probe rows by whether they have a pair.
@@ -208,6 +215,8 @@ struct Prober {
     key_source: KeySource,
     /// `None` if the keys alone decide the output, as in a semi join without a filter.
     rows_by_key: Option<RowsByKey>,
+    /// Replaces `rows_by_key` in a semi or anti join whose build side repeats a key.
+    existence_search: Option<ExistenceSearch>,
     are_build_rows_matched: Vec<bool>,
     /// Replaces `are_build_rows_matched` if there is no filter.
     are_keys_matched: Vec<bool>,
@@ -252,15 +261,12 @@ impl Prober {
         let has_flags = self.emits_probe_rows() && self.filter.is_some();
         let are_rows_matched = vec![false; if has_flags { key_ids.len() } else { 0 }];
         let batch_size = limit_taken_rows(&batch, self.batch_size)?;
-        Ok(Cursor { batch, key_ids, batch_size, row_index: 0, match_index: 0, are_rows_matched })
+        Ok(Cursor { batch, key_ids, batch_size, position: SearchPosition::default(), are_rows_matched })
     }
 
     fn join_next_rows(&mut self, mut cursor: Cursor) -> Result<(Pairs, RecordBatch, Step)> {
         let mut pairs = match &self.rows_by_key {
-            None => {
-                cursor.row_index = cursor.key_ids.len();
-                Pairs::default()
-            }
+            None => self.list_undecided_pairs(&mut cursor),
             Some(RowsByKey::Identity) => self.list_single_matches(&mut cursor, |key_id| key_id),
             Some(RowsByKey::Unique(rows)) => self.list_single_matches(&mut cursor, |key_id| rows[key_id as usize]),
             Some(RowsByKey::Repeated { offsets, row_indices }) => self.list_matches(&mut cursor, offsets, row_indices),
@@ -275,7 +281,7 @@ impl Prober {
             }
         }
         let probe_rows = cursor.batch.clone();
-        let next_step = match cursor.row_index < cursor.key_ids.len() {
+        let next_step = match cursor.position.row_index < cursor.key_ids.len() {
             true => Step::Join(cursor),
             false if self.emits_probe_rows() => Step::EmitProbeRows(cursor),
             false => Step::ReadBatch,
@@ -283,10 +289,25 @@ impl Prober {
         Ok((if self.emits_pairs { pairs } else { Pairs::default() }, probe_rows, next_step))
     }
 
+    /// Returns the next pairs that may change the output of a semi or anti join.
+    fn list_undecided_pairs(&mut self, cursor: &mut Cursor) -> Pairs {
+        let Cursor { key_ids, position, batch_size, are_rows_matched, .. } = cursor;
+        let emits_build_rows = self.emits_build_rows();
+        let Some(search) = &mut self.existence_search else {
+            position.row_index = key_ids.len();
+            return Pairs::default();
+        };
+        let (build, probe) = match emits_build_rows {
+            true => search.list_pairs_of_build_rows(key_ids, position, &self.are_build_rows_matched, *batch_size),
+            false => search.list_pairs_of_probe_rows(key_ids, position, are_rows_matched, *batch_size),
+        };
+        Pairs { row_count: build.len(), build: Rows::Some(build.into()), probe: Rows::Some(probe.into()) }
+    }
+
     /// Returns the pairs of a whole batch in which each row has at most one.
     fn list_single_matches(&self, cursor: &mut Cursor, get_build_row: impl Fn(u32) -> u32) -> Pairs {
         let key_ids = &cursor.key_ids;
-        cursor.row_index = key_ids.len();
+        cursor.position.row_index = key_ids.len();
         let is_matched = BooleanBuffer::collect_bool(key_ids.len(), |index| key_ids[index] != NO_MATCH);
         if self.pads_in_place() {
             let indices = key_ids.iter().map(|&key_id| if key_id == NO_MATCH { 0 } else { get_build_row(key_id) });
@@ -304,7 +325,7 @@ impl Prober {
         let unmatched_rows = if self.pads_in_place() { &[NO_MATCH][..] } else { &[] };
         let (mut build_indices, mut probe_indices) =
             (Vec::with_capacity(cursor.batch_size + 64), Vec::with_capacity(cursor.batch_size + 64));
-        let (mut row_index, mut match_index) = (cursor.row_index, cursor.match_index);
+        let (mut row_index, mut match_index) = (cursor.position.row_index, cursor.position.match_index);
         while row_index < cursor.key_ids.len() && build_indices.len() < cursor.batch_size {
             let matches = match cursor.key_ids[row_index] {
                 NO_MATCH => unmatched_rows,
@@ -318,7 +339,7 @@ impl Prober {
             (row_index, match_index) =
                 if end_index == matches.len() { (row_index + 1, 0) } else { (row_index, end_index) };
         }
-        (cursor.row_index, cursor.match_index) = (row_index, match_index);
+        (cursor.position.row_index, cursor.position.match_index) = (row_index, match_index);
         let row_count = build_indices.len();
         let build_indices = match self.pads_in_place() {
             true => build_indices.into_iter().map(|index| (index != NO_MATCH).then_some(index)).collect(),

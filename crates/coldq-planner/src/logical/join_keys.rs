@@ -1,8 +1,10 @@
 //! Extraction of join keys from join conditions.
 
-use datafusion::common::tree_node::Transformed;
-use datafusion::common::{NullEquality, Result};
-use datafusion::logical_expr::LogicalPlan;
+use coldq_functions::kernels::get_kernel;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{NullEquality, Result, ScalarValue};
+use datafusion::logical_expr::utils::{can_hash, find_valid_equijoin_key_pair, split_conjunction};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Join, LogicalPlan, Operator, lit};
 use datafusion::optimizer::extract_equijoin_predicate::ExtractEquijoinPredicate;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
@@ -28,4 +30,43 @@ impl OptimizerRule for ExtractJoinKeys {
             _ => ExtractEquijoinPredicate::new().rewrite(plan, config),
         }
     }
+}
+
+/// Gives a join with both `=` and `IS NOT DISTINCT FROM` a key for each condition of the kind that is in its filter.
+///
+/// The conditions stay in the filter, so a key only has to be equal for every pair that passes it.
+pub(super) fn add_mixed_equality_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
+    plan.transform_up(|node| match node {
+        LogicalPlan::Join(mut join) if !join.on.is_empty() && !join.null_aware => {
+            let conjuncts = join.filter.iter().flat_map(split_conjunction);
+            let keys = conjuncts.filter_map(|conjunct| derive_key(&join, conjunct).transpose());
+            let keys = keys.collect::<Result<Vec<_>>>()?;
+            let has_new_key = !keys.is_empty();
+            join.on.extend(keys);
+            Ok(Transformed::new_transformed(LogicalPlan::Join(join), has_new_key))
+        }
+        other => Ok(Transformed::no(other)),
+    })
+    .data()
+}
+
+fn derive_key(join: &Join, conjunct: &Expr) -> Result<Option<(Expr, Expr)>> {
+    let Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::Eq | Operator::IsNotDistinctFrom), right }) = conjunct
+    else {
+        return Ok(None);
+    };
+    let (left_schema, right_schema) = (join.left.schema(), join.right.schema());
+    let Some((left, right)) = find_valid_equijoin_key_pair(left, right, left_schema, right_schema)? else {
+        return Ok(None);
+    };
+    let data_type = left.get_type(left_schema)?;
+    if conjunct.is_volatile() || !can_hash(&data_type) || data_type != right.get_type(right_schema)? {
+        return Ok(None);
+    }
+    if *op == Operator::Eq || join.null_equality == NullEquality::NullEqualsNull {
+        return Ok(Some((left, right)));
+    }
+    let kernel = get_kernel("non_null_key")?;
+    let encode_key = |key| kernel.call(vec![key, lit(ScalarValue::Binary(None))]);
+    Ok(Some((encode_key(left), encode_key(right))))
 }

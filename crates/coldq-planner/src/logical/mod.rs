@@ -8,6 +8,7 @@ mod asof_lowering;
 mod filter_pushdown;
 mod group_keys;
 mod join_keys;
+mod limit_pushdown;
 mod local_time_bounds;
 mod materialized_tables;
 mod row_order;
@@ -23,7 +24,6 @@ use datafusion::optimizer::eliminate_filter::EliminateFilter;
 use datafusion::optimizer::eliminate_limit::EliminateLimit;
 use datafusion::optimizer::optimize_projections::OptimizeProjections;
 use datafusion::optimizer::propagate_empty_relation::PropagateEmptyRelation;
-use datafusion::optimizer::push_down_limit::PushDownLimit;
 use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
 use datafusion::optimizer::{Optimizer, OptimizerRule};
 
@@ -32,7 +32,8 @@ pub(crate) use asof_lowering::AsofJoinPlanner;
 use asof_lowering::lower_asof_joins;
 use filter_pushdown::{EliminateFilteredOuterJoin, PushDownSafeFilters};
 use group_keys::KeepGroupKeys;
-use join_keys::ExtractJoinKeys;
+use join_keys::{ExtractJoinKeys, add_mixed_equality_keys};
+use limit_pushdown::PushDownSafeLimits;
 use local_time_bounds::AddLocalTimeBounds;
 use materialized_tables::{filter_bodies, prune_bodies};
 use row_order::{add_window_sorts, limit_scans, remove_unobservable_tie_breakers, remove_unused_element_indices};
@@ -46,7 +47,7 @@ pub(crate) fn optimize_logical_plan(plan: LogicalPlan, session: &SessionState) -
         Arc::new(EliminateLimit::new()),
         Arc::new(PropagateEmptyRelation::new()),
         Arc::new(EliminateFilteredOuterJoin),
-        Arc::new(PushDownLimit::new()),
+        Arc::new(PushDownSafeLimits),
         Arc::new(PushDownSafeFilters),
         Arc::new(InferAsofKeyFilters),
     ];
@@ -66,5 +67,5 @@ pub(crate) fn optimize_logical_plan(plan: LogicalPlan, session: &SessionState) -
     let plan = remove_unused_element_indices(prune_plan(limit_scans(plan)?)?)?
         .transform_data(remove_unobservable_tie_breakers)?;
     let plan = if plan.transformed { prune_plan(plan.data)? } else { plan.data };
-    lower_asof_joins(add_window_sorts(plan)?)
+    lower_asof_joins(add_window_sorts(add_mixed_equality_keys(plan)?)?)
 }
