@@ -103,6 +103,17 @@ def test_presigned_upload_url_accepts_hoisted_headers(bucket):
     assert bucket.call_operation("head_object", "key")["Metadata"] == {"owner": "a b"}
 
 
+def test_presigned_upload_url_accepts_metadata_beyond_ascii(bucket):
+    assert send_presigned_put(bucket, "x-amz-meta-owner=Jos%C3%A9") == 200
+    assert bucket.call_operation("head_object", "key")["Metadata"] == {"owner": "=?UTF-8?B?Sm9zw6k=?="}
+
+
+def test_connection_is_closed_after_an_empty_upload_that_expects_an_interim_response(bucket):
+    connection = bucket.open_request("PUT", "key", {"Expect": "100-continue", "Content-Length": "0"})
+    response = connection.getresponse()
+    assert (response.status, response.getheader("Connection")) == (200, "close")
+
+
 def test_sigv2_url_refuses_metadata_added_to_its_query(bucket):
     client = create_boto3_client("s3", bucket.variables, signature_version=None)
     query = urlsplit(client.generate_presigned_url("put_object", {"Bucket": bucket.name, "Key": "key"})).query
@@ -211,6 +222,19 @@ def test_bucket_creation_that_overlaps_a_deletion_leaves_no_partial_bucket(bucke
         expected_status = 204 if bucket.send_request("HEAD", "")[0] == 200 else 404
         assert {bucket.send_request("DELETE", f"{index}/key")[0] for index in range(6)} == {expected_status}
         bucket.send_request("DELETE", "")
+
+
+def test_bucket_deletion_whose_client_disconnects_leaves_no_fence(bucket):
+    name_prefix = bucket.name
+    for trial_index in range(100):
+        bucket.name = f"{name_prefix}-{trial_index}"
+        assert bucket.send_request("PUT", "")[0] == 200
+
+        connection = bucket.open_request("DELETE", "", {})
+        time.sleep(trial_index % 20 / 5000)
+        connection.close()
+
+        assert bucket.send_request("PUT", "")[0] == 200
 
 
 def test_refused_bucket_deletion_keeps_multipart_uploads(cloud):

@@ -4,12 +4,13 @@
 //! bucket operations report. Repeating an interrupted creation or deletion completes it.
 //! The first record to be created decides the redundancy, so interrupted and concurrent creations agree on it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use coldq_profile::REGION;
 use futures::future::{join_all, try_join_all};
 use s3s::dto::*;
-use s3s::{S3Request, S3Response, S3Result, s3_error};
+use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
 use tokio::time::{Instant, sleep};
 
 use super::routing::Route;
@@ -83,6 +84,11 @@ async fn create_bucket_records(index: &IndexClient, bucket: &str, redundancy: Re
     Ok(())
 }
 
+/// Keeps a client that disconnects from interrupting `operation` between two groups.
+async fn run_to_completion(operation: impl Future<Output = StoreResult<()>> + Send + 'static) -> S3Result<()> {
+    Ok(tokio::spawn(operation).await.map_err(S3Error::internal_error)??)
+}
+
 impl Gateway {
     async fn get_bucket(&self, bucket: &str) -> StoreResult<BucketRecord> {
         let record = find_bucket(&self.index, self.index.topology.find_group(bucket, ""), bucket).await?;
@@ -101,16 +107,22 @@ impl Gateway {
             Some(b"2") => Redundancy::TwoCopies,
             Some(_) => return Err(s3_error!(InvalidArgument, "{COPY_COUNT_HEADER} must be 1 or 2")),
         };
-        create_bucket(&self.index, &request.input.bucket, redundancy).await?;
+        let (index, bucket) = (self.index.clone(), request.input.bucket.clone());
+        run_to_completion(async move { create_bucket(&index, &bucket, redundancy).await }).await?;
         Ok(S3Response::new(CreateBucketOutput { location: Some(format!("/{}", request.input.bucket)) }))
     }
 
     pub(super) async fn delete_bucket(
-        &self,
+        self: &Arc<Self>,
         request: S3Request<DeleteBucketInput>,
         _: RequestContext,
     ) -> S3Result<S3Response<DeleteBucketOutput>> {
-        let bucket = &request.input.bucket;
+        let gateway = self.clone();
+        run_to_completion(async move { gateway.delete_empty_bucket(&request.input.bucket).await }).await?;
+        Ok(S3Response::new(DeleteBucketOutput {}))
+    }
+
+    async fn delete_empty_bucket(&self, bucket: &str) -> StoreResult<()> {
         let record = self.get_bucket(bucket).await?;
         // The first check spares a bucket that is in use the fences.
         self.check_bucket_is_empty(bucket).await?;
@@ -127,13 +139,12 @@ impl Gateway {
         let result = delete_fenced_bucket.await;
         set_fences(None).await;
         let deletion_result = result?;
-        if let Err(StoreError::BucketNotEmpty(_)) = deletion_result {
-            // A new leader, which has no fence, has accepted an object. Repeating either request also repairs this.
+        if deletion_result.is_err() && self.get_bucket(bucket).await.is_ok() {
+            // Restores the records that were deleted. Repeating either request also repairs the bucket.
             let _ = create_bucket(&self.index, bucket, record.redundancy).await;
         }
         // Some groups may have aborted their multipart uploads.
-        deletion_result.map_err(|_| StoreError::OutcomeUnknown)?;
-        Ok(S3Response::new(DeleteBucketOutput {}))
+        deletion_result.map_err(|_| StoreError::OutcomeUnknown)
     }
 
     async fn check_bucket_is_empty(&self, bucket: &str) -> StoreResult<()> {

@@ -86,19 +86,19 @@ impl HttpServer {
             return error.to_http_response().map_err(io::Error::other);
         }
         let expects_continue = request.headers().contains_key(EXPECT);
-        let request = request.map(|body| match expects_continue || body.is_end_stream() {
+        let has_empty_body = request.body().is_end_stream();
+        let request = request.map(|body| match expects_continue || has_empty_body {
             true => s3s::Body::from(body),
             false => s3s::Body::http_body(DrainingBody(Some(body))),
         });
         let mut response = self.service.call(request).await.map_err(io::Error::other)?;
-        if response.status().is_success() {
-            return Ok(response);
-        }
-        if response.headers().contains_key(CLOSE_CONNECTION_HEADER) {
+        let has_failed = !response.status().is_success();
+        if has_failed && response.headers().contains_key(CLOSE_CONNECTION_HEADER) {
             return Err(io::ErrorKind::ConnectionAborted.into());
         }
-        if expects_continue {
-            // The client may or may not send the body, so the next request cannot be found in the stream.
+        // After an error the client may or may not send the body, so the next request cannot be found in the stream.
+        // An empty body gets no `100 Continue`, and botocore 1.43 then misreads the connection's next response.
+        if expects_continue && (has_failed || has_empty_body) {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         Ok(response)

@@ -98,7 +98,7 @@ fn parse_hoisted_metadata(headers: &HeaderMap, uri: &Uri) -> S3Result<HeaderMap>
         if name.to_ascii_lowercase().starts_with(METADATA_PREFIX) && !headers.contains_key(&*name) {
             let create_error = || s3_error!(InvalidArgument, "query parameter {name:?} is not a valid header");
             let header_name = HeaderName::try_from(&*name).map_err(|_| create_error())?;
-            let header_value = HeaderValue::try_from(&*value).map_err(|_| create_error())?;
+            let header_value = HeaderValue::from_bytes(value.as_bytes()).map_err(|_| create_error())?;
             metadata.try_append(header_name, header_value).map_err(|_| create_error())?;
         }
     }
@@ -143,8 +143,12 @@ pub fn create_response_headers(stored_headers: StoredHeaders) -> HeaderMap {
     let mut headers = HeaderMap::new();
     headers.insert(http::header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
     headers.insert(http::header::CONTENT_TYPE, HeaderValue::from_static("binary/octet-stream"));
-    for (name, value) in stored_headers {
-        if let (Ok(name), Ok(value)) = (HeaderName::try_from(name), HeaderValue::try_from(value)) {
+    for (name, mut value) in stored_headers {
+        if name.starts_with(METADATA_PREFIX) && !value.is_ascii() {
+            // RFC 2047, as in S3.
+            value = format!("=?UTF-8?B?{}?=", base64_simd::STANDARD.encode_to_string(&value));
+        }
+        if let (Ok(name), Ok(value)) = (HeaderName::try_from(name), HeaderValue::from_bytes(value.as_bytes())) {
             headers.insert(name, value);
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! A deletion needs every group, and a group's part of it, which aborts its multipart uploads, cannot be undone. So
 //! the gateway first sets a fence at every leader, and checks only then that the bucket is empty. A fence is not
-//! replicated: without it a deletion can fail halfway, but still deletes no object.
+//! replicated, and expires. A leader without one may have accepted a creation, so it refuses the deletion.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use super::protocol::Command;
 use crate::error::{StoreError, StoreResult};
+use crate::object::ObjectName;
 
 /// Ends the fence of a gateway that has crashed.
 const FENCE_LIFETIME: Duration = Duration::from_secs(10);
@@ -27,17 +28,47 @@ impl BucketFences {
         fences.extend(bucket.map(|bucket| (token, (bucket, now + FENCE_LIFETIME))));
     }
 
-    /// Fails if `command` would create a fenced bucket, or add an object to it.
+    fn has_fence(&self, target_bucket: &str) -> bool {
+        self.0.lock().values().any(|(bucket, expiry_time)| bucket == target_bucket && *expiry_time > Instant::now())
+    }
+
+    /// Fails if `command` would create a fenced bucket, add an object to it, or delete a bucket without a fence.
     pub fn check_command(&self, command: &Command) -> StoreResult<()> {
-        let target_bucket = match command {
-            Command::PutObject { name, .. } | Command::CompleteUpload { name, .. } => &name.bucket,
-            Command::CreateBucket { bucket, .. } => bucket,
-            _ => return Ok(()),
-        };
-        if self.0.lock().values().any(|(bucket, expiry_time)| bucket == target_bucket && *expiry_time > Instant::now())
-        {
-            return Err(StoreError::BucketIsFenced(target_bucket.clone()));
+        match command {
+            Command::PutObject { name: ObjectName { bucket, .. }, .. }
+            | Command::CompleteUpload { name: ObjectName { bucket, .. }, .. }
+            | Command::CreateBucket { bucket, .. }
+                if self.has_fence(bucket) =>
+            {
+                Err(StoreError::BucketIsFenced(bucket.clone()))
+            }
+            Command::DeleteBucket { bucket } if !self.has_fence(bucket) => {
+                Err(StoreError::Unavailable(format!("the deletion of bucket `{bucket}` has lost its fence")))
+            }
+            _ => Ok(()),
         }
-        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::object::Redundancy;
+
+    #[tokio::test(start_paused = true)]
+    async fn leader_accepts_either_the_creation_or_the_deletion_of_a_bucket() {
+        let (fences, bucket) = (BucketFences::default(), "bucket".to_owned());
+        let commands = [
+            Command::CreateBucket { bucket: bucket.clone(), redundancy: Redundancy::default() },
+            Command::DeleteBucket { bucket: bucket.clone() },
+        ];
+        let check_commands = || commands.each_ref().map(|command| fences.check_command(command).is_ok());
+        assert_eq!(check_commands(), [true, false]);
+
+        fences.set_fence(1, Some(bucket));
+        assert_eq!(check_commands(), [false, true]);
+
+        tokio::time::advance(FENCE_LIFETIME).await;
+        assert_eq!(check_commands(), [true, false]);
     }
 }
