@@ -42,7 +42,8 @@ def test_late_deletion_keeps_the_file_of_the_next_export(cloud, prefix):
             return late_requests.append(request)
         return forward_request(request)
 
-    assert run_proxied_command(cloud, withhold_first_deletion, "query", sql).returncode != 0
+    process = run_proxied_command(cloud, withhold_first_deletion, "query", sql)
+    assert process.returncode != 0 and re.search("may still (delete a later|create a text) file", process.stderr)
     cloud.run_command("query", sql)
     forward_request(late_requests[0])
     assert list_paths(cloud, prefix) == [f"{prefix}rows.parquet"]
@@ -79,7 +80,39 @@ def test_failed_export_deletes_a_file_that_has_replaced_its_placeholder(cloud, p
 
     process = run_proxied_command(cloud, replace_placeholder, "query", format_copy(cloud, key))
     assert process.returncode == 1 and list_paths(cloud, prefix) == []
-    assert ("may still delete an identical file" in process.stderr) != is_answered
+    assert ("may still delete a later file" in process.stderr) != is_answered
+
+
+def test_late_deletion_of_a_published_file_keeps_an_export_of_the_same_rows(cloud, prefix):
+    key, deletions = f"{prefix}rows.parquet", []
+    sql = format_copy(cloud, key)
+
+    def withhold_second_deletion(request, _):
+        if request.method == "PUT" and "/queries/" in request.path and list_paths(cloud, prefix):
+            return create_s3_error(403, "AccessDenied")
+        if is_export_deletion(request):
+            deletions.append(request)
+            if len(deletions) == 1:
+                # The placeholder is replaced by a file that a worker has published.
+                cloud.create_client().delete_object(Bucket=cloud.bucket, Key=key)
+                cloud.run_command("query", sql)
+            elif len(deletions) == 2:
+                return None
+        return forward_request(request)
+
+    run_proxied_command(cloud, withhold_second_deletion, "query", sql)
+    cloud.run_command("query", sql)
+    forward_request(deletions[1])
+    assert list_paths(cloud, prefix) == [key]
+
+
+def test_export_is_confirmed_in_a_store_without_conditional_deletions(cloud, prefix):
+    def refuse_condition(request, _):
+        is_conditional = is_export_deletion(request) and b"<ETag>" in request.body
+        return create_s3_error(501, "NotImplemented") if is_conditional else forward_request(request)
+
+    assert run_proxied_command(cloud, refuse_condition, "query", format_copy(cloud, prefix)).returncode == 0
+    assert cloud.run_query(f"FROM 's3://{cloud.bucket}/{prefix}'").table.num_rows == 10
 
 
 @pytest.mark.parametrize("is_stored", [True, False])

@@ -84,13 +84,18 @@ impl S3Client {
     }
 
     /// Deletes `location` if it has `etag`, and otherwise fails with `PreconditionFailed`. A missing key is not an error.
-    /// MinIO ignores `etag`.
+    /// MinIO ignores `etag`, and a store that answers it with 501 gets an unconditional deletion.
     pub async fn delete_matching_object(&self, location: &ObjectLocation, etag: &str) -> Result<(), CloudError> {
         let [key, etag] = [&location.key, etag.trim_matches('"')].map(escape_text);
         let object = format!("<Object><Key>{key}</Key><ETag>{etag}</ETag></Object>");
         let request = self.send_deletion(&location.bucket, &object);
         match self.meter.record_request(|counts| &mut counts.delete_count, request).await {
             Err(error) if error.kind == CloudErrorKind::NotFound => Ok(()),
+            Err(error) if error.status_code == Some(StatusCode::NOT_IMPLEMENTED.as_u16()) => {
+                let object = format!("<Object><Key>{key}</Key></Object>");
+                let request = self.send_deletion(&location.bucket, &object);
+                self.meter.record_request(|counts| &mut counts.delete_count, request).await
+            }
             result => result,
         }
     }

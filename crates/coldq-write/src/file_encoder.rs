@@ -15,7 +15,7 @@ use itertools::Itertools;
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::basic::{Compression, Encoding, ZstdLevel};
-use parquet::file::metadata::SortingColumn;
+use parquet::file::metadata::{KeyValue, SortingColumn};
 use parquet::file::properties::WriterProperties;
 use parquet::schema::types::ColumnPath;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
@@ -29,6 +29,8 @@ const MAX_FILE_DATA_BYTES: usize = 63 << 20;
 const MIN_SPLIT_BYTES: usize = 1 << 20;
 /// Refuses a partition key with a value for nearly every row, whose requests would cost more than the scan.
 const MAX_TASK_FILE_COUNT: usize = 30_000;
+/// Its value differs for each statement, and so does the ETag of a file with the same rows. A failed `COPY` relies on that.
+const WRITE_ID_KEY: &str = "coldq.write_id";
 const ESCAPED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~');
 
 pub(crate) struct EncodedFile {
@@ -46,8 +48,11 @@ pub(crate) struct FileEncoder {
 }
 
 /// The library's defaults give row groups of 2^20 rows, and a page index with pages of 20,000 rows.
-fn create_properties(schema: &FileSchema, sort_columns: &[String]) -> WriterProperties {
-    let mut properties = WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
+fn create_properties(schema: &FileSchema, sink: &FileSink) -> WriterProperties {
+    let write_id = sink.directory.key.split_terminator('/').next_back().map(str::to_owned);
+    let mut properties = WriterProperties::builder()
+        .set_compression(Compression::ZSTD(ZstdLevel::default()))
+        .set_key_value_metadata(Some(vec![KeyValue::new(WRITE_ID_KEY.to_owned(), write_id)]));
     for field in schema.arrow_schema.fields() {
         let path = ColumnPath::new(vec![field.name().clone()]);
         if matches!(field.data_type(), DataType::Timestamp(..)) {
@@ -63,7 +68,7 @@ fn create_properties(schema: &FileSchema, sort_columns: &[String]) -> WriterProp
         let leaf_index = leaves.columns().iter().position(|leaf| leaf.path().parts() == std::slice::from_ref(name))?;
         Some(SortingColumn { column_idx: leaf_index as i32, descending: false, nulls_first: false })
     };
-    let order = sort_columns.iter().map_while(declare_order).collect_vec();
+    let order = sink.sort_columns.iter().map_while(declare_order).collect_vec();
     properties.set_sorting_columns((!order.is_empty()).then_some(order)).build()
 }
 
@@ -96,7 +101,7 @@ impl FileEncoder {
     pub fn new(sink: &FileSink, schema: &Schema) -> Result<Self> {
         let (partition_indices, stored_indices) = sink.resolve_columns(schema)?;
         let schema = FileSchema::new(&schema.project(&stored_indices)?)?;
-        let properties = create_properties(&schema, &sink.sort_columns);
+        let properties = create_properties(&schema, sink);
         Ok(Self { partition_indices, stored_indices, schema, properties, open_file: None, file_count: 0 })
     }
 

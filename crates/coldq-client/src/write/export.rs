@@ -113,6 +113,8 @@ pub(super) struct Export<'a> {
     unanswered_put_count: AtomicUsize,
     /// Whether one of them is for `claim`.
     has_unanswered_claim: bool,
+    /// Whether a deletion of `claim` may still run.
+    has_unanswered_deletion: AtomicBool,
 }
 
 enum ClaimState {
@@ -156,6 +158,7 @@ impl<'a> Export<'a> {
             probe_key,
             unanswered_put_count: AtomicUsize::new(0),
             has_unanswered_claim: false,
+            has_unanswered_deletion: AtomicBool::new(false),
         }
     }
 
@@ -259,44 +262,38 @@ impl<'a> Export<'a> {
         self.limit_cleanup(retry_request(|| self.store.delete_objects(&self.claim.bucket, keys))).await
     }
 
-    /// Returns the result of the last attempt, and whether an earlier one was unanswered.
-    async fn delete_matching_claim(&self, etag: &str) -> (CloudResult<()>, bool) {
-        let has_unanswered_attempt = AtomicBool::new(false);
+    async fn delete_matching_claim(&self, etag: &str) -> CloudResult<()> {
         let send_request = || async {
             self.s3_client.delete_matching_object(&self.claim, etag).await.inspect_err(|error| {
-                has_unanswered_attempt.fetch_or(error.kind == CloudErrorKind::Transient, Ordering::Relaxed);
+                self.has_unanswered_deletion.fetch_or(error.kind == CloudErrorKind::Transient, Ordering::Relaxed);
             })
         };
-        let result = self.limit_cleanup(retry_request(send_request)).await;
-        (result, has_unanswered_attempt.into_inner())
+        self.limit_cleanup(retry_request(send_request)).await
     }
 
     /// `etag` is that of the marker or the placeholder, so no object of another statement has it.
     async fn delete_claim(&self, etag: &str) -> CloudResult<()> {
         let may_be_published = self.copy.is_one_file() && self.placeholder_etag.is_some();
         match self.delete_matching_claim(etag).await {
-            (Err(error), has_unanswered_attempt) if error.kind == CloudErrorKind::PreconditionFailed => {
-                match (may_be_published, has_unanswered_attempt) {
+            Err(error) if error.kind == CloudErrorKind::PreconditionFailed => {
+                match (may_be_published, self.has_unanswered_deletion.load(Ordering::Relaxed)) {
                     (false, _) => Ok(()),
                     (true, false) => self.delete_published_file().await,
                     // The file may be that of another statement.
                     (true, true) => Err(error),
                 }
             }
-            (result, _) => result,
+            result => result,
         }
     }
 
-    /// Deletes the only file. The same rows may give the file of a later statement the same ETag.
+    /// Deletes the only file. Its footer has the ID of this statement, so no later export has its ETag.
     async fn delete_published_file(&self) -> CloudResult<()> {
         let read_file = || self.store.get_object(&self.claim, GetOptions::from_range(0..1));
         let file = self.limit_cleanup(retry_request(read_file)).await?;
         match self.delete_matching_claim(&file.etag).await {
-            (_, true) => Err(CloudError::new(
-                CloudErrorKind::Transient,
-                "an unanswered request may still delete an identical file there, so repeat the COPY with another URL",
-            )),
-            (result, false) => result,
+            Err(error) if error.kind == CloudErrorKind::PreconditionFailed => Ok(()),
+            result => result,
         }
     }
 
@@ -358,6 +355,12 @@ impl<'a> Export<'a> {
                 Ok(()) if self.unanswered_put_count.load(Ordering::Relaxed) > 0 => {
                     let consequence = "an unanswered request may still create a text file there, which must be deleted";
                     ClientError::CopyUnknown { url, cause: format!("no row was kept, but {consequence}: {error}") }
+                }
+                Ok(()) if self.copy.is_one_file() && self.has_unanswered_deletion.load(Ordering::Relaxed) => {
+                    let risk =
+                        "a store that ignores the ETag of a deletion, such as MinIO, may still delete a later file";
+                    self.copy
+                        .create_error(&format!("no file was kept, but a request is unanswered, so {risk}: {error}"))
                 }
                 Ok(()) => match error {
                     // No worker can publish a file any more, whatever the query's outcome is.
