@@ -1,5 +1,6 @@
 """Checks that the expected values in the SQL crate's dialect cases are DuckDB's."""
 
+import re
 from pathlib import Path
 
 import duckdb
@@ -28,11 +29,13 @@ def test_expected_values_are_those_of_duckdb(path):
     connection.execute((CASE_DIRECTORY / "tables.sql").read_text())
     cases = [line.split(" ==>") for line in path.read_text().splitlines() if line and not line.startswith("#")]
     expected = {
-        sql: "error" if text.startswith(" error: ") else text.strip()
+        sql: "error" if re.match(r" (\(extension\) )?error: ", text) else text.removeprefix(" (extension)").strip()
         for sql, text in cases
-        if not text.startswith(" (extension)")
     }
+    extensions = [sql for sql, text in cases if text.startswith(" (extension)")]
 
     actual = {sql: run_case(connection, sql) for sql in expected}
 
+    # A case has the mark only while it differs.
+    assert [sql for sql in extensions if actual.pop(sql) == expected.pop(sql)] == []
     assert expected and actual == expected

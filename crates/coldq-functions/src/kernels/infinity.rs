@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, StringViewArray};
+use datafusion::arrow::buffer::NullBuffer;
 use datafusion::arrow::compute::kernels::zip::zip;
 use datafusion::arrow::compute::{cast, nullif};
 use datafusion::arrow::datatypes::{DataType, Int32Type, Int64Type};
@@ -54,16 +55,29 @@ impl InfinityRule {
             let ticks = read_ticks(&arguments.get_array(index)?)?;
             masks.extend(Some((index, mark_infinite_values(&ticks), ticks)).filter(|entry| entry.1.true_count() > 0));
         }
-        let Some((first_index, is_infinite, ticks)) = masks.first() else { return evaluate(arguments) };
-        if self == Self::Fail || (self != Self::Null && masks.iter().any(|(index, ..)| *index > 0)) {
-            return exec_err!("this operation needs a finite {}", format_type(&arguments.get_type(*first_index)));
+        if masks.is_empty() {
+            return evaluate(arguments);
         }
+        // A NULL in any argument makes the result NULL.
+        let mut nulls = None;
+        for index in 0..arguments.get_count() {
+            nulls = NullBuffer::union(nulls.as_ref(), arguments.get_array(index)?.logical_nulls().as_ref());
+        }
+        let exclude_nulls = |mask: &BooleanArray| BooleanArray::new(mask.values().clone(), nulls.clone());
+        let must_be_finite = |index: usize| self == Self::Fail || (self != Self::Null && index > 0);
+        if let Some((index, ..)) =
+            masks.iter().find(|(index, mask, _)| must_be_finite(*index) && exclude_nulls(mask).true_count() > 0)
+        {
+            return exec_err!("this operation needs a finite {}", format_type(&arguments.get_type(*index)));
+        }
+        let (is_infinite, ticks) = (&exclude_nulls(&masks[0].1), &masks[0].2);
         let (mut values, return_type) = (arguments.values.to_vec(), arguments.return_type);
         for (index, is_infinite, _) in &masks {
             values[*index] = ColumnarValue::Array(nullif(&arguments.get_array(*index)?, is_infinite)?);
         }
         let results = evaluate(&Arguments::new(&values, arguments.row_count, return_type))?;
         let infinities = match (self, return_type) {
+            _ if is_infinite.true_count() == 0 => return Ok(results),
             (Self::Null, _) => return Ok(results),
             (Self::Text, _) => {
                 let texts = ticks.values().iter().map(|&ticks| if ticks < 0 { "-infinity" } else { "infinity" });
