@@ -7,13 +7,9 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from differential.analyst import check_analyst_queries
-from differential.random_run import run_cases
+from differential.random_run import run_cases, start_second_cloud
 from differential.tpcds import check_tpcds
 from harness.cloud import Cloud, start_cloud
-from harness.launcher import write_profile
-
-# Leaves the operators 2.5 MB, so that the larger tables spill.
-SECOND_RUN_MEMORY_MB = 100
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -39,21 +35,23 @@ def main() -> int:
     arguments = parse_arguments()
     with ExitStack() as stack:
         temporary_directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        started_clouds = []
         if arguments.env_file:
             cloud = Cloud.from_env_file(arguments.env_file)
         else:
             cloud = stack.enter_context(start_cloud(temporary_directory / "cloud"))
+            started_clouds.append(cloud)
         if arguments.command == "analyst":
             return int(not check_analyst_queries(cloud, temporary_directory))
         if arguments.command == "tpcds":
             return int(not check_tpcds(cloud, arguments.queries, arguments.workers, arguments.jobs))
         numbers = arguments.cases or range(arguments.first_case, arguments.first_case + arguments.case_count)
         directory = arguments.directory or temporary_directory
-        profile = write_profile(temporary_directory, memory_mb=SECOND_RUN_MEMORY_MB)
-        second_cloud = stack.enter_context(start_cloud(temporary_directory / "second", profile=profile, node_count=1))
+        second_cloud = stack.enter_context(start_second_cloud(temporary_directory))
         summary = run_cases(cloud, second_cloud, directory, numbers, arguments.jobs, arguments.explain_interval)
-        print(summary.describe_counts())
-        return int(not summary.is_passing())
+        kill_count = sum(started.get_status()["limit_kill_count"] for started in (*started_clouds, second_cloud))
+        print(f"{summary.describe_counts()}\nworkers killed for memory or disk: {kill_count}")
+        return int(kill_count > 0 or not summary.is_passing())
 
 
 if __name__ == "__main__":

@@ -20,14 +20,16 @@ from harness.reference import Reference, find_ordered_columns
 
 CASES_PER_DATASET = 50
 MAX_RESULT_ROW_COUNT = 200_000
-TIME_ZONES = ("UTC",) * 18 + ("America/New_York", "Asia/Kolkata")
 # `None` stands for default options. Only an exchange of more than 16 tasks is sized at run time.
 WORKER_COUNT_WEIGHTS = {None: 22, 1: 4, 2: 20, 3: 22, 4: 13, 5: 7, 8: 5, 13: 1, 18: 5, 27: 1}
 REPEATED_CASE_SHARE = 0.2
 # A query that was launched has an ID. A panic or an internal error is no refusal either.
 FAILURE_PATTERN = re.compile(r"query [0-9a-f]{24}|panicked|[Ii]nternal error|exited with code (?!1:)")
+# These fail for an infinite time, where DuckDB gives NULL.
+INTEGER_EPOCH_PATTERN = re.compile(r"epoch_[num]s")
 NARROW_OVERFLOW_PATTERN = re.compile(r"overflow in .* of type (U[A-Z]+|TINYINT)")
-MEMORY_ERROR_PATTERN = re.compile(r"Resources exhausted|OutOfMemory|worker's memory")
+# An operator's own report. A worker that is killed for its memory fails the run.
+MEMORY_ERROR_PATTERN = re.compile(r"Resources exhausted")
 
 # Skips lines of one stage, up to the next join or window.
 SAME_STAGE = r".*\n(?:(?!.*(?:Join|Window|Stage)).*\n)*? *"
@@ -140,11 +142,13 @@ class RandomDataset:
         """Draws queries until the reference answers one, and returns it with that answer."""
         random = Random(f"case {number}")
         options, second_options = draw_options(random), draw_options(random)
-        time_zone = random.choice(TIME_ZONES)
+        time_zone = random.choice(self._domain.time_zones)
         self.reference.connection.execute("SET TimeZone = ?", [time_zone])
         while True:
             generator = QueryGenerator(random, self._domain, self._row_counts)
             sql = generator.draw_statement()
+            if self._domain.infinite_time_share and INTEGER_EPOCH_PATTERN.search(sql):
+                continue
             try:
                 expected = self.reference.run_query(sql)
             except (duckdb.Error, OSError):

@@ -8,7 +8,7 @@ from random import Random
 import pyarrow as pa
 
 from differential.relations import EXACT_KINDS, NUMBER_KINDS, Relation, Value
-from differential.tables import NANOSECONDS_PER_UNIT, SYMBOLS, VENUES, Domain
+from differential.tables import NANOSECONDS_PER_DAY, NANOSECONDS_PER_UNIT, SYMBOLS, VENUES, Domain
 from harness.reference import quote_literal
 
 COMPARISONS = ("=", "<>", "<", "<=", ">", ">=")
@@ -48,6 +48,11 @@ TEMPLATES = {
         "CASE {integer} WHEN 0 THEN {integer} WHEN 1 THEN 7 ELSE {integer} END",
         "date_diff('{second|minute|hour|day}', {timestamp}, {timestamp})",
         "({date} - {date})",
+        "({array})[{1|2|-1}]",
+        "len({array})",
+        "list_{min|max|count}({array})",
+        "list_position({array}, {integer})",
+        "struct_extract({struct}, 'n')",
     ),
     "wide": (
         "{epoch_ns|epoch_ns|epoch_us|epoch_ms}({timestamp})",
@@ -97,6 +102,9 @@ TEMPLATES = {
         "CAST({decimal} AS VARCHAR)",
         "CAST({date} AS VARCHAR)",
         "CAST({timestamp} AS VARCHAR)",
+        "CAST({array} AS VARCHAR)",
+        "CAST({struct} AS VARCHAR)",
+        "struct_extract({struct}, 's')",
         "strftime({timestamp}, '{%H:%M|%Y-%m-%d %H|%S.%f}')",
     ),
     "timestamp": (
@@ -112,6 +120,16 @@ TEMPLATES = {
     ),
     "date": ("CAST({timestamp} AS DATE)", "({date} {+|-} {1|2|30})", "last_day({date})"),
     "boolean": ("({predicate})",),
+    "array": (
+        "[{integer}, {integer}]",
+        "list_concat({array}, {array})",
+        "{list_append|array_push_front}({array}, {integer})",
+        "list_{sort|reverse}({array})",
+        "list_slice({array}, {1|2|-2}, {1|2|-1})",
+        "list_transform({array}, lambda e: e + {integer})",
+        "list_filter({array}, lambda e: e > {integer})",
+    ),
+    "struct": ("struct_pack(n := {integer}, s := {string})", "struct_update({struct}, n := {integer})"),
 }
 PREDICATE_TEMPLATES = (
     "({predicate} {AND|OR|OR} {predicate})",
@@ -131,6 +149,7 @@ PREDICATE_TEMPLATES = (
     "{integer} {IN|NOT IN} ({integer}, {integer}, 1)",
     "{integer} {+|-|*} {1|-2} {=|<|>=} {4|-6}",
     "CAST({number} AS {BIGINT|DOUBLE|DECIMAL(20, 1)}) {=|<|>=|<>} {0|1|0.5|2.25}",
+    "list_contains({array}, {integer})",
     "{boolean}",
 )
 
@@ -148,6 +167,8 @@ class ExpressionGenerator:
     def draw_interval(self) -> str:
         """Returns a duration from one time step to a large part of a day's ticks."""
         steps = self.random.choice((1, 2, 5, self.domain.step_count // 50 + 1, self.domain.step_count // 5))
+        if self.domain.step_nanoseconds * self.domain.step_count == NANOSECONDS_PER_DAY and self.draw_flag(0.3):
+            return "INTERVAL '1 DAY'"
         microseconds = max(1, steps * self.domain.step_nanoseconds // 1000)
         units = (("HOUR", 3_600 * 10**6), ("SECOND", 10**6), ("MILLISECOND", 10**3), ("MICROSECOND", 1))
         unit, unit_microseconds = next(unit for unit in units if microseconds % unit[1] == 0)
@@ -176,9 +197,15 @@ class ExpressionGenerator:
             case "timestamp":
                 nanoseconds = domain.draw_time(random, random.choice(domain.days))
                 text = pa.scalar(nanoseconds, pa.timestamp("ns")).cast(pa.string())
+                if self.draw_flag(domain.infinite_time_share):
+                    text = random.choice(("infinity", "-infinity"))
                 type_name = "TIMESTAMPTZ" if domain.time_type.tz else "TIMESTAMP"
                 has_nanoseconds = NANOSECONDS_PER_UNIT[domain.time_type.unit] == 1 and self.draw_flag(0.7)
                 return f"'{text}'::{type_name}{'_NS' * has_nanoseconds}"
+            case "array":
+                return f"{random.choice(('[]', '[NULL]', '[0]', '[1]', '[1, 2]', '[2, NULL]'))}::INTEGER[]"
+            case "struct":
+                return f"struct_pack(n := {random.randrange(3)}, s := {quote_literal(random.choice(VENUES))})"
             case _:
                 return random.choice(("true", "false"))
 

@@ -5,6 +5,7 @@ import sys
 from collections import Counter
 from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor, as_completed
+from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import groupby
@@ -12,9 +13,13 @@ from multiprocessing import get_context
 from pathlib import Path
 
 from differential.cases import CASES_PER_DATASET, PLAN_FEATURES, Outcome, RandomDataset
-from harness.cloud import Cloud
+from harness.cloud import Cloud, start_cloud
+from harness.launcher import write_profile
 
-MAX_REFUSED_SHARE = 0.02
+# The statuses that pass a run while they are rare.
+MAX_STATUS_SHARES = {"refused": 0.02, "optimizer_dependent": 0.005, "evaluation_order": 0.005, "out_of_memory": 0.002}
+# Leaves the operators 2.5 MB, so that the larger tables spill.
+SECOND_RUN_MEMORY_MB = 100
 FAILING_STATUSES = ("different", "inconsistent", "failed")
 
 
@@ -32,7 +37,9 @@ class Summary:
     def is_passing(self) -> bool:
         counts = self.status_counts
         has_failure = any(counts[status] for status in FAILING_STATUSES)
-        return not has_failure and counts["refused"] <= MAX_REFUSED_SHARE * counts.total()
+        return not has_failure and all(
+            counts[status] <= share * counts.total() for status, share in MAX_STATUS_SHARES.items()
+        )
 
     def describe_counts(self) -> str:
         features = {name: self.feature_counts[name] for name in PLAN_FEATURES}
@@ -40,6 +47,11 @@ class Summary:
             f"case_count={self.status_counts.total()} {dict(self.status_counts)} "
             f"empty_result_count={self.empty_result_count}\npaths in the explained plans: {features}"
         )
+
+
+def start_second_cloud(directory: Path) -> AbstractContextManager[Cloud]:
+    profile = write_profile(directory, memory_mb=SECOND_RUN_MEMORY_MB)
+    return start_cloud(directory / "second", profile=profile, node_count=1)
 
 
 def describe_outcome(outcome: Outcome) -> str:

@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 
 # `float` values are exact, and so are their sums. `approximate` values depend on the order of operations, so they
 # are only passed on to the result: never compared, grouped or sorted. The same holds for a `list`.
-EXACT_KINDS = ("integer", "decimal", "float", "string", "timestamp", "date", "boolean", "wide")
+EXACT_KINDS = ("integer", "decimal", "float", "string", "timestamp", "date", "boolean", "wide", "array", "struct")
 NUMBER_KINDS = ("integer", "decimal", "float")
 # Starts the name of a column that only the reference has, and that numbers the rows of a subquery.
 POSITION_PREFIX = "position"
@@ -22,6 +22,8 @@ COLUMN_KINDS = {
     "is_buy": "boolean",
     "note": "string",
     "token": "wide",
+    "levels": "array",
+    "origin": "struct",
     "date": "date",
     "rowid": "integer",
 }

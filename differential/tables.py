@@ -1,7 +1,7 @@
 """Random tick-like tables. All have the same column names, while types, sizes and value distributions vary."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from decimal import Decimal
 from random import Random
 from typing import Any
@@ -10,8 +10,18 @@ import pyarrow as pa
 
 NANOSECONDS_PER_DAY = 86_400 * 10**9
 NANOSECONDS_PER_UNIT = {"ns": 1, "us": 10**3, "ms": 10**6}
-# Days since 1970: an ordinary Monday, the epoch, a new year, and the start of daylight saving time in New York.
-FIRST_DAYS = (20_458, 20_458, -2, 20_452, 20_519)
+# Days since 1970: an ordinary Monday, the epoch and a new year.
+FIRST_DAYS = (20_458, 20_458, -2, 20_452)
+TIME_ZONES = ("UTC",) * 18 + ("America/New_York", "Asia/Kolkata")
+# UTC days on which a zone's offset changes. Santiago skips a midnight, and Lord Howe shifts by 30 minutes.
+OFFSET_CHANGES = (
+    ("America/New_York", 20_520),
+    ("America/New_York", 20_394),
+    ("Europe/London", 20_387),
+    ("America/Santiago", 20_338),
+    ("Australia/Lord_Howe", 20_547),
+)
+INFINITE_TIMES = (2**63 - 1, -(2**63) + 1)
 
 # A batch has 8,192 rows, so the largest tables take several.
 ROW_COUNTS = {
@@ -65,6 +75,8 @@ class Domain:
     step_count: int
     """Each day's times are this many multiples of `step_nanoseconds`. Few steps give many ties."""
     opening_nanoseconds: int
+    time_zones: Sequence[str]
+    infinite_time_share: float
 
     def draw_time(self, random: Random, day: int) -> int:
         offset = self.opening_nanoseconds + random.randrange(self.step_count) * self.step_nanoseconds
@@ -88,7 +100,7 @@ def draw_domain(random: Random) -> Domain:
     ]
     step = random.choice(steps)
     latest_opening = NANOSECONDS_PER_DAY - step * step_count
-    return Domain(
+    domain = Domain(
         symbols=symbols,
         symbol_weights=[1 / rank**skew for rank in range(1, len(symbols) + 1)],
         days=days,
@@ -96,6 +108,23 @@ def draw_domain(random: Random) -> Domain:
         step_nanoseconds=step,
         step_count=step_count,
         opening_nanoseconds=random.choice((0, min(52_200 * 10**9, latest_opening), latest_opening)),
+        time_zones=TIME_ZONES,
+        infinite_time_share=0 if unit == "ms" else random.choice((0, 0, 0, 0, 0, 0.01, 0.1)),
+    )
+    return _move_to_offset_change(random, domain) if random.random() < 0.25 else domain
+
+
+def _move_to_offset_change(random: Random, domain: Domain) -> Domain:
+    """Spreads the times over the whole days around a change of the session's offset."""
+    time_zone, day = random.choice(OFFSET_CHANGES)
+    step_count = random.choice((24, 96, 1_440))
+    return replace(
+        domain,
+        days=range(day - 1, day + 2),
+        time_zones=(time_zone,),
+        step_nanoseconds=NANOSECONDS_PER_DAY // step_count,
+        step_count=step_count,
+        opening_nanoseconds=0,
     )
 
 
@@ -117,6 +146,7 @@ def draw_table(random: Random, domain: Domain, row_count: int) -> pa.Table:
         domain.time_type if random.random() < 0.9 else pa.timestamp(random.choice(("ns", "us")), domain.time_type.tz)
     )
     times = [domain.draw_time(random, day) // NANOSECONDS_PER_UNIT[time_type.unit] for day in days]
+    times = [random.choice(INFINITE_TIMES) if random.random() < domain.infinite_time_share else time for time in times]
 
     account_type = random.choice(INTEGER_TYPES)
     first_account = random.choice((0, -3)) if pa.types.is_signed_integer(account_type) else 0
@@ -149,6 +179,14 @@ def draw_table(random: Random, domain: Domain, row_count: int) -> pa.Table:
             "token": create_column(
                 [random.choice(wide_values) if random.random() < 0.5 else random.getrandbits(62) for _ in rows],
                 pa.int64(),
+            ),
+            "levels": create_column(
+                [random.choices((None, -1, 0, 1, 2, 7), k=random.choice((0, 1, 1, 2, 3))) for _ in rows],
+                pa.list_(random.choice((pa.int32(), pa.int64()))),
+            ),
+            "origin": create_column(
+                [{"n": random.choice((None, 0, 1, 2)), "s": random.choice((None, *VENUES))} for _ in rows],
+                pa.struct({"n": random.choice((pa.int32(), pa.int64())), "s": pa.string()}),
             ),
             "date": pa.array(days, pa.date32()),
         }

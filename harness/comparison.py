@@ -117,9 +117,9 @@ def _find_difference(actual: pa.Table, expected: pa.Table, column_indexes: Seque
 
 
 def _format_rows(table: pa.Table, start: int, row_count: int) -> str:
-    # Python's datetime cannot hold nanoseconds.
+    # Python's datetime cannot hold nanoseconds or infinities.
     columns = [
-        column.cast(pa.string()) if types.is_timestamp(column.type) or types.is_time(column.type) else column
+        column.cast(pa.string()) if types.is_temporal(column.type) and not types.is_interval(column.type) else column
         for column in table.slice(start, row_count).columns
     ]
     rows = zip(*(column.to_pylist() for column in columns), strict=True)

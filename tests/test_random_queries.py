@@ -6,7 +6,7 @@ import pytest
 
 from differential.cases import CASES_PER_DATASET, RandomDataset
 from differential.queries import QueryGenerator
-from differential.random_run import FAILING_STATUSES, Summary, describe_outcome, run_dataset_cases
+from differential.random_run import FAILING_STATUSES, Summary, describe_outcome, run_dataset_cases, start_second_cloud
 from differential.tables import draw_domain
 
 
@@ -14,7 +14,9 @@ from differential.tables import draw_domain
 def test_random_queries_match_reference(cloud, tmp_path, dataset_index):
     numbers = range(dataset_index * CASES_PER_DATASET, dataset_index * CASES_PER_DATASET + 25)
 
-    outcomes = run_dataset_cases(cloud, cloud, tmp_path, CASES_PER_DATASET, numbers)
+    with start_second_cloud(tmp_path) as second_cloud:
+        outcomes = run_dataset_cases(cloud, second_cloud, tmp_path, CASES_PER_DATASET, numbers)
+        assert second_cloud.get_status()["limit_kill_count"] == 0
 
     wrong_outcomes = [outcome for outcome in outcomes if outcome.status in FAILING_STATUSES]
     assert not wrong_outcomes, "\n".join(map(describe_outcome, wrong_outcomes))
