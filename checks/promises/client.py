@@ -21,7 +21,12 @@ LaunchCallback = Callable[[subprocess.Popen[str], str], None]
 """Gets the client's process and the query's ID, once the client has printed it."""
 
 
-def record_command(cloud: Cloud, *arguments: Argument, on_launch: LaunchCallback | None = None) -> Command:
+def record_command(
+    cloud: Cloud,
+    *arguments: Argument,
+    on_launch: LaunchCallback | None = None,
+    kill_delay_seconds: float = PROCESS_TIMEOUT_SECONDS,
+) -> Command:
     texts = list(map(str, arguments))
     start_time = time.time()
     with subprocess.Popen(
@@ -33,7 +38,7 @@ def record_command(cloud: Cloud, *arguments: Argument, on_launch: LaunchCallback
         text=True,
     ) as process:
         assert process.stdout is not None and process.stderr is not None
-        watchdog = threading.Timer(PROCESS_TIMEOUT_SECONDS, process.kill)
+        watchdog = threading.Timer(kill_delay_seconds, process.kill)
         watchdog.start()
         # Every recorded command writes little to stdout, so reading stderr first cannot block it.
         stderr = process.stderr.readline()

@@ -107,6 +107,12 @@ class TableWrite:
     batch_index: int
     command: Command
     is_kill_planned: bool
+    is_interrupted: bool = False
+
+    def has_failed(self) -> bool:
+        """Whether the client reported that nothing was stored. Ctrl-C leaves a commit only 2 s, so it may not know."""
+        is_unknown = self.is_interrupted and " is unknown" in self.command.stderr
+        return self.command.exit_code > 0 and not is_unknown
 
 
 @dataclass
@@ -171,6 +177,7 @@ class Record:
     stop_probes: list[StopProbe] = field(default_factory=list)
     cost_probes: list[CostProbe] = field(default_factory=list)
     garbage_collections: list[Command] = field(default_factory=list)
+    """Also the other commands that must change no row."""
     worker_fault_counts: dict[str, int] = field(default_factory=dict)
     remaining_worker_count: int = 0
     """Workers that still ran three minutes after the last query."""

@@ -2,6 +2,7 @@
 
 import itertools
 import re
+import signal
 import subprocess
 import threading
 import time
@@ -14,7 +15,7 @@ from random import Random
 from duckdb import DuckDBPyConnection
 
 from checks.promises.client import read_history, record_command
-from checks.promises.record import Command, Record, TableWrite, WriteKind
+from checks.promises.record import KILLED_EXIT_CODE, Command, Record, TableWrite, WriteKind
 from harness.cloud import Cloud
 
 CATALOG_NAME = "table-writes"
@@ -24,6 +25,7 @@ PLACEHOLDER_PREFIX = b"A COPY statement of coldq is writing"
 WRITER_COUNT = 2
 KIND_WEIGHTS = {WriteKind.INSERT: 4, WriteKind.CREATE: 1, WriteKind.COPY: 2, WriteKind.OPTIMIZE: 1}
 KILL_PROBABILITY = 0.2
+INTERRUPTION_PROBABILITY = 0.2
 VERSION_RETENTIONS = ("0s", "10s")
 """Of each writer's `gc`."""
 CHECKSUM_SQL = "SELECT batch, count(*) AS n, sum(id) AS ids, sum(id * position) AS positions FROM {source} GROUP BY 1"
@@ -43,9 +45,9 @@ def create_catalog(cloud: Cloud, source_url: str) -> None:
     cloud.run_command("query", f"CREATE TABLE batches AS {build_batch_sql(0)} AND id < 0")
 
 
-def kill_client(delay_seconds: float, process: subprocess.Popen[str], _query_id: str) -> None:
+def signal_client(signal_number: int, delay_seconds: float, process: subprocess.Popen[str], _query_id: str) -> None:
     time.sleep(delay_seconds)
-    process.kill()
+    process.send_signal(signal_number)
 
 
 def build_write_arguments(cloud: Cloud, kind: WriteKind, batch_index: int, random: Random) -> list[str]:
@@ -64,20 +66,39 @@ def build_write_arguments(cloud: Cloud, kind: WriteKind, batch_index: int, rando
     return ["query", statement, "--workers", str(worker_count)]
 
 
+def run_maintenance(cloud: Cloud, record: Record, write: TableWrite, retention: str, random: Random) -> None:
+    """Runs commands that must change no row. Some are killed at a random time."""
+    commands = [["gc", "--version-retention", retention]]
+    if write.kind == WriteKind.CREATE and write.command.exit_code == 0:
+        name = f"batch_{write.batch_index}"
+        commands.insert(0, ["query", f"CREATE OR REPLACE TABLE {name} AS FROM {name}"])
+    elif write.kind != WriteKind.COPY:
+        commands.insert(0, ["table", "refresh"])
+    for arguments in commands:
+        if random.random() < KILL_PROBABILITY:
+            command = record_command(cloud, *arguments, kill_delay_seconds=random.uniform(0, 1))
+            record.garbage_collections += [command] * (command.exit_code != KILLED_EXIT_CODE)
+        record.garbage_collections.append(record_command(cloud, *arguments))
+
+
 def run_writer(cloud: Cloud, record: Record, writer_index: int, timeout_seconds: float, stop: threading.Event) -> None:
     """Runs `gc` after each statement, and so during those of the other writer."""
     cloud, random = cloud.with_catalog(CATALOG_NAME), Random(f"{record.seed} {CATALOG_NAME} {writer_index}")
+    maintenance_random = Random(f"{record.seed} maintenance {writer_index}")
     # Each kind runs once without a kill, however short the run is.
     first_kinds = list(WriteKind)
     for batch_index in itertools.count(writer_index, WRITER_COUNT):
+        is_interrupted = not first_kinds and maintenance_random.random() < INTERRUPTION_PROBABILITY
         is_killed = not first_kinds and random.random() < KILL_PROBABILITY
         kind = first_kinds.pop(0) if first_kinds else random.choices(list(KIND_WEIGHTS), list(KIND_WEIGHTS.values()))[0]
         arguments = build_write_arguments(cloud, kind, batch_index, random)
-        action = partial(kill_client, random.uniform(0, 3)) if is_killed else None
+        action = partial(signal_client, signal.SIGKILL, random.uniform(0, 3)) if is_killed else None
+        if is_interrupted and not is_killed:
+            action = partial(signal_client, signal.SIGINT, maintenance_random.uniform(0, 3))
         command = record_command(cloud, *arguments, "--timeout", f"{timeout_seconds:g}s", on_launch=action)
-        record.table_writes.append(TableWrite(kind, batch_index, command, is_killed))
-        retention = VERSION_RETENTIONS[writer_index]
-        record.garbage_collections.append(record_command(cloud, "gc", "--version-retention", retention))
+        write = TableWrite(kind, batch_index, command, is_killed, is_interrupted)
+        record.table_writes.append(write)
+        run_maintenance(cloud, record, write, VERSION_RETENTIONS[writer_index], maintenance_random)
         if stop.wait(random.uniform(0, 2)) and not first_kinds:
             return
 
@@ -121,7 +142,7 @@ def check_export(write: TableWrite, paths: list[str], connection: DuckDBPyConnec
     actual_rows = Counter(connection.read_parquet(files, hive_partitioning=False).fetchall() if files else [])
     is_readable = bool(paths) and files == paths
     is_wrong = actual_rows != expected_rows if is_readable else exit_code == 0
-    if is_wrong or actual_rows - expected_rows or (exit_code > 0 and paths):
+    if is_wrong or actual_rows - expected_rows or (write.has_failed() and paths):
         yield f"an export with exit_code={exit_code} has {actual_rows.total()} of {expected_rows.total()} rows: {paths}"
 
 
@@ -139,7 +160,7 @@ def calculate_checksums(batch_index: int, connection: DuckDBPyConnection) -> lis
 
 def check_batch(write: TableWrite, record: Record, connection: DuckDBPyConnection) -> Iterator[str]:
     """A confirmed batch is stored exactly once, a failed one not at all, and that of a killed client either way."""
-    expected = [] if write.command.exit_code > 0 else calculate_checksums(write.batch_index, connection)
+    expected = [] if write.has_failed() else calculate_checksums(write.batch_index, connection)
     actual = [checksum for checksum in record.batch_checksums if checksum[0] == write.batch_index]
     if actual != expected and (actual or write.command.exit_code == 0):
         yield f"a write with exit_code={write.command.exit_code} has the checksums {actual}, expected {expected}"

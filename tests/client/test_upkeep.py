@@ -57,8 +57,10 @@ def test_gc_deletes_only_the_written_files_that_no_record_names(installation):
     data_directory, write_name, _, _ = file_key.rsplit("/", 3)
     keys = [file_key, f"{data_directory}/{write_name}/write.json"]
     running_key = f"{data_directory}/{'f' * 32}/0/{'0' * 32}.parquet"
-    for key in (f"{data_directory}/{write_name}/0/{'0' * 32}.parquet", running_key):
-        installation.create_client().put_object(Bucket=installation.bucket, Key=key, Body=b"x")
-    installation.run_command("gc", "--result-retention=0s")
-    assert list_keys(installation, "catalog/data/") == [*keys, running_key]
+    # A losing attempt may also store its file after a collection.
+    for _ in range(2):
+        for key in (f"{data_directory}/{write_name}/0/{'0' * 32}.parquet", running_key):
+            installation.create_client().put_object(Bucket=installation.bucket, Key=key, Body=b"x")
+        installation.run_command("gc", "--result-retention=0s")
+        assert list_keys(installation, "catalog/data/") == [*keys, running_key]
     assert installation.run_command("query", "FROM copied").stdout == "n\n1\n2\n"

@@ -44,11 +44,12 @@ async fn partly_cut_off_node_is_named_read_through_relays_emptied_and_taken_back
     let has_relay = |peer| cluster.read_log(Node::Store(0)).contains(&format!("store node {peer} is now Relayed"));
     wait_until("the node has found all its broken links", async || Ok((6..12).all(has_relay))).await?;
     let early_file_count = cluster.count_block_files([0]);
+    assert!(early_file_count >= file_count);
     write_samples(&cluster, 0, "during").await?;
     assert_eq!(cluster.count_block_files([0]), early_file_count);
     wait_until("the node's files have moved", async || {
         let counts = cluster.admin.get_status().await.blocks;
-        Ok(counts.repaired_block_count >= file_count as u64 && counts.pending_repair_count == 0)
+        Ok(counts.repaired_block_count >= early_file_count as u64 && counts.pending_repair_count == 0)
     })
     .await?;
     cluster.network.isolate_nodes(&[]);
