@@ -10,15 +10,19 @@ finds the tables that are doubled already. The cost is a refusal when an origina
 day is not optimized yet. A copy of only NULL partition values no longer conflicts with every new file.
 
 If `table optimize` copies both the compacted file and its inputs, their later deletion looks like any other deletion of
-originals. So the command first looks for files of the last day whose row count and bounds equal those of other files,
-confirms with an `EXCEPT ALL` query that the rows are the same, and fails. That costs reading the files' statistics, and
-the query only after a match. A compaction that also changes rows cannot be told from a late file, and is not found.
+originals. Two attempts guessed groups of files from row counts and bounds before the copy. Two more model testers showed
+that they missed ordinary compactions, and refused unrelated files with equal values.
 
-A later tester showed that a third file within the bounds, or a copy with further rows, hid the compaction. Now it is
-also enough that files or originals with consecutive keys have the row count, and the query then tests containment.
-Arbitrary subsets are not tried: among many files one nearly always has the row count, and tables without a unique
-column would be refused. So inputs with another file between them can still be missed.
+Now `optimize` tests nothing. The refresh that first sees a deletion runs `(copy EXCEPT ALL remaining originals) INTERSECT
+remaining originals`. Without a result, the copy has exactly the rows of the remaining originals and those that no file has.
+With one, a compaction and equal rows of unrelated files are both possible, so the refresh fails until `--repeated-rows`
+chooses. `drop` writes the copy again and keeps inserted rows and those of other deleted files. This needs no record, so it
+also covers the copies of earlier releases, unless a refresh of format 3 has seen the deletion already.
+
+Cost: a refresh after a partial deletion reads the footers of the remaining originals, and scans them twice and the copy once.
+It fails if they are archived or share a row with the deleted ones, until the option is given. Recording shared rows in
+`optimize` was rejected, because every step would pay for a second shuffle. If all originals are deleted at once, the copy
+keeps the rows that the table had at its last refresh: no file is left that could show a compaction.
 
 **Test.** `test_compaction_that_two_refreshes_see_is_refused_and_the_remedy_loses_no_row` in
-`tests/test_optimized_tables.py`, and `tests/test_catalog_upgrade.py`.
-The tests of unfinished compactions follow the first, and are in `tests/test_partial_compactions.py`.
+`tests/test_optimized_tables.py`, `tests/test_catalog_upgrade.py`, and `tests/test_partial_compactions.py`.

@@ -11,3 +11,9 @@ the row groups of its footer match the manifest. Otherwise it fails and names th
 
 **Test.** `tests/test_copied_catalog.py`, and `test_refresh_refuses_another_object_in_place_of_a_written_file` in
 `tests/test_table_refresh.py`.
+
+**Follow-up.** An independent model tester of this fix found that the refresh failed if the originals of a copy with inserted
+rows had other ETags too. Such a file is now accepted if it has the recorded size, row count and schema, and if a query finds
+the rows of all remaining originals in the copy. The optional attribute `restored_originals` records that, so the query runs
+once. A file that is overwritten at the same size with rows that were inserted into its copy passes too; the table then keeps
+its rows. The copies of format 2 recorded no sizes, and are still refused. The test is `tests/test_restored_originals.py`.

@@ -1,26 +1,114 @@
-"""`table optimize` refuses an unfinished compaction whose inputs are only some of a step's rows."""
+"""`table optimize` may copy both sides of an unfinished compaction. The refresh that sees its end compares their rows."""
 
-import time
+import math
+from uuid import UUID
 
+import pyarrow as pa
 import pytest
-from test_optimized_tables import OPTIMIZE_BY_DAY, Table
+from test_optimized_tables import Table
+
+# The files, and the names of the compaction's inputs.
+COMPACTIONS = {
+    "added_rows": ({"a": [1], "o": [1, 2]}, "a"),
+    "dropped_rows": ({"a": [1, 2, 3], "o": [1, 2, 4]}, "a"),
+    "inputs_not_consecutive": ({"a": [1, 10], "b": [3, 4, 5, 6, 7], "c": [2, 9], "o": [1, 10, 2, 9]}, "ac"),
+    "later_file": (
+        {"a": [1, 2, 3], "b": [4, 5, 6], "c": [7, 8], "o": [1, 2, 3, 4], "p": [5, 6, 7, 8], "z": [100]},
+        "abc",
+    ),
+    "empty_input": ({"a": [1, 10], "b": [], "o": [1, 10]}, "ab"),
+}
 
 
-@pytest.mark.parametrize("compacted_ids", [[1, 10, 2, 9], [1, 10, 4, 7]], ids=["repeated", "other"])
-@pytest.mark.parametrize("state", ["indexed", "copied", "copied_with_insertion"])
-def test_optimize_refuses_only_a_file_that_repeats_some_of_the_other_files(cloud, state, compacted_ids):
-    table = Table(cloud)
-    for name, ids in {"a": [1, 10], "b": [2, 9], "c": [3, 8]}.items():
-        table.put_file(f"day=1/{name}.parquet", id=ids)
+@pytest.fixture
+def table(cloud):
+    return Table(cloud)
+
+
+def put_files(table, files):
+    for name, ids in files.items():
+        table.put_file(f"day=1/{name}.parquet", id=pa.array(ids, pa.int64()))
     table.add_files()
-    if state == "copied_with_insertion":
-        table.run_sql("INSERT INTO t VALUES (20, 1)")
-    if state != "indexed":
-        table.optimize_files()
-    # Modification times have a resolution of one second.
-    time.sleep(1.1)
-    table.put_file("day=1/ab.parquet", id=compacted_ids)
+
+
+def delete_files(table, names):
+    for name in names:
+        table.delete_file(f"day=1/{name}.parquet")
+
+
+def read_ids(table):
+    return [int(value) for value in table.run_sql("SELECT id FROM t ORDER BY id")]
+
+
+@pytest.mark.parametrize(("files", "input_names"), COMPACTIONS.values(), ids=COMPACTIONS)
+def test_deleted_inputs_of_a_copied_compaction_are_refused_until_their_rows_are_dropped(table, files, input_names):
+    put_files(table, files)
+    table.optimize_files("--sort-by", "id")
+    delete_files(table, input_names)
+    table.assert_refresh_fails("--repeated-rows drop")
+    expected = sorted({value for ids in files.values() for value in ids})
+    for arguments in (["--repeated-rows", "drop"], []):
+        table.cloud.run_command("table", "refresh", *arguments)
+        assert read_ids(table) == expected
+
+
+def test_dropping_repeated_rows_keeps_inserted_rows_and_those_of_other_deleted_originals(table):
+    put_files(table, {"a": [1, 10], "b": [2, 9, 9], "c": [3, 8]})
+    table.run_sql("INSERT INTO t VALUES (20, 1), (20, 1)")
+    table.optimize_files()
+    put_files(table, {"o": [1, 10, 2, 9, 9]})
+    table.optimize_files()
+    for names, expected in [("a", [1, 2, 2, 3, 8, 9, 9, 9, 9, 10, 20, 20]), ("bc", [1, 2, 3, 8, 9, 9, 10, 20, 20])]:
+        delete_files(table, names)
+        table.assert_refresh_fails(f"{names[0]}.parquet` was deleted")
+        table.add_files("--repeated-rows", "drop")
+        assert read_ids(table) == expected
+    delete_files(table, "o")
     table.add_files()
-    process = table.cloud.run_command("table", "optimize", "t", *OPTIMIZE_BY_DAY, check=False)
-    is_repeated = 9 in compacted_ids
-    assert (process.returncode, "ab.parquet` repeats" in process.stderr) == (is_repeated, is_repeated)
+    table.cloud.run_command("gc", "--version-retention", "0s")
+    assert "after 0 steps" in table.optimize_files().stderr
+    assert read_ids(table) == expected
+
+
+def test_equal_rows_of_unrelated_files_are_optimized_and_can_be_kept(table):
+    files = {"a": [1, 2], "b": [1, 2], "c": [1, 2, 1, 2, 1], "z": [1, 1, 1, 2]}
+    put_files(table, files)
+    table.optimize_files()
+    delete_files(table, "a")
+    table.assert_refresh_fails("--repeated-rows keep")
+    table.add_files("--repeated-rows", "keep")
+    table.add_files()
+    delete_files(table, "bcz")
+    table.add_files()
+    assert read_ids(table) == sorted(value for ids in files.values() for value in ids)
+
+
+def test_originals_without_common_rows_are_deleted_one_by_one(table):
+    put_files(table, {"a": [1, 1, 10], "b": [2, 9, 9], "c": [], "d": [5]})
+    table.optimize_files()
+    for name in "abcd":
+        delete_files(table, name)
+        table.add_files()
+        assert read_ids(table) == [1, 1, 2, 5, 9, 9, 10]
+
+
+def test_rows_of_every_type_are_compared(table):
+    columns = {
+        "id": [1, 2],
+        "ts": pa.array([0, None], pa.timestamp("ns", "UTC")),
+        "price": [math.nan, None],
+        "tags": [[{"name": "x"}], None],
+        "counts": pa.array([[("x", 1)], []], pa.map_(pa.string(), pa.int64())),
+        "order": pa.array([UUID(int=10).bytes, None], pa.uuid()),
+        "empty": [None, None],
+    }
+    table.put_file("a.parquet", **columns)
+    table.add_files()
+    expected = table.read_rows()
+    table.put_file("o.parquet", **columns)
+    table.add_files()
+    table.optimize_files("--partition-by", "ts", "--sort-by", "id")
+    table.delete_file("a.parquet")
+    table.assert_refresh_fails("--repeated-rows drop")
+    table.add_files("--repeated-rows", "drop")
+    assert table.read_rows() == expected

@@ -20,7 +20,8 @@ use crate::manifest::ManifestStorage;
 use crate::table_builder::CONCURRENT_MANIFEST_COUNT;
 use crate::table_listing::{IndexCache, Listing, ListingContext};
 use crate::{
-    Catalog, CatalogError, DatasetVersion, ManifestRecord, ResolveSnapshot, Result, SnapshotSelection, TableRecord,
+    Catalog, CatalogError, CopyQueryRunner, DatasetVersion, ManifestRecord, RepeatedRows, ResolveSnapshot, Result,
+    SnapshotSelection, TableRecord,
 };
 
 /// Every query reads the version record, and 32 KiB adds 0.6 ms to that at 50 MiB/s.
@@ -33,11 +34,18 @@ pub struct TableSource {
     /// In addition to the types that were declared for the table earlier.
     pub declared_types: Vec<(String, DataType)>,
     pub snapshot: SnapshotSelection,
+    pub repeated_rows: Option<RepeatedRows>,
 }
 
 impl TableSource {
     pub fn new(name: impl Into<String>, url: ObjectLocation) -> Self {
-        Self { name: name.into(), url, declared_types: Vec::new(), snapshot: SnapshotSelection::default() }
+        Self {
+            name: name.into(),
+            url,
+            declared_types: Vec::new(),
+            snapshot: SnapshotSelection::default(),
+            repeated_rows: None,
+        }
     }
 }
 
@@ -77,14 +85,17 @@ pub enum TableSelection {
         names: Vec<String>,
         declared_types: Vec<(String, DataType)>,
         snapshot_id: Option<i64>,
+        repeated_rows: Option<RepeatedRows>,
     },
 }
 
 impl TableSelection {
     fn list_sources(&self, catalog: &Catalog, version: &DatasetVersion) -> Result<Vec<TableSource>> {
-        let (names, declared_types, snapshot_id) = match self {
+        let (names, declared_types, snapshot_id, repeated_rows) = match self {
             Self::Sources(sources) => return validate_sources(catalog, sources).map(|()| sources.clone()),
-            Self::Refresh { names, declared_types, snapshot_id } => (names, declared_types, *snapshot_id),
+            Self::Refresh { names, declared_types, snapshot_id, repeated_rows } => {
+                (names, declared_types, *snapshot_id, *repeated_rows)
+            }
         };
         for name in names {
             let table = version.find_table(name).ok_or_else(|| CatalogError::TableNotFound(name.clone()))?;
@@ -96,7 +107,13 @@ impl TableSelection {
         let create_source = |(name, table): (&String, &Arc<TableRecord>)| {
             let mut snapshot = table.snapshot.map(|snapshot| snapshot.get_selection()).unwrap_or_default();
             snapshot.id = snapshot_id.or(snapshot.id);
-            TableSource { name: name.clone(), url: table.url.clone(), declared_types: declared_types.clone(), snapshot }
+            TableSource {
+                name: name.clone(),
+                url: table.url.clone(),
+                declared_types: declared_types.clone(),
+                snapshot,
+                repeated_rows,
+            }
         };
         let sources = version.tables.iter().filter(|(name, _)| is_selected(name)).map(create_source).collect_vec();
         let is_created = |source: &TableSource| version.tables[&source.name].is_created();
@@ -129,6 +146,7 @@ pub async fn add_tables<E: From<CatalogError>>(
     timeout: Duration,
     resolve_snapshot: ResolveSnapshot,
     run_graph: impl AsyncFn(StageGraph) -> Result<Vec<RecordBatch>, E>,
+    runner: &impl CopyQueryRunner<E>,
 ) -> Result<AddedTables, E> {
     let (start, mut cache, mut tables) = (Instant::now(), IndexCache::new(), Vec::new());
     loop {
@@ -139,6 +157,9 @@ pub async fn add_tables<E: From<CatalogError>>(
         let context = ListingContext::new(catalog, &base, resolve_snapshot);
         let mut listings =
             try_join_all(sources.iter().filter(is_missing).map(|source| context.list_source(source))).await?;
+        for listing in &mut listings {
+            listing.compare_copies(base.number, runner).await?;
+        }
         index_new_objects(&mut listings, &mut cache, &run_graph).await?;
         for listing in listings {
             tables.push(listing.build_table(catalog, &cache, &run_graph).await?);

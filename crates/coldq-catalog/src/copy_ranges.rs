@@ -75,16 +75,16 @@ impl RetainedWrites {
         record: &TableRecord,
         new_keys: &HashSet<&String>,
     ) -> Result<()> {
-        let copies = self.iterate_copies().filter(|copy| copy.has_new_deletion || !new_keys.is_empty());
+        let copies = self.iterate_copies().filter(|copy| copy.has_new_deletion() || !new_keys.is_empty());
         let copies = copies.filter_map(|copy| Some((copy, &copy.deleted_originals.first()?.0)));
-        for (column_name, copies) in copies.into_group_map_by(|(copy, _)| copy.partition_column.as_deref()) {
+        for (column_name, copies) in copies.into_group_map_by(|(copy, _)| copy.get_partition_column()) {
             let ranges = FileRanges::load(catalog, record, column_name).await?;
             let listed_indices = ranges.files.iter().positions(|file| !file.is_written()).collect_vec();
             let new_indices = ranges.files.iter().positions(|file| new_keys.contains(&file.key)).collect_vec();
             for (copy, deleted_key) in copies {
                 let has_overlap = ranges.create_overlap_test(copy, &ranges)?;
                 // Earlier refreshes have compared the other files with this copy.
-                let indices = if copy.has_new_deletion { &listed_indices } else { &new_indices };
+                let indices = if copy.has_new_deletion() { &listed_indices } else { &new_indices };
                 if let Some(&index) = indices.iter().find(|&&index| has_overlap(index)) {
                     let (deleted_key, added_key) = (deleted_key.clone(), ranges.files[index].key.clone());
                     return Err(CatalogError::OriginalReplaced { deleted_key, added_key });
@@ -103,7 +103,7 @@ impl RetainedWrites {
     ) -> Result<()> {
         let copies =
             self.outdated_copies.iter().filter(|copy| copy.files.iter().any(|indexed| indexed.file.row_count > 0));
-        for (column_name, copies) in copies.into_group_map_by(|copy| copy.partition_column.as_deref()) {
+        for (column_name, copies) in copies.into_group_map_by(|copy| copy.get_partition_column()) {
             let (previous_ranges, ranges) = futures::try_join!(
                 FileRanges::load(catalog, previous, column_name),
                 FileRanges::load(catalog, record, column_name)

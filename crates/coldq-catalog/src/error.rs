@@ -64,6 +64,19 @@ pub enum CatalogError {
     OriginalReplaced { deleted_key: String, added_key: String },
 
     #[error(
+        "`{0}` was deleted, and the copy that `table optimize` made of it repeats rows of a file that still exists; if a \
+         compaction moved those rows, count them once with `--repeated-rows drop`; if they only have equal values, use \
+         `--repeated-rows keep`. Both keep all other rows"
+    )]
+    RowsRepeated(String),
+
+    #[error(
+        "`{0}` is archived, so its rows cannot be compared with those of the deleted files that `table optimize` copied \
+         with it; restore it, or use `--repeated-rows keep` if no compaction moved their rows into it"
+    )]
+    OriginalArchived(String),
+
+    #[error(
         "column `{0}` would have other values than `table optimize` copied, and that copy has rows that no other file \
          has; keep the column's type with `--type`, or move the new files out of the table's URL. {ADD_AGAIN_HINT}"
     )]

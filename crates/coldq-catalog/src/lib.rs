@@ -9,6 +9,7 @@ mod column_types;
 mod conditional_create;
 mod conversion;
 mod copy_ranges;
+mod copy_rows;
 mod copy_sources;
 mod deadline;
 mod encoding;
@@ -52,6 +53,7 @@ pub use add_tables::{AddedTable, AddedTables, TableSelection, TableSource, add_t
 pub use bounds::{RawBounds, decode_bounds};
 pub use conditional_create::create_object;
 pub use conversion::convert_to_table_type;
+pub use copy_rows::{CopyQueryRunner, RepeatedRows};
 pub use deadline::Deadline;
 pub use encoding::{decode_arrays, encode_arrays};
 pub use error::{CatalogError, Result, SchemaConflict};

@@ -9,27 +9,38 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use bytes::Bytes;
 use coldq_aws::{GetOptions, ObjectLocation, ObjectSummary};
 use itertools::Itertools;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::copy_sources::{CopySources, describe_written_file, find_column};
 use crate::encoding::{decode_record, encode_record};
 use crate::manifest::{compute_object_name, store_named_object};
-use crate::{Catalog, CatalogError, IndexedFile, Result, TableColumn, TableFiles, TableRecord, WriteRecord};
+use crate::version_format::TableAttributes;
+use crate::{
+    Catalog, CatalogError, IndexedFile, Result, TableColumn, TableFiles, TableOrder, TableRecord, WriteRecord,
+};
 
 /// The key and the ETag of each file.
 type FileVersions = BTreeSet<(String, String)>;
 
+/// The key, the copied ETag and the current ETag of each file.
+type RestoredVersions = BTreeSet<(String, String, String)>;
+
 /// One write of `table optimize`.
 pub(crate) struct SortedCopy {
     pub files: Vec<IndexedFile>,
-    /// The first column by which the rows were partitioned.
-    pub partition_column: Option<String>,
-    sources: CopySources,
+    pub order: TableOrder,
+    pub sources: CopySources,
     has_inserted_rows: bool,
-    /// The originals that exist unchanged.
-    originals: Vec<ObjectSummary>,
+    /// The originals that exist unchanged, or are among `restored_originals`.
+    pub originals: Vec<ObjectSummary>,
     pub deleted_originals: FileVersions,
-    /// True if no earlier refresh has seen one of these deletions.
-    pub has_new_deletion: bool,
+    /// The keys of the deleted originals whose deletion no earlier refresh has seen.
+    pub newly_deleted_keys: Vec<String>,
+    /// The originals that have another ETag and the same size.
+    restored_originals: RestoredVersions,
+    /// The keys of the restored originals whose rows no earlier refresh has compared with the copy.
+    pub unverified_keys: Vec<String>,
     /// The keys of the originals that were overwritten.
     pub changed_keys: Vec<String>,
 }
@@ -39,34 +50,80 @@ impl SortedCopy {
         self.has_inserted_rows || !self.deleted_originals.is_empty()
     }
 
-    /// Compares the originals with `objects`, by key. `seen_deletions` are those of earlier refreshes.
+    pub fn has_new_deletion(&self) -> bool {
+        !self.newly_deleted_keys.is_empty()
+    }
+
+    /// Returns the first column by which the rows were partitioned.
+    pub fn get_partition_column(&self) -> Option<&str> {
+        self.order.partition_columns.first().map(String::as_str)
+    }
+
+    /// Compares the originals with `objects`, by key. The last argument has the findings of earlier refreshes.
     fn new(
         write: &WriteRecord,
         files: Vec<IndexedFile>,
         table: &TableRecord,
         objects: &HashMap<&String, &ObjectSummary>,
-        seen_deletions: &FileVersions,
+        (seen_deletions, seen_restorations): &(FileVersions, RestoredVersions),
     ) -> Result<Self> {
         let sources = CopySources::from_write(write, &files, &table.columns)?;
         let (mut originals, mut deleted_originals, mut changed_keys) = (Vec::new(), FileVersions::new(), Vec::new());
+        let mut restored_originals = RestoredVersions::new();
         for file in sources.iterate_originals() {
             let version = (file.key.clone(), file.etag.clone());
             match objects.get(&file.key) {
                 Some(&object) if object.etag == file.etag => originals.push(object.clone()),
+                Some(&object) if !seen_deletions.contains(&version) && object.size == file.size => {
+                    originals.push(object.clone());
+                    restored_originals.insert((version.0, version.1, object.etag.clone()));
+                }
                 Some(_) if !seen_deletions.contains(&version) => changed_keys.push(version.0),
                 _ => drop(deleted_originals.insert(version)),
             }
         }
-        Ok(Self {
+        let mut copy = Self {
             files,
-            partition_column: write.order.as_ref().and_then(|order| order.partition_columns.first().cloned()),
+            order: write.order.clone().unwrap_or_default(),
             sources,
             has_inserted_rows: write.has_inserted_rows,
             originals,
-            has_new_deletion: !deleted_originals.is_subset(seen_deletions),
+            newly_deleted_keys: deleted_originals.difference(seen_deletions).map(|(key, _)| key.clone()).collect(),
             deleted_originals,
+            unverified_keys: restored_originals.difference(seen_restorations).map(|(key, ..)| key.clone()).collect(),
+            restored_originals,
             changed_keys,
-        })
+        };
+        // Dropping the copy is right whether or not their rows have changed.
+        if !copy.has_exclusive_rows() {
+            copy.changed_keys.append(&mut copy.unverified_keys);
+        }
+        Ok(copy)
+    }
+}
+
+impl Catalog {
+    async fn load_named_set<T: DeserializeOwned + Ord>(&self, name: Option<&String>) -> Result<BTreeSet<T>> {
+        let Some(name) = name else { return Ok(BTreeSet::new()) };
+        let location = self.root.join(&format!("manifests/{name}"));
+        decode_record(&self.store.get_object(&location, GetOptions::default()).await?.body)
+    }
+
+    /// Stores `set` unless it is empty or is that of `previous_name`, and returns its name.
+    async fn store_named_set(
+        &self,
+        set: BTreeSet<impl Serialize>,
+        previous_name: Option<&String>,
+    ) -> Result<Option<String>> {
+        if set.is_empty() {
+            return Ok(None);
+        }
+        let bytes = Bytes::from(encode_record(&set)?);
+        let name = compute_object_name(&bytes);
+        if Some(&name) != previous_name {
+            store_named_object(self.store.as_ref(), &self.root, &bytes).await?;
+        }
+        Ok(Some(name))
     }
 }
 
@@ -95,13 +152,10 @@ impl RetainedWrites {
     /// Removes the originals of the retained copies from `objects`, the new listing of the table's URL.
     pub async fn new(catalog: &Catalog, files: &TableFiles<'_>, objects: &mut Vec<ObjectSummary>) -> Result<Self> {
         let table = files.table.record;
-        let seen_deletions = match &table.attributes.deleted_originals {
-            Some(name) => {
-                let location = catalog.root.join(&format!("manifests/{name}"));
-                decode_record(&catalog.store.get_object(&location, GetOptions::default()).await?.body)?
-            }
-            None => FileVersions::new(),
-        };
+        let seen_changes = futures::try_join!(
+            catalog.load_named_set(table.attributes.deleted_originals.as_ref()),
+            catalog.load_named_set(table.attributes.restored_originals.as_ref())
+        )?;
         let objects_by_key = objects.iter().map(|object| (&object.key, object)).collect();
         let mut retained = Self::default();
         for (write, written_files) in files.group_written_files(files.iterate_files()) {
@@ -109,7 +163,7 @@ impl RetainedWrites {
                 retained.writes.push(RetainedWrite::Insertion(written_files));
                 continue;
             }
-            let copy = SortedCopy::new(write, written_files, table, &objects_by_key, &seen_deletions)?;
+            let copy = SortedCopy::new(write, written_files, table, &objects_by_key, &seen_changes)?;
             match copy.changed_keys.first() {
                 None => retained.writes.push(RetainedWrite::Copy(copy)),
                 Some(_) if !copy.has_exclusive_rows() => retained.outdated_copies.push(copy),
@@ -124,6 +178,13 @@ impl RetainedWrites {
 
     pub fn iterate_copies(&self) -> impl Iterator<Item = &SortedCopy> {
         self.writes.iter().filter_map(|write| match write {
+            RetainedWrite::Copy(copy) => Some(copy),
+            RetainedWrite::Insertion(_) => None,
+        })
+    }
+
+    pub fn iterate_copies_mut(&mut self) -> impl Iterator<Item = &mut SortedCopy> {
+        self.writes.iter_mut().filter_map(|write| match write {
             RetainedWrite::Copy(copy) => Some(copy),
             RetainedWrite::Insertion(_) => None,
         })
@@ -184,17 +245,14 @@ impl RetainedWrites {
         Ok(originals)
     }
 
-    /// Stores the set of the deleted originals unless it is that of `previous_name`, and returns its name.
-    pub async fn store_deletions(&self, catalog: &Catalog, previous_name: Option<&String>) -> Result<Option<String>> {
-        let deletions: FileVersions = self.iterate_copies().flat_map(|copy| copy.deleted_originals.clone()).collect();
-        if deletions.is_empty() {
-            return Ok(None);
-        }
-        let bytes = Bytes::from(encode_record(&deletions)?);
-        let name = compute_object_name(&bytes);
-        if Some(&name) != previous_name {
-            store_named_object(catalog.store.as_ref(), &catalog.root, &bytes).await?;
-        }
-        Ok(Some(name))
+    /// Stores the sets of the deleted and the restored originals, and returns the attributes that name them.
+    pub async fn store_changes(&self, catalog: &Catalog, previous: &TableAttributes) -> Result<TableAttributes> {
+        let deletions = self.iterate_copies().flat_map(|copy| &copy.deleted_originals).collect();
+        let restorations = self.iterate_copies().flat_map(|copy| &copy.restored_originals).collect();
+        let (deleted_originals, restored_originals) = futures::try_join!(
+            catalog.store_named_set(deletions, previous.deleted_originals.as_ref()),
+            catalog.store_named_set(restorations, previous.restored_originals.as_ref())
+        )?;
+        Ok(TableAttributes { deleted_originals, restored_originals, ..TableAttributes::default() })
     }
 }

@@ -153,24 +153,12 @@ impl TableFiles<'_> {
         groups
     }
 
-    /// Returns the originals whose rows the copies among `files` hold. Catalog format 2 did not record their row counts.
-    pub fn list_copied_originals<'f>(&self, files: impl Iterator<Item = &'f DataFile>) -> Result<Vec<DataFile>> {
-        let mut originals = Vec::new();
-        for (write, written_files) in self.group_written_files(files) {
-            if write.order.is_some() {
-                let sources = CopySources::from_write(write, &written_files, &self.table.record.columns)?;
-                originals.extend(sources.iterate_originals().cloned());
-            }
-        }
-        Ok(originals)
-    }
-
-    /// Returns the objects of the user's files among `files`. Fails if one was deleted or overwritten: in a versioned
-    /// bucket a scan would still read it, and a copy would keep its rows.
-    pub async fn list_originals<'f>(&self, files: impl Iterator<Item = &'f DataFile>) -> Result<Vec<ObjectSummary>> {
+    /// Fails if one of the user's files among `files` was deleted or overwritten: in a versioned bucket a scan would
+    /// still read it, and a copy would keep its rows.
+    pub async fn check_originals_exist<'f>(&self, files: impl Iterator<Item = &'f DataFile>) -> Result<()> {
         let originals = files.filter(|file| !file.is_written()).collect_vec();
         let Some((first, last)) = originals.iter().map(|file| &file.key).minmax().into_option() else {
-            return Ok(Vec::new());
+            return Ok(());
         };
         let prefix: String =
             std::iter::zip(first.chars(), last.chars()).map_while(|(a, b)| (a == b).then_some(a)).collect();
@@ -178,12 +166,12 @@ impl TableFiles<'_> {
         let objects =
             list_objects_concurrently(self.catalog.store.as_ref(), &ObjectLocation::new(bucket, prefix)).await?;
         let objects: HashMap<&String, &ObjectSummary> = objects.iter().map(|object| (&object.key, object)).collect();
-        let find_object = |file: &DataFile| match objects.get(&file.key) {
-            Some(&object) if object.etag == file.etag => Ok(object.clone()),
+        let check_file = |file: &DataFile| match objects.get(&file.key) {
+            Some(object) if object.etag == file.etag => Ok(()),
             Some(_) => Err(CatalogError::FileOverwritten(ObjectLocation::new(bucket, &file.key))),
             None => Err(CatalogError::FileDeleted(ObjectLocation::new(bucket, &file.key))),
         };
-        originals.into_iter().map(find_object).collect()
+        originals.into_iter().try_for_each(check_file)
     }
 
     /// Returns the record of a write that copies `input_files` in `order`, without its own files.

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use coldq_aws::{ObjectLocation, ObjectSummary};
 use coldq_protocol::{QueryId, StageGraph};
 use futures::future::OptionFuture;
+use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use tokio::sync::OnceCell;
 
@@ -21,9 +22,11 @@ use crate::retained_writes::RetainedWrites;
 use crate::table_builder::{IndexSource, IndexedFile, PreviousTable, TableBuilder, infer_columns};
 use crate::version_format::TableAttributes;
 use crate::{
-    AddedTable, Catalog, CatalogError, DataFile, DatasetVersion, ResolveSnapshot, Result, SchemaOptions, Snapshot,
+    AddedTable, Catalog, CatalogError, CopyQueryRunner, DataFile, DatasetVersion, ResolveSnapshot, Result, SchemaOptions, Snapshot,
     TableColumn, TableFiles, TableRecord, TableSource, locate_file,
 };
+
+const CONCURRENT_COMPARISON_COUNT: usize = 4;
 
 /// The footers that workers have read, or `None` for an object that is not a Parquet file.
 pub(crate) type IndexCache = HashMap<PinnedObject, Option<Bytes>>;
@@ -226,6 +229,18 @@ impl Listing<'_> {
         self.add_objects(originals).map(|()| has_originals)
     }
 
+    /// Compares the rows of each copy with its originals, if some of those have changed since `version_number`.
+    pub async fn compare_copies<E: From<CatalogError>>(
+        &mut self,
+        version_number: u64,
+        runner: &impl CopyQueryRunner<E>,
+    ) -> Result<(), E> {
+        let (Some(files), repeated_rows) = (&self.previous_files, self.source.repeated_rows) else { return Ok(()) };
+        let copies = self.writes.iterate_copies_mut();
+        let comparisons = copies.map(|copy| copy.compare_rows(files, version_number, repeated_rows, runner));
+        futures::stream::iter(comparisons.collect_vec()).buffered(CONCURRENT_COMPARISON_COUNT).try_collect().await
+    }
+
     fn compare_files(&self, files: &[IndexedFile]) -> TableChanges {
         let mut changes = TableChanges { previous_record: self.previous_record.cloned(), ..TableChanges::default() };
         let previous_files = self.previous_files.iter().flat_map(TableFiles::iterate_files).collect_vec();
@@ -282,11 +297,7 @@ impl Listing<'_> {
             |column: &&TableColumn| record.snapshot.is_none() && find_column(&record.columns, &column.name).is_none();
         record.attributes = TableAttributes {
             absent_columns: self.list_declared_columns().filter(is_absent).cloned().collect(),
-            deleted_originals: self
-                .writes
-                .store_deletions(catalog, previous_attributes.deleted_originals.as_ref())
-                .await?,
-            ..TableAttributes::default()
+            ..self.writes.store_changes(catalog, &previous_attributes).await?
         };
         store_manifests(catalog, &mut record).await?;
         let (name, ignored_keys) = (self.source.name, self.ignored_keys);

@@ -28,6 +28,9 @@ pub(crate) struct TableAttributes {
     /// The name, in `manifests/`, of the set of the copied originals whose deletion a refresh has seen.
     #[serde(skip_serializing_if = "is_default")]
     pub deleted_originals: Option<String>,
+    /// The name, in `manifests/`, of the set of the copied originals that have their rows under another ETag.
+    #[serde(skip_serializing_if = "is_default")]
+    pub restored_originals: Option<String>,
     /// Columns with a declared type that no file has at present.
     #[serde(skip_serializing_if = "is_default")]
     pub absent_columns: Vec<TableColumn>,

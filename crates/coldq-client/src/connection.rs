@@ -12,6 +12,7 @@ use coldq_runtime::{GarbageReport, Platform, Policy, QueryClient, QueryRequest};
 use futures::TryStreamExt;
 use itertools::Itertools;
 
+use crate::write::RefreshQueryRunner;
 use crate::{ClientError, QueryWatcher, Result, RunningQuery};
 
 /// Holds no state of its own on any server. Use it from one Tokio runtime.
@@ -79,7 +80,10 @@ impl Connection {
             let result = RunningQuery::new(self.clone(), handle).wait_for_result(&QueryWatcher::default()).await?;
             Ok(result.read_batches()?.1.try_collect().await?)
         };
-        add_tables(&self.get_catalog(), selection, timeout, coldq_lake::resolve_snapshot, run_graph).await
+        let (catalog, runner) = (self.get_catalog(), RefreshQueryRunner::new(self, timeout));
+        let added = add_tables(&catalog, selection, timeout, coldq_lake::resolve_snapshot, run_graph, &runner).await;
+        runner.finish_writes(&added).await;
+        added
     }
 
     /// Returns a query that any client has submitted, whether it has ended or not.

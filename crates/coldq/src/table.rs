@@ -6,7 +6,8 @@ use anyhow::{Context, anyhow, ensure};
 use arrow::datatypes::DataType;
 use clap::{Args, Subcommand};
 use coldq_catalog::{
-    AddedTables, Catalog, DatasetVersion, SnapshotSelection, TableRecord, TableSelection, TableSource, remove_tables,
+    AddedTables, Catalog, DatasetVersion, RepeatedRows, SnapshotSelection, TableRecord, TableSelection, TableSource,
+    remove_tables,
 };
 use coldq_client::{Connection, format_bytes, format_count};
 use coldq_functions::types::{format_type, parse_type};
@@ -72,6 +73,9 @@ struct IndexOptions {
     /// The Delta Lake version or Iceberg snapshot ID to read instead of the latest. `table refresh` keeps it.
     #[arg(long = "snapshot", value_name = "ID", allow_negative_numbers = true)]
     snapshot_id: Option<i64>,
+    /// Whether rows of deleted files count again if another file that `table optimize` copied has them too: keep or drop.
+    #[arg(long, value_name = "ACTION", value_parser = parse_repeated_rows)]
+    repeated_rows: Option<RepeatedRows>,
     /// The time allowed for reading footers, and for indexing a table again that other commands change.
     #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
     timeout: Duration,
@@ -85,8 +89,11 @@ pub async fn run_table_command(args: TableArgs) -> anyhow::Result<()> {
             let selection = TableSelection::Sources(parse_sources(&tables, &options)?);
             print_added_tables(&connection.add_tables(&selection, options.timeout).await.context("cannot add tables")?);
         }
-        TableCommand::Refresh { names, options: IndexOptions { declared_types, snapshot_id, timeout } } => {
-            let selection = TableSelection::Refresh { names, declared_types, snapshot_id };
+        TableCommand::Refresh {
+            names,
+            options: IndexOptions { declared_types, snapshot_id, repeated_rows, timeout },
+        } => {
+            let selection = TableSelection::Refresh { names, declared_types, snapshot_id, repeated_rows };
             print_added_tables(&connection.add_tables(&selection, timeout).await.context("cannot refresh tables")?);
         }
         TableCommand::Optimize(args) => run_optimize_command(&connection, args).await?,
@@ -140,6 +147,14 @@ fn parse_declared_type(text: &str) -> Result<(String, DataType), String> {
     Ok((name.to_owned(), parse_type(type_name).map_err(|error| error.message().into_owned())?))
 }
 
+fn parse_repeated_rows(text: &str) -> Result<RepeatedRows, &'static str> {
+    match text {
+        "keep" => Ok(RepeatedRows::Keep),
+        "drop" => Ok(RepeatedRows::Drop),
+        _ => Err("expected keep or drop"),
+    }
+}
+
 fn parse_sources(arguments: &[String], options: &IndexOptions) -> anyhow::Result<Vec<TableSource>> {
     let (pairs, rest) = arguments.as_chunks();
     ensure!(rest.is_empty(), "table `{}` has no URL: the arguments are pairs of NAME and URL", rest[0]);
@@ -147,7 +162,13 @@ fn parse_sources(arguments: &[String], options: &IndexOptions) -> anyhow::Result
         let url =
             url.parse().map_err(|cause| anyhow!("table `{name}`: {cause}; upload local files with an S3 client"))?;
         let snapshot = SnapshotSelection { format: None, id: options.snapshot_id };
-        Ok(TableSource { name: name.clone(), url, declared_types: options.declared_types.clone(), snapshot })
+        Ok(TableSource {
+            name: name.clone(),
+            url,
+            declared_types: options.declared_types.clone(),
+            snapshot,
+            repeated_rows: options.repeated_rows,
+        })
     };
     pairs.iter().map(parse_source).collect()
 }

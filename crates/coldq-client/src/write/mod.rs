@@ -6,8 +6,8 @@
 mod copy;
 mod export;
 mod optimize;
-mod optimize_compactions;
 mod optimize_units;
+mod refresh;
 mod staging;
 mod table;
 
@@ -27,6 +27,7 @@ use futures::future::{join, join_all};
 use itertools::Itertools;
 
 pub use self::optimize::{OptimizeStep, TableOptimizer};
+pub(crate) use self::refresh::RefreshQueryRunner;
 use crate::{
     Change, ClientError, Connection, PreparedStatement, QueryResult, QueryWatcher, Result, format_bytes, format_count,
 };
@@ -198,14 +199,19 @@ impl Write {
     }
 
     /// `commit` has the number of the version that names the files, if one does. The files stay only if one may.
-    async fn finish_write(self, destination: &str, commit: Result<Option<u64>>) -> Result<Change> {
-        let (row_count, byte_count) = (self.count_rows(), self.files.iter().map(|file| file.object.size).sum());
-        let (outcome, keeps_files) = match &commit {
-            &Ok(dataset_version) => (WriteOutcome::Committed { dataset_version, row_count }, dataset_version.is_some()),
+    async fn report_commit(&self, commit: std::result::Result<Option<u64>, &ClientError>) {
+        let row_count = self.count_rows();
+        let (outcome, keeps_files) = match commit {
+            Ok(dataset_version) => (WriteOutcome::Committed { dataset_version, row_count }, dataset_version.is_some()),
             Err(error) => (describe_failure(error), error.is_outcome_unknown()),
         };
         let unused_directory = (!keeps_files).then_some(&self.directory);
         self.connection.record_write_outcome(&self.query_ids, &outcome, unused_directory, &self.deadline).await;
+    }
+
+    async fn finish_write(self, destination: &str, commit: Result<Option<u64>>) -> Result<Change> {
+        let (row_count, byte_count) = (self.count_rows(), self.files.iter().map(|file| file.object.size).sum());
+        self.report_commit(commit.as_ref().copied()).await;
         let description =
             format!("wrote {} ({}) to {destination}", format_count(row_count, "row"), format_bytes(byte_count));
         Ok(Change { description, dataset_version: commit?, row_count: Some(row_count), result: Some(self.result) })

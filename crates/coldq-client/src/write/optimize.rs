@@ -3,18 +3,15 @@
 //! Each unit of files is one write and one dataset version. A write's record holds its order, so a later run skips the
 //! units that are done, whether an earlier run was interrupted or the table has grown.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 
 use arrow::datatypes::DataType;
 use coldq_catalog::{CatalogError, DataFile, DatasetVersion, TableFiles, TableOrder, TableRecord, WriteRecord};
 use coldq_write::FileSink;
-use futures::TryStreamExt;
 use itertools::Itertools;
 
 use super::label_query;
-use super::optimize_compactions::{Compaction, CompactionFinder, MAX_COMPACTION_AGE, MAX_COMPARED_COLUMN_COUNT};
 use super::optimize_units::divide_into_units;
 use crate::session::text::quote_name;
 use crate::{Change, ClientError, Connection, PreparedStatement, QueryOptions, QueryWatcher, Result};
@@ -40,8 +37,6 @@ pub struct OptimizeStep {
     sink: FileSink,
     record: WriteRecord,
     table: Arc<TableRecord>,
-    /// The key of a file that may be a compaction's output, and a query that returns no row if it is.
-    compaction_check: Option<(String, PreparedStatement)>,
 }
 
 fn find_column(table: &TableRecord, name: &str) -> Result<usize> {
@@ -54,6 +49,30 @@ fn find_column(table: &TableRecord, name: &str) -> Result<usize> {
 fn choose_task_count(input: &TableRecord) -> u64 {
     let value_count = input.get_row_count() * input.columns.len() as u64;
     value_count.div_ceil(TASK_VALUE_COUNT).max(input.byte_count.div_ceil(TASK_INPUT_BYTES))
+}
+
+impl Connection {
+    /// Returns the query and the sink that write the rows of `source`, which has the columns of `table`, in `order`.
+    pub(super) fn create_sorted_query(
+        &self,
+        source: &str,
+        table: &TableRecord,
+        order: &TableOrder,
+    ) -> Result<(String, FileSink)> {
+        let mut sink = FileSink { sort_columns: order.sort_columns.clone(), ..self.create_file_sink() };
+        let mut select_list = "*".to_owned();
+        for name in &order.partition_columns {
+            let mut key_name = name.clone();
+            if matches!(table.columns[find_column(table, name)?].data_type, DataType::Timestamp(..)) {
+                key_name = format!("{name}#date");
+                select_list += &format!(", {}::DATE AS {}", quote_name(name), quote_name(&key_name));
+                sink.omitted_columns.push(key_name.clone());
+            }
+            sink.partition_columns.push(key_name);
+        }
+        let keys = sink.partition_columns.iter().chain(&order.sort_columns).map(|name| quote_name(name)).join(", ");
+        Ok((format!("SELECT {select_list} FROM {source} ORDER BY {keys}"), sink))
+    }
 }
 
 impl TableOptimizer<'_> {
@@ -81,54 +100,15 @@ impl TableOptimizer<'_> {
                 let write = files.find_write(&unit[0]).filter(|write| write.order.as_ref() == Some(&order));
                 !write.is_some_and(|write| unit.iter().all(|file| write.file_urls.contains(&file.key)))
             });
-            let compactions = self.find_compactions(table, &files, &units).await?;
-            Result::Ok((order, files, std::iter::zip(units, compactions).collect_vec()))
+            files.check_originals_exist(units.iter().flatten()).await?;
+            Result::Ok((order, files, units))
         };
         let (order, files, units) = deadline.run_step(find_units).await?;
         let step_count = units.len();
-        for (unit, compaction) in units {
-            let mut step = self.plan_step(version.clone(), &files, unit, &order).await?;
-            if let Some(compaction) = compaction {
-                step.compaction_check = Some(self.plan_compaction_check(version.number, &files, compaction).await?);
-            }
-            visit_step(step, step_count).await?;
+        for unit in units {
+            visit_step(self.plan_step(version.clone(), &files, unit, &order).await?, step_count).await?;
         }
         Ok(())
-    }
-
-    /// Returns for each unit the files that may hold the same rows. Fails if an original no longer exists.
-    async fn find_compactions(
-        &self,
-        table: &TableRecord,
-        files: &TableFiles<'_>,
-        units: &[Vec<DataFile>],
-    ) -> Result<Vec<Option<Compaction>>> {
-        let (catalog, clock) = (self.connection.get_catalog(), &self.connection.cloud.store_clock);
-        let originals = files.list_originals(units.iter().flatten()).await?.into_iter();
-        let ages: HashMap<_, _> =
-            originals.map(|object| (object.key, clock.get_time_since(object.modified_unix_ms))).collect();
-        let column_indices = (0..table.columns.len().min(MAX_COMPARED_COLUMN_COUNT)).collect_vec();
-        let files = catalog.load_files(table, &column_indices).await?;
-        let finder = CompactionFinder::new(&files, &table.columns)?;
-        let find_compaction =
-            |unit: &Vec<DataFile>| Ok(finder.find_compaction(unit, &files.list_copied_originals(unit.iter())?, &ages));
-        units.iter().map(find_compaction).collect()
-    }
-
-    async fn plan_compaction_check(
-        &self,
-        version_number: u64,
-        files: &TableFiles<'_>,
-        Compaction { output_keys, input_keys }: Compaction,
-    ) -> Result<(String, PreparedStatement)> {
-        let mut version = DatasetVersion::default();
-        version.number = version_number;
-        for (name, keys) in [("outputs", &output_keys), ("inputs", &input_keys)] {
-            version.insert_table(name, Arc::new(files.select_files(keys).await?));
-        }
-        let sql = label_query("table optimize", "SELECT 1 FROM (FROM outputs EXCEPT ALL FROM inputs) LIMIT 1");
-        let statement = self.connection.prepare_query(&sql, &self.options, Some(&version), None, self.watcher).await?;
-        Ok((output_keys.into_iter().min().unwrap_or_default(), statement))
     }
 
     async fn plan_step(
@@ -142,40 +122,18 @@ impl TableOptimizer<'_> {
         let options = QueryOptions { start_time: Some(Instant::now()), ..self.options.clone() };
         let keys = input_files.iter().map(|file| file.key.clone()).collect();
         let table = options.create_deadline(self.watcher).run_step(files.select_files(&keys)).await?;
-        let mut sink = FileSink { sort_columns: order.sort_columns.clone(), ..self.connection.create_file_sink() };
-        let mut select_list = "*".to_owned();
-        for name in &order.partition_columns {
-            let mut key_name = name.clone();
-            if matches!(table.columns[find_column(&table, name)?].data_type, DataType::Timestamp(..)) {
-                key_name = format!("{name}#date");
-                select_list += &format!(", {}::DATE AS {}", quote_name(name), quote_name(&key_name));
-                sink.omitted_columns.push(key_name.clone());
-            }
-            sink.partition_columns.push(key_name);
-        }
-        let keys = sink.partition_columns.iter().chain(&order.sort_columns).map(|name| quote_name(name)).join(", ");
-        let query = format!("SELECT {select_list} FROM {} ORDER BY {keys}", quote_name(self.table_name));
+        let (query, sink) = self.connection.create_sorted_query(&quote_name(self.table_name), &table, order)?;
         let (sql, table) = (label_query("table optimize", &query), Arc::new(table));
         version.insert_table(self.table_name, Arc::clone(&table));
         let mut connection = self.connection.clone();
         let max_task_count = &mut connection.cost_model.max_task_count;
         *max_task_count = choose_task_count(&table).min((*max_task_count).into()) as u32;
         let statement = connection.prepare_query(&sql, &options, Some(&version), Some(&sink), self.watcher).await?;
-        Ok(OptimizeStep { statement, input_files, sink, record, table, compaction_check: None })
+        Ok(OptimizeStep { statement, input_files, sink, record, table })
     }
 
     /// Writes the copy, and commits it unless one of the step's files has left the table meanwhile.
     pub async fn run_step(&self, step: OptimizeStep) -> Result<Change> {
-        if let Some((key, statement)) = step.compaction_check {
-            let batches: Vec<_> = statement.run_query(self.watcher).await?.read_batches()?.1.try_collect().await?;
-            if batches.iter().all(|batch| batch.num_rows() == 0) {
-                return Err(ClientError::Planning(format!(
-                    "`{key}` repeats the rows of other files, as in an unfinished compaction, and a copy would keep them \
-                     twice; refresh the table once those are deleted, or optimize it when the file is {} hours old",
-                    MAX_COMPACTION_AGE.as_secs() / 3600
-                )));
-            }
-        }
         let write = self.connection.run_write(step.statement, step.sink, self.watcher).await?;
         let commit_copy = async {
             let expected_row_count: u64 = step.input_files.iter().map(|file| file.row_count).sum();

@@ -1,0 +1,104 @@
+//! Compares the rows of a copy with those of its existing originals, after some were deleted or got other ETags.
+//!
+//! A copy that was made during a compaction has the rows of the inputs and of the outputs. Once the inputs are deleted,
+//! that shows as rows that the copy has more often than the remaining originals. So do equal rows of unrelated files.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use coldq_aws::{ObjectLocation, StorageClass};
+use itertools::Itertools;
+
+use crate::copy_sources::CopySources;
+use crate::retained_writes::SortedCopy;
+use crate::table_builder::{TableBuilder, read_indexes};
+use crate::{CatalogError, DatasetVersion, IndexedFile, Result, TableFiles, TableRecord, WriteRecord};
+
+const MISSING_ROWS_QUERY: &str = "FROM originals EXCEPT ALL FROM copied";
+const REPEATED_ROWS_QUERY: &str = "FROM (FROM copied EXCEPT ALL FROM originals) INTERSECT FROM originals";
+const MERGED_ROWS_QUERY: &str =
+    "FROM originals UNION ALL FROM (FROM (FROM copied EXCEPT ALL FROM originals) EXCEPT ALL FROM originals)";
+
+/// The treatment of the rows of newly deleted originals that a remaining original of the same copy has too.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum RepeatedRows {
+    Keep,
+    Drop,
+}
+
+/// Runs queries that read only the tables of `version`.
+pub trait CopyQueryRunner<E> {
+    fn has_rows(&self, sql: &str, version: DatasetVersion) -> impl Future<Output = Result<bool, E>>;
+
+    /// Writes the rows of `sql`, which have the columns of `table`, in the order of `record`, and stores that record.
+    fn write_copy(
+        &self,
+        sql: &str,
+        version: DatasetVersion,
+        table: &TableRecord,
+        record: WriteRecord,
+    ) -> impl Future<Output = Result<Vec<IndexedFile>, E>>;
+}
+
+impl SortedCopy {
+    /// Fails if the copy, which is in `table`, lacks rows of a restored original. Applies `repeated_rows`, and fails if
+    /// that is needed and `None`.
+    pub async fn compare_rows<E: From<CatalogError>>(
+        &mut self,
+        table: &TableFiles<'_>,
+        version_number: u64,
+        repeated_rows: Option<RepeatedRows>,
+        runner: &impl CopyQueryRunner<E>,
+    ) -> Result<(), E> {
+        let is_compared = !self.originals.is_empty() && repeated_rows != Some(RepeatedRows::Keep);
+        let deleted_key = self.newly_deleted_keys.first().filter(|_| is_compared).cloned();
+        if deleted_key.is_none() && self.unverified_keys.is_empty() {
+            return Ok(());
+        }
+        let (store, record) = (table.catalog.store.as_ref(), table.table.record);
+        let create_change_error = |key| CatalogError::OriginalChanged(ObjectLocation::new(&record.url.bucket, key));
+        if let Some(archived) = self.originals.iter().find(|object| object.storage_class == StorageClass::Archived) {
+            return Err(match self.unverified_keys.first() {
+                Some(key) => create_change_error(key),
+                None => CatalogError::OriginalArchived(archived.key.clone()),
+            }
+            .into());
+        }
+        let originals = read_indexes(store, &record.url, self.originals.clone()).await?;
+        if let Some(key) = self.find_changed_footer(&originals) {
+            return Err(create_change_error(key).into());
+        }
+        let originals = TableBuilder::with_directories(record.url.clone(), originals, &record.columns)?;
+        let mut copied = TableBuilder::with_columns(record.url.clone(), self.files.clone(), &record.columns)?;
+        copied.reuse_manifests(store, &table.table).await?;
+        let mut version = DatasetVersion { number: version_number, ..DatasetVersion::default() };
+        version.insert_table("originals", Arc::new(originals.build_record(store).await?));
+        version.insert_table("copied", Arc::new(copied.build_record(store).await?));
+
+        if let Some(key) = self.unverified_keys.first()
+            && runner.has_rows(MISSING_ROWS_QUERY, version.clone()).await?
+        {
+            return Err(create_change_error(key).into());
+        }
+        if let Some(deleted_key) = deleted_key
+            && runner.has_rows(REPEATED_ROWS_QUERY, version.clone()).await?
+        {
+            if repeated_rows.is_none() {
+                return Err(CatalogError::RowsRepeated(deleted_key).into());
+            }
+            let files = self.files.iter().map(|indexed| indexed.file.clone()).collect_vec();
+            let write = table.describe_copy(&files, self.order.clone())?;
+            self.sources = CopySources::from_write(&write, &self.files, &record.columns)?;
+            self.files = runner.write_copy(MERGED_ROWS_QUERY, version, record, write).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns an unverified key whose file in `originals` has another row count or layout than the copied one.
+    fn find_changed_footer(&self, originals: &[IndexedFile]) -> Option<&String> {
+        let describe_file = |indexed: IndexedFile| (indexed.file.key, (indexed.file.row_count, indexed.layout));
+        let expected: HashMap<_, _> = self.sources.list_files().map(describe_file).collect();
+        let actual: HashMap<_, _> = originals.iter().cloned().map(describe_file).collect();
+        self.unverified_keys.iter().find(|&key| actual.get(key) != expected.get(key))
+    }
+}

@@ -1,0 +1,32 @@
+"""A restore may give the originals of an optimized table other ETags."""
+
+from test_files import encode_file
+from test_optimized_tables import Table
+
+
+def upload_in_parts(table, name, **columns):
+    """A multipart upload gives the same bytes another ETag."""
+    location = {"Bucket": table.cloud.bucket, "Key": f"{table.prefix}/{name}"}
+    location["UploadId"] = table.client.create_multipart_upload(**location)["UploadId"]
+    etag = table.client.upload_part(**location, PartNumber=1, Body=encode_file(columns))["ETag"]
+    table.client.complete_multipart_upload(**location, MultipartUpload={"Parts": [{"ETag": etag, "PartNumber": 1}]})
+
+
+def test_original_of_a_copy_with_inserted_rows_may_have_another_etag_only_with_the_same_rows(cloud):
+    table = Table(cloud)
+    table.put_file("0.parquet", id=[1, 2])
+    table.add_files()
+    table.run_sql("INSERT INTO t VALUES (3)")
+    table.optimize_files("--sort-by", "id")
+    assert len(encode_file({"id": [1, 2]})) == len(encode_file({"id": [1, 4]}))
+    upload_in_parts(table, "0.parquet", id=[1, 4])
+    table.assert_refresh_fails("changed after `table optimize` copied it")
+
+    upload_in_parts(table, "0.parquet", id=[1, 2])
+    table.add_files()
+    table.run_sql("INSERT INTO t VALUES (5)")
+    table.optimize_files("--sort-by", "id")
+    comparison_count = table.cloud.run_command("history").stdout.count("table refresh")
+    table.add_files()
+    assert table.cloud.run_command("history").stdout.count("table refresh") == comparison_count > 0
+    assert table.read_rows() == list("1235")
