@@ -18,3 +18,10 @@ And, for format 2, `tests/test_catalog_upgrade.py`.
 **Follow-up.** An independent model tester of this fix found that `.AAPL.parquet` beside `AAPL.parquet`, and `_tmp.day=1/`
 beside `day=1/`, counted twice; both are refused. The check of a format 2 table had no keys to compare, so it missed
 `_X/0.parquet` beside `0.parquet`; it now compares the keys of each manifest. The tests are in the same files.
+
+**Second follow-up.** Another model tester found more copies that counted twice, such as `_AAPL_old.parquet` beside
+`AAPL.parquet` and `_tmp=1/day=1/` beside `day=1/`, because the check listed shapes of names. Now a hidden partition is read
+only if all data beside it is partitioned by the same column, and a symbol only if its path does not contain the words of a
+name beside it. Refusing all hidden names would have removed the documented symbols. A scan of a format 2 table that meets a
+hidden name reads all file lists, so it also finds an original in another manifest. The tests are in
+`tests/test_hidden_names.py` and `tests/test_catalog_upgrade.py`.

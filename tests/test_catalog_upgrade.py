@@ -1,6 +1,6 @@
 """Catalogs that earlier releases wrote open whole, and the tables that they indexed wrongly are repaired or refused.
 
-Commit e11a78a wrote `catalog-version-2` and `catalog-version-2-copies`, and ee8a928 wrote `catalog-version-1-lake`.
+Commit e11a78a wrote the directories `catalog-version-2*`, and ee8a928 wrote `catalog-version-1-lake`.
 """
 
 from pathlib import Path
@@ -21,6 +21,7 @@ def root_cloud(tmp_path_factory):
     with start_cloud(tmp_path_factory.mktemp("cloud"), node_count=1) as cloud:
         cloud.upload_directory(DATA_DIRECTORY / "catalog-version-2", "version-2")
         cloud.upload_directory(DATA_DIRECTORY / "catalog-version-1-lake", "version-1-lake")
+        cloud.upload_directory(DATA_DIRECTORY / "catalog-version-2-symbols", "version-2-symbols")
         yield cloud
 
 
@@ -107,6 +108,19 @@ def test_table_that_was_indexed_with_iceberg_data_or_a_copy_under_a_symbol_is_re
     assert "named like a data file of an Iceberg table" in get_error(cloud, "query", "FROM iceberg")
     assert "symbols/_X/0.parquet" in get_error(cloud, "query", "FROM symbols")
     assert run_sql(cloud, "FROM chosen") == ["1"]
+
+
+def test_pattern_makes_the_inserted_rows_of_a_table_with_a_refused_name_readable(root_cloud):
+    cloud = root_cloud.with_catalog("version-2-symbols/coldq")
+    assert "keeps its inserted rows" in get_error(cloud, "query", "FROM inserted")
+    cloud.add_tables({"inserted": f"s3://{cloud.bucket}/version-2-symbols/inserted/[.A-Z]*.parquet"})
+    assert run_sql(cloud, "FROM inserted ORDER BY id") == ["1", "2", "77"]
+
+
+def test_hidden_copy_in_another_manifest_than_its_original_is_refused(root_cloud):
+    """`.SPX.parquet` filled a manifest with its 4,096 row groups. The fixture omits that file."""
+    cloud = root_cloud.with_catalog("version-2-symbols/coldq")
+    assert "may be data or copies" in get_error(cloud, "query", "SELECT count(*) FROM large")
 
 
 def test_lake_table_that_was_indexed_without_its_log_is_refused_until_a_refresh(root_cloud):

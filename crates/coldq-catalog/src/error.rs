@@ -83,7 +83,8 @@ pub enum CatalogError {
     CopiedColumnChanged(String),
 
     #[error(
-        "table `{0}` has inserted or optimized files, which another URL would drop; use another name. {ADD_AGAIN_HINT}"
+        "table `{0}` has inserted or optimized files, which another URL would drop; use another name, or a pattern in the \
+         same directory that matches all its optimized files, and all others apart from refused names. {ADD_AGAIN_HINT}"
     )]
     WrittenFiles(String),
 
@@ -104,7 +105,7 @@ pub enum CatalogError {
     #[error(
         "files under a name that starts with `.` or `_` may be data or copies of data: file_count={file_count}, the first \
          is `{first_key}`; move them, or use a pattern that excludes that character, as `[!._]*/*.parquet` does, or that \
-         names it, as `[._a-z]*/*.parquet` does"
+         names it, as `[._a-z]*/*.parquet` does; `coldq table add` gives a table such a pattern and keeps its inserted rows"
     )]
     AmbiguousFiles { first_key: String, file_count: usize },
 
@@ -156,7 +157,7 @@ pub enum CatalogError {
     #[error(
         "`{0}` is named like a data file of an Iceberg table, which may hold replaced or deleted rows; use the URL of \
          that table's metadata, or, to read the files as they are, a pattern that names their first digit, as \
-         `**/[0-9]*.parquet` does"
+         `**/[0-9]*.parquet` does; `coldq table add` gives a table such a pattern and keeps its inserted rows"
     )]
     IcebergDataFile(String),
 

@@ -6,7 +6,7 @@ use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary, list_objects_concurr
 use glob::{MatchOptions, Pattern};
 use itertools::Itertools;
 
-use crate::hidden_names::{HiddenName, classify_hidden_name};
+use crate::hidden_names::{HiddenName, HiddenNameChecker, classify_hidden_name, is_hidden_name};
 use crate::table_formats::{EnclosingLogs, find_logs, is_iceberg_data_name, probe_enclosing_logs, refuse_logged_files};
 use crate::{
     CatalogError, ResolveSnapshot, Result, Snapshot, SnapshotRequest, SnapshotSelection, TableFormat, TableLog,
@@ -59,33 +59,27 @@ fn matches_by_wildcard(key: &str, index: usize, is_match: impl Fn(&str) -> bool)
     is_match(&format!("{}\0{}", &key[..index], &key[index + 1..]))
 }
 
-/// Returns true if `key` has a hidden name after `directory_length` bytes that may hold copies of other files, and that
-/// `is_match` accepts only through a wildcard. `all_keys` is sorted.
-fn has_ambiguous_name(key: &str, directory_length: usize, all_keys: &[&str], is_match: impl Fn(&str) -> bool) -> bool {
-    let has_key = |key: String| all_keys.binary_search(&key.as_str()).is_ok();
-    let has_prefix = |prefix: String| {
-        all_keys.get(all_keys.partition_point(|key| *key < prefix.as_str())).is_some_and(|key| key.starts_with(&prefix))
-    };
-    let mut end = directory_length;
-    key[directory_length..].split_inclusive('/').any(|name| {
-        let start = end;
-        end += name.len();
-        let is_ambiguous = match classify_hidden_name(name) {
-            Some(HiddenName::Ambiguous) => true,
-            // `_X/0.parquet` beside `0.parquet` looks like a copy, as does `.X.parquet` beside `X.parquet`.
-            Some(HiddenName::Symbol) => [end, start + 1]
-                .into_iter()
-                .any(|index| index < key.len() && has_key(format!("{}{}", &key[..start], &key[index..]))),
-            // So does `_tmp.day=1/` beside `day=2/`.
-            None if name.starts_with('_') && name.ends_with('/') => {
-                let column = name.split('=').next().unwrap_or_default();
-                let mut suffixes = column.match_indices(['_', '.', '-']).map(|(index, _)| &column[index + 1..]);
-                suffixes.any(|suffix| has_prefix(format!("{}{suffix}=", &key[..start])))
-            }
-            _ => false,
-        };
-        is_ambiguous && matches_by_wildcard(key, start, &is_match)
-    })
+/// Fails if one of `keys` is named like Iceberg's data, or has a hidden name after `directory_length` bytes that may
+/// hold copies of some of `all_keys`, unless `is_match` accepts that name only with its first character.
+fn check_names<'a>(
+    keys: impl Iterator<Item = &'a str>,
+    all_keys: Vec<&'a str>,
+    directory_length: usize,
+    is_match: impl Fn(&str) -> bool,
+) -> Result<()> {
+    let (mut checker, mut ambiguous_keys) = (HiddenNameChecker::new(all_keys), Vec::new());
+    for key in keys {
+        refuse_iceberg_data_key(key, &is_match)?;
+        let separators = key[directory_length..].match_indices('/').map(|(index, _)| directory_length + index + 1);
+        let mut starts = std::iter::once(directory_length).chain(separators);
+        if starts.any(|start| checker.is_ambiguous(key, start) && matches_by_wildcard(key, start, &is_match)) {
+            ambiguous_keys.push(key);
+        }
+    }
+    match ambiguous_keys[..] {
+        [] => Ok(()),
+        ref keys => Err(CatalogError::AmbiguousFiles { first_key: keys[0].to_owned(), file_count: keys.len() }),
+    }
 }
 
 /// `write.data.path` and object storage layouts put an Iceberg table's files where no log encloses them.
@@ -97,26 +91,45 @@ fn refuse_iceberg_data_key(key: &str, is_match: impl Fn(&str) -> bool) -> Result
     Ok(())
 }
 
-/// Fails if a listing of `url` would refuse some of `keys`, which it matched earlier, by their names alone.
-pub(crate) fn refuse_ambiguous_keys<'a>(url: &ObjectLocation, keys: impl Iterator<Item = &'a String>) -> Result<()> {
-    let (directory, pattern) = (url.join("").key, Pattern::new(&url.key).ok());
-    let pattern_directory_length =
-        find_literal_prefix(url).map(|prefix| prefix.key.rfind('/').map_or(0, |index| index + 1));
-    let keys = keys.map(String::as_str).sorted_unstable().collect_vec();
-    let mut ambiguous_keys = Vec::new();
-    for &key in &keys {
-        let (pattern, directory_length) = match pattern.as_ref().zip(pattern_directory_length) {
-            _ if key.starts_with(&directory) => (None, directory.len()),
-            Some((pattern, length)) => (Some(pattern), length),
-            None => continue,
-        };
-        let is_match = |key: &str| pattern.is_none_or(|pattern| pattern.matches_with(key, MATCH_OPTIONS));
-        refuse_iceberg_data_key(key, is_match)?;
-        ambiguous_keys.extend(has_ambiguous_name(key, directory_length, &keys, is_match).then_some(key));
+/// Matches the keys of a table's files against a URL, without a listing.
+pub(crate) struct KeyMatcher {
+    /// The keys that match start with it.
+    directory: String,
+    pattern: Option<Pattern>,
+}
+
+impl KeyMatcher {
+    /// A URL with a wildcard is a pattern unless `key`, one of the table's, is in the directory of that name.
+    pub fn new(url: &ObjectLocation, key: Option<&str>) -> Self {
+        let directory = url.join("").key;
+        match find_literal_prefix(url).filter(|_| !key.is_some_and(|key| key.starts_with(&directory))) {
+            None => Self { directory, pattern: None },
+            Some(prefix) => Self {
+                directory: prefix.key[..prefix.key.rfind('/').map_or(0, |index| index + 1)].to_owned(),
+                pattern: Pattern::new(&url.key).ok(),
+            },
+        }
     }
-    match ambiguous_keys[..] {
-        [] => Ok(()),
-        ref keys => Err(CatalogError::AmbiguousFiles { first_key: keys[0].to_owned(), file_count: keys.len() }),
+
+    pub fn has_same_directory(&self, other: &Self) -> bool {
+        self.directory == other.directory
+    }
+
+    pub fn is_match(&self, key: &str) -> bool {
+        key.starts_with(&self.directory)
+            && self.pattern.as_ref().is_none_or(|pattern| pattern.matches_with(key, MATCH_OPTIONS))
+    }
+
+    /// Returns true if a listing may refuse `key` for its name.
+    pub fn may_refuse(&self, key: &str) -> bool {
+        let mut names = key.strip_prefix(&self.directory).into_iter().flat_map(|path| path.split('/'));
+        names.any(|name| is_hidden_name(name) || is_iceberg_data_name(name))
+    }
+
+    /// Fails if a listing would not take some of `keys`, which it matched earlier, for data.
+    pub fn check_keys<'a>(&self, keys: impl Iterator<Item = &'a str>) -> Result<()> {
+        let keys = keys.filter(|key| key.starts_with(&self.directory)).sorted_unstable().collect_vec();
+        check_names(keys.iter().copied(), keys.clone(), self.directory.len(), |key| self.is_match(key))
     }
 }
 
@@ -157,13 +170,12 @@ fn select_plain_files(
     if let Some(log) = denied_logs.pop().filter(|_| !candidates.objects.is_empty()) {
         return Err(CatalogError::LogListingDenied(log));
     }
-    let keys = candidates.objects.iter().map(|object| &object.key);
-    keys.clone().try_for_each(|key| refuse_iceberg_data_key(key, &is_match))?;
-    let all_keys = objects.iter().map(|object| object.key.as_str()).collect_vec();
-    match keys.filter(|key| has_ambiguous_name(key, directory_length, &all_keys, &is_match)).collect_vec()[..] {
-        [] => Ok(candidates),
-        ref keys => Err(CatalogError::AmbiguousFiles { first_key: keys[0].clone(), file_count: keys.len() }),
-    }
+    let is_auxiliary = |name| classify_hidden_name(name) == Some(HiddenName::Auxiliary);
+    let all_keys = objects.iter().map(|object| object.key.as_str());
+    let all_keys = all_keys.filter(|key| !key[directory_length..].split('/').any(is_auxiliary));
+    let all_keys = all_keys.filter(|key| !has_suffix(key, &IGNORED_SUFFIXES)).collect();
+    check_names(candidates.objects.iter().map(|object| object.key.as_str()), all_keys, directory_length, is_match)?;
+    Ok(candidates)
 }
 
 /// `url` is a directory, with or without a trailing `/`, one file, a pattern, an Iceberg metadata file, or a

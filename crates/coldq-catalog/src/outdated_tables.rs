@@ -2,13 +2,16 @@
 
 use arrow::datatypes::{DataType, TimeUnit};
 use coldq_aws::{ObjectLocation, ObjectStore, list_objects_concurrently};
+use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 
 use crate::column_types::merge_types;
-use crate::listing::{find_literal_prefix, refuse_ambiguous_keys};
+use crate::listing::{KeyMatcher, find_literal_prefix};
 use crate::manifest::ManifestFormat;
+use crate::table_builder::CONCURRENT_MANIFEST_COUNT;
 use crate::table_formats::{find_enclosing_logs, find_logs};
-use crate::{CatalogError, DataFile, Granularity, Result, TableColumn, TableRecord};
+use crate::written_paths::is_written_file;
+use crate::{CatalogError, Granularity, Result, TableColumn, TableRecord};
 
 impl TableRecord {
     pub(crate) fn has_format_1(&self) -> bool {
@@ -38,11 +41,19 @@ impl TableRecord {
     }
 
     /// Format 2 took the files under any hidden name that it did not know, and both earlier formats took Iceberg's data
-    /// files outside their table. `files` are those of one manifest.
-    pub fn check_file_names(&self, files: &[DataFile]) -> Result<()> {
-        let has_unchecked_names = self.attributes.has_unchecked_names || self.has_format_1();
-        let unchecked_files = files.iter().filter(|file| has_unchecked_names && !file.is_written());
-        refuse_ambiguous_keys(&self.url, unchecked_files.map(|file| &file.key))
+    /// files outside their table. Reads all file lists if one of `scanned_keys` has such a name.
+    pub async fn check_file_names(&self, store: &dyn ObjectStore, scanned_keys: &[&str]) -> Result<()> {
+        if !(self.attributes.has_unchecked_names || self.has_format_1()) {
+            return Ok(());
+        }
+        let matcher = KeyMatcher::new(&self.url, scanned_keys.iter().copied().find(|key| !is_written_file(key)));
+        if !scanned_keys.iter().any(|key| matcher.may_refuse(key)) {
+            return Ok(());
+        }
+        let reads = self.manifests.iter().map(|manifest| manifest.read_contents(store, Granularity::File, &[]));
+        let reads = futures::stream::iter(reads.collect_vec()).buffer_unordered(CONCURRENT_MANIFEST_COUNT);
+        let files = reads.map_ok(|contents| contents.files).try_concat().await?;
+        matcher.check_keys(files.iter().filter(|file| !file.is_written()).map(|file| file.key.as_str()))
     }
 
     /// Format 1 took every data file of a Delta Lake, Iceberg or Hudi table, also those that its log had replaced. Only

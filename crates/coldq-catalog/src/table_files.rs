@@ -123,6 +123,10 @@ impl TableFiles<'_> {
         self.catalog.find_write_directory(&file.key.parse().ok()?)
     }
 
+    pub(crate) fn iterate_writes(&self) -> impl Iterator<Item = &WriteRecord> + Clone {
+        self.writes.values()
+    }
+
     pub(crate) fn has_written_files(&self) -> bool {
         !self.writes.is_empty()
     }

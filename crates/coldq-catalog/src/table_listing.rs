@@ -16,14 +16,14 @@ use tokio::sync::OnceCell;
 use crate::add_tables::{TableChanges, check_not_archived, store_manifests};
 use crate::copy_sources::find_column;
 use crate::index_stage::PinnedObject;
-use crate::listing::{Candidates, list_candidate_files};
+use crate::listing::{Candidates, KeyMatcher, list_candidate_files};
 use crate::restored_files::WrittenObjects;
 use crate::retained_writes::RetainedWrites;
 use crate::table_builder::{IndexSource, IndexedFile, PreviousTable, TableBuilder, infer_columns};
 use crate::version_format::TableAttributes;
 use crate::{
-    AddedTable, Catalog, CatalogError, CopyQueryRunner, DataFile, DatasetVersion, ResolveSnapshot, Result, SchemaOptions, Snapshot,
-    TableColumn, TableFiles, TableRecord, TableSource, locate_file,
+    AddedTable, Catalog, CatalogError, CopyQueryRunner, DataFile, DatasetVersion, ResolveSnapshot, Result,
+    SchemaOptions, Snapshot, TableColumn, TableFiles, TableRecord, TableSource, locate_file,
 };
 
 const CONCURRENT_COMPARISON_COUNT: usize = 4;
@@ -56,6 +56,21 @@ pub(crate) struct Listing<'a> {
 /// A table from `table add` may have the URL of another catalog's write. Its files then have plain keys.
 fn is_created_table(files: &TableFiles<'_>) -> bool {
     files.table.record.is_created() && files.iterate_files().all(|file| files.find_write(file).is_some())
+}
+
+/// Returns true if `url` is that of the table, or differs only in files that a listing may refuse and that no copy holds.
+fn selects_same_files(files: &TableFiles<'_>, url: &ObjectLocation) -> bool {
+    let previous_url = &files.table.record.url;
+    if previous_url.join("") == url.join("") {
+        return true;
+    }
+    let listed_keys = files.iterate_files().filter(|file| !file.is_written()).map(|file| file.key.as_str());
+    let copied_keys = files.iterate_writes().flat_map(|write| write.replaced_files.keys()).map(String::as_str);
+    let first_key = listed_keys.clone().chain(copied_keys.clone()).next();
+    let [previous, current] = [previous_url, url].map(|url| KeyMatcher::new(url, first_key));
+    previous_url.bucket == url.bucket
+        && current.has_same_directory(&previous)
+        && listed_keys.filter(|key| !previous.may_refuse(key)).chain(copied_keys).all(|key| current.is_match(key))
 }
 
 impl Catalog {
@@ -122,7 +137,7 @@ impl<'a> ListingContext<'a> {
         }
         let writes = match previous_files.as_ref().filter(|files| files.has_written_files()) {
             None => RetainedWrites::default(),
-            Some(files) if files.table.record.url.join("") == source.url.join("") && snapshot.is_none() => {
+            Some(files) if snapshot.is_none() && selects_same_files(files, &source.url) => {
                 RetainedWrites::new(catalog, files, &mut objects).await?
             }
             Some(_) => return Err(CatalogError::WrittenFiles(source.name)),

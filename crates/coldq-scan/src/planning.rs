@@ -217,7 +217,10 @@ impl SplitPlanner<'_> {
 
     async fn read_manifests(&self, manifests: &[ManifestReference], granularity: Granularity) -> Result<Vec<SplitSet>> {
         let reads = manifests.iter().map(|&manifest| self.read_manifest(manifest, granularity)).collect_vec();
-        futures::stream::iter(reads).buffered(CONCURRENT_MANIFEST_COUNT).try_collect().await
+        let parts: Vec<_> = futures::stream::iter(reads).buffered(CONCURRENT_MANIFEST_COUNT).try_collect().await?;
+        let keys = parts.iter().flat_map(|part| &part.splits).map(|split| split.file.key.as_str()).collect_vec();
+        self.table.check_file_names(self.store, &keys).await.map_err(convert_error)?;
+        Ok(parts)
     }
 
     async fn read_manifest(
@@ -227,7 +230,6 @@ impl SplitPlanner<'_> {
     ) -> Result<SplitSet> {
         let contents = self.table.manifests[index].read_contents(self.store, granularity, self.column_indices).await;
         let contents = contents.map_err(convert_error)?;
-        self.table.check_file_names(&contents.files).map_err(convert_error)?;
         let mut set = create_splits(contents, granularity, first_position);
         self.remove_invalid_bounds(&mut set.containers);
         for column in self.list_virtual_columns() {
