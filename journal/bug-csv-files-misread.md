@@ -14,4 +14,5 @@
 - Follow-up: an independent model tester of this fix found that the identifier `12.345.678` turned another column's `101.250` into 101250, that `110'165` and a
   cell of two lines became integers, and that `9:30` beside `24:00` stayed text. Now only a column with a comma decides another's point, only spaces group digits, and an
   integer with apostrophes stays text. Untyped times with unpadded hours or several zones are refused, as are subtotals and a total above a footer.
-  A repeated `Total` in complete rows still counts as data (`tests/known_issues/test_csv_issues.py`).
+  Another model tester found that a repeated `Total` in complete rows, and `Total A`, still counted as data. Rows with such a word are now also
+  refused if they all have the sums of the rows above or below them. Subtotals that are averages, or rounded, are refused only by their labels.

@@ -1,22 +1,18 @@
 //! Reads CSV text as a table, and refuses a layout that has two plausible readings.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow::array::{Array, RecordBatch, StringArray, StringBuilder};
 use itertools::Itertools;
-use regex::Regex;
 
-use crate::csv_columns::{compile_pattern, is_typed_value, map_texts, parse_column};
+use crate::csv_columns::{is_typed_value, map_texts, parse_column};
 use crate::csv_numbers::NumberFormat;
 use crate::csv_records::{Record, RecordReader};
+use crate::csv_totals::{check_group_sums, check_totals};
 
 const DELIMITERS: [char; 4] = [',', ';', '\t', '|'];
 const DELIMITER_ADVICE: &str = "or name the delimiter in a first line such as `sep=,`";
-
-static TOTAL_LABEL: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"(?i:(grand |sub-?)?totals?|sum:) ?:?|Sum"));
-static QUALIFIED_TOTAL_LABEL: LazyLock<Regex> = LazyLock::new(|| compile_pattern("(?i)(grand |sub-?)totals? ?:?"));
-static GROUP_TOTAL_LABEL: LazyLock<Regex> = LazyLock::new(|| compile_pattern("(?i).+ total"));
 
 /// Returns the delimiter that gives the first record the most fields.
 fn detect_delimiter(text: &str) -> Result<char> {
@@ -42,45 +38,6 @@ fn detect_delimiter(text: &str) -> Result<char> {
         }
     }
     Ok(delimiter)
-}
-
-/// A name such as `Total` may be data. So it is a label only before empty fields, beside a field that no other row
-/// leaves empty, or if it occurs once in its column, beside a number in the first or the last complete row.
-fn check_totals(columns: &[StringArray], line_numbers: &[usize]) -> Result<()> {
-    let is_complete = |&row_index: &usize| {
-        columns.iter().all(|column| column.is_valid(row_index) || column.null_count() == column.len())
-    };
-    let last_complete_index = (0..line_numbers.len()).rfind(is_complete);
-    for (column_index, column) in columns.iter().enumerate() {
-        let is_label = |text: Option<&str>| {
-            text.is_some_and(|text| TOTAL_LABEL.is_match(text) || GROUP_TOTAL_LABEL.is_match(text))
-        };
-        let row_indices = column.iter().positions(is_label).collect_vec();
-        let has_own_empty_field = columns.iter().any(|other| {
-            other.null_count() == row_indices.len()
-                && other.null_count() < other.len()
-                && row_indices.iter().all(|&row_index| other.is_null(row_index))
-        });
-        let label_count =
-            row_indices.iter().filter(|&&row_index| TOTAL_LABEL.is_match(column.value(row_index))).count();
-        for &row_index in &row_indices {
-            let is_empty = |column: &StringArray| column.is_null(row_index);
-            let is_number = |column: &StringArray| {
-                !is_empty(column) && column.value(row_index).contains(|character: char| character.is_ascii_digit())
-            };
-            let is_sparse = columns[..column_index].iter().all(is_empty) && columns.iter().any(is_empty);
-            let is_outermost =
-                row_index == 0 || row_index + 1 == column.len() || Some(row_index) == last_complete_index;
-            let (label, has_number) = (column.value(row_index), columns.iter().any(is_number));
-            let is_total = TOTAL_LABEL.is_match(label) && (is_sparse || label_count == 1 && is_outermost && has_number);
-            ensure!(
-                !(is_total || has_number && (has_own_empty_field || QUALIFIED_TOTAL_LABEL.is_match(label))),
-                "line {} is a row of totals, to judge by `{label}`; delete it, or use a Parquet file if it is data",
-                line_numbers[row_index]
-            );
-        }
-    }
-    Ok(())
 }
 
 pub fn parse_csv(text: &str) -> Result<RecordBatch> {
@@ -130,5 +87,7 @@ pub fn parse_csv(text: &str) -> Result<RecordBatch> {
             columns.push((name, values.unwrap_or_else(|| Arc::new(texts)), true));
         }
     }
-    Ok(RecordBatch::try_from_iter_with_nullable(columns)?)
+    let batch = RecordBatch::try_from_iter_with_nullable(columns)?;
+    check_group_sums(&batch, &line_numbers)?;
+    Ok(batch)
 }

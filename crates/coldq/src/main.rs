@@ -4,6 +4,7 @@ mod csv_columns;
 mod csv_numbers;
 mod csv_records;
 mod csv_table;
+mod csv_totals;
 mod demo;
 mod local_table;
 mod maintenance;
