@@ -63,6 +63,13 @@ pub(crate) struct LoadTracker {
 /// Counts as one worker until it is dropped.
 pub(crate) struct WorkerSlot(Arc<LoadTracker>);
 
+impl WorkerSlot {
+    /// Returns the node's workers per core, including this one.
+    pub fn get_node_load(&self) -> f64 {
+        self.0.load.borrow().worker_count as f64 / self.0.core_count as f64
+    }
+}
+
 impl Drop for WorkerSlot {
     fn drop(&mut self) {
         self.0.load.send_modify(|load| {

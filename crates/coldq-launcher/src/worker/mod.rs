@@ -158,7 +158,10 @@ impl Executor {
             None => {
                 // The front learns that no process was started, and the supervisor cancels the one that starts late.
                 let abandon_execution = || outcome_sender = oneshot::channel().0;
-                let start = self.context.health.watch_process_start(self.start_runtime(environment), abandon_execution);
+                let start = self
+                    .context
+                    .health
+                    .watch_process_start(self.start_runtime(environment, slot.get_node_load()), abandon_execution);
                 (start.await.inspect_err(|_| self.context.health.record_start_failure())?, request.start_delay)
             }
         };
@@ -169,11 +172,11 @@ impl Executor {
         Ok(())
     }
 
-    async fn start_runtime(&self, environment: &Environment) -> anyhow::Result<Runtime> {
+    async fn start_runtime(&self, environment: &Environment, node_load: f64) -> anyhow::Result<Runtime> {
         let listener = self.runtime_addresses.bind_listener().context("cannot listen for the Runtime API")?;
         let store_endpoint = self.store_endpoints.select_endpoint().await;
         let variables = self.build_variables(environment, listener.local_addr()?, store_endpoint);
-        let process = self.spawner.spawn_worker(variables, environment.directory.clone()).await?;
+        let process = self.spawner.spawn_worker(variables, environment.directory.clone(), node_load).await?;
         Ok(Runtime { process, server: RuntimeServer::start(self.context.clone(), listener) })
     }
 

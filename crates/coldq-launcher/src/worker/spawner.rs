@@ -28,12 +28,15 @@ use super::process::WorkerProcess;
 /// A thread is blocked until its child calls `execve`, which on a busy machine includes the child's wait for a core.
 const THREAD_COUNT: usize = 4;
 const CHILD_STACK_BYTES: usize = 64 << 10;
-/// Workers get a tenth of the scheduling weight of the store and the launcher.
-const WORKER_NICE_INCREMENT: c_int = 10;
+/// On a crowded node, a worker gets a tenth of the scheduling weight of the store and the launcher.
+const MAX_NICE_INCREMENT: c_int = 10;
+/// Linux divides a thread's weight by this for each nice level.
+const WEIGHT_RATIO_PER_NICE_LEVEL: f64 = 1.25;
 
 struct SpawnRequest {
     environment: Vec<String>,
     directory: PathBuf,
+    nice_increment: c_int,
     reply: oneshot::Sender<anyhow::Result<(Pid, OwnedFd)>>,
 }
 
@@ -75,10 +78,19 @@ impl Spawner {
         Ok(Self { requests })
     }
 
-    /// Creates `directory` and starts a worker in it. `environment` has `NAME=VALUE` entries.
-    pub async fn spawn_worker(&self, environment: Vec<String>, directory: PathBuf) -> anyhow::Result<WorkerProcess> {
+    /// Creates `directory` and starts a worker in it. `environment` has `NAME=VALUE` entries. `node_load` is the
+    /// node's workers per core.
+    pub async fn spawn_worker(
+        &self,
+        environment: Vec<String>,
+        directory: PathBuf,
+        node_load: f64,
+    ) -> anyhow::Result<WorkerProcess> {
         let (reply, receiver) = oneshot::channel();
-        self.requests.send(SpawnRequest { environment, directory, reply }).ok().context("no spawner thread is left")?;
+        self.requests
+            .send(SpawnRequest { environment, directory, nice_increment: choose_nice_increment(node_load), reply })
+            .ok()
+            .context("no spawner thread is left")?;
         let (pid, pidfd) = receiver.await??;
         WorkerProcess::new(pid, pidfd).context("cannot watch the worker process").inspect_err(|_| kill_and_wait(pid))
     }
@@ -89,9 +101,16 @@ fn serve_requests(template: &WorkerTemplate, receiver: &Mutex<mpsc::Receiver<Spa
     SigSet::all().thread_block().expect("blocking signals cannot fail");
     let mut stack = vec![0u128; CHILD_STACK_BYTES / size_of::<u128>()];
     loop {
-        let Ok(SpawnRequest { environment, directory, reply }) = receiver.lock().recv() else { return };
-        let _ = reply.send(spawn_process(template, environment, &directory, &mut stack));
+        let Ok(SpawnRequest { environment, directory, nice_increment, reply }) = receiver.lock().recv() else { return };
+        let process = spawn_process(template, environment, &directory, &mut stack);
+        let _ = reply.send(process.inspect(|&(pid, _)| lower_priority(pid, nice_increment)));
     }
+}
+
+/// Divides the weight of a process among the workers that share a core. Many workers then cannot starve the nodes, and
+/// other programs cannot starve a few workers. A nice value cannot be lowered again without privileges.
+fn choose_nice_increment(node_load: f64) -> c_int {
+    (node_load.log(WEIGHT_RATIO_PER_NICE_LEVEL).round() as c_int).clamp(0, MAX_NICE_INCREMENT)
 }
 
 /// The memory through which the parent passes parameters to the child, and the child reports a failure.
@@ -139,16 +158,15 @@ fn spawn_process(
         kill_and_wait(pid);
         return Err(error).with_context(|| format!("cannot execute {:?}", template.arguments[0]));
     }
-    lower_priority(pid);
     Ok((pid, pidfd))
 }
 
 /// Makes the worker yield the CPU to the nodes, and be the kernel's first choice when the machine runs out of memory.
 /// Doing this before `execve` would make the spawning thread wait behind all running workers.
-fn lower_priority(pid: Pid) {
+fn lower_priority(pid: Pid, nice_increment: c_int) {
     // SAFETY: the calls take no pointers.
     unsafe {
-        let nice_value = libc::getpriority(libc::PRIO_PROCESS, 0) + WORKER_NICE_INCREMENT;
+        let nice_value = libc::getpriority(libc::PRIO_PROCESS, 0) + nice_increment;
         libc::setpriority(libc::PRIO_PGRP, pid.as_raw() as libc::id_t, nice_value);
     }
     // This fails only if the worker has already exited.
@@ -202,4 +220,14 @@ fn execute_worker(context: &ChildContext) -> Result<Infallible, Errno> {
 fn kill_and_wait(pid: Pid) {
     let _ = nix::sys::signal::kill(pid, Signal::SIGKILL);
     let _ = nix::sys::wait::waitpid(pid, None);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nice_increment_grows_with_the_workers_per_core() {
+        assert_eq!([0.03, 1.0, 2.0, 4.0, 10.0, 60.0].map(choose_nice_increment), [0, 0, 3, 6, 10, 10]);
+    }
 }
