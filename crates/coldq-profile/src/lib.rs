@@ -25,7 +25,8 @@ pub use node_args::{CommonNodeArgs, PeerCycle};
 pub use node_health::{ImpairedNodes, Impairment, NodeHealth, NodeState, is_probe_request, probe_node};
 pub use peer_authentication::{authenticate_incoming_peer, authenticate_outgoing_peer};
 pub use profile::{
-    BandwidthLimits, InvokeRateLimits, LauncherProfile, MIB, PROFILE_NAMES, Prices, Profile, ProfileError, RateLimit,
-    RateLimitScope, ScalingLimit, StoreProfile, WorkerFaults, WorkerLimits, get_builtin_profile_text,
+    BandwidthLimits, InvokeRateLimits, LauncherProfile, MAX_UNQUEUED_BYTES, MIB, PROFILE_NAMES, Prices, Profile,
+    ProfileError, RateLimit, RateLimitScope, ScalingLimit, StoreProfile, WorkerFaults, WorkerLimits,
+    get_builtin_profile_text,
 };
 pub use token_bucket::TokenBucket;

@@ -6,6 +6,8 @@ use crate::{LatencyQuantiles, LogNormalLatency};
 
 /// Bytes per MiB.
 pub const MIB: f64 = 1024.0 * 1024.0;
+/// A body of one packet uses its link's bandwidth, but does not wait for the other bodies: TCP connections share a link.
+pub const MAX_UNQUEUED_BYTES: usize = 1460;
 
 /// Names of the built-in profiles.
 pub const PROFILE_NAMES: [&str; 7] =

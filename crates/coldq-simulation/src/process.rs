@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coldq_aws::{Cloud, RequestMeter, StoreClock, wrap_store};
-use coldq_profile::{MIB, TokenBucket};
+use coldq_profile::{MAX_UNQUEUED_BYTES, MIB, TokenBucket};
 use coldq_runtime::Platform;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
@@ -145,6 +145,7 @@ impl Process {
     pub async fn transfer_bytes(&self, byte_count: usize, is_upload: bool) {
         if let Some((links, limits)) = self.resources.links.as_ref().zip(self.world.profile.store.bandwidth.as_ref()) {
             let link_delay = links[usize::from(is_upload)].lock().reserve(byte_count as f64, Instant::now());
+            let link_delay = if byte_count > MAX_UNQUEUED_BYTES { link_delay } else { Duration::ZERO };
             let seconds = byte_count as f64 / (limits.connection_mib_per_second * MIB) * self.slow_factor;
             // Tokio rounds a timer up to 1 ms.
             let delay = link_delay.max(Duration::from_secs_f64(seconds));

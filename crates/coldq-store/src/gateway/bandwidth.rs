@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldq_profile::{AccessKey, BandwidthLimits, KeyClass, MIB, Profile, TokenBucket};
+use coldq_profile::{AccessKey, BandwidthLimits, KeyClass, MAX_UNQUEUED_BYTES, MIB, Profile, TokenBucket};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -79,7 +79,7 @@ impl Pacer {
         self.connection_time += Duration::from_secs_f64(byte_count as f64 / connection_rate);
         let now = Instant::now();
         let key_delay = key_buckets.lock().iter_mut().map(|bucket| bucket.reserve(byte_count as f64, now)).max();
-        self.connection_time.max(now + key_delay.unwrap_or_default())
+        self.connection_time.max(now + key_delay.filter(|_| byte_count > MAX_UNQUEUED_BYTES).unwrap_or_default())
     }
 }
 
