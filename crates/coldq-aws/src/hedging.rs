@@ -19,10 +19,13 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
+use crate::read_limiter::ReadPermit;
+use crate::retry_budget::MIN_TIMEOUT_DURATION;
 use crate::{
     CloudError, CloudErrorKind, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, PutMode, RequestMeter,
     TransferProgress,
@@ -147,6 +150,7 @@ impl HedgingStore {
         &self,
         model: &Mutex<LatencyModel>,
         send_request: impl Fn(Arc<TransferProgress>) -> F,
+        permit: Option<ReadPermit<'_>>,
     ) -> Result<T, CloudError> {
         self.adjust_budget(BUDGET_PER_REQUEST);
         let start_time = Instant::now();
@@ -170,6 +174,10 @@ impl HedgingStore {
                         let is_ambiguous = |error: &CloudError| error.is_retryable() && !error.is_without_effect();
                         let error = earlier_error.take().filter(is_ambiguous).unwrap_or(error);
                         if attempts.is_empty() {
+                            // A prompt error, such as a 503, is no reason to send more.
+                            if let Some(permit) = permit.filter(|_| start_time.elapsed() >= MIN_TIMEOUT_DURATION) {
+                                permit.record_latency(start_time.elapsed());
+                            }
                             return Err(error);
                         }
                         earlier_error = Some(error);
@@ -210,7 +218,15 @@ impl HedgingStore {
             }
         };
         let first_byte_time = transfers.iter().filter_map(|transfer| transfer.get_first_byte_time()).min();
-        model.lock().record_latency(first_byte_time.unwrap_or_else(Instant::now) - start_time);
+        let latency = first_byte_time.unwrap_or_else(Instant::now) - start_time;
+        model.lock().record_latency(latency);
+        // The time of a PUT includes its upload.
+        if !std::ptr::eq(model, &self.put_model) {
+            self.meter.read_latency.record_latency(latency);
+        }
+        if let Some(permit) = permit {
+            permit.record_response(latency);
+        }
         result
     }
 }
@@ -219,7 +235,8 @@ impl HedgingStore {
 impl ObjectStore for HedgingStore {
     async fn get_object(&self, location: &ObjectLocation, options: GetOptions) -> Result<GetOutput, CloudError> {
         let send_request = |progress| self.inner.get_object(location, GetOptions { progress, ..options.clone() });
-        self.run_hedged(&self.get_model, send_request).await
+        let permit = OptionFuture::from(options.is_bulk.then(|| self.meter.read_limiter.acquire_permit())).await;
+        self.run_hedged(&self.get_model, send_request, permit).await
     }
 
     async fn put_object(
@@ -231,7 +248,7 @@ impl ObjectStore for HedgingStore {
         if mode == PutMode::CreateUnhedged || chunks.iter().map(Bytes::len).sum::<usize>() > MAX_HEDGED_PUT_BYTES {
             return self.inner.put_object(location, chunks, mode).await;
         }
-        self.run_hedged(&self.put_model, |_| self.inner.put_object(location, chunks.clone(), mode.clone())).await
+        self.run_hedged(&self.put_model, |_| self.inner.put_object(location, chunks.clone(), mode.clone()), None).await
     }
 
     async fn list_page(
@@ -240,7 +257,7 @@ impl ObjectStore for HedgingStore {
         start_after: Option<&str>,
         max_key_count: usize,
     ) -> Result<ListPage, CloudError> {
-        self.run_hedged(&self.list_model, |_| self.inner.list_page(prefix, start_after, max_key_count)).await
+        self.run_hedged(&self.list_model, |_| self.inner.list_page(prefix, start_after, max_key_count), None).await
     }
 
     async fn delete_objects(&self, bucket: &str, keys: &[String]) -> Result<(), CloudError> {

@@ -1,6 +1,7 @@
 //! Sends one SigV4-signed HTTP request and reads its whole response.
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -22,11 +23,12 @@ use hyper_util::rt::TokioExecutor;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC};
 use rustls::{ClientConfig, RootCertStore};
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::resolver::CachingResolver;
 use crate::{
-    CloudConfig, CloudError, CloudErrorKind, DiscardedRanges, StoreClock, TransferProgress, convert_to_unix_ms,
+    CloudConfig, CloudError, CloudErrorKind, DiscardedRanges, RecentLatency, StoreClock, TransferProgress,
+    convert_to_unix_ms,
 };
 
 /// SigV4 leaves only these characters unescaped.
@@ -42,6 +44,10 @@ const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// Keeps NAT gateways from dropping the connection of a long invocation.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(60);
+/// While S3 answers other requests slowly, a request waits this multiple of their latency, up to the limit. It is probably
+/// in the same queue, to which a repetition would only add.
+const QUEUE_LATENCY_FACTOR: u32 = 3;
+const MAX_QUEUED_RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
 const BODY_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Each connection's buffer is fresh memory, whose page faults cost more than additional reads.
 const MAX_READ_BUFFER_BYTES: usize = 64 << 10;
@@ -74,6 +80,8 @@ pub struct HttpClient {
     config: CloudConfig,
     transport: Transport,
     connection_permits: Semaphore,
+    /// Of S3 requests without a body.
+    response_latency: RecentLatency,
     pub server_clock: Arc<StoreClock>,
 }
 
@@ -162,6 +170,7 @@ impl HttpClient {
             config: config.clone(),
             transport,
             connection_permits: Semaphore::new(MAX_CONNECTION_COUNT),
+            response_latency: RecentLatency::default(),
             server_clock: Arc::default(),
         }
     }
@@ -199,6 +208,7 @@ impl HttpClient {
         progress: &TransferProgress,
     ) -> Result<HttpResponse, CloudError> {
         let discarded_ranges = std::mem::take(&mut request.discarded_ranges);
+        let (is_latency_sample, sent_at) = (self.service == Service::S3 && request.body.is_empty(), Instant::now());
         let request = self
             .sign_request(request, credentials)
             .map_err(|error| CloudError::new(CloudErrorKind::Rejected, format!("invalid request: {error}")))?;
@@ -210,15 +220,18 @@ impl HttpClient {
         };
         let endpoint = &self.endpoint;
         let create_error = |cause: String| CloudError::new(CloudErrorKind::Transient, format!("{endpoint}: {cause}"));
-        let (head, mut body) = match timeout(response_timeout, pending_response).await {
+        let (head, mut body) = match self.wait_for_response(pending_response, response_timeout).await {
             Ok(Ok(response)) => response.into_parts(),
             Ok(Err(error)) if error.is_connect() => {
                 let message = format!("{endpoint} is unreachable: {}", describe_root_cause(&error));
                 return Err(CloudError::new(CloudErrorKind::Unreachable, message));
             }
             Ok(Err(error)) => return Err(create_error(describe_root_cause(&error))),
-            Err(_) => return Err(create_error(format!("no response within {response_timeout:?}"))),
+            Err(duration) => return Err(create_error(format!("no response within {duration:?}"))),
         };
+        if is_latency_sample {
+            self.response_latency.record_latency(sent_at.elapsed());
+        }
         progress.record_bytes(0);
         if let Some(date_unix_ms) = parse_date(&head.headers) {
             self.server_clock.record_date(date_unix_ms, sent_unix_ms..=convert_to_unix_ms(SystemTime::now()));
@@ -238,6 +251,26 @@ impl HttpClient {
             }
         }
         Ok(HttpResponse { status: head.status, headers: head.headers, body: bytes.into(), body_length })
+    }
+
+    /// Fails with the timeout that has passed, which is at least `min_timeout`.
+    async fn wait_for_response<T>(
+        &self,
+        response: impl Future<Output = T>,
+        min_timeout: Duration,
+    ) -> Result<T, Duration> {
+        let (mut response, start_time, mut duration) = (pin!(response), Instant::now(), min_timeout);
+        loop {
+            if let Ok(response) = timeout_at(start_time + duration, &mut response).await {
+                return Ok(response);
+            }
+            let queue_time = self.response_latency.get_max_latency() * QUEUE_LATENCY_FACTOR;
+            let queue_timeout = Duration::from_secs(queue_time.as_secs()).min(MAX_QUEUED_RESPONSE_TIMEOUT);
+            if queue_timeout <= duration {
+                return Err(duration);
+            }
+            duration = queue_timeout;
+        }
     }
 
     fn sign_request(

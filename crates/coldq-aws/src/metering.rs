@@ -1,16 +1,22 @@
 //! Counts store requests.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
     CloudError, CloudErrorKind, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, PendingRequests, PutMode,
-    TransferProgress,
+    ReadLimiter, RecentLatency, TransferProgress,
 };
+
+/// A request that keeps failing does so again within this time. An older error is that of an abandoned request.
+const MAX_ERROR_AGE: Duration = Duration::from_secs(32);
 
 /// The counts by request type include retries and hedges. They exclude throttled and unsent requests, which are free.
 #[derive(Debug, Clone, Copy, Default, PartialEq)]
@@ -36,9 +42,13 @@ enum Transfer {
 #[derive(Debug, Default)]
 pub struct RequestMeter {
     counts: Mutex<RequestCounts>,
-    last_error: Mutex<Option<(Instant, CloudError)>>,
+    /// The latest retryable error of each target that has had no other response since.
+    unresolved_errors: Mutex<BTreeMap<(String, String), (Instant, CloudError)>>,
     transfers: Mutex<Vec<Weak<Transfer>>>,
     pub pending_requests: PendingRequests,
+    /// Until the first byte of a hedged GET or LIST.
+    pub read_latency: RecentLatency,
+    pub read_limiter: ReadLimiter,
 }
 
 impl RequestMeter {
@@ -46,9 +56,21 @@ impl RequestMeter {
         *self.counts.lock()
     }
 
-    /// Returns the latest retryable error after `start_time`, even if a retry has hidden it from the caller.
+    /// Returns the latest retryable error after `start_time` of a request that no retry has completed yet.
     pub fn find_last_error(&self, start_time: Instant) -> Option<CloudError> {
-        self.last_error.lock().as_ref().filter(|(time, _)| *time >= start_time).map(|(_, error)| error.clone())
+        let errors = self.unresolved_errors.lock();
+        let recent_errors = errors.values().filter(|(time, _)| *time >= start_time && time.elapsed() < MAX_ERROR_AGE);
+        recent_errors.max_by_key(|(time, _)| *time).map(|(_, error)| error.clone())
+    }
+
+    fn record_result<T>(&self, target: &ObjectLocation, result: &Result<T, CloudError>) {
+        let (mut errors, create_key) = (self.unresolved_errors.lock(), || (target.bucket.clone(), target.key.clone()));
+        errors.retain(|_, (time, _)| time.elapsed() < MAX_ERROR_AGE);
+        match result {
+            Err(error) if error.is_retryable() => drop(errors.insert(create_key(), (Instant::now(), error.clone()))),
+            _ if errors.is_empty() => {}
+            _ => drop(errors.remove(&create_key())),
+        }
     }
 
     /// Returns the bytes that the GETs in flight have received, and the total size of the PUTs in flight.
@@ -84,9 +106,6 @@ impl RequestMeter {
             let mut counts = self.counts.lock();
             *select_counter(&mut counts) -= u64::from(error.is_without_effect());
             counts.throttled_count += u64::from(error.kind == CloudErrorKind::Throttled);
-            if error.is_retryable() {
-                *self.last_error.lock() = Some((Instant::now(), error.clone()));
-            }
         })
     }
 }
@@ -109,6 +128,7 @@ impl ObjectStore for MeteredStore {
         let _transfer = self.meter.register_transfer(Transfer::Download(options.progress.clone()));
         let discarded_bytes = options.discarded_ranges.count_bytes();
         let request = self.inner.get_object(location, options);
+        let request = request.inspect(|result| self.meter.record_result(location, result));
         let output = self.meter.record_request(|counts| &mut counts.get_count, request).await?;
         let (byte_count, mut counts) = (output.body.len() as u64 + discarded_bytes, self.meter.counts.lock());
         counts.bytes_read += byte_count;
@@ -125,6 +145,7 @@ impl ObjectStore for MeteredStore {
         let byte_count: usize = chunks.iter().map(Bytes::len).sum();
         let _transfer = self.meter.register_transfer(Transfer::Upload { byte_count: byte_count as u64 });
         let request = self.inner.put_object(location, chunks, mode);
+        let request = request.inspect(|result| self.meter.record_result(location, result));
         let etag = self.meter.record_request(|counts| &mut counts.put_count, request).await?;
         self.meter.counts.lock().bytes_written += byte_count as u64;
         Ok(etag)
@@ -137,6 +158,7 @@ impl ObjectStore for MeteredStore {
         max_key_count: usize,
     ) -> Result<ListPage, CloudError> {
         let request = self.inner.list_page(prefix, start_after, max_key_count);
+        let request = request.inspect(|result| self.meter.record_result(prefix, result));
         self.meter.record_request(|counts| &mut counts.list_count, request).await
     }
 

@@ -1,6 +1,7 @@
 //! Repeats failed store requests with jittered exponential backoff. Throttled ones are paced instead.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -11,6 +12,7 @@ use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep};
 
 use crate::pacing::{Pacer, RateScope};
+use crate::retry_budget::{MIN_TIMEOUT_DURATION, RetryBudget};
 use crate::{
     CloudError, CloudErrorKind, GetOptions, GetOutput, ListPage, ObjectLocation, ObjectStore, PutMode, RequestMeter,
 };
@@ -117,11 +119,12 @@ pub struct RetryingStore {
     inner: Arc<dyn ObjectStore>,
     meter: Arc<RequestMeter>,
     retrier: Retrier,
+    read_budget: RetryBudget,
 }
 
 impl RetryingStore {
     pub fn new(inner: Arc<dyn ObjectStore>, meter: Arc<RequestMeter>, policy: RetryPolicy, seed: u64) -> Self {
-        Self { inner, meter, retrier: Retrier::new(policy, seed) }
+        Self { inner, meter, retrier: Retrier::new(policy, seed), read_budget: RetryBudget::new() }
     }
 }
 
@@ -129,7 +132,21 @@ impl RetryingStore {
 impl ObjectStore for RetryingStore {
     async fn get_object(&self, location: &ObjectLocation, options: GetOptions) -> Result<GetOutput, CloudError> {
         let _pending = self.meter.pending_requests.register_request("GET", location);
-        let send_request = || self.inner.get_object(location, options.clone());
+        let has_timed_out = AtomicBool::new(false);
+        let send_request = || async {
+            if has_timed_out.load(Ordering::Relaxed) {
+                self.read_budget.acquire_token().await;
+            }
+            let start_time = Instant::now();
+            let result = self.inner.get_object(location, options.clone()).await;
+            let (duration, error) = (start_time.elapsed(), result.as_ref().err());
+            let is_transient = error.is_some_and(|error| error.kind == CloudErrorKind::Transient);
+            has_timed_out.store(is_transient && duration >= MIN_TIMEOUT_DURATION, Ordering::Relaxed);
+            if !error.is_some_and(CloudError::is_retryable) {
+                self.read_budget.record_response(duration);
+            }
+            result
+        };
         match &options.ticket {
             Some(ticket) => {
                 self.retrier.repeat_attempts(CloudError::is_retryable, || ticket.send_paced(send_request())).await

@@ -23,6 +23,8 @@ pub struct GetOptions {
     pub if_match: Option<String>,
     /// Paces the request and its retries. Without it, pacing begins only after a 503.
     pub ticket: Option<Arc<RequestTicket>>,
+    /// Data of a scan or an exchange, which waits for the process's [`crate::ReadLimiter`].
+    pub is_bulk: bool,
     /// Updated while the response arrives, if the store can observe that.
     pub progress: Arc<TransferProgress>,
 }

@@ -256,13 +256,40 @@ async fn a_hedge_waits_until_the_link_is_idle() {
     assert!((430..470).contains(&fixture.get_elapsed_ms()), "elapsed_ms={}", fixture.get_elapsed_ms());
 }
 
-/// Known issue: every request that times out is repeated after 10 ms, while an overloaded store still serves the first.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "retries after timeouts have no budget")]
 async fn timeouts_do_not_double_the_load_of_the_store() {
     let fixture = Fixture::new(&[Response::Fail { delay_ms: 8000, kind: Transient }]);
     let requests = futures::future::join_all((0..100).map(|_| fixture.get_object()));
     tokio::time::timeout(Duration::from_secs(12), requests).await.ok();
     let get_count = fixture.meter.get_counts().get_count;
     assert!(get_count <= 150, "retries after timeouts have no budget: get_count={get_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_that_timed_out_resume_promptly_once_the_store_answers() {
+    // Some of the failures go to hedges.
+    let fixture = Fixture::new(&[vec![Response::Fail { delay_ms: 8000, kind: Transient }; 114], vec![FAST]].concat());
+    futures::future::try_join_all((0..100).map(|_| fixture.get_object())).await.unwrap();
+    assert!(fixture.get_elapsed_ms() < 10_000, "elapsed_ms={}", fixture.get_elapsed_ms());
+}
+
+/// Starts 400 bulk reads as one of `worker_count` workers. Returns how many have been sent after `elapsed_ms`.
+async fn count_sent_bulk_reads(worker_count: u32, delay_ms: u64, elapsed_ms: u64) -> u64 {
+    let (fixture, location) = (Fixture::new(&[Response::Succeed { delay_ms }]), ObjectLocation::new("bucket", "key"));
+    fixture.meter.read_limiter.reset_limit(worker_count);
+    let read_object = |_| fixture.store.get_object(&location, GetOptions { is_bulk: true, ..GetOptions::default() });
+    let reads = futures::future::join_all((0..400).map(read_object));
+    tokio::time::timeout(Duration::from_millis(elapsed_ms), reads).await.ok();
+    let counts = fixture.meter.get_counts();
+    counts.get_count - counts.hedge_count
+}
+
+#[tokio::test(start_paused = true)]
+async fn bulk_reads_in_flight_follow_the_latency() {
+    assert_eq!(count_sent_bulk_reads(10, 30, 10).await, 400);
+    assert_eq!(count_sent_bulk_reads(256, 30, 10).await, 16);
+    assert_eq!(count_sent_bulk_reads(256, 30, 100).await, 400);
+    // Five round trips would send 80 at the initial limit.
+    let sent_count = count_sent_bulk_reads(256, 3000, 13_000).await;
+    assert!(sent_count <= 40, "sent_count={sent_count}");
 }

@@ -107,7 +107,13 @@ impl ObjectReader<'_> {
             .store
             .get_object(
                 self.location,
-                GetOptions { if_match, ticket, discarded_ranges, ..GetOptions::from_range(range.clone()) },
+                GetOptions {
+                    if_match,
+                    ticket,
+                    discarded_ranges,
+                    is_bulk: true,
+                    ..GetOptions::from_range(range.clone())
+                },
             )
             .await;
         let output = output.map_err(|error| CatalogError::from_pinned_read(self.location, error))?;

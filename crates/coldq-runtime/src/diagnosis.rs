@@ -1,13 +1,12 @@
 //! What a query had done when it failed, from its commits and its workers' heartbeats.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use coldq_protocol::{AttemptKind, AttemptRecord, QueryStatistics};
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::{StreamExt, stream};
 use itertools::Itertools;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::commit_object::{Slots, decode_summaries, get_summaries_end};
 use crate::heartbeat::{Heartbeat, HeartbeatBody};
@@ -18,9 +17,14 @@ use crate::worker_census::{Commits, QueryListing, WorkerCensus, list_query, take
 
 /// What has not been read by then is left out.
 pub const DIAGNOSIS_TIMEOUT: Duration = Duration::from_millis(500);
-/// These bound the reads of reports to a third of a second of a client's link.
-const MAX_REPORT_COUNT: usize = 256;
-const MAX_SLOT_BYTES: u64 = 16 << 20;
+/// A slow store or a wide query needs longer, so a process first looks at the query this long before its timeout, or
+/// when a quarter of its time is left.
+const MAX_LEAD_TIME: Duration = Duration::from_secs(10);
+/// The time until the timeout is divided by this from one look to the next.
+const LEAD_TIME_DIVISOR: u32 = 3;
+const MAX_CONCURRENT_REPORT_COUNT: usize = 256;
+/// Bounds the reads of reports to two thirds of a client's link.
+const MAX_SLOT_BYTES_PER_SECOND: f64 = 32.0 * 1024.0 * 1024.0;
 /// A younger request is no sign of a fault.
 const MIN_REPORTED_REQUEST_AGE: Duration = Duration::from_secs(1);
 
@@ -30,18 +34,80 @@ pub struct Diagnosis {
     pub causes: Vec<String>,
 }
 
+/// The latest that a process has read about a query.
+#[derive(Default)]
+struct Findings {
+    listing: Option<QueryListing>,
+    /// With the time at which it was taken.
+    census: Option<(WorkerCensus, Instant)>,
+    reports: BTreeMap<TaskId, TaskReport>,
+}
+
+struct TaskReport {
+    /// The task whose own report includes this one.
+    consumer: Option<TaskId>,
+    /// `None` if `consumer` was committed already.
+    report: Option<Report>,
+}
+
 pub async fn diagnose_query(query: &Query, timeout: Duration) -> Diagnosis {
-    let (plan, deadline) = (&query.plan, Instant::now() + timeout);
-    let listing = timeout_at(deadline, list_query(query)).await.ok().and_then(Result::ok);
-    let (is_listed, listing) = (listing.is_some(), listing.unwrap_or_default());
-    let (census, report) = futures::join!(
-        timeout_at(deadline, take_census(query, &listing)),
-        read_reports(query, &listing.commits, deadline)
-    );
-    let census = match census {
-        Ok(Ok(census)) => census,
-        _ => take_census(query, &QueryListing::default()).await.unwrap_or_default(),
+    let mut findings = Findings::default();
+    update_findings(query, &mut findings, Instant::now() + timeout).await;
+    summarize_findings(query, findings).await
+}
+
+/// Returns by the time at which the timeout is due. It sends no request until that is near.
+pub async fn diagnose_timeout(query: &Query) -> Diagnosis {
+    let (plan, mut findings) = (&query.plan, Findings::default());
+    let get_remaining_time = || query.platform.get_time_until(plan.get_timeout_unix_ms());
+    let duration = Duration::from_millis(plan.get_timeout_unix_ms().saturating_sub(plan.started_unix_ms));
+    let mut lead_time = MAX_LEAD_TIME.min(duration / 4);
+    loop {
+        let is_last = lead_time < DIAGNOSIS_TIMEOUT * 2;
+        sleep(get_remaining_time().saturating_sub(if is_last { DIAGNOSIS_TIMEOUT } else { lead_time })).await;
+        update_findings(query, &mut findings, Instant::now() + get_remaining_time()).await;
+        if is_last {
+            return summarize_findings(query, findings).await;
+        }
+        lead_time = lead_time.min(get_remaining_time() * 2) / LEAD_TIME_DIVISOR;
+    }
+}
+
+/// Keeps the earlier findings for whatever it cannot read by `deadline`.
+async fn update_findings(query: &Query, findings: &mut Findings, deadline: Instant) {
+    let Ok(Ok(listing)) = timeout_at(deadline, list_query(query)).await else { return };
+    let update_census = async {
+        if let Ok(Ok(census)) = timeout_at(deadline, take_census(query, &listing)).await {
+            findings.census = Some((census, Instant::now()));
+        }
     };
+    futures::join!(update_census, read_reports(query, &listing.commits, &mut findings.reports, deadline));
+    // The earlier listing is kept if time ran out, because its reports have been read.
+    if Instant::now() < deadline || findings.listing.is_none() {
+        findings.listing = Some(listing);
+    }
+}
+
+async fn summarize_findings(query: &Query, findings: Findings) -> Diagnosis {
+    let (plan, is_listed, listing) = (&query.plan, findings.listing.is_some(), findings.listing.unwrap_or_default());
+    let census = match findings.census {
+        Some((mut census, taken_at)) => {
+            let worker_seconds = f64::from(census.running_worker_count) * taken_at.elapsed().as_secs_f64();
+            census.usage.worker_seconds += worker_seconds;
+            census
+        }
+        None => take_census(query, &QueryListing::default()).await.unwrap_or_default(),
+    };
+    // A report that was read before its consumer's commit is in that consumer's report too.
+    let is_uncommitted = |consumer: Option<TaskId>| consumer.is_none_or(|task| !listing.commits.contains_key(&task));
+    let mut report = Report::default();
+    for (task, TaskReport { consumer, report: task_report }) in findings.reports {
+        if let Some(task_report) =
+            task_report.filter(|_| listing.commits.contains_key(&task) && is_uncommitted(consumer))
+        {
+            report.merge_report(task_report);
+        }
+    }
     let mut statistics = report.convert_to_statistics(plan, census.usage);
     let stage_count = statistics.stages.len() as u32;
     let is_unfinished =
@@ -57,47 +123,46 @@ pub async fn diagnose_query(query: &Query, timeout: Duration) -> Diagnosis {
     Diagnosis { statistics, causes: stage_cause.into_iter().chain(describe_requests(&census)).collect() }
 }
 
-/// Merges the reports that no committed consumer has taken over, those of the latest stages first.
-async fn read_reports(query: &Query, commits: &Commits, deadline: Instant) -> Report {
-    let (plan, reads, mut byte_count) = (&query.plan, FuturesUnordered::new(), 0);
+/// Adds the reports of `commits` that `reports` lacks, those of the latest stages first.
+async fn read_reports(query: &Query, commits: &Commits, reports: &mut BTreeMap<TaskId, TaskReport>, deadline: Instant) {
+    let (plan, mut byte_count) = (&query.plan, 0);
+    let max_byte_count = (deadline - Instant::now()).max(DIAGNOSIS_TIMEOUT).as_secs_f64() * MAX_SLOT_BYTES_PER_SECOND;
     let commit_counts = commits.keys().counts_by(|task| task.stage_index);
     let is_complete =
         |(index, stage): &(u32, &StagePlan)| commit_counts.get(index) == Some(&(stage.task_count as usize));
     let complete_inputs = plan.list_stages().filter(is_complete).flat_map(|(_, stage)| &stage.inputs);
     let consumed_indices: BTreeSet<u32> = complete_inputs.map(|input| input.stage_index).collect();
-    for (&task, commit) in commits.iter().rev().sorted_by_key(|(task, _)| consumed_indices.contains(&task.stage_index))
-    {
+    let unread_commits = commits.iter().rev().filter(|(task, _)| !reports.contains_key(task));
+    let mut reads = Vec::new();
+    for (&task, commit) in unread_commits.sorted_by_key(|(task, _)| consumed_indices.contains(&task.stage_index)) {
         let output_index = plan.choose_report_output(task.stage_index);
         byte_count +=
             commit.size / u64::from(plan.get_stage(task.stage_index).outputs[output_index as usize].slice_count);
-        reads.push(read_report(query, commits, task, output_index));
-        if reads.len() == MAX_REPORT_COUNT || byte_count > MAX_SLOT_BYTES {
+        reads.push(async move { Some((task, read_report(query, commits, task, output_index).await?)) });
+        if byte_count as f64 > max_byte_count {
             break;
         }
     }
-    let reports: Vec<Option<Report>> = reads.take_until(sleep_until(deadline)).collect().await;
-    let mut total = Report::default();
-    reports.into_iter().flatten().for_each(|report| total.merge_report(report));
-    total
+    let reads = stream::iter(reads).buffer_unordered(MAX_CONCURRENT_REPORT_COUNT).take_until(sleep_until(deadline));
+    reports.extend(reads.collect::<Vec<_>>().await.into_iter().flatten());
 }
 
-/// Returns `None` if a committed consumer has the report.
-async fn read_report(query: &Query, commits: &Commits, task: TaskId, output_index: u32) -> Option<Report> {
+async fn read_report(query: &Query, commits: &Commits, task: TaskId, output_index: u32) -> Option<TaskReport> {
     let (location, stage) = (query.plan.locate_commit(task), query.plan.get_stage(task.stage_index));
     let read_range =
         async |range| query.platform.read_object(&location, Some(range)).await.ok().map(|object| object.body);
     let summaries = decode_summaries(stage, &read_range(0..get_summaries_end(stage)).await?).ok()?;
     let slice_index = summaries[output_index as usize].choose_report_slice(task.task_index);
-    let reader = query.plan.find_report_reader(task, output_index, slice_index);
-    if reader.is_some_and(|(consumer, _)| commits.contains_key(&consumer)) {
-        return None;
+    let consumer = query.plan.find_report_reader(task, output_index, slice_index).map(|(consumer, _)| consumer);
+    if consumer.is_some_and(|consumer| commits.contains_key(&consumer)) {
+        return Some(TaskReport { consumer, report: None });
     }
     let slots = Slots::locate(stage, commits[&task].size, output_index, slice_index..slice_index + 1);
     let (mut records, overflow) = slots.decode_records(vec![read_range(slots.range.clone()).await?]).ok()?;
     if records.is_empty() {
         records = overflow.decode_records(vec![read_range(overflow.range.clone()).await?]).ok()?;
     }
-    Some(*records.pop()?.1.header.report?)
+    Some(TaskReport { consumer, report: Some(*records.pop()?.1.header.report?) })
 }
 
 fn create_unfinished_record(

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use crate::Platform;
 use crate::heartbeat::{FIRST_INTERVAL, WorkerProgress};
 
 /// The 99.9th percentile of a cold start, plus the first heartbeat's delay, its PUT and a LIST.
@@ -13,6 +14,10 @@ pub const HEARTBEAT_MARGIN: Duration = Duration::from_millis(150);
 /// If the peers get less, the work is not CPU-bound, and another worker would be no faster.
 const MIN_PEER_CPU_PERCENT: u8 = 40;
 const MIN_SLOWDOWN_FACTOR: u8 = 3;
+/// A hedged read that takes longer has waited in a queue.
+const MAX_UNQUEUED_LATENCY: Duration = Duration::from_millis(400);
+/// The queues of a store's nodes differ, and may be growing.
+const CONGESTION_FACTOR: u32 = 5;
 
 #[derive(Debug, Clone, Copy)]
 pub enum Observation {
@@ -46,6 +51,12 @@ pub enum Verdict {
 /// A slow LIST means that the store or the observer's machine is overloaded, which also delays heartbeats.
 pub fn compute_overload_margin(list_duration: Duration) -> Duration {
     list_duration.saturating_sub(Duration::from_millis(100)) * 3
+}
+
+/// Returns how much later than usual a response may come, given the process's recent reads. It is zero unless one of them
+/// has waited in a queue.
+pub fn compute_congestion_margin(platform: &Platform) -> Duration {
+    platform.request_meter.read_latency.get_max_latency().saturating_sub(MAX_UNQUEUED_LATENCY) * CONGESTION_FACTOR
 }
 
 pub fn classify_worker(observation: Observation, tolerance: Tolerance) -> Verdict {

@@ -12,7 +12,7 @@ use coldq_aws::{GetOutput, ObjectLocation};
 use coldq_protocol::{Deployment, FailureKind, Outcome, QueryFailure, QueryId, decode_record, encode_record};
 use tokio::time::sleep;
 
-use crate::diagnosis::{DIAGNOSIS_TIMEOUT, diagnose_query};
+use crate::diagnosis::{DIAGNOSIS_TIMEOUT, diagnose_query, diagnose_timeout};
 use crate::query::Query;
 use crate::{Platform, RuntimeError};
 
@@ -82,10 +82,11 @@ impl Query {
     /// Returns when the timeout is due, with the diagnosis ready, so that the time until the deadline is left for the commit.
     pub async fn wait_for_timeout(&self) {
         let get_remaining_time = || self.platform.get_time_until(self.plan.get_timeout_unix_ms());
-        sleep(get_remaining_time().saturating_sub(DIAGNOSIS_TIMEOUT)).await;
         // A client that opens an overdue query has no deadline to meet.
         if self.platform.get_unix_ms() < self.plan.deadline_unix_ms {
-            self.diagnosis.get_or_init(|| diagnose_query(self, get_remaining_time())).await;
+            // Another failure may be diagnosed meanwhile, and must not wait for this one.
+            let diagnosis = diagnose_timeout(self).await;
+            self.diagnosis.set(diagnosis).ok();
         }
         sleep(get_remaining_time()).await;
     }

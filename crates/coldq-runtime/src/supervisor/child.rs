@@ -5,6 +5,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use itertools::Itertools;
 use tokio::time::Instant;
 
 use crate::failure_detector::{HEARTBEAT_MARGIN, Observation, START_TIMEOUT, Tolerance, Verdict, classify_worker};
@@ -17,6 +18,10 @@ const CONTENTION_MARGIN: Duration = Duration::from_millis(700);
 
 /// A heartbeat may be this many times as late as earlier ones were.
 const LATENESS_FACTOR: u32 = 4;
+/// A first heartbeat that comes later than this after the invocation is late by the difference.
+const MAX_PROMPT_START_DELAY: Duration = Duration::from_millis(900);
+/// A late heartbeat is evidence of a queue for this long, plus twice its lateness.
+const LATE_ARRIVAL_WINDOW: Duration = Duration::from_secs(10);
 /// By how much each heartbeat of a healthy worker can follow its schedule.
 const SCHEDULE_DRIFT: Duration = Duration::from_millis(20);
 /// If many children are silent at once, the cause is more likely the store or the launcher, and timeouts grow by this.
@@ -61,6 +66,8 @@ pub struct Child {
     start_delay: Option<Duration>,
     /// The most by which a heartbeat has exceeded its interval.
     max_lateness: Duration,
+    /// The greatest lateness of a recent heartbeat of any generation, and when that one was seen.
+    late_arrival: Option<(Duration, Instant)>,
     /// When any generation was last seen stalled.
     stalled_at: Option<Instant>,
     progress: WorkerProgress,
@@ -79,6 +86,7 @@ impl Child {
             is_exit_checked: false,
             start_delay: None,
             max_lateness: Duration::ZERO,
+            late_arrival: None,
             stalled_at: None,
             progress: WorkerProgress::default(),
         }
@@ -110,6 +118,21 @@ impl Child {
         matches!(self.phase, Phase::Done)
     }
 
+    /// Returns by how much the awaited heartbeat is late at `time`.
+    fn measure_lateness(&self, time: Instant) -> Duration {
+        match self.phase {
+            Phase::Starting { since } => time - (since + MAX_PROMPT_START_DELAY),
+            Phase::Running { due_at, .. } => time - due_at,
+            Phase::Refused | Phase::Done => Duration::ZERO,
+        }
+    }
+
+    fn get_recent_lateness(&self) -> Duration {
+        let late_arrival =
+            self.late_arrival.filter(|&(lateness, seen_at)| seen_at.elapsed() < LATE_ARRIVAL_WINDOW + lateness * 2);
+        late_arrival.map_or(Duration::ZERO, |(lateness, _)| lateness)
+    }
+
     /// `list_period` is the time since the previous LIST returned.
     pub fn observe_heartbeat(&mut self, heartbeat: Heartbeat, heartbeat_interval: Duration, list_period: Duration) {
         let is_claim = heartbeat.state == WorkerState::Claimed;
@@ -129,6 +152,10 @@ impl Child {
             (Phase::Running { etag, .. }, _) if *etag == heartbeat.etag => {}
             (phase, WorkerState::Running(progress)) => {
                 let mut written_at = Instant::now();
+                let lateness = self.measure_lateness(written_at).saturating_sub(list_period);
+                if lateness > self.get_recent_lateness() {
+                    self.late_arrival = Some((lateness, written_at));
+                }
                 match phase {
                     Phase::Starting { since } => {
                         self.start_delay = Some(since.elapsed().saturating_sub(FIRST_INTERVAL))
@@ -171,6 +198,10 @@ pub fn find_stragglers(children: &[Child], conditions: &ListConditions) -> Vec<u
         Phase::Done => Some(Duration::ZERO),
         Phase::Starting { .. } | Phase::Refused => None,
     }));
+    // A queue at some nodes of the store delays only a minority, whose heartbeats do arrive.
+    let recent_latenesses = children.iter().map(Child::get_recent_lateness);
+    let queue_lateness = recent_latenesses.sorted().nth_back(1 + children.len() / 16).unwrap_or_default();
+    let lateness = lateness.max(Some(queue_lateness));
     let is_contended = conditions.own_progress.is_contended
         || children.iter().any(|child| child.progress.is_contended && child.is_running());
     let margin = (lateness.unwrap_or_default() * LATENESS_FACTOR).max(CONTENTION_MARGIN * is_contended.into());
@@ -200,8 +231,11 @@ pub fn find_stragglers(children: &[Child], conditions: &ListConditions) -> Vec<u
         };
         classify_worker(observation, tolerance)
     };
-    let silent_count = children.iter().filter(|child| classify_child(child, 1) == Verdict::Silent).count();
-    let timeout_factor = if silent_count > 1 + children.len() / 8 { COMMON_CAUSE_TIMEOUT_FACTOR } else { 1 };
+    // Timeouts expire one after another, so the children that are late without being silent yet count too.
+    let is_late =
+        |child: &&Child| child.measure_lateness(conditions.listed_at) > HEARTBEAT_MARGIN + conditions.standby_delay;
+    let timeout_factor =
+        if children.iter().filter(is_late).count() > 1 + children.len() / 8 { COMMON_CAUSE_TIMEOUT_FACTOR } else { 1 };
     let has_stalled = |child: &&Child| child.stalled_at.is_some_and(|time| time.elapsed() < COMMON_STALL_WINDOW);
     let are_stalls_common = children.iter().filter(has_stalled).count() > 2 + children.len() / 6;
     let is_straggler = |child: &Child| match classify_child(child, timeout_factor) {

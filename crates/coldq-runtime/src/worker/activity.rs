@@ -5,11 +5,13 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use coldq_protocol::Usage;
+use coldq_protocol::cost::LINK_BYTES_PER_SECOND;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::context::Worker;
 use super::forecast::{CONTENTION_FACTOR, Forecast};
+use crate::failure_detector::compute_congestion_margin;
 use crate::heartbeat::{HeartbeatBody, INTERVAL_FACTORS, WorkerProgress};
 use crate::plan::TaskId;
 
@@ -33,21 +35,38 @@ const MAX_ERROR_LENGTH: usize = 500;
 
 /// The task and the start of each attempt that runs.
 #[derive(Default)]
-pub struct RunningAttempts(Mutex<Vec<Weak<(TaskId, u32)>>>);
+pub struct RunningAttempts {
+    attempts: Mutex<Vec<Weak<(TaskId, u32)>>>,
+    lagging_task: Mutex<Option<TaskId>>,
+}
 
 impl RunningAttempts {
     /// The attempt counts as running until the result is dropped.
     pub fn register_attempt(&self, task: TaskId, start_ms: u32) -> Arc<(TaskId, u32)> {
-        let (attempt, mut attempts) = (Arc::new((task, start_ms)), self.0.lock());
+        let (attempt, mut attempts) = (Arc::new((task, start_ms)), self.attempts.lock());
         attempts.retain(|attempt| attempt.strong_count() > 0);
         attempts.push(Arc::downgrade(&attempt));
         attempt
+    }
+
+    /// The worker reports a stall for as long as it runs `task`.
+    pub fn mark_lagging(&self, task: TaskId) {
+        *self.lagging_task.lock() = Some(task);
+    }
+
+    fn list_attempts(&self) -> Vec<(TaskId, u32)> {
+        self.attempts.lock().iter().filter_map(Weak::upgrade).map(|attempt| *attempt).collect()
+    }
+
+    fn is_any_lagging(&self) -> bool {
+        let lagging_task = *self.lagging_task.lock();
+        self.list_attempts().iter().any(|&(task, _)| Some(task) == lagging_task)
     }
 }
 
 /// Cumulative figures.
 #[derive(Clone, Copy)]
-struct Sample {
+pub struct Sample {
     time: Instant,
     /// While a task had work.
     busy_time: Duration,
@@ -55,6 +74,20 @@ struct Sample {
     /// With the bytes of unfinished responses.
     usage: Usage,
     uploading_bytes: u64,
+}
+
+impl Sample {
+    /// Returns the larger of the fractions of a CPU and of a link that the worker has used since `earlier`. Waiting for a
+    /// core or for a throttled prefix counts as use, because a replacement would wait too.
+    pub fn compute_utilization(&self, earlier: &Self) -> f64 {
+        let usage = self.usage.add_scaled(&earlier.usage, -1.0);
+        if usage.throttled_request_count > 0 {
+            return 1.0;
+        }
+        let cpu_seconds = usage.cpu_seconds + self.run_queue_time.saturating_sub(earlier.run_queue_time).as_secs_f64();
+        let link_seconds = (usage.bytes_read + usage.bytes_written) as f64 / LINK_BYTES_PER_SECOND;
+        cpu_seconds.max(link_seconds) / (self.time - earlier.time).as_secs_f64()
+    }
 }
 
 pub struct ActivityMonitor {
@@ -102,6 +135,12 @@ impl ActivityMonitor {
         {
             self.transferred_at = sample.time;
         }
+        // Small reads that wait for a queue move few bytes, and a replacement would wait for the same queue.
+        let congestion_margin = compute_congestion_margin(&worker.query.platform);
+        if !congestion_margin.is_zero() {
+            let response_time = worker.query.platform.request_meter.read_limiter.get_response_time();
+            self.transferred_at = self.transferred_at.max(response_time.unwrap_or(self.transferred_at));
+        }
         let run_queue_seconds = sample.run_queue_time.saturating_sub(previous.run_queue_time).as_secs_f64();
         let is_computing = usage.cpu_seconds + run_queue_seconds >= MIN_ACTIVE_CPU_FRACTION * seconds;
         // A worker that cannot read its producers' commits runs those producers itself, which is no progress.
@@ -113,7 +152,8 @@ impl ActivityMonitor {
             self.blocked_since = sample.time;
         }
         let upload_time = Duration::from_secs_f64(sample.uploading_bytes as f64 / MIN_UPLOAD_BYTES_PER_SECOND);
-        let stall_duration = STALL_DURATION.max(heartbeat_latency * STALL_LATENCY_FACTOR) + upload_time;
+        let stall_duration =
+            STALL_DURATION.max(heartbeat_latency * STALL_LATENCY_FACTOR) + upload_time + congestion_margin;
         let inactive_time = self.transferred_at.max(self.computed_at).elapsed();
         let oldest_request = worker.query.platform.request_meter.pending_requests.find_oldest_request();
         progress.is_stalled = oldest_request.is_some_and(|(_, age)| age.min(inactive_time) >= stall_duration)
@@ -121,7 +161,8 @@ impl ActivityMonitor {
         let forecast = worker.forecast.lock().clone();
         let mut forecast = forecast.lock();
         // A split keeps the scanned rows, so it gets one heartbeat interval before the parent learns of the stall.
-        progress.is_stalled = progress.is_stalled && !forecast.record_stall();
+        progress.is_stalled =
+            progress.is_stalled && !forecast.record_stall() || worker.running_attempts.is_any_lagging();
         let (age, interval) = (worker.query.get_age(), worker.query.get_heartbeat_interval());
         progress.end_age = forecast.predict_end_age(age);
         let speedup = if progress.is_contended { CONTENTION_FACTOR } else { 1 };
@@ -139,7 +180,7 @@ impl ActivityMonitor {
 }
 
 impl Worker {
-    fn take_sample(&self) -> Sample {
+    pub fn take_sample(&self) -> Sample {
         let (received_bytes, uploading_bytes) = self.query.platform.request_meter.count_bytes_in_flight();
         let usage = self.query.platform.measure_usage();
         Sample {
@@ -165,7 +206,7 @@ impl Worker {
             running_helper_count: self.count_running_helpers(),
             is_launch_throttled: self.query.is_launch_throttled.load(Ordering::Relaxed),
             worker_start_ms: self.start_timeline_ms,
-            attempts: self.running_attempts.0.lock().iter().filter_map(Weak::upgrade).map(|attempt| *attempt).collect(),
+            attempts: self.running_attempts.list_attempts(),
             pending_request: meter.pending_requests.find_oldest_request(),
             last_error: last_error.map(|error| error.message.chars().take(MAX_ERROR_LENGTH).collect()),
             was_last_write_fast: self.was_last_heartbeat_fast.load(Ordering::Relaxed),

@@ -1,5 +1,7 @@
 //! Runs a task: attempts it, repeats it after transient errors, and commits it.
 
+mod exchange_lag;
+
 use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
@@ -110,6 +112,7 @@ impl Worker {
                     *self.forecast.lock() = SharedForecast::default();
                 }
             }
+            never = self.watch_exchange_lag(task), if mode == TaskMode::Own => match never {},
             error = self.attempt_until_committed(task, mode) => if let Err(error) = error {
                 match self.terminate_worker(WorkerEnd::Failed(convert_to_failure(error))).await {}
             },

@@ -34,6 +34,7 @@ fn has_changed(written: WorkerProgress, current: WorkerProgress) -> bool {
 
 impl Worker {
     pub async fn run_background_checks(&self) -> WorkerEnd {
+        self.query.platform.request_meter.read_limiter.reset_limit(self.query.plan.peak_worker_count);
         let checks = futures::future::try_join(self.poll_outcome(), self.write_heartbeats());
         let cost_limit = self.query.wait_for_cost_limit(Some(self.index), || self.measure_usage());
         WorkerEnd::Failed(tokio::select! {

@@ -14,7 +14,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
-use coldq_aws::ObjectLocation;
+use coldq_aws::{GetOptions, ObjectLocation};
 use coldq_encoding::{ExchangeError, SliceDecoder};
 use coldq_protocol::{ResultPart, TaskError};
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
@@ -311,7 +311,9 @@ impl Fetcher {
         let chunks = try_join_all(starts.map(|start| async move {
             let _request = self.shared.request_permits.acquire().await;
             let range = start..range.end.min(start + RANGE_BYTES);
-            let output = self.shared.worker.query.platform.read_object(location, Some(range)).await;
+            let platform = &self.shared.worker.query.platform;
+            let create_options = || GetOptions { is_bulk: true, ..GetOptions::from_range(range.clone()) };
+            let output = platform.retry_request(|| platform.store.get_object(location, create_options())).await;
             output.map(|output| output.body).map_err(classify_cloud_error)
         }));
         Ok((head_chunk.into_iter().chain(chunks.await?).collect(), memory))

@@ -27,7 +27,9 @@ use super::steal_schedule::{
 };
 use super::stopwatch::Stopwatch;
 use crate::error::{classify_cloud_error, convert_to_failure};
-use crate::failure_detector::{Observation, Tolerance, Verdict, classify_worker, compute_overload_margin};
+use crate::failure_detector::{
+    Observation, Tolerance, Verdict, classify_worker, compute_congestion_margin, compute_overload_margin,
+};
 use crate::heartbeat::{Heartbeat, WorkerState};
 use crate::plan::{InputSource, Role, TaskId};
 
@@ -109,7 +111,8 @@ impl Worker {
         let (owner_index, listed_at) = (query.plan.get_owner(task), Instant::now());
         let heartbeats = query.list_worker_heartbeats(owner_index).await.map_err(classify_cloud_error)?;
         let peer_cpu_percent = query.progress.lock().cpu_percent;
-        let margin = OBSERVATION_MARGIN + compute_overload_margin(listed_at.elapsed());
+        let margin = OBSERVATION_MARGIN
+            + compute_overload_margin(listed_at.elapsed()).max(compute_congestion_margin(&query.platform));
         let tolerance = Tolerance { margin, timeout_factor: 1, peer_cpu_percent };
         let interval = query.get_heartbeat_interval();
         let observe_heartbeat = |heartbeat: &Heartbeat| {

@@ -1,13 +1,19 @@
 //! Stalled workers, and what a failed query reports.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
-use coldq_protocol::AttemptKind;
+use anyhow::{Context, Result, ensure};
+use coldq_profile::LatencyQuantiles;
+use coldq_protocol::{AttemptKind, FailureKind, Outcome};
 use coldq_runtime::{Policy, QueryRequest};
-use coldq_simulation::{Shape, measure_query};
+use coldq_simulation::{Shape, World, measure_query};
+use tokio::time::sleep;
 
-use crate::{build_workload, run_with_seeds};
+use crate::overload::{create_profile, simulate};
+use crate::{build_workload, create_builder, run_with_seeds};
+
+const TIMEOUT: Duration = Duration::from_secs(20);
 
 #[test]
 fn worker_that_sends_heartbeats_but_cannot_read_is_replaced() {
@@ -46,4 +52,68 @@ fn timeout_names_the_stage_the_object_and_the_error_and_keeps_the_statistics() {
         ensure!(count_attempts(0, false) == task_count && count_attempts(1, true) >= 16, "statistics={statistics:?}");
         Ok(())
     });
+}
+
+fn create_constant_latency(ms: f64) -> Option<LatencyQuantiles> {
+    Some(LatencyQuantiles { min: ms, p50: ms, p95: ms, p99: ms, p99_9: ms, p99_99: ms, p99_999: ms, max: ms })
+}
+
+/// Runs a query whose scan tasks commit, and whose last task computes until the timeout.
+async fn run_until_timeout(world: &Arc<World>, task_count: u32) -> Result<(String, Outcome)> {
+    let mut builder = create_builder(0.1);
+    builder.add_scan(task_count, 8);
+    builder.cpu_seconds = 1000.0;
+    builder.add_direct_exchange(1);
+    let (request, graph) =
+        (QueryRequest { records_timeline: true, ..world.create_request(TIMEOUT) }, builder.build_workload().graph);
+    let handle = world.start_client().submit_query(request, &graph).await?;
+    let query_id = handle.get_record().query_id;
+    // The client stays until it has invoked all roots. The workers then commit the timeout.
+    sleep(Duration::from_millis(task_count.into()) * 4).await;
+    drop(handle);
+    sleep(TIMEOUT * 2).await;
+    let outcome = world.start_client().open_query(query_id).await?.wait_for_outcome().await?;
+    let failure = outcome.result.clone().err().context("the query succeeded")?;
+    ensure!(failure.kind == FailureKind::Timeout, "failure={failure}");
+    Ok((failure.message, outcome))
+}
+
+#[test]
+fn timeout_names_the_stage_if_listings_are_slow() {
+    let get_message = |latency_ms| {
+        let profile = create_profile(|profile| profile.store.write_latency_ms = create_constant_latency(latency_ms));
+        simulate(profile, async |world| run_until_timeout(&world, 4).await).0
+    };
+    assert!(get_message(40.0).contains("had committed 0 of 1 tasks"), "control");
+    assert!(get_message(700.0).contains("had committed 0 of 1 tasks"), "the timeout names no stage");
+}
+
+#[test]
+fn timeline_of_a_timeout_has_every_committed_task() {
+    let count_recorded_tasks = |task_count| {
+        let (_, outcome) = simulate(create_profile(|_| {}), async |world| run_until_timeout(&world, task_count).await);
+        let attempts = outcome.statistics.attempts.iter();
+        attempts.filter(|attempt| attempt.stage_index == 0 && attempt.kind != AttemptKind::Unfinished).count()
+    };
+    assert!(count_recorded_tasks(20) >= 20, "control");
+    let task_count = count_recorded_tasks(300);
+    assert!(task_count >= 300, "the timeline omits committed tasks: task_count={task_count}");
+}
+
+#[test]
+fn timeout_does_not_name_an_error_that_a_retry_has_hidden() {
+    let get_message = |is_store_unreachable| {
+        simulate(create_profile(|_| {}), async |world| {
+            let interrupt_store = async {
+                sleep(Duration::from_secs(2)).await;
+                world.change_faults(|faults| faults.is_store_unreachable = is_store_unreachable);
+                sleep(Duration::from_millis(300)).await;
+                world.change_faults(|faults| faults.is_store_unreachable = false);
+            };
+            Ok(futures::join!(interrupt_store, run_until_timeout(&world, 4)).1?.0)
+        })
+    };
+    assert!(!get_message(false).contains("last error"), "control");
+    let message = get_message(true);
+    assert!(!message.contains("last error"), "the timeout names an unrelated error: {message}");
 }

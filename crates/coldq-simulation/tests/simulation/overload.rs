@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use coldq_profile::Profile;
 use coldq_protocol::{FailureKind, Outcome};
 use coldq_runtime::{Policy, QueryRequest};
-use coldq_simulation::{Shape, World, measure_query};
+use coldq_simulation::{GraphBuilder, Shape, Workload, World, measure_query, run_simulation};
+use tokio::time::sleep;
 
-use crate::{build_workload, run_with_seeds};
+use crate::{build_workload, create_builder, run_with_seeds};
 
 const WORKER_COUNT: u32 = 140;
 
@@ -73,7 +75,7 @@ fn cost_limit_holds_while_heartbeats_are_late_or_lost() {
                 congest_machines(&world, if are_heartbeats_lost { 0 } else { 400 });
                 // A detached query is submitted once a coordinator has stored a heartbeat.
                 let lose_heartbeats = async {
-                    tokio::time::sleep(Duration::from_secs(is_detached.into())).await;
+                    sleep(Duration::from_secs(is_detached.into())).await;
                     world.change_faults(|faults| faults.are_heartbeats_lost = are_heartbeats_lost);
                 };
                 let ((), outcome) =
@@ -89,4 +91,66 @@ fn cost_limit_holds_while_heartbeats_are_late_or_lost() {
             });
         }
     }
+}
+
+pub fn create_profile(change: impl FnOnce(&mut Profile)) -> Profile {
+    let mut profile = Profile::load("fault-free").unwrap();
+    change(&mut profile);
+    profile
+}
+
+fn limit_worker_links(profile: &mut Profile, mib_per_second: f64) {
+    let bandwidth = profile.store.bandwidth.as_mut().unwrap();
+    (bandwidth.worker_mib_per_second, bandwidth.worker_burst_mib) = (mib_per_second, 0.1);
+}
+
+pub fn simulate<T>(profile: Profile, test: impl AsyncFnOnce(Arc<World>) -> Result<T>) -> T {
+    run_simulation(profile, 0, test).unwrap()
+}
+
+#[test]
+fn worker_that_waits_for_a_congested_store_is_not_replaced() {
+    let count_replacements = |delay_ms| {
+        simulate(create_profile(|_| {}), async |world| {
+            world.limit_machines(2, 1.0);
+            world.change_faults(|faults| faults.congestion_delay = Duration::from_millis(delay_ms));
+            let workload = build_workload(Shape::Aggregate, 40, 1.0);
+            Ok(measure_query(&world, &workload, Policy::default(), false).await?.counters.replacement_count)
+        })
+    };
+    assert_eq!(count_replacements(0), 0, "control");
+    assert_eq!(count_replacements(200), 0, "healthy workers were replaced");
+}
+
+/// Each scan task writes 8 MiB. Consumer 0 reads 9/16 of that, and each of the other seven 1/16.
+fn build_exchange_workload(scan_task_count: u32) -> Workload {
+    let mut builder: GraphBuilder = create_builder(0.1);
+    builder.padding_length = 64 << 10;
+    builder.add_scan(scan_task_count, 128);
+    builder.padding_length = 0;
+    builder.add_direct_exchange(8);
+    builder.add_direct_exchange(1);
+    builder.build_workload()
+}
+
+#[test]
+fn downloading_worker_exits_within_2_seconds_of_a_cancellation() {
+    let workload = build_exchange_workload(8);
+    let measure_exit_delay = |cancellation_seconds| {
+        simulate(create_profile(|profile| limit_worker_links(profile, 4.0)), async |world| {
+            let handle = world
+                .start_client()
+                .submit_query(world.create_request(Duration::from_secs(100)), &workload.graph)
+                .await?;
+            sleep(Duration::from_secs(cancellation_seconds)).await;
+            ensure!(handle.cancel_query().await?.result.is_err(), "the query ended before its cancellation");
+            world.wait_until_idle().await;
+            let exit_time = world.list_workers().iter().map(|worker| worker.exited_at).max().context("no worker")?;
+            Ok(exit_time - world.get_outcome_time(handle.get_record().query_id).context("no outcome")?)
+        })
+    };
+    // The scan tasks upload for 2 s, and then the downloads begin.
+    assert!(measure_exit_delay(1) < Duration::from_secs(2), "control");
+    let delay = measure_exit_delay(4);
+    assert!(delay < Duration::from_secs(2), "a worker exited late: delay={delay:?}");
 }
