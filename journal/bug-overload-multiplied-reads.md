@@ -1,0 +1,29 @@
+# A saturated store multiplied a wide scan's reads and workers
+
+**Found by** the run on 1,000 machines, and reproduced on one by an independent model tester of scale: 300 workers read 19,200 small chunks through
+proxies that serve 1,400 requests a second in FIFO order. The query timed out at 60 s, with 3.2 GETs for each chunk and 565 invocations.
+
+**Cause.** Such a store sends no 503, and nothing else bounded the number of requests: each task kept 96 in flight. The queue passed the response timeout of 8 s, and
+each read was repeated at once while the store still served the first. Heartbeats waited in the same queue, so healthy workers were replaced, and read everything again.
+
+**Fix.**
+
+- `ReadLimiter` scales a worker's bulk reads in flight toward a first-byte latency of 1 s. A short scan sends all its reads in its first round trip, before any latency
+  is known, so the initial limit is the worker's share of 4,096. Up to 42 workers, that is above the scan's own limit.
+- A request waits up to 30 s while others are answered slowly, and repetitions after timeouts have a budget.
+- A supervisor counts late children toward a common cause before their timeouts expire, which they do one after another. It also allows for the lateness of a minority
+  whose heartbeats did arrive; the median had ignored those. Its own slow reads extend its timeouts too.
+- A worker whose small reads are being answered slowly is not stalled. Without this rule, 24 of the 300 were still replaced.
+
+| That scan, once each, on one shared 32-core machine | Result | GETs for each chunk | Invocations |
+|---|---|---|---|
+| e11a78a, by the tester | Timeout at 60 s | 3.21 | 565 |
+| Without the last rule | 23.6 s | 1.10 | 327 |
+| With it | 24.6 s | 1.07 | 300 |
+
+The data reads alone need 14 s. Heartbeats and polls take the rest of the capacity. This was not repeated on several machines.
+
+**Cost.** A worker of a query wider than 42 can need one or two more round trips for its first reads. A store whose latency is above 1 s without any queue gets as
+few as 25 reads from each worker, and 4 in a wide query. A worker that is lost during congestion is noticed later.
+
+**Tests.** `tests/test_overload.py`; the timeouts and bulk reads in `crates/coldq-aws/tests/wrappers.rs`; the simulation's `worker_that_waits_for_a_congested_store_is_not_replaced`.
