@@ -89,3 +89,20 @@ pub async fn wait_until(time: Instant) {
         tokio::time::sleep_until(time).await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_packet_does_not_wait_for_other_downloads() {
+        let limiter = BandwidthLimiter::new(&Profile::load("standard").unwrap());
+        let (key, start_time) = (AccessKey { class: KeyClass::SlowWorker, number: 1 }, Instant::now());
+        let measure_delay = |byte_count| {
+            limiter.create_pacer(key, Direction::Download, start_time).reserve_bytes(byte_count) - start_time
+        };
+        measure_delay(10 << 30);
+        assert!(measure_delay(1) < Duration::from_secs(600));
+        assert!(measure_delay(1 << 20) > Duration::from_secs(600));
+    }
+}
