@@ -17,3 +17,6 @@ rows had other ETags too. Such a file is now accepted if it has the recorded siz
 the rows of all remaining originals in the copy. The optional attribute `restored_originals` records that, so the query runs
 once. A file that is overwritten at the same size with rows that were inserted into its copy passes too; the table then keeps
 its rows. The copies of format 2 recorded no sizes, and are still refused. The test is `tests/test_restored_originals.py`.
+
+Another tester found that a restored copy with a deleted original failed every refresh: its own files had new ETags, and so were
+compared with its range as if they were new files. Written files are now left out of that comparison. The test is in the same file.

@@ -1,4 +1,4 @@
-"""`table optimize` may copy both sides of an unfinished compaction. The refresh that sees its end compares their rows."""
+"""`table optimize` may copy both sides of an unfinished compaction. A refresh after its end compares their rows."""
 
 import math
 from uuid import UUID

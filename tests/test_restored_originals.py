@@ -1,14 +1,14 @@
-"""A restore may give the originals of an optimized table other ETags."""
+"""A restore may give the originals and the copies of an optimized table other ETags."""
 
 from test_files import encode_file
 from test_optimized_tables import Table
 
 
-def upload_in_parts(table, name, **columns):
+def upload_in_parts(table, key, body):
     """A multipart upload gives the same bytes another ETag."""
-    location = {"Bucket": table.cloud.bucket, "Key": f"{table.prefix}/{name}"}
+    location = {"Bucket": table.cloud.bucket, "Key": key}
     location["UploadId"] = table.client.create_multipart_upload(**location)["UploadId"]
-    etag = table.client.upload_part(**location, PartNumber=1, Body=encode_file(columns))["ETag"]
+    etag = table.client.upload_part(**location, PartNumber=1, Body=body)["ETag"]
     table.client.complete_multipart_upload(**location, MultipartUpload={"Parts": [{"ETag": etag, "PartNumber": 1}]})
 
 
@@ -19,10 +19,10 @@ def test_original_of_a_copy_with_inserted_rows_may_have_another_etag_only_with_t
     table.run_sql("INSERT INTO t VALUES (3)")
     table.optimize_files("--sort-by", "id")
     assert len(encode_file({"id": [1, 2]})) == len(encode_file({"id": [1, 4]}))
-    upload_in_parts(table, "0.parquet", id=[1, 4])
+    upload_in_parts(table, f"{table.prefix}/0.parquet", encode_file({"id": [1, 4]}))
     table.assert_refresh_fails("changed after `table optimize` copied it")
 
-    upload_in_parts(table, "0.parquet", id=[1, 2])
+    upload_in_parts(table, f"{table.prefix}/0.parquet", encode_file({"id": [1, 2]}))
     table.add_files()
     table.run_sql("INSERT INTO t VALUES (5)")
     table.optimize_files("--sort-by", "id")
@@ -30,3 +30,17 @@ def test_original_of_a_copy_with_inserted_rows_may_have_another_etag_only_with_t
     table.add_files()
     assert table.cloud.run_command("history").stdout.count("table refresh") == comparison_count > 0
     assert table.read_rows() == list("1235")
+
+
+def test_restored_copy_of_a_deleted_original_is_no_new_file(cloud):
+    table = Table(cloud)
+    table.put_file("day=1/0.parquet", id=[1])
+    table.add_files()
+    table.optimize_files()
+    table.delete_file("day=1/0.parquet")
+    table.add_files()
+    [url] = table.run_sql("SELECT filename FROM t")
+    key = url.split("/", 3)[3]
+    upload_in_parts(table, key, table.client.get_object(Bucket=cloud.bucket, Key=key)["Body"].read())
+    assert "changed 1 file" in table.add_files().stderr
+    assert table.read_rows() == ["1,1"]

@@ -65,6 +65,16 @@ def test_refresh_keeps_concurrent_insertions_without_listing_again(table):
     assert table.run_sql("FROM t ORDER BY rowid") == list("12345")
 
 
+def test_refresh_does_not_take_a_concurrent_copy_for_an_insertion(cloud):
+    table = Table(cloud)
+    table.put_file("day=1/0.parquet", id=[1])
+    table.add_files()
+    table.optimize_files()
+    table.put_file("day=2/0.parquet", id=[2])
+    process, _ = refresh_with_conflicts(table, [lambda: (table.add_files(), table.optimize_files())])
+    assert process.returncode == 0 and table.read_rows() == ["1,1", "2,2"]
+
+
 def test_refresh_ends_at_its_timeout_while_its_table_keeps_changing(table):
     declarations = [partial(table.add_files, "--type", f"id={name}") for name in ("INTEGER", "DOUBLE")]
     process, _ = refresh_with_conflicts(table, islice(cycle(declarations), 200), "--timeout", "1s")

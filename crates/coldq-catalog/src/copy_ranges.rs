@@ -80,7 +80,8 @@ impl RetainedWrites {
         for (column_name, copies) in copies.into_group_map_by(|(copy, _)| copy.get_partition_column()) {
             let ranges = FileRanges::load(catalog, record, column_name).await?;
             let listed_indices = ranges.files.iter().positions(|file| !file.is_written()).collect_vec();
-            let new_indices = ranges.files.iter().positions(|file| new_keys.contains(&file.key)).collect_vec();
+            let is_new = |file: &DataFile| !file.is_written() && new_keys.contains(&file.key);
+            let new_indices = ranges.files.iter().positions(is_new).collect_vec();
             for (copy, deleted_key) in copies {
                 let has_overlap = ranges.create_overlap_test(copy, &ranges)?;
                 // Earlier refreshes have compared the other files with this copy.

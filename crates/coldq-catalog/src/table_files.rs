@@ -40,7 +40,7 @@ impl Catalog {
         Ok(Arc::new(record))
     }
 
-    /// Returns `table`, which derives from `previous`, with the files that `current` has appended to `previous`. Returns
+    /// Returns `table`, which derives from `previous`, with the files that `current` has inserted into `previous`. Returns
     /// `None` if `current` has other changes, or if `table` has other columns.
     pub(crate) async fn repeat_insertions(
         &self,
@@ -59,14 +59,16 @@ impl Catalog {
         }
         let (previous_files, current_files, files) = futures::try_join!(
             self.open_files(previous, &[]),
-            self.open_files(current, &[]),
+            self.load_files(current, &[]),
             self.open_files(table, &[])
         )?;
         let mut remaining_files = current_files.iterate_files();
         let is_prefix = (previous_files.iterate_files())
             .all(|old| remaining_files.next().is_some_and(|file| (&file.key, &file.etag) == (&old.key, &old.etag)));
         let inserted_keys: HashSet<&String> = remaining_files.clone().map(|file| &file.key).collect();
-        if !is_prefix || inserted_keys.is_empty() || !remaining_files.all(DataFile::is_written) {
+        // An appended copy may hold an original that `table` lists.
+        let is_inserted = |file| current_files.find_write(file).is_some_and(|write| write.order.is_none());
+        if !is_prefix || inserted_keys.is_empty() || !remaining_files.all(is_inserted) {
             return Ok(None);
         }
         let mut inserted_files = Vec::new();
