@@ -1,5 +1,7 @@
 //! Reads the metadata file of an Iceberg table, and locates the files that it names.
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result, anyhow};
 use apache_avro::types::Value as AvroValue;
 use apache_avro::{Schema as AvroSchema, from_avro_datum, to_avro_datum};
@@ -14,6 +16,8 @@ use crate::iceberg_versions::{HIGHEST_VERSION_PATTERN, read_current_metadata};
 use crate::parse_location;
 
 const AVRO_MAGIC: &[u8] = b"Obj\x01";
+const AVRO_NANOSECONDS: [(&str, &str); 1] = [("timestamp-nanos", "timestamp-micros")];
+const ICEBERG_NANOSECONDS: [(&str, &str); 2] = [("timestamp_ns", "timestamp"), ("timestamptz_ns", "timestamptz")];
 const GZIP_MAGIC: [u8; 2] = [0x1F, 0x8B];
 const METADATA_PATH_PROPERTY: &str = "write.metadata.path";
 
@@ -90,19 +94,52 @@ fn is_void_partition(field: &Value) -> bool {
     field["transform"] == "void"
 }
 
-/// Omits the `void` partition fields from the Avro header, since the Iceberg crate rejects one with a column's name.
+/// Replaces each type name of `replacements` in a schema of Iceberg or Avro.
+fn replace_type_names(schema: &mut Value, replacements: &[(&str, &str)]) {
+    match schema {
+        Value::Array(items) => items.iter_mut().for_each(|item| replace_type_names(item, replacements)),
+        Value::Object(entries) => {
+            for (key, value) in entries {
+                match replacements.iter().find(|(name, _)| value == name) {
+                    Some(&(_, name)) if ["type", "logicalType"].contains(&key.as_str()) => *value = name.into(),
+                    _ => replace_type_names(value, replacements),
+                }
+            }
+        }
+        _ => {}
+    }
+}
+
+/// Applies `edit_json` to the entry `name` of an Avro header, and returns the previous value if that changes it.
+fn edit_header(header: &mut AvroValue, name: &str, edit_json: impl Fn(&mut Value)) -> Option<Value> {
+    let AvroValue::Map(entries) = header else { return None };
+    let AvroValue::Bytes(bytes) = entries.get_mut(name)? else { return None };
+    let previous: Value = serde_json::from_slice(bytes).ok()?;
+    let mut json = previous.clone();
+    edit_json(&mut json);
+    (json != previous).then(|| {
+        *bytes = json.to_string().into();
+        previous
+    })
+}
+
+/// Edits the Avro header for the Iceberg crate, which rejects a `void` partition field with a column's name, and
+/// partition values in nanoseconds. Those are decoded as the same count of microseconds, and then get their type back.
 pub fn parse_manifest(bytes: &[u8]) -> Result<Manifest> {
     let header_schema = AvroSchema::map(AvroSchema::Bytes);
     let mut rest = bytes.strip_prefix(AVRO_MAGIC).context("it is not an Avro file")?;
     let mut header = from_avro_datum(&header_schema, &mut rest, None)?;
-    if let AvroValue::Map(entries) = &mut header
-        && let Some(AvroValue::Bytes(spec)) = entries.get_mut("partition-spec")
-        && let Ok(mut fields) = serde_json::from_slice::<Vec<Value>>(spec)
-        && fields.iter().any(is_void_partition)
-    {
-        fields.retain(|field| !is_void_partition(field));
-        *spec = serde_json::to_vec(&fields)?;
-        return Ok(Manifest::parse_avro(&[AVRO_MAGIC, &to_avro_datum(&header_schema, header)?, rest].concat())?);
+    let previous_spec = edit_header(&mut header, "partition-spec", |spec| {
+        spec.as_array_mut().into_iter().for_each(|fields| fields.retain(|field| !is_void_partition(field)));
+    });
+    let previous_schema = edit_header(&mut header, "avro.schema", |json| replace_type_names(json, &AVRO_NANOSECONDS))
+        .and_then(|_| edit_header(&mut header, "schema", |json| replace_type_names(json, &ICEBERG_NANOSECONDS)));
+    if previous_spec.is_none() && previous_schema.is_none() {
+        return Ok(Manifest::parse_avro(bytes)?);
     }
-    Ok(Manifest::parse_avro(bytes)?)
+    let manifest = Manifest::parse_avro(&[AVRO_MAGIC, &to_avro_datum(&header_schema, header)?, rest].concat())?;
+    let Some(schema) = previous_schema else { return Ok(manifest) };
+    let (entries, mut metadata) = manifest.into_parts();
+    metadata.schema = Arc::new(serde_json::from_value(schema)?);
+    Ok(Manifest::new(metadata, entries.into_iter().map(Arc::unwrap_or_clone).collect()))
 }

@@ -7,14 +7,15 @@ use coldq_aws::GetOptions;
 use coldq_catalog::{Snapshot, SnapshotFile, SnapshotRequest};
 use futures::{StreamExt, TryStreamExt};
 use iceberg::spec::{
-    DataContentType, DataFile, DataFileFormat, Manifest, ManifestFile, ManifestList, ManifestMetadata, Schema,
-    SnapshotRef, StructType, TableMetadata, Transform, Type,
+    DataContentType, DataFile, DataFileFormat, Manifest, ManifestFile, ManifestMetadata, Schema, StructType, Transform,
+    Type,
 };
 use itertools::Itertools;
 use tokio::task::spawn_blocking;
 
 use crate::deleted_rows::DeletedRowEncoder;
 use crate::iceberg_deletes::DeleteIndex;
+use crate::iceberg_manifest_list::read_manifest_list;
 use crate::iceberg_metadata::{IcebergTable, parse_manifest};
 use crate::iceberg_schema::{convert_schema, format_literal};
 use crate::{CONCURRENT_READ_COUNT, check_other_logs};
@@ -34,8 +35,7 @@ pub async fn read_snapshot(request: &SnapshotRequest) -> Result<Snapshot> {
     let fields = convert_schema(&schema, metadata)?;
     let Some(snapshot) = snapshot else { return Ok(Snapshot::new(request, None, fields, Vec::new())?) };
     ensure!(snapshot.encryption_key_id().is_none(), "table encryption is not supported");
-    let list = table.read_file(snapshot.manifest_list(), GetOptions::default()).await?;
-    let list = ManifestList::parse_with_version(&list, metadata.format_version())?;
+    let list = read_manifest_list(table, snapshot).await?;
     let read_manifest = |listed: ManifestFile| async move {
         let partitions = metadata.partition_spec_by_id(listed.partition_spec_id).map(|spec| spec.fields());
         // Writers escape such a name in a manifest, and the Iceberg crate then fails to find the field.
@@ -50,7 +50,6 @@ pub async fn read_snapshot(request: &SnapshotRequest) -> Result<Snapshot> {
         check_is_complete(&manifest, byte_count, &listed)?;
         anyhow::Ok((manifest, listed.sequence_number))
     };
-    let min_file_count = find_min_file_count(metadata, snapshot, &list);
     let live_manifests =
         list.consume_entries().into_iter().filter(|listed| listed.has_added_files() || listed.has_existing_files());
     let mut manifests =
@@ -76,37 +75,11 @@ pub async fn read_snapshot(request: &SnapshotRequest) -> Result<Snapshot> {
             ));
         }
     }
-    // An Avro file that ends at a block boundary is valid, and nothing records the length of a manifest list.
-    ensure!(
-        files.len() >= min_file_count,
-        "the manifest list `{}` is incomplete: it gives {} data files, but the snapshot's summary requires {min_file_count}",
-        snapshot.manifest_list(),
-        files.len()
-    );
     let mut encoder = DeletedRowEncoder::default();
     for (file_index, rows) in deletes.read_deleted_rows(table).await? {
         encoder.set_deleted_rows(&mut files[file_index].1, rows)?;
     }
     Ok(Snapshot::new(request, Some(snapshot.snapshot_id()), fields, files)?)
-}
-
-/// `total-data-files` is a running total. It stays too high after pyiceberg removes a file that was added twice, so it
-/// counts only if no ancestor of `snapshot` can have removed a file, or if `list` is empty.
-fn find_min_file_count(metadata: &TableMetadata, snapshot: &SnapshotRef, list: &ManifestList) -> usize {
-    let get_count = |snapshot: &SnapshotRef, name: &str| {
-        snapshot.summary().additional_properties.get(name).and_then(|count| count.parse().ok()).unwrap_or(0_usize)
-    };
-    let ancestors = std::iter::successors(Some(snapshot), |child| metadata.snapshot_by_id(child.parent_snapshot_id()?));
-    let has_only_additions = ancestors
-        .take(metadata.snapshots().len())
-        .take_while(|ancestor| get_count(ancestor, "deleted-data-files") == 0)
-        .any(|ancestor| ancestor.parent_snapshot_id().is_none());
-    let total_count = get_count(snapshot, "total-data-files");
-    if has_only_additions || list.entries().is_empty() {
-        total_count
-    } else {
-        total_count.min(get_count(snapshot, "added-data-files"))
-    }
 }
 
 /// The length alone does not show a truncation, because tools that rewrite a copied table's paths leave it outdated.

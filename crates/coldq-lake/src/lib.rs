@@ -7,6 +7,7 @@ mod delta;
 mod delta_engine;
 mod delta_store;
 mod iceberg_deletes;
+mod iceberg_manifest_list;
 mod iceberg_metadata;
 mod iceberg_schema;
 mod iceberg_snapshot;
