@@ -5,6 +5,7 @@
 **Cause.** fastparquet's `write_column` takes the minimum and maximum in the order of the categories.
 
 **Fix.** The bounds of its chunks with a dictionary are ignored; it gives only categoricals one. A manifest does not record a file's writer,
-so a table that an earlier release indexed keeps those bounds until it is removed and added again.
+but it has the schema, in which fastparquet gives each number a `type_length`. Until a refresh has read the footers of such files again, and of
+those with times but no number, their columns prune nothing. The optional attribute `has_checked_categoricals` records that refresh.
 
-**Test.** `test_bounds_of_a_defective_writer_are_not_used` in `tests/test_file_defects.py`.
+**Test.** `test_bounds_of_a_defective_writer_are_not_used` in `tests/test_file_defects.py`, and the first test of `tests/test_misindexed_tables.py`.

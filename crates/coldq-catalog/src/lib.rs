@@ -27,6 +27,7 @@ mod layout;
 mod listing;
 mod manifest;
 mod nested_constants;
+mod outdated_snapshots;
 mod outdated_tables;
 mod ranges;
 mod restored_files;

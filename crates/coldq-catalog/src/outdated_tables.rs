@@ -1,5 +1,7 @@
 //! Refuses the tables that an earlier release may have indexed wrongly, until `table refresh` indexes them again.
 
+use std::collections::HashMap;
+
 use arrow::datatypes::{DataType, TimeUnit};
 use coldq_aws::{ObjectLocation, ObjectStore, list_objects_concurrently};
 use futures::{StreamExt, TryStreamExt};
@@ -10,17 +12,32 @@ use crate::listing::{KeyMatcher, find_literal_prefix};
 use crate::manifest::ManifestFormat;
 use crate::table_builder::CONCURRENT_MANIFEST_COUNT;
 use crate::table_formats::{find_enclosing_logs, find_logs};
+use crate::writer_defects::has_fastparquet_schema;
 use crate::written_paths::is_written_file;
-use crate::{CatalogError, Granularity, Result, TableColumn, TableRecord};
+use crate::{CatalogError, FileLayout, Granularity, Result, TableColumn, TableRecord};
 
 impl TableRecord {
     pub(crate) fn has_format_1(&self) -> bool {
         matches!(self.manifests[0].format, ManifestFormat::Version1 { .. })
     }
 
+    /// Returns the layouts, by index, whose files may have been indexed with the wrong bounds of a categorical.
+    pub(crate) fn list_unchecked_layouts(&self) -> HashMap<u32, FileLayout> {
+        let layouts = (0..).zip(&self.layouts).filter(|_| !self.attributes.has_checked_categoricals);
+        let layouts = layouts.filter_map(|(index, bytes)| Some((index, FileLayout::decode(bytes).ok()?)));
+        layouts.filter(|(_, layout)| has_fastparquet_schema(layout)).collect()
+    }
+
+    /// Returns for each of `columns` whether its stored bounds may be wrong.
+    pub fn find_invalid_bounds(&self, columns: &[TableColumn]) -> Vec<bool> {
+        let layouts = self.list_unchecked_layouts();
+        let is_unchecked = |name: &str| layouts.values().any(|layout| layout.find_column(name).is_some());
+        columns.iter().map(|column| is_unchecked(&column.name) || self.has_misconverted_bounds(column)).collect()
+    }
+
     /// Format 2 rounded the bounds of a column whose declared type is narrower than a file's, and converted the offset
     /// of a directory's time to UTC for the declared types `DATE` and `TIMESTAMP_NS`.
-    pub fn has_misconverted_bounds(&self, column: &TableColumn) -> bool {
+    fn has_misconverted_bounds(&self, column: &TableColumn) -> bool {
         if !column.is_declared || !self.manifests.iter().any(|manifest| manifest.format == ManifestFormat::Version2) {
             return false;
         }

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::column_types::HUGEINT;
 use crate::hive::format_directory;
 use crate::nested_constants::format_nested_directory;
-use crate::snapshot_schema::rename_layout;
+use crate::snapshot_schema::{is_stored_path, rename_layout};
 use crate::table_builder::IndexSource;
 use crate::value_traits::{ValueTrait, narrow_hugeints};
 use crate::{
@@ -91,7 +91,7 @@ pub struct SnapshotFile {
 pub struct Snapshot {
     pub record: SnapshotRecord,
     log: TableLog,
-    fields: Vec<SnapshotField>,
+    pub(crate) fields: Vec<SnapshotField>,
     pub(crate) files: BTreeMap<ObjectLocation, SnapshotFile>,
 }
 
@@ -201,8 +201,7 @@ impl Snapshot {
                 layouts.insert(key.clone(), (renamed, decoded));
             }
             let ((renamed, layout), mut partition_path) = (&layouts[&key], String::new());
-            let is_stored =
-                |path: &[String]| layout.schema.columns().iter().any(|leaf| leaf.path().parts().starts_with(path));
+            let is_stored = |path: &[String]| is_stored_path(layout, path);
             for (path, value) in logged.nested_constants.iter().filter(|(path, _)| !is_stored(path)) {
                 // Nothing tells whether the struct is NULL.
                 if !is_stored(&path[..path.len() - 1]) {

@@ -14,7 +14,7 @@ use parquet::file::metadata::ParquetMetaDataReader;
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 
 use crate::column_types::{create_list_type, create_map_type, normalize_type, rename_duplicate_fields};
-use crate::layout::encode_schema;
+use crate::layout::{FileLayout, encode_schema};
 
 #[derive(Debug, Clone)]
 pub struct SnapshotField {
@@ -38,6 +38,15 @@ pub enum FieldType {
 }
 
 impl FieldType {
+    fn ignore_case(&mut self) {
+        match self {
+            Self::Primitive(_) => {}
+            Self::Struct(fields) => fields.iter_mut().for_each(SnapshotField::ignore_case),
+            Self::List(element) => element.ignore_case(),
+            Self::Map(types) => types.iter_mut().for_each(Self::ignore_case),
+        }
+    }
+
     pub(crate) fn to_data_type(&self) -> DataType {
         match self {
             Self::Primitive(data_type) => normalize_type(data_type),
@@ -56,6 +65,11 @@ fn get_field_id(node: &Type) -> Option<i32> {
 }
 
 impl SnapshotField {
+    fn ignore_case(&mut self) {
+        self.is_case_sensitive = false;
+        self.field_type.ignore_case();
+    }
+
     fn is_stored_in(&self, node: &Type) -> bool {
         match self.id.zip(get_field_id(node)) {
             Some((id, stored_id)) => id == stored_id,
@@ -73,6 +87,19 @@ pub(crate) fn rename_layout(layout: &[u8], fields: &[SnapshotField]) -> Result<B
         return Err(ParquetError::General("it has no field IDs, and its table has no name mapping".into()));
     }
     encode_schema(Arc::new(SchemaDescriptor::new(rebuild_group(&root, root.name(), rename_fields(&root, fields)?)?)))
+}
+
+/// Returns true unless `layout` can be renamed, with the same result when the case of names is ignored.
+pub(crate) fn depends_on_case(layout: &[u8], fields: &[SnapshotField]) -> bool {
+    let mut caseless_fields = fields.to_vec();
+    caseless_fields.iter_mut().for_each(SnapshotField::ignore_case);
+    let renamed = rename_layout(layout, fields).ok();
+    renamed.is_none() || renamed != rename_layout(layout, &caseless_fields).ok()
+}
+
+/// Returns true if the renamed `layout` has the column or struct field at `path`.
+pub(crate) fn is_stored_path(layout: &FileLayout, path: &[String]) -> bool {
+    layout.schema.columns().iter().any(|leaf| leaf.path().parts().starts_with(path))
 }
 
 fn rename_fields(group: &Type, fields: &[SnapshotField]) -> Result<Vec<TypePtr>> {

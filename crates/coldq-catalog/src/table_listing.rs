@@ -171,7 +171,9 @@ impl Listing<'_> {
 
     fn add_objects(&mut self, objects: Vec<ObjectSummary>) -> Result<()> {
         let previous = self.get_reusable_table();
+        let unchecked_layouts = previous.map(|previous| previous.record.list_unchecked_layouts()).unwrap_or_default();
         let files = previous.iter().flat_map(|previous| previous.file_lists.iter().flatten());
+        let files = files.filter(|file| !unchecked_layouts.contains_key(&file.layout_index));
         let known_files: HashMap<&String, &DataFile> = files.map(|file| (&file.key, file)).collect();
         let recognize_object = |object: &ObjectSummary| {
             let file =
@@ -312,6 +314,7 @@ impl Listing<'_> {
             |column: &&TableColumn| record.snapshot.is_none() && find_column(&record.columns, &column.name).is_none();
         record.attributes = TableAttributes {
             absent_columns: self.list_declared_columns().filter(is_absent).cloned().collect(),
+            has_checked_categoricals: record.attributes.has_checked_categoricals,
             ..self.writes.store_changes(catalog, &previous_attributes).await?
         };
         store_manifests(catalog, &mut record).await?;

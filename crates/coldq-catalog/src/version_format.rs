@@ -40,6 +40,9 @@ pub(crate) struct TableAttributes {
     /// True if the table may have files under hidden names that a listing refuses.
     #[serde(skip_serializing_if = "is_default")]
     pub has_unchecked_names: bool,
+    /// True if the table may have files of fastparquet, and all were indexed without the bounds of their categoricals.
+    #[serde(skip_serializing_if = "is_default")]
+    pub has_checked_categoricals: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]

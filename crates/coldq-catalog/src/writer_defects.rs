@@ -4,8 +4,10 @@ use arrow::datatypes::DataType;
 use itertools::Itertools;
 use parquet::basic::Type as PhysicalType;
 use parquet::file::metadata::ColumnChunkMetaData;
+use parquet::schema::types::ColumnDescPtr;
 
 use crate::footer::RowGroupEntry;
+use crate::{FileColumn, FileLayout};
 
 const MAX_DICTIONARY_HEADER_BYTES: u64 = 100;
 
@@ -32,6 +34,17 @@ pub fn has_invalid_bounds(writer: &str, chunk: &ColumnChunkMetaData, stored_type
         Some("fastparquet-python") => chunk.dictionary_page_offset().is_some(),
         _ => false,
     }
+}
+
+/// Returns true if fastparquet may have written usable bounds in a file with `layout`. A manifest does not record the
+/// writer, but that one gives each number a `type_length`, its width in bits. Its bounds of text were never used.
+pub fn has_fastparquet_schema(layout: &FileLayout) -> bool {
+    let is_time = |column: &FileColumn| column.stored_type.is_temporal();
+    let is_number = |column: &FileColumn| column.stored_type.is_numeric() || column.stored_type == DataType::Boolean;
+    let has_width =
+        |leaf: &ColumnDescPtr| leaf.physical_type() != PhysicalType::FIXED_LEN_BYTE_ARRAY && leaf.type_length() > 0;
+    let has_only_times = !layout.columns.iter().any(is_number) && layout.columns.iter().any(is_time);
+    layout.schema.name() == "schema" && (has_only_times || layout.schema.columns().iter().any(has_width))
 }
 
 /// Early parquet-mr left the header of the dictionary page out of a chunk's size. Its chunks end where the next starts.

@@ -161,6 +161,9 @@ impl Connection {
         result_tables.extend(late_tables.1);
         local_tables.extend(late_tables.2);
         let catalog_tables = references.table_names.iter().filter_map(|name| version.find_table(name));
+        let checks =
+            catalog_tables.clone().map(|table| table.check_snapshot(&self.cloud.store, coldq_lake::resolve_snapshot));
+        try_join_all(checks.collect_vec()).await?;
         let other_tables = result_tables.iter().chain(&local_tables).map(|table| &table.files);
         let other_tables = other_tables.chain(file_tables.iter().map(|(_, table)| table));
         let reads_uuids = (catalog_tables.flat_map(|table| table.list_substitutions()))

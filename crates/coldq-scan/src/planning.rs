@@ -12,7 +12,7 @@ use coldq_catalog::{
 use coldq_functions::row_order::VirtualColumn;
 use datafusion::error::Result;
 use futures::{StreamExt, TryStreamExt};
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 
 use crate::definition::{ConjunctSet, ScanDefinition};
 use crate::pruning::prune_containers;
@@ -118,6 +118,8 @@ pub(crate) struct SplitPlanner<'a> {
     pub definition: &'a ScanDefinition,
     /// The index in the table of each column of `definition`. The virtual columns follow them.
     pub column_indices: &'a [usize],
+    /// For each column of `definition`, whether its stored bounds may be wrong.
+    pub invalid_bounds: Vec<bool>,
 }
 
 /// A manifest's index in the table, and the position of its first row.
@@ -198,12 +200,11 @@ impl SplitPlanner<'_> {
     }
 
     fn remove_invalid_bounds(&self, containers: &mut Containers) {
-        for (statistics, column) in containers.columns.iter_mut().zip(&self.definition.columns) {
+        for (statistics, column, &is_invalid) in
+            izip!(&mut containers.columns, &self.definition.columns, &self.invalid_bounds)
+        {
             // A nested column has no bounds, but the nulls of an earlier format may have another type.
-            if !column.is_partition && !self.has_valid_bounds()
-                || column.data_type.is_nested()
-                || self.table.has_misconverted_bounds(column)
-            {
+            if !column.is_partition && !self.has_valid_bounds() || column.data_type.is_nested() || is_invalid {
                 statistics.minimums = new_null_array(&column.data_type, containers.row_counts.len());
                 statistics.maximums = Arc::clone(&statistics.minimums);
             }

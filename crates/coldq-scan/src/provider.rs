@@ -158,8 +158,13 @@ impl TableProvider for ParquetTable {
         }
         column_indices.retain(|&index| index < self.record.columns.len());
         let store = self.store.as_ref();
-        let planner =
-            SplitPlanner { store, table: &self.record, definition: &definition, column_indices: &column_indices };
+        let planner = SplitPlanner {
+            store,
+            table: &self.record,
+            definition: &definition,
+            column_indices: &column_indices,
+            invalid_bounds: self.record.find_invalid_bounds(&definition.columns),
+        };
         let splits = planner.plan_splits().await?;
         Ok(Arc::new(TableScanExec::new(self.clone(), definition, splits)?))
     }

@@ -18,6 +18,8 @@ use crate::hints::HintCollector;
 use crate::hive::{add_time_offsets, remove_ambiguous_directories};
 use crate::index_stage::{FileDescription, PinnedObject, index_object};
 use crate::schema_merge::merge_columns;
+use crate::version_format::TableAttributes;
+use crate::writer_defects::has_fastparquet_schema;
 use crate::{
     CatalogError, Containers, DataFile, FileLayout, ManifestRecord, Result, SchemaOptions, Snapshot, SnapshotRecord,
     TableColumn, TableRecord, describe_row_groups, locate_file, read_footer,
@@ -165,7 +167,7 @@ impl TableBuilder {
             self.manifests.insert(file_range.start, self.build_manifest(file_range, Some(&mut hints))?);
         }
         let (manifests, summaries): (Vec<_>, Vec<_>) = self.manifests.into_values().unzip();
-        let Self { url, files, encoded_layouts, mut columns, snapshot, .. } = self;
+        let Self { url, files, encoded_layouts, layouts, mut columns, snapshot, .. } = self;
         let sort_hint = hints.infer_sort_columns(&columns);
         for (index, column) in columns.iter_mut().enumerate() {
             column.distinct_count_hint = hints.estimate_distinct_count(index, sort_hint.first() == Some(&index));
@@ -181,16 +183,17 @@ impl TableBuilder {
             manifests,
             manifest_statistics,
             snapshot,
-            attributes: Default::default(),
+            attributes: TableAttributes {
+                has_checked_categoricals: layouts.iter().any(has_fastparquet_schema),
+                ..TableAttributes::default()
+            },
         })
     }
 
     /// Counts the leading manifests that have the same files and columns as before, and whose statistics are known.
     fn count_unchanged_manifests(&self, previous: &PreviousTable<'_>, file_ranges: &[Range<usize>]) -> usize {
         let record = previous.record;
-        if record.has_oversized_statistics()
-            || record.columns.iter().any(|column| record.has_misconverted_bounds(column))
-        {
+        if record.has_oversized_statistics() || record.find_invalid_bounds(&record.columns).contains(&true) {
             return 0;
         }
         let has_same_columns = previous.record.columns.iter().map(remove_hint).eq(self.columns.iter().cloned());
