@@ -5,6 +5,7 @@ pub(crate) mod band;
 mod join_graph;
 mod join_order;
 mod key_reduction;
+mod projection_pushdown;
 mod requirements;
 
 use std::sync::Arc;
@@ -17,11 +18,11 @@ use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_optimizer::combine_partial_final_agg::CombinePartialFinalAggregate;
 use datafusion::physical_optimizer::limit_pushdown::LimitPushdown;
-use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
 use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use datafusion::prelude::SessionConfig;
 
 use self::join_order::OrderJoins;
+use self::projection_pushdown::PushDownSafeProjections;
 use self::requirements::SatisfyRequirements;
 use crate::logical::AsofJoinPlanner;
 
@@ -34,7 +35,7 @@ pub(crate) fn create_session_state(time_zone: &str) -> SessionState {
             Arc::new(CombinePartialFinalAggregate::new()),
             Arc::new(OrderJoins),
             Arc::new(LimitPushdown::new()),
-            Arc::new(ProjectionPushdown::new()),
+            Arc::new(PushDownSafeProjections),
         ])
         .build()
 }
