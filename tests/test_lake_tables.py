@@ -323,7 +323,7 @@ def test_iceberg_table_that_is_written_in_the_store_may_have_its_data_elsewhere(
     rows, url = pa.Table.from_pylist([row], pa.schema(types)), f"s3://{lake.cloud.bucket}/{row['key']}"
     catalog.create_table("test.t", rows.schema, f"{url}/t", properties={"write.data.path": f"{url}/files"}).append(rows)
     actual = lake.cloud.run_query(f"FROM '{url}/t{HIGHEST_VERSION_PATTERN}' WHERE key = '{row['key']}'").table
-    assert actual.to_pylist() == [{**row, "key": str(row["key"])}]
+    assert actual.to_pylist() == [row]
 
 
 class DeleteManifestWriter(ManifestWriterV2):

@@ -14,7 +14,7 @@ def test_a_nested_iceberg_uuid_matches_any_spelling(cloud, tmp_path):
     rows = pa.table({"parent": pa.StructArray.from_arrays([pa.array([ORDER_ID.bytes], pa.uuid())], ["id"])})
     lake.create_iceberg(rows.schema).append(rows)
     actual = lake.run_query(f"FROM '@' WHERE parent.id = '{str(ORDER_ID).upper()}'")
-    assert actual.to_pylist() == [{"parent": {"id": str(ORDER_ID)}}]
+    assert actual.to_pylist() == [{"parent": {"id": ORDER_ID}}]
 
 
 def test_iceberg_fields_that_differ_in_case_keep_their_values(cloud, tmp_path):

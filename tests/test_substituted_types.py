@@ -189,7 +189,7 @@ def test_an_export_has_the_types_of_parquet(orders):
 def test_insert_gives_values_the_types_of_its_table(cloud, tmp_path):
     cloud = load_orders(cloud, tmp_path).cloud
     cloud.run_command("query", f"INSERT INTO orders (id, u, items) VALUES (3, '{THIRD}', ['{{{THIRD}}}'])")
-    assert read_values(cloud, f"SELECT [u, items[1]] FROM orders WHERE u = '{THIRD}'") == [[THIRD.lower()] * 2]
+    assert read_values(cloud, f"SELECT [u, items[1]] FROM orders WHERE u = '{THIRD}'") == [[uuid.UUID(THIRD)] * 2]
     with pytest.raises(CommandError, match="column `u` holds UUIDs, but 'none' is not a UUID"):
         cloud.run_command("query", "INSERT INTO orders (id, u) VALUES (4, 'none')")
     for rows in ["VALUES ('09:30:00'), ('09:30:00+02')", "SELECT TIME '09:30:00+02'"]:
@@ -213,7 +213,7 @@ def test_text_in_other_files_of_a_uuid_column_may_have_any_spelling(cloud, tmp_p
         f"SELECT [count(*) FILTER (u = '{SECOND}'), count(*) FILTER (u = lower('{SECOND}')), count(DISTINCT u)] FROM t"
     )
     assert read_values(cloud, sql) == [[1, 1, 2]]
-    assert read_values(cloud, f"SELECT u FROM t WHERE u = '{SECOND}'") == [SECOND.lower()]
+    assert read_values(cloud, f"SELECT u FROM t WHERE u = '{SECOND}'") == [uuid.UUID(SECOND)]
     cloud.run_command("table", "add", "t", f"s3://{cloud.bucket}/{key}", "--type", "u=VARCHAR")
     assert read_values(cloud, sql) == [[1, 0, 3]]
 

@@ -1,6 +1,7 @@
 """Tables whose types or bounds commit e11a78a derived wrongly, and stored in `catalog-version-2-types`."""
 
 import datetime
+import uuid
 from pathlib import Path
 
 import pytest
@@ -51,7 +52,7 @@ def test_nested_uuids_match_without_a_refresh(cloud):
 
 def test_a_uuid_that_was_inserted_as_text_matches(cloud):
     sql = f"SELECT u FROM appended WHERE u IN ('{FIRST}', '{SECOND}') ORDER BY u"
-    expected = [FIRST.lower(), SECOND.lower()]
+    expected = [uuid.UUID(FIRST), uuid.UUID(SECOND)]
     assert read_values(cloud, sql) == expected
     for arguments in (["optimize", "appended", "--sort-by", "u"], ["refresh", "appended"]):
         cloud.run_command("table", *arguments)

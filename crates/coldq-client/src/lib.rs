@@ -22,6 +22,7 @@ mod write;
 pub use change::Change;
 pub use coldq_protocol::{FailureKind, QueryId};
 pub use coldq_runtime::{HistoryFilter, QueryProgress, ResultStream};
+pub use coldq_write::LocalFileWriter;
 pub use connection::Connection;
 pub use error::{ClientError, Result};
 pub use explain::describe_progress;

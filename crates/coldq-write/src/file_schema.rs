@@ -58,10 +58,14 @@ fn parse_uuids(texts: &ArrayRef, column_name: &str) -> Result<ArrayRef> {
 }
 
 impl FileSchema {
-    /// `row_schema` has no interval, so storing it keeps its leaves.
     pub fn new(row_schema: &Schema) -> Result<Self> {
         let storage_schema = get_storage_schema(row_schema);
-        let substitutions = row_schema.fields().iter().map(|field| list_leaf_substitutions(field)).collect_vec();
+        // A stored interval has several leaves.
+        let substitutions = std::iter::zip(row_schema.fields(), storage_schema.fields())
+            .map(|(field, stored)| {
+                list_leaf_substitutions(&Field::clone(field).with_data_type(stored.data_type().clone()))
+            })
+            .collect_vec();
         let mut leaves = substitutions.iter().flatten();
         let mut choose_leaf_type = |leaf_type: &DataType| match leaves.next() {
             Some(Some(SubstitutedType::Uuid)) => DataType::FixedSizeBinary(UUID_BYTES),

@@ -6,8 +6,10 @@
 
 mod file_encoder;
 mod file_schema;
+mod local_file;
 mod operator;
 mod publication;
 
+pub use local_file::LocalFileWriter;
 pub use operator::{FileSink, WriteFiles, WrittenFile};
 pub use publication::{MAX_JOINED_FILE_BYTES, Publication, plan_publication, run_publication_task};

@@ -15,8 +15,10 @@ use arrow::datatypes::SchemaRef;
 use arrow::ipc::writer::FileWriter;
 use atomic_write_file::AtomicWriteFile;
 use clap::{Args, ValueEnum};
-use coldq_client::QueryResult;
-use coldq_encoding::{ResultFileJoiner, ResultParquetWriter, convert_batch, get_portable_schema};
+use coldq_client::{LocalFileWriter, QueryResult};
+use coldq_encoding::{
+    ResultFileJoiner, ResultParquetWriter, convert_batch, get_portable_schema, get_substituted_types,
+};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 
@@ -88,7 +90,7 @@ impl OutputArgs {
     pub async fn write_result(&self, result: &QueryResult) -> Result<()> {
         let (schema, batches) = result.read_batches()?;
         let has_large_files = result.count_rows() >= MIN_COPIED_FILE_ROW_COUNT * result.count_files() as u64;
-        if self.choose_format()? == OutputFormat::Parquet && has_large_files {
+        if self.choose_format()? == OutputFormat::Parquet && has_large_files && !has_substituted_type(&schema) {
             return write_output(self.output.as_deref(), async |sink| {
                 let (mut joiner, mut files) = (ResultFileJoiner::new(sink, &schema)?, result.fetch_files());
                 while let Some(file) = files.try_next().await? {
@@ -130,6 +132,13 @@ impl OutputArgs {
             OutputFormat::Tsv => text::write_delimited(&schema, batches, b'\t', sink).await,
             OutputFormat::Json => text::write_json_array(batches, sink).await,
             OutputFormat::Jsonl => text::write_json_lines(batches, sink).await,
+            OutputFormat::Parquet if has_substituted_type(&schema) => {
+                let mut writer = LocalFileWriter::new(sink, &schema)?;
+                while let Some(batch) = batches.try_next().await? {
+                    writer.write_batch(&batch)?;
+                }
+                Ok(writer.finish().map(drop)?)
+            }
             OutputFormat::Parquet => {
                 let mut writer = ResultParquetWriter::new(sink, &schema)?;
                 while let Some(batch) = batches.try_next().await? {
@@ -148,6 +157,11 @@ impl OutputArgs {
         })
         .await
     }
+}
+
+/// Returns true if `schema` has a UUID or a zoned time.
+fn has_substituted_type(schema: &SchemaRef) -> bool {
+    schema.fields().iter().any(|field| !get_substituted_types(field).is_empty())
 }
 
 /// Returns a file that has no name until its commit, so that a killed process leaves nothing. A symbolic link keeps
