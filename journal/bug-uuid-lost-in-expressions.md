@@ -17,7 +17,7 @@ Types of their own in the binder would be more direct, but each Arrow type stand
 
 An independent tester of writes found that an offset was noticed only in a literal, so `INSERT ... SELECT '12:00:00+02'` stored 12:00 UTC. In a
 statement that reads or writes a zoned time, each implicit cast of text to a time now fails for an offset, also if its result is a plain time.
-An instant that the session's zone has shifted is refused for a zoned column. A plain time that meets a zoned one is still in UTC whatever the
-session's zone: see `tests/known_issues/test_type_issues.py`.
+An instant that the session's zone has shifted is refused for a zoned column.
+[A later fix](bug-zoned-time-in-other-session-zone.md) narrowed that check, and covers sessions outside UTC.
 
 **Test.** `tests/test_substituted_types.py`, mostly against DuckDB, and `tests/test_written_types.py`.

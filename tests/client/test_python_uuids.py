@@ -59,15 +59,25 @@ def test_a_uuid_default_of_lag_over_blobs_has_16_bytes(connection):
     assert connection.sql(sql, [ORDER_ID], tables={"orders": {"id": [b""]}}).to_rows() == [(ORDER_ID.bytes,)]
 
 
-@pytest.mark.xfail(strict=True, reason="inside a lambda or a list, a UUID parameter is plain text")
+@pytest.mark.parametrize("column", [[ORDER_ID.bytes], [str(ORDER_ID).upper()], UUIDS[:1]], ids=["blob", "text", "uuid"])
 @pytest.mark.parametrize(
     ("condition", "parameter"),
     [
         ("len(list_filter([id], lambda x: x = ?)) = 1", ORDER_ID),
+        ("[[x = ? FOR x IN ids] FOR ids IN [[id]]][1][1]", ORDER_ID),
+        ("TRY(id = ?)", ORDER_ID),
         ("list_has_any([id], ?)", [ORDER_ID]),
+        ("list_has_all([id], ?)", [ORDER_ID]),
+        ("len(list_intersect(?, [id])) = 1", [ORDER_ID]),
         ("[id] = ?", [ORDER_ID]),
+        ("[?] = [id]", ORDER_ID),
     ],
 )
-def test_a_nested_uuid_parameter_matches_a_blob(connection, condition, parameter):
+def test_a_nested_uuid_parameter_matches_its_row(connection, column, condition, parameter):
     sql = f"SELECT {condition} FROM orders"
-    assert connection.sql(sql, [parameter], tables={"orders": {"id": [ORDER_ID.bytes]}}).to_rows() == [(True,)]
+    assert connection.sql(sql, [parameter], tables={"orders": {"id": column}}).to_rows() == [(True,)]
+
+
+def test_a_uuid_parameter_in_a_lambda_matches_a_constant_list(connection):
+    sql = f"SELECT len(list_filter(['{str(ORDER_ID).upper()}'], lambda x: x = ?))"
+    assert connection.sql(sql, [ORDER_ID]).to_rows() == [(1,)]

@@ -13,6 +13,7 @@ pub mod row_order;
 mod session;
 pub mod types;
 mod variable_lead;
+mod variable_nth_value;
 mod vectorized;
 
 pub use aggregates::get_aggregate;
@@ -26,6 +27,7 @@ pub use identifiers::{AggregateId, KernelId, parse_call};
 pub use kernels::get_kernel;
 pub use session::{configure_session, create_task_context};
 pub use variable_lead::create_variable_lead;
+pub use variable_nth_value::create_variable_nth_value;
 pub use vectorized::{map_values, prefetch_indices, prefetch_value};
 
 /// Clears the sign of a NaN, so that Arrow orders it above every number. Every float that is computed must pass this.

@@ -24,6 +24,7 @@ pub fn create_task_context(config: SessionConfig, runtime: Arc<RuntimeEnv>, time
             all_default_window_functions(),
             vec![
                 crate::create_variable_lead().into(),
+                crate::create_variable_nth_value().into(),
                 crate::create_excluding_aggregate().into(),
                 crate::create_calendar_frame().into(),
             ],

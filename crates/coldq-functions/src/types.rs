@@ -254,39 +254,46 @@ pub fn format_type(data_type: &DataType) -> String {
     name.to_owned()
 }
 
+/// If `text` is `name(..)`, returns the parts between the commas that are outside quotes and further parentheses.
+pub fn split_type_parameters<'t>(text: &'t str, name: &str) -> Option<Vec<&'t str>> {
+    let (_, parameters) = text.strip_suffix(')')?.split_once('(').filter(|(own, _)| own.eq_ignore_ascii_case(name))?;
+    let (mut depth, mut is_quoted) = (0, false);
+    let parameters = parameters.split(|character| {
+        is_quoted ^= character == '"';
+        depth += if is_quoted { 0 } else { i32::from(character == '(') - i32::from(character == ')') };
+        character == ',' && depth == 0 && !is_quoted
+    });
+    Some(parameters.map(str::trim).collect())
+}
+
+/// Splits a parameter of `STRUCT(..)` into its name and the text of its type.
+pub fn split_field(field: &str) -> Result<(String, &str)> {
+    let mut is_quoted = false;
+    let ends_name = |character| {
+        is_quoted ^= character == '"';
+        character == ' ' && !is_quoted
+    };
+    let Some((name, type_text)) = field.split_once(ends_name) else {
+        return plan_err!("each field of a STRUCT needs a name and a type, but one is `{field}`");
+    };
+    let unquoted_name = name.strip_prefix('"').and_then(|name| name.strip_suffix('"'));
+    Ok((unquoted_name.unwrap_or(name).replace("\"\"", "\""), type_text))
+}
+
 /// Resolves a type name such as `DECIMAL(18,4)`, `int[]` or `TIMESTAMP WITH TIME ZONE`.
 pub fn parse_type(text: &str) -> Result<DataType> {
     // An array of a fixed length is a list.
     if let Some((element_text, _)) = text.strip_suffix(']').and_then(|text| text.rsplit_once('[')) {
         return Ok(create_list_type(parse_type(element_text)?));
     }
-    if let Some(fields) = text.strip_prefix("STRUCT(").and_then(|text| text.strip_suffix(')')) {
-        let (mut depth, mut is_quoted) = (0, false);
-        let fields = fields.split(|character| {
-            is_quoted ^= character == '"';
-            depth += if is_quoted { 0 } else { i32::from(character == '(') - i32::from(character == ')') };
-            character == ',' && depth == 0 && !is_quoted
-        });
-        let parse_field = |field: &str| {
-            let mut is_quoted = false;
-            let ends_name = |character| {
-                is_quoted ^= character == '"';
-                character == ' ' && !is_quoted
-            };
-            let Some((name, type_text)) = field.trim().split_once(ends_name) else {
-                return plan_err!("each field of {text} needs a name and a type");
-            };
-            let unquoted_name = name.strip_prefix('"').and_then(|name| name.strip_suffix('"'));
-            Ok((unquoted_name.unwrap_or(name).replace("\"\"", "\""), parse_type(type_text)?))
-        };
-        return Ok(create_struct_type(fields.map(parse_field).collect::<Result<Vec<_>>>()?));
+    if let Some(fields) = split_type_parameters(text, "struct") {
+        let parse_field = |field| split_field(field).and_then(|(name, type_text)| Ok((name, parse_type(type_text)?)));
+        return Ok(create_struct_type(fields.into_iter().map(parse_field).collect::<Result<Vec<_>>>()?));
+    }
+    if let Some([key_text, value_text]) = split_type_parameters(text, "map").as_deref() {
+        return Ok(create_map_type(parse_type(key_text)?, parse_type(value_text)?));
     }
     let lowercase_text = text.to_lowercase();
-    if let Some((key_text, value_text)) =
-        lowercase_text.strip_prefix("map(").and_then(|rest| rest.strip_suffix(')')?.split_once(','))
-    {
-        return Ok(create_map_type(parse_type(key_text.trim())?, parse_type(value_text.trim())?));
-    }
     let (name, modifiers) = lowercase_text.trim_end_matches(')').split_once('(').unwrap_or((&lowercase_text, ""));
     Ok(match (name, modifiers) {
         ("boolean" | "bool" | "logical", "") => BOOLEAN,

@@ -1,6 +1,6 @@
 //! `variable_lead(value, offset)`: `lead` with a `BIGINT` offset for each row, which DataFusion's function refuses.
 
-use datafusion::arrow::array::{ArrayRef, AsArray, UInt32Array};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
 use datafusion::arrow::compute::take;
 use datafusion::arrow::datatypes::{Field, FieldRef, Int64Type};
 use datafusion::common::Result;
@@ -23,8 +23,8 @@ impl WindowUDFImpl for VariableLead {
         &self.0
     }
 
-    fn partition_evaluator(&self, _: PartitionEvaluatorArgs) -> Result<Box<dyn PartitionEvaluator>> {
-        Ok(Box::new(self.clone()))
+    fn partition_evaluator(&self, call: PartitionEvaluatorArgs) -> Result<Box<dyn PartitionEvaluator>> {
+        Ok(Box::new(Evaluator { ignores_nulls: call.ignore_nulls() }))
     }
 
     fn field(&self, call: WindowUDFFieldArgs) -> Result<FieldRef> {
@@ -32,12 +32,29 @@ impl WindowUDFImpl for VariableLead {
     }
 }
 
-impl PartitionEvaluator for VariableLead {
-    fn evaluate_all(&mut self, arguments: &[ArrayRef], row_count: usize) -> Result<ArrayRef> {
-        let find_row = |(row_index, offset): (i64, Option<i64>)| {
-            u32::try_from(row_index.checked_add(offset?)?).ok().filter(|&target| (target as usize) < row_count)
+/// Returns the indices of the rows that an offset or a position counts.
+pub(crate) fn list_counted_rows(values: &ArrayRef, ignores_nulls: bool) -> Vec<usize> {
+    (0..values.len()).filter(|&index| !ignores_nulls || values.is_valid(index)).collect()
+}
+
+#[derive(Debug)]
+struct Evaluator {
+    ignores_nulls: bool,
+}
+
+impl PartitionEvaluator for Evaluator {
+    fn evaluate_all(&mut self, arguments: &[ArrayRef], _row_count: usize) -> Result<ArrayRef> {
+        let (rows, mut earlier_count) = (list_counted_rows(&arguments[0], self.ignores_nulls), 0);
+        let find_row = |(row_index, offset): (usize, Option<i64>)| {
+            let (rank, is_counted) = (earlier_count, rows.get(earlier_count) == Some(&row_index));
+            earlier_count += usize::from(is_counted);
+            let distance = match offset? {
+                0 => return Some(row_index as u32),
+                offset => offset - i64::from(offset > 0 && !is_counted),
+            };
+            rows.get(rank.checked_add_signed(distance as isize)?).map(|&target| target as u32)
         };
-        let indices: UInt32Array = (0..).zip(arguments[1].as_primitive::<Int64Type>()).map(find_row).collect();
+        let indices: UInt32Array = arguments[1].as_primitive::<Int64Type>().iter().enumerate().map(find_row).collect();
         Ok(take(&arguments[0], &indices, None)?)
     }
 }

@@ -15,7 +15,6 @@ mod table_name;
 
 pub use definitions::parse_setting;
 pub use file_tables::{FileSource, FooterView, find_time_zone};
-pub use overloads::{drops_time_offset, has_uuid_parameter};
 pub use parser::{LocatedToken, number_parameters, scan_tokens};
 pub use references::References;
 pub use session::{Dependencies, SessionDefinitions, TextScope};

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use datafusion::common::{Result, plan_err};
+use datafusion::sql::sqlparser::ast::BinaryOperator::{PGRegexIMatch, PGRegexMatch, PGRegexNotIMatch, PGRegexNotMatch};
 use datafusion::sql::sqlparser::ast::{
-    Distinct, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Query, SetExpr, TableFactor,
+    Distinct, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Query, Select, SetExpr, TableFactor,
     TrimWhereField, Visit, Visitor, visit_expressions,
 };
 
@@ -14,14 +15,6 @@ use crate::file_tables::{FileSource, FileTable};
 use crate::overloads::aggregate::is_aggregate;
 use crate::parser::{PIVOT_MARKER, SAMPLE_MARKER, parse_statements};
 use crate::table_name::TableName;
-
-/// The functions whose first argument, a date part, must be a constant.
-const DATE_PART_FUNCTIONS: &[&str] =
-    &["date_diff", "date_part", "date_sub", "date_trunc", "datediff", "datepart", "datesub", "datetrunc"];
-
-/// The functions that search or index the list in their first argument. `array_` may replace `list_`.
-const LIST_SEARCH_FUNCTIONS: &[&str] =
-    &["contains", "list_contains", "list_element", "list_extract", "list_has", "list_indexof", "list_position"];
 
 /// Names are in ASCII lowercase. Those of common table expressions are left out.
 #[derive(Debug, Clone, Default)]
@@ -41,8 +34,8 @@ pub struct References {
     pub(crate) may_vary: bool,
     /// True if the node contains a query. For a variable, that is a subquery.
     pub(crate) has_query: bool,
-    /// True if `getvariable` is in a `LIMIT`, an `OFFSET` or a date part, or is a list that each row searches or indexes.
-    /// A list that is not a constant would be copied for each row.
+    /// True if `getvariable` is where a constant may be required: in a `LIMIT`, a call, a window, a subscript or a pattern.
+    /// Also if it is a list that each row searches. One that is not a constant would be copied for each row.
     pub(crate) needs_constant_variable: bool,
 }
 
@@ -112,13 +105,9 @@ impl ReferenceVisitor {
                 self.references.has_open_pivot |= values.any(|key| !matches!(key, Some(Expr::InList { .. })))
             }
             SAMPLE_MARKER | "random" => self.references.may_vary = true,
-            name if DATE_PART_FUNCTIONS.contains(&name)
-                || LIST_SEARCH_FUNCTIONS.contains(&&*name.replace("array_", "list_")) =>
-            {
-                self.references.needs_constant_variable |= arguments.first().is_some_and(reads_variable)
-            }
             _ => self.references.may_vary |= call.over.is_some() || is_aggregate(&name),
         }
+        self.references.needs_constant_variable |= reads_variable(&call.args) || reads_variable(&call.over);
         self.references.function_names.insert(name);
     }
 }
@@ -153,6 +142,7 @@ impl Visitor for ReferenceVisitor {
         match factor {
             TableFactor::Table { name, args: None, .. } => self.add_table(TableName::from_path(name)),
             TableFactor::Table { name, .. } | TableFactor::Function { name, .. } => {
+                self.references.needs_constant_variable |= reads_variable(factor);
                 self.references.function_names.insert(get_name(name));
             }
             _ => {}
@@ -164,12 +154,23 @@ impl Visitor for ReferenceVisitor {
         ControlFlow::Continue(())
     }
 
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
+        self.references.needs_constant_variable |=
+            reads_variable(&select.named_window) || reads_variable(&select.sort_by);
+        ControlFlow::Continue(())
+    }
+
     fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
         match expr {
             Expr::Function(call) => self.add_call(call),
-            Expr::InUnnest { array_expr: list, .. } | Expr::CompoundFieldAccess { root: list, .. } => {
-                self.references.needs_constant_variable |= reads_variable(list)
-            }
+            Expr::CompoundFieldAccess { .. } => self.references.needs_constant_variable |= reads_variable(expr),
+            Expr::InUnnest { array_expr: operand, .. }
+            | Expr::SimilarTo { pattern: operand, .. }
+            | Expr::BinaryOp {
+                op: PGRegexMatch | PGRegexNotMatch | PGRegexIMatch | PGRegexNotIMatch,
+                right: operand,
+                ..
+            } => self.references.needs_constant_variable |= reads_variable(operand),
             Expr::AnyOp { right: list, .. } | Expr::AllOp { right: list, .. }
                 if !matches!(**list, Expr::Subquery(_)) =>
             {

@@ -131,6 +131,11 @@ impl Zone {
         self.identifier == Tz::UTC
     }
 
+    /// Returns true for UTC and its aliases, such as `Etc/UTC` and `GMT`.
+    pub fn is_always_utc(&self) -> bool {
+        self.rules.to_offset(Timestamp::MIN).is_zero() && self.rules.following(Timestamp::MIN).next().is_none()
+    }
+
     /// Returns the seconds by which local time is ahead of UTC at an instant.
     pub fn get_offset(&self, utc_seconds: i64) -> i64 {
         let hour = utc_seconds.div_euclid(SECONDS_PER_HOUR);

@@ -215,18 +215,22 @@ impl Conversion {
     }
 }
 
-/// Takes a value, and a mask with `1` or `0` for each of its leaves. Returns the value, unless a text in a leaf with `1`
-/// has an offset.
+/// Takes a value that meets a zoned time, and a mask with a flag for each of its leaves. Returns the value, unless a text
+/// in a leaf with `1` has a nonzero offset, or a time or text in a leaf with `2` lacks the offset zero.
 fn check_time_offsets(arguments: &Arguments) -> Result<ArrayRef> {
+    const CAUSE: &str = "a column that is stored as TIME WITH TIME ZONE is read in UTC, so it cannot be combined with";
     let (values, mut mask) = (arguments.get_array(0)?, arguments.get_constant_string(1)?.chars());
     replace_leaf_arrays(&values, &mut |leaf| {
-        if mask.next() == Some('1')
-            && let Some(text) = leaf.as_string_view().iter().flatten().find(|text| parsing::has_nonzero_offset(text))
-        {
-            return exec_err!(
-                "a column that is stored as TIME WITH TIME ZONE is read in UTC, so it cannot be combined with '{text}', \
-                 a time that has another offset; a cast to TIME drops the offset"
-            );
+        let Some(flag @ ('1' | '2')) = mask.next() else { return Ok(leaf.clone()) };
+        for text in format_array(leaf, &Zone::parse(UTC)?)?.iter().flatten() {
+            if parsing::has_nonzero_offset(text) {
+                return exec_err!("{CAUSE} '{text}', a time that has another offset; a cast to TIME drops the offset");
+            } else if flag == '2' && !parsing::has_offset(text) {
+                return exec_err!(
+                    "{CAUSE} '{text}', a time of the session's zone; write a time in UTC with '+00', cast the column \
+                     to TIME, or SET TimeZone = 'UTC'"
+                );
+            }
         }
         Ok(leaf.clone())
     })?;

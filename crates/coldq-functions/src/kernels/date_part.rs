@@ -9,10 +9,11 @@ use datafusion::arrow::datatypes::{DataType, Int64Type, IntervalMonthDayNano, In
 use datafusion::common::{Result, exec_datafusion_err, plan_err};
 
 use super::calendar::{
-    MICROSECONDS_PER_DAY, NANOSECONDS_PER_SECOND, add_months, convert_days_to_date, create_range_error,
-    get_month_number, get_month_start,
+    MICROSECONDS_PER_DAY, MICROSECONDS_PER_SECOND, NANOSECONDS_PER_SECOND, Zone, add_months, convert_days_to_date,
+    create_range_error, get_month_number, get_month_start,
 };
 use super::divisor::Divisor;
+use super::timestamp::add_interval;
 use super::{Arguments, Evaluate};
 use crate::types::get_ticks_per_second;
 
@@ -22,6 +23,7 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
     ("date_trunc", truncate),
     ("date_diff", count_boundaries),
     ("date_sub", count_whole),
+    ("zoned_date_sub", count_whole_in_zone),
 ];
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -270,5 +272,28 @@ fn count_whole(arguments: &Arguments) -> Result<ArrayRef> {
             days.ok_or_else(create_range_error)? * MICROSECONDS_PER_DAY + origin.rem_euclid(MICROSECONDS_PER_DAY);
         let excess = if origin <= limit { i64::from(anniversary > limit) } else { -i64::from(anniversary < limit) };
         Ok(Some((month_count - excess) / i64::from(length.months) * if is_swapped { -1 } else { 1 }))
+    })
+}
+
+/// Takes two finite instants and a zone. Counts the days or months that can be added to the start without passing the end.
+fn count_whole_in_zone(arguments: &Arguments) -> Result<ArrayRef> {
+    let (zone, length) = (Zone::parse(arguments.get_constant_string(2)?)?, get_part(arguments)?.require_length()?);
+    let unit = IntervalMonthDayNano::new(length.months.signum(), length.days.signum(), 0);
+    arguments.map_rows(|row| {
+        let (start, end) = (row.get_integer(0), row.get_integer(1));
+        let estimate = match length.months {
+            0 => end.abs_diff(start) / MICROSECONDS_PER_DAY as u64,
+            _ => get_month_of_timestamp(end)?.abs_diff(get_month_of_timestamp(start)?),
+        };
+        let direction = end.cmp(&start);
+        // The estimate ignores the zone, and may be too low by one unit.
+        for count in (1..=estimate as i32 + 1).rev().map(|count| count * direction as i32) {
+            let interval = IntervalMonthDayNano::new(unit.months * count, unit.days * count, 0);
+            let sum = add_interval(start, interval, MICROSECONDS_PER_SECOND, &zone).ok_or_else(create_range_error)?;
+            if sum == end || end.cmp(&sum) == direction {
+                return Ok(Some(i64::from(count / length.months.max(length.days))));
+            }
+        }
+        Ok(Some(0_i64))
     })
 }

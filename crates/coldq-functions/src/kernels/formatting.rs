@@ -116,7 +116,7 @@ fn format_finite_values(array: &ArrayRef, zone: &Zone) -> Result<StringViewArray
 /// Quotes an element of a list or struct if it could be mistaken for NULL or for their syntax.
 pub fn quote_nested_text(text: &str) -> String {
     let is_ambiguous = text.is_empty() || text.trim() != text || text.eq_ignore_ascii_case("null");
-    if is_ambiguous || text.contains(|character| "\"'(),:=[]{}".contains(character)) {
+    if is_ambiguous || text.contains(|character| "\"'(),:=[]{}\\".contains(character)) {
         return format!("'{}'", text.replace('\\', "\\\\").replace('\'', "\\'"));
     }
     text.to_owned()

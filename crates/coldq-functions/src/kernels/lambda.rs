@@ -53,12 +53,17 @@ fn accepts_list_view(body: &Expr, name: &str) -> Result<bool> {
     Ok(other_use_count == 0)
 }
 
+/// Takes the first argument of one of these kernels.
+pub fn decode_body(body: &ScalarValue) -> Result<Expr> {
+    let ScalarValue::Binary(Some(bytes)) = body else {
+        return internal_err!("argument 0 must be an encoded expression");
+    };
+    Expr::from_bytes_with_ctx(bytes, &FUNCTION_REGISTRY)
+}
+
 impl Body {
     fn decode(arguments: &Arguments, parameter_types: &[DataType], first_capture: usize) -> Result<Self> {
-        let ScalarValue::Binary(Some(bytes)) = arguments.get_constant(0)? else {
-            return internal_err!("argument 0 must be an encoded expression");
-        };
-        let expr = Expr::from_bytes_with_ctx(bytes, &FUNCTION_REGISTRY)?;
+        let expr = decode_body(arguments.get_constant(0)?)?;
         let read_capture = |index: usize| -> Result<ArrayRef> {
             let capture = arguments.get_array(index)?;
             let name = (parameter_types.len() + index - first_capture).to_string();

@@ -390,7 +390,10 @@ fn generate_series(arguments: &Arguments) -> Result<ArrayRef> {
                 None => add_interval(value, interval, ticks_per_second, &zone),
             };
             let (start, stop) = (row.get_integer(0), row.get_integer(1));
-            let direction = start.cmp(&advance(start).ok_or_else(create_range_error)?);
+            let direction = match integer_step {
+                Some(step) => 0.cmp(&step),
+                None => start.cmp(&advance(start).ok_or_else(create_range_error)?),
+            };
             if direction.is_eq() {
                 return exec_err!("the step of a series must not be zero");
             }

@@ -22,6 +22,7 @@ mod interval;
 mod lambda;
 pub mod list;
 pub(crate) mod list_statistics;
+mod list_text;
 mod map;
 mod math;
 pub mod parsing;
@@ -35,6 +36,7 @@ mod strptime;
 mod timestamp;
 mod uuid;
 pub(crate) mod value_runs;
+pub mod wildcards;
 
 use std::collections::HashMap;
 use std::hash::{Hash, Hasher};
@@ -53,6 +55,7 @@ use crate::cancellation::check_thread_cancellation;
 use crate::canonicalize_nan;
 pub use arguments::{Arguments, relabel_array};
 pub use formatting::quote_nested_text;
+pub use lambda::decode_body;
 pub use math::UNARY_FUNCTIONS;
 pub(crate) use timestamp::add_calendar_interval;
 
@@ -82,6 +85,7 @@ const COSTLY_KERNELS: &[&str] = &[
     "add_interval",
     "age",
     "format",
+    "glob",
     "interval_multiply",
     "list_extract",
     "list_position",
@@ -109,6 +113,7 @@ static KERNELS: LazyLock<HashMap<&'static str, Arc<ScalarUDF>>> = LazyLock::new(
         lambda::KERNELS,
         list::KERNELS,
         list_statistics::KERNELS,
+        list_text::KERNELS,
         map::KERNELS,
         math::KERNELS,
         pattern::KERNELS,
@@ -119,6 +124,7 @@ static KERNELS: LazyLock<HashMap<&'static str, Arc<ScalarUDF>>> = LazyLock::new(
         timestamp::KERNELS,
         uuid::KERNELS,
         value_runs::KERNELS,
+        wildcards::KERNELS,
     ];
     let create_entry = |&(name, evaluate): &(&'static str, Evaluate)| {
         let volatility = if VOLATILE_KERNELS.contains(&name) { Volatility::Volatile } else { Volatility::Immutable };

@@ -142,6 +142,11 @@ pub(super) fn parse_date(text: &str) -> Option<i32> {
     Scanner(text).take_date().or(text.eq_ignore_ascii_case("epoch").then_some(0))
 }
 
+/// Returns true for a text such as `09:30:00+02` or `09:30:00Z`.
+pub fn has_offset(text: &str) -> bool {
+    text.rsplit_once(['+', '-', 'Z']).is_some_and(|(time, _)| time.contains(':'))
+}
+
 /// Returns true for a text such as `09:30:00+02`, unless its offset is zero.
 pub fn has_nonzero_offset(text: &str) -> bool {
     let parts = text.rsplit_once(['+', '-']);

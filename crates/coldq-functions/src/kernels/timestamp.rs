@@ -117,16 +117,17 @@ pub(super) fn add_interval(ticks: i64, interval: IntervalMonthDayNano, per_secon
     if zone.is_utc() {
         ticks = ticks.checked_add(day_ticks)?;
     } else if interval.days != 0 {
-        let local = zone.convert_to_local(ticks, per_second)?;
-        let offset_ticks = local - ticks;
-        let local = local.checked_add(day_ticks)?;
-        // A repeated local time keeps the offset that the addition started from.
-        let same_offset = local.checked_sub(offset_ticks)?;
-        ticks = if zone.convert_to_local(same_offset, per_second)? == local {
-            same_offset
-        } else {
-            zone.convert_to_utc(local, per_second)?
-        };
+        // As in ICU, the days have 24 hours, and then the time of day is restored. So a repeated local time keeps the
+        // offset that the addition started from, and a day that the zone skipped does not count.
+        let get_time_of_day = |ticks| Some(zone.convert_to_local(ticks, per_second)?.rem_euclid(ticks_per_day));
+        let get_offset = |ticks: i64| zone.get_offset(ticks.div_euclid(per_second)) * per_second;
+        let (time_of_day, start_offset) = (get_time_of_day(ticks)?, get_offset(ticks));
+        ticks = ticks.checked_add(day_ticks)?;
+        let correction = (start_offset - get_offset(ticks)) % ticks_per_day;
+        // A skipped local time moves forward.
+        if correction > 0 || correction < 0 && get_time_of_day(ticks.checked_add(correction)?)? == time_of_day {
+            ticks = ticks.checked_add(correction)?;
+        }
     }
     ticks.checked_add(interval.nanoseconds / (NANOSECONDS_PER_SECOND / per_second))
 }

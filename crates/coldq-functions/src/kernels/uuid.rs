@@ -13,6 +13,12 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
     ("explicit_cast", |arguments| arguments.get_array(0)),
     // Shows the planner which leaves of a parameter are UUIDs, with the mask of `normalize_uuids`.
     ("mark_uuids", |arguments| arguments.get_array(0)),
+    // Likewise for zoned times. The third argument is the name of the variable that holds them.
+    ("mark_zoned_times", |arguments| arguments.get_array(0)),
+    // Shows the planner that the text in its argument is no longer a UUID. Times keep their marks.
+    ("unmark_uuids", |arguments| arguments.get_array(0)),
+    // Shows the planner that its argument is read as a time of the session's zone.
+    ("mark_local_time", |arguments| arguments.get_array(0)),
     ("normalize_uuids", normalize_uuids),
     ("parse_uuid_blobs", parse_uuid_blobs),
 ];

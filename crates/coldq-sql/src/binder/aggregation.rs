@@ -12,7 +12,7 @@ use itertools::Itertools;
 use super::expression::remove_parentheses;
 use super::function_call::{BoundCall, find_marked_arguments};
 use super::grouping_keys::{KeyOrigin, is_name, normalize_spelling};
-use super::random::find_same_expression;
+use super::key_columns::KeyColumns;
 use super::row_order::RowOrder;
 use super::scope::Scope;
 use super::select_list::Position;
@@ -37,22 +37,6 @@ impl Grouping {
 
     pub fn has_several_sets(&self) -> bool {
         self.sets.len() > 1
-    }
-}
-
-/// Maps each key expression to its column in the output of the aggregation.
-#[derive(Default)]
-pub(super) struct KeyColumns(Vec<(Expr, Expr)>);
-
-impl KeyColumns {
-    fn find_column(&self, expr: &Expr) -> Option<Expr> {
-        find_same_expression(self.0.iter().map(|(key, _)| key), expr).map(|index| self.0[index].1.clone())
-    }
-
-    /// Rewrites an expression over the input of the aggregation to read its output.
-    pub fn replace_keys(&self, expr: Expr) -> Result<Expr> {
-        // A literal inside a call is no reference to a key that happens to equal it.
-        plan::replace_subexpressions(expr, |node| self.find_column(node).filter(|_| node.as_literal().is_none()))
     }
 }
 

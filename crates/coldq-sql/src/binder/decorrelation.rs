@@ -15,6 +15,8 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
+use super::random::create_random_call;
+use super::recursion::reads_work_table;
 use super::window::create_row_number;
 use super::{Binder, plan};
 use crate::overloads::Typed;
@@ -103,12 +105,13 @@ impl Binder<'_> {
                 return not_impl_err!("a lateral reference from the right input of a {join_type} join");
             }
             match &right {
-                LogicalPlan::Filter(filter) if decorrelator.list_references(&filter.input).is_empty() => {
+                LogicalPlan::Filter(filter) if !decorrelator.depends_on_outer_row(&filter.input) => {
                     conditions.push(filter.predicate.clone());
                     right = (*filter.input).clone();
                 }
                 _ => {
-                    let keyed = decorrelator.add_keys(&right, &decorrelator.list_references(&right))?;
+                    let columns = decorrelator.choose_key_columns(&right)?;
+                    let keyed = decorrelator.add_keys(&right, &columns)?;
                     conditions.extend(keyed.create_conditions(|outer| Expr::Column(outer.clone())));
                     right = keyed.plan;
                 }
@@ -126,7 +129,7 @@ impl Binder<'_> {
         aggregate: &Aggregate,
     ) -> Result<(LogicalPlan, Vec<Expr>, Defaults)> {
         let mut decorrelator = Decorrelator { binder: self, outer };
-        let columns = decorrelator.list_references(&LogicalPlan::Aggregate(aggregate.clone()));
+        let columns = decorrelator.choose_key_columns(&LogicalPlan::Aggregate(aggregate.clone()))?;
         let groups = decorrelator.group_by_keys(aggregate, &columns)?;
         let conditions = groups.create_conditions(|outer| Expr::Column(outer.clone()));
         Ok((groups.plan, conditions, list_defaults(aggregate)?))
@@ -158,6 +161,19 @@ impl Decorrelator<'_, '_> {
 
     fn depends_on_outer_row(&self, plan: &LogicalPlan) -> bool {
         !self.list_references(plan).is_empty() || self.binder.has_correlated_random_column(plan)
+    }
+
+    /// Returns the references of `plan`. If it draws random values, outer rows with equal values must not share them, so
+    /// a random identifier of each outer row is a key too. That needs the outer rows materialized, which a recursive term
+    /// cannot do.
+    fn choose_key_columns(&mut self, plan: &LogicalPlan) -> Result<Vec<Column>> {
+        let mut columns = self.list_references(plan);
+        if !columns.is_empty() && self.binder.has_correlated_random_column(plan) && !reads_work_table(self.outer) {
+            let identifier = self.binder.create_column("row_identifier");
+            *self.outer = plan::extend(self.outer.clone(), vec![create_random_call().alias(&identifier.name)])?;
+            columns.push(identifier);
+        }
+        Ok(columns)
     }
 
     fn create_domain(&mut self, columns: &[Column]) -> Result<KeyedPlan> {

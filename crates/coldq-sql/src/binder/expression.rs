@@ -164,7 +164,7 @@ impl Scope<'_, '_> {
             };
             branches.push((condition, self.defer_errors(|scope| scope.bind_expr(result))?));
         }
-        resolver.create_case(branches, self.defer_errors(|scope| scope.bind_all(otherwise))?.pop())
+        resolver.create_written_case(branches, self.defer_errors(|scope| scope.bind_all(otherwise))?.pop())
     }
 
     fn bind_node(&mut self, expr: &ast::Expr) -> Result<Typed> {

@@ -52,8 +52,12 @@ impl Binder<'_> {
     fn bind_listed_table(&mut self, ListedTable { database, name, .. }: &ListedTable) -> Result<Option<Relation>> {
         let is_temporary = *database == "temp";
         let prefix = if is_temporary { TEMPORARY_PREFIX } else { SHARED_PREFIX };
-        if let Some(relation) = self.read_common_table(&format!("{prefix}{name}"))? {
+        let key = format!("{prefix}{name}");
+        if let Some(relation) = self.read_common_table(&key)? {
             return Ok(Some(relation));
+        }
+        if let Some((_, relation)) = self.listed_definitions.iter().find(|(other, _)| is_same_name(other, &key)) {
+            return Ok(Some(relation.clone()));
         }
         let tables = if !is_temporary && self.is_local_table(name) { &self.options.shared.tables } else { self.tables };
         let table = tables.iter().find(|(other, _)| is_same_name(other, name));
@@ -66,6 +70,7 @@ impl Binder<'_> {
             "columns" => COLUMN_COLUMNS,
             _ => return plan_err!("information_schema has only `tables` and `columns`, not `{view_name}`"),
         };
+        self.has_listed_columns |= view_name == "columns";
         let mut rows = Vec::new();
         for table in self.list_tables() {
             let create_row = |last: &str| [table.database, "main", &table.name, last].map(Typed::from_text);

@@ -10,7 +10,7 @@ use super::function_call::BoundCall;
 use super::scope::Scope;
 use super::{Binder, Relation, ScopeColumn, is_same_name, plan};
 use crate::definitions::get_name;
-use crate::overloads::Typed;
+use crate::overloads::{Typed, has_uuid_parameter};
 use crate::table_name::TableName;
 
 /// The names, the parameters and the body of each function. A name with `list_` may also be written with `array_`.
@@ -164,6 +164,11 @@ impl Binder<'_> {
         let definitions = if has_all_names { Some(self.definitions) } else { self.definitions.shared.as_deref() };
         let key = temporary_name.unwrap_or(shared_name).to_ascii_lowercase();
         let Some(definition) = definitions.and_then(|definitions| definitions.table_macros.get(&key)) else {
+            if self.definitions.table_macros.contains_key(&key) {
+                return plan_err!(
+                    "table macro `{name}` is temporary, and `memory.` names a shared one; remove the qualifier"
+                );
+            }
             return Ok(None);
         };
         let (mut values, mut names) = (Vec::new(), Vec::new());
@@ -240,6 +245,9 @@ impl Scope<'_, '_> {
         if let ("getvariable", [variable]) = (name, arguments) {
             return self.bind_variable(&variable.require_text("the name of a variable")?.to_ascii_lowercase());
         }
+        if let ("#zoned_times", [value, _mask, _variable_name]) = (name, arguments) {
+            return Typed::call_unevaluated("mark_zoned_times", arguments.to_vec(), value.data_type.clone());
+        }
         if name == "random" && arguments.is_empty() {
             return Ok(self.create_random_column());
         }
@@ -254,6 +262,13 @@ impl Scope<'_, '_> {
             .iter()
             .find(|(names, parameters, _)| names.contains(&&*macro_name) && parameters.len() == values.len());
         match definition {
+            // Inside the body, nothing shows that the text of an element is a UUID, which also matches a `BLOB`.
+            Some(([name], parameters, body))
+                if ["list_has_any", "list_has_all", "list_intersect"].contains(name)
+                    && values.iter().any(|value| has_uuid_parameter(&value.expr)) =>
+            {
+                self.bind_built_in(body, parameters, &self.resolver.unify(values)?)
+            }
             Some((_, parameters, body)) => self.bind_built_in(body, parameters, values),
             None => self.resolver.call_function(name, arguments),
         }

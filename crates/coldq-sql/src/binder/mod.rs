@@ -20,6 +20,7 @@ mod function_call;
 mod grouping_keys;
 mod information_schema;
 mod insert;
+mod key_columns;
 mod lambda;
 mod literal;
 mod macros;
@@ -131,6 +132,10 @@ pub(crate) struct Binder<'a> {
     expansion_depth: usize,
     /// The common table expressions in scope, innermost last.
     common_tables: Vec<(String, Relation)>,
+    /// True if `information_schema.columns` has been bound.
+    has_listed_columns: bool,
+    /// The `common_tables` of an earlier pass over the definitions. They give the columns of views that are not bound yet.
+    listed_definitions: Vec<(String, Relation)>,
     /// The name and error of each shared view that cannot be bound. Only a statement that reads it fails.
     view_errors: Vec<(String, String)>,
     materialized_tables: Vec<(MaterializedCteId, String, LogicalPlan)>,
@@ -171,6 +176,8 @@ impl<'a> Binder<'a> {
             expanded_node_count: 0,
             expansion_depth: 0,
             common_tables: Vec::new(),
+            has_listed_columns: false,
+            listed_definitions: Vec::new(),
             view_errors: Vec::new(),
             materialized_tables: Vec::new(),
             decorrelated_tables: HashMap::new(),

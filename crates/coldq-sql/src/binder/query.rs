@@ -15,7 +15,7 @@ use super::row_order::RowOrder;
 use super::scope::Scope;
 use super::sharing::calls_random;
 use super::{Binder, Relation, ScopeColumn, check_count, is_same_name, plan};
-use crate::overloads::{Typed, drops_time_offset, has_uuid_parameter};
+use crate::overloads::{Typed, has_marked_constant};
 
 const MAX_COMPUTED_ROW_COUNT: usize = 200;
 
@@ -167,7 +167,7 @@ impl Binder<'_> {
         columns: Vec<(String, DataType)>,
         rows: &[Vec<Typed>],
     ) -> Result<Relation> {
-        let evaluate_entry = |value: &Typed| match drops_time_offset(&value.expr) || has_uuid_parameter(&value.expr) {
+        let evaluate_entry = |value: &Typed| match has_marked_constant(&value.expr) {
             true => Ok(value.expr.clone()),
             false => value.require_constant("an entry of VALUES").map(lit),
         };

@@ -19,7 +19,7 @@ fn is_random_column(column: &Column) -> bool {
     column.relation.is_none() && column.name.starts_with(NAME_PREFIX)
 }
 
-fn create_random_call() -> Expr {
+pub(super) fn create_random_call() -> Expr {
     Typed::call_kernel("random", [], DOUBLE).expect("the kernel exists").expr
 }
 

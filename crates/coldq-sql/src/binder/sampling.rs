@@ -71,9 +71,8 @@ impl Binder<'_> {
 }
 
 impl Scope<'_, '_> {
-    /// Returns a fraction that depends only on `seed` and the row's values, and so is the same in every run.
+    /// Returns a fraction that depends only on `seed` and the row's position in its table, and so is the same in every run.
     fn draw_from_row(&mut self, relation: &Relation, seed: Typed) -> Result<Typed> {
-        // Equal rows are sampled together. A table has few, but a subquery of one column may have little else.
         let is_table = match &relation.plan {
             LogicalPlan::Projection(projection) => {
                 matches!(*projection.input, LogicalPlan::TableScan(_))
@@ -89,7 +88,10 @@ impl Scope<'_, '_> {
                 .call_function("hash", std::slice::from_ref(value))
                 .or_else(|_| self.resolver.cast(value, &VARCHAR))
         };
-        let values = relation.columns.iter().map(|column| hash_value(&column.value));
+        // Only a table in memory has no order. Its rows are identified by their values.
+        let positions = relation.order.keys.iter().map(|key| &key.value);
+        let values = relation.columns.iter().map(|column| &column.value).filter(|_| relation.order.keys.is_empty());
+        let values = positions.chain(values).map(hash_value);
         let row_hash =
             self.resolver.call_function("hash", &[Ok(seed)].into_iter().chain(values).collect::<Result<Vec<_>>>()?)?;
         self.bind_built_in("(hash(h) >> 11) / 2 ^ 53", &["h"], &[row_hash])

@@ -6,9 +6,10 @@ use datafusion::logical_expr::builder::unnest_with_options;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::sql::sqlparser::ast;
 
-use super::aggregation::{Grouping, KeyColumns};
+use super::aggregation::Grouping;
 use super::expression::remove_parentheses;
 use super::function_call::{BoundCall, find_call, get_sort_options};
+use super::key_columns::KeyColumns;
 use super::pivot::find_pivot_keys;
 use super::random::find_same_expression;
 use super::row_order::RowOrder;

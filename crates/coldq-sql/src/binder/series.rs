@@ -48,9 +48,11 @@ impl Binder<'_> {
         };
         let (blocks, first) =
             unnest_series(plan::create_single_row(), [start, stop.clone(), multiply_step(BLOCK_LENGTH)?])?;
-        let end =
-            resolver.calculate(&first, Arithmetic::Add, &multiply_step(BLOCK_LENGTH - i64::from(name != "range"))?)?;
-        let end = resolver.call_function(if is_descending { "greatest" } else { "least" }, &[end, stop])?;
+        // The end of a whole last block could overflow, so its start is limited first.
+        let span = multiply_step(BLOCK_LENGTH - i64::from(name != "range"))?;
+        let starts = [first.clone(), resolver.calculate(&stop, Arithmetic::Subtract, &span)?];
+        let start = resolver.call_function(if is_descending { "greatest" } else { "least" }, &starts)?;
+        let end = resolver.calculate(&start, Arithmetic::Add, &span)?;
         let (plan, value) = unnest_series(blocks, [first, end, step.clone()])?;
         let keys = vec![SortKey { value: value.clone(), options: SortOptions::new(is_descending, false) }];
         Ok(Some(Relation {

@@ -6,9 +6,27 @@ use datafusion::sql::sqlparser::ast;
 use super::{Binder, Relation};
 
 impl Binder<'_> {
+    pub(super) fn bind_after_definitions(&mut self, query: &ast::Query) -> Result<Relation> {
+        let converted_values = self.options.insert_target.as_ref().and_then(|target| target.cast_values(query));
+        let query = converted_values.as_ref().unwrap_or(query);
+        self.bind_definitions(query)?;
+        // A view that lists columns must also list its own, and those of later views.
+        if self.has_listed_columns {
+            let listed_definitions = std::mem::take(&mut self.common_tables);
+            *self =
+                Self { listed_definitions, ..Self::new(self.resolver, self.tables, self.options, self.definitions) };
+            self.bind_definitions(query)?;
+        }
+        let mut relation = self.bind_query(query)?;
+        if let Some(target) = &self.options.insert_target {
+            relation = self.convert_to_target(relation, target)?;
+        }
+        Ok(relation)
+    }
+
     /// Each view becomes a common table expression. It sees only the catalog's tables, views and macros, so that it means
     /// the same to all users.
-    pub(super) fn bind_after_definitions(&mut self, query: &ast::Query) -> Result<Relation> {
+    fn bind_definitions(&mut self, query: &ast::Query) -> Result<()> {
         let (tables, definitions) = (self.tables, self.definitions);
         if let Some(shared) = definitions.shared.as_deref() {
             (self.tables, self.definitions) = (&self.options.shared.tables, shared);
@@ -24,13 +42,6 @@ impl Binder<'_> {
             }
             (self.tables, self.definitions) = (tables, definitions);
         }
-        let converted_values = self.options.insert_target.as_ref().and_then(|target| target.cast_values(query));
-        let query = converted_values.as_ref().unwrap_or(query);
-        definitions.tables.iter().try_for_each(|table| self.bind_definition(table, query))?;
-        let mut relation = self.bind_query(query)?;
-        if let Some(target) = &self.options.insert_target {
-            relation = self.convert_to_target(relation, target)?;
-        }
-        Ok(relation)
+        definitions.tables.iter().try_for_each(|table| self.bind_definition(table, query))
     }
 }

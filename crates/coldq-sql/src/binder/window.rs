@@ -5,7 +5,7 @@ use std::sync::Arc;
 use coldq_functions::aggregates::get_aggregate;
 use coldq_functions::row_order::attach_tie_breakers;
 use coldq_functions::types::{BIGINT, DOUBLE, HUGEINT, TIMESTAMP, format_type};
-use coldq_functions::{create_excluding_aggregate, create_variable_lead};
+use coldq_functions::{create_excluding_aggregate, create_variable_lead, create_variable_nth_value};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion::functions_window::all_default_window_functions;
@@ -191,10 +191,12 @@ impl Scope<'_, '_> {
         window: &WindowDefinition,
     ) -> Result<Typed> {
         let resolver = self.resolver;
-        let is_variable = matches!(call.name.as_str(), "lag" | "lead")
-            && !call.ignores_nulls
-            && call.arguments.get(1).is_some_and(|offset| !offset.is_constant());
-        let function = if is_variable { &Arc::new(create_variable_lead()) } else { function };
+        let is_variable = call.arguments.get(1).is_some_and(|count| !count.is_constant());
+        let function = match call.name.as_str() {
+            "lag" | "lead" if is_variable => &Arc::new(create_variable_lead()),
+            "nth_value" if is_variable => &Arc::new(create_variable_nth_value()),
+            _ => function,
+        };
         let mut register = |arguments: &[Typed], data_type: &DataType| {
             let arguments = arguments.iter().map(|argument| argument.expr.clone()).collect();
             let expr = window.create_call(Arc::clone(function).into(), arguments, None, false, call.ignores_nulls);
@@ -216,6 +218,9 @@ impl Scope<'_, '_> {
             },
             (_, [value, ..]) if value.data_type == DataType::Null => Ok(value.clone()),
             ("first_value" | "last_value", [value]) => Ok(register(&call.arguments, &value.data_type)),
+            ("nth_value", [value, position]) if is_variable && !has_calendar_offset(&window.window_frame) => {
+                Ok(register(&[value.clone(), resolver.cast(position, &BIGINT)?], &value.data_type))
+            }
             ("nth_value", [value, position]) => match require_count(position)? {
                 position @ 1.. => Ok(register(&[value.clone(), Typed::from_value(position)], &value.data_type)),
                 _ => Typed::create_null(&value.data_type),
@@ -237,7 +242,8 @@ impl Scope<'_, '_> {
                         let shifted = register(&[value.clone(), offset.clone()], &value.data_type);
                         let probe = if call.ignores_nulls { value.clone() } else { Typed::from_value(true) };
                         let has_row = register(&[probe.clone(), offset.clone()], &probe.data_type).expr.is_not_null();
-                        resolver.create_case(vec![(has_row.or(offset.expr.is_null()), shifted)], Some(default))
+                        let is_unmoved = offset.expr.not_eq(lit(0_i64)).is_not_true();
+                        resolver.create_case(vec![(has_row.or(is_unmoved), shifted)], Some(default))
                     }
                     _ => Ok(register(
                         &[value.clone(), offset].into_iter().chain(default).collect_vec(),
@@ -281,7 +287,8 @@ impl Scope<'_, '_> {
     fn bind_interpolation(&mut self, value: &Typed, key: &Typed, window: &WindowDefinition) -> Result<Typed> {
         // DuckDB truncates an exact number between two values, and beyond them rounds its distance from the smaller one.
         // `u` is the number of units in 1, and the result is in units. A DOUBLE would round a value above 2^52 units.
-        const OFFSET: &str = "abs(y1 * u - y0 * u) * if(y0 > y1, 1 - d, d)";
+        // The division comes last, so that a result which is a whole number is exact.
+        const OFFSET: &str = "abs(y1 * u - y0 * u)::DOUBLE * if(y0 > y1, x1 - x, x - x0) / (x1 - x0)";
         let exact_line = format!(
             "if(d BETWEEN 0 AND 1 AND abs(least(y0, y1) * u) < 2 ^ 52, trunc(least(y0, y1) * u + {OFFSET})::HUGEINT, \
              (least(y0, y1) * u)::HUGEINT + round_even({OFFSET}, 0)::HUGEINT)"

@@ -89,6 +89,10 @@ impl Scope<'_, '_> {
             return cast_offsets(&common);
         }
         let intervals = cast_offsets(&INTERVAL)?;
+        if key.data_type == INTERVAL {
+            *key = resolver.get_comparison_key(key)?;
+            return intervals.iter().map(|interval| resolver.get_comparison_key(interval)).collect();
+        }
         let durations: Option<Vec<i64>> =
             intervals.iter().map(|interval| resolver.get_fixed_nanoseconds(interval, &key.data_type)).collect();
         match (key.data_type.clone(), durations) {

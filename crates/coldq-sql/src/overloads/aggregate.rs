@@ -204,6 +204,7 @@ impl Resolver {
                 describe_quantile("list_quantile_disc", element_type, fractions)
             }
             ("mad", [], Some(number)) if number.is_numeric() => describe_quantile("list_mad", number, &half),
+            ("#tick_mad", [], _) if *element_type == BIGINT => describe_quantile("list_mad", element_type, &half),
             ("mode", [], _) => describe("list_mode", element_type, vec![], element_type.clone()),
             ("histogram", [], _) => describe(
                 "list_histogram",
@@ -359,12 +360,12 @@ impl Composer<'_> {
             ("mad", [value]) if value.data_type.is_temporal() && value.data_type != INTERVAL => {
                 let time =
                     if value.data_type == DataType::Date32 { resolver.cast(value, &TIMESTAMP)? } else { value.clone() };
-                // A decimal without a fraction keeps every tick, which a DOUBLE would round.
-                let deviation = self.collect(
-                    name,
-                    &resolver.cast(&self.read_filtered_ticks(&time)?, &create_decimal_type(20, 0))?,
-                    &[],
-                )?;
+                let ticks = self.read_filtered_ticks(&time)?;
+                // A DOUBLE would round the ticks, and a deviation in nanoseconds may overflow a BIGINT.
+                let deviation = match get_ticks_per_second(&time.data_type) {
+                    1_000_000 => self.collect("#tick_mad", &ticks, &[])?,
+                    _ => self.collect(name, &resolver.cast(&ticks, &create_decimal_type(21, 1))?, &[])?,
+                };
                 let tick_length = Typed::from_value(1_000_000_000 / get_ticks_per_second(&time.data_type));
                 let nanoseconds = resolver.calculate(&resolver.cast(&deviation, &HUGEINT)?, Multiply, &tick_length)?;
                 nanoseconds.apply("nanoseconds_interval", [], INTERVAL)

@@ -2,8 +2,8 @@
 
 use coldq_functions::kernels::calendar::{MICROSECONDS_PER_DAY, NANOSECONDS_PER_DAY};
 use coldq_functions::types::{
-    BIGINT, DATE, DOUBLE, INTERVAL, MAX_DECIMAL_PRECISION, MAX_NARROW_PRECISION, TIMESTAMP, UTC, create_decimal_type,
-    get_decimal_shape, is_integer, is_zoned,
+    BIGINT, DATE, DOUBLE, INTERVAL, MAX_DECIMAL_PRECISION, MAX_NARROW_PRECISION, TIME, TIMESTAMP, UTC,
+    create_decimal_type, get_decimal_shape, is_integer, is_zoned,
 };
 use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::{Result, ScalarValue};
@@ -164,7 +164,9 @@ impl Resolver {
             (Date32, Add, Time64(TimeUnit::Microsecond)) => {
                 let days = self.cast(&left.read_ticks()?, &BIGINT)?;
                 let midnight = self.calculate(&days, Multiply, &Typed::from_value(MICROSECONDS_PER_DAY))?;
-                self.calculate(&midnight, Add, &right.relabel(BIGINT)?)?.relabel(TIMESTAMP)?
+                let is_unmarked = self.time_zone == UTC || right.expr.as_literal().is_some();
+                let time = if is_unmarked { right.clone() } else { right.apply("mark_local_time", [], TIME)? };
+                self.calculate(&midnight, Add, &time.relabel(BIGINT)?)?.relabel(TIMESTAMP)?
             }
             (Date32, Add | Subtract, Interval(_)) => self.shift_time(&self.cast(left, &TIMESTAMP)?, operator, right)?,
             (Timestamp(..) | Time64(_), Add | Subtract, Interval(_)) => self.shift_time(left, operator, right)?,

@@ -12,33 +12,30 @@ use super::{Arithmetic, Resolver, Typed};
 /// An operand appears twice in the result of `coalesce`, so each level of nested calls doubles its size.
 const MAX_COALESCE_DEPTH: usize = 6;
 
-/// Returns the operands of `value` if it is the result of `coalesce`.
-fn list_coalesced_operands(value: &Typed) -> Option<Vec<Typed>> {
-    let Expr::Case(Case { expr: None, when_then_expr: branches, else_expr: Some(last) }) = &value.expr else {
+/// Returns the operands of `expr` if it is the result of `coalesce`.
+fn list_coalesced_operands(expr: &Expr) -> Option<Vec<&Expr>> {
+    let Expr::Case(Case { expr: None, when_then_expr: branches, else_expr: Some(last) }) = expr else {
         return None;
     };
     let is_coalesce =
         branches.iter().all(|(condition, result)| matches!(&**condition, Expr::IsNotNull(tested) if tested == result));
-    let operands = branches.iter().map(|(_, result)| result).chain([last]);
-    is_coalesce.then(|| operands.map(|operand| Typed::new((**operand).clone(), value.data_type.clone())).collect())
+    is_coalesce.then(|| branches.iter().map(|(_, result)| &**result).chain([&**last]).collect())
 }
 
-/// Returns the number of levels of directly nested `coalesce` calls in `value`.
-fn measure_coalesce_depth(value: &Typed) -> usize {
-    list_coalesced_operands(value)
-        .iter()
+/// Returns the number of levels of directly nested `coalesce` calls in `expr`.
+fn measure_coalesce_depth(expr: &Expr) -> usize {
+    list_coalesced_operands(expr)
+        .into_iter()
         .flatten()
         .map(|operand| 1 + measure_coalesce_depth(operand))
         .max()
         .unwrap_or(0)
 }
 
-/// Replaces each `coalesce` call in `values` by its operands, recursively.
-fn flatten_operands(values: &[Typed]) -> Vec<Typed> {
-    let flatten_value = |value: &Typed| {
-        list_coalesced_operands(value).map_or_else(|| vec![value.clone()], |operands| flatten_operands(&operands))
-    };
-    values.iter().flat_map(flatten_value).collect()
+/// Replaces a `coalesce` call by its operands, recursively.
+pub(crate) fn flatten_coalesce(expr: &Expr) -> Vec<&Expr> {
+    list_coalesced_operands(expr)
+        .map_or_else(|| vec![expr], |operands| operands.into_iter().flat_map(flatten_coalesce).collect())
 }
 
 impl Resolver {
@@ -159,6 +156,18 @@ impl Resolver {
         Ok(Typed::new(Expr::Case(Case::new(None, branches, Some(otherwise))), data_type))
     }
 
+    /// `CASE` or `if` of the SQL text. As in DuckDB, the fields of a struct have the order of `otherwise`.
+    pub fn create_written_case(&self, mut branches: Vec<(Expr, Typed)>, otherwise: Option<Typed>) -> Result<Typed> {
+        if let Some(otherwise) = otherwise.as_ref().filter(|otherwise| otherwise.data_type.is_nested()) {
+            let data_type =
+                self.find_common_type([otherwise].into_iter().chain(branches.iter().map(|(_, result)| result)))?;
+            for (_, result) in &mut branches {
+                *result = self.cast(result, &data_type)?;
+            }
+        }
+        self.create_case(branches, otherwise)
+    }
+
     /// Returns `value` where `condition` holds, and NULL elsewhere.
     pub fn keep_if(&self, condition: Expr, value: Typed) -> Result<Typed> {
         self.create_case(vec![(condition, value)], None)
@@ -166,7 +175,7 @@ impl Resolver {
 
     /// Up to `MAX_COALESCE_DEPTH`, each of `values` remains a subexpression, so that it can match a grouping key.
     pub fn coalesce(&self, values: &[Typed]) -> Result<Typed> {
-        match values.iter().any(|value| measure_coalesce_depth(value) >= MAX_COALESCE_DEPTH) {
+        match values.iter().any(|value| measure_coalesce_depth(&value.expr) >= MAX_COALESCE_DEPTH) {
             true => self.create_flat_coalesce(values),
             false => self.create_coalesce(values),
         }
@@ -175,7 +184,11 @@ impl Resolver {
     /// `coalesce`, in which a nested call of the same type contributes its operands.
     pub fn create_flat_coalesce(&self, values: &[Typed]) -> Result<Typed> {
         match values.iter().all(|value| value.data_type == values[0].data_type) {
-            true => self.create_coalesce(&flatten_operands(values)),
+            true => {
+                let operands = values.iter().flat_map(|value| flatten_coalesce(&value.expr));
+                let operands = operands.map(|operand| Typed::new(operand.clone(), values[0].data_type.clone()));
+                self.create_coalesce(&operands.collect::<Vec<_>>())
+            }
             false => self.create_coalesce(values),
         }
     }
@@ -192,9 +205,10 @@ impl Resolver {
                 let is_equal = self.compare(value, Operator::Eq, other)?.expr;
                 self.create_case(vec![(is_equal, Typed::create_null(&DataType::Null)?)], Some(value.clone()))?
             }
-            ("if", [condition, value, otherwise]) => {
-                self.create_case(vec![(self.cast(condition, &BOOLEAN)?.expr, value.clone())], Some(otherwise.clone()))?
-            }
+            ("if", [condition, value, otherwise]) => self.create_written_case(
+                vec![(self.cast(condition, &BOOLEAN)?.expr, value.clone())],
+                Some(otherwise.clone()),
+            )?,
             ("greatest" | "least", [_, ..]) => {
                 let values = self.unify(arguments)?;
                 let data_type = values[0].data_type.clone();

@@ -1,17 +1,17 @@
 //! Explicit and implicit casts.
 
-use coldq_encoding::{is_substitute, list_leaf_types};
+use coldq_encoding::replace_leaf_types;
 use coldq_functions::kernels::parsing::has_nonzero_offset;
 use coldq_functions::types::{
     BIGINT, BOOLEAN, DOUBLE, TIME_NS, TIMESTAMP, TIMESTAMP_NS, UTC, VARCHAR, create_list_type, find_common_type,
-    find_result_type, format_type, is_integer, is_tuple, is_zoned, parse_type,
+    find_result_type, format_type, is_integer, is_tuple, is_zoned, parse_type, split_field, split_type_parameters,
 };
 use datafusion::arrow::datatypes::{DataType, Fields, TimeUnit};
-use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Result, ScalarValue, plan_datafusion_err, plan_err};
-use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::Operator;
 
 use super::lambda::map_elements;
+use super::markers::{has_offset_text, has_time_leaf, has_uuid_parameter, mark_explicit_cast, unmark_uuids};
 use super::{Resolver, Typed};
 
 impl Resolver {
@@ -27,19 +27,12 @@ impl Resolver {
                 return self.cast(&text, target);
             }
         }
-        match has_time_leaf(target) {
-            true => self.cast(value, target),
-            false => self.cast_to_unmarked_type(value, target),
-        }
+        self.cast_to_unmarked_type(value, target)
     }
 
-    /// Casts `value` so that its UUIDs or zoned times do not change the type of the values that it is merged with.
+    /// Casts `value` so that its UUIDs do not change the text that it is merged with.
     pub fn cast_to_unmarked_type(&self, value: &Typed, target: &DataType) -> Result<Typed> {
-        match has_time_leaf(target) {
-            // The planner checks the offset of text only in an implicit cast.
-            true => self.cast(&mark_explicit_cast(value.clone())?, target),
-            false => mark_explicit_cast(self.cast(value, target)?),
-        }
+        unmark_uuids(self.cast(value, target)?)
     }
 
     /// A timestamp type that is coarser than microseconds gives a rounded `TIMESTAMP`.
@@ -49,7 +42,7 @@ impl Resolver {
             "timestamp_ms" | "timestamp(3)" => 1000,
             _ => {
                 let converted = self.convert(value, &parse_type(type_name)?, is_try)?;
-                return self.check_array_length(mark_explicit_cast(converted)?, type_name, is_try);
+                return self.check_array_lengths(mark_explicit_cast(converted)?, type_name, is_try);
             }
         };
         // DuckDB reads a TIMESTAMPTZ_NS as UTC here, whatever the session's zone.
@@ -60,18 +53,42 @@ impl Resolver {
         time.apply("round_ticks", [Typed::from_value(unit_microseconds)], TIMESTAMP)
     }
 
-    /// An array such as `DOUBLE[3]` is a list whose length the cast checks.
-    fn check_array_length(&self, list: Typed, type_name: &str, is_try: bool) -> Result<Typed> {
-        let Some((element_name, length)) = type_name.strip_suffix(']').and_then(|name| name.rsplit_once('[')) else {
-            return Ok(list);
+    /// An array such as `DOUBLE[3]` is a list whose length the cast checks, at any depth.
+    fn check_array_lengths(&self, value: Typed, type_name: &str, is_try: bool) -> Result<Typed> {
+        if !has_array_length(type_name) {
+            return Ok(value);
+        }
+        let check_elements = |list: Typed, element_name: &str| match has_array_length(element_name) {
+            true => map_elements(&list, |element| self.check_array_lengths(element.clone(), element_name, is_try)),
+            false => Ok(list),
         };
-        let list = match element_name.trim_end_matches("[]").ends_with(']') {
-            true => map_elements(&list, |element| self.check_array_length(element.clone(), element_name, is_try))?,
-            false => list,
+        if let Some((element_name, length)) = type_name.strip_suffix(']').and_then(|name| name.rsplit_once('[')) {
+            let list = check_elements(value, element_name)?;
+            let Ok(length) = length.parse::<i64>() else { return Ok(list) };
+            let parameters = [Typed::from_value(length), Typed::from_value(is_try)];
+            return list.apply("check_list_length", parameters, list.data_type.clone());
+        }
+        if let Some(&[key_name, value_name]) = split_type_parameters(type_name, "map").as_deref() {
+            let check_list =
+                |function, name| check_elements(self.call_function(function, std::slice::from_ref(&value))?, name);
+            return self.create_map(check_list("map_keys", key_name)?, check_list("map_values", value_name)?, is_try);
+        }
+        let definitions = split_type_parameters(type_name, "struct").unwrap_or_default();
+        let check_field = |((name, field), definition)| {
+            Ok((name, self.check_array_lengths(field, split_field(definition)?.1, is_try)?))
         };
-        let length = length.parse::<i64>().ok();
-        let Some(length) = length else { return Ok(list) };
-        list.apply("check_list_length", [Typed::from_value(length), Typed::from_value(is_try)], list.data_type.clone())
+        let fields = std::iter::zip(self.list_fields(&value)?, definitions).map(check_field);
+        self.keep_if(value.expr.is_not_null(), self.create_struct(fields.collect::<Result<_>>()?)?)
+    }
+
+    /// With `is_try`, a map whose `keys` repeat or are NULL is NULL.
+    fn create_map(&self, keys: Typed, values: Typed, is_try: bool) -> Result<Typed> {
+        if !is_try {
+            return self.call_function("map", &[keys, values]);
+        }
+        let count_keys = |function| self.call_function(function, std::slice::from_ref(&keys));
+        let is_valid = self.compare(&count_keys("list_unique")?, Operator::Eq, &count_keys("len")?)?.expr;
+        self.call_function("map", &[self.keep_if(is_valid.clone(), keys)?, self.keep_if(is_valid, values)?])
     }
 
     fn convert(&self, value: &Typed, target: &DataType, is_try: bool) -> Result<Typed> {
@@ -95,7 +112,16 @@ impl Resolver {
                     let list = self.call_function(function, std::slice::from_ref(value))?;
                     self.convert(&list, &create_list_type(fields[index].data_type().clone()), is_try)
                 };
-                convert_list("map_keys", 0)?.apply("map", [convert_list("map_values", 1)?], target.clone())
+                match is_try {
+                    true => self.create_map(convert_list("map_keys", 0)?, convert_list("map_values", 1)?, true),
+                    false => {
+                        convert_list("map_keys", 0)?.apply("map", [convert_list("map_values", 1)?], target.clone())
+                    }
+                }
+            }
+            (&VARCHAR, DataType::List(_)) => {
+                let texts = value.apply("split_list_text", [Typed::from_value(is_try)], create_list_type(VARCHAR))?;
+                self.convert(&texts, target, is_try)
             }
             (Timestamp(_, Some(_)), Time64(TimeUnit::Nanosecond)) => {
                 convert_plainly(&self.convert(value, &TIMESTAMP_NS, is_try)?, &TIME_NS)
@@ -155,8 +181,8 @@ impl Resolver {
         // Casting a NULL reveals an unsupported pair of types before the query starts.
         Typed::create_null(source)?.apply(name, [], target.clone())?;
         let converted = value.apply(name, [Typed::from_text(self.time_zone)], target.clone())?;
-        if matches!(target, DataType::Time64(_)) && !is_try && has_time_offset(value) {
-            // The planner refuses to compare this cast with a time that is stored in UTC.
+        if has_time_leaf(target) && !is_try && has_offset_text(&value.expr) {
+            // The planner checks the offset if this cast meets a time that is stored in UTC.
             return Typed::call_unevaluated(name, [value.clone(), Typed::from_text(self.time_zone)], target.clone());
         }
         Ok(converted)
@@ -221,9 +247,18 @@ impl Resolver {
         let (literals, others): (Vec<&Typed>, Vec<&Typed>) = values.into_iter().partition(|value| value.is_adaptable);
         let (texts, integers): (Vec<&Typed>, Vec<&Typed>) = literals.iter().partition(|value| value.is_text_literal());
         let mut common = DataType::Null;
-        for value in others.into_iter().chain(integers) {
+        // The UUIDs of a parameter also match a `BLOB`.
+        let (parameters, others): (Vec<_>, Vec<_>) =
+            others.into_iter().partition(|value| value.data_type.is_nested() && is_uuid_parameter(value));
+        for value in others.into_iter().chain(parameters).chain(integers) {
             if !(value.is_adaptable && common.is_integer() && self.cast(value, &common).is_ok()) {
-                common = combine(&common, &value.data_type).ok_or_else(|| {
+                let combine_as_blobs = || {
+                    let replace_text =
+                        |leaf: &DataType| if leaf.is_string() { DataType::BinaryView } else { leaf.clone() };
+                    is_uuid_parameter(value)
+                        .then(|| combine(&common, &replace_leaf_types(&value.data_type, replace_text)))?
+                };
+                common = combine(&common, &value.data_type).or_else(combine_as_blobs).ok_or_else(|| {
                     let (left, right) = (format_type(&common), format_type(&value.data_type));
                     plan_datafusion_err!("cannot mix values of types {left} and {right}; add an explicit cast")
                 })?;
@@ -248,8 +283,8 @@ impl Resolver {
     }
 }
 
-/// Whether a cast shifts a time between zones, matches fields by name or converts a map, at any depth. The `cast` kernel
-/// does none of these.
+/// Whether a cast shifts a time between zones, matches fields by name, converts a map or parses a list, at any depth.
+/// The `cast` kernel does none of these.
 fn needs_nested_conversion(source: &DataType, target: &DataType) -> bool {
     match (source, target) {
         (DataType::List(source), DataType::List(target)) => {
@@ -264,28 +299,18 @@ fn needs_nested_conversion(source: &DataType, target: &DataType) -> bool {
                     .any(|(source, target)| needs_nested_conversion(source.data_type(), target.data_type()))
         }
         (DataType::Map(..), DataType::Map(..)) => source != target,
+        (&VARCHAR, DataType::List(_)) => true,
         _ => source.is_temporal() && target.is_temporal() && is_zoned(source) != is_zoned(target),
     }
 }
 
-/// Returns true if `expr` has a parameter with UUIDs. Evaluating it before the planner does would make them plain text.
-pub fn has_uuid_parameter(expr: &Expr) -> bool {
-    let is_marked = |node: &Expr| Ok(matches!(node, Expr::ScalarFunction(call) if call.name() == "mark_uuids"));
-    expr.exists(is_marked).is_ok_and(|is_found| is_found)
+/// Returns true if `type_name` has a suffix such as `[3]` outside quotes.
+fn has_array_length(type_name: &str) -> bool {
+    type_name.split('"').step_by(2).any(|text| text.split('[').skip(1).any(|suffix| !suffix.starts_with(']')))
 }
 
-fn has_time_leaf(data_type: &DataType) -> bool {
-    list_leaf_types(data_type).iter().any(|leaf| matches!(leaf, DataType::Time64(_)))
-}
-
-/// Keeps a cast visible even if it changes no type, since the planner takes some text for UUIDs, and some times for zoned.
-fn mark_explicit_cast(value: Typed) -> Result<Typed> {
-    if value.is_constant() && !has_uuid_parameter(&value.expr)
-        || !list_leaf_types(&value.data_type).iter().any(is_substitute)
-    {
-        return Ok(value);
-    }
-    value.apply("explicit_cast", [], value.data_type.clone())
+fn is_uuid_parameter(value: &Typed) -> bool {
+    has_uuid_parameter(&value.expr) && value.is_constant()
 }
 
 /// Returns true for a literal such as `'09:30:00+02'`, unless its offset is zero.

@@ -161,7 +161,13 @@ impl Resolver {
             let ticks = end.apply("finite_or_null", [], end.data_type.clone())?.relabel(BIGINT)?;
             let excess = self.calculate(&ticks, Arithmetic::Modulo, &Typed::from_value(1000_i64))?;
             let end = self.calculate(&ticks, Arithmetic::Subtract, &excess)?.relabel(end.data_type)?;
-            times = [bucket_by_width(&start, 1000, 0)?, end];
+            let start = bucket_by_width(&start, 1000, 0)?;
+            if part != DatePart::Hour && self.time_zone != UTC {
+                let parameters = [end, Typed::from_text(self.time_zone), Typed::from_text(part_name.to_lowercase())];
+                let start = start.apply("finite_or_null", [], start.data_type.clone())?;
+                return start.apply("zoned_date_sub", parameters, BIGINT);
+            }
+            times = [start, end];
         }
         let [start, end] = &times;
         let prepare_time = |time: &Typed| {

@@ -8,11 +8,13 @@ use datafusion::logical_expr::Expr;
 use datafusion_proto::bytes::Serializeable;
 
 use super::Typed;
+use super::markers::is_marked_constant;
 
 /// A nested comprehension copies its condition, so the size can double at each level.
 const MAX_BODY_BYTES: usize = 1 << 20;
 
-/// Calls a kernel of `coldq_functions::kernels::lambda`. Every column in `body` other than `parameters` is captured.
+/// Calls a kernel of `coldq_functions::kernels::lambda`. Every column in `body` other than `parameters` is captured,
+/// and so is each constant that the planner must see.
 pub(crate) fn call_with_body(
     kernel: &str,
     body: &Typed,
@@ -34,7 +36,8 @@ pub(crate) fn call_with_captures(
 ) -> Result<Typed> {
     let mut inputs: Vec<Expr> = parameters.iter().map(|parameter| parameter.expr.clone()).collect();
     let number_input = |node: Expr| {
-        if !matches!(node, Expr::Column(_) | Expr::OuterReferenceColumn(..)) && !shared_values.contains(&&node) {
+        let is_column = matches!(node, Expr::Column(_) | Expr::OuterReferenceColumn(..));
+        if !is_column && !is_marked_constant(&node) && !shared_values.contains(&&node) {
             return Ok(Transformed::no(node));
         }
         let index = inputs.iter().position(|input| *input == node).unwrap_or_else(|| {

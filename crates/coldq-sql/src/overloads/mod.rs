@@ -11,6 +11,7 @@ mod date_part;
 mod distinct_rows;
 pub(crate) mod lambda;
 mod list;
+mod markers;
 mod math;
 mod moments;
 mod pattern;
@@ -23,9 +24,9 @@ use datafusion::common::{DataFusionError, Result, plan_datafusion_err, plan_err}
 use itertools::Itertools;
 
 pub(crate) use arithmetic::Arithmetic;
-pub use conversion::has_uuid_parameter;
+pub(crate) use comparison::flatten_coalesce;
+pub(crate) use markers::{has_marked_constant, has_uuid_parameter};
 pub(crate) use typed::Typed;
-pub use typed::drops_time_offset;
 
 /// The settings on which the meaning of an expression depends.
 #[derive(Debug)]

@@ -1,40 +1,7 @@
-//! Translates the patterns of `GLOB`, `LIKE` and RE2 to those of Arrow and the `regex` crate.
+//! Translates the patterns of RE2 to those of the `regex` crate.
 
+use coldq_functions::kernels::wildcards::escape_character;
 use datafusion::common::{Result, plan_err};
-
-pub(super) fn translate_glob(pattern: &str) -> String {
-    let (mut translated, mut characters) = (String::new(), pattern.chars().peekable());
-    while let Some(character) = characters.next() {
-        match character {
-            '*' => translated.push_str(".*"),
-            '?' => translated.push('.'),
-            '[' => {
-                translated.push_str(if characters.next_if_eq(&'!').is_some() { "[^" } else { "[" });
-                // A bracket directly after the opening one is a member.
-                translated.extend(characters.next().map(escape_character));
-                while let Some(member) = characters.next_if(|&member| member != ']') {
-                    let is_range = member == '-' && characters.peek() != Some(&']');
-                    translated.push_str(&if is_range { member.into() } else { escape_character(member) });
-                }
-                translated.extend(characters.next());
-            }
-            '\\' => translated.extend(characters.next().map(escape_character)),
-            _ => translated.push_str(&escape_character(character)),
-        }
-    }
-    translated
-}
-
-pub(super) fn translate_escapes(pattern: &str, escape: char) -> String {
-    let (mut translated, mut characters) = (String::new(), pattern.chars());
-    while let Some(character) = characters.next() {
-        let literal =
-            if character == escape { characters.next() } else { Some(character).filter(|&plain| plain == '\\') };
-        translated.extend(literal.filter(|literal| "%_\\".contains(*literal)).map(|_| '\\'));
-        translated.push(literal.unwrap_or(character));
-    }
-    translated
-}
 
 /// Translates from RE2, whose character classes are ASCII, and applies DuckDB's options.
 pub(super) fn translate_pattern(pattern: &str, options: &str) -> Result<String> {
@@ -86,10 +53,6 @@ pub(super) fn translate_pattern(pattern: &str, options: &str) -> Result<String> 
         }
     }
     Ok(translated)
-}
-
-fn escape_character(character: char) -> String {
-    format!("\\x{{{:x}}}", u32::from(character))
 }
 
 fn take_character(text: &mut &str) -> Option<char> {

@@ -5,7 +5,7 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, plan_err};
 use itertools::Itertools;
 
-use super::pattern::{translate_escapes, translate_glob, translate_pattern};
+use super::pattern::translate_pattern;
 use super::{Resolver, Typed};
 
 const BLOB: DataType = DataType::BinaryView;
@@ -168,8 +168,7 @@ impl Resolver {
     }
 
     pub fn match_glob(&self, text: &Typed, pattern: &Typed) -> Result<Typed> {
-        let pattern = Typed::from_text(translate_glob(&pattern.require_text("the pattern of GLOB")?));
-        self.call_function("regexp_full_match", &[text.clone(), pattern, Typed::from_text("s")])
+        self.coerce_to_text(text)?.apply("glob", [self.coerce_to_text(pattern)?], BOOLEAN)
     }
 
     /// The `||` operator.
@@ -192,15 +191,13 @@ impl Resolver {
         escape: Option<&Typed>,
         ignores_case: bool,
     ) -> Result<Typed> {
-        let escape = escape.map(|escape| escape.require_text("the escape character")).transpose()?;
-        let pattern = match escape.as_deref().map(|escape| escape.chars().collect::<Vec<_>>()).as_deref() {
-            None | Some([]) => {
+        let pattern = match escape {
+            None => {
                 self.call_function("replace", &[pattern.clone(), Typed::from_text("\\"), Typed::from_text("\\\\")])?
             }
-            Some(&[escape]) => {
-                Typed::from_text(translate_escapes(&pattern.require_text("a pattern with ESCAPE")?, escape))
+            Some(escape) => {
+                self.coerce_to_text(pattern)?.apply("translate_escapes", [self.coerce_to_text(escape)?], VARCHAR)?
             }
-            Some(_) => return plan_err!("ESCAPE takes one character"),
         };
         // Arrow's ILIKE folds case by other rules than `lower`.
         let [text, pattern] = [self.coerce_to_text(text)?, pattern]

@@ -10,15 +10,6 @@ use datafusion::logical_expr::{ColumnarValue, Expr, Operator, binary_expr, lit};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use itertools::Itertools;
 
-/// The binder evaluates every cast of a literal to a time, except one that drops an offset from UTC.
-pub fn drops_time_offset(expr: &Expr) -> bool {
-    let Expr::ScalarFunction(call) = expr else { return false };
-    let get_type = |argument: Option<&Expr>| Some(argument?.as_literal()?.data_type());
-    call.name() == "cast"
-        && get_type(call.args.first()).is_some_and(|source| source.is_string())
-        && matches!(get_type(call.args.last()), Some(DataType::Time64(_)))
-}
-
 #[derive(Debug, Clone, PartialEq)]
 pub(crate) struct Typed {
     pub expr: Expr,

@@ -11,8 +11,8 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use super::MAX_CHAIN_LENGTH;
 use super::tokens::is_word;
 
-/// `a < b = ANY (..)` is `a < (b = ANY (..))`.
-const QUANTIFIED_COMPARISON_PRECEDENCE: u8 = 19;
+/// `a < b = ANY (..)` is `a < (b = ANY (..))`, and likewise after `BETWEEN` and `LIKE`.
+const QUANTIFIED_COMPARISON_PRECEDENCE: u8 = 21;
 /// `||`, `&`, `<<`, `~` and other operators without a precedence of their own.
 const OTHER_OPERATOR_PRECEDENCE: u8 = 25;
 const EXPONENT_PRECEDENCE: u8 = 43;

@@ -3,6 +3,7 @@
 mod clauses;
 mod dialect;
 mod lexer;
+mod map_types;
 mod pivot;
 mod shorthand;
 mod tokens;
@@ -75,7 +76,7 @@ pub(crate) fn list_positional_parameters(sql: &str) -> Result<BTreeSet<usize>> {
 }
 
 fn read_tokens(sql: &str) -> Result<Vec<TokenWithSpan>> {
-    tokens::rewrite_tokens(lexer::tokenize_text(sql)?)
+    tokens::rewrite_tokens(lexer::tokenize_text(sql)?).map(map_types::join_map_parameters)
 }
 
 fn create_parser(tokens: Vec<TokenWithSpan>) -> Parser<'static> {

@@ -1,35 +1,43 @@
 //! Derives the marks of an expression from those of its operands.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 
 use coldq_encoding::{is_substitute, list_leaf_types, parse_uuid};
-use coldq_functions::types::{BIGINT, UTC, get_element_type};
-use coldq_functions::{create_task_context, get_kernel};
-use coldq_sql::drops_time_offset;
+use coldq_functions::get_kernel;
+use coldq_functions::kernels::decode_body;
+use coldq_functions::types::{BIGINT, get_element_type};
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Column, DFSchema, Result, ScalarValue, internal_err, plan_err};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Expr, ExprSchemable, lit};
-use datafusion::prelude::SessionConfig;
 use datafusion_proto::bytes::Serializeable;
 use itertools::Itertools;
 
 use super::marks::{
-    Mark, Marks, can_keep_marks, check_offsets, find_zoned_column, list_substitutes, merge_marks, remove_plain_marks,
+    Mark, Marks, can_keep_marks, find_zoned_column, list_substitutes, merge_marks, remove_plain_marks,
+    remove_uuid_marks,
 };
-use super::time_offsets::drops_session_offset;
+use super::time_offsets::{OffsetChecks, drops_offset};
+
+/// The kernels that return their first argument. The binder calls them only to inform this pass.
+const MARKER_KERNELS: &[&str] = &["explicit_cast", "mark_local_time", "mark_uuids", "mark_zoned_times", "unmark_uuids"];
+/// The kernels whose first argument is an encoded body.
+const BODY_KERNELS: &[&str] = &["list_transform", "list_reduce", "try"];
 
 /// The columns that an expression may read.
-pub(super) struct Scope {
+pub(super) struct Scope<'a> {
     pub schema: DFSchema,
     pub marks: HashMap<Column, Marks>,
+    pub offset_checks: &'a OffsetChecks,
 }
 
-/// The binder wraps the result of a written cast in this kernel, since `u::VARCHAR` is no longer a UUID.
-pub(super) fn is_explicit_cast(expression: &Expr) -> bool {
-    matches!(expression, Expr::ScalarFunction(call) if call.name() == "explicit_cast")
+pub(super) fn find_call<'a>(expression: &'a Expr, name: &str) -> Option<&'a ScalarFunction> {
+    if let Expr::ScalarFunction(call) = expression { (call.name() == name).then_some(call) } else { None }
+}
+
+pub(super) fn is_marker(expression: &Expr) -> bool {
+    matches!(expression, Expr::ScalarFunction(call) if MARKER_KERNELS.contains(&call.name()))
 }
 
 /// Returns the indices of the children that `expression` compares, or from which it takes its value.
@@ -59,31 +67,36 @@ fn list_unified_children(expression: &Expr) -> Vec<usize> {
     }
 }
 
-impl Scope {
+impl Scope<'_> {
     #[recursive::recursive]
     pub fn rewrite_expression(&self, expression: Expr) -> Result<(Expr, Marks)> {
         if let Expr::Column(column) = &expression {
             let marks = self.marks.get(column).cloned().unwrap_or_default();
             return Ok((expression, marks));
-        } else if drops_time_offset(&expression) {
-            return Ok((expression, vec![Mark::DroppedOffset]));
         }
-        let mut child_marks = Vec::new();
+        let (time_cast, mut child_marks) = (self.find_time_cast(&expression)?, Vec::new());
         let rewrite_child = |child| {
             let (child, marks) = self.rewrite_expression(child)?;
             child_marks.push(marks);
             Ok(Transformed::yes(child))
         };
         let expression = expression.map_children(rewrite_child)?.data;
-        let (is_cast, unified_indices) = (is_explicit_cast(&expression), list_unified_children(&expression));
+        let unified_indices = list_unified_children(&expression);
         let (expression, marks) = match expression {
-            Expr::ScalarFunction(mut call) if is_cast => return Ok((call.args.swap_remove(0), Marks::new())),
-            Expr::ScalarFunction(mut call) if call.name() == "mark_uuids" => {
-                let mask = call.args[1].as_literal().and_then(|mask| mask.try_as_str().flatten()).unwrap_or_default();
-                let marks = mask.chars().map(|flag| if flag == '1' { Mark::Uuid } else { Mark::Plain }).collect();
-                return Ok((call.args.swap_remove(0), marks));
+            Expr::ScalarFunction(call) if MARKER_KERNELS.contains(&call.name()) => {
+                return self.remove_marker(call, &child_marks[0]);
             }
-            _ if drops_session_offset(&expression) => return Ok((expression, vec![Mark::DroppedOffset])),
+            _ if drops_offset(&expression) => return Ok((expression, vec![Mark::DroppedOffset])),
+            Expr::ScalarFunction(call) if let Some(cast) = time_cast => {
+                let (source, target) =
+                    (call.args[0].get_type(&self.schema)?, call.args[call.args.len() - 1].get_type(&self.schema)?);
+                let (expression, marks) = self.rewrite_time_cast(call, cast, &child_marks[0])?;
+                return Ok((parse_uuid_blobs(expression, (&source, &child_marks[0]), &target)?, marks));
+            }
+            // The body may convert text to a time.
+            Expr::ScalarFunction(call) if self.offset_checks.is_enabled && BODY_KERNELS.contains(&call.name()) => {
+                return self.rewrite_call(call, child_marks);
+            }
             _ if child_marks.iter().all(Marks::is_empty) => return Ok((expression, Marks::new())),
             Expr::Alias(_) => return Ok((expression, child_marks.swap_remove(0))),
             _ if !unified_indices.is_empty() => self.unify_children(expression, &child_marks, &unified_indices)?,
@@ -98,6 +111,24 @@ impl Scope {
         };
         let is_kept = can_keep_marks(&marks, &expression.get_type(&self.schema)?);
         Ok((expression, if is_kept { marks } else { Marks::new() }))
+    }
+
+    /// Takes a call of one of `MARKER_KERNELS`, and the marks of its operand.
+    fn remove_marker(&self, mut call: ScalarFunction, marks: &Marks) -> Result<(Expr, Marks)> {
+        let get_text = |index: usize| call.args.get(index)?.as_literal()?.try_as_str().flatten();
+        let add_mark = |mark: Mark| {
+            let flags = get_text(1).unwrap_or_default().chars();
+            merge_marks([marks, &flags.map(|flag| if flag == '1' { mark.clone() } else { Mark::Plain }).collect()])
+        };
+        let marks = match call.name() {
+            "mark_uuids" => add_mark(Mark::Uuid),
+            "mark_zoned_times" => add_mark(Mark::ZonedTime(get_text(2).unwrap_or_default().into())),
+            "unmark_uuids" => remove_uuid_marks(marks),
+            "mark_local_time" => self.offset_checks.check_local_time(marks).map(|()| Marks::new())?,
+            // After a written cast, `u::VARCHAR` is no longer a UUID.
+            _ => Marks::new(),
+        };
+        Ok((call.args.swap_remove(0), marks))
     }
 
     /// Returns `expression` with its children at `indices` converted to their merged marks, and those marks.
@@ -128,27 +159,25 @@ impl Scope {
         Ok(())
     }
 
-    /// Normalizes the leaves of `operand` that are UUIDs in `merged`, but not in its own `marks`.
+    /// Normalizes the leaves of `operand` that are UUIDs in `merged`, but not in its own `marks`. Checks its times.
     pub fn convert_operand(&self, operand: Expr, marks: &Marks, merged: &Marks) -> Result<Expr> {
-        check_offsets(marks, merged)?;
+        let operand = match operand {
+            Expr::ScalarFunction(mut call) if call.name() == "nested_key" => {
+                call.args[0] = self.convert_operand(std::mem::take(&mut call.args[0]), marks, merged)?;
+                return Ok(Expr::ScalarFunction(call));
+            }
+            _ => self.check_times(operand, marks, merged)?,
+        };
         let is_text = |(index, mark): (usize, &Mark)| mark.is_uuid() && !marks.get(index).is_some_and(Mark::is_uuid);
         let mask: String = merged.iter().enumerate().map(|leaf| if is_text(leaf) { '1' } else { '0' }).collect();
         if !mask.contains('1') || operand.as_literal().is_some_and(ScalarValue::is_null) {
             return Ok(operand);
         }
-        match operand {
-            Expr::ScalarFunction(mut call) if call.name() == "nested_key" => {
-                call.args[0] = self.convert_operand(std::mem::take(&mut call.args[0]), marks, merged)?;
-                Ok(Expr::ScalarFunction(call))
-            }
-            _ => {
-                let data_type = operand.get_type(&self.schema)?;
-                if !can_keep_marks(merged, &data_type) {
-                    return plan_err!("a nested UUID cannot be matched with text here; compare the fields or elements");
-                }
-                call_with_mask("normalize_uuids", operand, mask, &data_type)
-            }
+        let data_type = operand.get_type(&self.schema)?;
+        if !can_keep_marks(merged, &data_type) {
+            return plan_err!("a nested UUID cannot be matched with text here; compare the fields or elements");
         }
+        call_with_mask("normalize_uuids", operand, mask, &data_type)
     }
 
     fn rewrite_call(&self, mut call: ScalarFunction, mut argument_marks: Vec<Marks>) -> Result<(Expr, Marks)> {
@@ -172,7 +201,9 @@ impl Scope {
             }
             ("map_keys", _) => take_marks(0),
             ("map_values", map_type) => take_marks(count_marks(map_type) - count_marks(&return_type)),
-            ("list_transform" | "list_reduce" | "try", _) => rewrite_body(&mut call, &types, &argument_marks)?,
+            (name, _) if BODY_KERNELS.contains(&name) => {
+                rewrite_body(&mut call, &types, &argument_marks, self.offset_checks)?
+            }
             // A key keeps the marks of the value that it encodes.
             ("nested_key" | "with_tie_breakers", _) => first_marks,
             (name, first_type) => {
@@ -230,7 +261,12 @@ fn joins_text(arguments: &[Expr]) -> bool {
 
 /// Rewrites the encoded body of a lambda or of `TRY`, which reads its parameters and then its captures as the columns
 /// `0`, `1`, ... Returns the marks of its value.
-fn rewrite_body(call: &mut ScalarFunction, types: &[DataType], argument_marks: &[Marks]) -> Result<Marks> {
+fn rewrite_body(
+    call: &mut ScalarFunction,
+    types: &[DataType],
+    argument_marks: &[Marks],
+    offset_checks: &OffsetChecks,
+) -> Result<Marks> {
     let get_argument = |index: usize| (types[index].clone(), argument_marks[index].clone());
     let get_element = || Result::<_>::Ok((get_element_type(&types[1])?, argument_marks[1].clone()));
     let position = (BIGINT, Marks::new());
@@ -245,11 +281,9 @@ fn rewrite_body(call: &mut ScalarFunction, types: &[DataType], argument_marks: &
         fields.push(Field::new(index.to_string(), data_type, true));
         marks.insert(Column::from_name(index.to_string()), input_marks);
     }
-    let Some(ScalarValue::Binary(Some(bytes))) = call.args[0].as_literal() else {
-        return internal_err!("argument 0 of `{}` must be an encoded expression", call.name());
-    };
-    let body = Expr::from_bytes_with_ctx(bytes, &create_task_context(SessionConfig::new(), Arc::default(), UTC))?;
-    let (body, marks) = Scope { schema: Schema::new(fields).try_into()?, marks }.rewrite_expression(body)?;
+    let body = decode_body(call.args[0].as_literal().unwrap_or(&ScalarValue::Null))?;
+    let scope = Scope { schema: Schema::new(fields).try_into()?, marks, offset_checks };
+    let (body, marks) = scope.rewrite_expression(body)?;
     call.args[0] = lit(ScalarValue::Binary(Some(body.to_bytes()?.to_vec())));
     Ok(marks)
 }

@@ -1,10 +1,10 @@
 //! What the text and time leaves of a value stand for.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use coldq_encoding::{SubstitutedType, is_substitute, list_leaf_types};
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::{Result, plan_err};
 
 /// Where values are merged, the greatest mark holds.
 #[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -14,6 +14,8 @@ pub(super) enum Mark {
     Uuid,
     /// A UUID, or a literal such as `'none'`. It is stored as text.
     UuidOrText,
+    /// A time from text, which may have had an offset. Has the IDs of the implicit casts that may have parsed it.
+    ParsedText(BTreeSet<u64>),
     /// A time from a literal or an instant with an offset from UTC, which its cast has dropped.
     DroppedOffset,
     /// Has the name of the stored column.
@@ -37,7 +39,17 @@ impl Mark {
         match self {
             Self::Uuid => Some(SubstitutedType::Uuid),
             Self::ZonedTime(_) => Some(SubstitutedType::ZonedTime),
-            Self::Plain | Self::UuidOrText | Self::DroppedOffset => None,
+            Self::Plain | Self::UuidOrText | Self::ParsedText(_) | Self::DroppedOffset => None,
+        }
+    }
+
+    fn merge_with(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::ParsedText(mut cast_ids), Self::ParsedText(other_ids)) => {
+                cast_ids.extend(other_ids);
+                Self::ParsedText(cast_ids)
+            }
+            (left, right) => left.max(right),
         }
     }
 
@@ -54,10 +66,14 @@ pub(super) fn remove_plain_marks(marks: Marks) -> Marks {
     if marks.iter().all(|mark| *mark == Mark::Plain) { Marks::new() } else { marks }
 }
 
+pub(super) fn remove_uuid_marks(marks: &Marks) -> Marks {
+    remove_plain_marks(marks.iter().map(|mark| if mark.is_uuid() { Mark::Plain } else { mark.clone() }).collect())
+}
+
 pub(super) fn merge_marks<'a>(operands: impl IntoIterator<Item = &'a Marks>) -> Marks {
     let marked_operands = operands.into_iter().filter(|marks| !marks.is_empty()).cloned();
     let merge_pair =
-        |left: Marks, right: Marks| std::iter::zip(left, right).map(|(left, right)| left.max(right)).collect();
+        |left: Marks, right: Marks| std::iter::zip(left, right).map(|(left, right)| left.merge_with(right)).collect();
     marked_operands.reduce(merge_pair).unwrap_or_default()
 }
 
@@ -67,18 +83,6 @@ pub(super) fn can_keep_marks(marks: &Marks, data_type: &DataType) -> bool {
     let is_compatible =
         |(mark, leaf_type): (&Mark, &DataType)| *mark == Mark::Plain || mark.is_uuid() == leaf_type.is_string();
     marks.len() == leaf_types.len() && marks.iter().zip(&leaf_types).all(is_compatible)
-}
-
-/// Fails if a time of `marks` has lost its offset, and meets a zoned time of `merged`.
-pub(super) fn check_offsets(marks: &Marks, merged: &Marks) -> Result<()> {
-    let counterparts = marks.iter().zip(merged).filter(|(mark, _)| **mark == Mark::DroppedOffset);
-    match find_zoned_column(counterparts.map(|(_, counterpart)| counterpart)) {
-        Some(name) => plan_err!(
-            "column `{name}` is stored as TIME WITH TIME ZONE and read in UTC, so it cannot be combined with a time \
-             that has another offset"
-        ),
-        None => Ok(()),
-    }
 }
 
 pub(super) fn find_zoned_column<'a>(marks: impl IntoIterator<Item = &'a Mark>) -> Option<&'a str> {

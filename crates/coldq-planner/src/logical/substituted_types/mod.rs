@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use coldq_encoding::SubstitutedTypes;
 use coldq_scan::{ColumnSubstitution, ParquetTable};
-use coldq_sql::{PlannedQuery, drops_time_offset, has_uuid_parameter};
+use coldq_sql::PlannedQuery;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::datasource::source_as_provider;
@@ -21,9 +21,9 @@ use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, LogicalPlan, MaterializedCtePlan, Projection, TableScan, Values};
 use itertools::Itertools;
 
-use self::expressions::{Scope, is_explicit_cast};
-use self::marks::{Mark, Marks, check_offsets, merge_marks};
-use self::time_offsets::{add_offset_checks, drops_session_offset};
+use self::expressions::{Scope, is_marker};
+use self::marks::{Mark, Marks, merge_marks, remove_uuid_marks};
+use self::time_offsets::OffsetChecks;
 
 /// The rows that a scan shares with the first input of an enclosing node.
 #[derive(PartialEq, Eq, Hash)]
@@ -35,17 +35,28 @@ enum SharedRows {
 /// The marks of each output column.
 type ColumnMarks = Vec<Marks>;
 
-#[derive(Default)]
-struct PlanRewriter {
+struct PlanRewriter<'a> {
+    offset_checks: &'a OffsetChecks,
     shared_marks: HashMap<SharedRows, ColumnMarks>,
+}
+
+/// Returns true if `test` holds for a subexpression of the node `plan`.
+fn has_expression(plan: &LogicalPlan, test: impl Fn(&Expr) -> bool) -> Result<bool> {
+    let mut is_found = false;
+    plan.apply_expressions(|expression| {
+        is_found |= expression.exists(|node| Ok(test(node)))?;
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(is_found)
 }
 
 /// Replaces the columns of `plan` by the results of `replace_column`, which gets the index of each.
 fn replace_columns(
     plan: LogicalPlan,
+    offset_checks: &OffsetChecks,
     replace_column: impl Fn(&Scope, usize, Expr) -> Result<Expr>,
 ) -> Result<LogicalPlan> {
-    let scope = Scope { schema: plan.schema().as_ref().clone(), marks: HashMap::new() };
+    let scope = Scope { schema: plan.schema().as_ref().clone(), marks: HashMap::new(), offset_checks };
     let mut outputs = Vec::new();
     for (index, column) in plan.schema().columns().into_iter().enumerate() {
         outputs.push(match replace_column(&scope, index, Expr::Column(column.clone()))? {
@@ -60,16 +71,23 @@ fn replace_columns(
 }
 
 /// Normalizes the columns of each input of `plan` that have a UUID in `merged`.
-fn unify_inputs(plan: LogicalPlan, input_marks: &[ColumnMarks], merged: &ColumnMarks) -> Result<LogicalPlan> {
+fn unify_inputs(
+    plan: LogicalPlan,
+    input_marks: &[ColumnMarks],
+    merged: &ColumnMarks,
+    offset_checks: &OffsetChecks,
+) -> Result<LogicalPlan> {
     let mut input_marks = input_marks.iter();
     let mut unify_input = |input| {
         let marks = input_marks.next().expect("each input has marks");
-        replace_columns(input, |scope, index, column| scope.convert_operand(column, &marks[index], &merged[index]))
+        replace_columns(input, offset_checks, |scope, index, column| {
+            scope.convert_operand(column, &marks[index], &merged[index])
+        })
     };
     Ok(plan.map_children(|input| unify_input(input).map(Transformed::yes))?.data)
 }
 
-impl PlanRewriter {
+impl PlanRewriter<'_> {
     #[recursive::recursive]
     fn rewrite_plan(&mut self, plan: LogicalPlan) -> Result<(LogicalPlan, ColumnMarks)> {
         let mut shared_rows = match &plan {
@@ -87,37 +105,41 @@ impl PlanRewriter {
             Ok(Transformed::yes(input))
         };
         let plan = plan.map_children(rewrite_input)?.data;
-        let column_count = plan.schema().fields().len();
+        let (column_count, offset_checks) = (plan.schema().fields().len(), self.offset_checks);
         let find_shared_marks = |rows| self.shared_marks.get(&rows).cloned();
         let marks = match &plan {
             LogicalPlan::TableScan(scan) => {
                 match find_shared_marks(SharedRows::WorkTable(scan.table_name.table().into())) {
                     Some(marks) => marks,
-                    None => return rewrite_scan(scan),
+                    None => return rewrite_scan(scan, offset_checks),
                 }
             }
             LogicalPlan::MaterializedCte(MaterializedCtePlan::Scan(scan)) => {
                 let marks = find_shared_marks(SharedRows::Materialized(scan.id().as_u64()));
                 marks.unwrap_or_else(|| vec![Marks::new(); column_count])
             }
-            LogicalPlan::Values(rows) => return rewrite_values(rows.clone()),
+            LogicalPlan::Values(rows) => return rewrite_values(rows.clone(), offset_checks),
             LogicalPlan::Union(_) => {
                 let merge_column = |index| merge_marks(input_marks.iter().map(|marks: &ColumnMarks| &marks[index]));
                 let merged = (0..column_count).map(merge_column).collect();
-                return Ok((unify_inputs(plan, &input_marks, &merged)?, merged));
+                return Ok((unify_inputs(plan, &input_marks, &merged, offset_checks)?, merged));
             }
             // The first input fixes the types.
             LogicalPlan::RecursiveQuery(_) => {
-                return Ok((unify_inputs(plan, &input_marks, &input_marks[0])?, input_marks.swap_remove(0)));
+                return Ok((
+                    unify_inputs(plan, &input_marks, &input_marks[0], offset_checks)?,
+                    input_marks.swap_remove(0),
+                ));
             }
-            _ => return rewrite_expressions(plan, input_marks),
+            _ => return rewrite_expressions(plan, input_marks, offset_checks),
         };
         Ok((plan, marks))
     }
 }
 
-fn rewrite_values(mut rows: Values) -> Result<(LogicalPlan, ColumnMarks)> {
-    let (scope, mut column_marks) = (Scope { schema: DFSchema::empty(), marks: HashMap::new() }, ColumnMarks::new());
+fn rewrite_values(mut rows: Values, offset_checks: &OffsetChecks) -> Result<(LogicalPlan, ColumnMarks)> {
+    let (scope, mut column_marks) =
+        (Scope { schema: DFSchema::empty(), marks: HashMap::new(), offset_checks }, ColumnMarks::new());
     for index in 0..rows.schema.fields().len() {
         let entries = rows.values.iter_mut().map(|row| scope.rewrite_expression(std::mem::take(&mut row[index])));
         let entries: Vec<_> = entries.try_collect()?;
@@ -136,7 +158,7 @@ fn list_scan_substitutions(scan: &TableScan) -> Vec<ColumnSubstitution> {
     table.map(ParquetTable::list_substitutions).unwrap_or_default()
 }
 
-fn rewrite_scan(scan: &TableScan) -> Result<(LogicalPlan, ColumnMarks)> {
+fn rewrite_scan(scan: &TableScan, offset_checks: &OffsetChecks) -> Result<(LogicalPlan, ColumnMarks)> {
     let mut substitutions = list_scan_substitutions(scan);
     // The binder's scans have all columns, of which the virtual ones are last.
     substitutions.resize_with(scan.projected_schema.fields().len(), Default::default);
@@ -144,29 +166,27 @@ fn rewrite_scan(scan: &TableScan) -> Result<(LogicalPlan, ColumnMarks)> {
         .map(|(substitution, field)| Mark::from_types(&substitution.types, field.name()))
         .collect_vec();
     let normalize_column = |scope: &Scope, index: usize, column| match substitutions[index].has_text_files {
-        true => scope.convert_operand(column, &Marks::new(), &marks[index]),
+        true => scope.convert_operand(column, &remove_uuid_marks(&marks[index]), &marks[index]),
         false => Ok(column),
     };
-    Ok((replace_columns(LogicalPlan::TableScan(scan.clone()), normalize_column)?, marks))
+    Ok((replace_columns(LogicalPlan::TableScan(scan.clone()), offset_checks, normalize_column)?, marks))
 }
 
-fn rewrite_expressions(plan: LogicalPlan, input_marks: Vec<ColumnMarks>) -> Result<(LogicalPlan, ColumnMarks)> {
+fn rewrite_expressions(
+    plan: LogicalPlan,
+    input_marks: Vec<ColumnMarks>,
+    offset_checks: &OffsetChecks,
+) -> Result<(LogicalPlan, ColumnMarks)> {
     let mut marks: HashMap<Column, Marks> = HashMap::new();
     for (input, input_marks) in plan.inputs().into_iter().zip(input_marks) {
         let marked_columns = input_marks.into_iter().enumerate().filter(|(_, marks)| !marks.is_empty());
         marks.extend(marked_columns.map(|(index, marks)| (input.schema().qualified_field(index).into(), marks)));
     }
-    let mut has_visible_cast = false;
-    plan.apply_expressions(|expression| {
-        let is_visible = |node: &Expr| is_explicit_cast(node) || drops_time_offset(node) || drops_session_offset(node);
-        has_visible_cast |= has_uuid_parameter(expression) || expression.exists(|node| Ok(is_visible(node)))?;
-        Ok(TreeNodeRecursion::Continue)
-    })?;
-    if marks.is_empty() && !has_visible_cast {
+    if marks.is_empty() && !offset_checks.is_enabled && !has_expression(&plan, is_marker)? {
         let column_count = plan.schema().fields().len();
         return Ok((plan, vec![Marks::new(); column_count]));
     }
-    let mut scope = Scope { schema: merge_schema(&plan.inputs()), marks };
+    let mut scope = Scope { schema: merge_schema(&plan.inputs()), marks, offset_checks };
     let (names, mut defined_marks, mut plan) = (NamePreserver::new(&plan), Vec::new(), plan);
     if let LogicalPlan::AsOfJoin(join) = &mut plan {
         for (left, right) in &mut join.on {
@@ -193,13 +213,18 @@ pub(crate) fn apply_substituted_types(
     query: &PlannedQuery,
     table_types: Option<&[SubstitutedTypes]>,
 ) -> Result<(LogicalPlan, Vec<SubstitutedTypes>)> {
-    let plan = add_offset_checks(query.plan.clone(), table_types.unwrap_or_default())?;
-    let (plan, marks) = PlanRewriter::default().rewrite_plan(plan)?;
-    let Some(table_types) = table_types else {
-        return Ok((plan, marks.iter().map(|marks| marks.iter().map(Mark::get_stored_type).collect()).collect()));
+    let offset_checks = &OffsetChecks::new(&query.plan, table_types.unwrap_or_default(), &query.time_zone)?;
+    let run_pass = || {
+        let (plan, marks) =
+            PlanRewriter { offset_checks, shared_marks: HashMap::new() }.rewrite_plan(query.plan.clone())?;
+        let Some(table_types) = table_types else {
+            return Ok((plan, marks.iter().map(|marks| marks.iter().map(Mark::get_stored_type).collect()).collect()));
+        };
+        let check_column = |scope: &Scope, index: usize, column| {
+            scope.check_times(column, &marks[index], &Mark::from_types(&table_types[index], &query.column_names[index]))
+        };
+        Ok((replace_columns(plan, offset_checks, check_column)?, table_types.to_vec()))
     };
-    for (marks, types, name) in itertools::izip!(&marks, table_types, &query.column_names) {
-        check_offsets(marks, &Mark::from_types(types, name))?;
-    }
-    Ok((plan, table_types.to_vec()))
+    let result = run_pass();
+    if result.is_ok() && offset_checks.has_checked_cast() { run_pass() } else { result }
 }

@@ -1,0 +1,14 @@
+# A zoned time met times that were not in UTC
+
+- Found by: an independent model tester of types, and a model fixer of types.
+- Symptom: in New York, `clock < '08:00:00'` and `DATE + clock` read both sides as UTC, and `INSERT` stored a local time as UTC. An offset
+  was dropped inside a lambda, in a struct literal, and against a variable that ran as its own query. Conversely, `plain = text` failed for
+  an offset if the table merely had a zoned column.
+- Cause: the planner took every plain time for UTC, and checked all implicit casts of text outside lambdas in a statement with a zoned time,
+  whatever they met. A variable was bound as a plain time.
+- Fix: a time from text carries the IDs of its casts. A first pass collects those that meet a zoned time, and a second pass checks only
+  them. Outside UTC, a time that meets a zoned one must have the offset `+00`, and a zoned time cannot be added to a date. DuckDB gives such
+  a time the zone's offset of today, so its answer changes with the season; `TIMETZ` values are a refused type here, and the error names the
+  ways to choose. A variable keeps the mark. The cost: those statements, and insertions of plain times into a zoned column, now fail outside
+  UTC.
+- Test: `tests/test_zoned_times.py`.
