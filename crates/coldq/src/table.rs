@@ -109,8 +109,12 @@ pub async fn run_table_command(args: TableArgs) -> anyhow::Result<()> {
                 print_line(&format!("{name}\t{}\t{}", describe_size(table), table.url))?;
             }
             for (kind, statements) in [("view", &version.views), ("macro", &version.macros)] {
+                // A scalar macro and a table macro of one name share an entry.
+                let statements = statements.iter().flat_map(|(name, entry)| {
+                    coldq_client::split_statements(entry).into_iter().map(move |sql| (name, sql))
+                });
                 for (name, sql) in statements {
-                    let sql = sql.replacen("TEMP", "PERSISTENT", 1).replace('\n', "\n\t\t");
+                    let sql = sql.trim_end().replacen("TEMP", "PERSISTENT", 1).replace('\n', "\n\t\t");
                     print_line(&format!("{name}\t{kind}\t{sql}"))?;
                 }
             }

@@ -1,6 +1,7 @@
 //! Runs texts of statements, and keeps temporary definitions between them.
 
 pub(crate) mod command;
+mod macros;
 mod shared;
 mod temporary;
 pub(crate) mod text;
@@ -9,7 +10,7 @@ use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::time::Instant;
 
-use coldq_encoding::encode_parameter;
+use coldq_encoding::{SubstitutedType, encode_parameter, get_substituted_types};
 use coldq_functions::types::format_type;
 use coldq_sql::{References, TextScope, check_parameter_count, number_parameters, parse_setting};
 use datafusion::common::{DataFusionError, ScalarValue};
@@ -18,7 +19,8 @@ use futures::{TryFutureExt, TryStreamExt};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
-use self::command::{Command, ConflictAction, Definition, ObjectKind, is_table_macro};
+use self::command::{Command, ConflictAction, Definition, ObjectKind};
+use self::macros::{drops_table_macro, has_macro};
 use self::temporary::{TemporaryDefinitions, TemporaryObject};
 use self::text::{quote_name, split_statements, tokenize_sql};
 use crate::{
@@ -110,9 +112,15 @@ impl StatementContext<'_> {
                 None => ScalarValue::Null,
             };
             let name = format!("variable_{:x}", rand::random::<u64>());
+            let substituted_types = get_substituted_types(result.get_schema()?.field(0)).into_iter();
+            let zoned_mask: String = substituted_types
+                .map(|leaf| if leaf == Some(SubstitutedType::ZonedTime) { '1' } else { '0' })
+                .collect();
             // An integer parameter gets the narrowest type, as a literal does.
             variable.sql = if value.data_type().is_integer() {
                 format!("${name}::{}", format_type(&value.data_type()))
+            } else if zoned_mask.contains('1') && !value.is_null() {
+                format!("\"#zoned_times\"(${name}, '{zoned_mask}', '{}')", variable.name.replace('\'', "''"))
             } else {
                 format!("${name}")
             };
@@ -363,10 +371,12 @@ impl Session {
                 let macros = &context.options.sql.session.macros;
                 let has_required_kind = |name: &String| {
                     !requires_table_macro
-                        || macros.get(&name.to_ascii_lowercase()).is_some_and(|sql| is_table_macro(sql))
+                        || macros.get(&name.to_ascii_lowercase()).is_some_and(|entry| has_macro(entry, true))
                 };
                 match name.temporary_name.filter(has_required_kind).and_then(find_object) {
-                    Some((object, name)) => self.drop_temporary_object(context, object, kind, &name)?,
+                    Some((object, name)) => {
+                        self.drop_temporary_object(context, object, kind, &name, requires_table_macro)?
+                    }
                     None => {
                         context
                             .drop_shared_object(kind, &name.shared_name, may_be_missing, requires_table_macro)
@@ -394,8 +404,12 @@ impl Session {
         object: TemporaryObject,
         kind: ObjectKind,
         name: &str,
+        requires_table_macro: bool,
     ) -> Result<Change> {
+        let entry = context.options.sql.session.macros.get(&name.to_ascii_lowercase());
+        let is_table_macro = entry.is_some_and(|entry| drops_table_macro(entry, requires_table_macro));
         let remove_object = |definitions: &mut TemporaryDefinitions| match object {
+            TemporaryObject::Defined(ObjectKind::Macro) => definitions.remove_macro(name, is_table_macro),
             TemporaryObject::Registered => definitions.remove_registered_table(name),
             _ => definitions.remove_definition(kind, name),
         };
@@ -432,7 +446,7 @@ impl Session {
             }
             true => {}
         }
-        if let Some(change) = definition.resolve_conflict(context.definitions.has_definition(kind, &name))? {
+        if let Some(change) = definition.resolve_conflict(context.definitions.has_conflict(&definition))? {
             return Ok(change);
         }
         if kind == ObjectKind::View

@@ -4,6 +4,7 @@ use coldq_catalog::DatasetVersion;
 
 use super::StatementContext;
 use super::command::{Definition, ObjectKind, is_table_macro};
+use super::macros::{drops_table_macro, has_macro, remove_macro, replace_macro};
 use crate::{Change, ClientError, QueryOptions, Result};
 
 impl ObjectKind {
@@ -28,11 +29,18 @@ impl StatementContext<'_> {
         let (catalog, Definition { kind, name, sql, .. }) = (self.get_catalog(), definition);
         definition.refuse_parameters()?;
         let edit_version = |mut version: DatasetVersion| async move {
-            if definition.resolve_conflict(kind.find_in(&version, name)?)?.is_some() {
+            let key = name.to_ascii_lowercase();
+            let has_conflict = kind.find_in(&version, name)?
+                && (*kind != ObjectKind::Macro || has_macro(&version.macros[&key], is_table_macro(sql)));
+            if definition.resolve_conflict(has_conflict)?.is_some() {
                 return Ok(None);
             }
-            let statements = if *kind == ObjectKind::View { &mut version.views } else { &mut version.macros };
-            statements.insert(name.to_ascii_lowercase(), sql.clone());
+            if *kind == ObjectKind::View {
+                version.views.insert(key, sql.clone());
+            } else {
+                let entry = replace_macro(version.macros.get(&key), sql);
+                version.macros.insert(key, entry);
+            }
             // Other users have neither this session's definitions nor its local tables.
             let mut options = QueryOptions { local_tables: Vec::new(), ..self.options.clone() };
             options.sql.session = Default::default();
@@ -59,13 +67,17 @@ impl StatementContext<'_> {
             || format!("{}{kind} `{name}` does not exist", if requires_table_macro { "table " } else { "" });
         let edit_version = |mut version: DatasetVersion| async move {
             if !kind.find_in(&version, name)?
-                || (requires_table_macro && !is_table_macro(&version.macros[&name.to_ascii_lowercase()]))
+                || (requires_table_macro && !has_macro(&version.macros[&name.to_ascii_lowercase()], true))
             {
                 return if may_be_missing { Ok(None) } else { Err(ClientError::Planning(describe_absence())) };
             }
             match kind {
                 ObjectKind::View => drop(version.views.remove(&name.to_ascii_lowercase())),
-                ObjectKind::Macro => drop(version.macros.remove(&name.to_ascii_lowercase())),
+                ObjectKind::Macro => {
+                    let (key, entry) = version.macros.remove_entry(&name.to_ascii_lowercase()).expect("it was found");
+                    let rest = remove_macro(&entry, drops_table_macro(&entry, requires_table_macro));
+                    version.macros.extend(rest.map(|rest| (key, rest)));
+                }
                 _ if version.find_table(name).is_some_and(|table| table.is_created()) => version.remove_table(name),
                 // A script that drops its temporary table twice must not remove the archive for all users.
                 _ => {

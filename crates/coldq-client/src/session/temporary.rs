@@ -7,7 +7,8 @@ use coldq_sql::SessionDefinitions;
 use datafusion::common::ScalarValue;
 use itertools::Itertools;
 
-use super::command::{Definition, ObjectKind};
+use super::command::{Definition, ObjectKind, is_table_macro};
+use super::macros::replace_macro;
 use crate::LocalTable;
 
 impl ObjectKind {
@@ -20,6 +21,12 @@ impl Definition {
     /// Tables and views share their names.
     pub fn has_name(&self, kind: ObjectKind, name: &str) -> bool {
         self.name.eq_ignore_ascii_case(name) && (self.kind == kind || self.kind.is_relation() && kind.is_relation())
+    }
+
+    /// A scalar macro and a table macro do not conflict.
+    fn conflicts_with(&self, other: &Self) -> bool {
+        self.has_name(other.kind, &other.name)
+            && (self.kind != ObjectKind::Macro || is_table_macro(&self.sql) == is_table_macro(&other.sql))
     }
 }
 
@@ -61,19 +68,25 @@ impl TemporaryDefinitions {
     }
 
     /// Also finds a hidden definition.
-    pub fn has_definition(&self, kind: ObjectKind, name: &str) -> bool {
-        self.definitions.iter().any(|definition| definition.has_name(kind, name))
+    pub fn has_conflict(&self, definition: &Definition) -> bool {
+        self.definitions.iter().any(|other| other.conflicts_with(definition))
     }
 
-    /// Replaces any definition of the same name.
+    /// Replaces any definition that conflicts with it.
     pub fn insert_definition(&mut self, definition: Definition) {
-        self.remove_definition(definition.kind, &definition.name);
+        self.definitions.retain(|other| !other.conflicts_with(&definition));
         self.hidden_names.retain(|name| !definition.has_name(ObjectKind::Table, name));
         self.definitions.push(definition);
     }
 
     pub fn remove_definition(&mut self, kind: ObjectKind, name: &str) {
         self.definitions.retain(|definition| !definition.has_name(kind, name));
+    }
+
+    pub fn remove_macro(&mut self, name: &str, is_table: bool) {
+        self.definitions.retain(|definition| {
+            !definition.has_name(ObjectKind::Macro, name) || is_table_macro(&definition.sql) != is_table
+        });
     }
 
     fn iterate_visible_definitions(&self) -> impl Iterator<Item = &Definition> {
@@ -118,7 +131,9 @@ impl TemporaryDefinitions {
                 ObjectKind::Macro => &mut session.macros,
                 ObjectKind::Table | ObjectKind::View => &mut session.relations,
             };
-            statements.insert(name.to_ascii_lowercase(), sql.clone());
+            let key = name.to_ascii_lowercase();
+            let entry = if *kind == ObjectKind::Macro { replace_macro(statements.get(&key), sql) } else { sql.clone() };
+            statements.insert(key, entry);
         }
         let local_tables = self.passed_tables.iter().chain(&self.registered_tables);
         session.local_table_names = local_tables.map(|table| table.name.to_ascii_lowercase()).collect();
