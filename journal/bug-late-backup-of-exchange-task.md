@@ -13,3 +13,6 @@ The tester's three seeds now take 13.4, 17.2 and 17.9 s, and the backups end 4 t
 
 **Cost.** One LIST for each such check, at growing intervals. If all links are far slower than Lambda's, a large task gets up to two useless backups.
 **Left.** A stage with one task has no peers, and a worker that waits for a core is not replaced.
+
+**Test.** The simulation's `exchange_task_on_a_slow_link_is_backed_up`. The last consumer ends at most 4.0 s after the median one in 12 seeds, and up to 12.0 s after it without the fix.
+It replaces an expected failure that could not tell: its slow workers were replaced during the scan, and it compared a backup with a median of 0.3 s, which no backup can meet.

@@ -122,10 +122,10 @@ fn worker_that_waits_for_a_congested_store_is_not_replaced() {
     assert_eq!(count_replacements(200), 0, "healthy workers were replaced");
 }
 
-/// Each scan task writes 8 MiB. Consumer 0 reads 9/16 of that, and each of the other seven 1/16.
-fn build_exchange_workload(scan_task_count: u32) -> Workload {
+/// Each scan task writes 128 rows of `row_bytes`. Consumer 0 reads 9/16 of that, and each of the other seven 1/16.
+fn build_exchange_workload(scan_task_count: u32, row_bytes: usize) -> Workload {
     let mut builder: GraphBuilder = create_builder(0.1);
-    builder.padding_length = 64 << 10;
+    builder.padding_length = row_bytes;
     builder.add_scan(scan_task_count, 128);
     builder.padding_length = 0;
     builder.add_direct_exchange(8);
@@ -135,7 +135,7 @@ fn build_exchange_workload(scan_task_count: u32) -> Workload {
 
 #[test]
 fn downloading_worker_exits_within_2_seconds_of_a_cancellation() {
-    let workload = build_exchange_workload(8);
+    let workload = build_exchange_workload(8, 64 << 10);
     let measure_exit_delay = |cancellation_seconds| {
         simulate(create_profile(|profile| limit_worker_links(profile, 4.0)), async |world| {
             let handle = world
@@ -153,4 +153,29 @@ fn downloading_worker_exits_within_2_seconds_of_a_cancellation() {
     assert!(measure_exit_delay(1) < Duration::from_secs(2), "control");
     let delay = measure_exit_delay(4);
     assert!(delay < Duration::from_secs(2), "a worker exited late: delay={delay:?}");
+}
+
+#[test]
+fn exchange_task_on_a_slow_link_is_backed_up() {
+    let workload = build_exchange_workload(200, 3 << 10);
+    // A consumer reads its 7.7 MB in 1.2 s, and a slow one in 12 s. The uploads are too short to show a slow link.
+    let measure_tail_ms = |slow_probability, seed| {
+        let profile = create_profile(|profile| {
+            limit_worker_links(profile, 6.0);
+            profile.launcher.faults.slow_probability = slow_probability;
+        });
+        let policy = Policy { max_resident_count: 0, ..Policy::default() };
+        let run = run_simulation(profile, seed, async |world| measure_query(&world, &workload, policy, false).await);
+        let attempts = run.unwrap().statistics.attempts;
+        let consumers = attempts.iter().filter(|attempt| attempt.stage_index == 1 && attempt.task_index > 0);
+        let mut finish_times = Vec::from_iter(consumers.map(|attempt| attempt.finish_ms));
+        finish_times.sort_unstable();
+        finish_times[finish_times.len() - 1] - finish_times[finish_times.len() / 2]
+    };
+    assert!(measure_tail_ms(0.0, 0) < 1000, "control");
+    let tails_ms = Vec::from_iter((0..12).map(|seed| measure_tail_ms(0.15, seed)));
+    assert!(
+        tails_ms.iter().all(|&tail_ms| tail_ms < 5000),
+        "the slow consumer was not backed up in time: {tails_ms:?}"
+    );
 }

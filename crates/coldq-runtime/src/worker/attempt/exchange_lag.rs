@@ -69,9 +69,7 @@ impl Worker {
             let sample = self.take_sample();
             sleep(delay).await;
             delay = started_at.elapsed() / 2;
-            if self.take_sample().compute_utilization(&sample) >= MIN_HEALTHY_UTILIZATION
-                || !compute_congestion_margin(platform).is_zero()
-            {
+            if self.take_sample().compute_utilization(&sample) >= MIN_HEALTHY_UTILIZATION {
                 continue;
             }
             if peer_end_unix_ms.is_none() {
@@ -87,8 +85,9 @@ impl Worker {
             }
             let ready_unix_ms = commit_times.into_iter().flatten().max().unwrap_or(start_unix_ms);
             let peer_duration = Duration::from_millis(peer_end_unix_ms.saturating_sub(ready_unix_ms));
-            let lag_duration =
-                peer_duration.mul_f64(LAG_FACTOR).max(MIN_LAG_DURATION) + REPLACEMENT_MARGIN * self.generation;
+            let lag_duration = peer_duration.mul_f64(LAG_FACTOR).max(MIN_LAG_DURATION)
+                + REPLACEMENT_MARGIN * self.generation
+                + compute_congestion_margin(platform);
             match lag_duration.saturating_sub(platform.get_time_since(ready_unix_ms.max(start_unix_ms))) {
                 Duration::ZERO => return,
                 remaining_time => delay = remaining_time.max(MIN_SAMPLE_DURATION),
