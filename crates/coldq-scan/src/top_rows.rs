@@ -28,6 +28,9 @@ use crate::pruning::{Evaluator, evaluate_on_arrays, prune_containers, renumber_c
 /// A key in Arrow's row format, whose bytes have the key's order. `None` is unknown, and so precedes every key.
 pub(crate) type EncodedKey = Option<Box<[u8]>>;
 
+/// A task's best keys are outside the memory pool. Beyond this size it keeps the threshold that it has.
+const MAX_KEY_BYTES: usize = 8 << 20;
+
 /// The first `count` rows in the order of `key`.
 #[derive(Debug, Clone)]
 pub struct TopRows {
@@ -120,6 +123,7 @@ pub(crate) struct TopRowsFilter {
     /// The best keys at the last update of `predicate`, and the keys since then.
     keys: Vec<ArrayRef>,
     new_key_count: usize,
+    key_bytes: usize,
     /// Reads a batch of keys.
     predicate: Option<Expression>,
     threshold: EncodedKey,
@@ -134,6 +138,7 @@ impl TopRowsFilter {
             column_indices,
             keys: Vec::new(),
             new_key_count: 0,
+            key_bytes: 0,
             predicate: None,
             threshold: None,
         })
@@ -155,7 +160,16 @@ impl TopRowsFilter {
 
     pub fn record_emitted_rows(&mut self, columns: Vec<ArrayRef>, row_count: usize) -> Result<()> {
         let count = self.top_rows.count;
-        self.keys.push(evaluate_on_arrays(&self.top_rows.key.expr, columns, row_count)?);
+        if self.key_bytes > MAX_KEY_BYTES {
+            self.keys.clear();
+            return Ok(());
+        }
+        let mut keys = evaluate_on_arrays(&self.top_rows.key.expr, columns, row_count)?;
+        if let Some(strings) = keys.as_string_view_opt() {
+            self.key_bytes += strings.total_buffer_bytes_used();
+            keys = Arc::new(strings.gc());
+        }
+        self.keys.push(keys);
         self.new_key_count += row_count;
         // An update sorts `count` keys, so it waits for a proportional number of new ones.
         if 4 * self.new_key_count < count {
@@ -164,6 +178,7 @@ impl TopRowsFilter {
         let keys = concat(&self.keys.iter().map(AsRef::as_ref).collect_vec())?;
         let mut best_keys = sort_limit(&keys, Some(self.top_rows.get_value_order()), Some(count))?;
         if let Some(strings) = best_keys.as_string_view_opt() {
+            self.key_bytes = strings.total_buffer_bytes_used();
             best_keys = Arc::new(strings.gc());
         }
         if count > 0 && best_keys.len() == count && best_keys.is_valid(count - 1) {

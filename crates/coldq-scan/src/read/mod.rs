@@ -53,6 +53,8 @@ const MIN_BUFFERED_BYTES: u64 = 16 << 20;
 const MAX_BUFFERED_BYTES: u64 = 256 << 20;
 /// Batches are outside the memory pool, so one with long values has fewer rows.
 const MAX_BATCH_BYTES: usize = 16 << 20;
+/// On a small worker, a batch has at most this fraction of the bytes of the read-ahead.
+const BATCH_BYTES_DIVISOR: usize = 8;
 
 /// What all files of one execution share.
 pub(crate) struct ReadContext {
@@ -60,6 +62,7 @@ pub(crate) struct ReadContext {
     store: Arc<dyn ObjectStore>,
     counters: Arc<ScanCounters>,
     batch_size: usize,
+    max_batch_bytes: usize,
     /// Bounds the read-ahead of all scans of the process, such as the branches of a union. Each may always hold one unit.
     max_buffered_bytes: u64,
     /// Has the output schema.
@@ -92,6 +95,7 @@ impl ReadContext {
             store,
             counters,
             batch_size: task.session_config().batch_size(),
+            max_batch_bytes: MAX_BATCH_BYTES.min(max_buffered_bytes as usize / BATCH_BYTES_DIVISOR),
             max_buffered_bytes,
             predicates,
             page_search_lock: Default::default(),
@@ -248,7 +252,7 @@ impl ScanStream {
                     buffered_count if buffered_count > row_count => self.coalesced_bytes + row_count * row_bytes,
                     buffered_count => buffered_count * row_bytes,
                 };
-                if self.coalesced_bytes > MAX_BATCH_BYTES / 2 {
+                if self.coalesced_bytes > self.context.max_batch_bytes / 2 {
                     self.coalescer.finish_buffered_batch()?;
                 }
             }

@@ -2,6 +2,7 @@
 
 use std::io::Cursor;
 use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -101,10 +102,15 @@ fn measure_page(
         .set_total_compressed_size((rest.end - rest.start) as i64)
         .build()?;
     let mut reader = SerializedPageReader::new(Arc::clone(probe), &metadata, 0, None)?;
-    let page = reader.peek_next_page()?.ok_or_else(|| ParquetError::EOF("a page header is missing".into()))?;
+    // The Parquet crate panics on some malformed headers.
+    let peek_page = |reader: &mut SerializedPageReader<HeaderProbe>| {
+        catch_unwind(AssertUnwindSafe(|| reader.peek_next_page()))
+            .unwrap_or_else(|_| Err(ParquetError::General("a page header is malformed".into())))
+    };
+    let page = peek_page(&mut reader)?.ok_or_else(|| ParquetError::EOF("a page header is missing".into()))?;
     reader.skip_next_page()?;
     // The reader reveals where the next page starts by asking for it. Whether it is in this window does not matter.
-    let is_last = matches!(reader.peek_next_page(), Ok(None));
+    let is_last = matches!(peek_page(&mut reader), Ok(None));
     let end = if is_last { rest.end } else { probe.last_offset.load(Ordering::Relaxed) };
     Ok((end, page.num_levels.filter(|_| !page.is_dict)))
 }

@@ -15,11 +15,11 @@ use datafusion::error::Result;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use parking_lot::Mutex;
 
+use super::ReadContext;
 use super::file_plan::{ChunkPlan, RowGroupPlan};
 use super::filter_order::Predicate;
 use super::prefetch::FetchedRowGroup;
 use super::row_size::estimate_row_bytes;
-use super::{MAX_BATCH_BYTES, ReadContext};
 use crate::convert_error;
 use crate::decode::{
     ChunkSource, ColumnDecoder, ColumnValues, ConstantDecoder, Dictionary, EntryResults, RowMask, StoredColumn,
@@ -44,7 +44,7 @@ pub(super) struct RowGroupReader {
     selection_index: usize,
     next_row: usize,
     batch_size: usize,
-    /// An estimate for the columns whose values may be long, at most [`MAX_BATCH_BYTES`].
+    /// An estimate for the columns whose values may be long, at most the bytes of a batch.
     pub row_bytes: usize,
     pub has_output_rows: bool,
 }
@@ -86,9 +86,9 @@ impl RowGroupReader {
         let satisfied = plan.get_satisfied_conjuncts();
         let column_indices =
             (0..plan.chunks.len()).filter(|&index| context.definition.is_column_needed(index, satisfied));
-        let row_bytes = estimate_row_bytes(&plan, column_indices, &bytes).clamp(1, MAX_BATCH_BYTES);
+        let row_bytes = estimate_row_bytes(&plan, column_indices, &bytes).clamp(1, context.max_batch_bytes);
         Self {
-            batch_size: context.batch_size.min(MAX_BATCH_BYTES / row_bytes),
+            batch_size: context.batch_size.min(context.max_batch_bytes / row_bytes),
             row_bytes,
             decoders: plan.chunks.iter().map(|_| None).collect(),
             dictionary_results: vec![None; context.predicates.len()],
