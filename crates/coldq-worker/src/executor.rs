@@ -11,15 +11,19 @@ use coldq_fragment::{
 use coldq_operators::{NODE_CODECS, SPECIALIZER};
 use coldq_protocol::{ProgramKind, TaskError, TaskExecutor, TaskIo, TaskMetrics, TaskProgress, TaskRequest};
 use datafusion::common::config::SpillCompression;
-use datafusion::error::Result;
+use datafusion::error::{DataFusionError, Result};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::FairSpillPool;
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use datafusion::prelude::SessionConfig;
 use futures::TryStreamExt;
 
-/// Below the 2 GB of temporary disk that a worker has.
+/// Below the 2 GB of temporary disk that a worker has by default.
 const MAX_SPILL_BYTES: u64 = 1_800_000_000;
+/// Leaves room for the file system's blocks and metadata.
+const SPILL_DISK_FRACTION: f64 = 0.85;
+/// DataFusion reports its limit as an I/O error with this text, and with advice on settings that a worker lacks.
+const SPILL_LIMIT_MESSAGE: &str = "during the spilling process has exceeded the allowable limit";
 
 /// Computes tasks on the calling thread. Concurrent tasks share one memory limit.
 pub struct PlanExecutor {
@@ -36,6 +40,26 @@ impl PlanExecutor {
             .with_max_temp_directory_size(MAX_SPILL_BYTES)
             .build_arc()?;
         Ok(Self { store, runtime, specializer: SPECIALIZER })
+    }
+
+    /// Lowers the limit on spilled bytes to fit a temporary disk of `disk_bytes`.
+    pub fn with_disk_size(self, disk_bytes: u64) -> Result<Self> {
+        let max_spill_bytes = MAX_SPILL_BYTES.min((disk_bytes as f64 * SPILL_DISK_FRACTION) as u64);
+        self.runtime.disk_manager.set_max_temp_directory_size(max_spill_bytes)?;
+        Ok(self)
+    }
+
+    fn describe_error(&self, error: &DataFusionError) -> TaskError {
+        match classify_error(error) {
+            TaskError::Deterministic(message) if message.contains(SPILL_LIMIT_MESSAGE) => {
+                let megabytes = self.runtime.disk_manager.max_temp_directory_size() / 1_000_000;
+                TaskError::Deterministic(format!(
+                    "Resources exhausted: a task needs more than the {megabytes} MB of temporary disk that a worker has \
+                     for rows beyond its memory; more workers help unless those rows have one key"
+                ))
+            }
+            other => other,
+        }
     }
 
     pub fn with_specializer(self, specializer: Specializer) -> Self {
@@ -109,7 +133,7 @@ async fn write_output(
 impl TaskExecutor for PlanExecutor {
     async fn execute_task(&self, request: TaskRequest, io: Arc<dyn TaskIo>) -> Result<TaskMetrics, TaskError> {
         match request.program_kind {
-            ProgramKind::Fragment => self.run_fragment(request, io).await.map_err(|error| classify_error(&error)),
+            ProgramKind::Fragment => self.run_fragment(request, io).await.map_err(|error| self.describe_error(&error)),
             ProgramKind::PublishFiles => coldq_write::run_publication_task(self.store.as_ref(), request).await,
             ProgramKind::IndexFiles => coldq_catalog::run_index_task(Arc::clone(&self.store), request, io).await,
         }

@@ -16,6 +16,8 @@ pub use executor::PlanExecutor;
 use futures::TryFutureExt;
 use lambda_runtime::tower::util::AndThenLayer;
 use lambda_runtime::{LambdaEvent, service_fn};
+use nix::sys::resource::{Resource, getrlimit};
+use nix::sys::statvfs::statvfs;
 use nix::time::ClockId;
 use serde_json::value::RawValue;
 use threads::{ComputeThread, MainThreadStore, read_run_queue_time};
@@ -43,7 +45,8 @@ pub fn run_worker() -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let cloud = Cloud::new(&CloudConfig::from_function_environment()?);
     let store = Arc::new(MainThreadStore::new(cloud.store.clone(), runtime.handle().clone()));
-    let executor = Arc::new(ComputeThread::start(PlanExecutor::new(store.clone(), memory_limit_bytes)?)?);
+    let executor = PlanExecutor::new(store.clone(), memory_limit_bytes)?.with_disk_size(read_disk_size()?)?;
+    let executor = Arc::new(ComputeThread::start(executor)?);
     let platform = Platform::new(&Cloud { store, ..cloud })
         .with_cpu_meter(|| ClockId::CLOCK_PROCESS_CPUTIME_ID.now().map_or(Duration::ZERO, Duration::from))
         .with_memory_size(memory_bytes)
@@ -61,6 +64,12 @@ pub fn run_worker() -> anyhow::Result<()> {
     let check_idle = |()| executor.wait_until_idle().err_into::<lambda_runtime::Error>();
     let function = lambda_runtime::Runtime::new(service_fn(handle_event)).layer(AndThenLayer::new(check_idle));
     runtime.block_on(function.run()).map_err(anyhow::Error::from_boxed)
+}
+
+/// Lambda gives the temporary directory a file system of its own. The launcher limits the size of a file instead.
+fn read_disk_size() -> anyhow::Result<u64> {
+    let file_system = statvfs(&std::env::temp_dir()).context("cannot read the size of the temporary directory")?;
+    Ok((file_system.blocks() * file_system.fragment_size()).min(getrlimit(Resource::RLIMIT_FSIZE)?.0))
 }
 
 /// Lambda keeps the temporary directory when it restarts a killed process, whose spill files would use up the disk.
