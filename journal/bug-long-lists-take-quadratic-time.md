@@ -17,3 +17,7 @@ a constant, which kernels no longer copy; above 90,000 elements it is searched b
 **Cost.** Such a variable adds one query's latency.
 
 **Test.** `tests/test_long_lists.py`.
+
+**Same mistake elsewhere.** A list from a scalar subquery, as in `list_contains((SELECT list(..)), x)`, killed workers too. A
+join without keys now runs on batches of at most 16 MiB of nested values. It still takes time in proportion to rows times
+elements.

@@ -18,3 +18,8 @@ size fetch more row groups twice. The headers do not reveal values that `DELTA_B
 prefixes.
 
 **Test.** `tests/test_scan_memory.py`.
+
+**Same mistake elsewhere.** With 50 kB values on a 256 MB worker, a filter above a join merged its small input batches back
+into 8,192 rows, an external sort merged and emitted batches by row count, and a scan kept the best keys of a top-k outside
+the pool. Each now has a limit in bytes, and a scan's limit follows the worker's memory. Reading headers ahead of the decoder
+exposed a panic of the Parquet crate on a damaged header, which an existing test caught; it is now an error.

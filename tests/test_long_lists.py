@@ -13,6 +13,10 @@ STATEMENTS = {
     "variable_after_any": (SET_NAMES.format(30_000) + " WHERE 'S' || i = ANY (getvariable('names'))", 30_000),
     "indexed_variable": (SET_NAMES.format(30_000) + " WHERE getvariable('names')[i + 1] = 'S' || i", 30_000),
     "long_variable": (SET_NAMES.format(120_000) + " WHERE list_contains(getvariable('names'), 'S' || i)", 120_000),
+    "list_from_a_subquery": (
+        "SELECT count(*) FROM range(9000) r(i) WHERE list_contains((SELECT list(j * 2) FROM range(60000) q(j)), i)",
+        4500,
+    ),
     "flatten": ("SELECT len(flatten([[i, i] FOR i IN range(n)])) FROM range(1000000, 1000001) r(n)", 2_000_000),
     "list_intersect": (f"SELECT len(list_intersect(a, b)) FROM {LISTS}", 50_000),
     "list_has_any": (f"SELECT list_has_any(a, b) FROM {LISTS}", True),

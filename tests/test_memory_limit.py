@@ -83,6 +83,16 @@ QUERIES = {
             FROM events WINDOW w AS (ORDER BY ts)
         )
     """,
+    "long_offsets_past_nulls": """
+        SELECT count(later) AS n, count(*) FILTER (payload < later) AS rise_count, sum(earlier * (id % 7)) AS ids,
+               sum(sparse * (id % 7)) AS sparse_ids
+        FROM (
+            SELECT id, payload, lead(payload, 257 IGNORE NULLS) OVER w AS later,
+                   lag(nullif(id % 1000, 3), 300 IGNORE NULLS) OVER w AS earlier,
+                   lead(if(id % 2 = 0, id, NULL), 300, -1 IGNORE NULLS) OVER w AS sparse
+            FROM events WINDOW w AS (ORDER BY ts)
+        )
+    """,
     "ntile": "SELECT n, sum(id) AS ids FROM (SELECT id, ntile(7) OVER (ORDER BY ts) AS n FROM events) GROUP BY n",
     "whole_partition_edges": """
         SELECT count(*) FILTER (payload BETWEEN a AND b) AS n, min(a) AS a, max(b) AS b, max(round(s)) AS s

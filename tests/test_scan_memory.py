@@ -72,3 +72,21 @@ def test_nested_column_beside_large_flat_ones_is_scanned(fetch_value, row_count)
     sql = f"SELECT count(*) FILTER (least({', '.join(columns)}) = levels[1]) FROM t"
     options = {"row_group_size": row_count, "compression": "none", "use_dictionary": False}
     assert fetch_value(sql, pa.table({**columns, "levels": levels}), **options) == row_count
+
+
+@pytest.mark.parametrize(
+    ("sql", "expected"),
+    [
+        ("SELECT body[:6] FROM (FROM t ORDER BY body LIMIT 1 OFFSET 8000)", "008000"),
+        ("SELECT count(*) FILTER (b < body) FROM (SELECT body, lag(body) OVER (ORDER BY -id) AS b FROM t)", 0),
+        ("SELECT sum(strlen(a.body) + a.id - b.id) FROM t a ASOF JOIN t b ON a.id > b.id", 8191 * (VALUE_LENGTH + 7)),
+        ("SELECT sum(b.body[:6]::INT) FROM t a ASOF JOIN t b ON a.id > b.id", sum(range(8191))),
+    ],
+    ids=["top_k", "sort", "filter", "asof_matches"],
+)
+def test_long_values_pass_through_operators(fetch_value, sql, expected):
+    starts = range(0, ROW_COUNT, 256)
+    chunks = [[f"{index:06}{'x' * VALUE_LENGTH}" for index in range(start, start + 256)] for start in starts]
+    table = pa.table({"id": range(ROW_COUNT), "body": pa.chunked_array(chunks)})
+    options = {"row_group_size": 256, "compression": "zstd", "write_batch_size": 4, "use_dictionary": False}
+    assert fetch_value(sql, table, **options) == expected

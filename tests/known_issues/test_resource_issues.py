@@ -18,7 +18,6 @@ QUADRATIC_STATEMENTS = {
 }
 EVENTS = """(SELECT i AS id, i * 7919 % 4000000 AS ts, md5(i::VARCHAR) || md5((-i)::VARCHAR) AS payload
              FROM range(4000000) r(i))"""
-WIDE_ROWS = "(SELECT i AS id, i % 100 AS k, i AS ts, repeat('x', 1000) || i % 10 AS body FROM range(200000) r(i))"
 STATEMENTS_BEYOND_MEMORY = {
     "list_of_a_large_group": (f"SELECT len(list(payload)) FROM {EVENTS}", 4_000_000),
     "frame_to_unbounded_following": (
@@ -26,18 +25,9 @@ STATEMENTS_BEYOND_MEMORY = {
         "WINDOW w AS (ORDER BY ts ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING))",
         4_000_000,
     ),
-    "long_lead_past_nulls": (
-        f"SELECT count(x) FROM (SELECT lead(payload, 257 IGNORE NULLS) OVER (ORDER BY ts) AS x FROM {EVENTS})",
-        3_999_743,
-    ),
     "asof_join_on_one_key": (
         f"SELECT count(*) FILTER (a.payload <> b.payload) FROM {EVENTS} a ASOF JOIN {EVENTS} b ON a.ts > b.ts",
         3_999_999,
-    ),
-    "chain_of_asof_joins": (
-        f"SELECT sum(strlen(a.body || b.body || c.body || d.body)) FROM {WIDE_ROWS} a "
-        + " ".join(f"ASOF JOIN {WIDE_ROWS} {name} USING (k, ts)" for name in "bcd"),
-        200_000 * 4004,
     ),
 }
 

@@ -21,6 +21,13 @@ pub(crate) fn limit_batch_size(batch_size: usize, row_count: usize, byte_count: 
     (MAX_BATCH_BYTES * row_count.max(1) / byte_count.max(1)).clamp(1, batch_size)
 }
 
+/// Returns how many rows, at most `batch_size`, a batch may take from `rows`. That copies their nested values.
+pub(crate) fn limit_taken_rows(rows: &RecordBatch, batch_size: usize) -> Result<usize> {
+    let nested_columns = rows.columns().iter().filter(|column| column.data_type().is_nested());
+    let byte_count = nested_columns.map(|column| column.to_data().get_slice_memory_size()).sum::<Result<_, _>>()?;
+    Ok(limit_batch_size(batch_size, rows.num_rows(), byte_count))
+}
+
 /// Merges small batches, in order, up to a row count and a size.
 struct Coalescer {
     coalescer: BatchCoalescer,

@@ -1,4 +1,4 @@
-//! Runs DataFusion's aggregate, hash join, sort and window nodes with this crate's implementations.
+//! Runs DataFusion's aggregate, filter, join, sort and window nodes with this crate's implementations.
 //!
 //! The planner and `EXPLAIN` see DataFusion's nodes. A worker wraps each one as it decodes it: the wrapped node supplies
 //! the parameters, the children and the plan properties, and serves the cases that the implementation leaves to it.
@@ -13,7 +13,7 @@ use datafusion::physical_plan::PlanProperties;
 
 use crate::expressions::specialize_expression;
 use crate::sort::{packed, top_k};
-use crate::{hash_aggregate, hash_join, window};
+use crate::{filter, hash_aggregate, hash_join, nested_loop, window};
 
 #[derive(Debug, Clone)]
 pub(crate) struct Specialized {
@@ -28,6 +28,10 @@ pub fn specialize_node(node: Plan) -> Result<Plan> {
         hash_aggregate::run_aggregate
     } else if hash_join::is_supported(&node) {
         hash_join::run_join
+    } else if nested_loop::is_supported(&node) {
+        nested_loop::run_join
+    } else if filter::is_supported(&node) {
+        filter::run_filter
     } else if packed::is_supported(&node) {
         packed::run_sort
     } else if top_k::is_supported(&node) {

@@ -17,7 +17,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 
 use super::chunk::JoinedChunk;
-use super::reader::{JoinInputs, join_inputs};
+use super::reader::{JoinInputs, is_repeatable, join_inputs};
 use super::side_output::SharedRun;
 use super::{AsofSpecification, OutputColumn};
 use crate::cells::SelectPiece;
@@ -114,6 +114,7 @@ impl AsofJoinExec {
             probe_filters,
             needs_latest_rows: matches!(self.mode, JoinMode::Cell { .. }),
             may_index_right: self.history.is_none() && !matches!(self.mode, JoinMode::Reduce),
+            may_left_hold_memory: !is_repeatable(&self.left)?,
             spill_depth: 0,
             context,
         };

@@ -131,7 +131,13 @@ impl<T: EncodedTime> ChunkJoiner<T> {
             let index_byte_count = self.matcher.get_memory_size() + self.interner.get_memory_size();
             let result = self.reservation.try_resize(self.left_byte_count + index_byte_count);
             let store = self.matcher.get_store();
-            if self.left_batches.len() > 1 && (result.is_err() || store.measure_batches_from(0).1 > max_match_bytes) {
+            let has_large_matches = store.measure_batches_from(0).1 > max_match_bytes;
+            let should_shrink_chunk = match &self.left_batches[..] {
+                [] => false,
+                [batch] => has_large_matches && batch.rows.num_rows() > 1,
+                _ => has_large_matches || result.is_err(),
+            };
+            if should_shrink_chunk {
                 let unindexed_batches =
                     stream::iter(self.unindexed_rows.as_ref().map(BatchBuffer::read_batches)).flatten();
                 return Ok(Some(

@@ -6,6 +6,7 @@
 //! | The right one fits, and the left one is larger | index it, and stream the left one |
 //! | Neither fits | one pass over the right input for each chunk of the left one |
 //! | The matches of a chunk do not fit | start again with smaller chunks |
+//! | The operators of the left input hold the memory for a chunk | move its rows to disk first |
 //! | That would take many passes | divide both on disk by the hash of their keys, and join each pair of parts |
 
 use std::sync::Arc;
@@ -32,8 +33,9 @@ use super::exec::ChunkStream;
 use super::joiner::ChunkJoiner;
 use super::right_index::RightIndex;
 use crate::batch_buffer::BatchBuffer;
-use crate::batches::{compact_batch, concatenate_batches};
+use crate::batches::{compact_batch, concatenate_batches, split_into_batches};
 use crate::get_slice_memory_size;
+use crate::specialize::get_specialized_node;
 use crate::spill::{BufferedInput, MAX_SPILL_DEPTH, StreamSource, buffer_input, get_memory_share};
 use crate::spilled_partitions::{SpilledPartition, spill_partitions};
 use crate::time_encoding::EncodedTime;
@@ -45,6 +47,8 @@ pub const INDEX_BYTES_PER_LOCAL_PROBE: usize = 48;
 /// A chunk of left rows takes at most this fraction of the memory pool.
 const CHUNK_MEMORY_DIVISOR: usize = 3;
 const MAXIMUM_CHUNK_BYTES: usize = 512 << 20;
+/// A chunk leaves room for as many bytes of matches, and this fraction of the pool for right batches.
+const SPARE_MEMORY_DIVISOR: usize = 8;
 /// Writing the right input to disk and reading it back costs about this many passes over it.
 const MAX_PASS_COUNT: f64 = 3.0;
 
@@ -58,6 +62,8 @@ pub(super) struct JoinInputs {
     /// A cell needs the latest right row of every key, even if it has no left rows.
     pub needs_latest_rows: bool,
     pub may_index_right: bool,
+    /// True while the operators of the left input may have reservations, which they release after their last row.
+    pub may_left_hold_memory: bool,
     /// How often the inputs have been divided on disk.
     pub spill_depth: u64,
     pub context: Arc<TaskContext>,
@@ -77,8 +83,9 @@ pub(super) fn join_inputs<T: EncodedTime>(inputs: JoinInputs) -> ChunkStream {
 }
 
 /// True if every execution of `plan` gives the same rows.
-fn is_repeatable(plan: &Plan) -> Result<bool> {
+pub(super) fn is_repeatable(plan: &Plan) -> Result<bool> {
     let has_unrepeatable_node = plan.exists(|node| {
+        let node = get_specialized_node(node).unwrap_or(node);
         let is_source =
             node.is::<TableScanExec>() || node.is::<DataSourceExec>() || ExchangeInput::find_in(node).is_some();
         let is_stateless =
@@ -112,7 +119,8 @@ impl ChunkReader {
         }
         let reservation = MemoryConsumer::new("AsofJoinExec").register(self.inputs.context.memory_pool());
         let is_left_larger = self.inputs.may_index_right && self.inputs.specification.is_left_larger;
-        let batches = if is_left_larger { Vec::new() } else { self.read_left_chunk(&reservation).await? };
+        let (batches, should_buffer_left) =
+            if is_left_larger { (Vec::new(), false) } else { self.read_left_chunk(&reservation).await? };
         if !self.is_left_finished && std::mem::take(&mut self.inputs.may_index_right) {
             if let Some(index) = self.index_right_rows::<T>().await? {
                 return Ok((self.stream_left_rows(index, batches, reservation), None));
@@ -121,6 +129,10 @@ impl ChunkReader {
                 return Ok((stream::empty().boxed(), Some(self)));
             }
         }
+        if should_buffer_left {
+            self.buffer_left_rows(batches, reservation).await?;
+            return Ok((stream::empty().boxed(), Some(self)));
+        }
         if batches.is_empty() && !self.inputs.needs_latest_rows {
             return Ok((stream::empty().boxed(), None));
         }
@@ -128,23 +140,55 @@ impl ChunkReader {
         Ok((stream::iter(chunk.map(Ok)).boxed(), (!self.is_left_finished).then_some(self)))
     }
 
-    async fn read_left_chunk(&mut self, reservation: &MemoryReservation) -> Result<Vec<RecordBatch>> {
+    /// Also returns whether the chunk lacks memory that the left input may hold.
+    async fn read_left_chunk(&mut self, reservation: &MemoryReservation) -> Result<(Vec<RecordBatch>, bool)> {
         let (mut batches, mut index_byte_count) = (Vec::new(), 0);
-        while !self.is_left_finished && reservation.size() < self.max_chunk_bytes {
+        while !self.is_left_finished
+            && reservation.size() < self.max_chunk_bytes
+            && (batches.is_empty() || !self.is_memory_scarce(reservation))
+        {
             match self.inputs.left_batches.try_next().await? {
                 Some(batch) if batch.num_rows() == 0 => {}
                 Some(batch) => {
                     let batch_index_bytes = self.compute_index_bytes(&batch)?;
-                    reservation.try_grow(get_slice_memory_size(&batch)? + batch_index_bytes)?;
+                    // The batch is in memory already, and ends the chunk if it exceeds the pool.
+                    reservation.grow(get_slice_memory_size(&batch)? + batch_index_bytes);
                     index_byte_count += batch_index_bytes;
                     batches.push(compact_batch(batch)?);
                 }
                 None => self.is_left_finished = true,
             }
         }
-        self.max_chunk_bytes = self.max_chunk_bytes.min(reservation.size()).max(1);
+        let should_buffer_left =
+            !self.is_left_finished && self.inputs.may_left_hold_memory && self.is_memory_scarce(reservation);
+        if !should_buffer_left {
+            self.max_chunk_bytes = self.max_chunk_bytes.min(reservation.size()).max(1);
+        }
         reservation.shrink(index_byte_count);
-        Ok(batches)
+        Ok((batches, should_buffer_left))
+    }
+
+    /// True if the pool has no room for joining a larger chunk than the one that `reservation` covers.
+    fn is_memory_scarce(&self, reservation: &MemoryReservation) -> bool {
+        let context = &self.inputs.context;
+        let usable_bytes = get_memory_share(context, 1) - get_memory_share(context, SPARE_MEMORY_DIVISOR);
+        context.memory_pool().reserved() + reservation.size() > usable_bytes
+    }
+
+    /// Runs the left input to its end. `reservation` covers `first_batches`, which precede its remaining rows.
+    async fn buffer_left_rows(
+        &mut self,
+        first_batches: Vec<RecordBatch>,
+        reservation: MemoryReservation,
+    ) -> Result<()> {
+        let mut rows = BatchBuffer::new(Arc::clone(&self.inputs.left_schema), &self.inputs.context);
+        first_batches.into_iter().try_for_each(|batch| rows.push_batch(batch))?;
+        drop(reservation);
+        while let Some(batch) = self.inputs.left_batches.try_next().await? {
+            rows.push_batch(batch)?;
+        }
+        (self.inputs.left_batches, self.inputs.may_left_hold_memory) = (rows.read_batches(), false);
+        Ok(())
     }
 
     fn compute_index_bytes(&self, batch: &RecordBatch) -> Result<usize> {
@@ -215,7 +259,11 @@ impl ChunkReader {
         }
         let later_batches = std::mem::replace(&mut inputs.left_batches, stream::empty().boxed());
         let later_batches = stream::iter((!self.is_left_finished).then_some(later_batches)).flatten();
-        inputs.left_batches = stream::iter(joiner.into_left_batches()).map(Ok).chain(later_batches).boxed();
+        let batches = joiner.into_left_batches();
+        // A chunk has whole batches, so they must shrink once it has only one.
+        let batch_size = if let [batch] = &batches[..] { batch.num_rows().div_ceil(2) } else { usize::MAX };
+        let batches = stream::iter(batches).map(Ok).chain(later_batches);
+        inputs.left_batches = batches.map_ok(move |rows| split_into_batches(rows, batch_size)).try_flatten().boxed();
         inputs.may_index_right = false;
         (self.is_left_finished, self.max_chunk_bytes) = (false, self.max_chunk_bytes.div_ceil(2));
         self.keep_right_rows(overflow).await?;
@@ -280,6 +328,7 @@ impl ChunkReader {
                 probe_filters: probe_filters.clone(),
                 needs_latest_rows: false,
                 may_index_right: false,
+                may_left_hold_memory: false,
                 spill_depth: spill_depth + 1,
                 context: Arc::clone(&context),
             }))

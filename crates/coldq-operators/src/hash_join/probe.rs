@@ -22,7 +22,7 @@ use super::build_side::{KeyIndex, NO_MATCH, RowsByKey};
 use super::existence::{ExistenceSearch, SearchPosition};
 use super::passes::Pass;
 use super::runtime_filters::RuntimeFilters;
-use crate::batches::{coalesce_batches, concatenate_batches, limit_batch_size, split_into_batches};
+use crate::batches::{coalesce_batches, concatenate_batches, limit_taken_rows, split_into_batches};
 use crate::spill::MemoryBudget;
 
 pub(super) struct BuildInput {
@@ -121,13 +121,6 @@ pub(super) fn join_in_memory(
         }
     });
     Ok(coalesce_batches(batches.boxed(), join.schema(), batch_size))
-}
-
-/// Returns how many rows, at most `batch_size`, a batch may take from `rows`. That copies their nested values.
-fn limit_taken_rows(rows: &RecordBatch, batch_size: usize) -> Result<usize> {
-    let nested_columns = rows.columns().iter().filter(|column| column.data_type().is_nested());
-    let byte_count = nested_columns.map(|column| column.to_data().get_slice_memory_size()).sum::<Result<_, _>>()?;
-    Ok(limit_batch_size(batch_size, rows.num_rows(), byte_count))
 }
 
 enum Step {

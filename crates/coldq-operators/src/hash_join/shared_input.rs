@@ -13,11 +13,13 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use futures::{StreamExt, stream};
 
 use super::{HASH_TABLE_BYTES_PER_ROW, get_hash_join};
+use crate::specialize::get_specialized_node;
 use crate::spill::{BufferedInput, MAX_SPILL_DEPTH, StreamSource, buffer_input};
 use crate::spilled_partitions::{SpilledPartition, spill_partitions};
 
 /// Returns the leaf below the projections, filters and relabelings at the top of `plan`.
 pub(super) fn find_pipeline_leaf(plan: &Plan) -> Option<&Plan> {
+    let plan = get_specialized_node(plan).unwrap_or(plan);
     let is_row_operator = plan.is::<ProjectionExec>() || plan.is::<FilterExec>() || Relabel::find_in(plan).is_some();
     match plan.children()[..] {
         [] => Some(plan),

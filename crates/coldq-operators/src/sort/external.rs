@@ -16,7 +16,7 @@ use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSe
 use datafusion::physical_plan::sorts::streaming_merge::{SortedSpillFile, StreamingMergeBuilder};
 use futures::{StreamExt, TryStreamExt};
 
-use crate::batches::{compact_batch, concatenate_batches};
+use crate::batches::{compact_batch, concatenate_batches, limit_batch_size};
 use crate::get_slice_memory_size;
 use crate::sort::packed::sort_row_indices;
 use crate::spill::{adapt_compression, create_spill_manager, get_memory_share};
@@ -26,6 +26,7 @@ use crate::spill::{adapt_compression, create_spill_manager, get_memory_share};
 const RUNS_PER_POOL: usize = 8;
 /// The merge holds a few batches of each run.
 const RUN_BATCH_ROW_COUNT: usize = 2048;
+const RUN_BATCH_BYTES: usize = 512 << 10;
 
 /// Returns the rows of `input`, of which there is at least one, in the order of `keys`: all, or the first `fetch`.
 pub(crate) async fn sort_externally(
@@ -37,7 +38,7 @@ pub(crate) async fn sort_externally(
 ) -> Result<BatchStream> {
     let manager = create_spill_manager(schema.clone(), context);
     let max_run_bytes = get_memory_share(context, RUNS_PER_POOL);
-    let (mut runs, mut is_finished) = (Vec::new(), false);
+    let (mut runs, mut is_finished, mut batch_size) = (Vec::new(), false, context.session_config().batch_size());
     while !is_finished {
         let (mut batches, mut byte_count) = (Vec::new(), 0);
         while !is_finished && byte_count <= max_run_bytes {
@@ -50,7 +51,11 @@ pub(crate) async fn sort_externally(
             }
         }
         let manager = adapt_compression(&manager, &context.runtime_env().disk_manager);
-        runs.extend(write_run(&concatenate_batches(schema.clone(), batches)?, keys, &manager)?);
+        let rows = concatenate_batches(schema.clone(), batches)?;
+        // The merge holds a row's key and its copy in the output too.
+        batch_size = limit_batch_size(batch_size, rows.num_rows(), 4 * byte_count);
+        let run_batch_size = (RUN_BATCH_BYTES * rows.num_rows() / byte_count.max(1)).clamp(1, RUN_BATCH_ROW_COUNT);
+        runs.extend(write_run(&rows, keys, run_batch_size, &manager)?);
     }
     let merge = StreamingMergeBuilder::new()
         .with_sorted_spill_files(runs)
@@ -59,16 +64,21 @@ pub(crate) async fn sort_externally(
         .with_expressions(keys)
         .with_fetch(fetch)
         .with_metrics(BaselineMetrics::new(&ExecutionPlanMetricsSet::new(), 0))
-        .with_batch_size(context.session_config().batch_size())
+        .with_batch_size(batch_size)
         .with_reservation(MemoryConsumer::new("merging sorted runs").register(context.memory_pool()));
     Ok(merge.build()?.boxed())
 }
 
 /// Returns `None` if `rows` is empty.
-fn write_run(rows: &RecordBatch, keys: &LexOrdering, manager: &SpillManager) -> Result<Option<SortedSpillFile>> {
+fn write_run(
+    rows: &RecordBatch,
+    keys: &LexOrdering,
+    batch_size: usize,
+    manager: &SpillManager,
+) -> Result<Option<SortedSpillFile>> {
     let mut file = manager.create_in_progress_file("sorting")?;
     let mut max_record_batch_memory = 0;
-    for row_indices in sort_row_indices(rows, keys)?.chunks(RUN_BATCH_ROW_COUNT) {
+    for row_indices in sort_row_indices(rows, keys)?.chunks(batch_size) {
         let batch = take_record_batch(rows, &UInt32Array::from(row_indices.to_vec()))?;
         max_record_batch_memory = max_record_batch_memory.max(file.append_batch(&batch)?);
     }

@@ -17,7 +17,7 @@ use datafusion::physical_expr::PhysicalSortExpr;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use futures::{StreamExt, TryFutureExt, stream};
 
-use crate::batches::concatenate_batches;
+use crate::batches::{concatenate_batches, limit_batch_size};
 use crate::get_slice_memory_size;
 use crate::key_table::{KeyTable, find_first_rows};
 use crate::sort::external::sort_externally;
@@ -58,8 +58,9 @@ pub(crate) fn run_sort(node: Plan, context: Arc<TaskContext>) -> BatchStream {
         }
         let rows = concatenate_batches(node.schema(), batches)?;
         let row_indices = UInt32Array::from(sort_row_indices(&rows, sort.expr())?);
-        budget.try_resize(get_slice_memory_size(&rows)? + row_indices.get_array_memory_size());
-        let batch_size = context.session_config().batch_size();
+        let byte_count = get_slice_memory_size(&rows)?;
+        budget.try_resize(byte_count + row_indices.get_array_memory_size());
+        let batch_size = limit_batch_size(context.session_config().batch_size(), rows.num_rows(), byte_count);
         let offsets = (0..rows.num_rows()).step_by(batch_size);
         let take_batch = move |offset: usize| {
             let _reserved_until_the_end = &budget;

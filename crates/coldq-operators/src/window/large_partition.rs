@@ -16,7 +16,8 @@ use datafusion::physical_expr::window::{PartitionBatches, PartitionWindowAggStat
 use datafusion::physical_plan::WindowExpr;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::first_pass::{FirstPass, OffsetPastNulls};
+use super::first_pass::FirstPass;
+use super::offset_past_nulls::OffsetPastNulls;
 use super::partitions::{Partitions, WORKING_BYTES_PER_ROW};
 use super::range_overflow::widen_range_key;
 use super::{compute_windows, get_window_expressions};
@@ -27,6 +28,8 @@ use crate::spill::get_memory_share;
 
 /// What even the smallest worker has outside its memory pool.
 const MIN_COLLECTED_BYTES: usize = 16 << 20;
+/// The share of the pool's size for the values that `lag` or `lead` skips. Each batch copies them twice.
+const NEIGHBOR_MEMORY_DIVISOR: usize = 5;
 
 /// Returns the output of the window node `node` for `batches`, which are the rows of one partition.
 pub(super) async fn compute_large_partition(
@@ -37,7 +40,12 @@ pub(super) async fn compute_large_partition(
     let (windows, schema) = (get_windows(&node), node.children()[0].schema());
     let mut first_passes =
         windows.iter().map(|window| FirstPass::try_new(window.as_ref())).collect::<Result<Vec<_>>>()?;
-    if std::iter::zip(windows, &first_passes).any(|(window, pass)| pass.is_none() && !window.uses_bounded_memory()) {
+    let max_neighbor_bytes = get_memory_share(&context, NEIGHBOR_MEMORY_DIVISOR).max(MIN_COLLECTED_BYTES);
+    let create_offset = |window: &Arc<dyn WindowExpr>| OffsetPastNulls::try_new(window.as_ref(), max_neighbor_bytes);
+    let mut offsets = windows.iter().map(create_offset).collect::<Result<Vec<_>>>()?;
+    if itertools::izip!(windows, &first_passes, &offsets)
+        .any(|(window, pass, offset)| pass.is_none() && offset.is_none() && !window.uses_bounded_memory())
+    {
         let rows = concatenate_batches(schema, collect_partition(batches, &context).await?)?;
         let own_rows = 0..rows.num_rows();
         let partition = Partitions {
@@ -51,7 +59,7 @@ pub(super) async fn compute_large_partition(
         let output = compute_windows(&node, &partition)?;
         return Ok(split_into_batches(output, context.session_config().batch_size()));
     }
-    if first_passes.iter().any(Option::is_some) {
+    if first_passes.iter().any(Option::is_some) || offsets.iter().flatten().any(OffsetPastNulls::reads_ahead) {
         let mut buffer = BatchBuffer::new(Arc::clone(&schema), &context);
         while let Some(batch) = batches.try_next().await? {
             if batch.num_rows() == 0 {
@@ -60,27 +68,30 @@ pub(super) async fn compute_large_partition(
             first_passes.iter_mut().flatten().try_for_each(|pass| pass.add_rows(&batch))?;
             buffer.push_batch(batch)?;
         }
+        offsets.iter_mut().flatten().for_each(|function| function.set_partition(buffer.read_batches()));
         batches = buffer.read_batches();
     }
-    let create_state = |(window, pass): (&Arc<dyn WindowExpr>, Option<FirstPass<'_>>)| {
+    let create_state = |(window, pass, offset): (&Arc<dyn WindowExpr>, Option<FirstPass<'_>>, _)| {
         let field = window.field()?;
         Ok(match pass {
             Some(FirstPass::Total { mut accumulator, .. }) => FunctionState::Constant(accumulator.evaluate()?),
             Some(FirstPass::Edge { result, .. }) => {
                 FunctionState::Constant(result.unwrap_or(field.data_type().try_into()?))
             }
-            Some(FirstPass::Offset(mut function)) => {
-                function.finish_first_pass()?;
-                FunctionState::Offset(function, new_empty_array(field.data_type()))
-            }
+            None if let Some(function) = offset => FunctionState::Offset(function, new_empty_array(field.data_type())),
             None => FunctionState::Incremental(PartitionWindowAggStates::default()),
         })
     };
-    let states = std::iter::zip(windows, first_passes).map(create_state).collect::<Result<_>>()?;
+    let states = itertools::izip!(windows, first_passes, offsets).map(create_state).collect::<Result<_>>()?;
     let windows =
         windows.iter().map(|window| widen_range_key(window.as_ref()).unwrap_or_else(|| Arc::clone(window))).collect();
-    let mut evaluator = Evaluator { node, windows, states, rows: RecordBatch::new_empty(schema), emitted_row_count: 0 };
-    let outputs = batches.map_ok(Some).chain(stream::iter([Ok(None)])).map(move |batch| evaluator.add_rows(batch?));
+    let evaluator = Evaluator { node, windows, states, rows: RecordBatch::new_empty(schema), emitted_row_count: 0 };
+    let outputs = stream::try_unfold(Some((evaluator, batches)), |state| async move {
+        let Some((mut evaluator, mut batches)) = state else { return Result::<_>::Ok(None) };
+        let batch = batches.try_next().await?;
+        let has_more_rows = batch.is_some();
+        Ok(Some((evaluator.add_rows(batch).await?, has_more_rows.then_some((evaluator, batches)))))
+    });
     Ok(outputs.try_filter(|output| std::future::ready(output.num_rows() > 0)).boxed())
 }
 
@@ -133,7 +144,7 @@ impl Evaluator {
     }
 
     /// Returns the rows whose results are now final. `batch` is `None` at the end of the partition.
-    fn add_rows(&mut self, batch: Option<RecordBatch>) -> Result<RecordBatch> {
+    async fn add_rows(&mut self, batch: Option<RecordBatch>) -> Result<RecordBatch> {
         let rows = concat_batches(self.rows.schema_ref(), [&self.rows].into_iter().chain(&batch))?;
         let mut partition = PartitionBatchState::new_with_batch(rows.clone());
         partition.is_end = batch.is_none();
@@ -142,7 +153,8 @@ impl Evaluator {
             if let FunctionState::Incremental(states) = state {
                 window.evaluate_stateful(&partitions, states, &WindowEvalContext::default())?;
             } else if let (FunctionState::Offset(function, results), Some(batch)) = (state, &batch) {
-                *results = concat(&[results, &function.evaluate_batch(batch)?])?;
+                let new_results = function.evaluate_batch(batch).await?;
+                *results = concat(&[results, &new_results])?;
             }
         }
 

@@ -10,6 +10,7 @@ mod first_pass;
 mod frames;
 mod kernels;
 mod large_partition;
+mod offset_past_nulls;
 mod partitions;
 mod range_overflow;
 mod sort;
