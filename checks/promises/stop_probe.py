@@ -13,6 +13,8 @@ from harness.cloud import Cloud
 from harness.process import wait_until
 
 STOP_METHODS = ("interrupt", "cancel")
+MAX_DUPLICATE_DELAY_MS = 4000
+"""The profiles duplicate an invocation within 3 s, which can be after all other workers have exited."""
 
 
 def list_invocations(cloud: Cloud, start_unix_ms: int) -> list[dict[str, Any]]:
@@ -23,7 +25,9 @@ def wait_for_worker_exits(cloud: Cloud, start_unix_ms: int) -> None:
     """A worker that is still running stays in the record without an exit time, which the verification reports."""
 
     def have_workers_exited() -> bool:
-        return all(item["is_paused"] or item.get("exit_unix_ms") for item in list_invocations(cloud, start_unix_ms))
+        listed_unix_ms, invocations = time.time() * 1000, list_invocations(cloud, start_unix_ms)
+        is_idle = all(item["spawn_unix_ms"] < listed_unix_ms - MAX_DUPLICATE_DELAY_MS for item in invocations)
+        return is_idle and all(item["is_paused"] or item.get("exit_unix_ms") for item in invocations)
 
     with suppress(TimeoutError):
         wait_until(have_workers_exited, "the workers have exited", 60, 0.5)
