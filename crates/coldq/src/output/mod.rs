@@ -1,5 +1,6 @@
 //! Writes rows to stdout, or to a file that appears only when it is complete.
 
+mod descriptors;
 mod table;
 mod text;
 mod text_types;
@@ -22,6 +23,7 @@ use coldq_encoding::{
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 
+use self::descriptors::open_inherited_file;
 use crate::terminal::StdoutClosed;
 
 /// A result in smaller files is encoded again, because tiny row groups would be slow to read.
@@ -177,7 +179,10 @@ fn create_temporary_file(path: &Path) -> Result<AtomicWriteFile> {
 }
 
 pub fn check_file_is_writable(path: &Path) -> Result<()> {
-    create_temporary_file(path).map(drop)
+    match open_inherited_file(path).with_context(|| format!("cannot write `{}`", path.display()))? {
+        Some(_) => Ok(()),
+        None => create_temporary_file(path).map(drop),
+    }
 }
 
 pub async fn write_file(path: &Path, text: &str) -> Result<()> {
@@ -194,6 +199,11 @@ async fn write_output(path: Option<&Path>, write_contents: impl AsyncFnOnce(Sink
             _ => error,
         });
     };
+    let describe_error = || format!("cannot write `{}`", path.display());
+    if let Some(file) = open_inherited_file(path).with_context(describe_error)? {
+        let mut writer = BufWriter::new(file);
+        return write_contents(&mut writer).await.and_then(|()| Ok(writer.flush()?)).with_context(describe_error);
+    }
     let file = create_temporary_file(path)?;
     let write_and_rename = async {
         let mut writer = BufWriter::with_capacity(1 << 20, file);
@@ -201,5 +211,5 @@ async fn write_output(path: Option<&Path>, write_contents: impl AsyncFnOnce(Sink
         writer.into_inner().map_err(|error| error.into_error())?.commit()?;
         anyhow::Ok(())
     };
-    write_and_rename.await.with_context(|| format!("cannot write `{}`", path.display()))
+    write_and_rename.await.with_context(describe_error)
 }
