@@ -16,3 +16,8 @@
   integer with apostrophes stays text. Untyped times with unpadded hours or several zones are refused, as are subtotals and a total above a footer.
   Another model tester found that a repeated `Total` in complete rows, and `Total A`, still counted as data. Rows with such a word are now also
   refused if they all have the sums of the rows above or below them. Subtotals that are averages, or rounded, are refused only by their labels.
+- Follow-up: an independent model tester of the clients and the operator's tools found three more. One `1,5E-05` or `1E-05` made a column with decimal commas
+  text, because the number patterns had no exponent; now an ungrouped number may have one. CRLF and CR inside a quoted field became LF, because the file was
+  normalized like SQL text; now the record reader takes all three line ends. The quantity `1.500` was read as 1.5 beside `"12,37"` in a comma file, and beside
+  `15.01.2026` in a tab file. Both are now refused unless another column has clear decimal points, which also refuses `101.250` beside the list `"12,37"`.
+  A comma file with dotted dates, and any file without a sign of another notation, still read `1.500` as 1.5.

@@ -11,14 +11,17 @@ use crate::csv_columns::{compile_pattern, map_texts, matches_all};
 
 static DECIMAL_COMMA: LazyLock<Regex> = LazyLock::new(|| compile_number_pattern(r"\.", ","));
 static DECIMAL_POINT: LazyLock<Regex> = LazyLock::new(|| compile_number_pattern(",", r"\."));
+static DOTTED_DATE: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"[0-9]{1,2}\.[0-9]{1,2}\.[0-9]{4}( .*)?"));
 
 fn compile_number_pattern(group_separator: &str, decimal_separator: &str) -> Regex {
     let groups = format!(r"({group_separator}[0-9]{{3}})+|([\p{{Zs}}'’][0-9]{{3}})+");
-    compile_pattern(&format!("[+-]?(0|[1-9][0-9]*|[1-9][0-9]{{0,2}}({groups}))({decimal_separator}[0-9]+)?"))
+    let fraction = format!("({decimal_separator}[0-9]+)?");
+    let ungrouped = format!("(0|[1-9][0-9]*){fraction}([eE][+-]?[0-9]{{1,3}})?");
+    compile_pattern(&format!("[+-]?({ungrouped}|[1-9][0-9]{{0,2}}({groups}){fraction})"))
 }
 
 fn is_separator(character: char) -> bool {
-    !character.is_ascii_digit() && !['+', '-'].contains(&character)
+    !character.is_ascii_digit() && !['+', '-', 'e', 'E'].contains(&character)
 }
 
 /// The readings that all numbers of one column allow.
@@ -60,11 +63,14 @@ fn classify_numbers(texts: &StringArray) -> Option<Notation> {
 pub struct NumberFormat {
     delimiter: char,
     notations: Vec<Notation>,
+    /// Regions that write `15.01.2026` also write `1.500` for 1500.
+    has_dotted_dates: bool,
 }
 
 impl NumberFormat {
     pub fn new(columns: &[StringArray], delimiter: char) -> Self {
-        Self { delimiter, notations: columns.iter().filter_map(classify_numbers).collect() }
+        let has_dotted_dates = columns.iter().any(|texts| matches_all(&DOTTED_DATE, texts));
+        Self { delimiter, notations: columns.iter().filter_map(classify_numbers).collect(), has_dotted_dates }
     }
 
     /// Returns `texts` with decimal points and without digit groups, or `None` if they are not numbers with separators.
@@ -100,6 +106,14 @@ impl NumberFormat {
             {
                 ','
             }
+            Notation::Ambiguous if !is_comma_in_column && !has_points && has_commas && self.delimiter == ',' => bail!(
+                "the separator of `{example}` may mean thousands or decimals, since another column may have decimal \
+                 commas; remove the thousands separators, or give one number a fourth decimal"
+            ),
+            Notation::Ambiguous if !has_points && self.has_dotted_dates && self.delimiter != ',' => bail!(
+                "the separator of `{example}` may mean thousands or decimals in a file with dates such as \
+                 15.01.2026; save numbers as 1234.5, with commas between fields"
+            ),
             Notation::Ambiguous
                 if !is_comma_in_column
                     && (self.delimiter == ',' || !is_semicolon && !has_commas && !has_grouped_commas) =>

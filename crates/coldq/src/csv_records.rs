@@ -20,7 +20,7 @@ pub struct Record<'a> {
 
 /// Skips empty lines and rows of only separators, which spreadsheets save for their formatted empty rows.
 pub struct RecordReader<'a> {
-    /// With LF line ends.
+    /// With LF, CRLF or CR line ends.
     rest: &'a str,
     delimiter: char,
     line_number: usize,
@@ -32,13 +32,13 @@ impl<'a> RecordReader<'a> {
     }
 
     fn skip_spaces(&mut self) {
-        let terminators = [self.delimiter, '\n'];
+        let terminators = [self.delimiter, '\n', '\r'];
         self.rest = self.rest.trim_start_matches(|next: char| next.is_whitespace() && !terminators.contains(&next));
     }
 
     /// Stops before the delimiter or the line end.
     fn read_field(&mut self) -> Result<Field<'a>> {
-        let (terminators, line_number) = ([self.delimiter, '\n'], self.line_number);
+        let (terminators, line_number) = ([self.delimiter, '\n', '\r'], self.line_number);
         self.skip_spaces();
         let Some(quoted) = self.rest.strip_prefix('"') else {
             let (text, rest) = self.rest.split_at(self.rest.find(terminators).unwrap_or(self.rest.len()));
@@ -56,7 +56,7 @@ impl<'a> RecordReader<'a> {
         }
         let text = &quoted[..length];
         self.rest = &quoted[length + 1..];
-        self.line_number += text.matches('\n').count();
+        self.line_number += text.matches(['\n', '\r']).count() - text.matches("\r\n").count();
         self.skip_spaces();
         ensure!(
             self.rest.is_empty() || self.rest.starts_with(terminators),
@@ -75,7 +75,7 @@ impl<'a> RecordReader<'a> {
             self.rest = rest;
             record.fields.push(self.read_field()?);
         }
-        self.rest = self.rest.strip_prefix('\n').unwrap_or_default();
+        self.rest = self.rest.strip_prefix("\r\n").or_else(|| self.rest.strip_prefix(['\n', '\r'])).unwrap_or_default();
         self.line_number += 1;
         Ok(record)
     }

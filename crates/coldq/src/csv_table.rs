@@ -43,8 +43,8 @@ fn detect_delimiter(text: &str) -> Result<char> {
 pub fn parse_csv(text: &str) -> Result<RecordBatch> {
     // Excel reads and writes a first line such as `sep=;`.
     let (mut records, delimiter) = match text.as_bytes() {
-        &[b's', b'e', b'p', b'=', delimiter, b'\n', ..] => {
-            (RecordReader::new(&text["sep=;\n".len()..], delimiter.into(), 2), delimiter.into())
+        &[b's', b'e', b'p', b'=', delimiter, b'\n' | b'\r', ..] if delimiter != b'\r' => {
+            (RecordReader::new(&text["sep=;".len()..], delimiter.into(), 1), delimiter.into())
         }
         _ => detect_delimiter(text).map(|delimiter| (RecordReader::new(text, delimiter, 1), delimiter))?,
     };

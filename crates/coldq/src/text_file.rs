@@ -22,14 +22,18 @@ pub fn read_text(source: impl Read, max_byte_count: u64) -> Result<String> {
         [0xfe, 0xff, ..] => decode_utf16(u16::from_be_bytes)?,
         _ => String::from_utf8(bytes).context("it is not UTF-8 text")?,
     };
-    Ok(text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n"))
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
+}
+
+fn read_sql(source: impl Read) -> Result<String> {
+    Ok(read_text(source, MAX_SQL_BYTES)?.replace("\r\n", "\n").replace('\r', "\n"))
 }
 
 pub fn read_sql_file(path: &Path) -> Result<String> {
-    let sql = File::open(path).map_err(anyhow::Error::from).and_then(|file| read_text(file, MAX_SQL_BYTES));
+    let sql = File::open(path).map_err(anyhow::Error::from).and_then(read_sql);
     sql.with_context(|| format!("cannot read `{}`", path.display()))
 }
 
 pub fn read_sql_from_stdin() -> Result<String> {
-    read_text(std::io::stdin(), MAX_SQL_BYTES).context("cannot read SQL from stdin")
+    read_sql(std::io::stdin()).context("cannot read SQL from stdin")
 }
