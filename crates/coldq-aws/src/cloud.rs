@@ -31,6 +31,14 @@ impl Cloud {
         (Self { store, invoker: Arc::new(LambdaClient::new(config)), meter, store_clock }, client)
     }
 
+    /// Returns a cloud that counts its own requests, and shares the connections of `client`, the one under `store`.
+    pub fn with_new_meter(&self, client: &S3Client) -> (Self, Arc<S3Client>) {
+        let meter = Arc::new(RequestMeter::default());
+        let client = Arc::new(client.clone().with_meter(meter.clone()));
+        let store = wrap_store(client.clone(), meter.clone(), rand::random());
+        (Self { store, meter, ..self.clone() }, client)
+    }
+
     pub fn from_environment() -> Result<Self, ConfigError> {
         Ok(Self::new(&CloudConfig::from_environment()?))
     }

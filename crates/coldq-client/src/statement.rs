@@ -9,7 +9,7 @@ use arrow::datatypes::{DataType, SchemaRef};
 use coldq_catalog::{DatasetVersion, Deadline};
 use coldq_planner::{DistributedPlan, PlanOptions, plan_query_into};
 use coldq_protocol::{Stage, Usage};
-use coldq_runtime::QueryRequest;
+use coldq_runtime::{Platform, QueryRequest};
 use coldq_sql::{PlannedStatement, SqlOptions, plan_sql};
 use coldq_write::FileSink;
 use datafusion::error::DataFusionError;
@@ -145,9 +145,9 @@ impl Connection {
         watcher: &QueryWatcher,
     ) -> Result<PreparedStatement> {
         let (sql, mut uploads) = (sql.trim_start_matches('\u{feff}'), Uploads::default());
-        let (deadline, initial_usage) = (options.create_deadline(watcher), self.get_usage());
+        let (deadline, connection) = (options.create_deadline(watcher), self.with_new_meter());
         let planning = async {
-            let snapshot = Arc::new(self.open_snapshot(sql, options, version, &mut uploads).await?);
+            let snapshot = Arc::new(connection.open_snapshot(sql, options, version, &mut uploads).await?);
             let input = PlanningInput {
                 sql: sql.to_owned(),
                 options: options.clone(),
@@ -155,7 +155,7 @@ impl Connection {
                 sink: sink.cloned(),
                 deadline: deadline.clone(),
             };
-            self.clone().plan_statement(input, initial_usage).await
+            connection.plan_statement(input, Usage::default()).await
         };
         let planned = limit_planning(planning, &deadline).await;
         self.attach_uploads(planned, uploads).await
@@ -213,6 +213,14 @@ impl Connection {
             interrupt: deadline.interrupt.clone(),
             ..self.create_request(sql, deadline.timeout)
         }
+    }
+
+    /// Returns a clone whose usage excludes the requests of other threads' statements.
+    pub(crate) fn with_new_meter(&self) -> Self {
+        let mut connection = self.clone();
+        (connection.cloud, connection.s3_client) = self.cloud.with_new_meter(&self.s3_client);
+        connection.queries = self.queries.with_platform(Platform::new(&connection.cloud));
+        connection
     }
 
     pub(crate) fn get_usage(&self) -> Usage {

@@ -90,14 +90,13 @@ impl StatementContext<'_> {
         if write.count_rows() == 0 && !copy.partition_columns.is_empty() {
             return Ok(None);
         }
-        let (connection, deadline) = (self.connection, write.deadline.clone());
+        let (connection, deadline) = (&self.connection.with_new_meter(), write.deadline.clone());
         // Names sort after those of earlier statements.
         let file_stem = format!("data_{}_{:08x}", connection.cloud.store_clock.get_unix_ms(), rand::random::<u32>());
         let (destinations, sources) = copy.assign_files(&write.files, &file_stem)?;
         let query_id = write.result.report.record.query_id;
         let mut export = Export::new(copy, &file_stem, query_id, connection, &deadline);
         let publish_files = async {
-            let initial_usage = connection.get_usage();
             let etags = export.reserve_keys(&destinations).await?;
             let publications = itertools::izip!(sources, destinations, etags)
                 .map(|(sources, destination, placeholder_etag)| Publication { sources, destination, placeholder_etag });
@@ -105,7 +104,7 @@ impl StatementContext<'_> {
             let sql = label_query(&format!("publish {}", copy.url), "");
             let mut request = connection.create_statement_request(&sql, &deadline);
             request.is_write = true;
-            request.planning_usage = connection.get_usage().add_scaled(&initial_usage, -1.0);
+            request.planning_usage = connection.get_usage();
             request.cost_limit_dollars =
                 Some(self.options.max_cost_dollars - write.result.report.statistics.cost_dollars);
             deadline.check_can_continue()?;

@@ -108,6 +108,10 @@ impl QueryClient {
         Self { platform: platform.with_retry_timeout(RETRY_TIMEOUT), deployment, policy: Policy::default() }
     }
 
+    pub fn with_platform(&self, platform: Platform) -> Self {
+        Self::new(platform, self.deployment.clone()).with_policy(self.policy.clone())
+    }
+
     pub fn with_policy(self, policy: Policy) -> Self {
         Self { policy, ..self }
     }
