@@ -61,7 +61,7 @@ impl BlockingRuntime {
         py: Python,
         on_progress: Option<Bound<PyAny>>,
         start_statement: impl FnOnce(QueryWatcher) -> F,
-    ) -> PyResult<T> {
+    ) -> PyResult<(T, Vec<String>)> {
         let latest_progress = Arc::new(Mutex::new(None));
         let mut watcher = QueryWatcher::default();
         if on_progress.is_some() {
@@ -100,7 +100,7 @@ impl BlockingRuntime {
         });
         let mut notes = std::mem::take(&mut *notes.lock());
         let exception = match (result, first_exception.or_else(|| py.check_signals().err())) {
-            (Ok(Ok(output)), None) => return Ok(output),
+            (Ok(Ok(output)), None) => return Ok((output, notes)),
             (Ok(Err(error)), None) => convert_error(error),
             (Ok(result), Some(exception)) => {
                 notes.extend(result.err().filter(|error| !error.is_cancellation()).map(|error| error.to_string()));

@@ -108,6 +108,10 @@ pub struct Change {
     row_count: Option<u64>,
 }
 
+/// The text of an `EXPLAIN`, the result of a query that ran, the change of any other statement, and an exception note
+/// for each change that the text committed.
+type ResultArguments = (Option<String>, Option<SavedResult>, Option<Change>, Vec<String>);
+
 #[pyclass(frozen)]
 pub struct Connection {
     session: ProcessLocal<Session>,
@@ -130,14 +134,13 @@ impl Connection {
         Ok(())
     }
 
-    /// Returns the text of an `EXPLAIN`, the result of a query that ran, and the change of any other statement.
     fn run_statement(
         &self,
         py: Python,
         statement: &Statement,
         on_progress: Option<Bound<PyAny>>,
-    ) -> PyResult<(Option<String>, Option<SavedResult>, Option<Change>)> {
-        let output = self.runtime.watch_statement(py, on_progress, |watcher| async move {
+    ) -> PyResult<ResultArguments> {
+        let (output, change_notes) = self.runtime.watch_statement(py, on_progress, |watcher| async move {
             self.session.run_text(&statement.sql, &statement.options, &watcher).await
         })?;
         let (text, result, change) = match output {
@@ -149,7 +152,7 @@ impl Connection {
                 (None, change.result, Some(Change { summary, dataset_version, row_count }))
             }
         };
-        Ok((text, result.map(|result| SavedResult::new(result, &self.runtime)), change))
+        Ok((text, result.map(|result| SavedResult::new(result, &self.runtime)), change, change_notes))
     }
 
     /// Returns each name with `table`, `view` or `temporary`.
@@ -164,20 +167,22 @@ impl Connection {
 
     fn submit_query(&self, py: Python, statement: &Statement) -> PyResult<String> {
         let options = QueryOptions { is_detached: true, ..statement.options.clone() };
-        self.runtime.watch_statement(py, None, |watcher| async move {
+        let (query_id, _) = self.runtime.watch_statement(py, None, |watcher| async move {
             let prepared = self.session.prepare_text(&statement.sql, &options, &watcher).await?;
             Ok(prepared.launch_query().await?.get_query_id().to_string())
-        })
+        })?;
+        Ok(query_id)
     }
 
     /// Returns JSON.
     fn estimate_query(&self, py: Python, statement: &Statement) -> PyResult<String> {
-        self.runtime.watch_statement(py, None, |watcher| async move {
+        let (estimate, _) = self.runtime.watch_statement(py, None, |watcher| async move {
             let prepared = self.session.prepare_text(&statement.sql, &statement.options, &watcher).await?;
             let estimate = prepared.get_estimate().to_string();
             prepared.discard_statement().await;
             Ok(estimate)
-        })
+        })?;
+        Ok(estimate)
     }
 
     fn wait_for_result(&self, py: Python, query_id: &str) -> PyResult<SavedResult> {

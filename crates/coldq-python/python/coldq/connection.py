@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import sys
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import ExitStack
@@ -151,7 +152,7 @@ class Connection:
 
 
 def read_env_file(path: Path) -> dict[str, str]:
-    """Reads `KEY=VALUE` lines, with optional `export`, quotes, comments and blank lines."""
+    """Reads `KEY=VALUE` lines, with optional `export`, quotes and blank lines. An unquoted ` #` starts a comment."""
     variables = {}
     for line_number, line in enumerate(path.read_text(encoding="utf-8-sig").splitlines(), 1):
         assignment = line.strip().removeprefix("export ")
@@ -160,7 +161,8 @@ def read_env_file(path: Path) -> dict[str, str]:
         name, separator, value = assignment.partition("=")
         if not separator:
             raise ValueError(f"line {line_number} of {path} is not KEY=VALUE")
-        variables[name.strip()] = value.strip().strip("'\"")
+        quoted = re.fullmatch(r"""\s*(['"])(.*?)\1(\s+#.*)?""", value)
+        variables[name.strip()] = quoted[2] if quoted else re.sub(r"\s#.*", "", value).strip().strip("'\"")
     return variables
 
 

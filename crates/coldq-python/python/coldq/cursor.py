@@ -70,8 +70,17 @@ class Cursor:
         return self
 
     def executemany(self, operation: str, seq_of_parameters: Iterable["Parameters"]) -> Self:
-        """Runs and commits the statement once for each set of parameters."""
-        row_counts = [self.execute(operation, parameters).rowcount for parameters in seq_of_parameters]
+        """Runs and commits the statement once for each set of parameters. An exception has a note for each commit."""
+        row_counts: list[int] = []
+        change_notes: list[str] = []
+        try:
+            for parameters in seq_of_parameters:
+                row_counts.append(self.execute(operation, parameters).rowcount)
+                change_notes += self.result._change_notes if self.result is not None else []
+        except BaseException as error:
+            if change_notes:
+                error.__notes__ = [*change_notes, *getattr(error, "__notes__", [])]
+            raise
         self._reset_result()
         self.rowcount = -1 if -1 in row_counts else sum(row_counts)
         return self

@@ -1,5 +1,6 @@
 """Converts parameters and local tables to Arrow. A value arrives unchanged, or raises `TypeError`."""
 
+import re
 import sys
 from collections.abc import Collection, Iterable, Mapping
 from copy import deepcopy
@@ -38,7 +39,14 @@ def is_instance(value: Any, class_name: str, module_names: Iterable[str] = ("pan
 
 
 def is_pandas_column(value: Any) -> bool:
-    return hasattr(value, "dtype") and any(is_instance(value, name, ["pandas"]) for name in ("Series", "Index"))
+    class_names, module_names = ("Series", "Index", "ExtensionArray"), ("pandas", "pandas.api.extensions")
+    return hasattr(value, "dtype") and any(is_instance(value, name, module_names) for name in class_names)
+
+
+def remove_unit_multiple(times: Any) -> Any:
+    """Converts a NumPy array or scalar of a type such as `datetime64[5s]`, which PyArrow reads as `datetime64[s]`."""
+    match = re.fullmatch(r"(datetime64|timedelta64)\[\d+(\w+)\]", str(times.dtype))
+    return times.astype(f"{match[1]}[{match[2]}]") if match else times
 
 
 def replace_nan(values: list[Any]) -> list[Any]:
@@ -94,8 +102,9 @@ def unwrap_value(value: Any) -> Any:
     type_name = type(value).__name__
     if type_name in ("NaTType", "NAType"):
         return None
-    if type_name == "datetime64" and value.dtype == "datetime64[D]":
-        return value.item()
+    if type_name in ("datetime64", "timedelta64"):
+        value = remove_unit_multiple(value)
+        return value.item() if value.dtype == "datetime64[D]" else value
     if type_name == "DateOffset":
         return convert_date_offset(value)
     if type_name.endswith("DataFrame"):
@@ -238,7 +247,7 @@ def convert_column(name: Any, column: Any) -> pa.Array | pa.ChunkedArray:
     dtype = getattr(column, "dtype", None)
     check_has_arrow_values(name, dtype)
     if dtype is not None and str(dtype) != "object":
-        return pa.array(column)
+        return pa.array(remove_unit_multiple(column))
     return convert_objects(column.tolist() if hasattr(column, "tolist") else list(column), is_pandas_column(column))
 
 

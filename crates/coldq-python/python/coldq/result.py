@@ -34,8 +34,13 @@ class Result:
     """
 
     def __init__(
-        self, explanation: str | None, saved_result: _native.SavedResult | None, change: _native.Change | None = None
+        self,
+        explanation: str | None,
+        saved_result: _native.SavedResult | None,
+        change: _native.Change | None = None,
+        change_notes: Iterable[str] = (),
     ) -> None:
+        self._change_notes = list(change_notes)
         self._change = change
         self._explanation = explanation
         self._saved_result = saved_result

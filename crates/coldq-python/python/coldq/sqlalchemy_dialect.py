@@ -1,12 +1,14 @@
 """The SQLAlchemy dialect of URLs such as `coldq://` and `coldq://BUCKET/PREFIX?timeout=120`."""
 
 import re
+import uuid
+from contextlib import suppress
 from types import ModuleType
 from typing import Any
 
-from sqlalchemy import exc, types
+from sqlalchemy import event, exc, types
 from sqlalchemy.dialects.postgresql.base import RESERVED_WORDS
-from sqlalchemy.engine import URL, Connection, default, reflection
+from sqlalchemy.engine import URL, Connection, ExceptionContext, default, reflection
 from sqlalchemy.engine.interfaces import ConnectArgsType, ReflectedColumn, ReflectedPrimaryKeyConstraint
 from sqlalchemy.sql import compiler
 
@@ -47,6 +49,35 @@ class NativeInterval(types.Interval):
 
     def result_processor(self, dialect: Any, coltype: Any) -> Any:
         return None
+
+
+class NativeUuid(types.Uuid[Any]):
+    """SQLAlchemy's default binds 32 hexadecimal digits as text, which equals no other spelling and no BLOB."""
+
+    def bind_processor(self, dialect: Any) -> Any:
+        return parse_uuid if self.native_uuid else super().bind_processor(dialect)
+
+    def literal_processor(self, dialect: Any) -> Any:
+        if not self.native_uuid:
+            return super().literal_processor(dialect)  # type: ignore[no-untyped-call]
+        render_text = types.String().literal_processor(dialect)  # type: ignore[no-untyped-call]
+        return lambda value: render_text(str(parse_uuid(value)))
+
+    def result_processor(self, dialect: Any, coltype: Any) -> Any:
+        def convert_result(value: str | bytes | None) -> uuid.UUID | str | None:
+            if value is None:
+                return None
+            parsed = uuid.UUID(bytes=value) if isinstance(value, bytes) else uuid.UUID(value)
+            return parsed if self.as_uuid else str(parsed)
+
+        return convert_result
+
+
+def parse_uuid(value: Any) -> Any:
+    """Returns other text unchanged, such as a `LIKE` pattern."""
+    with suppress(ValueError):
+        return uuid.UUID(value) if isinstance(value, str) else value
+    return value
 
 
 class NanosecondTimestamp(types.TIMESTAMP):
@@ -95,6 +126,10 @@ class StatementCompiler(compiler.SQLCompiler):
         """`^` is the power operator."""
         return f"xor({self.process(binary.left, **options)}, {self.process(binary.right, **options)})"
 
+    def visit_bitwise_not_op_unary_operator(self, unary: Any, operator: Any, **options: Any) -> str:
+        """`~` has a lower precedence than `+`."""
+        return f"(~({self.process(unary.element, **options)}))"
+
     def visit_floordiv_binary(self, binary: Any, operator: Any, **options: Any) -> str:
         """The default, `FLOOR(a / b)`, rounds integers to `DOUBLE`. `//` is exact for them, but rounds toward zero."""
         if any(isinstance(operand.type, types.Numeric | types.Float) for operand in (binary.left, binary.right)):
@@ -117,6 +152,8 @@ class DefinitionCompiler(compiler.DDLCompiler):
 
 class TypeCompiler(compiler.GenericTypeCompiler):
     def visit_type_decorator(self, type_: Any, **options: Any) -> str:
+        if isinstance(type_, WideInteger):
+            return "HUGEINT"
         return "INTERVAL" if isinstance(type_, types.Interval) else super().visit_type_decorator(type_, **options)
 
     def visit_float(self, type_: types.Float[Any], **options: Any) -> str:
@@ -124,7 +161,8 @@ class TypeCompiler(compiler.GenericTypeCompiler):
         return "DOUBLE"
 
     def visit_datetime(self, type_: types.DateTime, **options: Any) -> str:
-        return "TIMESTAMPTZ" if type_.timezone else "TIMESTAMP"
+        name = "TIMESTAMPTZ" if type_.timezone else "TIMESTAMP"
+        return f"{name}_NS" if isinstance(type_, NanosecondTimestamp) else name
 
     visit_TIMESTAMP = visit_datetime
 
@@ -158,7 +196,7 @@ class ColdqDialect(default.DefaultDialect):
     execution_ctx_cls = ExecutionContext
     ddl_compiler = DefinitionCompiler
     type_compiler_cls = TypeCompiler
-    colspecs = {types.Interval: NativeInterval}  # noqa: RUF012
+    colspecs = {types.Interval: NativeInterval, types.Uuid: NativeUuid}  # noqa: RUF012
     supports_statement_cache = True
     supports_native_boolean = True
     supports_native_decimal = True
@@ -216,3 +254,12 @@ class ColdqDialect(default.DefaultDialect):
         return []
 
     get_indexes = get_foreign_keys
+
+
+@event.listens_for(ColdqDialect, "handle_error")
+def copy_exception_notes(context: ExceptionContext) -> None:
+    """The notes name committed changes. pandas wraps the exception once more, and keeps only its message."""
+    if context.sqlalchemy_exception is not None:
+        for note in getattr(context.original_exception, "__notes__", []):
+            context.sqlalchemy_exception.add_note(note)
+            context.sqlalchemy_exception.add_detail(note)
