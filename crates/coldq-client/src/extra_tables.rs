@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
@@ -16,6 +16,7 @@ use coldq_runtime::RuntimeError;
 use coldq_scan::{ParquetTable, open_tables};
 use coldq_sql::{Dependencies, FileSource, References, SharedDefinitions, Tables, TextScope, find_time_zone};
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 
 use crate::footer_tables::describe_footer;
@@ -25,6 +26,8 @@ pub(crate) const RESULT_TABLE_PREFIX: &str = "result_";
 /// Larger data belongs in the catalog. At the client's link speed this is a few seconds of compressed rows.
 pub const MAX_LOCAL_TABLE_BYTES: usize = 2 << 30;
 const DELETION_TIMEOUT: Duration = Duration::from_secs(2);
+/// Concurrent uploads share the link. At the first file's rate they take this long, which is within any PUT's timeout.
+const UPLOAD_WINDOW: Duration = Duration::from_secs(8);
 
 /// Rows that are uploaded to scratch for one query.
 #[derive(Debug, Clone)]
@@ -196,9 +199,15 @@ impl Connection {
         let locations =
             (0..files.len()).map(|index| prefix.join(&format!("{upload_id}.{index}.parquet"))).collect_vec();
         uploads.0.extend(locations.clone());
-        let writes = std::iter::zip(&locations, files)
-            .map(|(location, file)| self.cloud.store.create_unique_object(location, vec![file]));
-        let etags = try_join_all(writes).await?;
+        let (first_size, max_size) = (files[0].len(), files.iter().map(Bytes::len).max().unwrap_or_default());
+        let mut writes = std::iter::zip(&locations, files)
+            .map(|(location, file)| self.cloud.store.create_unique_object(location, vec![file]))
+            .collect_vec();
+        let start_time = Instant::now();
+        let mut etags = vec![writes.remove(0).await?];
+        let window_bytes = first_size as f64 * UPLOAD_WINDOW.div_duration_f64(start_time.elapsed());
+        let concurrency = (window_bytes as usize / max_size).clamp(1, locations.len());
+        etags.extend(stream::iter(writes).buffered(concurrency).try_collect::<Vec<_>>().await?);
         Ok(locations.into_iter().zip(etags).collect())
     }
 
