@@ -29,9 +29,11 @@ pub async fn delete_unnamed_files(
     let parts = outcome.result.iter().flat_map(|manifest| &manifest.parts);
     let file_names: BTreeSet<&str> = parts.map(|part| part.file_name.as_str()).collect();
     let directory = deployment.locate_result_file(query_id, "").key;
-    files.retain(|file| {
-        file.key.strip_prefix(&directory).is_some_and(|name| is_attempt_file(name) && !file_names.contains(name))
-    });
+    let is_unnamed = |name: &str| match name {
+        EMPTY_FILE_NAME => outcome.result.is_err(),
+        _ => is_attempt_file(name) && !file_names.contains(name),
+    };
+    files.retain(|file| file.key.strip_prefix(&directory).is_some_and(is_unnamed));
     let keys: Vec<String> = files.iter().map(|file| file.key.clone()).collect();
     platform.delete_objects(&deployment.root.bucket, &keys).await?;
     Ok(files)
