@@ -3,10 +3,44 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Float64Array, RecordBatch, StringArray, TimestampMillisecondArray, UInt64Array};
+use coldq_catalog::{Catalog, CatalogError};
 use coldq_protocol::{FailureKind, WriteOutcome};
 use coldq_runtime::{HistoryEntry, HistoryFilter};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{Connection, Result};
+
+const MAX_CONCURRENT_VERSION_COUNT: usize = 32;
+
+/// A backup may have a write's outcome without its version, whose number the next commit then takes.
+async fn is_version_lost(
+    catalog: &Catalog,
+    number: u64,
+    reported_unix_ms: Option<u64>,
+) -> std::result::Result<bool, CatalogError> {
+    match catalog.load_version(Some(number)).await {
+        Ok(version) => Ok(reported_unix_ms.is_some_and(|unix_ms| version.created_unix_ms > unix_ms as i64)),
+        Err(CatalogError::VersionNotFound(_)) => Ok(number > catalog.load_version(None).await?.number),
+        Err(error) => Err(error),
+    }
+}
+
+/// Replaces a reported commit that `catalog` lacks. An expired or undecodable version leaves the report unchanged.
+async fn verify_commit(catalog: Catalog, mut entry: HistoryEntry) -> Result<HistoryEntry> {
+    if let Some(WriteOutcome::Committed { dataset_version: Some(number), reported_unix_ms, .. }) = entry.write_outcome {
+        match is_version_lost(&catalog, number, reported_unix_ms).await {
+            Ok(true) => {
+                let cause = format!(
+                    "the write was committed as version {number}, but this catalog was restored from an earlier one"
+                );
+                entry.write_outcome = Some(WriteOutcome::Unknown(cause));
+            }
+            Err(error @ CatalogError::Store(_)) => return Err(error.into()),
+            Ok(false) | Err(_) => {}
+        }
+    }
+    Ok(entry)
+}
 
 fn get_status(entry: &HistoryEntry) -> &'static str {
     let query_status = entry.outcome.as_ref().map(|outcome| outcome.result.as_ref().map_err(|failure| failure.kind));
@@ -39,7 +73,9 @@ fn collect_column<'a, A: arrow::array::Array + FromIterator<Option<T>> + 'static
 impl Connection {
     /// Returns the latest queries that pass `filter`, newest first.
     pub async fn read_history(&self, filter: HistoryFilter) -> Result<RecordBatch> {
-        let entries = &self.queries.list_history(filter).await?;
+        let entries = stream::iter(self.queries.list_history(filter).await?);
+        let entries = entries.map(|entry| verify_commit(self.get_catalog(), entry));
+        let entries: &Vec<HistoryEntry> = &entries.buffered(MAX_CONCURRENT_VERSION_COUNT).try_collect().await?;
         let start_times = entries.iter().map(|entry| entry.record.started_unix_ms as i64);
         let get_elapsed_seconds = |entry: &HistoryEntry| {
             Some(entry.outcome.as_ref()?.finished_unix_ms.saturating_sub(entry.record.started_unix_ms) as f64 / 1000.0)

@@ -33,6 +33,9 @@ pub enum WriteOutcome {
     Committed {
         dataset_version: Option<u64>,
         row_count: u64,
+        /// By the clock that dated the version. A later version of the same number was committed after a restore.
+        #[serde(default)]
+        reported_unix_ms: Option<u64>,
     },
     Failed(QueryFailure),
     Unknown(String),

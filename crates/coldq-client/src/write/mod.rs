@@ -13,10 +13,10 @@ mod table;
 
 use std::collections::HashSet;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use arrow::datatypes::SchemaRef;
-use coldq_aws::ObjectLocation;
+use coldq_aws::{ObjectLocation, convert_to_unix_ms};
 use coldq_catalog::{Catalog, DataFile, DatasetVersion, Deadline, FileLayout, IndexedFile, TableRecord, WriteRecord};
 use coldq_functions::types::format_type;
 use coldq_protocol::{QueryFailure, QueryId, WriteOutcome};
@@ -200,9 +200,11 @@ impl Write {
 
     /// `commit` has the number of the version that names the files, if one does. The files stay only if one may.
     async fn report_commit(&self, commit: std::result::Result<Option<u64>, &ClientError>) {
-        let row_count = self.count_rows();
+        let (row_count, reported_unix_ms) = (self.count_rows(), Some(convert_to_unix_ms(SystemTime::now())));
         let (outcome, keeps_files) = match commit {
-            Ok(dataset_version) => (WriteOutcome::Committed { dataset_version, row_count }, dataset_version.is_some()),
+            Ok(dataset_version) => {
+                (WriteOutcome::Committed { dataset_version, row_count, reported_unix_ms }, dataset_version.is_some())
+            }
             Err(error) => (describe_failure(error), error.is_outcome_unknown()),
         };
         let unused_directory = (!keeps_files).then_some(&self.directory);
