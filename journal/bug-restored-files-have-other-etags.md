@@ -13,10 +13,11 @@ the row groups of its footer match the manifest. Otherwise it fails and names th
 `tests/test_table_refresh.py`.
 
 **Follow-up.** An independent model tester of this fix found that the refresh failed if the originals of a copy with inserted
-rows had other ETags too. Such a file is now accepted if it has the recorded size, row count and schema, and if a query finds
-the rows of all remaining originals in the copy. The optional attribute `restored_originals` records that, so the query runs
-once. A file that is overwritten at the same size with rows that were inserted into its copy passes too; the table then keeps
-its rows. The copies of format 2 recorded no sizes, and are still refused. The test is `tests/test_restored_originals.py`.
+rows had other ETags too. Such a file is now accepted if it has the recorded size and, as a written file must, the recorded row
+groups, and if a query finds the rows of all remaining originals in the copy. Write records have a hash of each original's
+index for that. Without one, the row count and schema suffice if written files were restored too. The optional attribute
+`restored_originals` records the result, so the query runs once. The copies of format 2 recorded no sizes, and are still refused.
+The test is `tests/test_restored_originals.py`.
 
 Another tester found that a restored copy with a deleted original failed every refresh: its own files had new ETags, and so were
 compared with its range as if they were new files. Written files are now left out of that comparison. The test is in the same file.

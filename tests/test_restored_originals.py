@@ -14,22 +14,24 @@ def upload_in_parts(table, key, body):
 
 def test_original_of_a_copy_with_inserted_rows_may_have_another_etag_only_with_the_same_rows(cloud):
     table = Table(cloud)
-    table.put_file("0.parquet", id=[1, 2])
+    table.put_file("0.parquet", id=[0, 1, 4])
     table.add_files()
     table.run_sql("INSERT INTO t VALUES (3)")
     table.optimize_files("--sort-by", "id")
-    assert len(encode_file({"id": [1, 2]})) == len(encode_file({"id": [1, 4]}))
-    upload_in_parts(table, f"{table.prefix}/0.parquet", encode_file({"id": [1, 4]}))
-    table.assert_refresh_fails("changed after `table optimize` copied it")
+    # The first has the same statistics, and the second has only rows of the copy.
+    for ids in ([0, 2, 4], [0, 1, 3]):
+        assert len(encode_file({"id": ids})) == len(encode_file({"id": [0, 1, 4]}))
+        upload_in_parts(table, f"{table.prefix}/0.parquet", encode_file({"id": ids}))
+        table.assert_refresh_fails("changed after `table optimize` copied it")
 
-    upload_in_parts(table, f"{table.prefix}/0.parquet", encode_file({"id": [1, 2]}))
+    upload_in_parts(table, f"{table.prefix}/0.parquet", encode_file({"id": [0, 1, 4]}))
     table.add_files()
     table.run_sql("INSERT INTO t VALUES (5)")
     table.optimize_files("--sort-by", "id")
     comparison_count = table.cloud.run_command("history").stdout.count("table refresh")
     table.add_files()
     assert table.cloud.run_command("history").stdout.count("table refresh") == comparison_count > 0
-    assert table.read_rows() == list("1235")
+    assert table.read_rows() == list("01345")
 
 
 def test_restored_copy_of_a_deleted_original_is_no_new_file(cloud):

@@ -3,15 +3,15 @@
 //! A copy that was made during a compaction has the rows of the inputs and of the outputs. Once the inputs are deleted,
 //! that shows as rows that the copy has more often than the remaining originals. So do equal rows of unrelated files.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use coldq_aws::{ObjectLocation, StorageClass};
-use itertools::Itertools;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::copy_sources::CopySources;
 use crate::retained_writes::SortedCopy;
-use crate::table_builder::{TableBuilder, read_indexes};
+use crate::table_builder::{IndexSource, TableBuilder, read_indexes};
 use crate::{CatalogError, DatasetVersion, IndexedFile, Result, TableFiles, TableRecord, WriteRecord};
 
 const MISSING_ROWS_QUERY: &str = "FROM originals EXCEPT ALL FROM copied";
@@ -65,7 +65,7 @@ impl SortedCopy {
             .into());
         }
         let originals = read_indexes(store, &record.url, self.originals.clone()).await?;
-        if let Some(key) = self.find_changed_footer(&originals) {
+        if let Some(key) = self.find_changed_footer(table, &originals) {
             return Err(create_change_error(key).into());
         }
         let originals = TableBuilder::with_directories(record.url.clone(), originals, &record.columns)?;
@@ -73,7 +73,8 @@ impl SortedCopy {
         copied.reuse_manifests(store, &table.table).await?;
         let mut version = DatasetVersion { number: version_number, ..DatasetVersion::default() };
         version.insert_table("originals", Arc::new(originals.build_record(store).await?));
-        version.insert_table("copied", Arc::new(copied.build_record(store).await?));
+        let copied = Arc::new(copied.build_record(store).await?);
+        version.insert_table("copied", Arc::clone(&copied));
 
         if let Some(key) = self.unverified_keys.first()
             && runner.has_rows(MISSING_ROWS_QUERY, version.clone()).await?
@@ -86,19 +87,30 @@ impl SortedCopy {
             if repeated_rows.is_none() {
                 return Err(CatalogError::RowsRepeated(deleted_key).into());
             }
-            let files = self.files.iter().map(|indexed| indexed.file.clone()).collect_vec();
-            let write = table.describe_copy(&files, self.order.clone())?;
+            let write = table.describe_copy(&copied, self.order.clone()).await?;
             self.sources = CopySources::from_write(&write, &self.files, &record.columns)?;
             self.files = runner.write_copy(MERGED_ROWS_QUERY, version, record, write).await?;
         }
         Ok(())
     }
 
-    /// Returns an unverified key whose file in `originals` has another row count or layout than the copied one.
-    fn find_changed_footer(&self, originals: &[IndexedFile]) -> Option<&String> {
-        let describe_file = |indexed: IndexedFile| (indexed.file.key, (indexed.file.row_count, indexed.layout));
-        let expected: HashMap<_, _> = self.sources.list_files().map(describe_file).collect();
-        let actual: HashMap<_, _> = originals.iter().cloned().map(describe_file).collect();
-        self.unverified_keys.iter().find(|&key| actual.get(key) != expected.get(key))
+    /// Returns an unverified key whose file in `originals` may have another footer than the copied one. Without a
+    /// recorded hash, the row count and the layout suffice only if a restore has changed the ETags of `table` too.
+    fn find_changed_footer(&self, table: &TableFiles<'_>, originals: &[IndexedFile]) -> Option<&String> {
+        let write = table.find_write(&self.files[0].file);
+        let originals: HashMap<_, _> = originals.iter().map(|indexed| (&indexed.file.key, indexed)).collect();
+        let has_same_footer = |copied: &IndexedFile| {
+            let Some(actual) = originals.get(&copied.file.key) else { return false };
+            match (write.and_then(|write| write.index_hashes.get(&copied.file.etag)), &actual.index) {
+                (Some(&hash), IndexSource::Encoded(index)) => hash == xxh3_64(index),
+                _ => {
+                    !table.new_etags.is_empty()
+                        && (actual.file.row_count, &actual.layout) == (copied.file.row_count, &copied.layout)
+                }
+            }
+        };
+        let same_keys: HashSet<_> =
+            self.sources.list_files().filter(has_same_footer).map(|copied| copied.file.key).collect();
+        self.unverified_keys.iter().find(|&key| !same_keys.contains(key))
     }
 }

@@ -137,7 +137,7 @@ pub(crate) struct RetainedWrites {
 
 enum RetainedWrite {
     Insertion(Vec<IndexedFile>),
-    Copy(SortedCopy),
+    Copy(Box<SortedCopy>),
 }
 
 /// Returns `files` in the order of their keys. Those without a key come last, and ties keep their order.
@@ -165,7 +165,7 @@ impl RetainedWrites {
             }
             let copy = SortedCopy::new(write, written_files, table, &objects_by_key, &seen_changes)?;
             match copy.changed_keys.first() {
-                None => retained.writes.push(RetainedWrite::Copy(copy)),
+                None => retained.writes.push(RetainedWrite::Copy(Box::new(copy))),
                 Some(_) if !copy.has_exclusive_rows() => retained.outdated_copies.push(copy),
                 Some(key) => return Err(CatalogError::OriginalChanged(ObjectLocation::new(&table.url.bucket, key))),
             }
@@ -178,14 +178,14 @@ impl RetainedWrites {
 
     pub fn iterate_copies(&self) -> impl Iterator<Item = &SortedCopy> {
         self.writes.iter().filter_map(|write| match write {
-            RetainedWrite::Copy(copy) => Some(copy),
+            RetainedWrite::Copy(copy) => Some(copy.as_ref()),
             RetainedWrite::Insertion(_) => None,
         })
     }
 
     pub fn iterate_copies_mut(&mut self) -> impl Iterator<Item = &mut SortedCopy> {
         self.writes.iter_mut().filter_map(|write| match write {
-            RetainedWrite::Copy(copy) => Some(copy),
+            RetainedWrite::Copy(copy) => Some(copy.as_mut()),
             RetainedWrite::Insertion(_) => None,
         })
     }

@@ -7,6 +7,7 @@ use arrow::datatypes::Schema;
 use coldq_aws::{ObjectLocation, ObjectSummary, list_objects_concurrently};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::add_tables::store_manifests;
 use crate::copy_sources::{CopySources, describe_written_file};
@@ -180,14 +181,23 @@ impl TableFiles<'_> {
         originals.into_iter().try_for_each(check_file)
     }
 
-    /// Returns the record of a write that copies `input_files` in `order`, without its own files.
-    pub fn describe_copy(&self, input_files: &[DataFile], order: TableOrder) -> Result<WriteRecord> {
+    /// Returns the record of a write that copies `input`, a table of some of these files, in `order`. It names no new file.
+    pub async fn describe_copy(&self, input: &TableRecord, order: TableOrder) -> Result<WriteRecord> {
+        let (mut keys, mut index_hashes) = (HashSet::new(), BTreeMap::new());
+        for manifest in &input.manifests {
+            for (file, encoded_index) in manifest.read_file_indexes(self.catalog.store.as_ref()).await? {
+                index_hashes.extend((!file.is_written()).then(|| (file.etag.clone(), xxh3_64(&encoded_index))));
+                keys.insert(file.key);
+            }
+        }
+        let input_files = self.iterate_files().filter(|file| keys.contains(&file.key)).collect_vec();
         let originals = input_files.iter().filter(|file| self.find_write(file).is_none());
         let (mut files, columns) =
             (originals.map(|file| self.reuse_file(file)).collect_vec(), &self.table.record.columns);
         let (mut has_inserted_rows, mut is_approximate) = (false, false);
-        for (write, written_files) in self.group_written_files(input_files.iter()) {
+        for (write, written_files) in self.group_written_files(input_files.into_iter()) {
             has_inserted_rows |= write.has_inserted_rows;
+            index_hashes.extend(write.index_hashes.clone());
             if write.order.is_some() {
                 let sources = CopySources::from_write(write, &written_files, columns)?;
                 is_approximate |= sources.is_approximate;
@@ -202,6 +212,7 @@ impl TableFiles<'_> {
             has_inserted_rows,
             order: Some(order),
             sources: Some(sources.encode()?),
+            index_hashes,
             ..WriteRecord::default()
         })
     }

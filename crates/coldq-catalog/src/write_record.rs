@@ -37,6 +37,9 @@ pub struct WriteRecord {
     /// The encoded description of the files that `table optimize` copied. The writes of catalog format 2 lack it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sources: Option<Bytes>,
+    /// The hash of each original's encoded [`crate::FileIndex`], by ETag. Earlier releases did not record it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub index_hashes: BTreeMap<String, u64>,
 }
 
 impl Catalog {

@@ -118,10 +118,10 @@ impl TableOptimizer<'_> {
         input_files: Vec<DataFile>,
         order: &TableOrder,
     ) -> Result<OptimizeStep> {
-        let record = files.describe_copy(&input_files, order.clone())?;
         let options = QueryOptions { start_time: Some(Instant::now()), ..self.options.clone() };
         let keys = input_files.iter().map(|file| file.key.clone()).collect();
         let table = options.create_deadline(self.watcher).run_step(files.select_files(&keys)).await?;
+        let record = files.describe_copy(&table, order.clone()).await?;
         let (query, sink) = self.connection.create_sorted_query(&quote_name(self.table_name), &table, order)?;
         let (sql, table) = (label_query("table optimize", &query), Arc::new(table));
         version.insert_table(self.table_name, Arc::clone(&table));
