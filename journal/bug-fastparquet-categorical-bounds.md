@@ -8,4 +8,5 @@
 but it has the schema, in which fastparquet gives each number a `type_length`. Until a refresh has read the footers of such files again, and of
 those with times but no number, their columns prune nothing. The optional attribute `has_checked_categoricals` records that refresh.
 
-**Test.** `test_bounds_of_a_defective_writer_are_not_used` in `tests/test_file_defects.py`, and the first test of `tests/test_misindexed_tables.py`.
+**Test.** `test_bounds_of_a_defective_writer_are_not_used` in `tests/test_file_defects.py`, and the first test of `tests/test_misindexed_tables.py`. That one has files of
+fastparquet itself, and replaces a test whose file was pyarrow's with a changed `created_by`.

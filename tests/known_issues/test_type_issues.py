@@ -19,11 +19,6 @@ def count_rows(cloud, source):
     return cloud.run_query(f"SELECT count(*) FROM {source}").table.column(0)[0].as_py()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a manifest does not record the writer of its files")
-def test_stored_bounds_of_a_fastparquet_categorical_are_ignored(upgraded_cloud):
-    assert count_rows(upgraded_cloud, "lots WHERE lot = 11") == 1
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="format 2 wrote UUIDs as text, and recorded no type")
 def test_a_uuid_column_of_a_table_created_in_format_2_matches_any_spelling(upgraded_cloud):
     assert count_rows(upgraded_cloud, "copied WHERE u = 'A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11'") == 1
