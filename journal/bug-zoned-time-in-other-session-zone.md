@@ -11,4 +11,5 @@
   a time the zone's offset of today, so its answer changes with the season; `TIMETZ` values are a refused type here, and the error names the
   ways to choose. A variable keeps the mark. The cost: those statements, and insertions of plain times into a zoned column, now fail outside
   UTC.
+- `avg` computes with ticks, and so gave a plain time. It now takes the marks of its argument.
 - Test: `tests/test_zoned_times.py`.

@@ -31,6 +31,7 @@ def clocks(cloud, tmp_path_factory):
         "clock < '08:00:00'",
         "hour(DATE '2026-01-01' + clock) = 5",
         "clock = plain",
+        "(SELECT avg(clock) FROM t) < '08:00:00'",
         "clock = text[:8]",
         "clock IN (SELECT plain FROM t)",
         "clock IN (FROM (VALUES (TIME '11:00:00+00'), ('10:00:00')))",
@@ -50,6 +51,7 @@ def test_a_zoned_time_meets_no_time_of_the_session_zone(clocks, condition):
     [
         "clock = '10:00:00+00'",
         "clock = utc",
+        "clock >= (SELECT avg(clock) FROM t)",
         "clock::TIME = plain",
         "clock IN (SELECT max(parent.clock) FROM t)",
         "CASE WHEN u NOTNULL THEN clock END = parent.clock",

@@ -19,6 +19,8 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
     ("unmark_uuids", |arguments| arguments.get_array(0)),
     // Shows the planner that its argument is read as a time of the session's zone.
     ("mark_local_time", |arguments| arguments.get_array(0)),
+    // Shows the planner that its first argument is zoned if the second is.
+    ("copy_marks", |arguments| arguments.get_array(0)),
     ("normalize_uuids", normalize_uuids),
     ("parse_uuid_blobs", parse_uuid_blobs),
 ];

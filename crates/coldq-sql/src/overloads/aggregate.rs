@@ -454,7 +454,12 @@ impl Composer<'_> {
                     &Typed::from_value(2),
                 )?;
                 let mean = resolver.calculate(&resolver.calculate(&sum, Add, &bias)?, IntegerDivide, &count)?;
-                resolver.cast(&mean, &BIGINT)?.relabel(value.data_type.clone())
+                let mean = resolver.cast(&mean, &BIGINT)?.relabel(value.data_type.clone())?;
+                if matches!(value.data_type, DataType::Timestamp(..)) {
+                    return Ok(mean);
+                }
+                // The average of zoned times is zoned. The planner removes `min` again.
+                mean.apply("copy_marks", [self.compose("min", std::slice::from_ref(value))?], mean.data_type.clone())
             }
             DataType::Interval(_) if self.call.is_distinct => {
                 resolver.calculate(&self.sum(value)?, Divide, &self.count(value)?)

@@ -21,7 +21,8 @@ use super::marks::{
 use super::time_offsets::{OffsetChecks, drops_offset};
 
 /// The kernels that return their first argument. The binder calls them only to inform this pass.
-const MARKER_KERNELS: &[&str] = &["explicit_cast", "mark_local_time", "mark_uuids", "mark_zoned_times", "unmark_uuids"];
+const MARKER_KERNELS: &[&str] =
+    &["copy_marks", "explicit_cast", "mark_local_time", "mark_uuids", "mark_zoned_times", "unmark_uuids"];
 /// The kernels whose first argument is an encoded body.
 const BODY_KERNELS: &[&str] = &["list_transform", "list_reduce", "try"];
 
@@ -84,7 +85,7 @@ impl Scope<'_> {
         let unified_indices = list_unified_children(&expression);
         let (expression, marks) = match expression {
             Expr::ScalarFunction(call) if MARKER_KERNELS.contains(&call.name()) => {
-                return self.remove_marker(call, &child_marks[0]);
+                return self.remove_marker(call, &child_marks);
             }
             _ if drops_offset(&expression) => return Ok((expression, vec![Mark::DroppedOffset])),
             Expr::ScalarFunction(call) if let Some(cast) = time_cast => {
@@ -113,14 +114,16 @@ impl Scope<'_> {
         Ok((expression, if is_kept { marks } else { Marks::new() }))
     }
 
-    /// Takes a call of one of `MARKER_KERNELS`, and the marks of its operand.
-    fn remove_marker(&self, mut call: ScalarFunction, marks: &Marks) -> Result<(Expr, Marks)> {
+    /// Takes a call of one of `MARKER_KERNELS`, and the marks of its arguments.
+    fn remove_marker(&self, mut call: ScalarFunction, argument_marks: &[Marks]) -> Result<(Expr, Marks)> {
+        let marks = &argument_marks[0];
         let get_text = |index: usize| call.args.get(index)?.as_literal()?.try_as_str().flatten();
         let add_mark = |mark: Mark| {
             let flags = get_text(1).unwrap_or_default().chars();
             merge_marks([marks, &flags.map(|flag| if flag == '1' { mark.clone() } else { Mark::Plain }).collect()])
         };
         let marks = match call.name() {
+            "copy_marks" => argument_marks[1].clone(),
             "mark_uuids" => add_mark(Mark::Uuid),
             "mark_zoned_times" => add_mark(Mark::ZonedTime(get_text(2).unwrap_or_default().into())),
             "unmark_uuids" => remove_uuid_marks(marks),
