@@ -7,3 +7,6 @@
 - Fix: such arrays and scalars are first converted to the plain unit. An unquoted ` #` starts a comment, as in a shell. Extension arrays count as pandas columns.
 - Cost: a value with ` #` needs quotes.
 - Test: `tests/client/test_python_edges.py`.
+- The same tester saw four more, which the same file tests. PyArrow truncated a `float16` beside an integer; it now becomes `float32`. PyArrow ignored the fractions and
+  the absolute fields of a `relativedelta`; the first are normalized, and the second raise `TypeError`. Categorical UUIDs became BLOBs; they are now decoded first.
+  `$a` and `$A` are one parameter, and got either of two values; that now raises `ValueError`.

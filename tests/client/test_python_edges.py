@@ -9,6 +9,7 @@ import numpy
 import pandas
 import pytest
 import sqlalchemy
+from dateutil.relativedelta import relativedelta
 from sqlalchemy import cast, select
 
 from harness.proxy import forward_request, start_proxy
@@ -49,6 +50,31 @@ def test_numpy_unit_multiple_keeps_its_value(connection, array, expected):
     tables = {"t": {"a": array, "b": list(array)}}
     rows = connection.sql("SELECT a, b, $1, $2[1] FROM t", [array[0], array], tables=tables).to_rows()
     assert rows == [(expected,) * 4]
+
+
+def test_float16_beside_an_integer_keeps_its_fraction(connection):
+    values = [numpy.float16(0.5), 3]
+    tables = {"t": {"a": values, "b": [[{"c": value}] for value in values]}}
+    rows = connection.sql("SELECT a, b[1].c, ? FROM t ORDER BY a", [values], tables=tables).to_rows()
+    assert rows == [(0.5, 0.5, [0.5, 3]), (3, 3, [0.5, 3])]
+
+
+def test_relativedelta_arrives_unchanged_or_is_refused(connection):
+    assert connection.sql("SELECT ?", [relativedelta(days=1.5)]).to_rows() == [(timedelta(hours=36),)]
+    with pytest.raises(TypeError, match="is not an interval"):
+        connection.sql("SELECT ?", [relativedelta(day=31, months=1)])
+
+
+def test_categorical_uuids_are_uuids(connection):
+    frame = pandas.DataFrame({"id": pandas.Categorical([ORDER_ID, None])})
+    assert connection.sql("FROM t ORDER BY id", tables={"t": frame}).to_rows() == [(str(ORDER_ID),), (None,)]
+
+
+def test_used_parameter_name_in_two_cases_is_refused(connection):
+    parameters = {"a": 1, "A": 2, "ab": 3}
+    assert connection.sql("SELECT $ab", parameters).to_rows() == [(3,)]
+    with pytest.raises(ValueError, match="twice, in different cases"):
+        connection.sql("SELECT $a, $A", parameters)
 
 
 @pytest.mark.parametrize("dtype", ["str", "string", "category"])

@@ -4,6 +4,7 @@ import json
 import os
 import re
 import sys
+from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import ExitStack
 from dataclasses import replace
@@ -67,6 +68,9 @@ class Connection:
         if is_instance(params, "DataFrame") or (isinstance(params, set | frozenset) and len(params) > 1):
             raise TypeError(f"params must be a list or a dict; write [params] to bind a {type(params).__name__}")
         named_values = params if isinstance(params, Mapping) else {}
+        for name, count in Counter(str(name).lower() for name in named_values).items():
+            if count > 1 and re.search(rf"\${re.escape(name)}\b", text, re.IGNORECASE):
+                raise ValueError(f"params has the name `{name}` twice, in different cases")
         positional_values = [] if params is None or isinstance(params, Mapping) else params
         return _native.Statement(
             text,

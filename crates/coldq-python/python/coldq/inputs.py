@@ -30,6 +30,7 @@ OFFSET_UNITS = (
     "microseconds",
     "nanoseconds",
 )
+ABSOLUTE_DELTA_FIELDS = ("year", "month", "day", "weekday", "hour", "minute", "second", "microsecond")
 CONVERSION_ERRORS = (pa.ArrowException, OverflowError, TypeError, ValueError)
 
 
@@ -105,6 +106,13 @@ def unwrap_value(value: Any) -> Any:
     if type_name in ("datetime64", "timedelta64"):
         value = remove_unit_multiple(value)
         return value.item() if value.dtype == "datetime64[D]" else value
+    if type_name == "float16":
+        # Beside an integer, PyArrow truncates it.
+        return value.astype("float32")
+    if type_name == "relativedelta":
+        if value.leapdays or any(getattr(value, name) is not None for name in ABSOLUTE_DELTA_FIELDS):
+            raise TypeError(f"{value!r} is not an interval; use only plural units")
+        return value.normalized()
     if type_name == "DateOffset":
         return convert_date_offset(value)
     if type_name.endswith("DataFrame"):
@@ -168,8 +176,15 @@ def convert_table(name: str, table: Any) -> pa.Table:
     """Accepts a pandas or Polars frame or series, an Arrow table or stream, a dict of columns, or a list of dicts."""
     try:
         arrow_table = convert_frame(table)
-        for field, column in zip(arrow_table.schema, arrow_table.columns, strict=True):
+        for index, (field, column) in enumerate(zip(arrow_table.schema, arrow_table.columns, strict=True)):
             check_category_order(field, column)
+            if (
+                pa.types.is_dictionary(field.type)
+                and getattr(field.type.value_type, "extension_name", None) == "arrow.uuid"
+            ):
+                # The engine would read a dictionary of UUIDs as its storage, a BLOB.
+                chunks = [chunk.dictionary.take(chunk.indices) for chunk in column.chunks]
+                arrow_table = arrow_table.set_column(index, field.name, pa.chunked_array(chunks, field.type.value_type))
         return arrow_table
     except CONVERSION_ERRORS as error:
         raise TypeError(f"cannot use {name!r} of type {type(table).__name__} as a table: {error}") from error
@@ -261,15 +276,28 @@ def check_has_arrow_values(name: Any, dtype: Any) -> None:
 
 
 def convert_objects(values: list[Any], is_nan_null: bool) -> pa.Array | pa.ChunkedArray:
-    """PyArrow's own conversion is faster than `convert_values`, and exact for all but times."""
+    """PyArrow's own conversion is faster than `convert_values`, and exact for all but times and `float16`."""
     try:
         array = pa.array(values, from_pandas=is_nan_null)
-        if not has_time_type(array.type):
+        if not has_time_type(array.type) and not has_float16(values):
             return array
     except CONVERSION_ERRORS:
         # `convert_values` accepts some of these values, and raises the error again for the others.
         pass
     return convert_values(values, is_nan_null=is_nan_null)
+
+
+def has_float16(values: Collection[Any]) -> bool:
+    value_types = set(map(type, values))
+    if any(issubclass(value_type, list | tuple | dict) for value_type in value_types):
+        containers = (
+            value.values() if isinstance(value, dict) else value
+            for value in values
+            if isinstance(value, list | tuple | dict)
+        )
+        if has_float16(list(chain.from_iterable(containers))):
+            return True
+    return any(value_type.__name__ == "float16" for value_type in value_types)
 
 
 def has_time_type(data_type: pa.DataType) -> bool:
