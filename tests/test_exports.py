@@ -172,6 +172,30 @@ def test_export_whose_files_cannot_be_deleted_is_reported_and_unreadable(cloud, 
     assert destination.count_rows() is None
 
 
+@pytest.mark.parametrize("proxied", ["stand-in"], indirect=True)
+def test_partly_deleted_export_is_unreadable_by_a_pattern_that_omits_the_marker(proxied, tmp_path):
+    destination, cloud = Destination(proxied.cloud, tmp_path.name), proxied.cloud
+    late_requests = withhold_first_publications(proxied, withholds_all=True)
+
+    def delete_one_file(request):
+        if b"<Key>exports/" in request.body:
+            last_key = re.findall("<Key>(.*?)</Key>", request.body.decode())[-1]
+            cloud.create_client().delete_object(Bucket=cloud.bucket, Key=last_key)
+            return create_s3_error(403, "AccessDenied")
+        if request.method == "PUT" and "/outcomes/" in request.path and len(late_requests) == 5:
+            for late_request in list(late_requests):
+                forward_request(late_request)
+        return forward_request(request)
+
+    proxied.client_proxy.handler = delete_one_file
+    with destination.start_copy() as process:
+        wait_until(lambda: len(late_requests) == 5, "the workers publish all files")
+        process.send_signal(signal.SIGINT)
+        assert process.wait(60) != 0
+    assert len(destination.list_keys()) == 5
+    assert cloud.run_command("query", f"FROM '{destination.url}/*/*.parquet'", check=False).returncode == 1
+
+
 def test_export_to_a_scratch_prefix_is_refused(cloud):
     sql = f"COPY ({ROWS}) TO 's3://{cloud.bucket}-scratch-00/scratch/rows'"
     assert "its own records" in cloud.run_command("query", sql, check=False).stderr

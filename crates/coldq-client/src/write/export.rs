@@ -297,9 +297,36 @@ impl<'a> Export<'a> {
         }
     }
 
+    /// Replaces a file or its placeholder by a text that no worker can replace.
+    async fn invalidate_file(&self, key: &str) -> CloudResult<()> {
+        let location = &ObjectLocation::new(&self.claim.bucket, key);
+        let replace_file = || async {
+            loop {
+                let etag = self.store.get_object(location, GetOptions::from_range(0..1)).await?.etag;
+                // The suffix gives it another ETag than the placeholder's.
+                let body = vec![self.placeholder.clone(), Bytes::from_static(b"It has failed.\n")];
+                match self.store.put_object(location, body, PutMode::Replace { etag }).await {
+                    Err(error) if error.kind == CloudErrorKind::PreconditionFailed => sleep(RETRY_DELAY).await,
+                    result => return result.map(drop),
+                }
+            }
+        };
+        self.limit_cleanup(retry_request(replace_file)).await
+    }
+
+    /// One unreadable file is deleted last, because a pattern such as `*/*.parquet` does not match the marker.
     async fn delete_files(&self) -> CloudResult<()> {
-        let deletions = self.file_keys.chunks(MAX_DELETION_KEY_COUNT).map(|keys| self.delete_keys(keys)).collect_vec();
-        stream::iter(deletions).buffer_unordered(CONCURRENT_DELETION_COUNT).try_collect().await
+        let may_be_published = self.placeholder_etag.is_some() && self.file_keys.len() > 1;
+        let (last_keys, other_keys) = self.file_keys.split_at(usize::from(may_be_published));
+        for key in last_keys {
+            // If this fails, deleting the files is still better than keeping them.
+            let _ = self.invalidate_file(key).await;
+        }
+        for keys in [other_keys, last_keys] {
+            let deletions = keys.chunks(MAX_DELETION_KEY_COUNT).map(|keys| self.delete_keys(keys)).collect_vec();
+            stream::iter(deletions).buffer_unordered(CONCURRENT_DELETION_COUNT).try_collect::<()>().await?;
+        }
+        Ok(())
     }
 
     /// Returns false if the store accepts `If-Match` for a missing key, as MinIO did until 2025-08.
