@@ -64,6 +64,11 @@ QUERIES = {
         SELECT a.symbol, count(*) AS n, sum(b.id) AS ids, count(*) FILTER (a.payload < b.payload) AS rise_count
         FROM events a ASOF JOIN events b ON a.symbol = b.symbol AND a.ts > b.ts GROUP BY a.symbol
     """,
+    "asof_join_of_one_key_in_several_passes": """
+        SELECT count(*) AS n, sum(b.id) AS ids, count(*) FILTER (a.payload < b.payload) AS rise_count
+        FROM (FROM events WHERE id < 900000) a ASOF JOIN (FROM events WHERE id < 900000) b
+        ON a.symbol = b.symbol AND a.ts > b.ts
+    """,
     "asof_join_with_wide_matches": """
         SELECT count(*) AS n, max(b.wide) AS wide, sum(b.id) AS ids
         FROM (SELECT id % 1000 AS k, id FROM events WHERE id < 500000) a
