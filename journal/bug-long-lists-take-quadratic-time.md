@@ -21,3 +21,7 @@ a constant, which kernels no longer copy; above 90,000 elements it is searched b
 **Same mistake elsewhere.** A list from a scalar subquery, as in `list_contains((SELECT list(..)), x)`, killed workers too. A
 join without keys now runs on batches of at most 16 MiB of nested values. It still takes time in proportion to rows times
 elements.
+
+A lambda copied a captured list for each element if it sliced or searched it, and counted no maps or structs in the bound on
+its copies, which killed workers in `map_entries` and `map_extract` of a large map. Slices and searches now read a list view,
+and the bound covers all nested types.

@@ -11,4 +11,7 @@ projection into the sort keys, which triples them at each step.
 **Fix.** `PushDownSafeLimits` first counts the nodes that the substitution would give. Above 2,000, the sort gets its limit
 but is not pushed below a join.
 
-**Test.** `test_top_rows_above_a_chain_of_steps_are_planned` in `tests/test_linear_growth.py`.
+**Test.** `test_query_above_a_chain_of_steps_is_planned` in `tests/test_linear_growth.py`.
+
+**Same mistake elsewhere.** The binder inlined all projections of an `IN` or scalar subquery into its condition. It now stops
+at one that would duplicate more than 2,000 nodes.

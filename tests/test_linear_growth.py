@@ -31,9 +31,11 @@ def test_approx_top_k_of_many_distinct_values_fits_in_memory(cloud):
         ("FROM c30 ORDER BY size DESC LIMIT 1 OFFSET 1", 5),
         ("SELECT size FROM c30 LEFT JOIN range(3) r(i) ON size = i ORDER BY size LIMIT 1", 0),
         ("SELECT size FROM range(3) r(i) RIGHT JOIN c30 ON size = i ORDER BY size LIMIT 1", 0),
+        ("SELECT max(size) AS size FROM c0 WHERE size IN (FROM c30)", 5),
+        ("SELECT min(size) AS size FROM c0 WHERE size NOT IN (FROM c30)", 6),
     ],
 )
-def test_top_rows_above_a_chain_of_steps_are_planned(cloud, query, expected):
+def test_query_above_a_chain_of_steps_is_planned(cloud, query, expected):
     step = ", c{1} AS (SELECT CASE WHEN size > {0} THEN size - 1 ELSE size END AS size FROM c{0})"
     sql = f"WITH c0 AS (FROM range(12) r(size)){''.join(step.format(index, index + 1) for index in range(30))} {query}"
     command = ["prlimit", "--data=2000000000", "--core=0", cloud.binary_path, "query", sql]

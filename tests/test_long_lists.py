@@ -22,6 +22,14 @@ STATEMENTS = {
     "list_has_any": (f"SELECT list_has_any(a, b) FROM {LISTS}", True),
     "list_has_all": (f"SELECT list_has_all(a, list_reverse(a)) FROM {LISTS}", True),
     "list_dot_product": (f"SELECT sign(list_dot_product(a, b)) FROM {LISTS}", 1),
+    "slices_in_a_lambda": (f"SELECT list_sum([len(a[i:i + 2]) FOR i IN range(1, len(a))]) FROM {LISTS}", 2_999_996),
+    "search_in_a_lambda": (f"SELECT len([x FOR x IN a[:100000] IF x + 900000 IN b]) FROM {LISTS}", 50_000),
+    "map_entries": (f"SELECT map_entries(map(a, b))[-1].value FROM {LISTS}", 1_949_999),
+    "map_extract": (f"SELECT map_extract(map(a, b), 5)[1] FROM {LISTS}", 950_005),
+    "map_in_a_lambda": (
+        f"SELECT list_sum([m[x] FOR x IN a[:200]]) FROM (SELECT a, map(a, a) AS m FROM {LISTS})",
+        19_900,
+    ),
     "list_select": (f"SELECT list_select(list_reverse(a), b)[1] FROM {LISTS}", 50_000),
 }
 
@@ -43,5 +51,17 @@ def test_short_and_long_lists_give_the_reference_answer(load_tables):
                flatten(if(id % 2 = 0, [[a], [a]], NULL)) AS nested, list_select(list_reverse(a), [2, 70]) AS selected
         FROM pairs WHERE b IS NOT NULL
     """)
+    dataset.check_query("""
+        SELECT id, [a[i:i + 1] FOR i IN [1, -2, NULL, 70]] AS slices, [x IN a FOR x IN [1, 59, 1000]] AS members,
+               [list_position(a, x) FOR x IN range(70)] AS positions, [a IS NULL FOR x IN [1]] AS is_missing
+        FROM pairs
+    """)
     positions = f"list_position({[*range(50), 'NULL', *range(70)]}, nullif(id * 2, 8))".replace("'", "")
     dataset.check_query(f"SELECT id, {positions} AS position FROM pairs")
+
+
+def test_error_after_only_null_results_is_not_raised(cloud):
+    sql = "SELECT count(CASE WHEN i < 5 THEN NULL ELSE error('unreachable') END) AS n FROM range(3) r(i)"
+    assert cloud.run_query(sql).table.to_pylist() == [{"n": 0}]
+    sql = "SELECT list_dot_product(a, a) AS product FROM (VALUES ([1, 2]), (NULL)) t(a) ORDER BY product"
+    assert cloud.run_query(sql).table["product"].to_pylist() == [5, None]

@@ -41,12 +41,16 @@ struct Body {
     captures: Vec<ArrayRef>,
 }
 
-/// Whether `body` only indexes and measures the list in column `name`.
+/// Whether `body` only indexes, searches and measures the list in column `name`.
 fn accepts_list_view(body: &Expr, name: &str) -> Result<bool> {
     let is_list = |expr: &Expr| expr.try_as_col().is_some_and(|column| column.name == name);
     let mut other_use_count = 0;
     body.apply(|node| {
-        let is_accepting = matches!(node, Expr::ScalarFunction(call) if LIST_VIEW_KERNELS.contains(&call.name()) && is_list(&call.args[0]));
+        let is_accepting = match node {
+            Expr::ScalarFunction(call) => LIST_VIEW_KERNELS.contains(&call.name()) && is_list(&call.args[0]),
+            Expr::IsNull(operand) | Expr::IsNotNull(operand) => is_list(operand),
+            _ => false,
+        };
         other_use_count += i32::from(is_list(node)) - i32::from(is_accepting);
         Ok(TreeNodeRecursion::Continue)
     })?;
@@ -59,6 +63,20 @@ pub fn decode_body(body: &ScalarValue) -> Result<Expr> {
         return internal_err!("argument 0 must be an encoded expression");
     };
     Expr::from_bytes_with_ctx(bytes, &FUNCTION_REGISTRY)
+}
+
+/// Returns an upper bound on the nested elements that taking one row of `array` copies.
+fn count_copied_elements(array: &dyn Array) -> usize {
+    let (offsets, elements): (_, &dyn Array) = match array.data_type() {
+        DataType::List(_) => (array.as_list::<i32>().offsets(), array.as_list::<i32>().values()),
+        DataType::Map(..) => (array.as_map().offsets(), array.as_map().entries()),
+        DataType::Struct(_) => {
+            return array.as_struct().columns().iter().map(|field| count_copied_elements(field)).sum();
+        }
+        _ => return 0,
+    };
+    let max_length = offsets.lengths().max().unwrap_or(0);
+    max_length.saturating_mul(1 + count_copied_elements(elements)).min(array.get_buffer_memory_size())
 }
 
 impl Body {
@@ -93,8 +111,8 @@ impl Body {
 
     /// Returns how many elements to evaluate at once.
     fn get_chunk_length(&self) -> usize {
-        let lists = self.captures.iter().filter_map(|capture| capture.as_list_opt::<i32>());
-        let element_count: usize = lists.filter_map(|lists| lists.offsets().lengths().max()).sum();
+        let element_count =
+            self.captures.iter().map(|capture| count_copied_elements(capture)).fold(0, usize::saturating_add);
         (MAX_CAPTURED_BYTES / size_of::<i128>() / element_count.max(256)).max(1)
     }
 }

@@ -29,7 +29,7 @@ const MAX_SERIES_LENGTH: usize = 100_000_000;
 const MAX_COMPARED_COUNT: usize = 32;
 
 /// The kernels whose first argument may also be a list view.
-pub(super) const LIST_VIEW_KERNELS: &[&str] = &["list_extract", "list_length"];
+pub(super) const LIST_VIEW_KERNELS: &[&str] = &["list_extract", "list_length", "list_position", "list_slice"];
 
 pub(super) const KERNELS: &[(&str, Evaluate)] = &[
     ("list_value", create_lists),
@@ -276,10 +276,14 @@ fn extract_elements(arguments: &Arguments) -> Result<ArrayRef> {
 
 fn slice_lists(arguments: &Arguments) -> Result<ArrayRef> {
     let (firsts, lasts) = (arguments.get_primitive::<Int64Type>(1)?, arguments.get_primitive::<Int64Type>(2)?);
-    let slices = select_elements(&arguments.get_list(0)?, |row, range| {
+    let lists = arguments.get_array(0)?;
+    let ((values, ranges), mut indices, mut lengths) = (read_lists(&lists), Vec::new(), Vec::new());
+    for (row, range) in ranges.into_iter().enumerate() {
         let slice = resolve_slice(range.len() as i64, firsts.value(row), lasts.value(row));
-        slice.map(|index| range.start + index as usize).collect()
-    })?;
+        lengths.push((slice.end - slice.start) as usize);
+        indices.extend(slice.map(|index| range.start as u32 + index as u32));
+    }
+    let slices = build_lists(take(values, &UInt32Array::from(indices), None)?, lengths, lists.nulls().cloned())?;
     Ok(nullif(&nullif(&slices, &is_null(&firsts)?)?, &is_null(&lasts)?)?)
 }
 

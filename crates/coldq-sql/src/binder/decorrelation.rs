@@ -6,12 +6,13 @@
 
 use std::sync::Arc;
 
-use datafusion::common::{Column, JoinType, Result, not_impl_err};
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, HashMap, JoinType, Result, not_impl_err};
 use datafusion::logical_expr::builder::unnest_with_options;
 use datafusion::logical_expr::utils::{split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
     Aggregate, BinaryExpr, Expr, ExprSchemable, FetchType, GroupingSet, Join, Limit, LogicalPlan, MaterializedCte,
-    MaterializedCtePlan, Operator, SkipType, Union, Window, lit, when,
+    MaterializedCtePlan, Operator, Projection, SkipType, Union, Window, lit, when,
 };
 use itertools::Itertools;
 
@@ -21,6 +22,9 @@ use super::window::create_row_number;
 use super::{Binder, plan};
 use crate::overloads::Typed;
 
+/// The expression nodes that inlining one projection may duplicate. Nested ones could otherwise grow exponentially.
+const MAX_REPEATED_NODE_COUNT: usize = 2000;
+
 /// Turns references to the columns of `outer` into plain columns, for use above a join with `outer`.
 pub(super) fn resolve_outer_references(expr: Expr, outer: &LogicalPlan) -> Result<Expr> {
     plan::replace_subexpressions(expr, |node| match node {
@@ -29,10 +33,25 @@ pub(super) fn resolve_outer_references(expr: Expr, outer: &LogicalPlan) -> Resul
     })
 }
 
+/// Returns the nodes of all but one copy of each definition in `projection` that `exprs` read.
+fn count_repeated_nodes(projection: &Projection, exprs: &[Expr]) -> Result<usize> {
+    let (mut reference_counts, mut node_count) = (HashMap::new(), 0);
+    exprs.iter().for_each(|expr| expr.add_column_ref_counts(&mut reference_counts));
+    for (column, reference_count) in reference_counts {
+        let Some(index) = projection.schema.maybe_index_of_column(column) else { continue };
+        projection.expr[index].apply(|node| {
+            node_count += if matches!(node, Expr::Alias(_) | Expr::Column(_)) { 0 } else { reference_count - 1 };
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+    }
+    Ok(node_count)
+}
+
 /// Removes the projections on top of `plan`, and rewrites `exprs` to read what was below them.
 pub(super) fn inline_projections(mut plan: LogicalPlan, exprs: &mut [Expr]) -> Result<LogicalPlan> {
     while let LogicalPlan::Projection(projection) = &plan
         && !projection.expr.iter().any(Expr::is_volatile)
+        && count_repeated_nodes(projection, exprs)? <= MAX_REPEATED_NODE_COUNT
     {
         let find_definition = |node: &Expr| {
             let index = projection.schema.maybe_index_of_column(node.try_as_col()?)?;

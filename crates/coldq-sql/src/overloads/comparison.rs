@@ -148,9 +148,9 @@ impl Resolver {
         let branches = branches.collect::<Result<Vec<_>>>()?;
         // Without an ELSE, DataFusion simplifies an unreachable result to a NULL that has no type.
         let otherwise = cast_result(&otherwise.map_or_else(|| Typed::create_null(&data_type), Ok)?)?;
-        if branches.is_empty()
-            || (data_type == DataType::Null && !branches.iter().any(|(_, result)| result.is_volatile()))
-        {
+        let may_fail =
+            || branches.iter().map(|(_, result)| result).chain([&otherwise]).any(|result| result.is_volatile());
+        if branches.is_empty() || (data_type == DataType::Null && !may_fail()) {
             return Ok(Typed::new(*otherwise, data_type));
         }
         Ok(Typed::new(Expr::Case(Case::new(None, branches, Some(otherwise))), data_type))
