@@ -196,6 +196,19 @@ def test_partly_deleted_export_is_unreadable_by_a_pattern_that_omits_the_marker(
     assert cloud.run_command("query", f"FROM '{destination.url}/*/*.parquet'", check=False).returncode == 1
 
 
+def test_export_that_cannot_pay_for_its_publication_creates_no_key(cloud, tmp_path):
+    destination, paths = Destination(cloud, tmp_path.name), []
+    sql = f"COPY (SELECT range AS id, range AS k FROM range(1000)) TO '{destination.url}' (PARTITION_BY (k))"
+
+    def record_put(request, _):
+        paths.extend([request.path] * (request.method == "PUT" and "/exports/" in request.path))
+        return forward_request(request)
+
+    # Staging the files costs $0.005, or twice that with a twin, and publishing them $0.0104.
+    process = run_proxied_command(cloud, record_put, "query", "--max-cost", 0.015, sql)
+    assert process.returncode == 1 and "--max-cost" in process.stderr and paths == []
+
+
 def test_export_to_a_scratch_prefix_is_refused(cloud):
     sql = f"COPY ({ROWS}) TO 's3://{cloud.bucket}-scratch-00/scratch/rows'"
     assert "its own records" in cloud.run_command("query", sql, check=False).stderr

@@ -2,6 +2,7 @@
 
 use coldq_aws::ObjectLocation;
 use coldq_catalog::{PinnedObject, find_enclosing_logs};
+use coldq_protocol::Usage;
 use coldq_write::{FileSink, MAX_JOINED_FILE_BYTES, Publication, WrittenFile, plan_publication};
 use itertools::Itertools;
 
@@ -10,7 +11,8 @@ use super::{Write, label_query};
 use crate::session::StatementContext;
 use crate::session::command::CopyTo;
 use crate::session::text::quote_name;
-use crate::{Change, Result, RunningQuery, format_bytes};
+use crate::units::format_dollars;
+use crate::{Change, ClientError, Result, RunningQuery, format_bytes};
 
 impl CopyTo {
     /// Returns each destination with its sources. Names sort in row order.
@@ -85,6 +87,18 @@ impl StatementContext<'_> {
         write.finish_write(&format!("`{}`{}", copy.url, warning.unwrap_or_default()), commit.map(|_| None)).await
     }
 
+    /// Each file takes the PUT of its placeholder, and a worker's GET and PUT.
+    fn check_publication_cost(&self, spent_dollars: f64, file_count: usize) -> Result<()> {
+        let (limit_dollars, file_count) = (self.options.max_cost_dollars, file_count as u64);
+        let usage = Usage { read_request_count: file_count, write_request_count: 2 * file_count, ..Usage::default() };
+        let min_dollars = spent_dollars + usage.compute_cost_dollars();
+        if min_dollars <= limit_dollars {
+            return Ok(());
+        }
+        let estimate = format!("{} with the publication of {file_count} files", format_dollars(min_dollars));
+        Err(ClientError::CostLimit { estimate, limit_dollars })
+    }
+
     /// Returns a warning for the user if there is one.
     async fn export_files(&self, copy: &CopyTo, write: &mut Write) -> Result<Option<String>> {
         if write.count_rows() == 0 && !copy.partition_columns.is_empty() {
@@ -94,6 +108,8 @@ impl StatementContext<'_> {
         // Names sort after those of earlier statements.
         let file_stem = format!("data_{}_{:08x}", connection.cloud.store_clock.get_unix_ms(), rand::random::<u32>());
         let (destinations, sources) = copy.assign_files(&write.files, &file_stem)?;
+        let spent_dollars = write.result.report.statistics.cost_dollars;
+        self.check_publication_cost(spent_dollars, destinations.len())?;
         let query_id = write.result.report.record.query_id;
         let mut export = Export::new(copy, &file_stem, query_id, connection, &deadline);
         let publish_files = async {
@@ -105,8 +121,7 @@ impl StatementContext<'_> {
             let mut request = connection.create_statement_request(&sql, &deadline);
             request.is_write = true;
             request.planning_usage = connection.get_usage();
-            request.cost_limit_dollars =
-                Some(self.options.max_cost_dollars - write.result.report.statistics.cost_dollars);
+            request.cost_limit_dollars = Some(self.options.max_cost_dollars - spent_dollars);
             deadline.check_can_continue()?;
             let query = RunningQuery::new(connection.clone(), connection.queries.submit_query(request, &graph).await?);
             let report = query.wait_for_result(self.watcher).await?.report;
