@@ -7,7 +7,7 @@ use arrow::array::RecordBatch;
 use coldq_aws::{Cloud, CloudConfig, ConfigError, ObjectLocation, ObjectSummary, S3Client};
 use coldq_catalog::{AddedTables, Catalog, TableSelection, add_tables};
 use coldq_planner::CostModel;
-use coldq_protocol::{Deployment, Outcome, QueryId, SCRATCH_BUCKET_COUNT, StageGraph, WriteOutcome};
+use coldq_protocol::{Deployment, FailureKind, Outcome, QueryId, SCRATCH_BUCKET_COUNT, StageGraph, WriteOutcome};
 use coldq_runtime::{GarbageReport, Platform, Policy, QueryClient, QueryRequest};
 use futures::TryStreamExt;
 use itertools::Itertools;
@@ -95,7 +95,7 @@ impl Connection {
     /// includes its commit, and is [`ClientError::WriteUnknown`] until its client has reported on that.
     pub async fn cancel_query(&self, query_id: QueryId) -> Result<Outcome> {
         let mut outcome = self.queries.cancel_query(query_id).await?;
-        if outcome.result.is_err() {
+        if outcome.result.as_ref().is_err_and(|failure| failure.kind != FailureKind::Deleted) {
             return Ok(outcome);
         }
         let handle = self.queries.open_query(query_id).await?;

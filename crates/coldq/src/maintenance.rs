@@ -57,8 +57,8 @@ pub async fn run_cancel_command(query_id: QueryId) -> Result<()> {
         Err(failure) if failure.kind == FailureKind::Cancelled => {
             print_message(&format!("query {query_id} is cancelled"))
         }
-        Err(failure) => bail!("query {query_id} had already failed: {failure}"),
-        Ok(_) => bail!("query {query_id} had already succeeded"),
+        Err(failure) if failure.kind != FailureKind::Deleted => bail!("query {query_id} had already failed: {failure}"),
+        _ => bail!("query {query_id} had already succeeded"),
     }
     Ok(())
 }
