@@ -165,6 +165,11 @@ def read_stale_version(record, _):
     record.batch_reads.append(replace(insertion, start_time=start_time, end_time=start_time, stdout=""))
 
 
+def stop_below_cost_limit(record, _):
+    probe = record.cost_probes[0]
+    probe.metered_dollars = 0.79 * probe.max_dollars
+
+
 def exceed_cost_limit(record, _):
     probe = record.cost_probes[0]
     probe.metered_dollars, probe.active_seconds = 2 * probe.max_dollars, 3 * LIMITS.overloaded_excess_cost_seconds
@@ -201,6 +206,7 @@ ALTERATIONS = {
     miss_write_deadline: "deadline",
     read_stale_version: "table-write",
     exceed_cost_limit: "cost-limit",
+    stop_below_cost_limit: "cost-limit",
     exceed_invocation_bound: "cost-limit",
 }
 

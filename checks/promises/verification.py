@@ -30,9 +30,12 @@ class TimeLimits:
     worker_stop_seconds: float = 2
     failover_seconds: float = 2
     """From the loss of one index or store node until the store serves every key again."""
-    excess_cost_seconds: float = 3
-    overloaded_excess_cost_seconds: float = 15
-    """Both are 1.5 times the documented approximate spending above a cost limit."""
+    excess_cost_seconds: float = 2
+    overloaded_excess_cost_seconds: float = 10
+    """Both are the documented spending above a cost limit."""
+    min_cost_fraction: float = 0.95
+    overloaded_min_cost_fraction: float = 0.8
+    """Both are the documented part of its cost limit that a stopped query has spent."""
 
 
 @dataclass(frozen=True)
@@ -271,12 +274,15 @@ class Verifier:
             is_overloaded = probe.is_store_stalled or self.record.profile in ("chaos", "throttled")
             limits = self.limits
             max_seconds = limits.overloaded_excess_cost_seconds if is_overloaded else limits.excess_cost_seconds
+            min_fraction = limits.overloaded_min_cost_fraction if is_overloaded else limits.min_cost_fraction
             if "--max-cost" not in probe.command.stderr or probe.invocation_count == 0:
                 yield f"the cost limit did not stop a running query: {probe}"
             elif probe.calculate_excess_seconds() > max_seconds:
                 yield f"excess_seconds={probe.calculate_excess_seconds():.1f}, expected <= {max_seconds}: {probe}"
-            if probe.invocation_count > 3.5 * probe.worker_count + 133:
-                yield f"invocation_count exceeds 3.5 * worker_count + 133: {probe}"
+            elif probe.metered_dollars < min_fraction * probe.max_dollars:
+                yield f"metered_dollars is below {min_fraction} * max_dollars: {probe}"
+            if probe.invocation_count > 3.5 * probe.worker_count + 134:
+                yield f"invocation_count exceeds 3.5 * worker_count + 134: {probe}"
 
     def is_store_failing_over(self, end_time: float) -> bool:
         """Whether a client that ended at `end_time` met a failover. After it, a node that is down excuses nothing."""
