@@ -7,3 +7,5 @@
 **Fix.** The census counts generation 0 of such a worker twice, unless the launcher has refused a call. It costs no request. If one of the two is lost, the estimate is too high.
 
 **Test.** `cost_limit_counts_both_invocations_of_a_raced_worker`.
+
+The rule of [bug-cost-accounting-guessed-launches.md](bug-cost-accounting-guessed-launches.md) has since replaced these guesses about which calls have started.

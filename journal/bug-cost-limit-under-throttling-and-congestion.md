@@ -34,3 +34,5 @@ An independent tester of launches found both.
 - **A worker's clock that was 3 s behind looked like slow requests,** and queries were stopped at about half of the limit. A heartbeat now has one more byte, which says
   whether the previous one was fast by the monotonic clock. The cost projected from slow heartbeats is at most 20% of the limit. The client still charges the skew itself as worker time.
   Test: `cost_limit_does_not_take_clock_skew_for_slow_requests`.
+
+The rule of [bug-cost-accounting-guessed-launches.md](bug-cost-accounting-guessed-launches.md) has since replaced these guesses about which calls have started.

@@ -9,12 +9,10 @@ The history showed it as `running`, also after its deadline.
 The watchdog's expiry was a successful `Event`, so nothing ran it again.
 
 **Fix.** An expiring worker or watchdog claims its next generation and invokes it as an `Event`, which needs neither a reader nor a permit.
-A watchdog whose calls were throttled has no successor, since it may hold the only slot. `coldq history` commits overdue timeouts, as `result` and `gc` do.
+`coldq history` commits overdue timeouts, as `result` and `gc` do.
 A heartbeat state for expiry was rejected: a sole coordinator has no supervisor to see it.
 
 **Cost.** One GET for each expiry, and one more invocation of the watchdog for each time limit. Under throttling the `Event` can start after the query has ended, and then exits.
-
-**Left.** A query still times out if it loses all workers and has no watchdog, or if Lambda repeats the watchdog only after its deadline ([detached-watchdog.md](detached-watchdog.md)).
 
 **Tests.** `launches.rs` of the simulation: the two tests that name the time limit, and `history_commits_the_timeout_of_a_query_that_has_lost_all_processes`.
 

@@ -11,5 +11,4 @@ with three nodes, one can hold all that run. At ee8a928 they were `Event` invoca
 | Coordinators as events again | Three late starts for each throttled query |
 | **One event that only supervises the coordinators** | One idle worker. The launcher keeps it on two nodes, and runs it again at once after the loss of a node |
 
-**Left.** The client sends no watchdog if the launcher has refused one of its calls, since it would take a scarce slot or start long after the outcome. One of the two timeouts was under `throttled`,
-and can still happen. Lambda repeats a failed event only after a minute, which is the default timeout.
+Killed clients and refused calls were covered later: see [bug-query-without-a-watchdog.md](bug-query-without-a-watchdog.md).

@@ -11,9 +11,11 @@ use coldq_protocol::{FailureKind, QueryFailure, Usage};
 use futures::TryFutureExt;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::final_usage::project_fixed_usage;
 use crate::heartbeat::HEARTBEAT_TIMEOUT;
 use crate::query::Query;
-use crate::worker_census::{WorkerCensus, list_query, take_census};
+use crate::usage_ledger::COORDINATOR_EXIT_USAGE;
+use crate::worker_census::{OVERDUE_USAGE, WorkerCensus, list_query, take_census};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A census costs up to 256 requests. The next is due when the query would reach its limit at this multiple of its
@@ -31,6 +33,8 @@ const STOP_REQUEST_DELAY_COUNT: u32 = 4;
 /// Slow heartbeats do not prove that the workers exit late, so they stop a query at most this fraction below its limit.
 const MAX_STOP_COST_FRACTION: f64 = 0.2;
 
+const REPLACEMENT_COST_FACTOR: u32 = 3;
+
 /// The cost at one age of the query.
 #[derive(Default)]
 struct CostSample {
@@ -42,11 +46,21 @@ struct CostSample {
     stop_delay: Duration,
 }
 
-fn compute_worker_rate(worker_count: u32) -> f64 {
+pub fn compute_worker_rate(worker_count: u32) -> f64 {
     Usage { worker_seconds: worker_count.into(), ..Usage::default() }.compute_cost_dollars()
 }
 
 impl Query {
+    /// Returns the age from which the query would be above its cost limit if all workers ran without a heartbeat. One
+    /// that does, other than a coordinator, then exits.
+    pub fn find_unrecorded_exit_age(&self, worker_index: u32, generation: u32) -> Option<Duration> {
+        // A replacement may run beside earlier generations that are unrecorded too, so a quarter of them respond earlier.
+        let is_early = generation > 0 && worker_index % 4 == 3;
+        let invocation_count = self.plan.count_workers() * if is_early { REPLACEMENT_COST_FACTOR } else { 1 };
+        let dollars_per_second = OVERDUE_USAGE.compute_cost_dollars() * f64::from(invocation_count);
+        Duration::try_from_secs_f64(self.plan.cost_limit_dollars?.max(0.0) / dollars_per_second).ok()
+    }
+
     /// `coordinator_index` is `None` for a client. The caller's own usage is a lower bound that needs no heartbeat.
     pub async fn wait_for_cost_limit(
         &self,
@@ -54,6 +68,13 @@ impl Query {
         measure_own_usage: impl Fn() -> Usage,
     ) -> QueryFailure {
         let Some(limit_dollars) = self.plan.cost_limit_dollars else { return pending().await };
+        // What the query costs besides a census's figure, if it is stopped.
+        let fixed_usages = [
+            (project_fixed_usage(self), 1.0),
+            (self.plan.planning_usage, 1.0),
+            (COORDINATOR_EXIT_USAGE, self.plan.count_coordinators().into()),
+        ];
+        let fixed_dollars = Usage::sum_scaled(&fixed_usages).compute_cost_dollars();
         let scale_age = |age: Duration, turn_count: u32| age.mul_f64(CENSUS_AGE_FACTOR.powi(turn_count as i32));
         let mut turn_age = coordinator_index.map(|index| scale_age(FIRST_CENSUS_AGE, index));
         let mut sample = CostSample::default();
@@ -68,15 +89,15 @@ impl Query {
             let projected_time = age.saturating_sub(sample.age) + sample.stop_delay.div_f64(RATE_MARGIN_FACTOR);
             if turn_age.is_some_and(|turn_age| age >= turn_age) {
                 turn_age = Some(scale_age(age, self.plan.count_coordinators()));
-            } else if sample.dollars + max_rate * projected_time.as_secs_f64() <= limit_dollars {
+            } else if fixed_dollars + sample.dollars + max_rate * projected_time.as_secs_f64() <= limit_dollars {
                 continue;
             }
             let (mut census, started_at) = (pin!(self.wait_for_census()), Instant::now());
             let mut is_pending = true;
             while is_pending {
                 if let Ok(census) = timeout(MAX_NORMAL_CENSUS_DURATION, &mut census).await {
-                    let (dollars, age) =
-                        (census.usage.compute_cost_dollars().max(own_usage.compute_cost_dollars()), self.get_age());
+                    let dollars = census.usage.compute_cost_dollars().max(own_usage.compute_cost_dollars());
+                    let age = self.get_age();
                     let stop_delay = (census.measure_request_delay() * STOP_REQUEST_DELAY_COUNT).min(MAX_STOP_DELAY);
                     let measured_rate = if stop_delay.is_zero() {
                         (dollars - sample.dollars) / age.saturating_sub(sample.age).max(CHECK_INTERVAL).as_secs_f64()
@@ -98,9 +119,10 @@ impl Query {
                 let rate = get_rate(&sample);
                 let stop_dollars = (rate * sample.stop_delay.as_secs_f64())
                     .min(limit_dollars * MAX_STOP_COST_FRACTION)
-                    .max(rate * census_delay.min(MAX_STOP_DELAY).as_secs_f64());
+                    // A census waits for the slowest of its requests, and a worker's exit for typical ones.
+                    .max(rate * census_delay.min(MAX_STOP_DELAY).as_secs_f64() / 2.0);
                 let unobserved_time = self.get_age().saturating_sub(sample.age).min(HEARTBEAT_TIMEOUT);
-                let dollars = sample.dollars + rate * unobserved_time.as_secs_f64() + stop_dollars;
+                let dollars = fixed_dollars + sample.dollars + rate * unobserved_time.as_secs_f64() + stop_dollars;
                 if dollars > limit_dollars {
                     let message = format!(
                         "the query was stopped at a cost of ${dollars:.6}, above its limit of ${limit_dollars}"

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use coldq_protocol::{AttemptKind, AttemptRecord, QueryStatistics};
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
@@ -38,8 +38,6 @@ pub struct Diagnosis {
 #[derive(Default)]
 struct Findings {
     listing: Option<QueryListing>,
-    /// With the time at which it was taken.
-    census: Option<(WorkerCensus, Instant)>,
     reports: BTreeMap<TaskId, TaskReport>,
 }
 
@@ -76,11 +74,8 @@ pub async fn diagnose_timeout(query: &Query) -> Diagnosis {
 /// Keeps the earlier findings for whatever it cannot read by `deadline`.
 async fn update_findings(query: &Query, findings: &mut Findings, deadline: Instant) {
     let Ok(Ok(listing)) = timeout_at(deadline, list_query(query)).await else { return };
-    let update_census = async {
-        if let Ok(Ok(census)) = timeout_at(deadline, take_census(query, &listing)).await {
-            findings.census = Some((census, Instant::now()));
-        }
-    };
+    // The query keeps the latest census, which may be one of the cost limit.
+    let update_census = timeout_at(deadline, take_census(query, &listing)).map(drop);
     futures::join!(update_census, read_reports(query, &listing.commits, &mut findings.reports, deadline));
     // The earlier listing is kept if time ran out, because its reports have been read.
     if Instant::now() < deadline || findings.listing.is_none() {
@@ -90,7 +85,8 @@ async fn update_findings(query: &Query, findings: &mut Findings, deadline: Insta
 
 async fn summarize_findings(query: &Query, findings: Findings) -> Diagnosis {
     let (plan, is_listed, listing) = (&query.plan, findings.listing.is_some(), findings.listing.unwrap_or_default());
-    let census = match findings.census {
+    let last_census = query.last_census.lock().clone();
+    let census = match last_census {
         Some((mut census, taken_at)) => {
             let worker_seconds = f64::from(census.running_worker_count) * taken_at.elapsed().as_secs_f64();
             census.usage.worker_seconds += worker_seconds;
@@ -108,7 +104,10 @@ async fn summarize_findings(query: &Query, findings: Findings) -> Diagnosis {
             report.merge_report(task_report);
         }
     }
-    let mut statistics = report.convert_to_statistics(plan, census.usage);
+    let mut ledger = query.own_ledger.lock().clone();
+    ledger.merge_ledger(report.ledger.clone());
+    let usage = census.project_final_usage(query, &ledger);
+    let mut statistics = report.convert_to_statistics(plan, usage);
     let stage_count = statistics.stages.len() as u32;
     let is_unfinished =
         |(task, _): &&(TaskId, u32)| task.stage_index < stage_count && !listing.commits.contains_key(task);

@@ -10,7 +10,7 @@ use coldq_aws::{CloudError, ObjectLocation};
 use coldq_protocol::Usage;
 use serde::{Deserialize, Serialize};
 
-use crate::plan::TaskId;
+use crate::plan::{SECONDARY_GROUP, TaskId};
 use crate::query::Query;
 use crate::scratch::NONCE_LENGTH;
 
@@ -82,6 +82,8 @@ pub struct HeartbeatBody {
     pub last_error: Option<String>,
     /// True if the previous heartbeat was stored within [`MAX_FAST_WRITE_DURATION`] by the worker's monotonic clock.
     pub was_last_write_fast: bool,
+    /// See [`crate::call_log::CallLog::get_unrecorded_callee_unix_ms`].
+    pub unrecorded_unix_ms: Option<u64>,
 }
 
 /// What a LIST shows of a heartbeat.
@@ -89,6 +91,9 @@ pub struct HeartbeatBody {
 pub struct Heartbeat {
     pub worker_index: u32,
     pub generation: u32,
+    /// Set for a watchdog, and for an invocation whose worker and generation another one has too. Only the census reads
+    /// their heartbeats.
+    pub secondary_id: Option<u32>,
     pub state: WorkerState,
     pub etag: String,
     pub modified_unix_ms: u64,
@@ -174,6 +179,7 @@ impl Query {
             Some(Heartbeat {
                 generation: numbers.next()??,
                 worker_index: numbers.next()??,
+                secondary_id: numbers.next()?.filter(|_| object.key.rsplit('.').nth(3) == Some(SECONDARY_GROUP)),
                 state: decode_state(object.size),
                 modified_unix_ms: object.modified_unix_ms,
                 etag: object.etag,
@@ -191,7 +197,27 @@ impl Query {
         worker_index: u32,
         generation: u32,
     ) -> Result<Option<(WorkerState, HeartbeatBody)>, CloudError> {
-        let object = self.platform.find_object(&self.locate_heartbeat(worker_index, generation), None).await?;
+        self.read_heartbeat_at(&self.locate_heartbeat(worker_index, generation)).await
+    }
+
+    pub async fn read_listed_heartbeat(
+        &self,
+        heartbeat: &Heartbeat,
+    ) -> Result<Option<(WorkerState, HeartbeatBody)>, CloudError> {
+        let &Heartbeat { worker_index, generation, secondary_id, .. } = heartbeat;
+        match secondary_id {
+            Some(id) => {
+                self.read_heartbeat_at(&self.plan.locate_secondary_heartbeat(id, worker_index, generation)).await
+            }
+            None => self.read_heartbeat(worker_index, generation).await,
+        }
+    }
+
+    async fn read_heartbeat_at(
+        &self,
+        location: &ObjectLocation,
+    ) -> Result<Option<(WorkerState, HeartbeatBody)>, CloudError> {
+        let object = self.platform.find_object(location, None).await?;
         Ok(object.and_then(|object| Some((decode_state(object.object_size), postcard::from_bytes(&object.body).ok()?))))
     }
 

@@ -6,7 +6,7 @@
 //!
 //! | Invocation | Key | At most, for W workers |
 //! |---|---|---|
-//! | Planned, with the twins or the watchdog | | W + 32 |
+//! | Planned, with the twins and the watchdog | | W + 33 |
 //! | First replacement of a worker | The heartbeat of generation 1 | W |
 //! | Further replacement of a coordinator | The heartbeat of its generation | 3 x 15 |
 //! | Any other replacement | That, and a permit | W / 4 + 16 |

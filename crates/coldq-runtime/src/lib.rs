@@ -4,12 +4,15 @@
 //! Everything else (heartbeats, claims, backups) only decides who attempts a task and when. `docs/protocol.md` gives
 //! the rules.
 
+mod call_log;
 mod client;
+mod client_lease;
 mod commit_object;
 mod cost_limit;
 mod diagnosis;
 mod error;
 mod failure_detector;
+mod final_usage;
 mod heartbeat;
 mod launch_limit;
 mod outcome;

@@ -39,6 +39,8 @@ pub struct Platform {
     pub(crate) retry_timeout: Duration,
     /// The requests below that the service has answered.
     response_count: Arc<AtomicU64>,
+    /// The reads, and the writes and LISTs, that the methods below have sent. Unlike the meter, they can be those of one query.
+    request_counts: Arc<[AtomicU64; 2]>,
     /// Bounds an attempt's fetched input. Its buffered output and its uploads may each take half as much.
     pub(crate) max_buffered_bytes: usize,
 }
@@ -57,6 +59,7 @@ impl Platform {
             rng: Arc::new(Mutex::new(StdRng::from_rng(&mut rand::rng()))),
             retry_timeout: Duration::MAX,
             response_count: Arc::default(),
+            request_counts: Arc::default(),
             max_buffered_bytes: MAX_BUFFERED_BYTES,
         }
     }
@@ -82,6 +85,21 @@ impl Platform {
 
     pub(crate) fn with_retry_timeout(&self, retry_timeout: Duration) -> Self {
         Self { retry_timeout, ..self.clone() }
+    }
+
+    pub(crate) fn with_new_request_counts(self) -> Self {
+        Self { request_counts: Arc::default(), ..self }
+    }
+
+    /// Returns the requests since [`Self::with_new_request_counts`], without their repetitions.
+    pub(crate) fn count_requests(&self) -> Usage {
+        let [read_request_count, write_request_count] =
+            self.request_counts.each_ref().map(|count| count.load(Ordering::Relaxed));
+        Usage { read_request_count, write_request_count, ..Usage::default() }
+    }
+
+    fn record_request(&self, is_write: bool) {
+        self.request_counts[usize::from(is_write)].fetch_add(1, Ordering::Relaxed);
     }
 
     /// Returns a platform whose clock agrees with the store's responses so far. Later responses do not move it, so that
@@ -171,6 +189,7 @@ impl Platform {
         location: &ObjectLocation,
         range: Option<Range<u64>>,
     ) -> Result<GetOutput, CloudError> {
+        self.record_request(false);
         self.retry_request(|| {
             self.store.get_object(location, GetOptions { range: range.clone(), ..GetOptions::default() })
         })
@@ -190,10 +209,12 @@ impl Platform {
     }
 
     pub(crate) async fn list_objects(&self, prefix: &ObjectLocation) -> Result<Vec<ObjectSummary>, CloudError> {
+        self.record_request(true);
         self.retry_request(|| self.store.list_objects(prefix)).await
     }
 
     pub(crate) async fn write_object(&self, location: &ObjectLocation, chunks: &[Bytes]) -> Result<(), CloudError> {
+        self.record_request(true);
         self.retry_request(|| self.store.put_object(location, chunks.to_vec(), PutMode::Overwrite)).await.map(drop)
     }
 
@@ -213,6 +234,7 @@ impl Platform {
         chunks: &[Bytes],
         range: Option<Range<u64>>,
     ) -> Result<Option<GetOutput>, CloudError> {
+        self.record_request(true);
         self.retry_request(|| self.store.create_object(location, chunks.to_vec(), range.clone())).await
     }
 

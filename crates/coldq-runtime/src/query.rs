@@ -7,15 +7,20 @@ use bytes::Bytes;
 use coldq_aws::{CloudError, InvocationType, InvokeOutput, ObjectLocation};
 use coldq_protocol::{Deployment, TaskError, encode_invocation};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::Platform;
+use crate::call_log::CallLog;
 use crate::diagnosis::Diagnosis;
 use crate::error::classify_cloud_error;
 use crate::heartbeat::WorkerProgress;
 use crate::launch_limit::UsedPermits;
 use crate::plan::{Invocation, Plan, Role, SharedPayload, TaskId, decode_blob, encode_blob};
-use crate::scratch::ScratchWriter;
+use crate::platform::limit_duration;
+use crate::scratch::{ScratchWriter, delete_locations};
+use crate::usage_ledger::UsageLedger;
+use crate::worker_census::WorkerCensus;
 
 /// One check in this many reads the outcome key, in case no process was left to delete the running signal.
 const DIRECT_CHECK_PERIOD: u32 = 8;
@@ -32,11 +37,18 @@ pub struct Query {
     pub ended: CancellationToken,
     /// Set once the launcher has refused a call of this process for lack of capacity.
     pub is_launch_throttled: AtomicBool,
-    /// Set in the client that invokes the roots.
-    pub is_launching_client: AtomicBool,
+    pub call_log: CallLog,
+    /// Set in the client that has launched the query.
+    pub is_lease_holder: AtomicBool,
+    /// Set once a coordinator has found that the client's lease has expired.
+    pub is_client_lost: AtomicBool,
+    /// The usage of this invocation when it failed.
+    pub own_ledger: Mutex<UsageLedger>,
     /// What this process's latest heartbeat says.
     pub progress: Mutex<WorkerProgress>,
     pub diagnosis: tokio::sync::OnceCell<Diagnosis>,
+    /// With the time at which it was taken.
+    pub last_census: Mutex<Option<(WorkerCensus, Instant)>>,
     pub used_permits: UsedPermits,
     /// The number of phases in the latest encoding of the plan, and that encoding.
     encoded_plan: Mutex<(usize, Bytes)>,
@@ -48,6 +60,7 @@ pub struct Query {
 impl Query {
     /// `worker_index` is `None` for a client.
     pub fn new(platform: Platform, plan: Plan, payload: SharedPayload, worker_index: Option<u32>) -> Self {
+        let platform = platform.with_new_request_counts();
         // Coordinators delete the signals, so they must read the outcome key itself.
         let signal_index = worker_index.filter(|&index| index >= plan.count_coordinators());
         let signals = plan.list_running_signals();
@@ -61,9 +74,13 @@ impl Query {
             payload,
             ended: CancellationToken::new(),
             is_launch_throttled: AtomicBool::new(false),
-            is_launching_client: AtomicBool::new(false),
+            call_log: CallLog::default(),
+            is_lease_holder: AtomicBool::new(false),
+            is_client_lost: AtomicBool::new(false),
+            own_ledger: Mutex::default(),
             progress: Mutex::default(),
             diagnosis: Default::default(),
+            last_census: Mutex::default(),
             used_permits: UsedPermits::default(),
             has_seen_running_signal: AtomicBool::new(false),
             check_count: AtomicU32::new(0),
@@ -165,11 +182,34 @@ impl Query {
         self.send_invocation(worker_index, generation, role, refusal_count, InvocationType::RequestResponse).await
     }
 
-    /// Invokes a worker as an `Event`, which outlives the caller. The launcher retries it for minutes after a refusal, also
-    /// once the query has ended.
-    pub async fn enqueue_worker(&self, worker_index: u32, generation: u32, role: Role) -> Result<(), CloudError> {
+    /// Invokes a worker as an `Event`, which outlives the caller, unless another process has claimed that call. The
+    /// launcher retries it for minutes after a refusal, also once the query has ended.
+    ///
+    /// If the launcher has not accepted the call by `deadline`, the claim is deleted, so that another process can make it.
+    pub async fn enqueue_worker(
+        &self,
+        worker_index: u32,
+        generation: u32,
+        role: Role,
+        deadline: Instant,
+    ) -> Result<(), CloudError> {
+        let claim_location = match role {
+            Role::Watchdog => self.plan.locate_watchdog_claim(generation),
+            _ => self.locate_heartbeat(worker_index, generation),
+        };
+        let is_claimed = self.scratch.acquire_key(&claim_location).await;
+        if self.check_has_ended().await? {
+            return self.scratch.delete_unconfirmed_writes().await;
+        } else if !is_claimed {
+            return Ok(());
+        }
         let send_event = || self.send_invocation(worker_index, generation, role, 0, InvocationType::Event);
-        self.platform.retry_request(send_event).await.map(drop)
+        let duration = deadline.saturating_duration_since(Instant::now());
+        let result = limit_duration(duration, self.platform.retry_request(send_event)).await;
+        if result.is_err() {
+            delete_locations(&self.platform, vec![claim_location]).await?;
+        }
+        result.map(drop)
     }
 
     async fn send_invocation(
@@ -182,8 +222,9 @@ impl Query {
     ) -> Result<InvokeOutput, CloudError> {
         let blobs = self.plan.select_blobs(&self.payload.blobs, worker_index);
         let shared = SharedPayload { plan: self.encode_plan(), blobs };
-        let issued_unix_ms = self.platform.get_unix_ms();
-        let payload = encode_invocation(&Invocation { worker_index, generation, role, issued_unix_ms, shared });
+        let (issued_unix_ms, is_event) = (self.platform.get_unix_ms(), invocation_type == InvocationType::Event);
+        let payload =
+            encode_invocation(&Invocation { worker_index, generation, role, issued_unix_ms, is_event, shared });
         let piece_index = if let Role::Helper { piece, .. } = role { piece.index } else { 0 };
         let function_offset = worker_index + generation + piece_index + refusal_count;
         let function_index = self.plan.query_id.get_random_bits().wrapping_add(function_offset);

@@ -13,6 +13,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::client::{FIRST_POLL_AGE, compute_poll_interval};
+use crate::client_lease::{FIRST_RENEWAL_AGE, compute_renewal_interval};
 use crate::failure_detector::START_TIMEOUT;
 use crate::heartbeat::{FIRST_INTERVAL, INTERVAL_FACTORS};
 use crate::plan::{Phase, TaskId};
@@ -35,16 +36,16 @@ pub const fn create_usage(worker_seconds: f64, read_request_count: u64, write_re
 }
 
 /// The PUTs of the record and of the outcome.
-const QUERY_USAGE: Usage = create_usage(0.05, 0, 2);
+pub const QUERY_USAGE: Usage = create_usage(0.05, 0, 2);
 /// What a worker uses after its last report: the commit, and the last check for the outcome.
-const EXIT_USAGE: Usage = create_usage(0.09, 1, 1);
+pub const EXIT_USAGE: Usage = create_usage(0.09, 1, 1);
 const LAST_HEARTBEAT_USAGE: Usage = create_usage(0.05, 0, 1);
 /// Hedged PUTs, and heartbeats that fall due between the last report and the exit.
 const LATE_WRITES_PER_INVOCATION: f64 = 0.25;
 /// The slower invocation of the only worker often learns of the outcome before it has done all the work.
-const SINGLE_WORKER_DUPLICATE_USAGE_FRACTION: f64 = 0.85;
+pub const SINGLE_WORKER_DUPLICATE_USAGE_FRACTION: f64 = 0.85;
 /// A coordinator that loses the outcome's PUT, and claims the deletion of scratch.
-const COORDINATOR_EXIT_USAGE: Usage = create_usage(0.15, 3, 2);
+pub const COORDINATOR_EXIT_USAGE: Usage = create_usage(0.15, 3, 2);
 /// That deletion, and what it adds for each bucket.
 const CLEANUP_USAGE: Usage = create_usage(0.45, 0, 1);
 const BUCKET_CLEANUP_USAGE: Usage = create_usage(0.0, 0, 1);
@@ -88,7 +89,7 @@ pub struct UsageSample {
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct UsageLedger {
-    samples: BTreeMap<InvocationKey, UsageSample>,
+    pub samples: BTreeMap<InvocationKey, UsageSample>,
     /// True if the launcher refused a call. Workers that have not reported then probably never started.
     pub is_launch_throttled: bool,
 }
@@ -125,7 +126,7 @@ impl UsageLedger {
             (project_client_usage(query, projection.get_age(projection.outcome_ms)), 1.0),
         ];
         if query.plan.is_only_worker_raced() {
-            let twin_usage = Usage { write_request_count: 1, ..own_sample.usage };
+            let twin_usage = own_sample.usage.add_scaled(&create_usage(0.0, 0, 1), 1.0);
             parts.push((twin_usage, SINGLE_WORKER_DUPLICATE_USAGE_FRACTION));
         } else if query.plan.is_launch_raced && !self.is_launch_throttled {
             let twin_usages = self.samples.values().chain([&own_sample]).filter_map(|sample| sample.twin_usage);
@@ -145,11 +146,17 @@ impl UsageLedger {
         if query.plan.worker_count > 1 {
             let invocation_count = Usage::sum_scaled(&parts).invocation_count as f64;
             parts.push((create_usage(0.0, 0, 1), invocation_count * LATE_WRITES_PER_INVOCATION));
-            parts.extend([(CLEANUP_USAGE, 1.0), (BUCKET_CLEANUP_USAGE, query.plan.bucket_count.into())]);
-        } else if query.scratch.has_written() {
-            parts.push((SINGLE_WORKER_CLEANUP_USAGE, 1.0));
         }
+        parts.push((project_cleanup_usage(query), 1.0));
         Usage::sum_scaled(&parts)
+    }
+}
+
+pub fn project_cleanup_usage(query: &Query) -> Usage {
+    match query.plan.worker_count {
+        1 if query.scratch.has_written() => SINGLE_WORKER_CLEANUP_USAGE,
+        1 => Usage::default(),
+        _ => CLEANUP_USAGE.add_scaled(&BUCKET_CLEANUP_USAGE, query.plan.bucket_count.into()),
     }
 }
 
@@ -187,7 +194,13 @@ pub fn project_client_usage(query: &Query, end_age: Duration) -> Usage {
     let read_count = count_repetitions(first_poll_age..end_age, |age| compute_poll_interval(age) + POLL_DELAY);
     let list_count = count_lists(query, get_first_list_delay(plan)..end_age, plan.list_children(None).len());
     let signal_count = plan.list_running_signals().len() as u64;
-    create_usage(0.0, read_count.round() as u64, list_count.round() as u64 + signal_count)
+    // Each renewal of the lease is a PUT and a check for the outcome.
+    let lease_count = count_repetitions(FIRST_RENEWAL_AGE..end_age, compute_renewal_interval).ceil();
+    create_usage(
+        0.0,
+        (read_count + lease_count).round() as u64,
+        (list_count + lease_count).round() as u64 + signal_count,
+    )
 }
 
 impl Projection<'_> {

@@ -1,6 +1,17 @@
 //! Estimates a running query's usage: it lists the heartbeats of all workers and generations, and reads a sample.
 //!
-//! An overloaded store delays heartbeats, so a late one does not show that a worker has ended. Only its commits do.
+//! The accounting rule: an invocation is charged only on evidence that it has started, and then until there is evidence
+//! of its end, or until it would have exited for lack of a heartbeat.
+//!
+//! | Evidence of | Is |
+//! |---|---|
+//! | A start | A heartbeat under a key that no other invocation writes, or a report in a commit |
+//! | The start of every call without a heartbeat until then | An invocation that could not store its first heartbeat |
+//! | An end | The commit of its last task, its last heartbeat, or its response |
+//! | A loss | Its silence after its replacement or its heartbeat timeout, while the others' heartbeats arrive |
+//!
+//! A plan, a claim or a call is no evidence, since the launcher may refuse, fail or delay it. Nor is a late heartbeat,
+//! which an overloaded store delays.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
@@ -10,8 +21,11 @@ use coldq_aws::{CloudError, ObjectLocation, ObjectSummary};
 use coldq_protocol::Usage;
 use futures::future::try_join_all;
 use itertools::Itertools;
+use tokio::time::Instant;
 
+use crate::call_log::MAX_REGISTRATION_DURATION;
 use crate::failure_detector::START_TIMEOUT;
+use crate::final_usage::InvocationEstimate;
 use crate::heartbeat::{HEARTBEAT_TIMEOUT, Heartbeat, HeartbeatBody, WorkerProgress, WorkerState};
 use crate::plan::TaskId;
 use crate::platform::find_median;
@@ -21,7 +35,9 @@ use crate::usage_ledger::{create_usage, project_client_usage};
 /// For each [`WorkerClass`].
 const MAX_SAMPLE_SIZE: usize = 32;
 /// One second of a worker whose heartbeat is overdue, with its polls and its share of heartbeats and LISTs.
-const OVERDUE_USAGE: Usage = create_usage(1.0, 2, 1);
+pub const OVERDUE_USAGE: Usage = create_usage(1.0, 2, 1);
+/// The second invocation of a worker, which exits when it has lost the claim.
+const TWIN_USAGE: Usage = Usage { invocation_count: 1, ..create_usage(0.12, 5, 1) };
 /// A call and a median cold start, which are not billed.
 pub const START_DELAY: Duration = Duration::from_millis(300);
 
@@ -33,6 +49,8 @@ enum WorkerClass {
     /// Has work left, and no recent heartbeat.
     Overdue,
     Ended,
+    /// See [`Heartbeat::secondary_id`].
+    Secondary,
 }
 
 #[derive(Debug, Clone, Default)]
@@ -42,6 +60,8 @@ pub struct WorkerCensus {
     pub usage: Usage,
     /// The sampled workers that are running.
     pub running_workers: Vec<(Heartbeat, HeartbeatBody)>,
+    /// The sampled invocations, and the calls without a heartbeat.
+    pub invocations: Vec<InvocationEstimate>,
 }
 
 impl WorkerCensus {
@@ -61,7 +81,8 @@ pub type Commits = BTreeMap<TaskId, ObjectSummary>;
 /// A query's heartbeats and commits, within the phases that its plan has after the call.
 #[derive(Default)]
 pub struct QueryListing {
-    heartbeats: Vec<Heartbeat>,
+    /// `None` if the store has not answered.
+    heartbeats: Option<Vec<Heartbeat>>,
     pub commits: Commits,
 }
 
@@ -84,12 +105,9 @@ pub async fn list_query(query: &Query) -> Result<QueryListing, CloudError> {
         query.update_plan(),
     );
     let (worker_count, stage_count) = (plan.count_workers(), plan.list_stages().count() as u32);
+    let heartbeats = heartbeats?.into_iter().flatten().filter(|heartbeat| heartbeat.worker_index < worker_count);
     Ok(QueryListing {
-        heartbeats: heartbeats?
-            .into_iter()
-            .flatten()
-            .filter(|heartbeat| heartbeat.worker_index < worker_count)
-            .collect(),
+        heartbeats: Some(heartbeats.collect()),
         commits: commits?.into_iter().filter(|(task, _)| task.stage_index < stage_count).collect(),
     })
 }
@@ -100,13 +118,20 @@ struct Liveness<'a> {
     /// For each worker, when its last task or that of a child was committed.
     end_unix_ms: Vec<Option<u64>>,
     latest_generations: Vec<u32>,
-    /// The fraction of the workers with work left that have no recent heartbeat. A silent worker that has been replaced
-    /// is taken to run with this probability: it is lost if the others' heartbeats arrive, and only delayed if none do.
-    overdue_fraction: f64,
-    /// The same among those that have stored a heartbeat. A worker whose first one is overdue is taken to run with this
-    /// probability: if the others' heartbeats arrive, the launcher has refused a call of some process. This applies only to a
-    /// process that may not know of a refusal.
-    started_overdue_fraction: f64,
+    /// The fraction of the started workers with work left that have no recent heartbeat, without those that must have
+    /// exited. One of those, or a silent worker that has been replaced, is taken to run with this probability: it is lost if the others' heartbeats arrive, and only delayed if
+    /// none do.
+    /// `None` if there is no such worker.
+    overdue_fraction: Option<f64>,
+}
+
+/// Returns the longest time that a worker is charged for after a heartbeat.
+fn get_max_silence(query: &Query, seen_unix_ms: u64) -> Duration {
+    query.find_heartbeat_interval(seen_unix_ms) + HEARTBEAT_TIMEOUT
+}
+
+fn must_have_exited(query: &Query, seen_unix_ms: u64) -> bool {
+    query.platform.get_time_since(seen_unix_ms) > get_max_silence(query, seen_unix_ms)
 }
 
 impl<'a> Liveness<'a> {
@@ -121,24 +146,27 @@ impl<'a> Liveness<'a> {
         };
         let end_unix_ms = (0..plan.count_workers()).map(find_end_unix_ms).collect_vec();
         let (mut latest_generations, mut is_recent) = (vec![0; end_unix_ms.len()], vec![false; end_unix_ms.len()]);
-        let mut has_started = vec![false; end_unix_ms.len()];
-        for heartbeat in &listing.heartbeats {
+        let mut may_run = vec![false; end_unix_ms.len()];
+        for heartbeat in listing.heartbeats.iter().flatten().filter(|heartbeat| heartbeat.secondary_id.is_none()) {
             let index = heartbeat.worker_index as usize;
             latest_generations[index] = heartbeat.generation.max(latest_generations[index]);
-            has_started[index] |= heartbeat.state != WorkerState::Claimed;
+            may_run[index] |=
+                heartbeat.state != WorkerState::Claimed && !must_have_exited(query, heartbeat.modified_unix_ms);
             is_recent[index] |= query.find_recent_progress(heartbeat).is_some();
         }
-        let open_indices = end_unix_ms.iter().positions(Option::is_none).collect_vec();
+        let open_indices = end_unix_ms
+            .iter()
+            .positions(Option::is_none)
+            .filter(|&index| may_run[index] || is_recent[index])
+            .collect_vec();
         let overdue_count = open_indices.iter().filter(|&&index| !is_recent[index]).count();
-        let overdue_fraction = overdue_count as f64 / open_indices.len() as f64;
-        let started_count = open_indices.iter().filter(|&&index| has_started[index]).count();
-        let recent_count = open_indices.len() - overdue_count;
-        let started_overdue_fraction = 1.0 - recent_count as f64 / started_count.max(1) as f64;
-        Self { query, end_unix_ms, latest_generations, overdue_fraction, started_overdue_fraction }
+        let overdue_fraction = (!open_indices.is_empty()).then(|| overdue_count as f64 / open_indices.len() as f64);
+        Self { query, end_unix_ms, latest_generations, overdue_fraction }
     }
 
     fn classify_heartbeat(&self, heartbeat: &Heartbeat) -> WorkerClass {
         match self.query.find_recent_progress(heartbeat) {
+            _ if heartbeat.secondary_id.is_some() => WorkerClass::Secondary,
             _ if self.end_unix_ms[heartbeat.worker_index as usize].is_some() => WorkerClass::Ended,
             Some(progress) if progress.is_stalled => WorkerClass::Stalled,
             Some(_) => WorkerClass::Running,
@@ -147,47 +175,101 @@ impl<'a> Liveness<'a> {
         }
     }
 
-    /// Returns the expected seconds that an invocation has run after `seen_unix_ms`, and the probability that it runs.
-    fn estimate_runtime(&self, worker_index: u32, generation: u32, seen_unix_ms: u64, is_recent: bool) -> (f64, f64) {
-        let (query, end_unix_ms) = (self.query, self.end_unix_ms[worker_index as usize]);
-        let is_replaced = generation < self.latest_generations[worker_index as usize];
-        let probability = if is_replaced && !is_recent { self.overdue_fraction } else { 1.0 };
+    /// A response before `seen_unix_ms`, when the invocation ran, is that of a duplicate.
+    fn find_response_unix_ms(&self, worker_index: u32, generation: u32, seen_unix_ms: u64) -> Option<u64> {
+        self.query.call_log.find_response_unix_ms(worker_index, generation).filter(|&unix_ms| unix_ms >= seen_unix_ms)
+    }
+
+    /// Returns when an invocation that ran at `seen_unix_ms` is known to have ended.
+    fn find_end_unix_ms(&self, worker_index: u32, generation: u32, seen_unix_ms: u64) -> Option<u64> {
+        let response_unix_ms = self.find_response_unix_ms(worker_index, generation, seen_unix_ms);
+        response_unix_ms.into_iter().chain(self.end_unix_ms[worker_index as usize]).min()
+    }
+
+    /// Returns the expected seconds that an invocation has run after its heartbeat, and the probability that it runs.
+    fn estimate_runtime(&self, heartbeat: &Heartbeat, seen_unix_ms: u64, are_heartbeats_lost: bool) -> (f64, f64) {
+        let (query, &Heartbeat { worker_index, generation, .. }) = (self.query, heartbeat);
+        let (end_unix_ms, is_replaced, is_recent) = match heartbeat.secondary_id {
+            // No supervisor replaces it.
+            Some(_) => (self.end_unix_ms[worker_index as usize], true, query.find_recent_progress(heartbeat).is_some()),
+            None => (
+                self.find_end_unix_ms(worker_index, generation, seen_unix_ms),
+                generation < self.latest_generations[worker_index as usize],
+                // A replaced worker may have crashed early in a long interval.
+                query.is_heartbeat_recent(WorkerProgress::default(), seen_unix_ms),
+            ),
+        };
+        let has_exited = must_have_exited(query, seen_unix_ms) && query.find_recent_progress(heartbeat).is_none();
+        let has_responded = heartbeat.secondary_id.is_none()
+            && self.find_response_unix_ms(worker_index, generation, seen_unix_ms).is_some();
+        let may_be_lost = is_replaced && !is_recent || has_exited && !are_heartbeats_lost;
+        let probability = if may_be_lost && !has_responded {
+            self.overdue_fraction.unwrap_or(are_heartbeats_lost.into())
+        } else {
+            1.0
+        };
         let now_unix_ms = query.platform.get_unix_ms().min(query.plan.deadline_unix_ms);
         let [age, duration] = [now_unix_ms, end_unix_ms.unwrap_or(now_unix_ms)]
             .map(|unix_ms| Duration::from_millis(unix_ms.saturating_sub(seen_unix_ms)));
         let interval = query.find_heartbeat_interval(seen_unix_ms);
-        let max_duration = interval + HEARTBEAT_TIMEOUT;
+        let max_duration = get_max_silence(query, seen_unix_ms);
         let seconds = duration.min(max_duration).mul_f64(probability).max(age.min(interval / 2)).as_secs_f64();
         (seconds, if end_unix_ms.is_none() && duration < max_duration { probability } else { 0.0 })
     }
 
-    /// Returns the same for each invocation that has yet to store a heartbeat.
-    fn list_unreported_runtimes(&self, heartbeats: &[Heartbeat]) -> impl Iterator<Item = (f64, f64)> {
+    /// Returns an estimate for each planned or claimed call without a heartbeat. They are charged until `charged_unix_ms`.
+    /// If `may_be_starting`, a recent one is marked as starting.
+    fn estimate_unrecorded_calls<'b>(
+        &self,
+        heartbeats: impl Iterator<Item = &'b Heartbeat>,
+        charged_unix_ms: u64,
+        may_be_starting: bool,
+    ) -> impl Iterator<Item = InvocationEstimate> {
+        let (platform, plan) = (&self.query.platform, &self.query.plan);
         let planned_calls =
-            (0..self.end_unix_ms.len() as u32).map(|index| ((index, 0), self.query.plan.get_invocation_unix_ms(index)));
+            (0..self.end_unix_ms.len() as u32).map(|index| ((index, 0), plan.get_invocation_unix_ms(index)));
         let mut call_times = BTreeMap::from_iter(planned_calls);
-        for heartbeat in heartbeats {
+        for heartbeat in heartbeats.filter(|heartbeat| heartbeat.secondary_id.is_none()) {
             match (heartbeat.state, (heartbeat.worker_index, heartbeat.generation)) {
                 (WorkerState::Claimed, key) => call_times.insert(key, heartbeat.modified_unix_ms),
                 (_, key) => call_times.remove(&key),
             };
         }
-        // The launching client knows its own refusals, and workers report theirs in their heartbeats.
-        let knows_refusals = self.query.is_launching_client.load(Ordering::Relaxed);
         call_times.into_iter().map(move |((worker_index, generation), call_unix_ms)| {
-            let (seconds, probability) =
-                self.estimate_runtime(worker_index, generation, call_unix_ms + START_DELAY.as_millis() as u64, false);
-            let is_overdue = self.query.platform.get_time_since(call_unix_ms) > START_TIMEOUT;
-            let weight = if is_overdue && !knows_refusals { self.started_overdue_fraction } else { 1.0 };
-            (seconds * weight, probability * weight)
+            let start_unix_ms = call_unix_ms + START_DELAY.as_millis() as u64;
+            let end_unix_ms = self.find_end_unix_ms(worker_index, generation, start_unix_ms);
+            let exit_age = self
+                .query
+                .find_unrecorded_exit_age(worker_index, generation)
+                .filter(|_| worker_index >= plan.count_coordinators());
+            let max_duration =
+                exit_age.unwrap_or(Duration::MAX).saturating_sub(self.query.convert_to_age(start_unix_ms));
+            let max_duration = max_duration.clamp(MAX_REGISTRATION_DURATION, HEARTBEAT_TIMEOUT);
+            let max_unix_ms = (start_unix_ms + max_duration.as_millis() as u64).min(plan.deadline_unix_ms);
+            let end_unix_ms = end_unix_ms.unwrap_or(u64::MAX).min(max_unix_ms);
+            let seconds = end_unix_ms.min(charged_unix_ms).saturating_sub(start_unix_ms) as f64 / 1e3;
+            let usage = Usage { invocation_count: (seconds > 0.0).into(), ..Usage::default() };
+            let is_running = seconds > 0.0
+                && end_unix_ms > platform.get_unix_ms()
+                && platform.get_time_since(charged_unix_ms) < START_TIMEOUT;
+            let is_starting = may_be_starting && platform.get_time_since(call_unix_ms) < START_TIMEOUT;
+            InvocationEstimate {
+                worker_index,
+                generation,
+                start_ms: None,
+                weight: 1.0,
+                usage: usage.add_scaled(&OVERDUE_USAGE, seconds),
+                running_count: is_running.into(),
+                expected_start_unix_ms: is_starting.then_some(start_unix_ms),
+            }
         })
     }
 }
 
 /// With an empty `listing`, it sends no request, and charges every planned worker since its launch.
 pub async fn take_census(query: &Query, listing: &QueryListing) -> Result<WorkerCensus, CloudError> {
-    let liveness = Liveness::new(query, listing);
-    let heartbeats = listing.heartbeats.iter().filter(|heartbeat| heartbeat.state != WorkerState::Claimed);
+    let (liveness, plan) = (Liveness::new(query, listing), &query.plan);
+    let heartbeats = listing.heartbeats.iter().flatten().filter(|heartbeat| heartbeat.state != WorkerState::Claimed);
     let mut workers = heartbeats.map(|heartbeat| (liveness.classify_heartbeat(heartbeat), heartbeat)).collect_vec();
     workers.sort_by_key(|(class, heartbeat)| (*class, heartbeat.generation, heartbeat.worker_index));
     let mut sample = Vec::new();
@@ -197,46 +279,70 @@ pub async fn take_census(query: &Query, listing: &QueryListing) -> Result<Worker
         let indices = (0..sample_size).map(|index| (2 * index + 1) * members.len() / (2 * sample_size));
         sample.extend(indices.map(|index| (members[index], members.len() as f64 / sample_size as f64)));
     }
-    let reads =
-        sample.iter().map(|((_, heartbeat), _)| query.read_heartbeat(heartbeat.worker_index, heartbeat.generation));
-    let bodies = try_join_all(reads.collect_vec()).await?;
-    let (mut parts, mut running_workers) = (vec![(project_client_usage(query, query.get_age()), 1.0)], Vec::new());
-    let (mut running_count, mut is_launch_throttled) = (0.0, query.is_launch_throttled.load(Ordering::Relaxed));
+    let reads = sample.iter().map(|((_, heartbeat), _)| query.read_listed_heartbeat(heartbeat));
+    let measure_client_usage = async {
+        match listing.heartbeats {
+            Some(_) => query.measure_client_usage().await,
+            None => Ok(project_client_usage(query, query.get_age())),
+        }
+    };
+    let (bodies, client_usage) = futures::try_join!(try_join_all(reads.collect_vec()), measure_client_usage)?;
+    let (mut invocations, mut running_workers) = (Vec::new(), Vec::new());
+    let list_bodies = || bodies.iter().flatten().map(|(_, body)| body);
+    let is_launch_throttled =
+        query.is_launch_throttled.load(Ordering::Relaxed) || list_bodies().any(|body| body.is_launch_throttled);
+    let own_unrecorded_unix_ms = match listing.heartbeats {
+        Some(_) => query.call_log.get_unrecorded_unix_ms(query.platform.get_unix_ms()),
+        None => Some(query.platform.get_unix_ms()),
+    };
+    let unrecorded_unix_ms =
+        list_bodies().map(|body| body.unrecorded_unix_ms).fold(own_unrecorded_unix_ms, Option::max);
     for (((class, heartbeat), weight), body) in sample.into_iter().zip(bodies) {
         let Some((state, body)) = body else { continue };
-        is_launch_throttled |= body.is_launch_throttled;
-        // Both invocations of a raced only worker run its task, and overwrite one heartbeat.
-        let has_twin = query.plan.is_only_worker_raced() && heartbeat.generation == 0 && !is_launch_throttled;
-        let invocation_count = if has_twin { 2.0 } else { 1.0 };
-        parts.push((body.usage, weight * invocation_count));
-        if state != WorkerState::Finished {
-            // A replaced worker may have crashed early in a long interval.
-            let is_recent = query.is_heartbeat_recent(WorkerProgress::default(), body.written_unix_ms);
-            let (worker_seconds, probability) = liveness.estimate_runtime(
-                heartbeat.worker_index,
-                heartbeat.generation,
-                body.written_unix_ms,
-                is_recent,
-            );
-            let weight = weight * f64::from(1 + body.running_helper_count);
-            parts.push((
-                if class == WorkerClass::Overdue { OVERDUE_USAGE } else { create_usage(1.0, 0, 0) },
-                worker_seconds * weight * invocation_count,
-            ));
-            running_count += weight * probability;
-            running_workers.extend((probability > 0.5).then(|| (heartbeat.clone(), body)));
-        }
+        let (seconds, probability) = match state {
+            WorkerState::Finished => (0.0, 0.0),
+            _ => liveness.estimate_runtime(heartbeat, body.written_unix_ms, unrecorded_unix_ms.is_some()),
+        };
+        let process_count = f64::from(1 + body.running_helper_count);
+        let usage_per_second = if class == WorkerClass::Overdue { OVERDUE_USAGE } else { create_usage(1.0, 0, 0) };
+        invocations.push(InvocationEstimate {
+            worker_index: heartbeat.worker_index,
+            generation: heartbeat.generation,
+            start_ms: Some(body.worker_start_ms),
+            weight,
+            usage: body.usage.add_scaled(&usage_per_second, seconds * process_count),
+            running_count: probability * process_count,
+            expected_start_unix_ms: None,
+        });
+        running_workers.extend((probability > 0.5).then(|| (heartbeat.clone(), body)));
     }
-    // Once the launcher has refused a call, a worker without a heartbeat has probably never started.
-    for (worker_seconds, probability) in
-        liveness.list_unreported_runtimes(&listing.heartbeats).filter(|_| !is_launch_throttled)
-    {
-        parts.extend([(OVERDUE_USAGE, worker_seconds), (Usage { invocation_count: 1, ..Usage::default() }, 1.0)]);
-        running_count += if worker_seconds > 0.0 { probability } else { 0.0 };
-    }
-    Ok(WorkerCensus {
+    // Once the launcher has refused a call, a worker without a heartbeat has probably never started. The next such
+    // invocation can tell of itself only after `MAX_REGISTRATION_DURATION`.
+    let charged_unix_ms = unrecorded_unix_ms
+        .filter(|_| !is_launch_throttled)
+        .map_or(0, |unix_ms| query.platform.get_unix_ms().min(unix_ms + MAX_REGISTRATION_DURATION.as_millis() as u64));
+    let may_be_starting = !is_launch_throttled && !query.call_log.has_failed_call();
+    invocations.extend(liveness.estimate_unrecorded_calls(
+        listing.heartbeats.iter().flatten(),
+        charged_unix_ms,
+        may_be_starting,
+    ));
+    let has_twin = |(_, heartbeat): &&(_, &Heartbeat)| {
+        let is_raced = plan.is_launch_raced && !plan.is_only_worker_raced() && !is_launch_throttled;
+        is_raced && heartbeat.generation == 0 && heartbeat.worker_index < plan.worker_count
+    };
+    let twin_count = workers.iter().filter(has_twin).count() as f64;
+    let other_usage = client_usage.add_scaled(&TWIN_USAGE, twin_count);
+    let parts = invocations.iter().map(|invocation| (invocation.usage, invocation.weight)).chain([(other_usage, 1.0)]);
+    let running_count: f64 = invocations.iter().map(|invocation| invocation.running_count * invocation.weight).sum();
+    let census = WorkerCensus {
         running_worker_count: running_count.round() as u32,
-        usage: Usage::sum_scaled(&parts),
+        usage: Usage::sum_scaled(&parts.collect_vec()),
         running_workers,
-    })
+        invocations,
+    };
+    if listing.heartbeats.is_some() {
+        *query.last_census.lock() = Some((census.clone(), Instant::now()));
+    }
+    Ok(census)
 }

@@ -65,6 +65,13 @@ impl FunctionInvoker for Process {
         self.transfer_bytes(payload.len(), true).await;
         sleep(rate_delay + Duration::from_secs_f64(profile.invoke_latency_ms / 1e3)).await;
         world.lock_state().counters.client_invocation_count += u64::from(self.is_client);
+        let hold = world.lock_state().faults.invoke_hold;
+        if let Some((first_index, end_time)) = hold
+            && serde_json::from_slice::<PayloadView<WorkerName>>(&payload)
+                .is_ok_and(|payload| payload.content.worker_index >= first_index)
+        {
+            tokio::time::sleep_until(end_time).await;
+        }
         if let Some(kind) = world.lock_state().faults.invoke_error {
             return Err(CloudError::new(kind, format!("invoke {function_name}: simulated {kind:?}")));
         }
@@ -172,7 +179,9 @@ impl Call {
         let span = tracing::info_span!("worker", worker_index, generation);
         span.in_scope(|| tracing::debug!(?crash_delay, ?pause_delay, slow_factor, "starting"));
 
-        let process = Process::new_worker(world.clone(), slow_factor);
+        let mut process = Process::new_worker(world.clone(), slow_factor);
+        process.is_read_only =
+            world.lock_state().faults.first_read_only_worker_index.is_some_and(|index| worker_index >= index);
         let has_payload_seed = world.lock_state().faults.injected_bug == Some(InjectedBug::AttemptIdFromPayload);
         let platform = process.create_platform(if has_payload_seed { worker_index } else { world.draw_seed() });
         let time_limit = Duration::from_secs_f64(profile.worker.timeout_seconds);
@@ -216,7 +225,14 @@ impl Call {
             state.counters.replacement_count += u64::from(generation > 0);
         }
         state.counters.usage.worker_seconds += started_at.elapsed().as_secs_f64();
-        state.workers.push(WorkerRecord { worker_index, started_at, exited_at: Instant::now(), is_paused });
+        let is_watchdog = role == "Watchdog";
+        state.workers.push(WorkerRecord {
+            worker_index,
+            started_at,
+            exited_at: Instant::now(),
+            is_paused,
+            is_watchdog,
+        });
         response
     }
 }

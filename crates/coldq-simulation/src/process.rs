@@ -45,6 +45,8 @@ pub struct Process {
     /// The process's time minus the true time.
     clock_skew_ms: i64,
     pub is_partitioned: bool,
+    /// Every PUT times out.
+    pub is_read_only: bool,
     /// No store request is answered earlier.
     connected_at: Instant,
     pub store_clock: Arc<StoreClock>,
@@ -117,6 +119,7 @@ impl Process {
             is_client,
             clock_skew_ms,
             is_partitioned: false,
+            is_read_only: false,
             connected_at: Instant::now(),
             store_clock: Arc::default(),
             slow_factor,

@@ -164,6 +164,10 @@ impl ObjectStore for Process {
         chunks: Vec<Bytes>,
         mode: PutMode,
     ) -> Result<String, CloudError> {
+        if self.is_read_only {
+            sleep(RESPONSE_TIMEOUT).await;
+            return Err(CloudError::new(CloudErrorKind::Transient, format!("PUT {location}: no response within 8s")));
+        }
         self.transfer_bytes(chunks.iter().map(Bytes::len).sum(), true).await;
         self.send_request(Operation::Put(mode.clone()), location, |world, location| async move {
             let etag = world.objects.put_object(&location, chunks, mode).await?;

@@ -42,6 +42,8 @@ pub struct Faults {
     pub are_heartbeats_lost: bool,
     /// `are_heartbeats_lost` applies only to the workers from this index on.
     pub first_silent_worker_index: u32,
+    /// Every PUT of a worker from this index on times out, and stores nothing.
+    pub first_read_only_worker_index: Option<u64>,
     /// The time of a new worker minus the true time.
     pub worker_clock_skew_ms: i64,
     /// No scan can stop early, as in an ASOF join.
@@ -52,6 +54,8 @@ pub struct Faults {
     pub is_launcher_unreachable: bool,
     /// Every Invoke fails with this error, and starts no worker.
     pub invoke_error: Option<CloudErrorKind>,
+    /// Every call of a worker with at least this index waits until this time.
+    pub invoke_hold: Option<(u64, Instant)>,
     /// Every `RequestResponse` call fails at once, although its worker starts.
     pub are_invoke_responses_lost: bool,
     /// The number of functions that refuse every call. They are the first that are called.
@@ -93,6 +97,7 @@ pub struct WorkerRecord {
     pub started_at: Instant,
     pub exited_at: Instant,
     pub is_paused: bool,
+    pub is_watchdog: bool,
 }
 
 pub(crate) struct State {

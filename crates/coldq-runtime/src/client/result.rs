@@ -5,12 +5,13 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
-use coldq_aws::ObjectLocation;
+use coldq_aws::{CloudError, CloudErrorKind, ObjectLocation};
 use coldq_encoding::{ResultFileReader, ResultFileWriter};
 use coldq_protocol::ipc_schema::decode_schema;
 use coldq_protocol::{QueryId, ResultManifest, ResultPart};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::QueryClient;
@@ -24,6 +25,10 @@ const READ_AHEAD_BYTES: u64 = 16 << 20;
 const READ_AHEAD_FILE_COUNTS: std::ops::RangeInclusive<u64> = 3..=64;
 /// A saved result has no deadline, so a read outlasts the failover of a store node.
 const READ_RETRY_TIMEOUT: Duration = Duration::from_secs(15);
+/// Every request has a timeout for a stall, but not for a response that trickles. A file must arrive within this time,
+/// which outlasts the store client's retries, plus that of all concurrent files at `MIN_DOWNLOAD_BYTES_PER_SECOND`.
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(150);
+const MIN_DOWNLOAD_BYTES_PER_SECOND: u64 = 32 << 10;
 const MAX_CORRUPT_READ_COUNT: u32 = 3;
 const MAX_CONCURRENT_WRITE_COUNT: usize = 64;
 
@@ -54,10 +59,18 @@ impl QueryClient {
         let file_count = READ_AHEAD_BYTES * manifest.parts.len() as u64 / total_bytes.max(1);
         let read_ahead_count = file_count.clamp(*READ_AHEAD_FILE_COUNTS.start(), *READ_AHEAD_FILE_COUNTS.end());
         let (platform, deployment) = (self.platform.with_retry_timeout(READ_RETRY_TIMEOUT), self.deployment.clone());
+        let max_file_bytes = manifest.parts.iter().map(|part| part.byte_count).max().unwrap_or(0);
+        let concurrent_bytes = total_bytes.min(max_file_bytes * read_ahead_count);
+        let file_timeout = DOWNLOAD_TIMEOUT + Duration::from_secs(concurrent_bytes / MIN_DOWNLOAD_BYTES_PER_SECOND);
         let files = stream::iter(manifest.parts.clone()).map(move |part| {
             let location = deployment.locate_result_file(query_id, &part.file_name);
             // The task starts here and not at the future's first poll, so that it runs while the caller decodes.
-            let fetch = AbortOnDropHandle::new(tokio::spawn(fetch_part(platform.clone(), location.clone(), part)));
+            let fetch = AbortOnDropHandle::new(tokio::spawn(fetch_part(
+                platform.clone(),
+                location.clone(),
+                part,
+                file_timeout,
+            )));
             async move {
                 let bytes = fetch.await.map_err(|error| RuntimeError::from_unreadable(&location, error))??;
                 Ok((location, bytes))
@@ -107,12 +120,37 @@ impl QueryClient {
     }
 }
 
-async fn fetch_part(platform: Platform, location: ObjectLocation, part: ResultPart) -> Result<Bytes, RuntimeError> {
+/// Tries twice, since a suspension of this process can use up one `file_timeout`.
+async fn download_file(
+    platform: &Platform,
+    location: &ObjectLocation,
+    file_timeout: Duration,
+) -> Result<Bytes, CloudError> {
+    for _ in 0..2 {
+        if let Ok(object) = timeout(file_timeout, platform.read_object(location, None)).await {
+            return Ok(object?.body);
+        }
+    }
+    Err(CloudError::new(
+        CloudErrorKind::Transient,
+        format!("GET {location}: the download twice took over {file_timeout:?}"),
+    ))
+}
+
+async fn fetch_part(
+    platform: Platform,
+    location: ObjectLocation,
+    part: ResultPart,
+    file_timeout: Duration,
+) -> Result<Bytes, RuntimeError> {
     let mut read_count = 0;
     loop {
         let is_inline = !part.inline_body.is_empty();
-        let bytes =
-            if is_inline { part.inline_body.clone() } else { platform.read_object(&location, None).await?.body };
+        let bytes = if is_inline {
+            part.inline_body.clone()
+        } else {
+            download_file(&platform, &location, file_timeout).await?
+        };
         let checksum = crc32fast::hash(&bytes);
         read_count += 1;
         if checksum == part.checksum {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use coldq_aws::{CloudError, CloudErrorKind, GetOutput, ObjectLocation};
 use coldq_protocol::{FailureKind, Outcome, QueryFailure, Usage};
-use futures::future::{BoxFuture, Shared};
+use futures::future::{BoxFuture, OptionFuture, Shared};
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -16,8 +16,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::progress::CommitCounts;
 use crate::RuntimeError;
+use crate::client_lease::SINGLE_WORKER_CLEANUP_AGE;
 use crate::outcome::complete_outcome;
-use crate::plan::Role;
 use crate::query::Query;
 use crate::scratch::delete_scratch;
 use crate::supervisor::{LaunchMode, SupervisionEnd, Supervisor};
@@ -57,6 +57,7 @@ pub(super) struct SupervisedQuery {
     supervisor: Arc<Supervisor>,
     supervision: Shared<BoxFuture<'static, SupervisionEnd>>,
     launch_task: Mutex<Option<AbortOnDropHandle<SupervisionEnd>>>,
+    lease_task: Mutex<Option<AbortOnDropHandle<()>>>,
     outcome: Mutex<Option<Outcome>>,
     /// False for a query that was opened after its timeout was due.
     is_bound_by_deadline: bool,
@@ -75,22 +76,35 @@ impl SupervisedQuery {
             supervisor,
             supervision: async move { owned_supervisor.supervise_children().await }.boxed().shared(),
             launch_task: Mutex::default(),
+            lease_task: Mutex::default(),
             outcome: Mutex::default(),
         }
     }
 
     /// Starts to invoke the roots `worker_indices` in the background.
     pub fn launch(query: Arc<Query>, worker_indices: Range<u32>) -> Self {
-        query.is_launching_client.store(true, Ordering::Relaxed);
+        query.is_lease_holder.store(true, Ordering::Relaxed);
         let handle = Self::new(query, worker_indices, LaunchMode::LaunchAll);
         *handle.launch_task.lock() = Some(AbortOnDropHandle::new(tokio::spawn(handle.supervision.clone())));
+        let (query, supervisor) = (handle.query.clone(), handle.supervisor.clone());
+        let hold_lease = async move {
+            let has_scratch = wait_until(|| {
+                query.plan.worker_count > 1
+                    || supervisor.is_coordinator_running()
+                    || query.get_age() > SINGLE_WORKER_CLEANUP_AGE * 2
+            });
+            if query.ended.run_until_cancelled(has_scratch).await.is_some() {
+                query.renew_client_lease().await;
+            }
+        };
+        *handle.lease_task.lock() = Some(AbortOnDropHandle::new(tokio::spawn(hold_lease)));
         handle
     }
 
     /// Supervises the roots only while the caller waits for the outcome.
     pub fn attach(query: Arc<Query>) -> Self {
         let roots = query.plan.list_children(None);
-        Self::new(query, roots, LaunchMode::Standby { delay: Duration::ZERO })
+        Self::new(query, roots, LaunchMode::READER)
     }
 
     /// Returns the stored outcome by the query's deadline, or an error that says that it is unknown.
@@ -139,7 +153,7 @@ impl SupervisedQuery {
     /// Waits until one of the coordinators, which `self` has launched, runs and so can end the query alone. The other
     /// roots are launched only then, so that none holds the concurrency slot for which a coordinator waits.
     ///
-    /// Returns the outcome if the query has ended, and fails if that is a timeout.
+    /// Returns the outcome if the query has ended, and fails if that is a timeout or a failure of the launch.
     pub async fn complete_detached_launch(self) -> Result<Option<Outcome>, RuntimeError> {
         let (query, plan) = (&self.query, &self.query.plan);
         let launch_other_roots = async {
@@ -153,15 +167,15 @@ impl SupervisedQuery {
                 () = wait_until(|| !self.supervisor.is_child_starting() && !others.is_child_starting()) => {}
                 () = sleep(LAUNCH_TIMEOUT) => {}
             }
-            // Under a concurrency limit, it would take the slot of a worker, or start long after the outcome.
-            if !query.is_launch_throttled.load(Ordering::Relaxed) {
-                timeout(LAUNCH_TIMEOUT, query.enqueue_worker(0, 0, Role::Watchdog)).await.ok();
-            }
+            // If this fails, the coordinators invoke it once the lease has expired.
+            timeout(LAUNCH_TIMEOUT * 2, query.enqueue_watchdog()).await.ok();
         };
         tokio::select! {
             biased;
             outcome = self.wait_for_outcome() => match outcome? {
-                Outcome { result: Err(failure), .. } if failure.kind == FailureKind::Timeout => Err(failure.into()),
+                Outcome { result: Err(failure), .. }
+                    if failure.kind == FailureKind::Timeout
+                        || matches!(self.supervision.peek(), Some(SupervisionEnd::Failed(_))) => Err(failure.into()),
                 outcome => Ok(Some(outcome)),
             },
             () = launch_other_roots => Ok(None),
@@ -269,7 +283,9 @@ impl SupervisedQuery {
     async fn record_outcome(&self, outcome: Outcome) -> Outcome {
         self.launch_task.lock().take();
         self.query.ended.cancel();
-        timeout(self.limit_to_deadline(DELETION_TIMEOUT), self.query.scratch.delete_unconfirmed_writes()).await.ok();
+        let lease_task = OptionFuture::from(self.lease_task.lock().take());
+        let delete_writes = lease_task.then(|_| self.query.scratch.delete_unconfirmed_writes());
+        timeout(self.limit_to_deadline(DELETION_TIMEOUT), delete_writes).await.ok();
         self.outcome.lock().insert(outcome).clone()
     }
 }

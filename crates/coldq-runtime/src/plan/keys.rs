@@ -9,9 +9,11 @@
 //! | `segment.ATTEMPT.N` | | Output that a commit refers to |
 //! | `claim.STAGE.TASK.N` | `If-None-Match` | A consumer is running the task |
 //! | `heartbeat.GROUP.WORKER.GENERATION` | | A worker's state |
+//! | `heartbeat.secondary.ID.WORKER.GENERATION` | | The usage of a watchdog or a duplicate |
+//! | `client` | | The lease of the client that has launched the query |
 //! | `launch.WORKER` | `If-None-Match` | A launcher of a later phase is invoking its roots, from this one on |
 //! | `permit.KIND.N` | `If-None-Match` | One of the query's permits for further invocations is used |
-//! | `watchdog.GENERATION` | `If-None-Match` | The previous watchdog is invoking this one |
+//! | `watchdog.GENERATION` | `If-None-Match` | A process is invoking this watchdog |
 //! | `failure` | `If-None-Match` | A worker is about to commit a failure |
 //! | `cleanup` | `If-None-Match` | A worker is about to delete all of these |
 
@@ -23,6 +25,7 @@ use super::{MAX_COORDINATOR_COUNT, Plan, TaskId};
 use crate::commit_object::SegmentId;
 use crate::launch_limit::PermitKind;
 
+pub const SECONDARY_GROUP: &str = "secondary";
 /// Workers that poll one copy of the running signal, each about once a second.
 const WORKER_COUNT_PER_SIGNAL: u32 = 256;
 /// Up to this many workers poll the outcome key itself.
@@ -66,6 +69,14 @@ impl Plan {
 
     pub fn locate_launch_claim(&self, first_worker_index: u32) -> ObjectLocation {
         self.locate_scratch(first_worker_index, format_args!("launch.{first_worker_index}"))
+    }
+
+    pub fn locate_client_lease(&self) -> ObjectLocation {
+        self.locate_scratch(0, format_args!("client"))
+    }
+
+    pub fn locate_secondary_heartbeat(&self, id: u32, worker_index: u32, generation: u32) -> ObjectLocation {
+        self.locate_scratch(0, format_args!("heartbeat.{SECONDARY_GROUP}.{id}.{worker_index}.{generation}"))
     }
 
     pub fn locate_watchdog_claim(&self, generation: u32) -> ObjectLocation {

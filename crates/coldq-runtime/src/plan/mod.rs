@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use blobs::{BlobLayout, Blobs, decode_blob, decompress_blob, encode_blob};
 pub use compile::{CompiledPlan, compile_plan};
 pub use inputs::{CommitList, InputSource};
+pub use keys::SECONDARY_GROUP;
 pub use launch_tree::{CLIENT_CALL_INTERVAL, LaunchTree, WORKER_CALL_INTERVAL};
 pub use payload::{Invocation, Reply, Role, SharedPayload};
 pub use phase::{Phase, PhaseLog, StagePlan};

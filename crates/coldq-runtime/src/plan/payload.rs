@@ -40,7 +40,7 @@ pub enum Role {
     Worker,
     /// Computes one piece of one of the worker's tasks, and returns it in its response.
     Helper { task: TaskId, piece: Piece },
-    /// Replaces the coordinators of a detached query. It is an `Event`, which the launcher runs again if it is lost too.
+    /// Takes the place of a coordinator of a query without a client. It is an `Event`, which the launcher runs again if it is lost too.
     Watchdog,
 }
 
@@ -51,6 +51,9 @@ pub struct Invocation {
     pub generation: u32,
     pub role: Role,
     pub issued_unix_ms: u64,
+    /// True if nobody reads the response, and the launcher repeats the invocation if it fails.
+    #[serde(default)]
+    pub is_event: bool,
     pub shared: SharedPayload,
 }
 
@@ -62,6 +65,9 @@ pub struct Reply {
     pub is_superseded: bool,
     /// True if the invocation ended before its work did.
     pub needs_replacement: bool,
+    /// Set if the invocation failed before it had stored a heartbeat, so that only this response shows that it ran.
+    #[serde(default)]
+    pub unrecorded_error: Option<String>,
     /// The encoded output of a helper. Empty if it did not finish.
     #[serde(with = "base64_bytes")]
     pub piece: Bytes,

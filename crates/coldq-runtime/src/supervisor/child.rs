@@ -16,6 +16,8 @@ use crate::platform::find_median;
 /// and may do so before that worker can report it.
 const CONTENTION_MARGIN: Duration = Duration::from_millis(700);
 
+/// Between a supervisor's clock and the store's timestamps, which are in whole seconds.
+const MAX_CLOCK_ERROR: Duration = Duration::from_secs(5);
 /// A heartbeat may be this many times as late as earlier ones were.
 const LATENESS_FACTOR: u32 = 4;
 /// A first heartbeat that comes later than this after the invocation is late by the difference.
@@ -133,15 +135,27 @@ impl Child {
         late_arrival.map_or(Duration::ZERO, |(lateness, _)| lateness)
     }
 
-    /// `list_period` is the time since the previous LIST returned.
-    pub fn observe_heartbeat(&mut self, heartbeat: Heartbeat, heartbeat_interval: Duration, list_period: Duration) {
+    /// `age` is by the store's timestamp. `list_period` is the time since the previous LIST returned.
+    pub fn observe_heartbeat(
+        &mut self,
+        heartbeat: Heartbeat,
+        age: Duration,
+        heartbeat_interval: Duration,
+        list_period: Duration,
+    ) {
         let is_claim = heartbeat.state == WorkerState::Claimed;
         if self.is_done() || heartbeat.generation < self.generation || is_claim && matches!(self.phase, Phase::Refused)
         {
             return;
         }
+        // A supervisor that starts late finds claims and heartbeats of workers that have long been silent.
+        let first_seen_at =
+            Instant::now().checked_sub(age.saturating_sub(MAX_CLOCK_ERROR)).unwrap_or_else(Instant::now);
         if heartbeat.generation > self.generation {
             self.start_generation(heartbeat.generation);
+            if is_claim {
+                self.phase = Phase::Starting { since: first_seen_at };
+            }
         }
         if matches!(heartbeat.state, WorkerState::Running(progress) if progress.is_stalled) {
             self.stalled_at = Some(Instant::now());
@@ -158,7 +172,8 @@ impl Child {
                 }
                 match phase {
                     Phase::Starting { since } => {
-                        self.start_delay = Some(since.elapsed().saturating_sub(FIRST_INTERVAL))
+                        self.start_delay = Some(since.elapsed().saturating_sub(FIRST_INTERVAL));
+                        written_at = first_seen_at;
                     }
                     Phase::Running { due_at, .. } => {
                         self.max_lateness = self.max_lateness.max(due_at.elapsed().saturating_sub(list_period));

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep};
 
 use self::child::{Child, ListConditions, Phase, find_stragglers};
 use crate::error::convert_to_failure;
-use crate::failure_detector::{START_TIMEOUT, compute_overload_margin};
+use crate::failure_detector::{START_TIMEOUT, compute_congestion_margin, compute_overload_margin};
 use crate::heartbeat::{FIRST_INTERVAL, Heartbeat, WorkerState};
 use crate::launch_limit::PermitKind;
 use crate::plan::{CLIENT_CALL_INTERVAL, Plan, Reply, Role, WORKER_CALL_INTERVAL};
@@ -65,7 +65,10 @@ pub enum LaunchMode {
 }
 
 impl LaunchMode {
-    /// The client replaces a root first, then each coordinator in turn, and then the watchdog.
+    /// A client that only waits for the outcome. If it may not invoke workers, it leaves them to the query's own processes.
+    pub const READER: Self = Self::Standby { delay: Duration::ZERO };
+
+    /// The client replaces a root first, and then each coordinator in turn.
     pub fn for_standby(rank: u32) -> Self {
         Self::Standby { delay: STANDBY_DELAY * (rank + 1) }
     }
@@ -259,9 +262,12 @@ impl Supervisor {
             if let Ok(child_index) =
                 state.children.binary_search_by_key(&heartbeat.worker_index, |child| child.worker_index)
             {
-                state.children[child_index].observe_heartbeat(heartbeat, heartbeat_interval, list_period);
+                let age = self.query.platform.get_time_since(heartbeat.modified_unix_ms);
+                state.children[child_index].observe_heartbeat(heartbeat, age, heartbeat_interval, list_period);
             }
         }
+        let replaced_count = state.children.iter().filter(|child| child.generation > 0).count();
+        self.query.call_log.record_replacements(replaced_count, state.children.len());
         state.list_count += 1;
         if state.list_count == 1 && state.has_adopted_children {
             for (child_index, child) in state.children.iter_mut().enumerate() {
@@ -282,7 +288,8 @@ impl Supervisor {
         }
         let single_worker_margin =
             if self.query.plan.worker_count == 1 { Duration::from_secs(1) } else { Duration::ZERO };
-        let extra_margin = compute_overload_margin(list_duration) + single_worker_margin;
+        let extra_margin = compute_overload_margin(list_duration).max(compute_congestion_margin(&self.query.platform))
+            + single_worker_margin;
         let is_launch_throttled = self.query.is_launch_throttled.load(Ordering::Relaxed);
         let conditions =
             ListConditions { listed_at, extra_margin, standby_delay, own_progress: *self.query.progress.lock() };
@@ -319,23 +326,34 @@ impl Supervisor {
             return Some(SupervisionEnd::OutcomeReceived(Box::new(outcome)));
         }
         let child = &mut state.children[child_index];
+        let unrecorded_error = reply.as_ref().and_then(|reply| reply.unrecorded_error.clone());
+        if reply.as_ref().is_none_or(|reply| !reply.is_superseded) {
+            let now_unix_ms = self.query.platform.get_unix_ms();
+            self.query.call_log.record_response(
+                child.worker_index,
+                generation,
+                now_unix_ms,
+                unrecorded_error.is_some(),
+            );
+        }
         if child.generation != generation || child.is_done() {
             return None;
         }
         child.is_response_awaited = false;
-        if reply.as_ref().is_some_and(|reply| reply.needs_replacement) {
-            events.push(self.claim_next_generation(child_index, child));
-        } else if reply.is_some_and(|reply| !reply.is_superseded) {
-            child.phase = Phase::Done;
-        } else if output.is_function_error {
+        let error = output.is_function_error.then(|| String::from_utf8_lossy(&output.payload).into_owned());
+        if let Some(error) = error.or(unrecorded_error) {
             child.crash_count += 1;
             if child.crash_count >= MAX_CRASH_COUNT {
-                let (worker_index, error) = (child.worker_index, String::from_utf8_lossy(&output.payload));
+                let worker_index = child.worker_index;
                 let message =
                     format!("worker {worker_index} failed {MAX_CRASH_COUNT} times; the last error was: {error}");
                 return Some(SupervisionEnd::Failed(convert_to_failure(message)));
             }
             events.push(self.replace_child(child_index, child));
+        } else if reply.as_ref().is_some_and(|reply| reply.needs_replacement) {
+            events.push(self.claim_next_generation(child_index, child));
+        } else if reply.is_some_and(|reply| !reply.is_superseded) {
+            child.phase = Phase::Done;
         }
         None
     }
@@ -349,12 +367,20 @@ impl Supervisor {
         events: &PendingEvents<'a>,
     ) -> Option<SupervisionEnd> {
         state.has_reached_launcher |= error.kind != CloudErrorKind::Unreachable;
-        let is_launcher_missing = !state.has_reached_launcher && self.created_at.elapsed() > UNREACHABLE_TIMEOUT;
+        // A suspension of this process makes the one call that it interrupts time out.
+        let is_repeated = state.children[child_index].refusal_count > 0;
+        let is_launcher_missing =
+            !state.has_reached_launcher && is_repeated && self.created_at.elapsed() > UNREACHABLE_TIMEOUT;
+        if !error.is_retryable() && self.mode == LaunchMode::READER {
+            state.last_launch_error = Some(error.message);
+            return Some(SupervisionEnd::ChildrenDone);
+        }
         if !error.is_retryable()
             || is_launcher_missing && self.parent_index.is_none() && self.mode == LaunchMode::LaunchAll
         {
             return Some(SupervisionEnd::Failed(convert_to_failure(format!("cannot launch a worker: {error}"))));
         }
+        self.query.call_log.record_failed_call();
         if error.kind == CloudErrorKind::Throttled {
             self.query.is_launch_throttled.store(true, Ordering::Relaxed);
         }

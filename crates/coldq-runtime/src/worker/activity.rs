@@ -210,6 +210,7 @@ impl Worker {
             pending_request: meter.pending_requests.find_oldest_request(),
             last_error: last_error.map(|error| error.message.chars().take(MAX_ERROR_LENGTH).collect()),
             was_last_write_fast: self.was_last_heartbeat_fast.load(Ordering::Relaxed),
+            unrecorded_unix_ms: self.query.call_log.get_unrecorded_callee_unix_ms(),
         }
     }
 }

@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use coldq_aws::CloudError;
 use coldq_protocol::Usage;
+use futures::FutureExt;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::activity::ActivityMonitor;
 use super::context::{Worker, WorkerEnd};
+use super::registration::{COST_CHECK_INTERVAL, RecordedUsage};
 use crate::error::convert_to_failure;
 use crate::heartbeat::{FIRST_INTERVAL, HEARTBEAT_TIMEOUT, MAX_FAST_WRITE_DURATION, WorkerProgress, encode_heartbeat};
 use crate::plan::Role;
@@ -41,6 +43,10 @@ impl Worker {
             biased;
             Err(error) = checks => convert_to_failure(error),
             failure = cost_limit, if self.is_coordinator() => failure,
+            error = self.wait_for_unrecorded_cost_limit(), if !self.is_coordinator() => {
+                return WorkerEnd::Disconnected(error);
+            }
+            never = self.query.replace_lost_client().then(|()| pending()), if self.is_coordinator() => never,
         })
     }
 
@@ -59,7 +65,10 @@ impl Worker {
 
     /// `progress` is `None` for the last heartbeat.
     pub async fn write_heartbeat(&self, progress: Option<WorkerProgress>) -> Result<(), CloudError> {
-        let location = self.query.locate_heartbeat(self.index, self.generation);
+        let location = match self.secondary_id.get() {
+            Some(&id) => self.query.plan.locate_secondary_heartbeat(id, self.index, self.generation),
+            None => self.query.locate_heartbeat(self.index, self.generation),
+        };
         self.has_heartbeat.store(true, Ordering::Relaxed);
         self.query
             .scratch
@@ -69,9 +78,7 @@ impl Worker {
 
     /// Creates the first heartbeat, and ends the invocation if its twin has done so before.
     async fn claim_worker(&self) -> Result<(), CloudError> {
-        let location = self.query.locate_heartbeat(self.index, self.generation);
-        let heartbeat = encode_heartbeat(Some(WorkerProgress::default()), &self.create_heartbeat_body());
-        if !self.query.scratch.claim_object(&location, heartbeat).await? {
+        if !self.claim_heartbeat(WorkerProgress::default()).await? {
             self.mark_superseded();
             match self.terminate_worker(WorkerEnd::WorkDone).await {}
         }
@@ -82,6 +89,7 @@ impl Worker {
         if self.role != Role::Worker {
             return pending().await;
         }
+        self.query.call_log.start_registration();
         let (mut due_at, mut monitor) = (Instant::now() + FIRST_INTERVAL, ActivityMonitor::new(self));
         if self.query.plan.worker_count == 1 {
             sleep(SINGLE_WORKER_HEARTBEAT_DELAY).await;
@@ -95,14 +103,16 @@ impl Worker {
             due_at = Instant::now();
         }
         sleep_until(due_at).await;
-        let (mut written, mut latency) = (WorkerProgress::default(), Duration::ZERO);
+        let (mut written, mut latency, mut recorded) =
+            (WorkerProgress::default(), Duration::ZERO, RecordedUsage::default());
         loop {
             let (measured_at, interval) = (Instant::now(), self.query.get_heartbeat_interval());
             let progress = monitor.measure_progress(self, latency);
             *self.query.progress.lock() = progress;
-            if Instant::now() >= due_at || has_changed(written, progress) {
+            if Instant::now() >= due_at || has_changed(written, progress) || self.is_record_outdated(&recorded) {
+                recorded = self.sample_recorded_usage();
                 (written, due_at) = (progress, measured_at + progress.scale_interval(interval));
-                match limit_duration(HEARTBEAT_TIMEOUT, self.write_heartbeat(Some(progress))).await {
+                match limit_duration(HEARTBEAT_TIMEOUT, self.register_or_write_heartbeat(progress)).await {
                     Err(error) if error.is_retryable() => {
                         return Ok(self.terminate_worker(WorkerEnd::Disconnected(error)).await);
                     }
@@ -111,7 +121,13 @@ impl Worker {
                 latency = measured_at.elapsed();
                 self.was_last_heartbeat_fast.store(latency < MAX_FAST_WRITE_DURATION, Ordering::Relaxed);
             }
-            sleep_until(due_at.min(measured_at + interval)).await;
+            let check_at = due_at.min(measured_at + interval);
+            loop {
+                sleep_until(check_at.min(Instant::now() + COST_CHECK_INTERVAL.max(latency))).await;
+                if Instant::now() >= check_at || self.is_record_outdated(&recorded) {
+                    break;
+                }
+            }
         }
     }
 }

@@ -17,6 +17,7 @@ use super::context::{Worker, WorkerEnd};
 use super::readiness::FoundCommit;
 use crate::commit_object::{COMMITTER_LENGTH, Committer, SliceRecord, encode_commit};
 use crate::error::classify_cloud_error;
+use crate::final_usage::compute_success_usage;
 use crate::plan::{InputSource, TaskId};
 use crate::report::Report;
 use crate::usage_ledger::{InvocationKey, UsageSample};
@@ -26,7 +27,7 @@ const MIN_OVERTAKEN_CHECK_DELAY: Duration = Duration::from_secs(1);
 
 impl Worker {
     /// Returns this invocation's usage so far.
-    fn sample_usage(&self, task: TaskId) -> (InvocationKey, UsageSample) {
+    pub fn sample_usage(&self, task: TaskId) -> (InvocationKey, UsageSample) {
         let (worker_index, generation, start_ms) = (self.index, self.generation, self.start_timeline_ms);
         let usage = self.measure_usage();
         let twin_usage = self.has_twin().then(|| self.twin_usage.get().copied().unwrap_or(usage));
@@ -125,10 +126,11 @@ impl Worker {
         let result_stage = &plan.graph.stages[plan.graph.stages.len() - 1];
         let schema = encode_schema(&result_stage.outputs[0].schema)
             .map_err(|error| TaskError::Deterministic(error.to_string()))?;
+        let usage = compute_success_usage(&self.query, ledger, key, sample).await;
         let outcome = Outcome {
             finished_unix_ms: self.query.platform.get_unix_ms(),
             result: Ok(ResultManifest { schema, parts }),
-            statistics: report.convert_to_statistics(plan, ledger.project_usage(&self.query, key, sample)),
+            statistics: report.convert_to_statistics(plan, usage),
         };
         let committed =
             self.query.commit_outcome(outcome).await.map_err(|error| TaskError::Transient(error.to_string()))?;

@@ -46,6 +46,11 @@ pub enum WorkerEnd {
     Expired {
         exit_deadline: Instant,
     },
+    /// A watchdog has claimed this generation of a coordinator, and continues as that.
+    Promoted {
+        worker_index: u32,
+        generation: u32,
+    },
     /// The store does not answer.
     Disconnected(CloudError),
 }
@@ -61,6 +66,10 @@ pub struct Worker {
     pub generation: u32,
     pub role: Role,
     pub is_payload_stale: bool,
+    /// See [`Invocation::is_event`].
+    pub is_event: bool,
+    /// See [`crate::heartbeat::Heartbeat::secondary_id`].
+    pub secondary_id: OnceLock<u32>,
     pub start_timeline_ms: u32,
     pub children: Supervisor,
     /// Set for a coordinator, which stands in for a client that has gone.
@@ -105,7 +114,7 @@ impl Worker {
         executor: Arc<dyn TaskExecutor>,
         scope: Scope,
     ) -> Result<Self, RuntimeError> {
-        let Invocation { worker_index: index, generation, role, issued_unix_ms, shared } = invocation;
+        let Invocation { worker_index: index, generation, role, issued_unix_ms, is_event, shared } = invocation;
         let is_payload_stale = platform.get_time_since(issued_unix_ms) > STALE_PAYLOAD_AGE;
         let query = Arc::new(Query::new(platform, shared.decode_plan()?, shared, Some(index)));
         let mode = match generation {
@@ -123,6 +132,8 @@ impl Worker {
             generation,
             role,
             is_payload_stale,
+            is_event,
+            secondary_id: OnceLock::new(),
             start_timeline_ms: query.get_timeline_ms(),
             children: Supervisor::new(query.clone(), Some(index), query.plan.list_children(Some(index)), mode),
             roots: is_coordinator.then(|| Supervisor::new(query.clone(), None, other_roots, standby_mode)),
@@ -176,6 +187,10 @@ impl Worker {
 
     pub fn is_superseded(&self) -> bool {
         self.is_superseded.load(Ordering::Relaxed)
+    }
+
+    pub fn mark_secondary(&self) {
+        self.secondary_id.get_or_init(|| self.query.platform.draw_random_bits() as u32);
     }
 
     pub fn mark_superseded(&self) {

@@ -15,6 +15,7 @@ mod local_completion;
 mod memory_sharing;
 mod output;
 mod readiness;
+mod registration;
 mod scope;
 mod shutdown;
 mod split;
@@ -23,6 +24,7 @@ mod split_policy;
 mod steal_schedule;
 mod stealing;
 mod stopwatch;
+mod watchdog;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,7 +35,7 @@ use futures::channel::mpsc::{UnboundedSender, unbounded};
 use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
 
@@ -64,7 +66,16 @@ pub async fn run_invocation(
     platform: Platform,
     executor: Arc<dyn TaskExecutor>,
 ) -> Result<Bytes, RuntimeError> {
-    let invocation: Invocation = decode_invocation(payload)?;
+    run_decoded_invocation(decode_invocation(payload)?, Instant::now(), time_limit, platform, executor).await
+}
+
+async fn run_decoded_invocation(
+    invocation: Invocation,
+    invoked_at: Instant,
+    time_limit: Duration,
+    platform: Platform,
+    executor: Arc<dyn TaskExecutor>,
+) -> Result<Bytes, RuntimeError> {
     let (scope, background_futures) = Scope::new();
     let worker = Arc::new(Worker::new(invocation, platform, executor, scope)?);
     let query = &worker.query;
@@ -83,13 +94,24 @@ pub async fn run_invocation(
         end = worker.wait_for_end() => end,
         () = query.ended.cancelled() => WorkerEnd::OutcomeSeen,
         () = wait_for_timeout => WorkerEnd::TimedOut,
-        end = worker.wait_for_time_limit(time_limit) => end,
+        end = worker.wait_for_time_limit(invoked_at, time_limit) => end,
         error = query.platform.wait_for_outage(max_outage_seconds) => WorkerEnd::Disconnected(error),
         end = run_worker(&worker).instrument(span.clone()) => end,
         never = background_futures.instrument(span.clone()) => match never {},
     };
+    let promotion = match end {
+        WorkerEnd::Promoted { worker_index, generation } => Some((worker_index, generation)),
+        _ => None,
+    };
     let shutdown_timeout = query.platform.get_time_until(query.plan.deadline_unix_ms) + EXIT_GRACE_PERIOD;
     let reply = timeout(shutdown_timeout, worker.shut_down(end)).await.unwrap_or(Ok(Reply::default()))?;
+    if let Some((worker_index, generation)) = promotion {
+        let (platform, shared) = (query.platform.clone(), query.payload.clone());
+        let (role, issued_unix_ms) = (Role::Worker, platform.get_unix_ms());
+        let invocation = Invocation { worker_index, generation, role, issued_unix_ms, is_event: true, shared };
+        let executor = worker.executor.clone();
+        return Box::pin(run_decoded_invocation(invocation, invoked_at, time_limit, platform, executor)).await;
+    }
     Ok(encode_record(&Reply { usage: worker.measure_usage(), ..reply }))
 }
 
@@ -130,10 +152,7 @@ async fn run_role(worker: &Arc<Worker>) -> WorkerEnd {
     if let Role::Helper { task, piece } = worker.role {
         return worker.run_helper(task, piece).await;
     } else if worker.role == Role::Watchdog {
-        let coordinators = 0..worker.query.plan.count_coordinators();
-        let mode = LaunchMode::for_standby(coordinators.end);
-        supervise_workers(worker, &Supervisor::new(worker.query.clone(), None, coordinators, mode)).await;
-        return WorkerEnd::WorkDone;
+        return worker.run_watchdog().await;
     }
     let (phase_sender, mut phase_receiver) = unbounded();
     let supervisors = Mutex::new(Vec::new());

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::context::{Worker, WorkerEnd};
 use crate::RuntimeError;
+use crate::client_lease::SINGLE_WORKER_CLEANUP_AGE;
 use crate::diagnosis::DIAGNOSIS_TIMEOUT;
 use crate::error::convert_to_failure;
 use crate::outcome::read_outcome;
@@ -35,6 +36,8 @@ const TIME_LIMIT_MARGIN_FRACTION: f64 = 0.04;
 const MAX_ATTEMPT_FRACTION: f64 = 0.9;
 /// An expired worker tries to invoke its replacement for this fraction of the remaining time.
 const MAX_REPLACEMENT_FRACTION: f64 = 0.9;
+/// The rest of that time is left for the deletion of its claim.
+const MAX_CALL_FRACTION: f64 = 0.75;
 
 /// Returns `None` after logging why the step did not finish.
 async fn run_step<T>(name: &str, step: impl Future<Output = Result<T, RuntimeError>>) -> Option<T> {
@@ -44,13 +47,14 @@ async fn run_step<T>(name: &str, step: impl Future<Output = Result<T, RuntimeErr
 
 impl Worker {
     /// Returns shortly before the platform would kill the invocation.
-    pub async fn wait_for_time_limit(&self, time_limit: Duration) -> WorkerEnd {
+    pub async fn wait_for_time_limit(&self, invoked_at: Instant, time_limit: Duration) -> WorkerEnd {
         let margin_count = if self.is_coordinator() { self.index + 2 } else { 1 };
         let duration = time_limit.mul_f64(1.0 - TIME_LIMIT_MARGIN_FRACTION * f64::from(margin_count));
-        sleep(duration).await;
+        sleep_until(invoked_at + duration).await;
         if self.committing_task.lock().is_some() || self.get_busy_time() < duration.mul_f64(MAX_ATTEMPT_FRACTION) {
+            let remaining_time = time_limit.saturating_sub(invoked_at.elapsed());
             return WorkerEnd::Expired {
-                exit_deadline: Instant::now() + (time_limit - duration).mul_f64(MAX_REPLACEMENT_FRACTION),
+                exit_deadline: Instant::now() + remaining_time.mul_f64(MAX_REPLACEMENT_FRACTION),
             };
         }
         let (worker_index, seconds) = (self.index, time_limit.as_secs_f64());
@@ -69,20 +73,31 @@ impl Worker {
                 run_step("record the helper's exit", self.exit_running_query()).await;
                 Reply { piece, ..Reply::default() }
             }
+            WorkerEnd::Promoted { .. } => {
+                timeout(ABANDONED_WRITE_TIMEOUT, self.write_heartbeat(None)).await.ok();
+                run_step("record the watchdog's exit", self.exit_running_query()).await;
+                Reply::default()
+            }
             WorkerEnd::Expired { exit_deadline } => {
                 let max_duration = exit_deadline.saturating_duration_since(Instant::now()).min(STEP_TIMEOUT);
+                let call_deadline = Instant::now() + max_duration.mul_f64(MAX_CALL_FRACTION);
                 let result = tokio::select! {
                     biased;
-                    result = limit_duration(max_duration, self.enqueue_replacement()) => result,
+                    result = limit_duration(max_duration, self.enqueue_replacement(call_deadline)) => result,
                     () = self.wait_for_query_end() => return Ok(self.exit_ended_query(None).await),
                 };
                 match result {
-                    // Nothing supervises a watchdog, but the launcher repeats a failed `Event`.
-                    Err(error) if self.role == Role::Watchdog => return Err(error),
+                    // Perhaps no supervisor is left, but the launcher repeats a failed `Event`.
+                    Err(error) if self.is_event && (self.role == Role::Watchdog || self.is_coordinator()) => {
+                        return Err(error);
+                    }
                     Err(error) => tracing::warn!(%error, "cannot invoke the replacement"),
                     Ok(()) => {}
                 }
                 Reply { needs_replacement: true, ..Reply::default() }
+            }
+            WorkerEnd::Disconnected(error) if self.query.call_log.is_unrecorded() && !self.is_event => {
+                Reply { unrecorded_error: Some(error.to_string()), ..Reply::default() }
             }
             WorkerEnd::Disconnected(error) => return Err(error),
             WorkerEnd::OutcomeSeen => self.exit_ended_query(None).await,
@@ -104,28 +119,19 @@ impl Worker {
     }
 
     /// The response may reach nobody, since the client may have gone and the parent reaches its time limit first.
-    async fn enqueue_replacement(&self) -> Result<(), CloudError> {
-        let (query, generation) = (&self.query, self.generation + 1);
-        let claim_location = match self.role {
-            Role::Worker if self.is_coordinator() || !self.is_superseded() => {
-                query.locate_heartbeat(self.index, generation)
-            }
-            // A throttled watchdog may hold the concurrency slot for which a coordinator waits.
-            Role::Watchdog if !query.is_launch_throttled.load(Ordering::Relaxed) => {
-                query.plan.locate_watchdog_claim(generation)
-            }
-            _ => return Ok(()),
-        };
-        let is_claimed = query.scratch.acquire_key(&claim_location).await;
-        if query.check_has_ended().await? {
-            query.scratch.delete_unconfirmed_writes().await?;
-        } else if is_claimed {
-            query.enqueue_worker(self.index, generation, self.role).await?;
+    async fn enqueue_replacement(&self, deadline: Instant) -> Result<(), CloudError> {
+        match self.role {
+            Role::Helper { .. } => Ok(()),
+            Role::Worker if self.is_superseded() && !self.is_coordinator() => Ok(()),
+            role => self.query.enqueue_worker(self.index, self.generation + 1, role, deadline).await,
         }
-        Ok(())
     }
 
     async fn fail_query(&self, failure: QueryFailure) -> Reply {
+        if self.role == Role::Worker {
+            let (key, sample) = self.sample_usage(self.query.plan.phases.get_last_phase().get_last_task());
+            self.query.own_ledger.lock().insert_sample(key, sample);
+        }
         let commit_failure = async {
             if failure.kind != FailureKind::CostLimit && self.wait_for_other_failure().await? {
                 Ok(None)
@@ -183,8 +189,11 @@ impl Worker {
         };
         // The committer's response reaches the client sooner if it leaves the deletion to another coordinator.
         let is_coordinator_left = self.roots.as_ref().is_some_and(|roots| roots.is_coordinator_running());
-        let has_scratch =
-            plan.worker_count > 1 || self.generation > 0 || plan.blob_layout.is_stored() || query.scratch.has_written();
+        let has_scratch = plan.worker_count > 1
+            || self.generation > 0
+            || plan.blob_layout.is_stored()
+            || query.scratch.has_written()
+            || query.get_age() > SINGLE_WORKER_CLEANUP_AGE;
         let deletes_scratch =
             has_scratch && if own_outcome.is_some() { !is_coordinator_left } else { self.is_coordinator() };
         let delete_all = async { if deletes_scratch { self.delete_query_garbage().await } else { Ok(()) } };

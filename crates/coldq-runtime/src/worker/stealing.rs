@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use coldq_aws::ObjectLocation;
 use coldq_protocol::TaskError;
 use futures::FutureExt;
 use futures::channel::mpsc::unbounded;
@@ -154,7 +155,8 @@ impl Worker {
         let _steal_guard = self.steal_lock.lock().await;
         let location = self.query.plan.locate_claim(task, state.claim_index);
         tracing::debug!(?task, claim_index = state.claim_index, "stealing a task");
-        let claim = self.query.scratch.create_claim(&location, Bytes::new()).shared();
+        let body = Bytes::copy_from_slice(&self.query.platform.get_unix_ms().to_le_bytes());
+        let claim = self.query.scratch.create_claim(&location, body).shared();
         // The backup of a straggler starts while its claim is in flight.
         let is_eager =
             self.query.plan.count_workers() <= MAX_EAGER_WORKER_COUNT && self.healthy_owner_count.lock().is_none();
@@ -169,10 +171,20 @@ impl Worker {
             () = run_task => {}
             false = claim.clone() => {
                 let claim_duration = MIN_CLAIM_DURATION + self.get_typical_duration(task.stage_index) * 2;
-                state.postpone_steal(claim_duration * (1 << state.claim_index.min(3)));
+                let claim_age = self.read_claim_age(&location).await.unwrap_or_default();
+                state.postpone_steal((claim_duration * (1 << state.claim_index.min(3))).saturating_sub(claim_age));
                 state.claim_index += 1;
             }
         }
+    }
+
+    /// A replacement meets the claims of earlier generations, and may reach its time limit if it waits for each anew.
+    async fn read_claim_age(&self, location: &ObjectLocation) -> Option<Duration> {
+        if self.generation == 0 {
+            return None;
+        }
+        let stored = self.query.platform.find_object(location, None).await.ok()??;
+        Some(self.query.platform.get_time_since(u64::from_le_bytes(stored.body[..].try_into().ok()?)))
     }
 
     /// Runs the tasks of a worker that could not be launched. One that another worker has claimed is left to that one.

@@ -77,7 +77,7 @@ fn refused_worker_is_invoked_on_another_function() {
 }
 
 /// Returns 41 consecutive stages of 4 s.
-fn build_long_workload(worker_count: u32) -> Workload {
+pub fn build_long_workload(worker_count: u32) -> Workload {
     let mut builder = create_builder(4.0);
     builder.add_scan(worker_count, 8);
     (0..40).for_each(|_| builder.add_direct_exchange(worker_count));
@@ -255,5 +255,27 @@ fn cost_limit_counts_both_invocations_of_a_raced_worker() {
             "ratio={ratio}, invocation_count={invocation_count}"
         );
         Ok(())
+    });
+}
+
+#[test]
+fn detached_query_whose_launch_is_denied_fails_its_submission() {
+    let workload = build_workload(Shape::Aggregate, 4, 0.5);
+    run_with_seeds("fault-free", 3, async |world| {
+        world.change_faults(|faults| faults.invoke_error = Some(CloudErrorKind::Rejected));
+        let request = QueryRequest { is_detached: true, ..world.create_request(Duration::from_secs(60)) };
+        let error = world.start_client().submit_query(request, &workload.graph).await.err();
+        ensure!(error.as_ref().is_some_and(|error| error.to_string().contains("cannot launch")), "error={error:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn call_that_times_out_during_a_suspension_of_the_client_is_repeated() {
+    let (workload, suspension) = (build_workload(Shape::Aggregate, 4, 0.5), Duration::from_secs(4));
+    run_with_seeds("fault-free", 3, async |world| {
+        world.change_faults(|faults| faults.invoke_hold = Some((0, world.started_at + suspension)));
+        let fail_calls = fail_invocations(&world, CloudErrorKind::Unreachable, suspension + Duration::from_millis(10));
+        futures::join!(fail_calls, measure_query(&world, &workload, Policy::default(), false)).1.map(drop)
     });
 }

@@ -1,8 +1,10 @@
 //! Tests of the runtime on the simulated cloud. Times in them are simulated, and so the same on every machine.
 
 mod commit_lists;
+mod costs;
 mod decisions;
 mod diagnosis;
+mod downloads;
 mod failures;
 mod known_issues;
 mod launches;
@@ -11,6 +13,7 @@ mod overload;
 mod recovery;
 mod resources;
 mod schedules;
+mod watchdog;
 
 use std::sync::Arc;
 

@@ -1,0 +1,22 @@
+# A query without a client did not resume after losing its workers
+
+**Found by** the promise check, and independent model testers of known bugs and of requests.
+
+**Symptom.** The query stayed `running` until its deadline if its client had been killed, if a call of `--detach` had been refused, or if all its processes reached the function's time limit while Invoke failed.
+
+**Causes.** Only `--detach` invoked a watchdog, and not after a refusal, since a watchdog in the only slot could not have started a coordinator. A repeated watchdog found its successor claimed
+by its own first run. New supervisors and consumers timed every old heartbeat and claim from their own start, and reached a short time limit first.
+
+**Fix.**
+
+- The watchdog continues as a coordinator itself. It needs no second slot and no Invoke, so a throttled query gets one too.
+- A client renews a lease, and a coordinator that finds it expired invokes the watchdog. A watchdog for every query would double the cost of those with one worker.
+- A failed `Event` call deletes its claim, and an expiring coordinator that is an `Event` then fails, so that the launcher repeats it.
+- Supervisors and replacements count the age of the heartbeats and claims that they find.
+
+**Cost.** One PUT and one GET of the client every 2 to 10 s, from an age of 0.8 s on, and one GET of each coordinator. The bound on invocations grows by one, to 3.5 W + 134. Under throttling a watchdog
+can hold a slot, or start minutes after its query has ended and exit.
+
+**Left.** The loss of all workers before the lease has expired, as when one machine has the client and the stand-ins. For a deadline within a minute, see [limits-without-a-fix.md](limits-without-a-fix.md).
+
+**Tests.** `watchdog.rs` of the simulation.
