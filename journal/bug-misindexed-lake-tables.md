@@ -10,6 +10,7 @@ mapping or nested partition values, it also reads the manifests' file indexes, a
 The cost, until the refresh, is a listing and the log's reads in every query, and a refusal if the log became ambiguous only later.
 
 A pinned Delta Lake version that format 2 indexed after its first commits had expired still lacks their rows. Its log is the
-same as that of a version that was indexed whole before, and that one must stay readable. Its refresh fails.
+same as that of a version that was indexed whole before, and that one must stay readable. Its refresh fails. Comparing the
+record's files with the remaining commits could narrow that down, and was not tried (`tests/known_issues/test_table_file_issues.py`).
 
 **Test.** `tests/test_misindexed_tables.py`.
