@@ -40,6 +40,10 @@ fn is_zoned_time(leaf: &ColumnDescPtr) -> bool {
     matches!(leaf.logical_type_ref(), Some(LogicalType::Time(time)) if time.is_adjusted_to_u_t_c)
 }
 
+pub(crate) fn has_substituted_type(leaf: &ColumnDescPtr) -> bool {
+    is_uuid(leaf) || is_zoned_time(leaf)
+}
+
 /// Returns true if a copy has converted between UUIDs and text, and `column` reads its sources without that conversion.
 pub(crate) fn has_stale_uuids(column: &TableColumn, copy_layouts: &[FileLayout], layouts: &[FileLayout]) -> bool {
     let (copy_leaves, source_leaves) = (list_stored_leaves(column, copy_layouts), list_stored_leaves(column, layouts));
@@ -86,7 +90,7 @@ impl TableRecord {
     /// declared the column's type.
     pub fn list_substitutions(&self) -> Vec<ColumnSubstitution> {
         let layouts = self.decode_layouts();
-        if !layouts.iter().flat_map(|layout| layout.schema.columns()).any(|leaf| is_uuid(leaf) || is_zoned_time(leaf)) {
+        if !layouts.iter().flat_map(|layout| layout.schema.columns()).any(has_substituted_type) {
             return vec![ColumnSubstitution::default(); self.columns.len()];
         }
         let describe_column = |column: TableColumn| {
