@@ -6,13 +6,18 @@
 use std::sync::Arc;
 
 use coldq_fragment::{BatchStream, Plan};
+use coldq_functions::AggregateId;
 use datafusion::arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, new_empty_array};
-use datafusion::arrow::compute::{concat, concat_batches};
+use datafusion::arrow::compute::concat;
+use datafusion::arrow::datatypes::{DataType, Schema};
 use datafusion::common::{ScalarValue, resources_err};
 use datafusion::error::Result;
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::window_state::{PartitionBatchState, WindowAggState};
-use datafusion::physical_expr::window::{PartitionBatches, PartitionWindowAggStates, WindowEvalContext};
+use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_expr::window::{
+    PartitionBatches, PartitionWindowAggStates, SlidingAggregateWindowExpr, WindowEvalContext,
+};
 use datafusion::physical_plan::WindowExpr;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -30,6 +35,16 @@ use crate::spill::get_memory_share;
 const MIN_COLLECTED_BYTES: usize = 16 << 20;
 /// The share of the pool's size for the values that `lag` or `lead` skips. Each batch copies them twice.
 const NEIGHBOR_MEMORY_DIVISOR: usize = 5;
+/// Each step copies and scans the retained rows. It adds at least their size divided by this, so the total time is linear.
+const STEP_SIZE_DIVISOR: usize = 16;
+/// A short frame is evaluated even if one batch of long values exceeds the limits.
+const MAX_UNCHECKED_FRAME_BYTES: usize = 4 << 20;
+/// What a worker has for data besides one and a half times its pool.
+const FIXED_FREE_BYTES: usize = 48 << 20;
+/// The estimated state of a sliding sum or variance for each row of its frame.
+const SLIDING_STATE_BYTES: usize = 24;
+/// The size of a string's view, which is assumed for any value without a fixed width.
+const VIEW_BYTES: usize = 16;
 
 /// Returns the output of the window node `node` for `batches`, which are the rows of one partition.
 pub(super) async fn compute_large_partition(
@@ -85,14 +100,14 @@ pub(super) async fn compute_large_partition(
     let states = itertools::izip!(windows, first_passes, offsets).map(create_state).collect::<Result<_>>()?;
     let windows =
         windows.iter().map(|window| widen_range_key(window.as_ref()).unwrap_or_else(|| Arc::clone(window))).collect();
-    let evaluator = Evaluator { node, windows, states, rows: RecordBatch::new_empty(schema), emitted_row_count: 0 };
+    let (batch_size, rows) = (context.session_config().batch_size(), RecordBatch::new_empty(schema));
+    let evaluator = Evaluator { node, windows, states, rows, emitted_row_count: 0, received_row_count: 0, context };
     let outputs = stream::try_unfold(Some((evaluator, batches)), |state| async move {
         let Some((mut evaluator, mut batches)) = state else { return Result::<_>::Ok(None) };
-        let batch = batches.try_next().await?;
-        let has_more_rows = batch.is_some();
-        Ok(Some((evaluator.add_rows(batch).await?, has_more_rows.then_some((evaluator, batches)))))
+        let (new_batches, is_end) = evaluator.read_step(&mut batches).await?;
+        Ok(Some((evaluator.add_rows(new_batches, is_end).await?, (!is_end).then_some((evaluator, batches)))))
     });
-    Ok(outputs.try_filter(|output| std::future::ready(output.num_rows() > 0)).boxed())
+    Ok(outputs.map_ok(move |output| split_into_batches(output, batch_size)).try_flatten().boxed())
 }
 
 /// The pool may be full, so this uses the worker's memory outside it, and fails before that is exhausted too.
@@ -115,6 +130,23 @@ fn get_windows(node: &Plan) -> &[Arc<dyn WindowExpr>] {
     get_window_expressions(node).expect("is_supported checked the type")
 }
 
+/// Returns the bytes for each row of the arguments and the keys that DataFusion computes for `window`.
+fn estimate_argument_width(window: &dyn WindowExpr, schema: &Schema) -> Result<usize> {
+    let keys = window.order_by().iter().map(|key| Arc::clone(&key.expr));
+    let arguments = window.expressions().into_iter().chain(keys).filter(|argument| !argument.is::<Column>());
+    let widths = arguments.map(|argument| match argument.data_type(schema)? {
+        DataType::Boolean => Ok(0),
+        data_type => Ok(data_type.primitive_width().unwrap_or(VIEW_BYTES)),
+    });
+    widths.sum()
+}
+
+fn has_state_for_each_row(window: &dyn WindowExpr) -> bool {
+    let sliding = window.as_any().downcast_ref::<SlidingAggregateWindowExpr>();
+    let function = sliding.and_then(|sliding| AggregateId::identify_function(sliding.get_aggregate_expr().fun()));
+    matches!(function, Some(AggregateId::Sum | AggregateId::CoMoment))
+}
+
 enum FunctionState {
     /// The function, and its results that were not returned yet.
     Offset(OffsetPastNulls, ArrayRef),
@@ -123,7 +155,7 @@ enum FunctionState {
     Incremental(PartitionWindowAggStates),
 }
 
-/// Evaluates the functions batch by batch, and retains only the rows that a later frame includes.
+/// Evaluates the functions in steps, and retains only the rows that a later frame includes.
 struct Evaluator {
     node: Plan,
     /// The functions of `node`, after [`widen_range_key`].
@@ -132,6 +164,9 @@ struct Evaluator {
     rows: RecordBatch,
     /// The leading `rows` whose results were returned.
     emitted_row_count: usize,
+    /// All rows so far, by which DataFusion detects new input.
+    received_row_count: usize,
+    context: Arc<TaskContext>,
 }
 
 impl Evaluator {
@@ -143,18 +178,68 @@ impl Evaluator {
         states.map(|state| &mut state.state)
     }
 
-    /// Returns the rows whose results are now final. `batch` is `None` at the end of the partition.
-    async fn add_rows(&mut self, batch: Option<RecordBatch>) -> Result<RecordBatch> {
-        let rows = concat_batches(self.rows.schema_ref(), [&self.rows].into_iter().chain(&batch))?;
+    /// Returns the batches of the next step, and whether they end the partition.
+    async fn read_step(&mut self, input: &mut BatchStream) -> Result<(Vec<RecordBatch>, bool)> {
+        let retained_bytes = get_slice_memory_size(&self.rows)?;
+        let (mut batches, mut new_bytes) = (Vec::new(), 0);
+        let is_end = loop {
+            let Some(batch) = input.try_next().await? else { break true };
+            new_bytes += get_slice_memory_size(&batch)?;
+            batches.push(batch);
+            if new_bytes >= retained_bytes / STEP_SIZE_DIVISOR {
+                break false;
+            }
+        };
+        let row_count = self.rows.num_rows() + batches.iter().map(RecordBatch::num_rows).sum::<usize>();
+        if retained_bytes > MAX_UNCHECKED_FRAME_BYTES {
+            self.check_memory(row_count, retained_bytes + new_bytes)?;
+        }
+        Ok((batches, is_end))
+    }
+
+    /// Fails if a step over `row_count` rows of `byte_count` bytes exceeds the worker's memory. The pool may be full, so
+    /// the step reserves none of it.
+    fn check_memory(&self, row_count: usize, byte_count: usize) -> Result<()> {
+        let mut argument_width = 0;
+        for window in &self.windows {
+            argument_width = argument_width.max(estimate_argument_width(window.as_ref(), self.rows.schema_ref())?);
+        }
+        let state_count = self.windows.iter().filter(|window| has_state_for_each_row(window.as_ref())).count();
+        let input_bytes = byte_count + row_count * (argument_width + state_count * SLIDING_STATE_BYTES);
+        // DataFusion collects the results of all pending rows as scalars.
+        let result_bytes = (row_count - self.emitted_row_count) * size_of::<ScalarValue>();
+        let pool_bytes = get_memory_share(&self.context, 1);
+        let worker_bytes = pool_bytes.saturating_add(pool_bytes / 2 + FIXED_FREE_BYTES);
+        // Every step allocates its input again, and the allocator keeps the freed blocks, so those get a lower limit.
+        if byte_count + input_bytes > pool_bytes || input_bytes + result_bytes > worker_bytes {
+            return resources_err!(
+                "a window function needs its whole frame in memory, but {row_count} rows do not fit"
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the rows whose results are now final.
+    async fn add_rows(&mut self, batches: Vec<RecordBatch>, is_end: bool) -> Result<RecordBatch> {
+        for state in &mut self.states {
+            if let FunctionState::Offset(function, results) = state {
+                let mut parts = vec![Arc::clone(results)];
+                for batch in &batches {
+                    parts.push(function.evaluate_batch(batch).await?);
+                }
+                *results = concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>())?;
+            }
+        }
+        self.received_row_count += batches.iter().map(RecordBatch::num_rows).sum::<usize>();
+        let schema = self.rows.schema();
+        let retained_rows = std::mem::replace(&mut self.rows, RecordBatch::new_empty(Arc::clone(&schema)));
+        let rows = concatenate_batches(schema, [retained_rows].into_iter().chain(batches))?;
         let mut partition = PartitionBatchState::new_with_batch(rows.clone());
-        partition.is_end = batch.is_none();
+        (partition.n_rows_received, partition.is_end) = (self.received_row_count, is_end);
         let partitions = PartitionBatches::from_iter([(Vec::new(), partition)]);
         for (window, state) in std::iter::zip(&self.windows, &mut self.states) {
             if let FunctionState::Incremental(states) = state {
                 window.evaluate_stateful(&partitions, states, &WindowEvalContext::default())?;
-            } else if let (FunctionState::Offset(function, results), Some(batch)) = (state, &batch) {
-                let new_results = function.evaluate_batch(batch).await?;
-                *results = concat(&[results, &new_results])?;
             }
         }
 

@@ -1,14 +1,17 @@
 //! Compares the window kernels with DataFusion's evaluation of the same plans.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use coldq_fragment::Plan;
 use datafusion::arrow::array::{ArrayRef, Int64Array, RecordBatch};
+use datafusion::arrow::datatypes::DataType;
 use datafusion::arrow::util::pretty::pretty_format_batches;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::error::Result;
 use datafusion::execution::TaskContext;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::logical_expr::{ColumnarValue, Volatility, create_udf};
 use datafusion::physical_plan::collect;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::prelude::{SessionConfig, SessionContext};
@@ -177,6 +180,38 @@ async fn overflowing_range_bounds_exclude_null_keys_beyond_the_memory_limit() ->
         );
 
         assert!(matches_beyond_memory_limit(&context, &sql).await?, "{sql}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn long_frames_beyond_the_memory_limit_read_each_row_a_bounded_number_of_times() -> Result<()> {
+    const ROW_COUNT: usize = 20_000;
+    let context = create_context(&mut StdRng::seed_from_u64(0), ROW_COUNT)?;
+    let read_count = Arc::new(AtomicUsize::new(0));
+    let counter = Arc::clone(&read_count);
+    let count_reads = Arc::new(move |arguments: &[ColumnarValue]| {
+        counter.fetch_add(arguments[0].to_array(1)?.len(), Ordering::Relaxed);
+        Ok(arguments[0].clone())
+    });
+    let data_type = DataType::Int64;
+    context.register_udf(create_udf(
+        "count_reads",
+        vec![data_type.clone()],
+        data_type,
+        Volatility::Stable,
+        count_reads,
+    ));
+    for frame in ["RANGE 10 PRECEDING", "RANGE BETWEEN CURRENT ROW AND 10 FOLLOWING"] {
+        let sql = format!(
+            "SELECT count(count_reads(value)) OVER (w {frame}) AS a, lead(value, 2) IGNORE NULLS OVER w AS b \
+             FROM ticks WINDOW w AS (ORDER BY time)"
+        );
+
+        assert!(matches_beyond_memory_limit(&context, &sql).await?, "{sql}");
+
+        let reads_per_row = read_count.swap(0, Ordering::Relaxed) / ROW_COUNT;
+        assert!((2..24).contains(&reads_per_row), "reads_per_row={reads_per_row}, {sql}");
     }
     Ok(())
 }
