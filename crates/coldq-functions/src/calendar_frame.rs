@@ -186,7 +186,7 @@ impl PartitionEvaluator for Evaluator {
                 let values = &values[..self.argument_count];
                 let results =
                     frames.into_iter().map(|frame| aggregate.evaluate_frame(values, frame, dropped_row_count));
-                ScalarValue::iter_to_array(results.collect::<Result<Vec<_>>>()?)
+                itertools::process_results(results, |results| ScalarValue::iter_to_array(results))?
             }
         }
     }

@@ -136,6 +136,19 @@ impl Zone {
         self.rules.to_offset(Timestamp::MIN).is_zero() && self.rules.following(Timestamp::MIN).next().is_none()
     }
 
+    /// Returns the largest difference between two offsets of the zone, in seconds.
+    pub fn compute_offset_spread(&self) -> i64 {
+        // The year 2100. The listed transitions end before it, and one annual rule follows them.
+        const END_SECONDS: i64 = 4_102_444_800;
+        let transitions = self.rules.following(Timestamp::MIN);
+        let transitions = transitions.take_while(|transition| transition.timestamp().as_second() < END_SECONDS);
+        let first_offset = self.rules.to_offset(Timestamp::MIN);
+        let (min, max) = transitions.fold((first_offset, first_offset), |(min, max), transition| {
+            (min.min(transition.offset()), max.max(transition.offset()))
+        });
+        (max.seconds() - min.seconds()).into()
+    }
+
     /// Returns the seconds by which local time is ahead of UTC at an instant.
     pub fn get_offset(&self, utc_seconds: i64) -> i64 {
         let hour = utc_seconds.div_euclid(SECONDS_PER_HOUR);
