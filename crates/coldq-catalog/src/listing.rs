@@ -15,6 +15,8 @@ use crate::{
 const PARQUET_SUFFIXES: [&str; 3] = [".parquet", ".parq", ".pq"];
 /// Directory markers, checksums, backups and unfinished uploads.
 const IGNORED_SUFFIXES: [&str; 8] = ["/", "$folder$", ".crc", ".tmp", ".bak", ".part", ".inprogress", "._copying_"];
+/// Bounds the listings of a table whose log cleanup deletes files while they are read.
+const MAX_LOG_LISTING_COUNT: usize = 4;
 const MATCH_OPTIONS: MatchOptions =
     MatchOptions { case_sensitive: true, require_literal_separator: true, require_literal_leading_dot: false };
 
@@ -178,6 +180,36 @@ fn select_plain_files(
     Ok(candidates)
 }
 
+/// Starts again from a new listing if the snapshot is unreadable and an object of `request` has been deleted since.
+async fn list_snapshot_files(request: SnapshotRequest, resolve_snapshot: ResolveSnapshot) -> Result<Candidates> {
+    let (mut request, mut listing_count) = (Arc::new(request), 1);
+    loop {
+        let read_snapshot = async {
+            let snapshot = resolve_snapshot(Arc::clone(&request)).await?;
+            let objects = request.pin_files(&snapshot).await?;
+            Ok(Candidates { objects, snapshot: Some(snapshot), ..Candidates::default() })
+        };
+        let error = match read_snapshot.await {
+            Err(error @ CatalogError::UnreadableSnapshot { .. }) if listing_count < MAX_LOG_LISTING_COUNT => error,
+            result => return result,
+        };
+        let objects = list_objects_concurrently(request.store.as_ref(), &request.log.root).await?;
+        let is_listed = |object: &ObjectSummary| objects.binary_search_by_key(&&object.key, |other| &other.key).is_ok();
+        if request.objects.iter().all(is_listed) {
+            return Err(error);
+        }
+        listing_count += 1;
+        request = Arc::new(SnapshotRequest {
+            store: Arc::clone(&request.store),
+            log: request.log.clone(),
+            objects,
+            other_formats: request.other_formats.clone(),
+            metadata_key: request.metadata_key.clone(),
+            snapshot_id: request.snapshot_id,
+        });
+    }
+}
+
 /// `url` is a directory, with or without a trailing `/`, one file, a pattern, an Iceberg metadata file, or a
 /// `_delta_log` directory. `is_format_chosen` is true if the format of `selection` is the user's, and not a record's.
 pub async fn list_candidate_files(
@@ -208,14 +240,8 @@ pub async fn list_candidate_files(
         let other_logs = inner_logs.iter().filter(|other| !is_chosen && other.root == directory && **other != log);
         let other_formats = other_logs.map(|other| other.format).collect();
         let (store, metadata_key) = (Arc::clone(shared_store), named_log.map(|_| url.key.clone()));
-        let request =
-            Arc::new(SnapshotRequest { store, log, objects, other_formats, metadata_key, snapshot_id: selection.id });
-        let snapshot = resolve_snapshot(Arc::clone(&request)).await?;
-        return Ok(Candidates {
-            objects: request.pin_files(&snapshot).await?,
-            snapshot: Some(snapshot),
-            ..Candidates::default()
-        });
+        let request = SnapshotRequest { store, log, objects, other_formats, metadata_key, snapshot_id: selection.id };
+        return list_snapshot_files(request, resolve_snapshot).await;
     } else if format.is_some() || selection.id.is_some() {
         return Err(CatalogError::LogNotFound { url: url.clone(), format });
     }
