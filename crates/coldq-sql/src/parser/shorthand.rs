@@ -11,6 +11,7 @@
 //! | `TABLESAMPLE 5 ROWS` | `TABLESAMPLE ("#sample"(5, '', NULL)) OFFSET 0` |
 //! | `trim(LEADING FROM s)` | `ltrim(s)` |
 //! | `* LIKE 'a%'` | `COLUMNS(lambda name: name LIKE 'a%')` |
+//! | `ROLLUP ((a + b) * 2)` | `ROLLUP (((a + b) * 2))`, and likewise in `CUBE` and `GROUPING SETS` |
 
 use datafusion::common::{Result, not_impl_err};
 use datafusion::sql::sqlparser::keywords::Keyword;
@@ -64,6 +65,7 @@ pub(super) fn rewrite_shorthand(
         Keyword::USING if is_word(second, "sample") => Some(rewrite_sample(tokens, 2, &tokenize("SORT BY"), &[])?),
         Keyword::TABLESAMPLE => Some(rewrite_sample(tokens, 1, &tokenize("TABLESAMPLE ("), &tokenize(") OFFSET 0"))?),
         Keyword::TRIM if *second == Token::LParen => rewrite_trim(tokens),
+        Keyword::CUBE | Keyword::ROLLUP | Keyword::SETS if *second == Token::LParen => enclose_grouping_keys(tokens),
         _ if has_source && is_word(first, "summarize") => Some(rewrite_description(tokens, SUMMARIZE_MARKER)),
         _ if *first == Token::LBracket => rewrite_comprehension(tokens),
         _ if *first == Token::Mul => rewrite_star_pattern(tokens),
@@ -205,6 +207,25 @@ fn rewrite_trim(tokens: &[TokenWithSpan]) -> Option<Rewrite> {
         None => 2 + side_length,
     };
     Some((length, tokenize(&format!("{name}("))))
+}
+
+/// Adds parentheses around each key that only starts with a pair of them, which sqlparser would take for a whole list of keys.
+fn enclose_grouping_keys(tokens: &[TokenWithSpan]) -> Option<Rewrite> {
+    let content = &tokens[2..];
+    let commas = iterate_top_level(content).filter(|(_, token)| **token == Token::Comma).map(|(index, _)| index);
+    let (mut output, mut length) = (tokens[..2].to_vec(), 2);
+    for end in commas.chain([count_remaining_tokens(content)]).map(|index| 2 + index) {
+        let key = &tokens[length..end];
+        match key.first() {
+            Some(first) if first.token == Token::LParen && iterate_top_level(key).count() > 1 => {
+                output.extend([&tokenize("("), key, &tokenize(")")].concat());
+            }
+            _ => output.extend_from_slice(key),
+        }
+        output.push(tokens.get(end)?.clone());
+        length = end + 1;
+    }
+    (output.len() > length).then_some((length, output))
 }
 
 fn rewrite_star_pattern(tokens: &[TokenWithSpan]) -> Option<Rewrite> {
