@@ -12,7 +12,7 @@ of an incomplete frame. Nothing limited those rows.
 `Resources exhausted` if its estimated memory exceeds the worker's.
 
 **Cost.** A frame needs a sixteenth more memory. The estimate is approximate. On a 256 MB worker it refuses some frames that
-just fitted before: a month of 700,000 rows, and 430,000 rows of 110 bytes. A `FOLLOWING` frame of 1.3 to 1.6 million rows still kills
+just fitted before: a month of 700,000 rows, and 430,000 rows of 110 bytes. A `FOLLOWING` frame of 1.3 or 1.45 million rows still kills
 that worker, as `tests/known_issues/test_frame_issues.py` shows; a lower limit would refuse 2 million tied rows, which fit.
 
 **Tests.** `long_frames_beyond_the_memory_limit_read_each_row_a_bounded_number_of_times` counts the reads, which were 288 for each row.

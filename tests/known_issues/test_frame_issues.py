@@ -11,9 +11,9 @@ from harness.process import CommandError
 
 @pytest.mark.xfail(strict=False, reason="the estimate of a frame's memory omits the blocks that the allocator keeps")
 def test_frame_just_below_the_estimated_limit_kills_no_worker(tmp_path):
-    window = "ORDER BY i RANGE BETWEEN CURRENT ROW AND 1600000 FOLLOWING"
-    sql = f"SELECT max(total) FROM (SELECT sum(i) OVER ({window}) AS total FROM range(4000000) r(i))"
+    window = "ORDER BY i RANGE BETWEEN CURRENT ROW AND 1450000 FOLLOWING"
+    sql = f"SELECT max(total) FROM (SELECT sum(i) OVER ({window}) AS total FROM range(2500000) r(i))"
     with start_cloud(tmp_path / "cloud", profile=write_profile(tmp_path, memory_mb=256), node_count=1) as cloud:
         with suppress(CommandError):
-            cloud.run_query(sql, worker_count=1, timeout_seconds=15)
+            cloud.run_query(sql, worker_count=1)
         assert cloud.get_status()["limit_kill_count"] == 0
