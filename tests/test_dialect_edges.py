@@ -124,3 +124,11 @@ def test_seeded_sample_separates_equal_rows(cloud, tmp_path):
     rows = cloud.run_query(sql, worker_count=4).table
     assert 4_700 < rows[0][0].as_py() < 5_300
     assert rows == cloud.run_query(sql, worker_count=1).table
+
+
+@pytest.mark.parametrize("order", ["ASC NULLS LAST", "ASC NULLS FIRST", "DESC NULLS LAST", "DESC NULLS FIRST"])
+def test_an_infinite_time_does_not_tie_with_null_in_an_aggregate(cloud, order):
+    times = "unnest([NULL, 'infinity', '-infinity', '2026-01-01']::TIMESTAMP[])"
+    rows = f"SELECT a, b, unnest([a, b]) AS ts, unnest([1, 2]) AS n FROM {times} t(a), {times} u(b)"
+    values = f"first(n ORDER BY ts {order}, n), last(n ORDER BY ts {order}, n)"
+    assert_rows_equal_duckdb(cloud, "UTC", f"SELECT a, b, {values} FROM ({rows}) GROUP BY a, b")

@@ -84,7 +84,14 @@ fn create_integer_keys(arguments: &Arguments) -> Result<ArrayRef> {
         return Ok(Arc::new(keys));
     }
     let options = decode_sort_options(arguments.get_constant_integer(1)?);
-    let keys = if options.descending { keys.unary(|key| !key) } else { keys };
+    // The key of `'infinity'` would be that of NULL where both sort to one end. The other end has a spare key.
+    let shift =
+        i64::from(matches!(values.data_type(), DataType::Timestamp(..)) && options.descending == options.nulls_first);
+    let keys = match (options.descending, shift) {
+        (false, 0) => keys,
+        (false, _) => keys.unary(|key| key.saturating_sub(shift)),
+        (true, _) => keys.unary(|key| !key.saturating_sub(shift)),
+    };
     if keys.null_count() == 0 {
         return Ok(Arc::new(keys));
     }
