@@ -3,11 +3,9 @@
 Independent model testers found these. None gives a wrong answer, and the first four paragraphs have an expected failure in
 `tests/known_issues/test_resource_issues.py`. The designs below come from reading the code; none was built.
 
-**A sort of an `unnest`, and a join on one frequent key,** exceed the disk of one task. Their workers were killed or got
-`File too large`; now the query fails with `Resources exhausted` and the disk's size. Dividing them needs a measured width,
-which the scheduler skips for at most 16 producers so that small queries have one phase. Estimating the length of a series
-would cover only constant bounds, and no list column. For the join, the alternative is to keep the dominant partition's build
-rows in memory and stream its probe rows.
+**A sort of an `unnest`** exceeds the disk of one task. Its worker was killed; now the query fails with `Resources exhausted`
+and the disk's size. Dividing it needs a measured width, which the scheduler skips for at most 16 producers so that small
+queries have one phase. Estimating the length of a series would cover only constant bounds, and no list column.
 
 **`list` of a huge group, and a frame to `UNBOUNDED FOLLOWING`,** fail with `Resources exhausted`, as docs/architecture.md
 and docs/asof.md state. A list is one value, so spilling its state would not make the result fit. The frame needs a backward

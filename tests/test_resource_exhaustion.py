@@ -1,8 +1,10 @@
 """Tasks whose operators together need more memory than a worker has, or more disk."""
 
+import duckdb
 import pytest
 
 from harness.cloud import start_cloud
+from harness.dataset import load_dataset
 from harness.launcher import write_profile
 from harness.process import CommandError
 
@@ -42,3 +44,28 @@ def test_offsets_past_nulls_span_several_batches_of_a_large_partition(tmp_path):
                    WINDOW w AS (ORDER BY i))"""
     with start_cloud(tmp_path / "cloud", profile=write_profile(tmp_path, memory_mb=256), node_count=1) as cloud:
         assert cloud.run_query(sql, worker_count=1).table[0][0].as_py() == 3_000_000
+
+
+@pytest.fixture(scope="module")
+def events_on_small_disks(tmp_path_factory):
+    directory, table_directory = tmp_path_factory.mktemp("cloud"), tmp_path_factory.mktemp("events")
+    rows = "SELECT i AS id, md5(i::VARCHAR) || md5((-i)::VARCHAR) AS payload FROM range(4000000) r(i)"
+    duckdb.execute(f"COPY ({rows}) TO '{table_directory}/0.parquet' (ROW_GROUP_SIZE 100000)")
+    profile = write_profile(directory, memory_mb=256, temporary_disk_mb=100)
+    with start_cloud(directory, profile=profile, node_count=1, scales_plans=False) as cloud:
+        yield load_dataset(cloud, {"events": table_directory})
+
+
+@pytest.mark.parametrize(("join_type", "frequent_key"), [("INNER", "0"), ("FULL", "0"), ("LEFT", "NULL")])
+def test_rows_of_a_frequent_key_are_not_spilled(events_on_small_disks, join_type, frequent_key):
+    sql = f"""SELECT count(*) AS n, count(*) FILTER (a.payload || b.payload > '') AS pair_count, sum(b.id) AS ids
+              FROM (SELECT if(id % 10 = 0, id, {frequent_key}) AS k, payload FROM events) a
+              {join_type} JOIN events b ON a.k = b.id"""
+    events_on_small_disks.check_query(sql, worker_count=8)
+
+
+def test_frequent_key_without_build_rows_is_dropped(events_on_small_disks):
+    sql = """SELECT count(*) AS n, max(a.payload || b.payload) AS payload
+             FROM (SELECT if(id = 5, 1, 0) AS k, payload[:1] AS payload FROM events) a
+             JOIN (SELECT 1 + id // 9000000 AS k, payload FROM events WHERE id < 600000) b USING (k)"""
+    events_on_small_disks.check_query(sql, worker_count=1)

@@ -1,10 +1,8 @@
 """Known issues: statements that take far more time or memory than they need. Each ends with an explicit error."""
 
-import duckdb
 import pytest
 
 from harness.cloud import start_cloud
-from harness.dataset import upload_tables
 from harness.launcher import write_profile
 from harness.process import CommandError
 
@@ -71,15 +69,3 @@ def test_sort_of_an_unnest_is_divided(tmp_path):
     profile = write_profile(tmp_path, memory_mb=256, temporary_disk_mb=100)
     with start_cloud(tmp_path / "cloud", profile=profile, node_count=1, scales_plans=False) as cloud:
         assert len(cloud.run_query(sql, worker_count=8, timeout_seconds=20).table) == 4_000_000
-
-
-@mark_issue("the rows of a frequent key are spilled by one task, and exceed its disk")
-def test_join_on_a_frequent_key_is_divided(tmp_path):
-    (tmp_path / "events").mkdir()
-    duckdb.execute(f"COPY {EVENTS} TO '{tmp_path}/events/0.parquet' (ROW_GROUP_SIZE 100000)")
-    sql = """SELECT count(*) FILTER (a.payload || b.payload > '')
-             FROM (SELECT if(id % 10 = 0, id, 0) AS k, payload FROM events) a JOIN events b ON a.k = b.id"""
-    profile = write_profile(tmp_path, memory_mb=256, temporary_disk_mb=100)
-    with start_cloud(tmp_path / "cloud", profile=profile, node_count=1, scales_plans=False) as cloud:
-        result = upload_tables(cloud, {"events": tmp_path / "events"})[0].run_query(sql, worker_count=8)
-    assert result.table[0][0].as_py() == 4_000_000

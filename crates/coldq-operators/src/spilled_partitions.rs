@@ -106,7 +106,7 @@ pub(crate) async fn spill_partitions(
     Ok(std::iter::zip(files, row_counts).map(create_partition).collect())
 }
 
-fn assign_partitions(batch: &RecordBatch, keys: &[Expression], depth: u64) -> Result<Vec<u32>> {
+pub(crate) fn assign_partitions(batch: &RecordBatch, keys: &[Expression], depth: u64) -> Result<Vec<u32>> {
     let mut hashes = vec![0; batch.num_rows()];
     create_hashes(&evaluate_expressions(keys, batch)?, &RandomState::with_seed(depth + 1), &mut hashes)?;
     Ok(hashes.iter().map(|hash| (hash >> 32) as u32 % PARTITION_COUNT).collect())

@@ -6,6 +6,7 @@
 
 mod build_side;
 mod existence;
+mod frequent_key;
 mod key_filter;
 mod key_set;
 mod passes;
@@ -25,15 +26,18 @@ use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode};
 use datafusion::physical_plan::limit::LocalLimitExec;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
+use self::frequent_key::{find_dominant_partition, split_off_partition};
 use self::key_filter::KeyFilter;
 use self::probe::BuildInput;
 use self::runtime_filters::RuntimeFilters;
 pub(crate) use self::runtime_filters::replace_source_scan;
 use self::shared_input::{SharedInput, find_pipeline_leaf, read_shared_input, replace_leaf};
-use crate::spill::{BufferedInput, MAX_SPILL_DEPTH, StreamSource, buffer_input};
+use crate::spill::{BufferedInput, MAX_SPILL_DEPTH, StreamSource, buffer_input, get_memory_share};
 use crate::spilled_partitions::{SpilledPartition, spill_partitions};
 
 const HASH_TABLE_BYTES_PER_ROW: usize = 48;
+/// The share of the pool for a build partition that is joined while the operators of the probe side still run.
+const DOMINANT_MEMORY_DIVISOR: usize = 8;
 
 pub(crate) fn is_supported(node: &Plan) -> bool {
     // For NOT IN, one NULL key affects the rows of every partition.
@@ -89,7 +93,7 @@ fn run_at_depth(node: Plan, depth: u64, context: Arc<TaskContext>) -> BatchStrea
             BufferedInput::TooLarge(batches) if depth == MAX_SPILL_DEPTH => {
                 passes::join_in_passes(node, batches, context).await
             }
-            BufferedInput::TooLarge(batches) => join_on_disk(node, batches, depth, context).await,
+            BufferedInput::TooLarge(batches) => join_large_inputs(node, batches, depth, context).await,
         }
     };
     batches.try_flatten_stream().boxed()
@@ -122,6 +126,48 @@ fn join_shared_partitions(
     stream::iter(partitions).map(join_partition).try_flatten().boxed()
 }
 
+/// Returns the rows of the hash join `node`, from `run_join` of a join with the opposite sides.
+fn run_swapped(
+    node: &Plan,
+    run_join: impl FnOnce(Plan) -> BatchStream,
+    context: &Arc<TaskContext>,
+) -> Result<BatchStream> {
+    let plan = get_hash_join(node).swap_inputs(PartitionMode::CollectLeft)?;
+    if plan.is::<HashJoinExec>() {
+        return Ok(run_join(plan));
+    }
+    // The swapped join is below a projection that restores the column order.
+    let swapped_join = plan.children()[0];
+    let source = StreamSource::create_plan(run_join(Arc::clone(swapped_join)), swapped_join.schema())?;
+    Ok(replace_children(&plan, vec![source])?.execute(0, Arc::clone(context))?.boxed())
+}
+
+/// Joins on disk, with a frequent key of `build_batches` on the probe side, where its rows need not spill.
+async fn join_large_inputs(
+    node: Plan,
+    build_batches: BatchStream,
+    depth: u64,
+    context: Arc<TaskContext>,
+) -> Result<BatchStream> {
+    let join = get_hash_join(&node);
+    let build_keys = Vec::from_iter(join.on().iter().map(|(key, _)| Arc::clone(key)));
+    let (build_batches, dominant) = find_dominant_partition(build_batches, &build_keys, depth).await?;
+    // The swapped join runs one input while the other is unfinished, so neither may have operators that hold memory.
+    if dominant.is_none() || depth > 0 || node.children().into_iter().any(|child| find_pipeline_leaf(child).is_none()) {
+        return join_on_disk(node, build_batches, depth, context).await;
+    }
+    let build = StreamSource::create_plan(build_batches, join.left().schema())?;
+    let run_join = |swapped: Plan| {
+        let context = Arc::clone(&context);
+        let batches = async move {
+            let build_batches = swapped.children()[0].execute(0, Arc::clone(&context))?.boxed();
+            join_on_disk(swapped, build_batches, depth, context).await
+        };
+        batches.try_flatten_stream().boxed()
+    };
+    run_swapped(&replace_inputs(&node, vec![build, Arc::clone(join.right())])?, run_join, &context)
+}
+
 async fn join_on_disk(
     node: Plan,
     build_batches: BatchStream,
@@ -134,25 +180,42 @@ async fn join_on_disk(
     let build_partitions =
         spill_partitions(build_batches, Arc::clone(&build_schema), &build_keys, depth, &context).await?;
     let probe_batches = join.right().execute(0, Arc::clone(&context))?.boxed();
-    let probe_partitions =
-        spill_partitions(probe_batches, Arc::clone(&probe_schema), &probe_keys, depth, &context).await?;
+    let (probe_batches, dominant) = find_dominant_partition(probe_batches, &probe_keys, depth).await?;
+    let max_build_bytes = get_memory_share(&context, DOMINANT_MEMORY_DIVISOR);
+    let Some(dominant) = dominant.filter(|&index| build_partitions[index as usize].byte_count <= max_build_bytes)
+    else {
+        let probe_partitions = spill_partitions(probe_batches, probe_schema, &probe_keys, depth, &context).await?;
+        let partitions = std::iter::zip(build_partitions, probe_partitions).collect();
+        return Ok(join_spilled_partitions(node, partitions, depth, context));
+    };
 
-    let build_byte_count: usize = build_partitions.iter().map(|partition| partition.byte_count).sum();
+    let (dominant_rows, other_rows) = split_off_partition(probe_batches, probe_keys.clone(), depth, dominant);
+    let build = build_partitions[dominant as usize].clone().into_plan(Vec::new())?;
+    let probe = StreamSource::create_plan(dominant_rows, Arc::clone(&probe_schema))?;
+    let dominant_output = run_at_depth(replace_inputs(&node, vec![build, probe])?, depth + 1, Arc::clone(&context));
+    let other_output = async move {
+        let probe_partitions = spill_partitions(other_rows, probe_schema, &probe_keys, depth, &context).await?;
+        let mut partitions: Vec<_> = std::iter::zip(build_partitions, probe_partitions).collect();
+        partitions.remove(dominant as usize);
+        Result::<_>::Ok(join_spilled_partitions(node, partitions, depth, context))
+    };
+    Ok(stream::select(dominant_output, other_output.try_flatten_stream()).boxed())
+}
+
+/// Joins each pair of a build partition and a probe partition.
+fn join_spilled_partitions(
+    node: Plan,
+    partitions: Vec<(SpilledPartition, SpilledPartition)>,
+    depth: u64,
+    context: Arc<TaskContext>,
+) -> BatchStream {
+    let build_byte_count: usize = partitions.iter().map(|(build, _)| build.byte_count).sum();
     let join_partitions = move |(build, probe): (SpilledPartition, SpilledPartition)| -> Result<BatchStream> {
-        let mut plan =
+        let plan =
             replace_inputs(&node, vec![build.clone().into_plan(Vec::new())?, probe.clone().into_plan(Vec::new())?])?;
         let depth = choose_next_depth(depth, &build, build_byte_count);
-        if probe.byte_count < build.byte_count {
-            plan = get_hash_join(&plan).swap_inputs(PartitionMode::CollectLeft)?;
-        }
-        if plan.is::<HashJoinExec>() {
-            return Ok(run_at_depth(plan, depth, Arc::clone(&context)));
-        }
-        // The swapped join is below a projection that restores the column order.
-        let swapped_join = plan.children()[0];
-        let batches = run_at_depth(Arc::clone(swapped_join), depth, Arc::clone(&context));
-        let source = StreamSource::create_plan(batches, swapped_join.schema())?;
-        Ok(replace_children(&plan, vec![source])?.execute(0, Arc::clone(&context))?.boxed())
+        let run_join = |join| run_at_depth(join, depth, Arc::clone(&context));
+        if probe.byte_count < build.byte_count { run_swapped(&plan, run_join, &context) } else { Ok(run_join(plan)) }
     };
-    Ok(stream::iter(std::iter::zip(build_partitions, probe_partitions)).map(join_partitions).try_flatten().boxed())
+    stream::iter(partitions).map(join_partitions).try_flatten().boxed()
 }
