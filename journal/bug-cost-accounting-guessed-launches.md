@@ -20,6 +20,7 @@
 - An invocation that shares its worker and generation with another, and the watchdog, write heartbeats under their own keys. Up to 32 workers, the first heartbeat is a conditional create, which tells them.
 - From outside, a worker that cannot write is the same as a call that the launcher holds. So that worker exits once all workers, running as it does, would have reached the limit, and says so in its
   response. Only then are calls without a heartbeat charged. A second key as a marker was rejected, since it fails if all PUTs do. Exiting after a fixed few seconds would multiply workers under overload.
+- A process whose first census is slow extrapolates only from its own start. It used to charge all planned workers since the launch, also after a launcher outage.
 - A response ends a worker's charge. The client's lease gives the coordinators its responses and its own requests.
 - A heartbeat is written early after requests or fees above a worker's second, and a tenth of its cost or 0.25% of its share of the limit.
 - A failure joins the latest census with the commits' reports and the failing worker's usage, and adds the time until workers exit. So does a result that its reports do not cover.

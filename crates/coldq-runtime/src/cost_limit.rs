@@ -77,7 +77,7 @@ impl Query {
         let fixed_dollars = Usage::sum_scaled(&fixed_usages).compute_cost_dollars();
         let scale_age = |age: Duration, turn_count: u32| age.mul_f64(CENSUS_AGE_FACTOR.powi(turn_count as i32));
         let mut turn_age = coordinator_index.map(|index| scale_age(FIRST_CENSUS_AGE, index));
-        let mut sample = CostSample::default();
+        let (mut sample, first_age) = (CostSample::default(), self.get_age());
         let get_rate = |sample: &CostSample| {
             sample.dollars_per_second + compute_worker_rate(self.plan.count_workers() - sample.planned_worker_count)
         };
@@ -121,7 +121,8 @@ impl Query {
                     .min(limit_dollars * MAX_STOP_COST_FRACTION)
                     // A census waits for the slowest of its requests, and a worker's exit for typical ones.
                     .max(rate * census_delay.min(MAX_STOP_DELAY).as_secs_f64() / 2.0);
-                let unobserved_time = self.get_age().saturating_sub(sample.age).min(HEARTBEAT_TIMEOUT);
+                // Nothing shows that any worker ran before this process did.
+                let unobserved_time = self.get_age().saturating_sub(sample.age.max(first_age)).min(HEARTBEAT_TIMEOUT);
                 let dollars = fixed_dollars + sample.dollars + rate * unobserved_time.as_secs_f64() + stop_dollars;
                 if dollars > limit_dollars {
                     let message = format!(

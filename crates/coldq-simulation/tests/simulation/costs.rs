@@ -276,3 +276,15 @@ fn cost_limit_of_a_killed_client_counts_workers_that_never_store_a_heartbeat() {
         Ok(())
     });
 }
+
+#[test]
+fn slow_first_census_does_not_charge_the_launcher_outage_before_it() {
+    let workload = build_workload(Shape::Aggregate, 40, 0.5);
+    run_with_seeds("fault-free", SEED_COUNT, async |world| {
+        world.change_faults(|faults| faults.slow_connection_probability = 0.5);
+        let fail_invocations = fail_invocations(&world, CloudErrorKind::Conflict, Duration::from_secs(30));
+        let (is_ok, ratio) = futures::join!(fail_invocations, run_with_cost_limit(&world, &workload, 0.025, false)).1?;
+        ensure!(is_ok, "ratio={ratio}");
+        Ok(())
+    });
+}

@@ -44,3 +44,24 @@ fn detached_query_with_a_short_timeout_survives_the_loss_of_its_watchdog() {
     assert!(survives_loss_of_workers(true, 100, TIMEOUT * 10), "control");
     assert!(survives_loss_of_workers(true, 100, TIMEOUT), "the query timed out without a worker");
 }
+
+/// Known issue: the coordinators invoke a watchdog only once the client's lease has expired.
+#[test]
+#[should_panic(expected = "the query timed out without a worker")]
+fn query_survives_the_simultaneous_loss_of_its_client_and_all_workers() {
+    let workload = build_workload(Shape::Aggregate, 2, 20.0);
+    let check_succeeds = |loss_delay| {
+        simulate(create_profile(|_| {}), async |world| {
+            let handle = world.start_client().submit_query(world.create_request(TIMEOUT * 10), &workload.graph).await?;
+            let query_id = handle.get_record().query_id;
+            sleep(Duration::from_secs(2)).await;
+            drop(handle);
+            sleep(loss_delay).await;
+            world.kill_workers(0..u64::MAX);
+            sleep(TIMEOUT * 10).await;
+            Ok(world.start_client().open_query(query_id).await?.wait_for_outcome().await?.result.is_ok())
+        })
+    };
+    assert!(check_succeeds(Duration::from_secs(7)), "control");
+    assert!(check_succeeds(Duration::ZERO), "the query timed out without a worker");
+}
