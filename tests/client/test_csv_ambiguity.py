@@ -45,6 +45,8 @@ def run_on_csv(cloud, tmp_path, contents):
         ("k,v\n1,2026-01-05\n2,0000-00-00\n", ["2026-01-05", "0000-00-00"]),
         ("v,k\nShell,1\nTotal,2\nBP,3\n", ["Shell", "Total", "BP"]),
         ("k,v,lot\n1,Shell,5\n2,BP,5\n3,Total,5\n4,Eni,5\n", ["Shell", "BP", "Total", "Eni"]),
+        ("v,weight\nTotal Return,50\nShell,30\nEni,20\n", ["Total Return", "Shell", "Eni"]),
+        ("v,weight\nShell,30\nEni,20\nUS Total Market,50\n", ["Shell", "Eni", "US Total Market"]),
         ("v,lot\nShell,5\nTotal Return,5\nEni,5\n", ["Shell", "Total Return", "Eni"]),
         ("v,k\nTotal,1\nPrice,2\nTotal,3\n", ["Total", "Price", "Total"]),
         ("sep=,\nv\n12;37\n", ["12;37"]),

@@ -14,7 +14,8 @@ use crate::csv_columns::compile_pattern;
 static TOTAL_LABEL: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"(?i:(grand |sub-?)?totals?|sum:) ?:?|Sum"));
 static QUALIFIED_TOTAL_LABEL: LazyLock<Regex> = LazyLock::new(|| compile_pattern("(?i)(grand |sub-?)totals? ?:?"));
 static GROUP_TOTAL_LABEL: LazyLock<Regex> = LazyLock::new(|| compile_pattern("(?i).+ total"));
-static TEXT_WITH_TOTAL: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"(?is).*\b((sub)?totals?|sum)\b.*"));
+static TEXT_WITH_TOTAL: LazyLock<Regex> =
+    LazyLock::new(|| compile_pattern(r"(?is)((sub)?totals?|sum)\b.*|.*\b((sub)?totals?|sum)\W*"));
 const RELATIVE_TOLERANCE: f64 = 1e-9;
 
 fn describe_total(line_number: usize, label: &str) -> Error {
@@ -80,18 +81,20 @@ fn has_group_sums(rows: impl Iterator<Item = (f64, bool)>) -> bool {
     max_addend_count > 1
 }
 
-/// Refuses the rows whose text has a word such as `total`, if they have the sums of the rows above or below them.
+/// Refuses the rows whose text starts or ends with a word such as `total`, if they have the sums of the rows above them,
+/// or if several have the sums of the rows below them.
 pub fn check_group_sums(batch: &RecordBatch, line_numbers: &[usize]) -> Result<()> {
     for texts in batch.columns().iter().filter_map(|column| column.as_string_opt::<i32>()) {
         let has_labels = texts.iter().map(|text| text.is_some_and(|text| TEXT_WITH_TOTAL.is_match(text))).collect_vec();
         let Some(row_index) = has_labels.iter().position(|&has_label| has_label) else { continue };
+        let has_several_labels = has_labels[row_index + 1..].contains(&true);
         for column in batch.columns().iter().filter(|column| column.data_type().is_numeric()) {
             let numbers: Float64Array = cast(column, &DataType::Float64)?.as_primitive::<Float64Type>().clone();
             let values = numbers.iter().map(Option::unwrap_or_default).collect_vec();
             // Of the row numbers 1, 2 and 3, the last is also a sum.
-            let is_row_number = values.iter().tuple_windows().all(|(previous, next)| next - previous == 1.0);
+            let is_row_number = values.iter().tuple_windows().all(|(previous, next)| (next - previous).abs() == 1.0);
             let rows = values.into_iter().zip(has_labels.iter().copied());
-            if !is_row_number && (has_group_sums(rows.clone()) || has_group_sums(rows.rev())) {
+            if !is_row_number && (has_group_sums(rows.clone()) || has_several_labels && has_group_sums(rows.rev())) {
                 return Err(describe_total(line_numbers[row_index], texts.value(row_index)));
             }
         }
