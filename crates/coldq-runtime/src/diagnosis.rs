@@ -64,7 +64,8 @@ pub async fn diagnose_timeout(query: &Query) -> Diagnosis {
         let is_last = lead_time < DIAGNOSIS_TIMEOUT * 2;
         sleep(get_remaining_time().saturating_sub(if is_last { DIAGNOSIS_TIMEOUT } else { lead_time })).await;
         update_findings(query, &mut findings, Instant::now() + get_remaining_time()).await;
-        if is_last {
+        // Further requests would compete with the commit of the timeout.
+        if is_last || get_remaining_time().is_zero() {
             return summarize_findings(query, findings).await;
         }
         lead_time = lead_time.min(get_remaining_time() * 2) / LEAD_TIME_DIVISOR;
