@@ -25,5 +25,7 @@ The data reads alone need 14 s. Heartbeats and polls take the rest of the capaci
 
 **Cost.** A worker of a query wider than 42 can need one or two more round trips for its first reads. A store whose latency is above 1 s without any queue gets as
 few as 25 reads from each worker, and 4 in a wide query. A worker that is lost during congestion is noticed later.
+Without congestion, `coldq-simulation measure shuffle --profile standard --runs 6` has these median seconds without and with the limit: 6.03 and 6.03 for 64 workers, 6.84 and 6.78 for 300,
+and 8.92 and 9.15 for 2,000. The simulation sends no scan's reads, and the cost for wide scans was not measured.
 
 **Tests.** `tests/test_overload.py`; the timeouts and bulk reads in `crates/coldq-aws/tests/wrappers.rs`; the simulation's `worker_that_waits_for_a_congested_store_is_not_replaced`.

@@ -13,4 +13,14 @@ helps only where the kernel groups processes by session, and would then starve t
 
 **Cost.** On a busy machine, a node's first workers compete with the store and the clients. A worker that starts on a crowded node, or a reused process that did, keeps its low priority.
 
+That competition delays the commit of a timeout. These are seconds from the timeout until the client's exit, for 8 CPU-bound workers and 30 busy loops on 12 cores, at a load average of 160.
+Runs alternated on one build, with a wrapper that restored the former nice level.
+
+| The loops run | Former level | Now |
+|---|---|---|
+| In the cloud's session, at the level of compute threads | 0.05 to 0.08 | 0.05 to 0.29 |
+| Each in a session of its own | 0.56 to 0.95 | 0.83 to 1.25, and an unknown outcome in 2 of 10 |
+
+The fix stays, because that query has failed anyway and `coldq result` tells its outcome, whereas starvation failed queries that should succeed.
+
 **Test.** `test_worker_gets_a_fair_share_of_a_cpu_beside_another_program` in `tests/test_overload.py`.

@@ -306,3 +306,23 @@ The test of a partly cut-off node writes again before it waits for the broken li
 That restores the check of availability and durability. **Placement is still checked less than originally:** the early writes may leave any
 number of files on the impaired node, and the required repair count omits them. Nothing ensures that a link is still undiscovered during those writes.
 The store is unchanged, and `store.md` was relaxed to match it. Its new sentence omitted late writes and too few healthy nodes, and is corrected.
+
+## The check after the fixes for overload
+
+Two runs, each of three profiles on the same 12 cores beside other jobs, with seed 41 and the options above. Both builds had `opt-level = 1`, so they needed more CPU time than the earlier ones.
+
+| Commit | Load average | Profile | Node faults | Timeouts | Violations |
+|---|---|---|---|---|---|
+| c1c2bdc | 78 to 762 | `standard` | 23 | 0 | None; the slowest query took 58 s |
+| | | `reused` | 23 | 0 | One unknown outcome |
+| | | `chaos` | 21 | 1 | Two workers without an exit time |
+| 50d3773 | 90 to 1,123 | `standard` | 33 | 1 | Success rate; one error 0.1 s beyond its limit |
+| | | `reused` | 34 | 1 | Success rate; one unknown outcome |
+| | | `chaos` | 30 | 0 | One unknown outcome |
+
+No answer was wrong in the 3,808 queries. There were 3 timeouts, against 12 in the 1,904 queries of 92f14af.
+
+- The workers without an exit time were an error of the check: the platform's duplicates, spawned between the probe's last two listings. The probe now waits for them, which is why the check was repeated.
+- The timeout under `chaos` had a killed client and no committed task. The other two were heavy aggregates, whose errors name a launcher's closed connection.
+- **The unknown outcomes are new.** Each had a timeout of 1 s, which leaves 0.4 s for the commit. The workers' higher priority slows that commit on a saturated
+  machine: see [bug-workers-starved-by-nice-level.md](bug-workers-starved-by-nice-level.md).
