@@ -15,5 +15,5 @@ def test_frame_just_below_the_estimated_limit_kills_no_worker(tmp_path):
     sql = f"SELECT max(total) FROM (SELECT sum(i) OVER ({window}) AS total FROM range(2500000) r(i))"
     with start_cloud(tmp_path / "cloud", profile=write_profile(tmp_path, memory_mb=256), node_count=1) as cloud:
         with suppress(CommandError):
-            cloud.run_query(sql, worker_count=1)
+            cloud.run_query(sql, worker_count=1, timeout_seconds=30)
         assert cloud.get_status()["limit_kill_count"] == 0
