@@ -17,6 +17,7 @@ by its own first run. New supervisors and consumers timed every old heartbeat an
 **Cost.** One PUT and one GET of the client every 2 to 10 s, from an age of 0.8 s on, and one GET of each coordinator. The bound on invocations grows by one, to 3.5 W + 134. Under throttling a watchdog
 can hold a slot, or start minutes after its query has ended and exit.
 
-**Left.** The loss of all workers before the lease has expired, as when one machine has the client and the stand-ins. For a deadline within a minute, see [limits-without-a-fix.md](limits-without-a-fix.md).
+**Left.** The loss of all workers before the lease has expired, as when one machine has the client and the stand-ins; and Invoke errors that last from before
+the watchdog's call until every worker has reached the time limit. Both have an expected failure in `known_issues.rs`. For a deadline within a minute, see [limits-without-a-fix.md](limits-without-a-fix.md).
 
 **Tests.** `watchdog.rs` of the simulation.

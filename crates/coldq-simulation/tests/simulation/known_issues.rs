@@ -65,3 +65,27 @@ fn query_survives_the_simultaneous_loss_of_its_client_and_all_workers() {
     assert!(check_succeeds(Duration::from_secs(7)), "control");
     assert!(check_succeeds(Duration::ZERO), "the query timed out without a worker");
 }
+
+/// Known issue: the launcher has accepted no `Event` that it could repeat.
+#[test]
+#[should_panic(expected = "the query timed out without a worker")]
+fn query_survives_launcher_errors_from_its_launch_until_the_time_limit() {
+    let workload = crate::launches::build_long_workload(8);
+    let check_succeeds = |outage_delay| {
+        simulate(create_profile(|profile| profile.launcher.worker.timeout_seconds = 20.0), async |world| {
+            let request = QueryRequest { is_detached: true, ..world.create_request(TIMEOUT * 30) };
+            let fail_invocations = async {
+                sleep(outage_delay).await;
+                crate::launches::fail_invocations(&world, coldq_aws::CloudErrorKind::Transient, TIMEOUT).await;
+            };
+            let submit = async {
+                anyhow::Ok(world.start_client().submit_query(request, &workload.graph).await?.get_record().query_id)
+            };
+            let query_id = futures::join!(fail_invocations, submit).1?;
+            sleep(TIMEOUT * 30).await;
+            Ok(world.start_client().open_query(query_id).await?.wait_for_outcome().await?.result.is_ok())
+        })
+    };
+    assert!(check_succeeds(Duration::from_secs(5)), "control");
+    assert!(check_succeeds(Duration::from_millis(200)), "the query timed out without a worker");
+}
