@@ -12,4 +12,6 @@
   ways to choose. A variable keeps the mark. The cost: those statements, and insertions of plain times into a zoned column, now fail outside
   UTC.
 - `avg` computes with ticks, and so gave a plain time. It now takes the marks of its argument.
+- An independent model tester found that this refused `plain UNION ALL clock`. A union whose first input is a stored plain time is now plain, as in
+  DuckDB. One that starts with a computed time is still zoned, since the plan does not tell it from a NULL that took the type.
 - Test: `tests/test_zoned_times.py`.

@@ -65,6 +65,14 @@ QUERIES = {
     "series_with_a_last_block_of_one_value": f"SELECT count(*) FROM generate_series({2**63 - 65_537}, {2**63 - 1})",
     "series_down_to_the_smallest_bigint": f"SELECT count(*), min(i) FROM range({100_001 - 2**63}, {-(2**63)}, -1) r(i)",
     "failing_operand_before_a_true_one": f"{TABLE} SELECT i FROM t WHERE g::UTINYINT - 1::UTINYINT < 4 OR g = 0",
+    "failing_operand_before_a_widened_one": f"{TABLE} SELECT i FROM t WHERE g::UTINYINT - 1::UTINYINT < 4 OR g = 0e0",
+    "or_in_a_nested_loop_join": f"{TABLE} SELECT a.i, c.i FROM t a JOIN t c ON a.g = 0 OR (1 / a.g)::INT > c.i",
+    "case_in_a_nested_loop_join": f"""{TABLE} SELECT a.i, c.i FROM t a
+        LEFT JOIN t c ON CASE WHEN a.g > 0 THEN (1 / a.g)::INT > c.i END""",
+    "infinite_date_with_a_time": """SELECT day + clock, DATE '-infinity' + clock
+        FROM unnest([DATE 'infinity', '2026-01-01', NULL]) d(day), unnest([TIME '10:00:00', NULL]) c(clock)""",
+    "fill_beside_equal_keys": """SELECT x, fill(y) OVER (ORDER BY x)
+        FROM (VALUES (0, NULL), (1, 10), (1, 20), (2, NULL)) t(x, y)""",
     "failing_operand_after_a_subquery": f"""{TABLE} SELECT i FROM t
         WHERE i NOT IN (SELECT i FROM t WHERE g > 0) OR (1 / g)::INT = 1""",
 }
@@ -102,6 +110,8 @@ def test_days_and_months_around_a_change_of_offset(cloud, zone, day):
     ("value", "message"),
     [
         ("{'a': [1, 2, 3]}::STRUCT(a INT[2])", "must have its length"),
+        ("true = ANY([true]) = ANY([false])", "add parentheses"),
+        ("true <> ALL([false]) || 'x'", "add parentheses"),
         ("'1, 2'::INT[]", "could not convert"),
         ("'a$' LIKE 'a$' ESCAPE '$'", "ends with its escape character"),
     ],

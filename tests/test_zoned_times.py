@@ -126,3 +126,10 @@ def test_an_output_file_has_the_types_of_parquet(clocks, tmp_path, row_count):
     columns = "typeof(u), typeof(event.u), typeof(clock), typeof(plain), event.u::VARCHAR, parent.clock::VARCHAR"
     expected = ("UUID", "UUID", "TIME WITH TIME ZONE", "TIME", ORDER_ID, "10:00:00+00", row_count)
     assert duckdb.execute(f"SELECT {columns}, count(*) FROM '{path}' GROUP BY ALL").fetchall() == [expected]
+
+
+def test_a_union_has_the_time_type_of_its_first_stored_column(clocks):
+    sql = "SELECT c::VARCHAR FROM (SELECT {} AS c FROM t UNION ALL SELECT clock FROM t)"
+    assert read_values(clocks, NEW_YORK + sql.format("plain")) == ["10:00:00"] * 2
+    with pytest.raises(CommandError, match="is stored as TIME WITH TIME ZONE"):
+        clocks.run_query(sql.format("NULL"))

@@ -17,6 +17,7 @@ def tables(cloud):
     ("value", "item", "expected"),
     [
         ("0.5", "quantile_disc(range, getvariable('q'))", "1"),
+        ("NULL", "coalesce(getvariable('q'), 'x')", "x"),
         ("'%Y'", "strftime(DATE '2026-01-01', getvariable('q'))", "2026"),
         ("'b+'", "'abb' ~ getvariable('q')", "true"),
         ("1", "sum(range) OVER (ORDER BY range ROWS getvariable('q') PRECEDING)", "3"),

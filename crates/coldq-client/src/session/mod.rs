@@ -13,6 +13,7 @@ use std::time::Instant;
 use coldq_encoding::{SubstitutedType, encode_parameter, get_substituted_types};
 use coldq_functions::types::format_type;
 use coldq_sql::{References, TextScope, check_parameter_count, number_parameters, parse_setting};
+use datafusion::arrow::array::AsArray;
 use datafusion::common::{DataFusionError, ScalarValue};
 use datafusion::sql::sqlparser::tokenizer::Token;
 use futures::{TryFutureExt, TryStreamExt};
@@ -95,8 +96,9 @@ impl StatementContext<'_> {
     /// Computes the value now, since later statements may change what its expression reads.
     async fn evaluate_variable(&mut self, variable: &mut Definition) -> Result<()> {
         if variable.needs_query() {
-            let result =
-                self.prepare_query(&format!("SELECT ({}\n)", variable.sql)).await?.run_query(self.watcher).await?;
+            // A result has the type INTEGER for an untyped NULL.
+            let query = format!("SELECT v, typeof(v) = typeof(NULL) FROM (SELECT ({}\n) AS v)", variable.sql);
+            let result = self.prepare_query(&query).await?.run_query(self.watcher).await?;
             if result.count_rows() > 1 {
                 let message =
                     format!("the expression of variable `{}` has {} rows", variable.name, result.count_rows());
@@ -104,7 +106,7 @@ impl StatementContext<'_> {
             }
             let (deadline, mut batches) = (self.options.create_deadline(self.watcher), result.read_batches()?.1);
             let batch = deadline.run_step(batches.try_next().err_into::<ClientError>()).await?;
-            let value = match batch.filter(|_| result.count_rows() == 1) {
+            let value = match batch.filter(|batch| result.count_rows() == 1 && !batch.column(1).as_boolean().value(0)) {
                 Some(batch) => {
                     let values = encode_parameter(result.get_schema()?.field(0), batch.column(0));
                     ScalarValue::try_from_array(&values.map_err(DataFusionError::from)?, 0)?

@@ -2,32 +2,43 @@
 //!
 //! DataFusion ignores the error of an operand on the rows that the operands before it decide.
 
-use datafusion::common::Result;
+use coldq_functions::types::find_common_type;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::utils::split_binary;
-use datafusion::logical_expr::{Expr, LogicalPlan, Operator};
+use datafusion::logical_expr::utils::{merge_schema, split_binary};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator};
 use itertools::Itertools;
 
-fn can_fail(operand: &Expr) -> bool {
-    operand.exists(|node| Ok(matches!(node, Expr::ScalarFunction(_)))).unwrap_or(true)
+/// Returns true if `operand` has a call, other than a cast to a wider type.
+fn can_fail(operand: &Expr, schema: &DFSchema) -> bool {
+    let is_fallible = |node: &Expr| {
+        let Expr::ScalarFunction(call) = node else { return Ok(false) };
+        if call.name() != "monotonic_cast" {
+            return Ok(true);
+        }
+        let target = node.get_type(schema)?;
+        Ok(find_common_type(&call.args[0].get_type(schema)?, &target) != Some(target))
+    };
+    operand.exists(is_fallible).unwrap_or(true)
 }
 
-fn order_operands(expr: Expr) -> Result<Transformed<Expr>> {
+fn order_operands(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     let operands = split_binary(&expr, Operator::Or);
-    if operands.len() < 2 || operands.iter().map(|operand| can_fail(operand)).is_sorted() || expr.is_volatile() {
+    if operands.len() < 2 || operands.iter().map(|operand| can_fail(operand, schema)).is_sorted() || expr.is_volatile()
+    {
         return Ok(Transformed::no(expr));
     }
-    let operands = operands.into_iter().cloned().sorted_by_cached_key(can_fail);
+    let operands = operands.into_iter().cloned().sorted_by_cached_key(|operand| can_fail(operand, schema));
     Ok(Transformed::yes(operands.tree_reduce(Expr::or).expect("there are several operands")))
 }
 
 pub(super) fn order_disjunctions(plan: LogicalPlan) -> Result<LogicalPlan> {
     let rewrite_node = |node: LogicalPlan| {
-        let names = NamePreserver::new(&node);
+        let (names, schema) = (NamePreserver::new(&node), merge_schema(&node.inputs()));
         node.map_expressions(|expr| {
             let name = names.save(&expr);
-            Ok(expr.transform_down(order_operands)?.update_data(|expr| name.restore(expr)))
+            Ok(expr.transform_down(|node| order_operands(node, &schema))?.update_data(|expr| name.restore(expr)))
         })
     };
     plan.transform_up(rewrite_node).data()

@@ -307,7 +307,7 @@ impl Scope<'_, '_> {
         };
         let is_known =
             resolver.call_function("isfinite", std::slice::from_ref(value))?.expr.and(key.expr.clone().is_not_null());
-        let mut values = vec![value.clone(), key.clone()];
+        let (mut values, mut is_between) = (vec![value.clone(), key.clone()], lit(false));
         for coordinate in [value, &key] {
             let known = resolver.keep_if(is_known.clone(), coordinate.clone())?;
             let mut shift = |name, offset: i64| {
@@ -322,6 +322,7 @@ impl Scope<'_, '_> {
                 )
             };
             let (previous, next) = (shift("lag", 1)?, shift("lead", 1)?);
+            is_between = previous.expr.clone().is_not_null().and(next.expr.clone().is_not_null());
             values.push(resolver.coalesce(&[previous, shift("lead", 2)?])?);
             values.push(resolver.coalesce(&[next, shift("lag", 2)?])?);
         }
@@ -336,7 +337,10 @@ impl Scope<'_, '_> {
             interpolated = interpolated.relabel(DataType::Decimal128(38, scale as i8))?;
         }
         let interpolated = resolver.cast(&interpolated, &value.data_type)?;
-        resolver.coalesce(&[value.clone(), interpolated, evaluate("if(x IS NULL, NULL, coalesce(y0, y1))", &values)?])
+        // Without a line, the earlier of the two known values counts. Beyond them that is `y1`.
+        let only_value = resolver.coalesce(&[values[3].clone(), values[2].clone()])?;
+        let earlier = resolver.create_case(vec![(is_between, values[2].clone())], Some(only_value))?;
+        resolver.coalesce(&[value.clone(), interpolated, resolver.keep_if(key.expr.is_not_null(), earlier)?])
     }
 
     fn register_window(

@@ -162,11 +162,18 @@ impl Resolver {
                 self.calculate(&get_days(left)?, Subtract, &get_days(right)?)?
             }
             (Date32, Add, Time64(TimeUnit::Microsecond)) => {
-                let days = self.cast(&left.read_ticks()?, &BIGINT)?;
+                let finite_date = left.apply("finite_or_null", [], DATE)?;
+                let days = self.cast(&finite_date.read_ticks()?, &BIGINT)?;
                 let midnight = self.calculate(&days, Multiply, &Typed::from_value(MICROSECONDS_PER_DAY))?;
                 let is_unmarked = self.time_zone == UTC || right.expr.as_literal().is_some();
                 let time = if is_unmarked { right.clone() } else { right.apply("mark_local_time", [], TIME)? };
-                self.calculate(&midnight, Add, &time.relabel(BIGINT)?)?.relabel(TIMESTAMP)?
+                let sum = self.calculate(&midnight, Add, &time.relabel(BIGINT)?)?.relabel(TIMESTAMP)?;
+                if finite_date.expr == left.expr {
+                    return Ok(Some(sum));
+                }
+                let is_infinite = self.call_function("isinf", std::slice::from_ref(left))?.expr;
+                let infinity = (is_infinite.and(right.expr.clone().is_not_null()), self.cast(left, &TIMESTAMP)?);
+                self.create_case(vec![infinity], Some(sum))?
             }
             (Date32, Add | Subtract, Interval(_)) => self.shift_time(&self.cast(left, &TIMESTAMP)?, operator, right)?,
             (Timestamp(..) | Time64(_), Add | Subtract, Interval(_)) => self.shift_time(left, operator, right)?,

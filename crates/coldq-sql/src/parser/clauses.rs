@@ -326,10 +326,25 @@ fn is_chained_comparison(expr: &Expr) -> bool {
     }
 }
 
+/// Whether an operator directly follows `ANY (list)` or `ALL (list)`, and DuckDB would apply it to the list.
+fn continues_quantified_list(expr: &Expr) -> bool {
+    let left = match expr {
+        Expr::BinaryOp { op: BinaryOperator::And | BinaryOperator::Or, .. } => return false,
+        Expr::BinaryOp { left, .. } if find_compared_operand(expr).is_none() => left,
+        Expr::AnyOp { left, .. } | Expr::AllOp { left, .. } => left,
+        Expr::Cast { kind: ast::CastKind::DoubleColon, expr: left, .. } => left,
+        _ => return false,
+    };
+    matches!(&**left, Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } if !matches!(**right, Expr::Subquery(_)))
+}
+
 fn check_expr(expr: &Expr) -> Result<()> {
     let is_supported = match expr {
         _ if is_chained_comparison(expr) => {
             return plan_err!("`{expr}` chains comparisons; combine them with AND, or add parentheses");
+        }
+        _ if continues_quantified_list(expr) => {
+            return plan_err!("`{expr}` has an operator after the list of ANY or ALL; add parentheses");
         }
         Expr::Function(function) => return check_function(function),
         Expr::Lambda(ast::LambdaFunction { params, body: _, syntax: _ }) => {

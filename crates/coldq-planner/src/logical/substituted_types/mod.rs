@@ -13,6 +13,7 @@ use std::sync::Arc;
 use coldq_encoding::SubstitutedTypes;
 use coldq_scan::{ColumnSubstitution, ParquetTable};
 use coldq_sql::PlannedQuery;
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::datasource::source_as_provider;
@@ -87,6 +88,23 @@ fn unify_inputs(
     Ok(plan.map_children(|input| unify_input(input).map(Transformed::yes))?.data)
 }
 
+/// Returns true if the column of `plan` at `index` comes from a table, and so is no NULL or text that took a type.
+#[recursive::recursive]
+fn is_stored_column(plan: &LogicalPlan, index: usize) -> bool {
+    let (qualifier, field) = plan.schema().qualified_field(index);
+    let column = match plan {
+        LogicalPlan::TableScan(_) => return true,
+        LogicalPlan::Union(union) => return is_stored_column(&union.inputs[0], index),
+        LogicalPlan::Projection(projection) => projection.expr[index].clone().unalias(),
+        _ => Expr::Column(Column::from((qualifier, field))),
+    };
+    let is_stored_in = |input: &LogicalPlan| {
+        let index = column.try_as_col().and_then(|column| input.schema().maybe_index_of_column(column));
+        index.is_some_and(|index| is_stored_column(input, index))
+    };
+    plan.inputs().into_iter().any(is_stored_in)
+}
+
 impl PlanRewriter<'_> {
     #[recursive::recursive]
     fn rewrite_plan(&mut self, plan: LogicalPlan) -> Result<(LogicalPlan, ColumnMarks)> {
@@ -120,7 +138,13 @@ impl PlanRewriter<'_> {
             }
             LogicalPlan::Values(rows) => return rewrite_values(rows.clone(), offset_checks),
             LogicalPlan::Union(_) => {
-                let merge_column = |index| merge_marks(input_marks.iter().map(|marks: &ColumnMarks| &marks[index]));
+                // As in DuckDB, a union that starts with a plain time is one, and drops the zone of later inputs.
+                let merge_column = |index| {
+                    let is_time = matches!(plan.schema().field(index).data_type(), DataType::Time64(_));
+                    let marks = input_marks.iter().map(|marks: &ColumnMarks| &marks[index]).collect_vec();
+                    let is_plain_time = is_time && marks[0].is_empty() && is_stored_column(plan.inputs()[0], index);
+                    if is_plain_time { Marks::new() } else { merge_marks(marks) }
+                };
                 let merged = (0..column_count).map(merge_column).collect();
                 return Ok((unify_inputs(plan, &input_marks, &merged, offset_checks)?, merged));
             }
