@@ -9,8 +9,13 @@ refresh, such a table returned a dropped column, NULL for a nested partition val
 mapping or nested partition values, it also reads the manifests' file indexes, and fails if format 2 read one differently.
 The cost, until the refresh, is a listing and the log's reads in every query, and a refusal if the log became ambiguous only later.
 
-A pinned Delta Lake version that format 2 indexed after its first commits had expired still lacks their rows. Its log is the
-same as that of a version that was indexed whole before, and that one must stay readable. Its refresh fails. Comparing the
-record's files with the remaining commits could narrow that down, and was not tried (`tests/known_issues/test_table_file_issues.py`).
+A pinned Delta Lake version that format 2 indexed after its first commits had expired lacks their rows. Its log is the same as that of a
+version that was indexed whole before, which must stay readable. So a query compares the record with the remaining commits. It fails if
+those up to the version have a protocol and a schema and add all files of the record, while the directory has a data file that no remaining
+commit adds and none up to the version removes. That costs a second listing and the reads of those commits. A replaced table whose
+older files were not vacuumed can look the same; the error names the file.
 
-**Test.** `tests/test_misindexed_tables.py`.
+Once the version's own commits have expired too, or the omitted files were vacuumed, the record and the store are those of a version
+that was overwritten and indexed whole. No fix is possible for that state (`tests/known_issues/test_table_file_issues.py`).
+
+**Tests.** `tests/test_misindexed_tables.py` and `tests/test_format_2_repairs.py`.

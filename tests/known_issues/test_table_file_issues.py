@@ -19,7 +19,9 @@ def upgraded_cloud(tmp_path_factory):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pinned version stays readable after its log expires")
-def test_pinned_delta_version_that_was_indexed_without_its_first_commit(upgraded_cloud):
+def test_pinned_delta_version_that_was_indexed_without_its_first_commit_and_whose_last_has_expired(upgraded_cloud):
+    key = f"version-2-unrepaired/pinned/_delta_log/{1:020}.json"
+    upgraded_cloud.create_client().delete_object(Bucket=upgraded_cloud.bucket, Key=key)
     process = upgraded_cloud.run_command("query", "FROM pinned ORDER BY id", check=False)
     assert process.returncode != 0 or process.stdout.split()[1:] == ["1", "2"]
 

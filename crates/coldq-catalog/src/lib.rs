@@ -22,6 +22,7 @@ mod garbage;
 mod hidden_names;
 mod hints;
 mod hive;
+mod incomplete_delta_logs;
 mod index_stage;
 mod layout;
 mod listing;

@@ -26,7 +26,18 @@ impl TableRecord {
         let snapshot = match list_candidate_files(store, &self.url, selection, false, resolve_snapshot).await {
             // A table stays readable after its log, or its pinned snapshot, has expired.
             Err(CatalogError::LogNotFound { .. }) => None,
-            Err(CatalogError::UnreadableSnapshot { .. }) if selection.id.is_some() => None,
+            Err(CatalogError::UnreadableSnapshot { log, .. }) if let Some(id) = selection.id => {
+                if record.format == TableFormat::DeltaLake
+                    && let Some(file) = self.find_omitted_file(store.as_ref(), &log, id).await?
+                {
+                    return Err(log.create_error(format!(
+                        "an earlier release may have indexed {record} without its first commits, and so without the \
+                         rows of `{file}`, which no remaining commit adds. Run `coldq table add` for another version, \
+                         or move that file away if version {id} does not have it"
+                    )));
+                }
+                None
+            }
             Err(CatalogError::UnreadableSnapshot { log, cause }) => {
                 return Err(log.create_error(format!(
                     "an earlier release indexed {record}, which may not have been the current one: {cause}. To read it \

@@ -7,18 +7,14 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use bytes::Bytes;
-use coldq_aws::{GetOptions, ObjectLocation, ObjectSummary, StorageClass};
-use coldq_encoding::{is_substitute, list_leaf_types};
+use coldq_aws::{GetOptions, ObjectLocation, ObjectSummary};
 use itertools::Itertools;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::copy_sources::{CopySources, describe_written_file, find_column};
 use crate::encoding::{decode_record, encode_record};
-use crate::footer::read_footer;
-use crate::index_stage::PinnedObject;
 use crate::manifest::{compute_object_name, store_named_object};
-use crate::substituted_types::has_substituted_type;
 use crate::version_format::TableAttributes;
 use crate::{
     Catalog, CatalogError, IndexedFile, Result, TableColumn, TableFiles, TableOrder, TableRecord, WriteRecord,
@@ -174,35 +170,10 @@ impl RetainedWrites {
                 Some(key) => return Err(CatalogError::OriginalChanged(ObjectLocation::new(&table.url.bucket, key))),
             }
         }
-        retained.restore_substituted_types(catalog, table).await?;
         let replaced_keys: HashSet<&String> =
             retained.iterate_copies().flat_map(|copy| &copy.originals).map(|object| &object.key).collect();
         objects.retain(|object| !replaced_keys.contains(&object.key));
         Ok(retained)
-    }
-
-    /// Format 2 copied UUIDs as text and zoned times as plain ones, and recorded no layouts of the originals. If the first
-    /// original of the last such copy has those types, drops that copy, so that its originals give them to `table` again.
-    async fn restore_substituted_types(&mut self, catalog: &Catalog, table: &TableRecord) -> Result<()> {
-        let has_substitute =
-            |column: &TableColumn| !column.is_declared && list_leaf_types(&column.data_type).iter().any(is_substitute);
-        let find_original = |(index, write): (usize, &RetainedWrite)| {
-            let RetainedWrite::Copy(copy) = write else { return None };
-            let is_readable = copy.originals.iter().all(|object| object.storage_class != StorageClass::Archived);
-            let original = copy.originals.first().filter(|_| copy.sources.is_approximate && is_readable)?;
-            (!copy.has_exclusive_rows()).then(|| (index, PinnedObject::new(&table.url.bucket, original)))
-        };
-        let Some((index, original)) = self.writes.iter().enumerate().rev().find_map(find_original) else {
-            return Ok(());
-        };
-        let has_types = table.list_substitutions().iter().flat_map(|column| &column.types).any(Option::is_some);
-        if !has_types && table.columns.iter().any(has_substitute) {
-            let (_, footer) = read_footer(original.create_reader(catalog.store.as_ref()), None).await?;
-            if footer.file_metadata().schema_descr().columns().iter().any(has_substituted_type) {
-                self.writes.remove(index);
-            }
-        }
-        Ok(())
     }
 
     pub fn iterate_copies(&self) -> impl Iterator<Item = &SortedCopy> {

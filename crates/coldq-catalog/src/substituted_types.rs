@@ -40,8 +40,8 @@ fn is_zoned_time(leaf: &ColumnDescPtr) -> bool {
     matches!(leaf.logical_type_ref(), Some(LogicalType::Time(time)) if time.is_adjusted_to_u_t_c)
 }
 
-pub(crate) fn has_substituted_type(leaf: &ColumnDescPtr) -> bool {
-    is_uuid(leaf) || is_zoned_time(leaf)
+pub(crate) fn has_substituted_leaf(layout: &FileLayout) -> bool {
+    layout.schema.columns().iter().any(|leaf| is_uuid(leaf) || is_zoned_time(leaf))
 }
 
 /// Returns true if a copy has converted between UUIDs and text, and `column` reads its sources without that conversion.
@@ -89,8 +89,9 @@ impl TableRecord {
     /// Returns one entry for each column. A leaf has a substituted type if some file gives it one, unless the user has
     /// declared the column's type.
     pub fn list_substitutions(&self) -> Vec<ColumnSubstitution> {
-        let layouts = self.decode_layouts();
-        if !layouts.iter().flat_map(|layout| layout.schema.columns()).any(has_substituted_type) {
+        let mut layouts = self.decode_layouts();
+        layouts.extend(self.attributes.original_layouts.iter().flatten().flat_map(|bytes| FileLayout::decode(bytes)));
+        if !layouts.iter().any(has_substituted_leaf) {
             return vec![ColumnSubstitution::default(); self.columns.len()];
         }
         let describe_column = |column: TableColumn| {

@@ -1,12 +1,13 @@
 //! Compares the objects under a table's URL with its record, and builds its next record.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
 use bytes::Bytes;
-use coldq_aws::{ObjectLocation, ObjectSummary};
+use coldq_aws::{ObjectLocation, ObjectSummary, StorageClass};
+use coldq_encoding::{is_substitute, list_leaf_types};
 use coldq_protocol::{QueryId, StageGraph};
 use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt};
@@ -19,10 +20,11 @@ use crate::index_stage::PinnedObject;
 use crate::listing::{Candidates, KeyMatcher, list_candidate_files};
 use crate::restored_files::WrittenObjects;
 use crate::retained_writes::RetainedWrites;
+use crate::substituted_types::has_substituted_leaf;
 use crate::table_builder::{IndexSource, IndexedFile, PreviousTable, TableBuilder, infer_columns};
 use crate::version_format::TableAttributes;
 use crate::{
-    AddedTable, Catalog, CatalogError, CopyQueryRunner, DataFile, DatasetVersion, ResolveSnapshot, Result,
+    AddedTable, Catalog, CatalogError, CopyQueryRunner, DataFile, DatasetVersion, FileLayout, ResolveSnapshot, Result,
     SchemaOptions, Snapshot, TableColumn, TableFiles, TableRecord, TableSource, locate_file,
 };
 
@@ -192,8 +194,38 @@ impl Listing<'_> {
     }
 
     pub fn list_new_objects(&self) -> impl Iterator<Item = PinnedObject> {
-        let new_objects = self.objects.iter().filter(|(_, known)| known.is_none());
-        new_objects.map(|(object, _)| PinnedObject::new(&self.source.url.bucket, object))
+        let new_objects = self.objects.iter().filter(|(_, known)| known.is_none()).map(|(object, _)| object);
+        let objects = new_objects.chain(self.list_unread_originals());
+        objects.map(|object| PinnedObject::new(&self.source.url.bucket, object))
+    }
+
+    /// Returns the readable originals of format 2 copies, if only their footers can show a column's substituted type.
+    fn list_unread_originals(&self) -> Vec<&ObjectSummary> {
+        let record = self.previous_record.filter(|record| record.attributes.original_layouts.is_none());
+        let columns = record.into_iter().flat_map(|record| &record.columns);
+        let has_substitute =
+            columns.flat_map(|column| list_leaf_types(&column.data_type)).any(|leaf| is_substitute(&leaf));
+        let copies = self.writes.iterate_copies().filter(|copy| has_substitute && copy.sources.is_approximate);
+        let originals = copies.flat_map(|copy| &copy.originals);
+        originals.filter(|object| object.storage_class != StorageClass::Archived).collect()
+    }
+
+    /// Returns the next value of [`TableAttributes::original_layouts`].
+    fn list_original_layouts(&self, cache: &IndexCache) -> Result<Option<Vec<Bytes>>> {
+        let originals = self.list_unread_originals();
+        if originals.is_empty() {
+            let has_format_2_copy = self.writes.iterate_copies().any(|copy| copy.sources.is_approximate);
+            let record = self.previous_record.filter(|_| has_format_2_copy);
+            return Ok(record.and_then(|record| record.attributes.original_layouts.clone()));
+        }
+        let mut layouts = BTreeSet::new();
+        for object in originals {
+            if let Some(description) = &cache[&PinnedObject::new(&self.source.url.bucket, object)] {
+                layouts.insert(IndexedFile::new(object.clone(), description)?.layout);
+            }
+        }
+        layouts.retain(|bytes| FileLayout::decode(bytes).is_ok_and(|layout| has_substituted_leaf(&layout)));
+        Ok(Some(layouts.into_iter().collect()))
     }
 
     /// Returns the Parquet files among the objects, and the keys of the other objects.
@@ -292,6 +324,7 @@ impl Listing<'_> {
         let (listed_files, skipped_keys) = self.describe_objects(cache)?;
         let files = self.writes.merge_files(listed_files.clone());
         let changes = self.compare_files(&files);
+        let original_layouts = self.list_original_layouts(cache)?;
         let mut builder = match (self.snapshot.take(), self.previous_record) {
             (snapshot @ Some(_), _) => TableBuilder::from_listing(url, files, snapshot, &self.get_schema_options())?,
             (None, Some(previous)) if self.is_created() => TableBuilder::with_columns(url, files, &previous.columns)?,
@@ -315,6 +348,7 @@ impl Listing<'_> {
         record.attributes = TableAttributes {
             absent_columns: self.list_declared_columns().filter(is_absent).cloned().collect(),
             has_checked_categoricals: record.attributes.has_checked_categoricals,
+            original_layouts,
             ..self.writes.store_changes(catalog, &previous_attributes).await?
         };
         store_manifests(catalog, &mut record).await?;
