@@ -94,10 +94,12 @@ pub struct ResultArgs {
 }
 
 /// Indents SQL that starts with a `--` comment, which the argument parser would read as an option. Such SQL has a line
-/// break before its statement, and no option has one.
+/// break before its statement, and of the options only `--param=` has one.
 pub fn indent_sql_comment(argument: OsString) -> OsString {
     match argument.to_str() {
-        Some(text) if text.starts_with("--") && text.contains('\n') => format!(" {text}").into(),
+        Some(text) if text.starts_with("--") && text.contains('\n') && !text.starts_with("--param=") => {
+            format!(" {text}").into()
+        }
         _ => argument,
     }
 }
@@ -128,6 +130,14 @@ pub fn parse_dollars(text: &str) -> Result<f64> {
 }
 
 impl QuerySettings {
+    /// Returns the given options that choose a statement's input, without their values.
+    pub fn list_input_options(&self) -> Vec<String> {
+        let version = self.dataset_version.map(|_| "--dataset-version".to_owned());
+        let tables = self.local_tables.iter().map(|(name, _)| format!("--table {name}"));
+        let parameters = self.parameters.iter().map(|(name, _)| format!("--param {name}"));
+        itertools::chain!(version, tables, parameters).collect()
+    }
+
     pub fn create_options(&self) -> Result<QueryOptions> {
         let mut options = QueryOptions {
             dataset_version: self.dataset_version,

@@ -122,6 +122,7 @@ def convert_to_pandas(table: pa.Table, decimals_as_floats: bool) -> "pandas.Data
         checks = pa.types.is_decimal, pa.types.is_time, pa.types.is_nested
         return any(check(column.type) for check in checks)
 
+    check_times(table, resolution_nanoseconds=1)
     table = convert_decimals(table, decimals_as_floats)
     arrow_types = {column.type: pandas.ArrowDtype(column.type) for column in table.columns if needs_arrow_type(column)}
     return convert_intervals(table).to_pandas(types_mapper=arrow_types.get, date_as_object=False)

@@ -46,6 +46,9 @@ const UNRESERVED_KEYWORDS: &[Keyword] = &[
     Keyword::VIEW,
     Keyword::XOR,
 ];
+/// Functions with a syntax of their own, which sqlparser rejects in a chained call such as `s.trim()`.
+const SPECIAL_FUNCTION_KEYWORDS: &[Keyword] =
+    &[Keyword::CEIL, Keyword::FLOOR, Keyword::SUBSTR, Keyword::SUBSTRING, Keyword::TRIM];
 const JOIN_KEYWORDS: &[Keyword] =
     &[Keyword::JOIN, Keyword::INNER, Keyword::LEFT, Keyword::RIGHT, Keyword::FULL, Keyword::SEMI, Keyword::ANTI];
 const ECHOED_TYPE_KEYWORDS: &[Keyword] = &[
@@ -238,6 +241,7 @@ pub(super) fn rewrite_tokens(input: Vec<TokenWithSpan>) -> Result<Vec<TokenWithS
             Token::Word(_) if keyword == Keyword::SORT && span.start.line == 0 => emit(token),
             Token::Word(mut word)
                 if (UNRESERVED_KEYWORDS.contains(&keyword) && !level.is_in_table_definition)
+                    || (previous == Token::Period && SPECIAL_FUNCTION_KEYWORDS.contains(&word.keyword))
                     || (keyword == Keyword::INTERVAL && is_interval_a_name(&previous, peek(1))) =>
             {
                 word.keyword = Keyword::NoKeyword;

@@ -120,8 +120,10 @@ fn format_revised_times(array: &ArrayRef, unit: TimeUnit, zone_name: &str) -> Re
         _ if ticks == -i64::MAX => Ok("-infinity".to_owned()),
         _ => {
             let instant = create_instant(ticks).context("a timestamp is out of range")?;
-            let offset = FixedOffset::east_opt(zone.get_offset(instant.timestamp()) as i32)
-                .context("an offset is out of range")?;
+            // RFC 3339 has no seconds in an offset, and a rounded offset would denote another instant.
+            let offset_seconds = Some(zone.get_offset(instant.timestamp())).filter(|seconds| seconds % 60 == 0);
+            let offset =
+                FixedOffset::east_opt(offset_seconds.unwrap_or(0) as i32).context("an offset is out of range")?;
             Ok(instant.with_timezone(&offset).to_rfc3339_opts(SecondsFormat::AutoSi, true))
         }
     };

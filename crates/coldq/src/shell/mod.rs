@@ -192,6 +192,12 @@ impl Shell {
                 } else {
                     settings.time_zone = std::mem::take(&mut self.settings.time_zone);
                 }
+                let (mut dropped_options, kept_options) =
+                    (self.settings.list_input_options(), settings.list_input_options());
+                dropped_options.retain(|option| !kept_options.contains(option));
+                if !dropped_options.is_empty() {
+                    print_message(&format!("no longer set: {}", dropped_options.join(", ")));
+                }
                 self.settings = settings;
             }
             Command::Read { file } => return self.run_script_file(&file, listener).await,
