@@ -13,19 +13,35 @@ If `table optimize` copies both the compacted file and its inputs, their later d
 originals. Two attempts guessed groups of files from row counts and bounds before the copy. Two more model testers showed
 that they missed ordinary compactions, and refused unrelated files with equal values.
 
-Now `optimize` tests nothing. The refresh that first sees a deletion runs `(copy EXCEPT ALL remaining originals) INTERSECT
+So the refresh that first sees a deletion also runs `(copy EXCEPT ALL remaining originals) INTERSECT
 remaining originals`. Without a result, the copy has exactly the rows of the remaining originals and those that no file has.
 With one, a compaction and equal rows of unrelated files are both possible, so the refresh fails until `--repeated-rows`
-chooses. `drop` writes the copy again and keeps inserted rows and those of other deleted files. This needs no record, so it
+chooses. `drop` writes the copy again. The comparison needs no record, so it
 also covers the copies of earlier releases, unless a refresh of format 3 has seen the deletion already.
 
 Cost: a refresh after a partial deletion reads the footers of the remaining originals, and scans them twice and the copy once.
 For a step of 6 million rows, the stand-ins reported $0.0038 for that query, and $0.0004 for the step.
 It fails if they are archived or share a row with the deleted ones, until the option is given. Recording shared rows in
-`optimize` was rejected, because every step would pay for a second shuffle. If all originals are deleted at once, the copy
-keeps the rows that the table had at its last refresh: no file is left that could show a compaction. The same objects and commands
-result from two unrelated files with equal rows, whose deletion after `optimize` must keep both, so no fix exists
-(`tests/known_issues/test_optimize_issues.py`).
+`optimize` was rejected, because every step would pay for a second shuffle.
 
-**Test.** `test_compaction_that_two_refreshes_see_is_refused_and_the_remedy_loses_no_row` in
+**Follow-up.** An independent model tester of table upkeep found three flaws in that change.
+
+- It had removed the check in `optimize`, and its two tests, so an exact compaction that was refused before stayed doubled once all originals
+  were deleted. Both are restored. The false refusal came from comparing a file with all files within its bounds. If those have its rows, it is now
+  also compared with each run of consecutive files that has its row count, one query each. The refusal stands without that if there are more than
+  64 runs, or if an original of a run is no longer readable.
+- `drop` deleted inserted rows, and rows that `keep` had kept, if a remaining original had equal ones: it took all rows beyond the remaining originals
+  for those of the newly deleted files. A copy's write record now has the optional `inserted_file_urls`, whose rows are subtracted. The set of deleted
+  originals has a second entry for each one that is known to share no row with a remaining original. Without those files or entries, `drop` fails.
+  An inserted row also no longer causes the refusal after an unrelated deletion, while its file exists.
+- `drop` reordered ties, which changed ASOF joins, because `EXCEPT ALL` regroups rows. It now numbers the copy's rows and filters them. Of equal rows the
+  last ones stay.
+
+A refresh that finds repeated rows runs up to two more queries, and lists the written files again if the copy has inserted rows.
+
+A compaction that `optimize` misses, such as that of one file into one, still stays doubled if all originals are deleted before the next refresh
+(`tests/known_issues/test_optimize_issues.py`). The refresh then has no file to compare. `optimize` could refuse every step whose files share a row,
+at the cost of a second shuffle in each step and of refusing unrelated files with equal rows.
+
+**Test.** `test_compaction_that_two_refreshes_see_is_refused_and_the_remedy_loses_no_row` and `test_optimize_refuses_*` in
 `tests/test_optimized_tables.py`, `tests/test_catalog_upgrade.py`, and `tests/test_partial_compactions.py`.

@@ -1,5 +1,6 @@
 """`table optimize` is invisible but for row order, or a command fails and changes nothing."""
 
+import time
 from datetime import datetime
 from uuid import uuid4
 
@@ -94,6 +95,36 @@ def test_compaction_that_two_refreshes_see_is_refused_and_the_remedy_loses_no_ro
     table.run_sql("INSERT INTO t VALUES (3, 1)")
     assert table.read_rows() == ["1,1", "2,1", "3,1", "9,7"]
     assert "--dataset-version 6" in table.cloud.run_command("table", "remove", "t").stderr
+
+
+@pytest.mark.parametrize("outputs", [[[4, 3, 2, 1]], [[1, 2], [3, 4]]])
+def test_optimize_refuses_to_copy_both_sides_of_an_unfinished_compaction(table, outputs):
+    for files in ({"a": [1, 3], "b": [2], "c": [4], "unrelated": [5, 6]}, dict(enumerate(outputs))):
+        # Modification times have a resolution of one second.
+        time.sleep(1.1)
+        for name, ids in files.items():
+            table.put_file(f"day=1/{name}.parquet", id=ids, price=[value / 2 for value in ids])
+    table.add_files()
+    process = table.cloud.run_command("table", "optimize", "t", *OPTIMIZE_BY_DAY, check=False)
+    assert process.returncode == 1 and "unfinished compaction" in process.stderr
+    for name in "abc":
+        table.delete_file(f"day=1/{name}.parquet")
+    table.add_files()
+    table.optimize_files()
+    assert table.run_sql("SELECT id FROM t") == list("123456")
+
+
+def test_optimize_refuses_to_merge_a_copy_with_the_compaction_of_its_originals(table):
+    table.put_file("day=1/a.parquet", id=[2], tags=[["x"]])
+    table.put_file("day=1/b.parquet", id=[1], tags=[["y"]])
+    table.add_files()
+    table.optimize_files()
+    table.put_file("day=1/all.parquet", id=[2, 1], tags=[["x"], ["y"]])
+    table.add_files()
+    assert (
+        "all.parquet` repeats"
+        in table.cloud.run_command("table", "optimize", "t", *OPTIMIZE_BY_DAY, check=False).stderr
+    )
 
 
 def test_optimize_copies_files_that_have_only_the_same_bounds(table):

@@ -1,4 +1,4 @@
-"""`table optimize` may copy both sides of an unfinished compaction. A refresh after its end compares their rows."""
+"""`table optimize` misses some unfinished compactions. A refresh after its end compares their rows."""
 
 import math
 from uuid import UUID
@@ -13,7 +13,7 @@ COMPACTIONS = {
     "dropped_rows": ({"a": [1, 2, 3], "o": [1, 2, 4]}, "a"),
     "inputs_not_consecutive": ({"a": [1, 10], "b": [3, 4, 5, 6, 7], "c": [2, 9], "o": [1, 10, 2, 9]}, "ac"),
     "later_file": (
-        {"a": [1, 2, 3], "b": [4, 5, 6], "c": [7, 8], "o": [1, 2, 3, 4], "p": [5, 6, 7, 8], "z": [100]},
+        {"a": [1, 2, 3], "b": [4, 5, 6], "c": [7, 8], "o": [1, 2, 3, 4], "p": [5, 6, 7, 8], "n": [100]},
         "abc",
     ),
     "empty_input": ({"a": [1, 10], "b": [], "o": [1, 10]}, "ab"),
@@ -56,9 +56,10 @@ def test_dropping_repeated_rows_keeps_inserted_rows_and_those_of_other_deleted_o
     put_files(table, {"a": [1, 10], "b": [2, 9, 9], "c": [3, 8]})
     table.run_sql("INSERT INTO t VALUES (20, 1), (20, 1)")
     table.optimize_files()
-    put_files(table, {"o": [1, 10, 2, 9, 9]})
+    put_files(table, {"o": [1, 10, 2, 9, 9, 0]})
     table.optimize_files()
-    for names, expected in [("a", [1, 2, 2, 3, 8, 9, 9, 9, 9, 10, 20, 20]), ("bc", [1, 2, 3, 8, 9, 9, 10, 20, 20])]:
+    for names, ids in [("a", [0, 1, 2, 2, 3, 8, 9, 9, 9, 9, 10]), ("bc", [0, 1, 2, 3, 8, 9, 9, 10])]:
+        expected = [*ids, 20, 20]
         delete_files(table, names)
         table.assert_refresh_fails(f"{names[0]}.parquet` was deleted")
         table.add_files("--repeated-rows", "drop")
@@ -68,6 +69,64 @@ def test_dropping_repeated_rows_keeps_inserted_rows_and_those_of_other_deleted_o
     table.cloud.run_command("gc", "--version-retention", "0s")
     assert "after 0 steps" in table.optimize_files().stderr
     assert read_ids(table) == expected
+
+
+def test_dropping_repeated_rows_keeps_the_order_of_ties(table):
+    table.put_file("day=1/a.parquet", id=[1, 1, 1], price=[12, 13, 11])
+    for name in ("input", "output"):
+        table.put_file(f"day=1/{name}.parquet", id=[5], price=[50])
+    table.put_file("day=1/z.parquet", id=[1, 1], price=[15, 14])
+    table.add_files()
+    table.run_sql("INSERT INTO t VALUES (2, 23, 1), (2, 21, 1), (2, 22, 1)")
+    table.optimize_files()
+    delete_files(table, ["a", "input"])
+    table.add_files("--repeated-rows", "drop")
+    assert table.run_sql("SELECT price FROM t") == ["12", "13", "11", "15", "14", "23", "21", "22", "50"]
+
+
+@pytest.mark.parametrize("is_expired", [False, True])
+def test_inserted_rows_that_equal_those_of_an_original_are_never_dropped(table, is_expired):
+    put_files(table, {"b": [3], "c": [7], "input": [9], "output": [9]})
+    table.run_sql("INSERT INTO t VALUES (3, 1), (9, 1)")
+    table.optimize_files()
+    delete_files(table, "c")
+    table.add_files()
+    delete_files(table, ["input"])
+    if is_expired:
+        table.cloud.run_command("gc", "--version-retention", "0s")
+        table.assert_refresh_fails("cannot tell its rows", "--repeated-rows", "drop")
+    table.add_files("--repeated-rows", "keep" if is_expired else "drop")
+    assert read_ids(table) == [3, 3, 7, 9, 9] + [9] * is_expired
+
+
+@pytest.mark.parametrize(("option", "expected"), [("keep", [1, 1, 1, 2, 3, 7, 9]), ("drop", [1, 1, 2, 3, 7, 9])])
+def test_rows_that_an_earlier_refresh_kept_are_never_dropped(table, option, expected):
+    for name in ("input", "output"):
+        table.put_file(f"day=2/{name}.parquet", id=[9])
+    put_files(table, {"a": [1, 1, 2], "b": [1, 3], "c": [7]})
+    table.optimize_files()
+    delete_files(table, "a")
+    table.add_files("--repeated-rows", option)
+    table.add_files()
+    delete_files(table, "c")
+    table.delete_file("day=2/input.parquet")
+    table.assert_refresh_fails("c.parquet` was deleted, and `--repeated-rows drop` cannot", "--repeated-rows", "drop")
+    delete_files(table, "b")
+    table.add_files("--repeated-rows", "drop")
+    assert read_ids(table) == expected
+
+
+def test_file_with_some_rows_of_a_copy_is_optimized(table):
+    put_files(table, {"a": [1, 2], "b": [1, 2], "c": [1, 2, 1, 2, 1]})
+    table.optimize_files()
+    put_files(table, {"z": [1, 1, 1, 2]})
+    assert "after 1 step" in table.optimize_files().stderr
+
+
+def test_optimize_refuses_a_compaction_of_later_files_with_equal_row_counts(table):
+    put_files(table, {"a": [2, 3], "b": [1, 8], "c": [4, 9], "d": [5, 6, 7], "o": [1, 8, 4, 9]})
+    process = table.cloud.run_command("table", "optimize", "t", "--sort-by", "id", check=False)
+    assert process.returncode == 1 and "o.parquet` repeats" in process.stderr
 
 
 def test_equal_rows_of_unrelated_files_are_optimized_and_can_be_kept(table):

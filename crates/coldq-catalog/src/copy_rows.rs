@@ -6,18 +6,57 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use coldq_aws::{ObjectLocation, StorageClass};
+use coldq_aws::{ObjectLocation, ObjectSummary, StorageClass};
+use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::copy_sources::CopySources;
 use crate::retained_writes::SortedCopy;
 use crate::table_builder::{IndexSource, TableBuilder, read_indexes};
-use crate::{CatalogError, DatasetVersion, IndexedFile, Result, TableFiles, TableRecord, WriteRecord};
+use crate::{CatalogError, DatasetVersion, IndexedFile, Result, TableColumn, TableFiles, TableRecord, WriteRecord};
 
 const MISSING_ROWS_QUERY: &str = "FROM originals EXCEPT ALL FROM copied";
-const REPEATED_ROWS_QUERY: &str = "FROM (FROM copied EXCEPT ALL FROM originals) INTERSECT FROM originals";
-const MERGED_ROWS_QUERY: &str =
-    "FROM originals UNION ALL FROM (FROM (FROM copied EXCEPT ALL FROM originals) EXCEPT ALL FROM originals)";
+
+/// Returns a query for the rows of `originals` that `copied` still has without those of each of `subtracted_tables`.
+fn create_repeated_rows_query(subtracted_tables: &[&str]) -> String {
+    format!(
+        "FROM (FROM copied EXCEPT ALL FROM {}) INTERSECT FROM originals",
+        subtracted_tables.join(" EXCEPT ALL FROM ")
+    )
+}
+
+/// Returns a query for the rows of `copied`, in their order, without those of the deleted originals that `originals` has
+/// too. Of equal rows the last ones stay, so each run of ties keeps its last row.
+fn create_merged_rows_query(columns: &[TableColumn], has_inserted_rows: bool) -> String {
+    let names = columns.iter().map(|column| format!("\"{}\"", column.name.replace('"', "\"\""))).join(", ");
+    let inserted_rows = if has_inserted_rows { "UNION ALL SELECT *, NULL, 0, -1 FROM inserted" } else { "" };
+    format!(
+        r##"SELECT {names} FROM (
+            SELECT *, row_number() OVER () AS "#index", 0 AS "#original_count", 1 AS "#deleted_count" FROM copied
+            UNION ALL SELECT *, NULL, 1, -1 FROM originals {inserted_rows}
+        ) QUALIFY "#index" IS NOT NULL AND row_number() OVER (PARTITION BY {names} ORDER BY "#index" NULLS LAST)
+            > least(sum("#original_count") OVER (PARTITION BY {names}), sum("#deleted_count") OVER (PARTITION BY {names}))
+        ORDER BY "#index""##
+    )
+}
+
+impl TableFiles<'_> {
+    /// Builds a table of the inserted rows of the copy `write`. Returns `None` unless all of their files still exist.
+    async fn select_inserted_files(&self, write: &WriteRecord) -> Result<Option<TableRecord>> {
+        if write.inserted_file_urls.is_empty() {
+            return Ok(None);
+        }
+        let (store, record) = (self.catalog.store.as_ref(), self.table.record);
+        let objects = self.catalog.list_written_objects().await?;
+        let find_object = |url: &String| Some(ObjectSummary { key: url.clone(), ..objects.get(url)?.clone() });
+        let Some(objects) = write.inserted_file_urls.iter().map(find_object).collect() else { return Ok(None) };
+        let files = read_indexes(store, &record.url, objects).await?;
+        if files.len() < write.inserted_file_urls.len() {
+            return Ok(None);
+        }
+        TableBuilder::with_columns(record.url.clone(), files, &record.columns)?.build_record(store).await.map(Some)
+    }
+}
 
 /// The treatment of the rows of newly deleted originals that a remaining original of the same copy has too.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -50,6 +89,10 @@ impl SortedCopy {
         repeated_rows: Option<RepeatedRows>,
         runner: &impl CopyQueryRunner<E>,
     ) -> Result<(), E> {
+        let has_kept_rows = self.has_kept_rows;
+        if self.has_new_deletion() {
+            self.has_kept_rows = !self.originals.is_empty() && repeated_rows == Some(RepeatedRows::Keep);
+        }
         let is_compared = !self.originals.is_empty() && repeated_rows != Some(RepeatedRows::Keep);
         let deleted_key = self.newly_deleted_keys.first().filter(|_| is_compared).cloned();
         if deleted_key.is_none() && self.unverified_keys.is_empty() {
@@ -81,16 +124,29 @@ impl SortedCopy {
         {
             return Err(create_change_error(key).into());
         }
-        if let Some(deleted_key) = deleted_key
-            && runner.has_rows(REPEATED_ROWS_QUERY, version.clone()).await?
-        {
-            if repeated_rows.is_none() {
-                return Err(CatalogError::RowsRepeated(deleted_key).into());
-            }
-            let write = table.describe_copy(&copied, self.order.clone()).await?;
-            self.sources = CopySources::from_write(&write, &self.files, &record.columns)?;
-            self.files = runner.write_copy(MERGED_ROWS_QUERY, version, record, write).await?;
+        let Some(deleted_key) = deleted_key else { return Ok(()) };
+        let mut subtracted_tables = vec!["originals"];
+        if !runner.has_rows(&create_repeated_rows_query(&subtracted_tables), version.clone()).await? {
+            return Ok(());
         }
+        let write = table.describe_copy(&copied, self.order.clone()).await?;
+        if let Some(inserted) = table.select_inserted_files(&write).await? {
+            version.insert_table("inserted", Arc::new(inserted));
+            subtracted_tables.push("inserted");
+            if !runner.has_rows(&create_repeated_rows_query(&subtracted_tables), version.clone()).await? {
+                return Ok(());
+            }
+        }
+        if repeated_rows.is_none() {
+            return Err(CatalogError::RowsRepeated(deleted_key).into());
+        } else if has_kept_rows || write.has_inserted_rows && version.find_table("inserted").is_none() {
+            return Err(CatalogError::RowsIndistinguishable(deleted_key).into());
+        }
+        subtracted_tables.push("originals");
+        self.has_kept_rows = runner.has_rows(&create_repeated_rows_query(&subtracted_tables), version.clone()).await?;
+        self.sources = CopySources::from_write(&write, &self.files, &record.columns)?;
+        let sql = create_merged_rows_query(&record.columns, write.has_inserted_rows);
+        self.files = runner.write_copy(&sql, version, record, write).await?;
         Ok(())
     }
 

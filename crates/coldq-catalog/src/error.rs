@@ -71,6 +71,13 @@ pub enum CatalogError {
     RowsRepeated(String),
 
     #[error(
+        "`{0}` was deleted, and `--repeated-rows drop` cannot tell its rows from the inserted or earlier kept rows of the \
+         copy that `table optimize` made of it; keep all rows with `--repeated-rows keep`, or only those of this copy \
+         by moving its other originals out of the table's URL"
+    )]
+    RowsIndistinguishable(String),
+
+    #[error(
         "`{0}` is archived, so its rows cannot be compared with those of the deleted files that `table optimize` copied \
          with it; restore it, or use `--repeated-rows keep` if no compaction moved their rows into it"
     )]

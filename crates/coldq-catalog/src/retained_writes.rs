@@ -26,6 +26,12 @@ type FileVersions = BTreeSet<(String, String)>;
 /// The key, the copied ETag and the current ETag of each file.
 type RestoredVersions = BTreeSet<(String, String, String)>;
 
+/// Returns the entry that follows `version` in the set of deleted originals if its copy has none of its rows in common
+/// with a remaining original. It names no file, so earlier releases ignore it.
+fn create_disjoint_marker((key, etag): &(String, String)) -> (String, String) {
+    (key.clone(), format!("{etag}\0disjoint"))
+}
+
 /// One write of `table optimize`.
 pub(crate) struct SortedCopy {
     pub files: Vec<IndexedFile>,
@@ -37,6 +43,8 @@ pub(crate) struct SortedCopy {
     pub deleted_originals: FileVersions,
     /// The keys of the deleted originals whose deletion no earlier refresh has seen.
     pub newly_deleted_keys: Vec<String>,
+    /// True if rows of the originals that an earlier refresh saw deleted may equal rows of `originals`.
+    pub has_kept_rows: bool,
     /// The originals that have another ETag and the same size.
     restored_originals: RestoredVersions,
     /// The keys of the restored originals whose rows no earlier refresh has compared with the copy.
@@ -89,6 +97,8 @@ impl SortedCopy {
             has_inserted_rows: write.has_inserted_rows,
             originals,
             newly_deleted_keys: deleted_originals.difference(seen_deletions).map(|(key, _)| key.clone()).collect(),
+            has_kept_rows: (deleted_originals.intersection(seen_deletions))
+                .any(|version| !seen_deletions.contains(&create_disjoint_marker(version))),
             deleted_originals,
             unverified_keys: restored_originals.difference(seen_restorations).map(|(key, ..)| key.clone()).collect(),
             restored_originals,
@@ -247,7 +257,9 @@ impl RetainedWrites {
 
     /// Stores the sets of the deleted and the restored originals, and returns the attributes that name them.
     pub async fn store_changes(&self, catalog: &Catalog, previous: &TableAttributes) -> Result<TableAttributes> {
-        let deletions = self.iterate_copies().flat_map(|copy| &copy.deleted_originals).collect();
+        let disjoint_copies = self.iterate_copies().filter(|copy| !copy.has_kept_rows);
+        let markers = disjoint_copies.flat_map(|copy| &copy.deleted_originals).map(create_disjoint_marker);
+        let deletions = self.iterate_copies().flat_map(|copy| copy.deleted_originals.clone()).chain(markers).collect();
         let restorations = self.iterate_copies().flat_map(|copy| &copy.restored_originals).collect();
         let (deleted_originals, restored_originals) = futures::try_join!(
             catalog.store_named_set(deletions, previous.deleted_originals.as_ref()),

@@ -1,17 +1,17 @@
 //! The files of a table in one version, and the records that follow from adding or replacing some of them.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::datatypes::Schema;
-use coldq_aws::{ObjectLocation, ObjectSummary, list_objects_concurrently};
+use coldq_aws::{ObjectLocation, ObjectSummary, StorageClass, list_objects_concurrently};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::add_tables::store_manifests;
 use crate::copy_sources::{CopySources, describe_written_file};
-use crate::table_builder::{CONCURRENT_MANIFEST_COUNT, IndexSource, PreviousTable, TableBuilder};
+use crate::table_builder::{CONCURRENT_MANIFEST_COUNT, IndexSource, PreviousTable, TableBuilder, read_indexes};
 use crate::{
     Catalog, CatalogError, Containers, DataFile, Granularity, IndexedFile, Result, SchemaOptions, TableOrder,
     TableRecord, WriteRecord,
@@ -160,25 +160,54 @@ impl TableFiles<'_> {
         groups
     }
 
-    /// Fails if one of the user's files among `files` was deleted or overwritten: in a versioned bucket a scan would
-    /// still read it, and a copy would keep its rows.
-    pub async fn check_originals_exist<'f>(&self, files: impl Iterator<Item = &'f DataFile>) -> Result<()> {
-        let originals = files.filter(|file| !file.is_written()).collect_vec();
+    /// Returns the originals whose rows the copies among `files` hold. Catalog format 2 did not record their row counts.
+    pub fn list_copied_originals<'f>(&self, files: impl Iterator<Item = &'f DataFile>) -> Result<Vec<DataFile>> {
+        let mut originals = Vec::new();
+        for (write, written_files) in self.group_written_files(files) {
+            if write.order.is_some() {
+                let sources = CopySources::from_write(write, &written_files, &self.table.record.columns)?;
+                originals.extend(sources.iterate_originals().cloned());
+            }
+        }
+        Ok(originals)
+    }
+
+    /// Lists the objects under the common prefix of the keys of `originals`, by key.
+    async fn list_enclosing_objects(&self, originals: &[&DataFile]) -> Result<HashMap<String, ObjectSummary>> {
         let Some((first, last)) = originals.iter().map(|file| &file.key).minmax().into_option() else {
-            return Ok(());
+            return Ok(HashMap::new());
         };
         let prefix: String =
             std::iter::zip(first.chars(), last.chars()).map_while(|(a, b)| (a == b).then_some(a)).collect();
-        let bucket = &self.table.record.url.bucket;
-        let objects =
-            list_objects_concurrently(self.catalog.store.as_ref(), &ObjectLocation::new(bucket, prefix)).await?;
-        let objects: HashMap<&String, &ObjectSummary> = objects.iter().map(|object| (&object.key, object)).collect();
-        let check_file = |file: &DataFile| match objects.get(&file.key) {
-            Some(object) if object.etag == file.etag => Ok(()),
+        let prefix = ObjectLocation::new(&self.table.record.url.bucket, prefix);
+        let objects = list_objects_concurrently(self.catalog.store.as_ref(), &prefix).await?;
+        Ok(objects.into_iter().map(|object| (object.key.clone(), object)).collect())
+    }
+
+    /// Returns the objects of the user's files among `files`. Fails if one was deleted or overwritten: in a versioned
+    /// bucket a scan would still read it, and a copy would keep its rows.
+    pub async fn list_originals<'f>(&self, files: impl Iterator<Item = &'f DataFile>) -> Result<Vec<ObjectSummary>> {
+        let originals = files.filter(|file| !file.is_written()).collect_vec();
+        let (bucket, objects) = (&self.table.record.url.bucket, self.list_enclosing_objects(&originals).await?);
+        let find_object = |file: &DataFile| match objects.get(&file.key) {
+            Some(object) if object.etag == file.etag => Ok(object.clone()),
             Some(_) => Err(CatalogError::FileOverwritten(ObjectLocation::new(bucket, &file.key))),
             None => Err(CatalogError::FileDeleted(ObjectLocation::new(bucket, &file.key))),
         };
-        originals.into_iter().try_for_each(check_file)
+        originals.into_iter().map(find_object).collect()
+    }
+
+    /// Builds a table of the user's files `originals`, copied or not. Returns `None` if one is no longer readable.
+    pub async fn select_originals(&self, originals: &[DataFile]) -> Result<Option<TableRecord>> {
+        let (store, record) = (self.catalog.store.as_ref(), self.table.record);
+        let objects = self.list_enclosing_objects(&originals.iter().collect_vec()).await?;
+        let find_object = |file: &DataFile| {
+            let object = objects.get(&file.key)?;
+            (object.etag == file.etag && object.storage_class != StorageClass::Archived).then(|| object.clone())
+        };
+        let Some(objects) = originals.iter().map(find_object).collect() else { return Ok(None) };
+        let files = read_indexes(store, &record.url, objects).await?;
+        TableBuilder::with_directories(record.url.clone(), files, &record.columns)?.build_record(store).await.map(Some)
     }
 
     /// Returns the record of a write that copies `input`, a table of some of these files, in `order`. It names no new file.
@@ -195,9 +224,16 @@ impl TableFiles<'_> {
         let (mut files, columns) =
             (originals.map(|file| self.reuse_file(file)).collect_vec(), &self.table.record.columns);
         let (mut has_inserted_rows, mut is_approximate) = (false, false);
+        let (mut inserted_file_urls, mut has_unrecorded_insertion) = (BTreeSet::new(), false);
         for (write, written_files) in self.group_written_files(input_files.into_iter()) {
             has_inserted_rows |= write.has_inserted_rows;
             index_hashes.extend(write.index_hashes.clone());
+            if write.replaced_files.is_empty() {
+                inserted_file_urls.extend(written_files.iter().map(|indexed| indexed.file.key.clone()));
+            } else {
+                has_unrecorded_insertion |= write.has_inserted_rows && write.inserted_file_urls.is_empty();
+                inserted_file_urls.extend(write.inserted_file_urls.iter().cloned());
+            }
             if write.order.is_some() {
                 let sources = CopySources::from_write(write, &written_files, columns)?;
                 is_approximate |= sources.is_approximate;
@@ -207,8 +243,13 @@ impl TableFiles<'_> {
             }
         }
         let sources = CopySources::new(columns.clone(), files, is_approximate);
+        let replaced_files = sources.list_original_etags();
+        if has_unrecorded_insertion || replaced_files.is_empty() {
+            inserted_file_urls.clear();
+        }
         Ok(WriteRecord {
-            replaced_files: sources.list_original_etags(),
+            replaced_files,
+            inserted_file_urls,
             has_inserted_rows,
             order: Some(order),
             sources: Some(sources.encode()?),

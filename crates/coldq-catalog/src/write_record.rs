@@ -40,14 +40,20 @@ pub struct WriteRecord {
     /// The hash of each original's encoded [`crate::FileIndex`], by ETag. Earlier releases did not record it.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub index_hashes: BTreeMap<String, u64>,
+    /// The written files that held exactly the inserted rows of a copy with originals. They expire with their versions.
+    /// Earlier releases did not record them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub inserted_file_urls: BTreeSet<String>,
 }
 
 impl Catalog {
     fn decode_write_record(&self, directory: &ObjectLocation, bytes: &[u8]) -> Result<WriteRecord> {
         let record: WriteRecord = decode_record(bytes)
             .map_err(|error| CatalogError::CorruptRecord(format!("`{}`: {error}", directory.join(RECORD_NAME))))?;
-        let file_urls = record.file_urls.into_iter().map(|url| relocate_file(&self.root, url)).collect();
-        Ok(WriteRecord { file_urls, ..record })
+        let relocate_files =
+            |urls: BTreeSet<String>| urls.into_iter().map(|url| relocate_file(&self.root, url)).collect();
+        let inserted_file_urls = relocate_files(record.inserted_file_urls);
+        Ok(WriteRecord { file_urls: relocate_files(record.file_urls), inserted_file_urls, ..record })
     }
 
     pub(crate) async fn read_write_record(&self, directory: &ObjectLocation) -> Result<Option<WriteRecord>> {

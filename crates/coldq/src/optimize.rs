@@ -45,7 +45,7 @@ pub async fn run_optimize_command(connection: &Connection, args: OptimizeArgs) -
     let order = TableOrder { partition_columns: args.partition_columns, sort_columns: args.sort_columns };
     let optimizer = TableOptimizer { connection, table_name: &args.name, order, options, watcher: &watcher };
     let (mut step_number, mut estimated_dollars) = (0, 0.0);
-    let visit_step = async |step: OptimizeStep, step_count: usize| -> Result<()> {
+    let visit_step = async |step: OptimizeStep<'_>, step_count: usize| -> Result<()> {
         step_number += 1;
         let byte_count = step.input_files.iter().map(|file| file.size).sum();
         let files = format_count(step.input_files.len() as u64, "file");

@@ -6,6 +6,7 @@
 mod copy;
 mod export;
 mod optimize;
+mod optimize_compactions;
 mod optimize_units;
 mod refresh;
 mod staging;

@@ -3,15 +3,18 @@
 //! Each unit of files is one write and one dataset version. A write's record holds its order, so a later run skips the
 //! units that are done, whether an earlier run was interrupted or the table has grown.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 
 use arrow::datatypes::DataType;
 use coldq_catalog::{CatalogError, DataFile, DatasetVersion, TableFiles, TableOrder, TableRecord, WriteRecord};
 use coldq_write::FileSink;
+use futures::TryStreamExt;
 use itertools::Itertools;
 
 use super::label_query;
+use super::optimize_compactions::{Compaction, CompactionFinder, MAX_COMPACTION_AGE, MAX_COMPARED_COLUMN_COUNT};
 use super::optimize_units::divide_into_units;
 use crate::session::text::quote_name;
 use crate::{Change, ClientError, Connection, PreparedStatement, QueryOptions, QueryWatcher, Result};
@@ -31,12 +34,15 @@ pub struct TableOptimizer<'a> {
 }
 
 /// The planned rewrite of one unit.
-pub struct OptimizeStep {
+pub struct OptimizeStep<'a> {
     pub statement: PreparedStatement,
     pub input_files: Vec<DataFile>,
     sink: FileSink,
     record: WriteRecord,
     table: Arc<TableRecord>,
+    files: &'a TableFiles<'a>,
+    version_number: u64,
+    compaction: Option<Compaction>,
 }
 
 fn find_column(table: &TableRecord, name: &str) -> Result<usize> {
@@ -79,7 +85,7 @@ impl TableOptimizer<'_> {
     /// Plans a step for each unit that is not in order yet, and passes it to `visit_step` with the number of steps.
     pub async fn visit_steps<E: From<ClientError>>(
         &self,
-        mut visit_step: impl AsyncFnMut(OptimizeStep, usize) -> std::result::Result<(), E>,
+        mut visit_step: impl AsyncFnMut(OptimizeStep<'_>, usize) -> std::result::Result<(), E>,
     ) -> std::result::Result<(), E> {
         let deadline = self.options.create_deadline(self.watcher);
         let catalog = self.connection.get_catalog().with_deadline(deadline.clone());
@@ -100,24 +106,85 @@ impl TableOptimizer<'_> {
                 let write = files.find_write(&unit[0]).filter(|write| write.order.as_ref() == Some(&order));
                 !write.is_some_and(|write| unit.iter().all(|file| write.file_urls.contains(&file.key)))
             });
-            files.check_originals_exist(units.iter().flatten()).await?;
-            Result::Ok((order, files, units))
+            let compactions = self.find_compactions(table, &files, &units).await?;
+            Result::Ok((order, files, std::iter::zip(units, compactions).collect_vec()))
         };
         let (order, files, units) = deadline.run_step(find_units).await?;
         let step_count = units.len();
-        for unit in units {
-            visit_step(self.plan_step(version.clone(), &files, unit, &order).await?, step_count).await?;
+        for (unit, compaction) in units {
+            visit_step(self.plan_step(version.clone(), &files, unit, compaction, &order).await?, step_count).await?;
         }
         Ok(())
     }
 
-    async fn plan_step(
+    /// Returns for each unit the files that may hold the same rows. Fails if an original no longer exists.
+    async fn find_compactions(
+        &self,
+        table: &TableRecord,
+        files: &TableFiles<'_>,
+        units: &[Vec<DataFile>],
+    ) -> Result<Vec<Option<Compaction>>> {
+        let (catalog, clock) = (self.connection.get_catalog(), &self.connection.cloud.store_clock);
+        let originals = files.list_originals(units.iter().flatten()).await?.into_iter();
+        let ages: HashMap<_, _> =
+            originals.map(|object| (object.key, clock.get_time_since(object.modified_unix_ms))).collect();
+        let column_indices = (0..table.columns.len().min(MAX_COMPARED_COLUMN_COUNT)).collect_vec();
+        let files = catalog.load_files(table, &column_indices).await?;
+        let finder = CompactionFinder::new(&files, &table.columns)?;
+        let find_compaction =
+            |unit: &Vec<DataFile>| Ok(finder.find_compaction(unit, &files.list_copied_originals(unit.iter())?, &ages));
+        units.iter().map(find_compaction).collect()
+    }
+
+    /// Returns true if `inputs` has all rows of `outputs`.
+    async fn has_all_rows(&self, inputs: TableRecord, outputs: &Arc<TableRecord>, version_number: u64) -> Result<bool> {
+        let mut version = DatasetVersion::default();
+        version.number = version_number;
+        version.insert_table("inputs", Arc::new(inputs));
+        version.insert_table("outputs", Arc::clone(outputs));
+        let sql = label_query("table optimize", "SELECT 1 FROM (FROM outputs EXCEPT ALL FROM inputs) LIMIT 1");
+        let statement = self.connection.prepare_query(&sql, &self.options, Some(&version), None, self.watcher).await?;
+        let batches: Vec<_> = statement.run_query(self.watcher).await?.read_batches()?.1.try_collect().await?;
+        Ok(batches.iter().all(|batch| batch.num_rows() == 0))
+    }
+
+    /// Fails if some files of `step` hold exactly the rows of others.
+    async fn refuse_compaction(&self, step: &OptimizeStep<'_>) -> Result<()> {
+        let Some(Compaction { output_keys, input_keys, input_candidates }) = &step.compaction else { return Ok(()) };
+        let deadline = self.options.create_deadline(self.watcher);
+        let outputs = Arc::new(deadline.run_step(step.files.select_files(output_keys)).await?);
+        let inputs = deadline.run_step(step.files.select_files(input_keys)).await?;
+        if !self.has_all_rows(inputs, &outputs, step.version_number).await? {
+            return Ok(());
+        }
+        let mut is_repeated = input_candidates.is_empty();
+        for originals in input_candidates {
+            is_repeated = match deadline.run_step(step.files.select_originals(originals)).await? {
+                Some(inputs) => self.has_all_rows(inputs, &outputs, step.version_number).await?,
+                None => true,
+            };
+            if is_repeated {
+                break;
+            }
+        }
+        match output_keys.iter().min().filter(|_| is_repeated) {
+            None => Ok(()),
+            Some(key) => Err(ClientError::Planning(format!(
+                "`{key}` repeats the rows of other files, as in an unfinished compaction, and a copy would keep them \
+                 twice; refresh the table once those are deleted, or optimize it when the file is {} hours old",
+                MAX_COMPACTION_AGE.as_secs() / 3600
+            ))),
+        }
+    }
+
+    async fn plan_step<'f>(
         &self,
         mut version: DatasetVersion,
-        files: &TableFiles<'_>,
+        files: &'f TableFiles<'f>,
         input_files: Vec<DataFile>,
+        compaction: Option<Compaction>,
         order: &TableOrder,
-    ) -> Result<OptimizeStep> {
+    ) -> Result<OptimizeStep<'f>> {
         let options = QueryOptions { start_time: Some(Instant::now()), ..self.options.clone() };
         let keys = input_files.iter().map(|file| file.key.clone()).collect();
         let table = options.create_deadline(self.watcher).run_step(files.select_files(&keys)).await?;
@@ -129,11 +196,21 @@ impl TableOptimizer<'_> {
         let max_task_count = &mut connection.cost_model.max_task_count;
         *max_task_count = choose_task_count(&table).min((*max_task_count).into()) as u32;
         let statement = connection.prepare_query(&sql, &options, Some(&version), Some(&sink), self.watcher).await?;
-        Ok(OptimizeStep { statement, input_files, sink, record, table })
+        Ok(OptimizeStep {
+            statement,
+            input_files,
+            sink,
+            record,
+            table,
+            files,
+            version_number: version.number,
+            compaction,
+        })
     }
 
     /// Writes the copy, and commits it unless one of the step's files has left the table meanwhile.
-    pub async fn run_step(&self, step: OptimizeStep) -> Result<Change> {
+    pub async fn run_step(&self, step: OptimizeStep<'_>) -> Result<Change> {
+        self.refuse_compaction(&step).await?;
         let write = self.connection.run_write(step.statement, step.sink, self.watcher).await?;
         let commit_copy = async {
             let expected_row_count: u64 = step.input_files.iter().map(|file| file.row_count).sum();
