@@ -5,6 +5,7 @@
 - Cause: the procedure copied the reports of commits after the versions, and the history trusted a report.
 - Fix: the procedure copies the reports first. For backups in the earlier order, the history also loads the reported version, and says `unknown` if that is beyond the
   latest or was created after the report, whose time is a new optional attribute.
-- Cost: the history loads one version for each committed write that it lists. In the earlier order, the check misses a version that has since expired, and a reused
-  number whose report has no time.
+- Cost: the history loads one version for each committed write that it lists. In the earlier order, the check misses a reused number whose report has no time.
+- Follow-up: an independent model tester of table upkeep found that the write was `succeeded` again once `gc` had expired its number. The history now reads
+  the record of an expired version too, which `gc` keeps.
 - Test: `tests/test_restored_history.py`.

@@ -37,6 +37,9 @@ def test_restored_history_does_not_confirm_a_write_that_the_backup_lacks(source)
     copy.run_command("query", "INSERT INTO t VALUES (4)")
     assert read_insertions(copy) == [("succeeded", "2"), ("unknown", ""), ("succeeded", "3")]
     assert copy.run_command("query", "FROM t ORDER BY n").stdout.split() == ["n", "1", "2", "4"]
+    copy.run_command("query", "INSERT INTO t VALUES (5)")
+    copy.run_command("gc", "--version-retention=0s")
+    assert read_insertions(copy) == [("succeeded", "2"), ("unknown", ""), ("succeeded", "3"), ("succeeded", "4")]
 
 
 def test_history_confirms_a_write_whose_version_has_expired(source):

@@ -115,7 +115,8 @@ impl Catalog {
         Ok(version)
     }
 
-    pub(crate) async fn load_numbered_version(&self, number: u64) -> Result<DatasetVersion> {
+    /// Also loads an expired version, whose record stays.
+    pub async fn load_numbered_version(&self, number: u64) -> Result<DatasetVersion> {
         if number == 0 {
             return Ok(DatasetVersion::default());
         }

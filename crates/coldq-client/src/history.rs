@@ -18,14 +18,14 @@ async fn is_version_lost(
     number: u64,
     reported_unix_ms: Option<u64>,
 ) -> std::result::Result<bool, CatalogError> {
-    match catalog.load_version(Some(number)).await {
+    match catalog.load_numbered_version(number).await {
         Ok(version) => Ok(reported_unix_ms.is_some_and(|unix_ms| version.created_unix_ms > unix_ms as i64)),
         Err(CatalogError::VersionNotFound(_)) => Ok(number > catalog.load_version(None).await?.number),
         Err(error) => Err(error),
     }
 }
 
-/// Replaces a reported commit that `catalog` lacks. An expired or undecodable version leaves the report unchanged.
+/// Replaces a reported commit that `catalog` lacks. An undecodable version leaves the report unchanged.
 async fn verify_commit(catalog: Catalog, mut entry: HistoryEntry) -> Result<HistoryEntry> {
     if let Some(WriteOutcome::Committed { dataset_version: Some(number), reported_unix_ms, .. }) = entry.write_outcome {
         match is_version_lost(&catalog, number, reported_unix_ms).await {
