@@ -25,3 +25,7 @@ only if all data beside it is partitioned by the same column, and a symbol only 
 name beside it. Refusing all hidden names would have removed the documented symbols. A scan of a format 2 table that meets a
 hidden name reads all file lists, so it also finds an original in another manifest. The tests are in
 `tests/test_hidden_names.py` and `tests/test_catalog_upgrade.py`.
+
+**Third follow-up.** An independent model tester of table upkeep found that an ignored file with `=` in its path, such as `_logs/run=1/log.txt`, counted as
+data beside `_day=1/`, which was then refused. Files that a listing ignores no longer count (`tests/test_hidden_names.py`). `.SPX/C/0.parquet` beside `C/`
+stays refused: it has the names of a copy of `C/`.

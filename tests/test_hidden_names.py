@@ -43,7 +43,7 @@ def test_hidden_copy_is_refused(cloud, names):
 )
 def test_symbols_and_partitions_that_look_hidden_are_read(cloud, names):
     table = create_table(cloud, names)
-    for name in ("README.md", "_SUCCESS", "_temporary/0.parquet"):
+    for name in ("README.md", "_SUCCESS", "_temporary/0.parquet", "_logs/run=1/log.txt", "_symlinks/_day=1/manifest"):
         table.client.put_object(Bucket=cloud.bucket, Key=f"{table.prefix}/{name}", Body=b"text")
     assert table.run_sql(f"SELECT count(*) FROM '{table.url}'") == [str(len(names))]
 

@@ -172,9 +172,12 @@ fn select_plain_files(
     if let Some(log) = denied_logs.pop().filter(|_| !candidates.objects.is_empty()) {
         return Err(CatalogError::LogListingDenied(log));
     }
-    let is_auxiliary = |name| classify_hidden_name(name) == Some(HiddenName::Auxiliary);
     let all_keys = objects.iter().map(|object| object.key.as_str());
-    let all_keys = all_keys.filter(|key| !key[directory_length..].split('/').any(is_auxiliary));
+    let is_ignored = |key: &str| {
+        let mut hidden_names = key[directory_length..].split('/').filter_map(classify_hidden_name);
+        hidden_names.any(|name| name == HiddenName::Auxiliary || !has_parquet_extension(key))
+    };
+    let all_keys = all_keys.filter(|key| !is_ignored(key));
     let all_keys = all_keys.filter(|key| !has_suffix(key, &IGNORED_SUFFIXES)).collect();
     check_names(candidates.objects.iter().map(|object| object.key.as_str()), all_keys, directory_length, is_match)?;
     Ok(candidates)
