@@ -10,3 +10,8 @@ those with times but no number, their columns prune nothing. The optional attrib
 
 **Test.** `test_bounds_of_a_defective_writer_are_not_used` in `tests/test_file_defects.py`, and the first test of `tests/test_misindexed_tables.py`. That one has files of
 fastparquet itself, and replaces a test whose file was pyarrow's with a changed `created_by`.
+
+**Follow-up.** An independent model tester of table upkeep found that pyarrow's files with only times and text were taken for fastparquet's, as both name their
+root `schema`. With one archived file, such a table was neither read nor refreshed. fastparquet's `find_type` gives text no logical type, so a file with
+one is now exempt (`tests/test_unaffected_tables.py`). Files of fastparquet, and pyarrow's without numbers or text, still have to be restored
+from the archive for that refresh (`tests/known_issues/test_table_file_issues.py`).

@@ -19,3 +19,6 @@ Once the version's own commits have expired too, or the omitted files were vacuu
 that was overwritten and indexed whole. No fix is possible for that state (`tests/known_issues/test_table_file_issues.py`).
 
 **Tests.** `tests/test_misindexed_tables.py` and `tests/test_format_2_repairs.py`.
+
+**Follow-up.** An independent model tester of table upkeep found that an Iceberg table with the URL of one metadata file was refused once its writer had deleted
+that file or expired the snapshot. Only a snapshot ID counted as pinned; now that URL does too. The test is in `tests/test_unaffected_tables.py`.

@@ -1,5 +1,7 @@
 """Known issues: files that a table has or lacks wrongly. Commit e11a78a wrote `catalog-version-2-unrepaired`."""
 
+import re
+from dataclasses import replace
 from pathlib import Path
 from uuid import uuid4
 
@@ -8,6 +10,8 @@ import pytest
 from pyarrow import parquet
 
 from harness.cloud import start_cloud
+from harness.proxied_command import run_proxied_command
+from harness.proxy import forward_request
 
 
 @pytest.fixture(scope="module")
@@ -46,3 +50,19 @@ def test_hidden_copy_whose_name_shows_nothing_of_its_original(cloud, tmp_path):
     url = cloud.upload_directory(tmp_path, uuid4().hex)
     process = cloud.run_command("query", f"SELECT count(*) FROM '{url}'", check=False)
     assert process.returncode != 0 or process.stdout.split()[1:] == ["1"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a footer shows which columns are categoricals")
+def test_archived_fastparquet_file_that_an_earlier_release_indexed_is_refreshed(upgraded_cloud):
+    def archive_files(request, _):
+        response = forward_request(request)
+        if "list-type" not in request.target or "lots" not in request.target:
+            return response
+        body = re.sub(rb"<StorageClass>\w*</StorageClass>", b"", response.body)
+        return replace(response, body=body.replace(b"</Contents>", b"<StorageClass>GLACIER</StorageClass></Contents>"))
+
+    name = "version-2-misindexed"
+    upgraded_cloud.upload_directory(Path(__file__).parents[1] / f"data/catalog-{name}", name)
+    cloud = upgraded_cloud.with_catalog(f"{name}/coldq")
+    process = run_proxied_command(cloud, archive_files, "table", "refresh", "lots")
+    assert process.returncode == 0, process.stderr

@@ -12,9 +12,15 @@ use crate::listing::list_candidate_files;
 use crate::manifest::ManifestFormat;
 use crate::snapshot_schema::{depends_on_case, is_stored_path};
 use crate::table_builder::{CONCURRENT_MANIFEST_COUNT, decode_layouts};
+use crate::table_formats::is_iceberg_metadata;
 use crate::{
     CatalogError, FileIndex, FileLayout, ResolveSnapshot, Result, Snapshot, TableFormat, TableRecord, locate_file,
 };
+
+/// Returns true if `key` names one Iceberg metadata file, which pins its snapshot.
+fn is_single_metadata_file(key: &str) -> bool {
+    key.rsplit('/').next().is_some_and(|name| is_iceberg_metadata(name) && !name.contains(['*', '?', '[']))
+}
 
 impl TableRecord {
     /// Format 2 took a snapshot from an outdated or incomplete log, which a refresh refuses. Only a table of that format
@@ -38,6 +44,7 @@ impl TableRecord {
                 }
                 None
             }
+            Err(CatalogError::UnreadableSnapshot { .. }) if is_single_metadata_file(&self.url.key) => None,
             Err(CatalogError::UnreadableSnapshot { log, cause }) => {
                 return Err(log.create_error(format!(
                     "an earlier release indexed {record}, which may not have been the current one: {cause}. To read it \

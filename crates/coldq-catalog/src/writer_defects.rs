@@ -2,7 +2,7 @@
 
 use arrow::datatypes::DataType;
 use itertools::Itertools;
-use parquet::basic::Type as PhysicalType;
+use parquet::basic::{LogicalType, Type as PhysicalType};
 use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::schema::types::ColumnDescPtr;
 
@@ -38,12 +38,16 @@ pub fn has_invalid_bounds(writer: &str, chunk: &ColumnChunkMetaData, stored_type
 
 /// Returns true if fastparquet may have written usable bounds in a file with `layout`. A manifest does not record the
 /// writer, but that one gives each number a `type_length`, its width in bits. Its bounds of text were never used.
+/// Unlike pyarrow, which names its root `schema` too, it gives text only a converted type.
 pub fn has_fastparquet_schema(layout: &FileLayout) -> bool {
     let is_time = |column: &FileColumn| column.stored_type.is_temporal();
     let is_number = |column: &FileColumn| column.stored_type.is_numeric() || column.stored_type == DataType::Boolean;
     let has_width =
         |leaf: &ColumnDescPtr| leaf.physical_type() != PhysicalType::FIXED_LEN_BYTE_ARRAY && leaf.type_length() > 0;
-    let has_only_times = !layout.columns.iter().any(is_number) && layout.columns.iter().any(is_time);
+    let has_string_type = |leaf: &ColumnDescPtr| leaf.logical_type_ref() == Some(&LogicalType::String);
+    let has_only_times = !layout.columns.iter().any(is_number)
+        && layout.columns.iter().any(is_time)
+        && !layout.schema.columns().iter().any(has_string_type);
     layout.schema.name() == "schema" && (has_only_times || layout.schema.columns().iter().any(has_width))
 }
 
