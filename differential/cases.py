@@ -25,8 +25,8 @@ WORKER_COUNT_WEIGHTS = {None: 22, 1: 4, 2: 20, 3: 22, 4: 13, 5: 7, 8: 5, 13: 1, 
 REPEATED_CASE_SHARE = 0.2
 # A query that was launched has an ID. A panic or an internal error is no refusal either.
 FAILURE_PATTERN = re.compile(r"query [0-9a-f]{24}|panicked|[Ii]nternal error|exited with code (?!1:)")
-# These fail for an infinite time, where DuckDB gives NULL.
-INTEGER_EPOCH_PATTERN = re.compile(r"epoch_[num]s")
+# For an infinite time, the first fails where DuckDB gives NULL. DuckDB's result of the second varies between runs.
+FINITE_TIME_PATTERN = re.compile(r"epoch_[num]s|RANGE BETWEEN UNBOUNDED PRECEDING AND INTERVAL")
 NARROW_OVERFLOW_PATTERN = re.compile(r"overflow in .* of type (U[A-Z]+|TINYINT)")
 # An operator's own report. A worker that is killed for its memory fails the run.
 MEMORY_ERROR_PATTERN = re.compile(r"Resources exhausted")
@@ -147,7 +147,7 @@ class RandomDataset:
         while True:
             generator = QueryGenerator(random, self._domain, self._row_counts)
             sql = generator.draw_statement()
-            if self._domain.infinite_time_share and INTEGER_EPOCH_PATTERN.search(sql):
+            if self._domain.infinite_time_share and FINITE_TIME_PATTERN.search(sql):
                 continue
             try:
                 expected = self.reference.run_query(sql)
@@ -201,6 +201,9 @@ class RandomDataset:
             and self.reference.run_unoptimized_query(case.sql) is None
         ):
             return "optimizer_dependent"
+        if "needs a finite DATE" in str(error):
+            # DuckDB subtracts the day numbers that encode the infinities.
+            return "refused"
         if self._is_right_without_error(case, str(error)):
             return "evaluation_order"
         return "failed" if FAILURE_PATTERN.search(str(error)) else "refused"

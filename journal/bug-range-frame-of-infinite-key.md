@@ -15,3 +15,7 @@ peers. The ticks cannot mark them, since a `BIGINT` has the same values. It cost
 with a NULL key. They use DataFusion's search, as does every function over a partition beyond memory, and it moves a bound that overflows
 to the partition's edge. That search now gets a 128-bit key: in memory if a key is NULL, and beyond memory always. Its cost was not
 measured. Tests: `tests/test_expression_rewrites.py`, and `overflowing_range_bounds_exclude_null_keys_beyond_the_memory_limit`.
+
+**The reference.** The test failed once in CI, where DuckDB counted 9 distinct keys among 50 rows that have 50. In 11,000 repetitions, DuckDB's
+descending frame from `UNBOUNDED PRECEDING` was wrong for infinite keys in 2 to 4% of the runs, also with one thread. The test now
+compares with a join, and the random queries omit that frame for tables with infinite times.

@@ -88,21 +88,48 @@ def test_calendar_frame_has_the_rows_between_its_bounds(times, order, frame, con
 
 
 @pytest.mark.parametrize(
-    "window",
+    ("order", "frame", "condition"),
     [
-        "ORDER BY valid_to RANGE BETWEEN INTERVAL 3 HOUR PRECEDING AND INTERVAL 1 SECOND PRECEDING",
-        "ORDER BY valid_to DESC RANGE BETWEEN UNBOUNDED PRECEDING AND INTERVAL 1 HOUR PRECEDING",
-        "ORDER BY valid_from RANGE BETWEEN INTERVAL 1 HOUR FOLLOWING AND UNBOUNDED FOLLOWING",
-        "ORDER BY valid_from RANGE BETWEEN INTERVAL 1 HOUR PRECEDING AND INTERVAL 1 HOUR FOLLOWING",
-        "ORDER BY last_day RANGE BETWEEN 2 PRECEDING AND 1 PRECEDING",
-        "ORDER BY valid_to RANGE BETWEEN INTERVAL 1 MONTH PRECEDING AND INTERVAL 1 DAY PRECEDING",
-        "ORDER BY valid_from RANGE BETWEEN INTERVAL 1 MONTH PRECEDING AND INTERVAL 1 MONTH FOLLOWING",
+        (
+            "valid_to",
+            "INTERVAL 3 HOUR PRECEDING AND INTERVAL 1 SECOND PRECEDING",
+            "b.valid_to BETWEEN a.valid_to - INTERVAL 3 HOUR AND a.valid_to - INTERVAL 1 SECOND",
+        ),
+        (
+            "valid_to DESC",
+            "UNBOUNDED PRECEDING AND INTERVAL 1 HOUR PRECEDING",
+            "b.valid_to >= a.valid_to + INTERVAL 1 HOUR",
+        ),
+        (
+            "valid_from",
+            "INTERVAL 1 HOUR FOLLOWING AND UNBOUNDED FOLLOWING",
+            "b.valid_from >= a.valid_from + INTERVAL 1 HOUR",
+        ),
+        (
+            "valid_from",
+            "INTERVAL 1 HOUR PRECEDING AND INTERVAL 1 HOUR FOLLOWING",
+            "b.valid_from BETWEEN a.valid_from - INTERVAL 1 HOUR AND a.valid_from + INTERVAL 1 HOUR",
+        ),
+        ("last_day", "2 PRECEDING AND 1 PRECEDING", "b.last_day BETWEEN a.last_day - 2 AND a.last_day - 1"),
+        (
+            "valid_to",
+            "INTERVAL 1 MONTH PRECEDING AND INTERVAL 1 DAY PRECEDING",
+            "b.valid_to BETWEEN a.valid_to - INTERVAL 1 MONTH AND a.valid_to - INTERVAL 1 DAY",
+        ),
+        (
+            "valid_from",
+            "INTERVAL 1 MONTH PRECEDING AND INTERVAL 1 MONTH FOLLOWING",
+            "b.valid_from BETWEEN a.valid_from - INTERVAL 1 MONTH AND a.valid_from + INTERVAL 1 MONTH",
+        ),
     ],
 )
 @pytest.mark.parametrize("worker_count", [1, 5])
-def test_frame_of_an_infinite_key_has_its_peers(times, window, worker_count):
-    sql = f"SELECT id, count(*) OVER w AS n, count(DISTINCT k) OVER w AS keys FROM versions WINDOW w AS ({window})"
-    check_query(times, f"{sql} ORDER BY id", worker_count=worker_count)
+def test_frame_of_an_infinite_key_has_its_peers(times, order, frame, condition, worker_count):
+    """The reference is a join, because DuckDB's own frame of an infinite key varies between runs."""
+    sql = "SELECT id, count(*) OVER w AS n, count(DISTINCT k) OVER w AS keys FROM versions"
+    sql += f" WINDOW w AS (ORDER BY {order} RANGE BETWEEN {frame}) ORDER BY id"
+    expected_sql = "SELECT a.id, count(b.id) AS n, count(DISTINCT b.k) AS keys FROM versions a"
+    check_query(times, sql, f"{expected_sql} LEFT JOIN versions b ON {condition} GROUP BY 1 ORDER BY 1", worker_count)
 
 
 SHIFTED_JOINS = [
