@@ -4,8 +4,12 @@
 - Symptom: `g - 1 < 4 OR g = 0` overflowed for an unsigned 0, and `i NOT IN (subquery) OR x::INT = 1` failed for NaN. DuckDB answers both.
 - Cause: DataFusion ignores an operand's errors only on the rows that earlier operands decide. It also moves the parts of a nested loop
   join's filter into the inputs, out of any `OR` or `CASE`.
-- Fix: operands without a call, or with only widening casts, come first. If a nested loop join's filter has an `OR` or `CASE` over both
-  inputs with a call on one, no such filter of that plan is split, so its calls run for each pair of rows. Operands that both have calls keep
-  their written order, so a guard with a call must come first.
+- Fix: operands without a call, or with only widening casts, come first. Operands that both have calls keep their written order, so a
+  guard with a call must come first. Under an `OR` or `CASE` over both inputs of a nested loop join, a call that can fail and follows
+  another operand stays in the filter. `fallibility.rs` lists the calls that cannot fail.
+- Cost: such a call, as in `a.id = b.id OR a.text::INT = b.number`, runs for each pair of rows. The listed calendar functions count as
+  infallible, though they can fail at the limits of a timestamp's range.
 - An independent model tester found that the first fix covered only joins with one row, and took `g = 0e0` for a call.
-- Test: `tests/test_dialect_edges.py`.
+- An independent model tester of operators found that the second fix ran every call for each pair. A join of 20,000 and 10,000 rows on
+  `lower(trim(a.name)) = lower(trim(b.name)) OR a.id = b.id` exceeded 30 s. It now takes 0.6 s.
+- Tests: `tests/test_dialect_edges.py`, `tests/test_join_guards.py`.

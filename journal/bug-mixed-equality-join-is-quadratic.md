@@ -10,4 +10,8 @@
 encoding of the value that is never NULL. Letting all keys match NULLs instead would have paired all rows whose `=` key is
 NULL.
 
-**Test.** `tests/test_join_conditions.py`.
+An independent model tester of operators found that such a key ignored its guard: `a.s <> 'n/a' AND a.s::INT IS NOT DISTINCT
+FROM b.v` failed on `'n/a'`. A condition with a call that can fail now adds no key, so it is tested for each pair of rows with
+equal keys.
+
+**Tests.** `tests/test_join_conditions.py`, `tests/test_join_guards.py`.

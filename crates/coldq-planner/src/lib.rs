@@ -6,6 +6,7 @@ mod distribute;
 mod elasticity;
 mod estimate;
 mod explain;
+mod fallibility;
 mod join_columns;
 mod logical;
 mod physical;

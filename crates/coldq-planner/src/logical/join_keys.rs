@@ -2,11 +2,13 @@
 
 use coldq_functions::kernels::get_kernel;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{NullEquality, Result, ScalarValue};
+use datafusion::common::{DFSchema, NullEquality, Result, ScalarValue};
 use datafusion::logical_expr::utils::{can_hash, find_valid_equijoin_key_pair, split_conjunction};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Join, LogicalPlan, Operator, lit};
 use datafusion::optimizer::extract_equijoin_predicate::ExtractEquijoinPredicate;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+
+use crate::fallibility::can_kernel_fail;
 
 /// DataFusion's `ExtractEquijoinPredicate`, except on a join whose keys come from `IS NOT DISTINCT FROM`.
 ///
@@ -50,6 +52,15 @@ pub(super) fn add_mixed_equality_keys(plan: LogicalPlan) -> Result<LogicalPlan> 
     .data()
 }
 
+fn has_fallible_call(key: &Expr, schema: &DFSchema) -> Result<bool> {
+    key.exists(|node| {
+        let Expr::ScalarFunction(call) = node else { return Ok(false) };
+        let has_constant_parameters = call.args[1..].iter().all(|argument| argument.as_literal().is_some());
+        let (source, target) = (call.args[0].get_type(schema)?, node.get_type(schema)?);
+        Ok(can_kernel_fail(call.name(), &source, has_constant_parameters, &target))
+    })
+}
+
 fn derive_key(join: &Join, conjunct: &Expr) -> Result<Option<(Expr, Expr)>> {
     let Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::Eq | Operator::IsNotDistinctFrom), right }) = conjunct
     else {
@@ -61,6 +72,10 @@ fn derive_key(join: &Join, conjunct: &Expr) -> Result<Option<(Expr, Expr)>> {
     };
     let data_type = left.get_type(left_schema)?;
     if conjunct.is_volatile() || !can_hash(&data_type) || data_type != right.get_type(right_schema)? {
+        return Ok(None);
+    }
+    // A key is evaluated for all rows, including those that the other keys and conjuncts exclude.
+    if has_fallible_call(&left, left_schema)? || has_fallible_call(&right, right_schema)? {
         return Ok(None);
     }
     if *op == Operator::Eq || join.null_equality == NullEquality::NullEqualsNull {
