@@ -130,6 +130,9 @@ impl Resolver {
 
     /// `value = ANY (list)`, which is NULL where only a NULL element could match.
     pub fn test_list_membership(&self, value: &Typed, list: &Typed) -> Result<Typed> {
+        if list.data_type == DataType::Null {
+            return Ok(Typed::from_value(false));
+        }
         let call_on_list = |name| self.call_function(name, std::slice::from_ref(list)).map(|result| result.expr);
         let (length, count) = (call_on_list("list_length")?, call_on_list("list_count")?);
         let is_found = self.call_function("list_contains", &[list.clone(), value.clone()])?.expr;

@@ -67,6 +67,8 @@ impl Resolver {
                     }
                 }
             }
+            ("flatten", [lists]) if lists.data_type == DataType::Null => lists.clone(),
+            ("contains", [list, _]) if list.data_type == DataType::Null => Typed::create_null(&DataType::Boolean)?,
             ("flatten", [lists]) => match get_element_type(&lists.data_type)? {
                 DataType::Null => self.keep_if(lists.expr.clone().is_not_null(), self.create_list(&[])?)?,
                 inner_type @ DataType::List(_) => lists.apply("list_flatten", [], inner_type)?,
@@ -210,6 +212,7 @@ impl Resolver {
                     &self.find_element(&list_entries("map_keys")?, index)?,
                 )
             }
+            DataType::Null => Ok(value.clone()),
             other => plan_err!("a value of type {} has no elements or fields", format_type(other)),
         }
     }
