@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::final_usage::project_fixed_usage;
 use crate::heartbeat::HEARTBEAT_TIMEOUT;
 use crate::query::Query;
-use crate::usage_ledger::COORDINATOR_EXIT_USAGE;
+use crate::usage_ledger::{COORDINATOR_EXIT_USAGE, LOST_INVOCATION_USAGE};
 use crate::worker_census::{OVERDUE_USAGE, WorkerCensus, list_query, take_census};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -65,6 +65,7 @@ impl Query {
     pub async fn wait_for_cost_limit(
         &self,
         coordinator_index: Option<u32>,
+        is_replacement: bool,
         measure_own_usage: impl Fn() -> Usage,
     ) -> QueryFailure {
         let Some(limit_dollars) = self.plan.cost_limit_dollars else { return pending().await };
@@ -72,6 +73,7 @@ impl Query {
         let fixed_usages = [
             (project_fixed_usage(self), 1.0),
             (self.plan.planning_usage, 1.0),
+            (LOST_INVOCATION_USAGE, if is_replacement { self.plan.count_coordinators().into() } else { 0.0 }),
             (COORDINATOR_EXIT_USAGE, self.plan.count_coordinators().into()),
         ];
         let fixed_dollars = Usage::sum_scaled(&fixed_usages).compute_cost_dollars();

@@ -44,6 +44,8 @@ const LAST_HEARTBEAT_USAGE: Usage = create_usage(0.05, 0, 1);
 const LATE_WRITES_PER_INVOCATION: f64 = 0.25;
 /// The slower invocation of the only worker often learns of the outcome before it has done all the work.
 pub const SINGLE_WORKER_DUPLICATE_USAGE_FRACTION: f64 = 0.85;
+/// What a lost coordinator has typically used since its last heartbeat. A replacement assumes that all were lost.
+pub const LOST_INVOCATION_USAGE: Usage = create_usage(0.5, 0, 0);
 /// A coordinator that loses the outcome's PUT, and claims the deletion of scratch.
 pub const COORDINATOR_EXIT_USAGE: Usage = create_usage(0.15, 3, 2);
 /// That deletion, and what it adds for each bucket.

@@ -123,7 +123,7 @@ impl SupervisedQuery {
             biased;
             result = watch_workers => result,
             outcome = self.poll_outcome() => Ok(outcome?),
-            failure = self.query.wait_for_cost_limit(None, Usage::default) => Err(failure),
+            failure = self.query.wait_for_cost_limit(None, false, Usage::default) => Err(failure),
             () = self.query.wait_for_timeout() => {
                 Err(self.query.describe_timeout(self.supervisor.get_last_launch_error()))
             }

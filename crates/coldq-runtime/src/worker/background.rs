@@ -38,7 +38,7 @@ impl Worker {
     pub async fn run_background_checks(&self) -> WorkerEnd {
         self.query.platform.request_meter.read_limiter.reset_limit(self.query.plan.peak_worker_count);
         let checks = futures::future::try_join(self.poll_outcome(), self.write_heartbeats());
-        let cost_limit = self.query.wait_for_cost_limit(Some(self.index), || self.measure_usage());
+        let cost_limit = self.query.wait_for_cost_limit(Some(self.index), self.generation > 0, || self.measure_usage());
         WorkerEnd::Failed(tokio::select! {
             biased;
             Err(error) = checks => convert_to_failure(error),

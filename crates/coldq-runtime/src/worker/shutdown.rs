@@ -188,7 +188,9 @@ impl Worker {
             Ok(query.scratch.delete_unconfirmed_writes().await?)
         };
         // The committer's response reaches the client sooner if it leaves the deletion to another coordinator.
-        let is_coordinator_left = self.roots.as_ref().is_some_and(|roots| roots.is_coordinator_running());
+        // A replacement does not, because the others may have been lost with its predecessor and still look alive.
+        let is_coordinator_left =
+            self.generation == 0 && self.roots.as_ref().is_some_and(|roots| roots.is_coordinator_running());
         let has_scratch = plan.worker_count > 1
             || self.generation > 0
             || plan.blob_layout.is_stored()

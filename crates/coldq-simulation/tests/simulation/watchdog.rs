@@ -12,8 +12,6 @@ use tokio::time::sleep;
 use crate::launches::{build_long_workload, fail_invocations};
 use crate::{build_workload, run_with_seeds};
 
-const TIMEOUT: Duration = Duration::from_secs(600);
-
 #[derive(Debug, Clone, Copy)]
 struct Case {
     is_detached: bool,
@@ -23,6 +21,7 @@ struct Case {
     worker_seconds: u64,
     outage_seconds: u64,
     time_limit_seconds: f64,
+    timeout_seconds: u64,
 }
 
 const DETACHED: Case = Case {
@@ -32,6 +31,7 @@ const DETACHED: Case = Case {
     worker_seconds: 2,
     outage_seconds: 0,
     time_limit_seconds: 900.0,
+    timeout_seconds: 200,
 };
 
 /// Invoke fails for `outage_seconds` instead of the loss of the workers, if that is not 0.
@@ -40,7 +40,8 @@ fn check_resumption(workload: &Workload, case: Case, seed: u64) {
     profile.launcher.account_concurrency = case.concurrency;
     profile.launcher.worker.timeout_seconds = case.time_limit_seconds;
     let result = run_simulation(profile, seed, async |world| {
-        let request = QueryRequest { is_detached: case.is_detached, ..world.create_request(TIMEOUT) };
+        let request = world.create_request(Duration::from_secs(case.timeout_seconds));
+        let request = QueryRequest { is_detached: case.is_detached, ..request };
         let handle = world.start_client().submit_query(request, &workload.graph).await?;
         let query_id = handle.get_record().query_id;
         if case.client_seconds > 0 {
@@ -67,7 +68,7 @@ fn query_of_a_killed_client_survives_the_loss_of_all_workers() {
     check_resumption(&build_workload(Shape::Aggregate, 2, 4.0), Case { is_detached: false, ..DETACHED }, 0);
     // A lease lasts for at most 11 s, and is read as often.
     for (worker_count, client_seconds, worker_seconds) in [(1, 1, 7), (1, 5, 7), (8, 5, 7), (8, 60, 23)] {
-        let case = Case { is_detached: false, client_seconds, worker_seconds, ..DETACHED };
+        let case = Case { is_detached: false, client_seconds, worker_seconds, timeout_seconds: 600, ..DETACHED };
         (0..4).for_each(|seed| check_resumption(&build_long_workload(worker_count), case, seed));
     }
 }
@@ -92,10 +93,31 @@ fn query_resumes_if_all_processes_reach_the_time_limit_during_launcher_errors() 
                 worker_seconds,
                 outage_seconds,
                 time_limit_seconds: 20.0,
+                timeout_seconds: 600,
                 ..DETACHED
             };
             (0..2).for_each(|seed| check_resumption(&workload, case, seed));
         }
+    }
+}
+
+#[test]
+fn watchdog_that_finishes_a_query_deletes_its_scratch() {
+    let workload = build_workload(Shape::Aggregate, 8, 4.0);
+    for kill_ms in (2000..4000).step_by(100) {
+        run_with_seeds("fault-free", 2, async |world| {
+            let request = QueryRequest { is_detached: true, ..world.create_request(Duration::from_secs(200)) };
+            let query_id = world.start_client().submit_query(request, &workload.graph).await?.get_record().query_id;
+            sleep(Duration::from_millis(kill_ms)).await;
+            world.kill_workers(0..u64::MAX);
+            sleep(Duration::from_secs(5)).await;
+            // The scratch of a committer that is killed is left to `gc`.
+            let was_committed = world.get_outcome_time(query_id).is_some();
+            world.wait_until_idle().await;
+            let objects = world.list_scratch_objects();
+            ensure!(was_committed || objects.is_empty(), "kill_ms={kill_ms}, objects={objects:?}");
+            Ok(())
+        });
     }
 }
 
@@ -128,7 +150,7 @@ fn client_lease_is_deleted_whenever_the_query_ends() {
 fn query_without_a_client_outlasts_a_store_that_throttles_every_request() {
     let workload = build_workload(Shape::Aggregate, 8, 10.0);
     run_with_seeds("fault-free", 3, async |world| {
-        let request = QueryRequest { is_detached: true, ..world.create_request(TIMEOUT) };
+        let request = QueryRequest { is_detached: true, ..world.create_request(Duration::from_secs(600)) };
         let query_id = world.start_client().submit_query(request, &workload.graph).await?.get_record().query_id;
         sleep(Duration::from_secs(2)).await;
         world.change_faults(|faults| faults.is_store_throttling = true);
@@ -144,7 +166,7 @@ fn query_without_a_client_outlasts_a_store_that_throttles_every_request() {
 fn reader_that_may_not_invoke_does_not_fail_the_query() {
     let workload = build_workload(Shape::Aggregate, 4, 4.0);
     run_with_seeds("fault-free", 3, async |world| {
-        let request = QueryRequest { is_detached: true, ..world.create_request(TIMEOUT) };
+        let request = QueryRequest { is_detached: true, ..world.create_request(Duration::from_secs(600)) };
         let query_id = world.start_client().submit_query(request, &workload.graph).await?.get_record().query_id;
         sleep(Duration::from_secs(2)).await;
         world.kill_workers(0..u64::MAX);
