@@ -41,7 +41,48 @@ Over all 128 queries, the three ratios of the geometric means were 1.01, 1.12 an
 worker CPU time. The host was contended during the candidate's second run (116 s of steal time, against at most 12 s in the
 others), which is included. No query failed or answered wrongly. The statements' results were not compared with DuckDB.
 
+## Second measurement: `f9f1820`
+
+`e11a78a` and `f9f1820` ran with the same method and commands, on 32 AMD EPYC cores of a shared
+host: alternately, with one warmup and three timed runs each. The cells and marks are as above.
+
+| Figure | Elapsed s, start | Elapsed s, candidate | Ratio | Worker CPU s, start | Worker CPU s, candidate | Ratio |
+|---|---|---|---|---|---|---|
+| sorted lookup | 0.554 (0.554–0.573) | 0.527 (0.497–0.567) | 0.95 | 0.038 (0.037–0.043) | 0.040 (0.038–0.043) | 1.05 |
+| sorted scan | 0.850 (0.833–0.879) | 0.855 (0.844–0.902) | 1.01 | 1.33 (1.32–1.36) | 1.24 (1.23–1.30) | 0.93 |
+| sorted join | 0.974 (0.973–1.014) | 1.029 (0.999–1.089) | 1.06* | 1.03 (1.00–1.04) | 0.99 (0.95–1.06) | 0.96 |
+| sorted shuffle | 1.075 (1.041–1.132) | 1.080 (1.072–1.082) | 1.00 | 1.55 (1.51–1.56) | 1.56 (1.42–1.63) | 1.00 |
+| sorted study | 0.868 (0.860–0.878) | 0.867 (0.851–0.890) | 1.00 | 0.58 (0.57–0.61) | 0.57 (0.56–0.60) | 0.98 |
+| arrival lookup | 0.686 (0.669–0.691) | 0.665 (0.659–0.674) | 0.97 | 0.186 (0.184–0.206) | 0.182 (0.174–0.198) | 0.98 |
+| arrival scan | 0.922 (0.918–0.927) | 0.933 (0.933–0.967) | **1.01** | 1.44 (1.38–1.58) | 1.54 (1.42–1.65) | 1.07 |
+| arrival join | 1.241 (1.236–1.244) | 1.223 (1.221–1.272) | 0.99 | 2.09 (2.02–2.18) | 2.00 (1.99–2.18) | 0.96 |
+| arrival shuffle | 1.296 (1.271–1.318) | 1.267 (1.266–1.322) | 0.98 | 2.33 (2.32–2.60) | 2.33 (2.22–2.51) | 1.00 |
+| arrival study | 0.932 (0.909–0.934) | 0.936 (0.933–0.944) | 1.00* | 0.86 (0.86–0.90) | 0.85 (0.83–0.92) | 0.99 |
+| CREATE TABLE AS | 1.045 (0.979–1.175) | 1.192 (1.182–1.197) | **1.14** | 0.56 (0.51–0.62) | 0.51 (0.48–0.67) | 0.91 |
+| One-row INSERT | 0.699 (0.615–0.716) | 0.782 (0.742–0.832) | **1.12** | 0.03 (0.02–0.03) | 0.03 (0.03–0.03) | 1.00 |
+| COPY, 105 files | 2.369 (2.344–2.383) | 2.682 (2.623–2.816) | **1.13** | 1.33 (1.25–1.47) | 1.26 (1.16–1.61) | 0.95 |
+| table refresh | 0.358 (0.337–0.388) | 0.273 (0.270–0.291) | 0.76 | 0.00 (0.00–0.00) | 0.00 (0.00–0.00) | - |
+| Window, 1 minute to 1 second | 0.863 (0.825–0.864) | 0.829 (0.810–0.840) | 0.96 | 1.58 (1.46–1.61) | 1.74 (1.59–2.10) | 1.10* |
+| Window, 1 day, New York | 3.711 (3.639–3.953) | 3.720 (3.304–4.193) | 1.00 | 24.35 (23.63–24.70) | 26.39 (22.07–30.95) | 1.08* |
+
+Over all 128 queries, the three ratios of the geometric means were 1.02, 0.99 and 1.00 in elapsed time, and 1.06, 0.91 and 0.99 in
+worker CPU time. Each commit had 0 failed, 0 wrong and 0 unchecked among its 384 timed query runs. No statement failed. The two
+windows' sums are equal on both commits. The statements' results were not compared with DuckDB.
+
+| Whole run | Start | Candidate |
+|---|---|---|
+| Elapsed s | 138.6 (137.9–139.4) | 137.9 (134.3–143.5) |
+| Host CPU s | 574.8 (566.0–598.2) | 583.5 (539.7–644.2) |
+| Steal time in s, by run | 0.4, 24.8, 1.1 | 29.7, 0.3, 0.8 |
+
+The host was contended during the candidate's first run and the start's second run. Both are included.
+
+`CREATE TABLE AS`, `INSERT` and `COPY` take 12 to 14% longer, and scans on the `arrival` layout 1% longer, with no overlap of the
+ranges. The 11% cost of lookups on sorted files at `e68267d` did not recur. `e68267d` did not run in this measurement, so this does
+not show whether the code or the host caused that difference. The cost was not attributed to single fixes, and commits after
+`f9f1820` were not measured.
+
 ## Decision
 
-The fixes stay. Lookups on sorted files, `INSERT` and `COPY` take 11 to 14% longer. The cost was not attributed to single fixes,
-and commits after `e68267d` were not measured.
+The fixes stay. Writes take 12 to 14% longer, and queries about as long as before. The cost was not attributed to single fixes,
+and commits after `f9f1820` were not measured.
