@@ -11,9 +11,19 @@ of an incomplete frame. Nothing limited those rows.
 **Fix.** Each step adds at least a sixteenth of the retained bytes, so it reads a row about 17 times in all. A step fails with
 `Resources exhausted` if its estimated memory exceeds the worker's.
 
-**Cost.** A frame needs a sixteenth more memory. The estimate is approximate. On a 256 MB worker it refuses some frames that
-just fitted before: a month of 700,000 rows, and 430,000 rows of 110 bytes. A `FOLLOWING` frame of 1.3 or 1.45 million rows still kills
-that worker, as `tests/known_issues/test_frame_issues.py` shows; a lower limit would refuse 2 million tied rows, which fit.
+**Cost.** A frame needs a sixteenth more memory. The estimate is approximate. A frame below its limit can still kill the worker,
+as `tests/known_issues/test_frame_issues.py` shows; a lower limit would refuse frames that fit. On a 256 MB worker, that happens with
+1.45 million `FOLLOWING` rows, 120,000 peers of 1 KB, and a sliding frame of 55,000 such rows. All three also failed before the fix.
+`lead(i, 2100000)` succeeded there only after 3 to 8 kills, and before the fix without any.
 
 **Tests.** `long_frames_beyond_the_memory_limit_read_each_row_a_bounded_number_of_times` counts the reads, which were 288 for each row.
 `tests/test_long_frames.py` checks the answers and the error.
+
+**Two regressions of the fix,** found by an independent model tester of operators. `tests/test_frame_memory.py` shows both.
+
+- The estimate counted the rows twice, and refused frames above half of the pool: 70,000 peers of 1 KB on a 256 MB worker, and 600,000 on
+  a default one. It now counts them once, against the worker's memory. The pool's size limits only the arguments and the state of a sliding
+  exact sum or variance.
+- Each emitted slice kept its step's copy of the frame alive, while a sort above reserved only the slice's size, so the worker was killed.
+  For columns without lists, that predates the fix. A step that emits less than two thirds of its rows now copies them, batch by batch.
+  The time of that copy was not measured.

@@ -27,7 +27,7 @@ use super::partitions::{Partitions, WORKING_BYTES_PER_ROW};
 use super::range_overflow::widen_range_key;
 use super::{compute_windows, get_window_expressions};
 use crate::batch_buffer::BatchBuffer;
-use crate::batches::{concatenate_batches, release_unused_buffers, split_into_batches};
+use crate::batches::{concatenate_batches, limit_taken_rows, release_unused_buffers, split_into_batches};
 use crate::get_slice_memory_size;
 use crate::spill::get_memory_share;
 
@@ -41,7 +41,7 @@ const STEP_SIZE_DIVISOR: usize = 16;
 const MAX_UNCHECKED_FRAME_BYTES: usize = 4 << 20;
 /// What a worker has for data besides one and a half times its pool.
 const FIXED_FREE_BYTES: usize = 48 << 20;
-/// The estimated state of a sliding sum or variance for each row of its frame.
+/// The estimated state of a sliding exact sum or variance for each row of its frame.
 const SLIDING_STATE_BYTES: usize = 24;
 /// The size of a string's view, which is assumed for any value without a fixed width.
 const VIEW_BYTES: usize = 16;
@@ -100,14 +100,14 @@ pub(super) async fn compute_large_partition(
     let states = itertools::izip!(windows, first_passes, offsets).map(create_state).collect::<Result<_>>()?;
     let windows =
         windows.iter().map(|window| widen_range_key(window.as_ref()).unwrap_or_else(|| Arc::clone(window))).collect();
-    let (batch_size, rows) = (context.session_config().batch_size(), RecordBatch::new_empty(schema));
+    let rows = RecordBatch::new_empty(schema);
     let evaluator = Evaluator { node, windows, states, rows, emitted_row_count: 0, received_row_count: 0, context };
     let outputs = stream::try_unfold(Some((evaluator, batches)), |state| async move {
         let Some((mut evaluator, mut batches)) = state else { return Result::<_>::Ok(None) };
         let (new_batches, is_end) = evaluator.read_step(&mut batches).await?;
         Ok(Some((evaluator.add_rows(new_batches, is_end).await?, (!is_end).then_some((evaluator, batches)))))
     });
-    Ok(outputs.map_ok(move |output| split_into_batches(output, batch_size)).try_flatten().boxed())
+    Ok(outputs.try_flatten().boxed())
 }
 
 /// The pool may be full, so this uses the worker's memory outside it, and fails before that is exhausted too.
@@ -144,7 +144,11 @@ fn estimate_argument_width(window: &dyn WindowExpr, schema: &Schema) -> Result<u
 fn has_state_for_each_row(window: &dyn WindowExpr) -> bool {
     let sliding = window.as_any().downcast_ref::<SlidingAggregateWindowExpr>();
     let function = sliding.and_then(|sliding| AggregateId::identify_function(sliding.get_aggregate_expr().fun()));
-    matches!(function, Some(AggregateId::Sum | AggregateId::CoMoment))
+    match function {
+        // The state of a floating-point sum is smaller than `SLIDING_STATE_BYTES`.
+        Some(AggregateId::Sum) => window.field().is_ok_and(|field| !field.data_type().is_floating()),
+        function => matches!(function, Some(AggregateId::CoMoment)),
+    }
 }
 
 enum FunctionState {
@@ -205,13 +209,17 @@ impl Evaluator {
             argument_width = argument_width.max(estimate_argument_width(window.as_ref(), self.rows.schema_ref())?);
         }
         let state_count = self.windows.iter().filter(|window| has_state_for_each_row(window.as_ref())).count();
-        let input_bytes = byte_count + row_count * (argument_width + state_count * SLIDING_STATE_BYTES);
+        let working_bytes = row_count * (argument_width + state_count * SLIDING_STATE_BYTES);
         // DataFusion collects the results of all pending rows as scalars.
         let result_bytes = (row_count - self.emitted_row_count) * size_of::<ScalarValue>();
         let pool_bytes = get_memory_share(&self.context, 1);
         let worker_bytes = pool_bytes.saturating_add(pool_bytes / 2 + FIXED_FREE_BYTES);
-        // Every step allocates its input again, and the allocator keeps the freed blocks, so those get a lower limit.
-        if byte_count + input_bytes > pool_bytes || input_bytes + result_bytes > worker_bytes {
+        // Every step allocates these again, and the allocator keeps the freed blocks, so they get a lower limit. They
+        // include only one column of the rows, because a step concatenates one at a time and shares string buffers.
+        // Only frames with a large state reach that limit at a size that would also exhaust the worker.
+        let allocated_bytes = working_bytes + row_count * size_of::<i64>();
+        if (state_count > 0 && allocated_bytes > pool_bytes) || byte_count + working_bytes + result_bytes > worker_bytes
+        {
             return resources_err!(
                 "a window function needs its whole frame in memory, but {row_count} rows do not fit"
             );
@@ -220,7 +228,7 @@ impl Evaluator {
     }
 
     /// Returns the rows whose results are now final.
-    async fn add_rows(&mut self, batches: Vec<RecordBatch>, is_end: bool) -> Result<RecordBatch> {
+    async fn add_rows(&mut self, batches: Vec<RecordBatch>, is_end: bool) -> Result<BatchStream> {
         for state in &mut self.states {
             if let FunctionState::Offset(function, results) = state {
                 let mut parts = vec![Arc::clone(results)];
@@ -268,8 +276,21 @@ impl Evaluator {
         let options = RecordBatchOptions::new().with_row_count(Some(rows.num_rows() - pruned_count));
         self.rows = RecordBatch::try_new_with_options(rows.schema(), retained_columns, &options)?;
         self.emitted_row_count = emitted_count - pruned_count;
-        Ok(RecordBatch::try_new(self.node.schema(), columns)?)
+        let output = RecordBatch::try_new(self.node.schema(), columns)?;
+        let batch_size = self.context.session_config().batch_size();
+        if row_count * 3 / 2 >= rows.num_rows() {
+            return Ok(split_into_batches(output, batch_size));
+        }
+        // A slice keeps all of `rows` alive, but an operator that buffers it reserves only the slice's size.
+        let batch_size = limit_taken_rows(&output, batch_size)?;
+        Ok(split_into_batches(output, batch_size).map(|batch| copy_batch(batch?)).boxed())
     }
+}
+
+/// Copies the rows of `batch`, except for the buffers of string views. Arrow's `concat` would only slice a single array.
+fn copy_batch(batch: RecordBatch) -> Result<RecordBatch> {
+    let schema = batch.schema();
+    concatenate_batches(Arc::clone(&schema), [batch, RecordBatch::new_empty(schema)])
 }
 
 /// Returns the values from `offset` on, without the string buffers of those before it.
