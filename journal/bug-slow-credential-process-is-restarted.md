@@ -10,4 +10,7 @@ began another. Without valid keys, each waiting request repeated a renewal that 
 
 **Fix.** The renewal is a task of its own, which outlives its caller. Requests that have waited for it get its error. It costs nothing.
 
-**Test.** `tests/client/test_credential_process.py`.
+**Regression of the first version,** found by an independent model tester of load. The task held the renewal's lock, so one call that hung blocked every later statement of a shell.
+Now the waiting caller holds the lock. If it is cancelled without valid keys, the next caller starts another call. A call that began while the keys were valid is shared for one minute.
+
+**Tests.** `tests/client/test_credential_process.py`, and `hung_provider_call_fails_only_one_caller_without_keys` in `config/credentials.rs`.

@@ -7,6 +7,7 @@ use aws_credential_types::Credentials;
 use aws_credential_types::provider::error::CredentialsError;
 use aws_credential_types::provider::{ProvideCredentials, SharedCredentialsProvider};
 use tokio::sync::Mutex;
+use tokio::task::JoinHandle;
 
 use crate::{CloudError, CloudErrorKind};
 
@@ -14,6 +15,8 @@ use crate::{CloudError, CloudErrorKind};
 const EXPIRY_MARGIN: Duration = Duration::from_mins(5);
 /// After a failed renewal of keys that are still valid.
 const RENEWAL_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// After this, a provider call that no caller waits for does not prevent another.
+const MAX_SHARED_CALL_AGE: Duration = Duration::from_mins(1);
 
 #[derive(Debug)]
 pub(crate) enum CredentialSource {
@@ -25,8 +28,16 @@ pub(crate) enum CredentialSource {
 pub(crate) struct CredentialCache {
     /// The last credentials, and the time at which to renew them.
     entry: parking_lot::Mutex<Option<(Credentials, Option<SystemTime>)>>,
-    /// Held during a call of the provider. Has the time and the error of the latest call that left no valid keys.
-    renewal: Arc<Mutex<Option<(Instant, CloudError)>>>,
+    /// Held by the caller that waits for the provider.
+    renewal: Mutex<Renewal>,
+}
+
+#[derive(Debug, Default)]
+struct Renewal {
+    /// The start time and the task of a provider call that began while the keys were valid.
+    call: Option<(Instant, JoinHandle<Result<Credentials, CloudError>>)>,
+    /// The time and the error of the latest call, if it left no valid keys.
+    failure: Option<(Instant, CloudError)>,
 }
 
 fn is_in_future(time: Option<SystemTime>) -> bool {
@@ -70,24 +81,31 @@ impl CredentialSource {
             Self::Provider(provider, cache) => (provider, cache),
         };
         let started_at = Instant::now();
-        let mut renewal = match (cache.renewal.clone().try_lock_owned(), cache.find_valid()) {
+        let mut renewal = match (cache.renewal.try_lock(), cache.find_valid()) {
             (Ok(renewal), _) => renewal,
             (Err(_), Some(credentials)) => return Ok(credentials),
-            (Err(_), None) => cache.renewal.clone().lock_owned().await,
+            (Err(_), None) => cache.renewal.lock().await,
         };
+        renewal.call.take_if(|(called_at, task)| task.is_finished() || called_at.elapsed() > MAX_SHARED_CALL_AGE);
         if let Some(credentials) = cache.find_fresh() {
             return Ok(credentials);
-        } else if let Some((_, error)) = renewal.as_ref().filter(|(failed_at, _)| *failed_at > started_at) {
+        } else if let Some((_, error)) = renewal.failure.as_ref().filter(|(failed_at, _)| *failed_at > started_at) {
             return Err(error.clone());
         }
         // The task outlives the caller, which a hedged request or a timeout cancels.
-        let (provider, cache) = (provider.clone(), cache.clone());
-        let task = tokio::spawn(async move {
-            let result = cache.renew_credentials(&provider).await;
-            *renewal = result.as_ref().err().map(|error| (Instant::now(), error.clone()));
-            result
-        });
-        task.await.map_err(|error| describe_error(CredentialsError::unhandled(error)))?
+        let start_call = || {
+            let (provider, cache) = (provider.clone(), cache.clone());
+            (Instant::now(), tokio::spawn(async move { cache.renew_credentials(&provider).await }))
+        };
+        let result = match cache.find_valid() {
+            Some(credentials) if renewal.call.is_some() => return Ok(credentials),
+            Some(_) => (&mut renewal.call.insert(start_call()).1).await,
+            // No hedge can succeed without keys, so a cancellation means that the call may hang. The next caller starts another.
+            None => renewal.call.take().unwrap_or_else(start_call).1.await,
+        };
+        let result = result.map_err(|error| describe_error(CredentialsError::unhandled(error))).flatten();
+        *renewal = Renewal { call: None, failure: result.as_ref().err().map(|error| (Instant::now(), error.clone())) };
+        result
     }
 
     /// Forgets `credentials`, which a service has refused as expired. Returns false if no others can be had.
@@ -108,4 +126,53 @@ fn describe_error(error: CredentialsError) -> CloudError {
         _ => format!("cannot get AWS credentials: {}", super::describe_causes(&error)),
     };
     CloudError::new(CloudErrorKind::Rejected, message)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU32, Ordering};
+
+    use aws_credential_types::provider::future;
+    use tokio::time::timeout;
+
+    use super::*;
+
+    /// The first call never returns.
+    #[derive(Debug)]
+    struct HangingProvider(Arc<AtomicU32>);
+
+    impl ProvideCredentials for HangingProvider {
+        fn provide_credentials<'a>(&'a self) -> future::ProvideCredentials<'a>
+        where
+            Self: 'a,
+        {
+            match self.0.fetch_add(1, Ordering::Relaxed) {
+                0 => future::ProvideCredentials::new(std::future::pending()),
+                _ => future::ProvideCredentials::ready(Ok(Credentials::new("new", "secret", None, None, "test"))),
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn hung_provider_call_fails_only_one_caller_without_keys() {
+        for has_valid_keys in [false, true] {
+            let (call_count, cache) = (Arc::new(AtomicU32::new(0)), Arc::new(CredentialCache::default()));
+            let provider = SharedCredentialsProvider::new(HangingProvider(call_count.clone()));
+            let source = CredentialSource::Provider(provider, cache.clone());
+            let get_key_id = async || {
+                let result = timeout(Duration::from_secs(5), source.get_credentials()).await.ok()?;
+                Some(result.unwrap().access_key_id().to_owned())
+            };
+            if has_valid_keys {
+                let credentials = Credentials::new("old", "secret", None, None, "test");
+                *cache.entry.lock() = Some((credentials.clone(), Some(SystemTime::UNIX_EPOCH)));
+                assert_eq!(get_key_id().await, None);
+                assert_eq!(get_key_id().await.as_deref(), Some("old"));
+                source.discard_credentials(&credentials);
+            }
+            assert_eq!(get_key_id().await, None);
+            assert_eq!(call_count.load(Ordering::Relaxed), 1);
+            assert_eq!(get_key_id().await.as_deref(), Some("new"), "has_valid_keys={has_valid_keys}");
+        }
+    }
 }
