@@ -22,6 +22,8 @@ const MAX_CLOCK_ERROR: Duration = Duration::from_secs(5);
 const LATENESS_FACTOR: u32 = 4;
 /// A first heartbeat that comes later than this after the invocation is late by the difference.
 const MAX_PROMPT_START_DELAY: Duration = Duration::from_millis(900);
+/// Limits the lateness of a first heartbeat as evidence of a queue at the store, since it includes the launcher's delay.
+const MAX_START_LATENESS: Duration = Duration::from_secs(1);
 /// A late heartbeat is evidence of a queue for this long, plus twice its lateness.
 const LATE_ARRIVAL_WINDOW: Duration = Duration::from_secs(10);
 /// By how much each heartbeat of a healthy worker can follow its schedule.
@@ -70,6 +72,8 @@ pub struct Child {
     max_lateness: Duration,
     /// The greatest lateness of a recent heartbeat of any generation, and when that one was seen.
     late_arrival: Option<(Duration, Instant)>,
+    /// True if `late_arrival` is of a first heartbeat. The next heartbeat then replaces it.
+    is_late_arrival_a_start: bool,
     /// When any generation was last seen stalled.
     stalled_at: Option<Instant>,
     progress: WorkerProgress,
@@ -89,6 +93,7 @@ impl Child {
             start_delay: None,
             max_lateness: Duration::ZERO,
             late_arrival: None,
+            is_late_arrival_a_start: false,
             stalled_at: None,
             progress: WorkerProgress::default(),
         }
@@ -167,8 +172,10 @@ impl Child {
             (phase, WorkerState::Running(progress)) => {
                 let mut written_at = Instant::now();
                 let lateness = self.measure_lateness(written_at).saturating_sub(list_period);
-                if lateness > self.get_recent_lateness() {
-                    self.late_arrival = Some((lateness, written_at));
+                let is_start = matches!(phase, Phase::Starting { .. });
+                let lateness = if is_start { lateness.min(MAX_START_LATENESS) } else { lateness };
+                if self.is_late_arrival_a_start || lateness > self.get_recent_lateness() {
+                    (self.late_arrival, self.is_late_arrival_a_start) = (Some((lateness, written_at)), is_start);
                 }
                 match phase {
                     Phase::Starting { since } => {
@@ -266,6 +273,38 @@ pub fn find_stragglers(children: &[Child], conditions: &ListConditions) -> Vec<u
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn late_launch_does_not_delay_the_detection_of_silent_children() {
+        let interval = Duration::from_secs(2);
+        for (launch_seconds, heartbeat_count, silence_seconds) in [(10, 2, 4), (25, 2, 4), (25, 1, 13)] {
+            let mut children = Vec::from_iter((0..8).map(|worker_index| Child::new(worker_index, Instant::now())));
+            tokio::time::sleep(Duration::from_secs(launch_seconds)).await;
+            for heartbeat_index in 0..heartbeat_count {
+                tokio::time::sleep(interval * heartbeat_index).await;
+                for child in &mut children {
+                    let heartbeat = Heartbeat {
+                        worker_index: child.worker_index,
+                        generation: 0,
+                        secondary_id: None,
+                        state: WorkerState::Running(WorkerProgress::default()),
+                        etag: heartbeat_index.to_string(),
+                        modified_unix_ms: 0,
+                    };
+                    child.observe_heartbeat(heartbeat, Duration::ZERO, interval, Duration::ZERO);
+                }
+            }
+            tokio::time::sleep(Duration::from_secs(silence_seconds)).await;
+            let conditions = ListConditions {
+                listed_at: Instant::now(),
+                extra_margin: Duration::ZERO,
+                standby_delay: Duration::ZERO,
+                own_progress: WorkerProgress::default(),
+            };
+            let straggler_count = find_stragglers(&children, &conditions).len();
+            assert_eq!(straggler_count, 8, "launch_seconds={launch_seconds}, heartbeat_count={heartbeat_count}");
+        }
+    }
 
     #[test]
     fn late_heartbeat_is_tolerated_longer_if_a_sibling_waits_for_a_core() {
