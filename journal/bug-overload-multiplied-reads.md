@@ -23,9 +23,19 @@ each read was repeated at once while the store still served the first. Heartbeat
 
 The data reads alone need 14 s. Heartbeats and polls take the rest of the capacity. This was not repeated on several machines.
 
-**Cost.** A worker of a query wider than 42 can need one or two more round trips for its first reads. A store whose latency is above 1 s without any queue gets as
-few as 25 reads from each worker, and 4 in a wide query. A worker that is lost during congestion is noticed later.
+**Cost.** A worker of a query wider than 42 can need one or two more round trips for its first reads. A store whose latency is above 5 s without any queue gets as
+few as 25 reads from each worker, and 4 in a wide query. Above 32 workers, so does a table's store above 1 s if the scratch bucket answers promptly. A worker that is lost during congestion is noticed later.
 Without congestion, `coldq-simulation measure shuffle --profile standard --runs 6` has these median seconds without and with the limit: 6.03 and 6.03 for 64 workers, 6.84 and 6.78 for 300,
 and 8.92 and 9.15 for 2,000. The simulation sends no scan's reads, and the cost for wide scans was not measured.
 
-**Tests.** `tests/test_overload.py`; the timeouts and bulk reads in `crates/coldq-aws/tests/wrappers.rs`; the simulation's `worker_that_waits_for_a_congested_store_is_not_replaced`.
+**Regressions of the first version,** found by an independent model tester of load:
+
+- With a constant read latency of 2 s, a scan with 2 workers timed out at 60 s instead of taking 26.5 s. Every response above 1 s lowered the limit, which did not shorten
+  the latency. The target is now twice the lowest latency seen, between 1 and 5 s, and above 1 s the limit grows only back to its initial value. Above 32 workers, a worker's
+  first bulk reads already wait behind those of its siblings, so the lowest latency is taken from its other reads. That scan now takes 27.5 s.
+- After a launch that was 10 s late, a query whose workers were paused took 41 s instead of 19 s. The launcher's delay was taken for a queue at the store. A first heartbeat
+  now counts as at most 1 s late, and only until the next one. That query now takes 17 s.
+
+With both changes, the scan of the table above took 21.9 s, with 1.08 GETs for each chunk and 306 invocations (one run).
+
+**Tests.** `late_launch_does_not_delay_the_detection_of_silent_children` in `supervisor/child.rs`; `tests/test_overload.py`; the timeouts and bulk reads in `crates/coldq-aws/tests/wrappers.rs`; the simulation's `worker_that_waits_for_a_congested_store_is_not_replaced`.

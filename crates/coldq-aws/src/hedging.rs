@@ -223,6 +223,7 @@ impl HedgingStore {
         // The time of a PUT includes its upload.
         if !std::ptr::eq(model, &self.put_model) {
             self.meter.read_latency.record_latency(latency);
+            self.meter.read_limiter.update_baseline(latency, permit.is_some());
         }
         if let Some(permit) = permit {
             permit.record_response(latency);

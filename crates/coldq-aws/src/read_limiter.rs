@@ -3,6 +3,9 @@
 //! Such a store sends no 503: it answers later. Once its queue exceeds the response timeout, it serves requests that have
 //! been given up, and heartbeats wait in the same queue. The workers of a query share no state, so each scales its own
 //! limit by the latency that it sees, and starts from its share of [`INITIAL_QUERY_READ_COUNT`].
+//!
+//! Fewer reads do not shorten the latency of a store that is slow without a queue. A worker therefore keeps its initial
+//! limit while the latency stays near its baseline, the lowest latency that it has seen.
 
 use std::time::Duration;
 
@@ -12,12 +15,18 @@ use tokio::time::Instant;
 
 /// Ten times the 99th percentile of S3's first-byte latency.
 const TARGET_LATENCY: Duration = Duration::from_secs(1);
+/// The target is at least this multiple of the baseline.
+const BASELINE_LATENCY_FACTOR: u32 = 2;
+/// Below the response timeout of 8 s, because the baseline of a worker that started late can include a queue.
+const MAX_TARGET_LATENCY: Duration = Duration::from_secs(5);
+/// With more workers, most send their first bulk reads into their siblings' queue, so other reads give the baseline.
+const MAX_BULK_BASELINE_WORKER_COUNT: u32 = 32;
 /// Under a second of what one S3 prefix serves.
 const INITIAL_QUERY_READ_COUNT: f64 = 4096.0;
 const MIN_INITIAL_LIMIT: f64 = 8.0;
 /// The number of the S3 client's connections.
 const MAX_LIMIT: f64 = 400.0;
-/// The limit stays above this fraction of the initial one, because a store may also be slow without a queue.
+/// The limit stays above this fraction of the initial one, because other clients may be the cause of the queue.
 const MIN_LIMIT_FRACTION: f64 = 1.0 / 16.0;
 /// Fewer would leave most of the store's capacity to heartbeats and polls.
 const MIN_LIMIT: f64 = 4.0;
@@ -29,6 +38,9 @@ const MAX_DECREASE: f64 = 0.5;
 struct State {
     limit: f64,
     min_limit: f64,
+    initial_limit: f64,
+    baseline_latency: Option<Duration>,
+    has_bulk_baseline: bool,
     in_flight_count: usize,
     /// When the latest read was answered.
     response_time: Option<Instant>,
@@ -48,7 +60,15 @@ pub(crate) struct ReadPermit<'a>(&'a ReadLimiter);
 
 impl Default for ReadLimiter {
     fn default() -> Self {
-        let state = State { limit: f64::INFINITY, min_limit: f64::INFINITY, in_flight_count: 0, response_time: None };
+        let state = State {
+            limit: f64::INFINITY,
+            min_limit: f64::INFINITY,
+            initial_limit: f64::INFINITY,
+            baseline_latency: None,
+            has_bulk_baseline: false,
+            in_flight_count: 0,
+            response_time: None,
+        };
         Self { state: Mutex::new(state), queue: Default::default(), release_notify: Notify::new() }
     }
 }
@@ -59,6 +79,17 @@ impl ReadLimiter {
         let mut state = self.state.lock();
         state.limit = (INITIAL_QUERY_READ_COUNT / f64::from(worker_count)).clamp(MIN_INITIAL_LIMIT, MAX_LIMIT);
         state.min_limit = MIN_LIMIT.max(state.limit * MIN_LIMIT_FRACTION);
+        state.initial_limit = state.limit;
+        state.has_bulk_baseline = worker_count <= MAX_BULK_BASELINE_WORKER_COUNT;
+        state.baseline_latency = None;
+    }
+
+    /// `latency` is the time until the first byte of any read.
+    pub(crate) fn update_baseline(&self, latency: Duration, is_bulk: bool) {
+        let mut state = self.state.lock();
+        if is_bulk == state.has_bulk_baseline {
+            state.baseline_latency = Some(state.baseline_latency.map_or(latency, |baseline| baseline.min(latency)));
+        }
     }
 
     /// Returns when the latest bulk read was answered.
@@ -95,12 +126,15 @@ impl ReadPermit<'_> {
 
     pub fn record_latency(self, latency: Duration) {
         let (mut state, has_waiters) = (self.0.state.lock(), self.0.queue.try_lock().is_err());
-        let change = (TARGET_LATENCY.div_duration_f64(latency) - 1.0).clamp(-MAX_DECREASE, MAX_INCREASE);
+        let baseline_target = state.baseline_latency.unwrap_or_default() * BASELINE_LATENCY_FACTOR;
+        let target_latency = baseline_target.clamp(TARGET_LATENCY, MAX_TARGET_LATENCY);
+        let change = (target_latency.div_duration_f64(latency) - 1.0).clamp(-MAX_DECREASE, MAX_INCREASE);
         if change < 0.0 {
             state.limit = state.min_limit.max(state.limit.min(state.in_flight_count as f64) + change);
         } else if has_waiters {
             // A limit that is not reached says nothing about the store's capacity.
-            state.limit = MAX_LIMIT.min(state.limit + change);
+            let max_limit = if latency < TARGET_LATENCY { MAX_LIMIT } else { state.limit.max(state.initial_limit) };
+            state.limit = max_limit.min(state.limit + change);
         }
     }
 }

@@ -293,3 +293,31 @@ async fn bulk_reads_in_flight_follow_the_latency() {
     let sent_count = count_sent_bulk_reads(256, 3000, 13_000).await;
     assert!(sent_count <= 40, "sent_count={sent_count}");
 }
+
+/// Sends one poll and then 20 times `initial_limit` bulk reads. Returns the milliseconds of the bulk reads.
+async fn measure_bulk_reads_ms(worker_count: u32, initial_limit: u32, poll_delay_ms: u64, delay_ms: u64) -> u128 {
+    let fixture = Fixture::new(&[Response::Succeed { delay_ms: poll_delay_ms }]);
+    fixture.meter.read_limiter.reset_limit(worker_count);
+    fixture.get_object().await.unwrap();
+    *fixture.scripted_store.responses.lock() = [Response::Succeed { delay_ms }].into();
+    let (start_time, location) = (Instant::now(), ObjectLocation::new("bucket", "key"));
+    let read_object = |_| fixture.store.get_object(&location, GetOptions { is_bulk: true, ..GetOptions::default() });
+    futures::future::try_join_all((0..20 * initial_limit).map(read_object)).await.unwrap();
+    start_time.elapsed().as_millis()
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_store_without_a_queue_keeps_the_initial_limit() {
+    for (worker_count, initial_limit, poll_delay_ms) in [(2, 400, 2000), (2, 400, 30), (32, 128, 30), (256, 16, 2000)] {
+        let elapsed_ms = measure_bulk_reads_ms(worker_count, initial_limit, poll_delay_ms, 2000).await;
+        assert!((40_000..42_000).contains(&elapsed_ms), "worker_count={worker_count}, elapsed_ms={elapsed_ms}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn latency_above_the_baseline_or_the_maximum_target_lowers_the_limit() {
+    for (poll_delay_ms, delay_ms) in [(30, 2000), (1000, 4000), (7000, 7000)] {
+        let round_trip_count = measure_bulk_reads_ms(256, 16, poll_delay_ms, delay_ms).await / u128::from(delay_ms);
+        assert!(round_trip_count > 60, "delay_ms={delay_ms}, round_trip_count={round_trip_count}");
+    }
+}
