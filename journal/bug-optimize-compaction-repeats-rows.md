@@ -27,9 +27,10 @@ It fails if they are archived or share a row with the deleted ones, until the op
 **Follow-up.** An independent model tester of table upkeep found three flaws in that change.
 
 - It had removed the check in `optimize`, and its two tests, so an exact compaction that was refused before stayed doubled once all originals
-  were deleted. Both are restored. The false refusal came from comparing a file with all files within its bounds. If those have its rows, it is now
-  also compared with each run of consecutive files that has its row count, one query each. The refusal stands without that if there are more than
-  64 runs, or if an original of a run is no longer readable.
+  were deleted. Both are restored. The false refusal, which comes from comparing a file with all files within its bounds, is back too
+  (`tests/known_issues/test_optimize_issues.py`). An attempt to remove it also required one run of consecutive files to have the file's rows. An
+  independent model tester of upgrades showed that this missed the compaction of `a` and `c` among three files with equal row counts, and doubled
+  its rows. It is undone, because the refusal loses nothing and ends after 24 hours.
 - `drop` deleted inserted rows, and rows that `keep` had kept, if a remaining original had equal ones: it took all rows beyond the remaining originals
   for those of the newly deleted files. A copy's write record now has the optional `inserted_file_urls`, whose rows are subtracted. The set of deleted
   originals has a second entry for each one that is known to share no row with a remaining original. Without those files or entries, `drop` fails.

@@ -1,11 +1,12 @@
 """`table optimize` misses some unfinished compactions. A refresh after its end compares their rows."""
 
 import math
+import time
 from uuid import UUID
 
 import pyarrow as pa
 import pytest
-from test_optimized_tables import Table
+from test_optimized_tables import OPTIMIZE_BY_DAY, Table
 
 # The files, and the names of the compaction's inputs.
 COMPACTIONS = {
@@ -116,11 +117,34 @@ def test_rows_that_an_earlier_refresh_kept_are_never_dropped(table, option, expe
     assert read_ids(table) == expected
 
 
-def test_file_with_some_rows_of_a_copy_is_optimized(table):
-    put_files(table, {"a": [1, 2], "b": [1, 2], "c": [1, 2, 1, 2, 1]})
-    table.optimize_files()
-    put_files(table, {"z": [1, 1, 1, 2]})
-    assert "after 1 step" in table.optimize_files().stderr
+@pytest.mark.parametrize("compacted_ids", [[1, 10, 2, 9], [1, 10, 4, 7]], ids=["repeated", "other"])
+@pytest.mark.parametrize("state", ["indexed", "copied", "copied_with_insertion"])
+def test_optimize_refuses_only_a_file_that_repeats_some_of_the_other_files(cloud, state, compacted_ids):
+    table = Table(cloud)
+    for name, ids in {"a": [1, 10], "b": [2, 9], "c": [3, 8]}.items():
+        table.put_file(f"day=1/{name}.parquet", id=ids)
+    table.add_files()
+    if state == "copied_with_insertion":
+        table.run_sql("INSERT INTO t VALUES (20, 1)")
+    if state != "indexed":
+        table.optimize_files()
+    # Modification times have a resolution of one second.
+    time.sleep(1.1)
+    table.put_file("day=1/ab.parquet", id=compacted_ids)
+    table.add_files()
+    process = table.cloud.run_command("table", "optimize", "t", *OPTIMIZE_BY_DAY, check=False)
+    is_repeated = 9 in compacted_ids
+    assert (process.returncode, "ab.parquet` repeats" in process.stderr) == (is_repeated, is_repeated)
+
+
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_optimize_refuses_a_compaction_with_a_file_of_equal_row_count_between_its_inputs(table, is_copied):
+    put_files(table, {"a": [1, 10], "b": [3, 8], "c": [2, 9]})
+    if is_copied:
+        table.optimize_files()
+    put_files(table, {"o": [1, 10, 2, 9]})
+    process = table.cloud.run_command("table", "optimize", "t", *OPTIMIZE_BY_DAY, check=False)
+    assert process.returncode == 1 and "o.parquet` repeats" in process.stderr
 
 
 def test_optimize_refuses_a_compaction_of_later_files_with_equal_row_counts(table):
@@ -130,7 +154,7 @@ def test_optimize_refuses_a_compaction_of_later_files_with_equal_row_counts(tabl
 
 
 def test_equal_rows_of_unrelated_files_are_optimized_and_can_be_kept(table):
-    files = {"a": [1, 2], "b": [1, 2], "c": [1, 2, 1, 2, 1], "z": [1, 1, 1, 2]}
+    files = {"a": [1, 2], "b": [1, 2], "c": [1, 2, 1, 2, 1], "z": [1, 1, 1, 3]}
     put_files(table, files)
     table.optimize_files()
     delete_files(table, "a")

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::datatypes::Schema;
-use coldq_aws::{ObjectLocation, ObjectSummary, StorageClass, list_objects_concurrently};
+use coldq_aws::{ObjectLocation, ObjectSummary, list_objects_concurrently};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::add_tables::store_manifests;
 use crate::copy_sources::{CopySources, describe_written_file};
-use crate::table_builder::{CONCURRENT_MANIFEST_COUNT, IndexSource, PreviousTable, TableBuilder, read_indexes};
+use crate::table_builder::{CONCURRENT_MANIFEST_COUNT, IndexSource, PreviousTable, TableBuilder};
 use crate::{
     Catalog, CatalogError, Containers, DataFile, Granularity, IndexedFile, Result, SchemaOptions, TableOrder,
     TableRecord, WriteRecord,
@@ -195,19 +195,6 @@ impl TableFiles<'_> {
             None => Err(CatalogError::FileDeleted(ObjectLocation::new(bucket, &file.key))),
         };
         originals.into_iter().map(find_object).collect()
-    }
-
-    /// Builds a table of the user's files `originals`, copied or not. Returns `None` if one is no longer readable.
-    pub async fn select_originals(&self, originals: &[DataFile]) -> Result<Option<TableRecord>> {
-        let (store, record) = (self.catalog.store.as_ref(), self.table.record);
-        let objects = self.list_enclosing_objects(&originals.iter().collect_vec()).await?;
-        let find_object = |file: &DataFile| {
-            let object = objects.get(&file.key)?;
-            (object.etag == file.etag && object.storage_class != StorageClass::Archived).then(|| object.clone())
-        };
-        let Some(objects) = originals.iter().map(find_object).collect() else { return Ok(None) };
-        let files = read_indexes(store, &record.url, objects).await?;
-        TableBuilder::with_directories(record.url.clone(), files, &record.columns)?.build_record(store).await.map(Some)
     }
 
     /// Returns the record of a write that copies `input`, a table of some of these files, in `order`. It names no new file.

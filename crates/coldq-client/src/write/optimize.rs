@@ -136,37 +136,19 @@ impl TableOptimizer<'_> {
         units.iter().map(find_compaction).collect()
     }
 
-    /// Returns true if `inputs` has all rows of `outputs`.
-    async fn has_all_rows(&self, inputs: TableRecord, outputs: &Arc<TableRecord>, version_number: u64) -> Result<bool> {
+    /// Fails if the possible inputs of a compaction in `step` have all rows of its outputs.
+    async fn refuse_compaction(&self, step: &OptimizeStep<'_>) -> Result<()> {
+        let Some(Compaction { output_keys, input_keys }) = &step.compaction else { return Ok(()) };
+        let deadline = self.options.create_deadline(self.watcher);
         let mut version = DatasetVersion::default();
-        version.number = version_number;
-        version.insert_table("inputs", Arc::new(inputs));
-        version.insert_table("outputs", Arc::clone(outputs));
+        version.number = step.version_number;
+        for (name, keys) in [("outputs", output_keys), ("inputs", input_keys)] {
+            version.insert_table(name, Arc::new(deadline.run_step(step.files.select_files(keys)).await?));
+        }
         let sql = label_query("table optimize", "SELECT 1 FROM (FROM outputs EXCEPT ALL FROM inputs) LIMIT 1");
         let statement = self.connection.prepare_query(&sql, &self.options, Some(&version), None, self.watcher).await?;
         let batches: Vec<_> = statement.run_query(self.watcher).await?.read_batches()?.1.try_collect().await?;
-        Ok(batches.iter().all(|batch| batch.num_rows() == 0))
-    }
-
-    /// Fails if some files of `step` hold exactly the rows of others.
-    async fn refuse_compaction(&self, step: &OptimizeStep<'_>) -> Result<()> {
-        let Some(Compaction { output_keys, input_keys, input_candidates }) = &step.compaction else { return Ok(()) };
-        let deadline = self.options.create_deadline(self.watcher);
-        let outputs = Arc::new(deadline.run_step(step.files.select_files(output_keys)).await?);
-        let inputs = deadline.run_step(step.files.select_files(input_keys)).await?;
-        if !self.has_all_rows(inputs, &outputs, step.version_number).await? {
-            return Ok(());
-        }
-        let mut is_repeated = input_candidates.is_empty();
-        for originals in input_candidates {
-            is_repeated = match deadline.run_step(step.files.select_originals(originals)).await? {
-                Some(inputs) => self.has_all_rows(inputs, &outputs, step.version_number).await?,
-                None => true,
-            };
-            if is_repeated {
-                break;
-            }
-        }
+        let is_repeated = batches.iter().all(|batch| batch.num_rows() == 0);
         match output_keys.iter().min().filter(|_| is_repeated) {
             None => Ok(()),
             Some(key) => Err(ClientError::Planning(format!(

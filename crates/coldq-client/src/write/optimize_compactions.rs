@@ -3,7 +3,6 @@
 //! The table has such rows twice until a refresh sees the deletion. A copy of both would have them twice for good.
 
 use std::collections::{HashMap, HashSet};
-use std::ops::Range;
 use std::time::Duration;
 
 use arrow::array::{Array, ArrayRef, DynComparator, make_comparator};
@@ -16,15 +15,11 @@ use itertools::Itertools;
 pub(super) const MAX_COMPACTION_AGE: Duration = Duration::from_hours(24);
 pub(super) const MAX_COMPARED_COLUMN_COUNT: usize = 64;
 const MAX_OUTPUT_FILE_COUNT: usize = 32;
-/// Each candidate takes a query. With more, it suffices that all inputs together have the rows of the outputs.
-const MAX_CANDIDATE_COUNT: usize = 64;
 
 /// Two sets of files, of which the inputs may have all rows of the outputs.
 pub(super) struct Compaction {
     pub output_keys: HashSet<String>,
     pub input_keys: HashSet<String>,
-    /// If not empty, the inputs have more rows than the outputs, and a compaction read one of these sets of files.
-    pub input_candidates: Vec<Vec<DataFile>>,
 }
 
 /// The minimums or the maximums of one column, for each file.
@@ -105,14 +100,9 @@ impl<'a> CompactionFinder<'a> {
         indices.iter().map(|&index| self.files[index].row_count).sum()
     }
 
-    fn create_compaction(
-        &self,
-        outputs: &[usize],
-        inputs: &[usize],
-        input_candidates: Vec<Vec<DataFile>>,
-    ) -> Compaction {
+    fn create_compaction(&self, outputs: &[usize], inputs: &[usize]) -> Compaction {
         let list_keys = |indices: &[usize]| indices.iter().map(|&index| self.files[index].key.clone()).collect();
-        Compaction { output_keys: list_keys(outputs), input_keys: list_keys(inputs), input_candidates }
+        Compaction { output_keys: list_keys(outputs), input_keys: list_keys(inputs) }
     }
 
     /// Takes the copies among `candidates`, and the other files within the bounds of `outputs`, for a superset of their
@@ -135,16 +125,9 @@ impl<'a> CompactionFinder<'a> {
             return None;
         }
         let files = inputs.iter().filter(|&&index| !is_copy(index)).map(|&index| self.files[index]).chain(originals);
-        let files = files.sorted_by_key(|file| &file.key).collect_vec();
-        let row_counts = files.iter().map(|file| file.row_count).collect_vec();
-        let mut runs = find_runs_with_sum(&row_counts, self.count_rows(outputs), outputs.len() + 1);
-        if runs.is_empty() {
-            return None;
-        } else if runs.len() > MAX_CANDIDATE_COUNT {
-            runs.clear();
-        }
-        let candidates = runs.into_iter().map(|run| files[run].iter().copied().cloned().collect()).collect();
-        Some(self.create_compaction(outputs, &inputs, candidates))
+        let row_counts = files.sorted_by_key(|file| &file.key).map(|file| file.row_count).collect_vec();
+        has_run_with_sum(&row_counts, self.count_rows(outputs), outputs.len() + 1)
+            .then(|| self.create_compaction(outputs, &inputs))
     }
 
     /// Takes the files of `candidates` within the bounds of `outputs` for their inputs.
@@ -160,7 +143,7 @@ impl<'a> CompactionFinder<'a> {
             || inputs.iter().any(|&index| self.table.find_write(self.files[index]).is_some());
         let has_row_count = self.count_rows(&inputs) == self.count_rows(outputs);
         (has_evidence(&limits) && is_merged && has_row_count && limits.iter().all(reaches_limit))
-            .then(|| self.create_compaction(outputs, &inputs, Vec::new()))
+            .then(|| self.create_compaction(outputs, &inputs))
     }
 }
 
@@ -172,16 +155,15 @@ fn has_evidence(limits: &[(&Bounds, usize)]) -> bool {
     limits.iter().any(|(bounds, _)| !bounds.is_partition)
 }
 
-/// Returns the ranges of `min_length` or more `values` that add up to `expected_sum`.
-fn find_runs_with_sum(values: &[u64], expected_sum: u64, min_length: usize) -> Vec<Range<usize>> {
+/// Returns true if `min_length` or more consecutive `values` add up to `expected_sum`.
+fn has_run_with_sum(values: &[u64], expected_sum: u64, min_length: usize) -> bool {
     let (mut start, mut sum) = (0, 0);
-    let find_run = |(end, value): (usize, &u64)| {
+    values.iter().enumerate().any(|(end, value)| {
         sum += value;
         while sum > expected_sum {
             sum -= values[start];
             start += 1;
         }
-        (sum == expected_sum && end + 1 - start >= min_length).then_some(start..end + 1)
-    };
-    values.iter().enumerate().filter_map(find_run).collect()
+        sum == expected_sum && end + 1 - start >= min_length
+    })
 }
