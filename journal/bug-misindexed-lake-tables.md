@@ -22,3 +22,7 @@ that was overwritten and indexed whole. No fix is possible for that state (`test
 
 **Follow-up.** An independent model tester of table upkeep found that an Iceberg table with the URL of one metadata file was refused once its writer had deleted
 that file or expired the snapshot. Only a snapshot ID counted as pinned; now that URL does too. The test is in `tests/test_unaffected_tables.py`.
+
+An independent model tester of upgrades then found that such a table returned 0 of 3 rows if format 2 had indexed a truncated manifest list: every
+unreadable pinned snapshot counted as expired. A truncated manifest or list is now an error of its own kind, which also fails the query of a pinned
+table. The test is in the same file.

@@ -34,3 +34,14 @@ def test_iceberg_table_of_one_metadata_file_is_readable_after_its_snapshot_expir
     path.unlink()
     cloud.upload_directory(directory, PREFIX)
     assert run_sql(cloud, "FROM pinned") == ["1"]
+
+
+@pytest.mark.parametrize(("pattern", "message"), [("snap-*.avro", "is incomplete"), ("*-m0.avro", "is truncated")])
+def test_iceberg_table_of_one_metadata_file_is_refused_if_its_log_is_truncated(cloud, directory, pattern, message):
+    (path,) = (directory / "pinned/metadata").glob(pattern)
+    content = path.read_bytes()
+    # The header and each block end with the same 16 bytes.
+    path.write_bytes(content[: content.index(content[-16:]) + 16])
+    cloud.upload_directory(directory, PREFIX)
+    process = cloud.run_command("query", "FROM pinned", check=False)
+    assert process.returncode == 1 and message in process.stderr

@@ -177,6 +177,10 @@ pub enum CatalogError {
     #[error("cannot read {log}: {cause}")]
     UnreadableSnapshot { log: TableLog, cause: String },
 
+    /// A manifest or a manifest list exists, but lacks entries. The expiration of a snapshot never causes that.
+    #[error("cannot read {log}: {cause}")]
+    IncompleteSnapshot { log: TableLog, cause: String },
+
     #[error("`{url}` has no {} log", format.map_or("Delta Lake or Iceberg".into(), |format| format.to_string()))]
     LogNotFound { url: ObjectLocation, format: Option<TableFormat> },
 

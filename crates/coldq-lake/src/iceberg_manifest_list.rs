@@ -5,6 +5,7 @@
 
 use anyhow::{Result, ensure};
 use coldq_aws::{CloudError, CloudErrorKind, GetOptions};
+use coldq_catalog::{CatalogError, TableLog};
 use iceberg::spec::{ManifestContentType, ManifestFile, ManifestList, SnapshotRef};
 
 use crate::iceberg_metadata::IcebergTable;
@@ -52,7 +53,11 @@ fn count_live_files(list: &ManifestList, content: ManifestContentType) -> Option
 
 /// Fails if the list has fewer files than the summary's total, unless the parent's list explains that. It is a running
 /// total, which stays too high after pyiceberg removes a file that was added twice.
-pub async fn read_manifest_list(table: &IcebergTable<'_>, snapshot: &SnapshotRef) -> Result<ManifestList> {
+pub async fn read_manifest_list(
+    log: &TableLog,
+    table: &IcebergTable<'_>,
+    snapshot: &SnapshotRef,
+) -> Result<ManifestList> {
     let list = read_list(table, snapshot).await?;
     for (content, names) in SUMMARY_NAMES {
         let [total_count, added_count, removed_count] = names.map(|name| get_summary_count(snapshot, name));
@@ -64,10 +69,15 @@ pub async fn read_manifest_list(table: &IcebergTable<'_>, snapshot: &SnapshotRef
         let kept_count = parent_count.map(|count| count.saturating_sub(removed_count.max(removed_entry_count)));
         ensure!(
             kept_count.is_some_and(|count| file_count >= count.saturating_add(added_count)),
-            "the manifest list `{}` is incomplete: it has file_count={file_count}, but the snapshot's summary has \
-             {}={total_count}; restore it, or, if that total is wrong, commit another snapshot",
-            snapshot.manifest_list(),
-            names[0]
+            CatalogError::IncompleteSnapshot {
+                log: log.clone(),
+                cause: format!(
+                    "the manifest list `{}` is incomplete: it has file_count={file_count}, but the snapshot's summary \
+                     has {}={total_count}; restore it, or, if that total is wrong, commit another snapshot",
+                    snapshot.manifest_list(),
+                    names[0]
+                )
+            }
         );
     }
     Ok(list)

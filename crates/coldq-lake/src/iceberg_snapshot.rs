@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use coldq_aws::GetOptions;
-use coldq_catalog::{Snapshot, SnapshotFile, SnapshotRequest};
+use coldq_catalog::{CatalogError, Snapshot, SnapshotFile, SnapshotRequest, TableLog};
 use futures::{StreamExt, TryStreamExt};
 use iceberg::spec::{
     DataContentType, DataFile, DataFileFormat, Manifest, ManifestFile, ManifestMetadata, Schema, StructType, Transform,
@@ -35,7 +35,7 @@ pub async fn read_snapshot(request: &SnapshotRequest) -> Result<Snapshot> {
     let fields = convert_schema(&schema, metadata)?;
     let Some(snapshot) = snapshot else { return Ok(Snapshot::new(request, None, fields, Vec::new())?) };
     ensure!(snapshot.encryption_key_id().is_none(), "table encryption is not supported");
-    let list = read_manifest_list(table, snapshot).await?;
+    let list = read_manifest_list(&request.log, table, snapshot).await?;
     let read_manifest = |listed: ManifestFile| async move {
         let partitions = metadata.partition_spec_by_id(listed.partition_spec_id).map(|spec| spec.fields());
         // Writers escape such a name in a manifest, and the Iceberg crate then fails to find the field.
@@ -47,7 +47,7 @@ pub async fn read_snapshot(request: &SnapshotRequest) -> Result<Snapshot> {
         let manifest = spawn_blocking(move || parse_manifest(&bytes)).await?.map_err(|error| {
             anyhow!("the manifest `{}` is invalid, or has an unsupported encoding: {error}", listed.manifest_path)
         })?;
-        check_is_complete(&manifest, byte_count, &listed)?;
+        check_is_complete(&request.log, &manifest, byte_count, &listed)?;
         anyhow::Ok((manifest, listed.sequence_number))
     };
     let live_manifests =
@@ -83,15 +83,19 @@ pub async fn read_snapshot(request: &SnapshotRequest) -> Result<Snapshot> {
 }
 
 /// The length alone does not show a truncation, because tools that rewrite a copied table's paths leave it outdated.
-fn check_is_complete(manifest: &Manifest, byte_count: usize, listed: &ManifestFile) -> Result<()> {
+fn check_is_complete(log: &TableLog, manifest: &Manifest, byte_count: usize, listed: &ManifestFile) -> Result<()> {
     let file_count = manifest.entries().iter().filter(|entry| entry.is_alive()).count() as u64;
     let has_all_files = (listed.added_files_count.zip(listed.existing_files_count))
         .is_some_and(|(added_count, existing_count)| file_count >= u64::from(added_count) + u64::from(existing_count));
     ensure!(
         has_all_files || byte_count as i64 >= listed.manifest_length,
-        "the manifest `{}` is truncated: it has {byte_count} bytes, but manifest_length={}",
-        listed.manifest_path,
-        listed.manifest_length
+        CatalogError::IncompleteSnapshot {
+            log: log.clone(),
+            cause: format!(
+                "the manifest `{}` is truncated: it has {byte_count} bytes, but manifest_length={}",
+                listed.manifest_path, listed.manifest_length
+            )
+        }
     );
     Ok(())
 }
