@@ -115,8 +115,10 @@ impl SortedCopy {
         let mut copied = TableBuilder::with_columns(record.url.clone(), self.files.clone(), &record.columns)?;
         copied.reuse_manifests(store, &table.table).await?;
         let mut version = DatasetVersion { number: version_number, ..DatasetVersion::default() };
-        version.insert_table("originals", Arc::new(originals.build_record(store).await?));
-        let copied = Arc::new(copied.build_record(store).await?);
+        let (mut originals, copied) =
+            (originals.build_record(store).await?, Arc::new(copied.build_record(store).await?));
+        originals.adopt_blob_leaves(&copied);
+        version.insert_table("originals", Arc::new(originals));
         version.insert_table("copied", Arc::clone(&copied));
 
         if let Some(key) = self.unverified_keys.first()
@@ -130,7 +132,8 @@ impl SortedCopy {
             return Ok(());
         }
         let write = table.describe_copy(&copied, self.order.clone()).await?;
-        if let Some(inserted) = table.select_inserted_files(&write).await? {
+        if let Some(mut inserted) = table.select_inserted_files(&write).await? {
+            inserted.adopt_blob_leaves(&copied);
             version.insert_table("inserted", Arc::new(inserted));
             subtracted_tables.push("inserted");
             if !runner.has_rows(&create_repeated_rows_query(&subtracted_tables), version.clone()).await? {

@@ -7,7 +7,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use bytes::Bytes;
-use coldq_aws::{GetOptions, ObjectLocation, ObjectSummary};
+use coldq_aws::{GetOptions, ObjectLocation, ObjectSummary, StorageClass};
 use itertools::Itertools;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -253,6 +253,19 @@ impl RetainedWrites {
             self.writes.push(write);
         }
         Ok(originals)
+    }
+
+    /// Drops all copies of format 2 and returns their originals, unless those cannot replace one of them.
+    pub fn drop_approximate_copies(&mut self) -> Vec<ObjectSummary> {
+        let copies = self.iterate_copies().filter(|copy| copy.sources.is_approximate).collect_vec();
+        let originals = copies.iter().flat_map(|copy| copy.originals.clone()).collect_vec();
+        if copies.iter().any(|copy| copy.has_exclusive_rows())
+            || originals.iter().any(|object| object.storage_class == StorageClass::Archived)
+        {
+            return Vec::new();
+        }
+        self.writes.retain(|write| !matches!(write, RetainedWrite::Copy(copy) if copy.sources.is_approximate));
+        originals
     }
 
     /// Stores the sets of the deleted and the restored originals, and returns the attributes that name them.

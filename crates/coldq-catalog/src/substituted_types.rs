@@ -68,16 +68,36 @@ fn correct_nested_type(column: &TableColumn, layouts: &[FileLayout]) -> DataType
     })
 }
 
+pub(crate) fn has_nested_blob(column: &TableColumn) -> bool {
+    column.data_type.is_nested() && list_leaf_types(&column.data_type).contains(&DataType::BinaryView)
+}
+
 impl TableRecord {
     pub(crate) fn decode_layouts(&self) -> Vec<FileLayout> {
         self.layouts.iter().flat_map(|bytes| FileLayout::decode(bytes)).collect()
     }
 
+    /// Keeps a nested UUID or enum a `BLOB` where `copy`, which has the same columns, stores it as one.
+    pub(crate) fn adopt_blob_leaves(&mut self, copy: &Self) {
+        let mut columns = std::iter::zip(self.list_current_columns(), copy.list_current_columns());
+        if columns.any(|(own, copied)| own.data_type != copied.data_type) {
+            self.layouts.extend_from_slice(&copy.layouts);
+        }
+    }
+
+    /// Returns true if a nested leaf is a `BLOB` although the files of `original_layouts` store only UUIDs in it.
+    pub(crate) fn has_uuids_as_blobs(&self, original_layouts: &[FileLayout]) -> bool {
+        let mut columns = self.list_current_columns().into_iter().filter(has_nested_blob);
+        columns.any(|column| {
+            let mut leaves = izip!(list_leaf_types(&column.data_type), list_stored_leaves(&column, original_layouts));
+            leaves.any(|(leaf_type, stored)| {
+                leaf_type == DataType::BinaryView && !stored.is_empty() && stored.iter().all(is_uuid)
+            })
+        })
+    }
+
     /// Returns the columns with the types that queries see.
     pub fn list_current_columns(&self) -> Vec<TableColumn> {
-        let has_nested_blob = |column: &TableColumn| {
-            column.data_type.is_nested() && list_leaf_types(&column.data_type).contains(&DataType::BinaryView)
-        };
         let layouts = if self.columns.iter().any(has_nested_blob) { self.decode_layouts() } else { Vec::new() };
         let correct_column = |column: &TableColumn| match column.data_type.is_nested() {
             true => TableColumn { data_type: correct_nested_type(column, &layouts), ..column.clone() },

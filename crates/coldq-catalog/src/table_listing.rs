@@ -20,8 +20,8 @@ use crate::index_stage::PinnedObject;
 use crate::listing::{Candidates, KeyMatcher, list_candidate_files};
 use crate::restored_files::WrittenObjects;
 use crate::retained_writes::RetainedWrites;
-use crate::substituted_types::has_substituted_leaf;
-use crate::table_builder::{IndexSource, IndexedFile, PreviousTable, TableBuilder, infer_columns};
+use crate::substituted_types::{has_nested_blob, has_substituted_leaf};
+use crate::table_builder::{IndexSource, IndexedFile, PreviousTable, TableBuilder, decode_layouts, infer_columns};
 use crate::version_format::TableAttributes;
 use crate::{
     AddedTable, Catalog, CatalogError, CopyQueryRunner, DataFile, DatasetVersion, FileLayout, ResolveSnapshot, Result,
@@ -202,9 +202,9 @@ impl Listing<'_> {
     /// Returns the readable originals of format 2 copies, if only their footers can show a column's substituted type.
     fn list_unread_originals(&self) -> Vec<&ObjectSummary> {
         let record = self.previous_record.filter(|record| record.attributes.original_layouts.is_none());
-        let columns = record.into_iter().flat_map(|record| &record.columns);
-        let has_substitute =
-            columns.flat_map(|column| list_leaf_types(&column.data_type)).any(|leaf| is_substitute(&leaf));
+        let mut columns = record.into_iter().flat_map(|record| &record.columns);
+        let has_substitute = columns
+            .any(|column| has_nested_blob(column) || list_leaf_types(&column.data_type).iter().any(is_substitute));
         let copies = self.writes.iterate_copies().filter(|copy| has_substitute && copy.sources.is_approximate);
         let originals = copies.flat_map(|copy| &copy.originals);
         originals.filter(|object| object.storage_class != StorageClass::Archived).collect()
@@ -273,7 +273,12 @@ impl Listing<'_> {
         let has_copies = self.writes.iterate_copies().next().is_some() && !self.is_created();
         let Some(previous) = self.previous_record.filter(|_| has_copies) else { return Ok(false) };
         let columns = self.infer_columns(self.describe_objects(cache)?.0)?;
-        let originals = self.writes.drop_stale_copies(&columns, previous)?;
+        let original_layouts = decode_layouts(&self.list_original_layouts(cache)?.unwrap_or_default())?;
+        let mut originals = self.writes.drop_stale_copies(&columns, previous)?;
+        // Format 2 copied a nested UUID as its 16 bytes, which makes that leaf a `BLOB` for the whole table.
+        if previous.has_uuids_as_blobs(&original_layouts) {
+            originals.append(&mut self.writes.drop_approximate_copies());
+        }
         let has_originals = !originals.is_empty();
         self.add_objects(originals).map(|()| has_originals)
     }
