@@ -15,3 +15,5 @@
 - An independent model tester found that this refused `plain UNION ALL clock`. A union whose first input is a stored plain time is now plain, as in
   DuckDB. One that starts with a computed time is still zoned, since the plan does not tell it from a NULL that took the type.
 - Test: `tests/test_zoned_times.py`.
+- An independent model tester of upgrades found the same refusal in `plain INTERSECT clock` and `EXCEPT`. Outside UTC, their inputs with times now get
+  their types from a union, as those with UUIDs do. That doubles the plan, so inputs of more than 200 operators keep the refusal. The test is in the same file.

@@ -133,3 +133,25 @@ def test_a_union_has_the_time_type_of_its_first_stored_column(clocks):
     assert read_values(clocks, NEW_YORK + sql.format("plain")) == ["10:00:00"] * 2
     with pytest.raises(CommandError, match="is stored as TIME WITH TIME ZONE"):
         clocks.run_query(sql.format("NULL"))
+
+
+@pytest.fixture(scope="module")
+def times(cloud, tmp_path_factory):
+    """Without UUIDs, which change the plan of a set operation."""
+    directory = tmp_path_factory.mktemp("times")
+    duckdb.execute(f"COPY (SELECT clock, plain FROM ({ROW})) TO '{directory}/0.parquet'")
+    return load_dataset(cloud, {"t": directory}).cloud
+
+
+@pytest.mark.parametrize("quantifier", ["", "ALL"])
+@pytest.mark.parametrize(("operator", "expected"), [("INTERSECT", ["10:00:00"]), ("EXCEPT", [])])
+def test_intersect_and_except_have_the_time_type_of_their_first_stored_column(times, operator, quantifier, expected):
+    sql = f"{NEW_YORK} SELECT c::VARCHAR FROM (SELECT {{}} AS c FROM t {operator} {quantifier} SELECT {{}} FROM t)"
+    assert read_values(times, sql.format("plain", "clock")) == expected
+    with pytest.raises(CommandError, match="is stored as TIME WITH TIME ZONE"):
+        times.run_query(sql.format("clock", "plain").replace("c::VARCHAR", "count(*)"))
+
+
+def test_long_chain_of_except_on_times_stays_within_the_operator_limit(times):
+    sql = "SELECT plain FROM t" + " EXCEPT SELECT TIME '11:00:00'" * 30
+    assert read_values(times, NEW_YORK + sql) == [time(10)]

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use coldq_functions::types::{TIMESTAMP_NS, VARCHAR, find_result_type, format_type, is_zoned};
+use coldq_functions::types::{TIME, TIMESTAMP_NS, UTC, VARCHAR, find_result_type, format_type, is_zoned};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{JoinType, Result, not_impl_err, plan_err};
 use datafusion::logical_expr::{Expr, LogicalPlan, Union, Window, lit};
@@ -12,6 +12,10 @@ use super::row_order::{RowOrder, concatenate_orders};
 use super::window::create_row_number;
 use super::{Binder, Relation, ScopeColumn, is_same_name, plan};
 use crate::overloads::Typed;
+
+/// Sharing the types of times doubles a plan at each link of a chain. Above this size, a zoned time that follows a
+/// plain one is refused instead.
+const MAX_COPIED_OPERATOR_COUNT: usize = 200;
 
 impl Binder<'_> {
     pub(super) fn bind_set_operation(&mut self, operation: &SetExpr) -> Result<Relation> {
@@ -132,7 +136,8 @@ impl Binder<'_> {
         Ok(Relation { plan, columns, order })
     }
 
-    /// Unites each input with no rows of the others, where the planner normalizes the text that meets a UUID.
+    /// Unites each input with no rows of the others, where the planner normalizes the text that meets a UUID, and
+    /// drops the zone of a time that follows a plain one.
     fn share_uuid_types(&mut self, inputs: Vec<Relation>) -> Result<Vec<Relation>> {
         let mut united_inputs = Vec::new();
         for kept_index in 0..inputs.len() {
@@ -149,7 +154,12 @@ impl Binder<'_> {
     /// Keeps the left rows that are, or are not, among the right rows. With `ALL`, the n-th copy of a row matches only
     /// the n-th copy.
     fn match_rows(&mut self, inputs: Vec<Relation>, join_type: JoinType, is_all: bool) -> Result<Relation> {
-        let inputs = if self.options.reads_uuids { self.share_uuid_types(inputs)? } else { inputs };
+        let has_times = std::iter::zip(&inputs[0].columns, &inputs[1].columns)
+            .any(|(left, right)| left.value.data_type == TIME && right.value.data_type == TIME);
+        let count_operators = || inputs.iter().map(|input| plan::list_nodes(&input.plan).len()).sum::<usize>();
+        let has_local_times =
+            has_times && self.resolver.time_zone != UTC && count_operators() <= MAX_COPIED_OPERATOR_COUNT;
+        let inputs = if self.options.reads_uuids || has_local_times { self.share_uuid_types(inputs)? } else { inputs };
         let (names, rows) = self.align_inputs(&inputs, false)?;
         let mut sides = Vec::new();
         for (input, row) in inputs.into_iter().zip(rows) {
