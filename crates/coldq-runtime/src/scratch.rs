@@ -124,9 +124,12 @@ impl ScratchWriter {
     }
 
     /// Returns false if another process holds the claim. A claim only limits duplicate work, so an error grants it.
+    ///
+    /// Many claims are sent just before the outcome. Nobody would wait for the slower of two hedged PUTs, which could
+    /// then create the key again after its deletion.
     pub async fn create_claim(&self, location: &ObjectLocation, body: Bytes) -> bool {
         let result = self.log_write(location, vec![body], async |platform, location, chunks| {
-            platform.store.put_object(&location, chunks, PutMode::Create).await
+            platform.store.put_object(&location, chunks, PutMode::CreateUnhedged).await
         });
         !result.await.is_err_and(|error| error.kind == CloudErrorKind::PreconditionFailed)
     }
