@@ -13,3 +13,6 @@
 - An independent model tester of operators found that the second fix ran every call for each pair. A join of 20,000 and 10,000 rows on
   `lower(trim(a.name)) = lower(trim(b.name)) OR a.id = b.id` exceeded 30 s. It now takes 0.6 s.
 - Tests: `tests/test_dialect_edges.py`, `tests/test_join_guards.py`.
+
+Another model tester found that a guarded `TIMESTAMP` of the year 9999 still failed a join with a `TIMESTAMP_NS`: a cast to the common type
+counted as infallible, although nanoseconds have the smaller range. Test: `tests/test_guarded_timestamp_casts.py`.

@@ -27,3 +27,7 @@ as `tests/known_issues/test_frame_issues.py` shows; a lower limit would refuse f
 - Each emitted slice kept its step's copy of the frame alive, while a sort above reserved only the slice's size, so the worker was killed.
   For columns without lists, that predates the fix. A step that emits less than two thirds of its rows now copies them, batch by batch.
   The time of that copy was not measured.
+
+Another model tester found that a sort above such a frame took ten times as long, or timed out, if a struct column held a string. Each copied batch
+kept the nested string buffers of the whole frame, and was charged for them. The copy now includes those strings. Tests:
+`copied_batch_keeps_only_its_own_nested_strings` and `tests/test_nested_frames.py`.

@@ -1,7 +1,7 @@
 //! Which calls may be evaluated on rows that a condition excludes, because no row makes them fail.
 
 use coldq_functions::types::find_common_type;
-use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::datatypes::{DataType, TimeUnit};
 
 #[rustfmt::skip]
 const INFALLIBLE_KERNELS: &[&str] = &[
@@ -27,8 +27,11 @@ pub(crate) fn can_kernel_fail(
     has_constant_parameters: bool,
     target: &DataType,
 ) -> bool {
+    let has_nanoseconds = |data_type: &DataType| matches!(data_type, DataType::Timestamp(TimeUnit::Nanosecond, _));
     match kernel {
         "cast" => !target.is_string(),
+        // Nanoseconds end in the year 2262.
+        "monotonic_cast" if has_nanoseconds(target) && !has_nanoseconds(source) => true,
         "monotonic_cast" => *target != DataType::Date32 && find_common_type(source, target).as_ref() != Some(target),
         _ if PARAMETERIZED_KERNELS.contains(&kernel) => !has_constant_parameters,
         _ => !INFALLIBLE_KERNELS.contains(&kernel),
