@@ -32,4 +32,3 @@ limits that weaken the brief. This file covers those without a journal file of t
 | Every analyst can read every result | They all can read the whole archive. The template no longer lets them overwrite outcomes, results or table files |
 | The stand-ins do not encrypt, authorize by key or sandbox workers | They replace S3 and Lambda for tests, and bind to loopback by default. Those would be features |
 | 14 TB was never queried, and nothing ran on AWS | Neither was available. The README says so |
-| Blocks written while most store nodes are down keep up to four times their size | Analyzed, not attempted. A shard's ID does not depend on its layout, so a reader with the old layout would take a new shard for an old one. Recoding therefore needs a new block ID, an index from blocks to objects and a new log command, which is a new node format. The cost of leaving it is space, not protection |
