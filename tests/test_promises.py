@@ -165,6 +165,16 @@ def read_stale_version(record, _):
     record.batch_reads.append(replace(insertion, start_time=start_time, end_time=start_time, stdout=""))
 
 
+def read_stale_delta_snapshot(record, _):
+    history = record.lake_histories[0]
+    history.url_reads[-1].stdout = f"n,ids\n{history.commits[0].checksum}\n"
+
+
+def read_iceberg_snapshot_before_its_refresh(record, _):
+    history = record.lake_histories[1]
+    history.table_reads[-1].start_time = history.table_reads[-1].end_time = history.commits[0].upload_end_time
+
+
 def stop_below_cost_limit(record, _):
     probe = record.cost_probes[0]
     probe.metered_dollars = 0.79 * probe.max_dollars
@@ -205,6 +215,8 @@ ALTERATIONS = {
     abort_writer: "error",
     miss_write_deadline: "deadline",
     read_stale_version: "table-write",
+    read_stale_delta_snapshot: "lake-table",
+    read_iceberg_snapshot_before_its_refresh: "lake-table",
     exceed_cost_limit: "cost-limit",
     stop_below_cost_limit: "cost-limit",
     exceed_invocation_bound: "cost-limit",

@@ -53,6 +53,12 @@ def summarize_record(record: Record) -> dict[str, object]:
         "wide_query_count": sum(query.max_consumer_task_count >= WIDE_WORKER_COUNTS[0] for query in record.queries),
         "fragmented_table_add_count": len(record.fragmented_table_adds),
         "batch_read_exit_codes": Counter(command.exit_code for command in record.batch_reads),
+        "lake_commit_count": sum(len(history.commits) for history in record.lake_histories),
+        "lake_read_exit_codes": Counter(
+            command.exit_code
+            for history in record.lake_histories
+            for command in history.table_reads + history.url_reads
+        ),
         "cost_probe_excess_seconds": [round(probe.calculate_excess_seconds(), 1) for probe in record.cost_probes],
         "cost_probe_invocation_counts": [probe.invocation_count for probe in record.cost_probes],
         "table_write_exit_codes": Counter(f"{write.kind}={write.command.exit_code}" for write in record.table_writes),

@@ -6,7 +6,7 @@ from enum import StrEnum
 from pathlib import Path
 from typing import Any
 
-RECORD_FORMAT_VERSION = 5
+RECORD_FORMAT_VERSION = 6
 CANCELLED_EXIT_CODE = 130
 KILLED_EXIT_CODE = -9
 
@@ -116,6 +116,28 @@ class TableWrite:
 
 
 @dataclass
+class LakeCommit:
+    """One snapshot of a Delta Lake or Iceberg table, and the `table add` or `table refresh` that followed."""
+
+    checksum: str
+    upload_start_time: float
+    upload_end_time: float = 0
+    refresh: Command | None = None
+
+
+@dataclass
+class LakeHistory:
+    format_name: str
+    commits: list[LakeCommit] = field(default_factory=list)
+    table_reads: list[Command] = field(default_factory=list)
+    url_reads: list[Command] = field(default_factory=list)
+    """The last read of each list follows the restart."""
+
+    def has_table(self) -> bool:
+        return any(commit.refresh is not None and commit.refresh.exit_code == 0 for commit in self.commits)
+
+
+@dataclass
 class NodeFault:
     action: str
     node_name: str
@@ -166,6 +188,7 @@ class Record:
     table_writes: list[TableWrite] = field(default_factory=list)
     batch_reads: list[Command] = field(default_factory=list)
     """Queries for the checksums of the inserted batches, during the writes."""
+    lake_histories: list[LakeHistory] = field(default_factory=list)
     fragmented_table_adds: list[Command] = field(default_factory=list)
     batch_checksums: list[tuple[int, ...]] = field(default_factory=list)
     """Of the written tables, after the restart. The first element is the batch's index."""

@@ -1,5 +1,6 @@
 """One run under one profile: the load with its faults, a crash of the whole cluster, and reading everything again."""
 
+import itertools
 import math
 import re
 import threading
@@ -8,11 +9,11 @@ from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
-from checks.promises import archive, fragmented_table, table_writes, tables
+from checks.promises import archive, fragmented_table, lake_tables, table_writes, tables
 from checks.promises.client import read_history
 from checks.promises.cost_probe import run_cost_probe
 from checks.promises.node_faults import NodeController, control_nodes
-from checks.promises.record import Query, Record, Scenario
+from checks.promises.record import LakeHistory, Query, Record, Scenario
 from checks.promises.stop_probe import STOP_METHODS, run_stop_probe
 from checks.promises.users import Users
 from checks.promises.workload import DEFAULT_TIMEOUT_SECONDS, draw_queries, insert_wide_queries
@@ -49,7 +50,7 @@ class RunOptions:
 
 def record_run(options: RunOptions, directory: Path) -> Record:
     random = Random(f"{options.seed} {options.profile}")
-    record = Record(options.profile, options.seed)
+    record = Record(options.profile, options.seed, lake_histories=list(map(LakeHistory, lake_tables.FORMAT_NAMES)))
     record.queries = draw_queries(random, options.query_count, options.max_worker_count, options.timeout_seconds)
     archive_query_count = math.ceil(options.archive_query_share * options.query_count)
     archive_random = Random(f"{options.seed} {options.profile} archive")
@@ -91,6 +92,8 @@ def record_run(options: RunOptions, directory: Path) -> Record:
         cloud_directory, profile=options.profile, node_count=options.node_count, seed=options.seed
     ) as cloud:
         record_stored_state(Users(cloud, directory, record))
+        for history, is_by_url in itertools.product(record.lake_histories, (False, True)):
+            lake_tables.read_table(cloud, history, is_by_url, options.timeout_seconds)
     return record
 
 
@@ -122,6 +125,14 @@ def run_load(users: Users, controller: NodeController, options: RunOptions, rand
             background.submit(table_writes.run_writer, users.cloud, record, index, options.timeout_seconds, stop)
             for index in range(table_writes.WRITER_COUNT)
         ]
+        for history in record.lake_histories:
+            cloud, lake_random = users.cloud, Random(f"{record.seed} {history.format_name}")
+            futures += [
+                background.submit(
+                    lake_tables.run_writer, cloud, history, users.directory / "lake", users.upload_file, stop
+                ),
+                background.submit(lake_tables.run_reader, cloud, history, lake_random, options.timeout_seconds, stop),
+            ]
         try:
             with ThreadPoolExecutor(options.analyst_count) as analysts:
                 list(analysts.map(users.run_query, record.queries))
@@ -144,7 +155,7 @@ def record_leftovers(cloud: Cloud, record: Record) -> None:
     # `gc` covers one COLDQ_URL, and all catalogs share the scratch buckets.
     with ThreadPoolExecutor(RETRIEVAL_THREAD_COUNT) as executor:
         catalog_names = {query.catalog_name for query in record.queries if query.catalog_name is not None}
-        catalog_names.add(table_writes.CATALOG_NAME)
+        catalog_names |= {table_writes.CATALOG_NAME, *map(lake_tables.get_catalog_name, lake_tables.FORMAT_NAMES)}
         list(executor.map(lambda name: cloud.with_catalog(name).run_command("gc"), catalog_names))
     record.scratch_keys = cloud.list_scratch_keys()
     status = cloud.get_status()
