@@ -2,6 +2,7 @@
 
 pub(crate) mod asof;
 pub(crate) mod band;
+mod guarded_calls;
 mod join_graph;
 mod join_order;
 mod key_reduction;
