@@ -8,3 +8,6 @@ By the same rule, `'infinity'` plus a NULL interval was infinite, where DuckDB g
 **Fix.** It skips rows with a NULL argument. Only batches with an infinite value do that work.
 
 **Test.** The case with `NULL::INTERVAL` in `crates/coldq-sql/tests/dialect/timestamps.cases`.
+
+The difference of two dates kept the error, because it read the days of each operand with a call of its own. Unless one is a finite
+constant, one kernel now subtracts them, which band joins and ASOF tolerances recognize. Test: `tests/test_expression_forms.py`.

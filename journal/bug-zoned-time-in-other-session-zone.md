@@ -13,7 +13,8 @@
   UTC.
 - `avg` computes with ticks, and so gave a plain time. It now takes the marks of its argument.
 - An independent model tester found that this refused `plain UNION ALL clock`. A union whose first input is a stored plain time is now plain, as in
-  DuckDB. One that starts with a computed time is still zoned, since the plan does not tell it from a NULL that took the type.
+  DuckDB. So is one that starts with a computed time: the first input that is no constant NULL decides. Only `NULL::TIME` still takes
+  the zone of a later input, since the plan does not tell it from a NULL that took the type.
 - Test: `tests/test_zoned_times.py`.
 - An independent model tester of upgrades found the same refusal in `plain INTERSECT clock` and `EXCEPT`. Outside UTC, their inputs with times now get
   their types from a union, as those with UUIDs do. That doubles the plan, so inputs of more than 200 operators keep the refusal. The test is in the same file.

@@ -135,6 +135,14 @@ def test_a_union_has_the_time_type_of_its_first_stored_column(clocks):
         clocks.run_query(sql.format("NULL"))
 
 
+@pytest.mark.parametrize(
+    "first", ["plain + INTERVAL 0 HOUR", "TIME '10:00:00'", "plain::VARCHAR::TIME", "NULL AS c UNION ALL SELECT plain"]
+)
+def test_a_union_that_starts_with_a_computed_plain_time_is_plain(clocks, first):
+    sql = f"SELECT c::VARCHAR FROM (SELECT {first} FROM t UNION ALL SELECT clock FROM t) u(c) WHERE c IS NOT NULL"
+    assert read_values(clocks, NEW_YORK + sql) == ["10:00:00"] * 2
+
+
 @pytest.fixture(scope="module")
 def times(cloud, tmp_path_factory):
     """Without UUIDs, which change the plan of a set operation."""

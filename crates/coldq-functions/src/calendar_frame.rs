@@ -23,9 +23,9 @@ use datafusion::logical_expr::{
 use datafusion::physical_expr::PhysicalExpr;
 
 use crate::aggregates::{get_aggregate, get_constant};
-use crate::create_excluding_aggregate;
 use crate::kernels::calendar::{Zone, create_range_error};
 use crate::kernels::{add_calendar_interval, relabel_array};
+use crate::{create_excluding_aggregate, create_variable_nth_value};
 
 const TIME_INDEX: usize = 9;
 const FILTER_INDEX: usize = 10;
@@ -56,8 +56,9 @@ impl WindowUDFImpl for CalendarFrame {
             _ => Ok(None),
         };
         let (name, offsets) = (get_constant(&arguments[1])?.to_string(), [get_offset(7)?, get_offset(8)?]);
-        let mut window_functions =
-            all_default_window_functions().into_iter().chain([create_excluding_aggregate().into()]);
+        let mut window_functions = all_default_window_functions()
+            .into_iter()
+            .chain([create_excluding_aggregate(), create_variable_nth_value()].map(Arc::new));
         let function = match window_functions.find(|function| function.name() == name) {
             Some(function) => Function::Window(function.partition_evaluator_factory(PartitionEvaluatorArgs::new(
                 &arguments[ARGUMENT_OFFSET..],

@@ -40,7 +40,7 @@ impl InfinityRule {
             "add_days" | "add_duration" | "add_interval" | "date_trunc" | "floor_divide" | "month_bucket"
             | "round_ticks" | "time_bucket" | "to_local" | "to_utc" | "variable_bucket" => Self::Propagate,
             "strftime" => Self::Text,
-            "finite_ticks" | "series" | "subtract_timestamps" => Self::Fail,
+            "finite_ticks" | "series" | "subtract_dates" | "subtract_timestamps" => Self::Fail,
             _ => return None,
         })
     }

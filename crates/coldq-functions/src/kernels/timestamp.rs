@@ -36,6 +36,10 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
         Ok(Arc::new(arguments.get_primitive::<Int64Type>(0)?.unary::<_, Int64Type>(round)))
     }),
     ("add_interval", add_intervals),
+    ("subtract_dates", |arguments| {
+        let subtract = |left: i32, right: i32| (i64::from(left) - i64::from(right), false);
+        arguments.map_binary::<Int32Type, Int32Type, Int64Type>(subtract, |_, _| create_range_error())
+    }),
     ("subtract_timestamps", subtract_timestamps),
     ("age", compute_age),
     ("time_bucket", bucket_by_width),

@@ -133,7 +133,8 @@ fn find_trend(expression: &Expr, inequality: &AsOfMatch, left_schema: &DFSchema)
         ("add", [operand, shift, ..]) if find_operand_trend(shift)?.sign == 0 => {
             Some(Trend { starts_at_zero: false, ..find_operand_trend(operand)? })
         }
-        ("subtract" | "subtract_timestamps", [minuend, subtrahend, ..]) | ("date_diff", [subtrahend, minuend, ..]) => {
+        ("subtract" | "subtract_dates" | "subtract_timestamps", [minuend, subtrahend, ..])
+        | ("date_diff", [subtrahend, minuend, ..]) => {
             let signs = [find_operand_trend(minuend)?.sign, -find_operand_trend(subtrahend)?.sign];
             let equate_times = |operand: &Expr| {
                 replace_subexpressions(operand.clone(), |node| {

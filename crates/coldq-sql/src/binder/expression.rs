@@ -426,7 +426,7 @@ impl Scope<'_, '_> {
         for access in chain {
             value = match access {
                 ast::AccessExpr::Dot(ast::Expr::Identifier(field))
-                    if matches!(value.data_type, DataType::Struct(_)) =>
+                    if matches!(value.data_type, DataType::Struct(_) | DataType::Null) =>
                 {
                     self.resolver.extract_element(&value, &Typed::from_text(&field.value))?
                 }

@@ -7,8 +7,8 @@ use datafusion::sql::sqlparser::ast::{self, LambdaFunction};
 
 use super::scope::Scope;
 use super::{Binder, ScopeColumn, check_count};
-use crate::overloads::Typed;
 use crate::overloads::lambda::{call_with_body, call_with_captures};
+use crate::overloads::{Typed, convert_null_to_list};
 use crate::parser::{COMPREHENSION_MARKER, parse_expression};
 
 /// Stops a macro that calls itself.
@@ -37,6 +37,7 @@ impl Scope<'_, '_> {
             (None, [list, ast::Expr::Lambda(lambda), rest @ ..]) => (self.bind_expr(list)?, lambda, rest),
             _ => return Ok(None),
         };
+        let list = convert_null_to_list(&list)?;
         let parameters = [self.create_parameter(get_element_type(&list.data_type)?), self.create_parameter(BIGINT)];
         Ok(Some(match (name.trim_start_matches("list_").trim_start_matches("array_"), rest) {
             ("transform" | "apply" | COMPREHENSION_MARKER, []) => {

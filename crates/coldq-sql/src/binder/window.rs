@@ -218,7 +218,7 @@ impl Scope<'_, '_> {
             },
             (_, [value, ..]) if value.data_type == DataType::Null => Ok(value.clone()),
             ("first_value" | "last_value", [value]) => Ok(register(&call.arguments, &value.data_type)),
-            ("nth_value", [value, position]) if is_variable && !has_calendar_offset(&window.window_frame) => {
+            ("nth_value", [value, position]) if is_variable => {
                 Ok(register(&[value.clone(), resolver.cast(position, &BIGINT)?], &value.data_type))
             }
             ("nth_value", [value, position]) => match require_count(position)? {

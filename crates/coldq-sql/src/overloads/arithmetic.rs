@@ -37,6 +37,10 @@ fn is_number_like(value: &Typed) -> bool {
     value.data_type.is_numeric() || value.data_type == DataType::Null || value.is_text_literal()
 }
 
+fn is_finite_constant(date: &Typed) -> bool {
+    matches!(date.expr.as_literal(), Some(ScalarValue::Date32(Some(days))) if days.unsigned_abs() < i32::MAX as u32)
+}
+
 impl Resolver {
     pub fn calculate(&self, left: &Typed, operator: Arithmetic, right: &Typed) -> Result<Typed> {
         let result = match is_number_like(left) && is_number_like(right) {
@@ -72,6 +76,9 @@ impl Resolver {
     pub fn calculate_bits(&self, kernel: &str, left: &Typed, right: &Typed) -> Result<Typed> {
         let operands = self.unify(&[left.clone(), right.clone()])?;
         let data_type = operands[0].data_type.clone();
+        if data_type == DataType::Null {
+            return Typed::create_null(&BIGINT);
+        }
         if !is_integer(&data_type) {
             return Err(create_mismatch_error(kernel, &operands));
         }
@@ -156,6 +163,10 @@ impl Resolver {
             (Date32, Add | Subtract, days) if days.is_integer() => {
                 let days = self.cast(right, &DataType::Int32)?;
                 left.apply("add_days", [if operator == Add { days } else { self.negate(&days)? }], DATE)?
+            }
+            // One kernel must see both dates, because an infinite one does not fail beside a NULL.
+            (Date32, Subtract, Date32) if !is_finite_constant(left) && !is_finite_constant(right) => {
+                left.apply("subtract_dates", [right.clone()], BIGINT)?
             }
             (Date32, Subtract, Date32) => {
                 let get_days = |date: &Typed| self.cast(&date.read_ticks()?, &BIGINT);

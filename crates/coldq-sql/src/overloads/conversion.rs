@@ -3,8 +3,9 @@
 use coldq_encoding::replace_leaf_types;
 use coldq_functions::kernels::parsing::has_nonzero_offset;
 use coldq_functions::types::{
-    BIGINT, BOOLEAN, DOUBLE, TIME_NS, TIMESTAMP, TIMESTAMP_NS, UTC, VARCHAR, create_list_type, find_common_type,
-    find_result_type, format_type, is_integer, is_tuple, is_zoned, parse_type, split_field, split_type_parameters,
+    BIGINT, BOOLEAN, DOUBLE, TIME_NS, TIMESTAMP, TIMESTAMP_NS, UTC, VARCHAR, create_list_type, create_struct_type,
+    find_common_type, find_result_type, format_type, is_integer, is_tuple, is_zoned, parse_type, split_field,
+    split_type_parameters,
 };
 use datafusion::arrow::datatypes::{DataType, Fields, TimeUnit};
 use datafusion::common::{Result, ScalarValue, plan_datafusion_err, plan_err};
@@ -122,6 +123,18 @@ impl Resolver {
             (&VARCHAR, DataType::List(_)) => {
                 let texts = value.apply("split_list_text", [Typed::from_value(is_try)], create_list_type(VARCHAR))?;
                 self.convert(&texts, target, is_try)
+            }
+            (&VARCHAR, DataType::Struct(fields)) => {
+                let text_type = create_struct_type(fields.iter().map(|field| (field.name().clone(), VARCHAR)));
+                let texts = value.apply("split_struct_text", [Typed::from_value(is_try)], text_type)?;
+                self.convert(&texts, target, is_try)
+            }
+            (&VARCHAR, DataType::Map(..)) => {
+                let split_text = |has_keys: bool| {
+                    let parameters = [Typed::from_value(is_try), Typed::from_value(has_keys)];
+                    value.apply("split_map_text", parameters, create_list_type(VARCHAR))
+                };
+                self.convert(&self.create_map(split_text(true)?, split_text(false)?, is_try)?, target, is_try)
             }
             (Timestamp(_, Some(_)), Time64(TimeUnit::Nanosecond)) => {
                 convert_plainly(&self.convert(value, &TIMESTAMP_NS, is_try)?, &TIME_NS)
@@ -283,7 +296,7 @@ impl Resolver {
     }
 }
 
-/// Whether a cast shifts a time between zones, matches fields by name, converts a map or parses a list, at any depth.
+/// Whether a cast shifts a time between zones, matches fields by name, converts a map or parses a nested value, at any depth.
 /// The `cast` kernel does none of these.
 fn needs_nested_conversion(source: &DataType, target: &DataType) -> bool {
     match (source, target) {
@@ -299,7 +312,7 @@ fn needs_nested_conversion(source: &DataType, target: &DataType) -> bool {
                     .any(|(source, target)| needs_nested_conversion(source.data_type(), target.data_type()))
         }
         (DataType::Map(..), DataType::Map(..)) => source != target,
-        (&VARCHAR, DataType::List(_)) => true,
+        (&VARCHAR, DataType::List(_) | DataType::Struct(_) | DataType::Map(..)) => true,
         _ => source.is_temporal() && target.is_temporal() && is_zoned(source) != is_zoned(target),
     }
 }

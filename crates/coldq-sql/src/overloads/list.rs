@@ -2,8 +2,8 @@
 
 use coldq_functions::kernels::list::encode_sort_options;
 use coldq_functions::types::{
-    BIGINT, BOOLEAN, DATE, DOUBLE, INTERVAL, TIMESTAMP, VARCHAR, create_list_type, create_map_type, create_struct_type,
-    format_type, get_element_type, get_tuple_field_name,
+    BIGINT, BOOLEAN, DATE, DOUBLE, HUGEINT, INTERVAL, TIMESTAMP, VARCHAR, create_list_type, create_map_type,
+    create_struct_type, format_type, get_element_type, get_tuple_field_name,
 };
 use datafusion::arrow::compute::SortOptions;
 use datafusion::arrow::datatypes::{DataType, FieldRef};
@@ -38,11 +38,13 @@ impl Resolver {
                 }
                 self.create_struct(fields)?
             }
+            ("map", [null, _] | [_, null]) if null.data_type == DataType::Null => null.clone(),
             ("map", [keys, values]) => {
                 let map_type =
                     create_map_type(get_element_type(&keys.data_type)?, get_element_type(&values.data_type)?);
                 keys.apply("map", [values.clone()], map_type)?
             }
+            ("map_keys" | "map_values", [map]) if map.data_type == DataType::Null => convert_null_to_list(map)?,
             ("map_keys" | "map_values", [map])
                 if let DataType::Map(entries, _) = &map.data_type
                     && let DataType::Struct(fields) = entries.data_type() =>
@@ -74,7 +76,15 @@ impl Resolver {
                 inner_type @ DataType::List(_) => lists.apply("list_flatten", [], inner_type)?,
                 _ => return plan_err!("flatten takes a list of lists, not {}", format_type(&lists.data_type)),
             },
-            ("#select_members", [list, members]) => self.select_members(list, members)?,
+            ("#select_members", [list, members]) => {
+                self.select_members(&convert_null_to_list(list)?, &convert_null_to_list(members)?)?
+            }
+            ("list_concat" | "list_cat", [first, ..]) if arguments.iter().all(|list| list.data_type.is_null()) => {
+                first.clone()
+            }
+            (_, [list, rest @ ..]) if list.data_type == DataType::Null && name.starts_with("list_") => {
+                return self.call_function_of_list(&name, &convert_null_to_list(list)?, rest);
+            }
             (_, [list, rest @ ..]) if is_list(list) => return self.call_function_of_list(&name, list, rest),
             _ => return Ok(None),
         }))
@@ -132,6 +142,7 @@ impl Resolver {
         let element_type = get_element_type(&list.data_type)?;
         let extract = |list: &Typed, position: i64| self.extract_element(list, &Typed::from_value(position));
         match (function, parameters) {
+            ("sum", []) if element_type == DataType::Null => Typed::create_null(&HUGEINT),
             ("first", []) => extract(list, 1),
             ("last", []) => extract(list, -1),
             ("any_value", []) => extract(&list.apply("list_drop_nulls", [], list.data_type.clone())?, 1),
@@ -222,6 +233,7 @@ impl Resolver {
         let bounds = [self.coerce_to_integer(first)?, self.coerce_to_integer(last)?];
         match &value.data_type {
             DataType::List(_) => value.apply("list_slice", bounds, value.data_type.clone()),
+            DataType::Null => Ok(value.clone()),
             _ => self.coerce_to_text(value)?.apply("string_slice", bounds, VARCHAR),
         }
     }
@@ -284,6 +296,14 @@ impl Resolver {
             self.get_calendar_zone(&element_type),
         ];
         Typed::call_kernel("series", arguments, create_list_type(element_type))
+    }
+}
+
+/// Gives an untyped NULL the type of an empty list, and returns any other value as it is.
+pub(crate) fn convert_null_to_list(value: &Typed) -> Result<Typed> {
+    match value.data_type {
+        DataType::Null if !value.expr.is_volatile() => Typed::create_null(&create_list_type(DataType::Null)),
+        _ => Ok(value.clone()),
     }
 }
 

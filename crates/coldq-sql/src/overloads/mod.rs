@@ -25,6 +25,7 @@ use itertools::Itertools;
 
 pub(crate) use arithmetic::Arithmetic;
 pub(crate) use comparison::flatten_coalesce;
+pub(crate) use list::convert_null_to_list;
 pub(crate) use markers::{has_marked_constant, has_uuid_parameter};
 pub(crate) use typed::Typed;
 

@@ -15,7 +15,7 @@ use coldq_scan::{ColumnSubstitution, ParquetTable};
 use coldq_sql::PlannedQuery;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema, Result};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
@@ -88,21 +88,21 @@ fn unify_inputs(
     Ok(plan.map_children(|input| unify_input(input).map(Transformed::yes))?.data)
 }
 
-/// Returns true if the column of `plan` at `index` comes from a table, and so is no NULL or text that took a type.
+/// Returns true if the column of `plan` at `index` is a constant NULL, which may have taken its type from another input.
 #[recursive::recursive]
-fn is_stored_column(plan: &LogicalPlan, index: usize) -> bool {
-    let (qualifier, field) = plan.schema().qualified_field(index);
+fn is_null_column(plan: &LogicalPlan, index: usize) -> bool {
+    let is_null = |value: &Expr| value.as_literal().is_some_and(ScalarValue::is_null);
     let column = match plan {
-        LogicalPlan::TableScan(_) => return true,
-        LogicalPlan::Union(union) => return is_stored_column(&union.inputs[0], index),
+        LogicalPlan::Union(union) => return union.inputs.iter().all(|input| is_null_column(input, index)),
+        LogicalPlan::Values(rows) => return rows.values.iter().all(|row| is_null(&row[index])),
         LogicalPlan::Projection(projection) => projection.expr[index].clone().unalias(),
-        _ => Expr::Column(Column::from((qualifier, field))),
+        _ => Expr::Column(Column::from(plan.schema().qualified_field(index))),
     };
-    let is_stored_in = |input: &LogicalPlan| {
+    let is_null_in = |input: &LogicalPlan| {
         let index = column.try_as_col().and_then(|column| input.schema().maybe_index_of_column(column));
-        index.is_some_and(|index| is_stored_column(input, index))
+        index.is_some_and(|index| is_null_column(input, index))
     };
-    plan.inputs().into_iter().any(is_stored_in)
+    is_null(&column) || plan.inputs().into_iter().any(is_null_in)
 }
 
 impl PlanRewriter<'_> {
@@ -142,7 +142,8 @@ impl PlanRewriter<'_> {
                 let merge_column = |index| {
                     let is_time = matches!(plan.schema().field(index).data_type(), DataType::Time64(_));
                     let marks = input_marks.iter().map(|marks: &ColumnMarks| &marks[index]).collect_vec();
-                    let is_plain_time = is_time && marks[0].is_empty() && is_stored_column(plan.inputs()[0], index);
+                    let find_typed_input = || plan.inputs().into_iter().position(|input| !is_null_column(input, index));
+                    let is_plain_time = is_time && find_typed_input().is_some_and(|first| marks[first].is_empty());
                     if is_plain_time { Marks::new() } else { merge_marks(marks) }
                 };
                 let merged = (0..column_count).map(merge_column).collect();

@@ -8,6 +8,7 @@ use coldq_fragment::Expression;
 use coldq_functions::{KernelId, parse_call};
 use datafusion::arrow::datatypes::{DataType, Schema, TimeUnit};
 use datafusion::common::ScalarValue;
+use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::expressions::Literal;
 
 /// The calendar difference of two instants equals the elapsed time below this, whatever the time zone.
@@ -49,6 +50,11 @@ fn get_ticks_per_second(time: &Expression, schema: &Schema) -> Option<f64> {
 }
 
 fn parse_difference<'a>(expression: &'a Expression, schema: &Schema) -> Option<Difference<'a>> {
+    if let Some(call) = expression.downcast_ref::<ScalarFunctionExpr>()
+        && let ("subtract_dates", [left, right, _]) = (call.name(), call.args())
+    {
+        return Some(Difference { operands: [left, right], unit: 1.0, error: 0.0, limit: MAX_BOUND });
+    }
     Some(match parse_call(expression)? {
         (KernelId::Subtract, [left, right]) => {
             // `epoch` divides an integer by a constant.
