@@ -6,5 +6,5 @@
 - Fix: if the subquery draws random values, a random `DOUBLE` of each outer row is a further key. Such a subquery now costs its rows for
   each outer row, as in DuckDB, and the outer rows are materialized. Two rows with equal references share their draws only if those
   identifiers are equal too.
-- A recursive term cannot materialize its rows, so there equal values still share their draws.
+- A recursive term cannot materialize its rows, and [numbers them instead](bug-random-shared-below-operators.md).
 - Test: `tests/test_dialect_edges.py`.

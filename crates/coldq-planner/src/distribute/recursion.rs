@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use coldq_fragment::{Expression, Operator, Plan, replace_children};
 use coldq_operators::recursive_union::{RecursionInput, RecursiveUnion};
+use coldq_sql::REPEATED_WORK_TABLE_SUFFIX;
 use datafusion::common::not_impl_err;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::error::Result;
@@ -29,7 +30,10 @@ fn calls_random(expression: &Expression) -> bool {
 /// Replaces the work table `name`, and each largest subtree that is the same in every iteration, by a leaf. Appends
 /// those subtrees to `inputs`.
 fn extract_inputs(plan: &Plan, name: &str, inputs: &mut Vec<Plan>) -> Result<Plan> {
-    let is_work_table = |node: &Plan| node.downcast_ref::<WorkTableExec>().is_some_and(|table| table.name() == name);
+    let is_work_table = |node: &Plan| {
+        node.downcast_ref::<WorkTableExec>()
+            .is_some_and(|table| table.name().trim_end_matches(REPEATED_WORK_TABLE_SUFFIX) == name)
+    };
     let is_volatile = |node: &Plan| match (node.downcast_ref::<ProjectionExec>(), node.downcast_ref::<FilterExec>()) {
         (Some(projection), _) => projection.expr().iter().any(|output| calls_random(&output.expr)),
         (_, filter) => filter.is_some_and(|filter| calls_random(filter.predicate())),

@@ -7,16 +7,17 @@
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, HashMap, JoinType, Result, not_impl_err};
+use datafusion::common::{Column, HashMap, JoinType, Result, ScalarValue, not_impl_err};
 use datafusion::logical_expr::builder::unnest_with_options;
 use datafusion::logical_expr::utils::{split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
-    Aggregate, BinaryExpr, Expr, ExprSchemable, FetchType, GroupingSet, Join, Limit, LogicalPlan, MaterializedCte,
-    MaterializedCtePlan, Operator, Projection, SkipType, Union, Window, lit, when,
+    Aggregate, AsOfJoin, AsOfMatch, BinaryExpr, Expr, ExprSchemable, FetchType, GroupingSet, Join, Limit, LogicalPlan,
+    MaterializedCteId, MaterializedCtePlan, Operator, Projection, SkipType, Union, Window, lit, when,
 };
 use itertools::Itertools;
 
-use super::random::create_random_call;
+use super::asof_condition::create_null_safe_keys;
+use super::random::{RandomSubquery, create_random_call};
 use super::recursion::reads_work_table;
 use super::window::create_row_number;
 use super::{Binder, plan};
@@ -118,8 +119,8 @@ impl Binder<'_> {
         join_type: JoinType,
         mut conditions: Vec<Expr>,
     ) -> Result<LogicalPlan> {
-        let mut decorrelator = Decorrelator { binder: self, outer: &mut left };
-        if !decorrelator.list_references(&right).is_empty() {
+        let mut decorrelator = Decorrelator::new(self, &mut left, &right);
+        if decorrelator.depends_on_outer_row(&right) {
             if matches!(join_type, JoinType::Right | JoinType::Full) {
                 return not_impl_err!("a lateral reference from the right input of a {join_type} join");
             }
@@ -147,8 +148,9 @@ impl Binder<'_> {
         outer: &mut LogicalPlan,
         aggregate: &Aggregate,
     ) -> Result<(LogicalPlan, Vec<Expr>, Defaults)> {
-        let mut decorrelator = Decorrelator { binder: self, outer };
-        let columns = decorrelator.choose_key_columns(&LogicalPlan::Aggregate(aggregate.clone()))?;
+        let plan = LogicalPlan::Aggregate(aggregate.clone());
+        let mut decorrelator = Decorrelator::new(self, outer, &plan);
+        let columns = decorrelator.choose_key_columns(&plan)?;
         let groups = decorrelator.group_by_keys(aggregate, &columns)?;
         let conditions = groups.create_conditions(|outer| Expr::Column(outer.clone()));
         Ok((groups.plan, conditions, list_defaults(aggregate)?))
@@ -157,7 +159,8 @@ impl Binder<'_> {
 
 fn list_defaults(aggregate: &Aggregate) -> Result<Defaults> {
     let mut defaults = Vec::new();
-    for (call, column) in aggregate.aggr_expr.iter().zip(aggregate.schema.columns()) {
+    let results = aggregate.schema.columns().into_iter().skip(aggregate.group_expr_len()?);
+    for (call, column) in aggregate.aggr_expr.iter().zip(results) {
         let Expr::AggregateFunction(function) = call.clone().unalias() else { continue };
         let default = function.func.default_value(&call.get_type(aggregate.input.schema())?)?;
         if !default.is_null() {
@@ -171,28 +174,58 @@ fn list_defaults(aggregate: &Aggregate) -> Result<Defaults> {
 struct Decorrelator<'a, 'b> {
     binder: &'b mut Binder<'a>,
     outer: &'b mut LogicalPlan,
+    random_subquery: Option<RandomSubquery>,
 }
 
-impl Decorrelator<'_, '_> {
+/// Returns the columns of `plan`, each replaced by its entry in `defaults` if it has one.
+fn fill_defaults(plan: &LogicalPlan, defaults: &Defaults) -> Vec<Expr> {
+    let fill_default = |result: Expr| match defaults.iter().find(|(candidate, _)| *candidate == result) {
+        Some((_, filled)) => filled.clone().alias(result.qualified_name().1),
+        None => result,
+    };
+    plan::list_columns(plan).into_iter().map(fill_default).collect()
+}
+
+impl<'a, 'b> Decorrelator<'a, 'b> {
+    fn new(binder: &'b mut Binder<'a>, outer: &'b mut LogicalPlan, subquery: &LogicalPlan) -> Self {
+        Self { random_subquery: binder.find_random_subquery(subquery, outer), binder, outer }
+    }
+
     fn list_references(&self, plan: &LogicalPlan) -> Vec<Column> {
         plan::list_outer_references(plan).into_iter().filter(|column| plan::has_column(self.outer, column)).collect()
     }
 
-    fn depends_on_outer_row(&self, plan: &LogicalPlan) -> bool {
-        !self.list_references(plan).is_empty() || self.binder.has_correlated_random_column(plan)
+    /// Returns the identifier of the outer rows if `plan` draws random values for each of them.
+    fn find_row_identifier(&self, plan: &LogicalPlan) -> Option<Column> {
+        let subquery = self.random_subquery.as_ref().filter(|subquery| self.binder.draws_random_values(plan, subquery));
+        subquery.map(|subquery| subquery.row_identifier.clone())
     }
 
-    /// Returns the references of `plan`. If it draws random values, outer rows with equal values must not share them, so
-    /// a random identifier of each outer row is a key too. That needs the outer rows materialized, which a recursive term
-    /// cannot do.
+    /// Returns the outer columns for whose values `plan` must be evaluated.
+    fn list_dependencies(&self, plan: &LogicalPlan) -> Vec<Column> {
+        self.list_references(plan).into_iter().chain(self.find_row_identifier(plan)).collect()
+    }
+
+    fn depends_on_outer_row(&self, plan: &LogicalPlan) -> bool {
+        !self.list_dependencies(plan).is_empty()
+    }
+
+    /// Returns the dependencies of `plan`, and adds the row identifier to the outer rows if it is among them.
+    ///
+    /// A random identifier needs the outer rows materialized, which a recursive term cannot do. There the rows are numbered
+    /// in the order of the references, which gives each copy of the plan the same set of keys.
     fn choose_key_columns(&mut self, plan: &LogicalPlan) -> Result<Vec<Column>> {
-        let mut columns = self.list_references(plan);
-        if !columns.is_empty() && self.binder.has_correlated_random_column(plan) && !reads_work_table(self.outer) {
-            let identifier = self.binder.create_column("row_identifier");
-            *self.outer = plan::extend(self.outer.clone(), vec![create_random_call().alias(&identifier.name)])?;
-            columns.push(identifier);
+        if let Some(identifier) = self.find_row_identifier(plan).filter(|column| !plan::has_column(self.outer, column))
+        {
+            *self.outer = if reads_work_table(self.outer) {
+                let order = self.list_references(plan).into_iter().map(|column| Expr::Column(column).sort(true, false));
+                let call = create_row_number(Vec::new(), order.collect()).alias(identifier.name);
+                LogicalPlan::Window(Window::try_new(vec![call], Arc::new(self.outer.clone()))?)
+            } else {
+                plan::extend(self.outer.clone(), vec![create_random_call().alias(identifier.name)])?
+            };
         }
-        Ok(columns)
+        Ok(self.list_dependencies(plan))
     }
 
     fn create_domain(&mut self, columns: &[Column]) -> Result<KeyedPlan> {
@@ -227,23 +260,7 @@ impl Decorrelator<'_, '_> {
                 let outputs = [input.substitute_all(&projection.expr)?, input.list_keys()].concat();
                 input.map_plan(|input| plan::project(input, outputs))
             }
-            LogicalPlan::Aggregate(aggregate) if aggregate.group_expr.is_empty() => {
-                let groups = self.group_by_keys(aggregate, columns)?;
-                let domain = self.create_domain(columns)?;
-                let conditions =
-                    groups.create_conditions(|outer| domain.get_key(outer).expect("both have the same keys"));
-                let defaults = list_defaults(aggregate)?;
-                let fill_default = |result: Expr| match defaults.iter().find(|(candidate, _)| *candidate == result) {
-                    Some((_, filled)) => filled.clone().alias(result.qualified_name().1),
-                    None => result,
-                };
-                let outputs =
-                    plan::list_columns(plan).into_iter().map(fill_default).chain(domain.list_keys()).collect_vec();
-                domain.map_plan(|domain| {
-                    plan::project(plan::join(domain, groups.plan, JoinType::Left, conditions)?, outputs)
-                })
-            }
-            LogicalPlan::Aggregate(aggregate) => self.group_by_keys(aggregate, columns),
+            LogicalPlan::Aggregate(aggregate) => self.add_keys_to_aggregate(aggregate, columns),
             LogicalPlan::Window(window) => {
                 let input = self.add_keys(&window.input, columns)?;
                 let partition_by_keys = |call: Expr| {
@@ -259,8 +276,15 @@ impl Decorrelator<'_, '_> {
                 input.map_plan(|input| Window::try_new(calls, Arc::new(input)).map(LogicalPlan::Window))
             }
             LogicalPlan::MaterializedCte(MaterializedCtePlan::Cte(table)) => {
-                self.add_keys_to_shared_plan(table, columns)
+                self.add_keys_to_shared_plan(table.id(), table.name(), table.body(), columns)
             }
+            LogicalPlan::MaterializedCte(MaterializedCtePlan::Scan(scan))
+                if let Some(body) = self.binder.find_shared_body(scan.id()).cloned() =>
+            {
+                self.add_keys_to_shared_plan(scan.id(), scan.name(), &body, columns)
+            }
+            LogicalPlan::AsOfJoin(join) => self.add_keys_to_asof_join(join, columns),
+            LogicalPlan::RecursiveQuery(_) => not_impl_err!("random() in a recursive table of a correlated subquery"),
             LogicalPlan::Limit(limit) => self.add_keys_to_limit(limit, columns),
             LogicalPlan::Join(join) => self.add_keys_to_join(join, columns),
             LogicalPlan::Union(union) => {
@@ -290,14 +314,25 @@ impl Decorrelator<'_, '_> {
         }
     }
 
-    fn add_keys_to_shared_plan(&mut self, table: &MaterializedCte, columns: &[Column]) -> Result<KeyedPlan> {
-        let (body, references) = (table.body(), self.list_references(table.body()));
-        if !self.binder.decorrelated_tables.contains_key(&table.id()) {
-            let keyed =
-                self.add_keys(body, &references)?.map_plan(|rows| self.binder.share_plan(table.name(), rows))?;
-            self.binder.decorrelated_tables.insert(table.id(), keyed);
-        }
-        let (mut keyed, mut outputs) = (self.binder.decorrelated_tables[&table.id()].clone(), plan::list_columns(body));
+    fn add_keys_to_shared_plan(
+        &mut self,
+        id: MaterializedCteId,
+        name: &str,
+        body: &LogicalPlan,
+        columns: &[Column],
+    ) -> Result<KeyedPlan> {
+        let references = self.list_dependencies(body);
+        let keyed = match self.binder.decorrelated_tables.get(&id).cloned() {
+            Some(keyed) => keyed.map_plan(|rows| self.binder.share_plan(name, rows))?,
+            None => {
+                let keyed = self.add_keys(body, &references)?;
+                // A recursive term can read random rows only once, so only a second reader must fail to share them.
+                let is_in_term = reads_work_table(&keyed.plan);
+                if is_in_term { keyed } else { keyed.map_plan(|rows| self.binder.share_plan(name, rows))? }
+            }
+        };
+        self.binder.decorrelated_tables.insert(id, keyed.clone());
+        let (mut keyed, mut outputs) = (keyed, plan::list_columns(body));
         for (outer, key) in &mut keyed.keys {
             let copy = self.binder.create_column(&outer.name);
             outputs.push(std::mem::replace(key, Expr::Column(copy.clone())).alias(copy.name));
@@ -352,13 +387,46 @@ impl Decorrelator<'_, '_> {
     }
 
     fn group_by_keys(&mut self, aggregate: &Aggregate, columns: &[Column]) -> Result<KeyedPlan> {
-        if let [Expr::GroupingSet(GroupingSet::GroupingSets(_))] = aggregate.group_expr.as_slice() {
-            return not_impl_err!("grouping sets in a correlated subquery");
-        }
         let input = self.add_keys(&aggregate.input, columns)?;
-        let (keys, calls) =
-            ([&aggregate.group_expr[..], &input.list_keys()].concat(), input.substitute_all(&aggregate.aggr_expr)?);
+        let keys = match aggregate.group_expr.as_slice() {
+            // Leading keys take the highest bits of the grouping ID, so the other keys keep theirs.
+            [Expr::GroupingSet(GroupingSet::GroupingSets(sets))] => {
+                let sets = sets.iter().map(|set| [&input.list_keys()[..], set].concat());
+                vec![Expr::GroupingSet(GroupingSet::GroupingSets(sets.collect()))]
+            }
+            keys => [keys, &input.list_keys()].concat(),
+        };
+        let calls = input.substitute_all(&aggregate.aggr_expr)?;
         input.map_plan(|input| plan::aggregate(input, keys, calls))
+    }
+
+    /// A grouping set without keys has a row even for an outer value without input rows.
+    fn add_keys_to_aggregate(&mut self, aggregate: &Aggregate, columns: &[Column]) -> Result<KeyedPlan> {
+        let groups = self.group_by_keys(aggregate, columns)?;
+        let empty_set_count = match aggregate.group_expr.as_slice() {
+            [Expr::GroupingSet(GroupingSet::GroupingSets(sets))] => sets.iter().filter(|set| set.is_empty()).count(),
+            keys => usize::from(keys.is_empty()),
+        };
+        if empty_set_count == 0 {
+            return Ok(groups);
+        }
+        let domain = self.create_domain(columns)?;
+        let conditions = groups.create_conditions(|outer| domain.get_key(outer).expect("both have the same keys"));
+        let mut rows = plan::join(domain.plan.clone(), groups.plan, JoinType::Left, conditions)?;
+        let mut defaults = list_defaults(aggregate)?;
+        if !aggregate.group_expr.is_empty() {
+            let id = Expr::Column(Column::from_name(Aggregate::INTERNAL_GROUPING_ID));
+            // The ID follows the keys, and has a set bit for each of them.
+            let total_id = ScalarValue::from(u64::MAX >> (65 - aggregate.group_expr_len()?));
+            let total_id = lit(total_id.cast_to(&id.get_type(rows.schema())?)?);
+            defaults.push((id.clone(), when(id.clone().is_null(), total_id).otherwise(id.clone())?));
+            if empty_set_count > 1 {
+                let sets = plan::create_numbers(&self.binder.create_column("set"), empty_set_count)?;
+                rows = plan::join(rows, sets, JoinType::Left, [id.is_null()])?;
+            }
+        }
+        let outputs = [fill_defaults(&LogicalPlan::Aggregate(aggregate.clone()), &defaults), domain.list_keys()];
+        Ok(KeyedPlan { plan: plan::project(rows, outputs.concat())?, ..domain })
     }
 
     fn add_keys_to_limit(&mut self, limit: &Limit, columns: &[Column]) -> Result<KeyedPlan> {
@@ -385,7 +453,7 @@ impl Decorrelator<'_, '_> {
         let is_correlated = |input: &LogicalPlan| self.depends_on_outer_row(input);
         let (mut kept, mut other, mut join_type) = (&*join.left, &*join.right, join.join_type);
         match join_type {
-            JoinType::Full => return not_impl_err!("a reference to the outer query from within a FULL JOIN"),
+            JoinType::Full => return self.add_keys_to_full_join(join, columns),
             JoinType::Right => (kept, other, join_type) = (other, kept, JoinType::Left),
             JoinType::Inner if !is_correlated(kept) && !is_correlated(other) => {
                 let product = plan::join(kept.clone(), other.clone(), join_type, [])?;
@@ -399,15 +467,55 @@ impl Decorrelator<'_, '_> {
             _ => {}
         }
         let kept = self.add_keys(kept, columns)?;
-        let other_columns = if self.binder.has_correlated_random_column(other) {
-            columns.to_vec()
-        } else {
-            self.list_references(other)
+        let other_columns = match self.find_row_identifier(other) {
+            Some(_) => columns.to_vec(),
+            None => self.list_references(other),
         };
         let other = self.add_keys(other, &other_columns)?;
         let mut conditions =
             other.create_conditions(|outer| kept.get_key(outer).expect("`columns` has every reference"));
         conditions.extend(kept.substitute_all(join.filter.as_slice())?);
         kept.map_plan(|kept| plan::join(kept, other.plan, join_type, conditions))
+    }
+
+    /// Each outer value has the unmatched rows of both inputs, so both get all keys.
+    fn add_keys_to_full_join(&mut self, join: &Join, columns: &[Column]) -> Result<KeyedPlan> {
+        let (left, right) = (self.add_keys(&join.left, columns)?, self.add_keys(&join.right, columns)?);
+        let get_left_key = |outer: &Column| left.get_key(outer).expect("both have the same keys");
+        let conditions = [right.create_conditions(get_left_key), left.substitute_all(join.filter.as_slice())?].concat();
+        let (mut keys, mut definitions) = (Vec::new(), Vec::new());
+        for (outer, right_key) in &right.keys {
+            let (left_key, key) = (get_left_key(outer), self.binder.create_column(&outer.name));
+            definitions.push(when(left_key.clone().is_null(), right_key.clone()).otherwise(left_key)?.alias(&key.name));
+            keys.push((outer.clone(), Expr::Column(key)));
+        }
+        let plan = plan::extend(plan::join(left.plan, right.plan, JoinType::Full, conditions)?, definitions)?;
+        Ok(KeyedPlan { plan, keys, has_null_keys: left.has_null_keys || right.has_null_keys })
+    }
+
+    fn add_keys_to_asof_join(&mut self, join: &AsOfJoin, columns: &[Column]) -> Result<KeyedPlan> {
+        let mut right_operands = join.on.iter().map(|(_, key)| key).chain([&join.match_condition.right]);
+        let is_right_keyed = self.depends_on_outer_row(&join.right) || right_operands.any(Expr::contains_outer);
+        let left = self.add_keys(&join.left, columns)?;
+        let right = self.add_keys(&join.right, if is_right_keyed { columns } else { &[] })?;
+        let mut keys = Vec::new();
+        for (left_key, right_key) in &join.on {
+            keys.push((left.substitute(left_key)?, right.substitute(right_key)?));
+        }
+        for (outer, right_key) in &right.keys {
+            let left_key = left.get_key(outer).expect("both have the same keys");
+            // The optimizer makes `IS NULL` of a key without NULLs a constant, which an ASOF join refuses as a key.
+            if left_key.nullable(left.plan.schema())? && right_key.nullable(right.plan.schema())? {
+                keys.extend(create_null_safe_keys(left_key, right_key.clone(), left.plan.schema())?);
+            } else {
+                keys.push((left_key, right_key.clone()));
+            }
+        }
+        let AsOfMatch { left: left_time, op, right: right_time } = &*join.match_condition;
+        let inequality = AsOfMatch::new(left.substitute(left_time)?, *op, right.substitute(right_time)?);
+        left.map_plan(|left| {
+            AsOfJoin::try_new(Arc::new(left), Arc::new(right.plan), keys, inequality, join.join_constraint)
+                .map(LogicalPlan::AsOfJoin)
+        })
     }
 }

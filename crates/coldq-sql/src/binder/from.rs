@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::ast::{self, FunctionArg, FunctionArgExpr, JoinCo
 use itertools::Itertools;
 
 use super::function_call::split_function_name;
-use super::random::{inline_random_columns, reads_random_column};
+use super::random::{define_random_columns, inline_random_columns, reads_random_column};
 use super::row_order::RowOrder;
 use super::scope::{Scope, find_column};
 use super::{Binder, Relation, ScopeColumn, is_same_name, plan};
@@ -308,7 +308,7 @@ impl Binder<'_> {
         }
         let all_columns = [left_columns.as_slice(), &right_columns].concat();
         let mut scope = Scope::new(self, all_columns.clone());
-        let mut filter = None;
+        let (mut filter, mut pair_condition) = (None, None);
         if let JoinConstraint::On(condition) = constraint {
             let condition = scope.bind_condition(condition)?;
             if join_type == JoinType::Inner
@@ -316,7 +316,13 @@ impl Binder<'_> {
                 && (!scope.subqueries.is_empty() || reads_random_column(&condition))
             {
                 filter = Some(condition);
+            } else if !is_asof && scope.has_subquery_on_both_inputs(&condition, [&left_plan, &right_plan]) {
+                pair_condition = Some(condition);
             } else {
+                if !scope.binder.outer_scopes.is_empty() {
+                    // The unread columns make decorrelation evaluate this join for each outer row.
+                    left_plan = define_random_columns(left_plan, &condition)?;
+                }
                 (left_plan, right_plan) = scope.prepare_join_inputs(left_plan, right_plan, &condition)?;
                 conditions.push(inline_random_columns(condition, [&left_plan, &right_plan])?);
             }
@@ -324,6 +330,8 @@ impl Binder<'_> {
         let mut plan = if is_asof {
             let condition = conditions.into_iter().reduce(Expr::and).unwrap_or_default();
             scope.binder.plan_asof_join((left_plan, &left.order), (right_plan, &right.order), condition, join_type)?
+        } else if let Some(condition) = pair_condition {
+            scope.join_through_pairs(left_plan, right_plan, join_type, condition)?
         } else {
             scope.binder.join_laterally(left_plan, right_plan, join_type, conditions)?
         };

@@ -11,8 +11,8 @@ use itertools::Itertools;
 use super::expression::remove_parentheses;
 use super::scope::Scope;
 use super::select_list::create_literal_key_error;
-use crate::overloads::Typed;
 use crate::overloads::aggregate::{AggregateCall, SortKey, is_aggregate};
+use crate::overloads::{Typed, convert_null_to_list};
 use crate::parser::UNPACK_MARKER;
 
 /// The overloads that take `name := value`. A call may omit the last parameters.
@@ -34,7 +34,7 @@ const PARAMETER_NAMES: &[(&str, &[&str])] = &[
 ];
 
 /// A call with its arguments and clauses bound.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct BoundCall {
     pub name: String,
     pub arguments: Vec<Typed>,
@@ -317,15 +317,14 @@ impl Scope<'_, '_> {
     }
 
     pub fn register_unnest(&mut self, list: &Typed) -> Result<Typed> {
-        let column = self.binder.create_column("unnest");
+        let (list, column) = (convert_null_to_list(list)?, self.binder.create_column("unnest"));
         self.unnested_lists.push((column.clone(), list.expr.clone()));
         Ok(Typed::from_column(column, get_element_type(&list.data_type)?))
     }
 
     pub fn register_aggregate(&mut self, mut call: BoundCall) -> Result<Typed> {
-        let reads_own_column = call.arguments.iter().any(|argument| argument.expr.any_column_refs());
-        if !reads_own_column && call.arguments.iter().any(|argument| argument.expr.contains_outer()) {
-            return not_impl_err!("an aggregate in a subquery that reads only columns of the outer query");
+        if self.reads_only_outer_columns(&call) {
+            return self.register_outer_aggregate(call);
         }
         call.filter = call.filter.into_iter().chain(self.aggregate_filter.clone()).reduce(Expr::and);
         self.resolver.call_aggregate(call.as_aggregate(&self.input_order.keys), &mut |primitive| {

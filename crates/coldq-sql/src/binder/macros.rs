@@ -226,9 +226,11 @@ impl Scope<'_, '_> {
             // The definition precedes every temporary table and common table expression.
             let common_tables = std::mem::take(&mut self.binder.common_tables);
             let outer_scopes = std::mem::take(&mut self.binder.outer_scopes);
+            let random_column_count = self.binder.random_columns.len();
             let mut scope = Scope::new(self.binder, Vec::new());
             let value = scope.bind_with_parameters(definition, std::iter::empty(), &[]);
             (scope.binder.common_tables, scope.binder.outer_scopes) = (common_tables, outer_scopes);
+            scope.binder.random_columns.truncate(random_column_count);
             let value = Typed { is_adaptable: false, ..value? };
             if value.is_constant() {
                 return Ok(value);

@@ -24,6 +24,8 @@ mod key_columns;
 mod lambda;
 mod literal;
 mod macros;
+mod outer_aggregates;
+mod outer_join;
 mod pivot;
 mod plan;
 mod query;
@@ -53,6 +55,7 @@ use datafusion::common::{Column, Result, plan_err};
 use datafusion::logical_expr::{Expr, LogicalPlan, MaterializedCteId};
 use datafusion::sql::sqlparser::ast;
 
+pub use self::recursion::REPEATED_WORK_TABLE_SUFFIX;
 use self::row_order::RowOrder;
 use crate::definitions::Definitions;
 use crate::overloads::{Resolver, Typed};
@@ -143,13 +146,22 @@ pub(crate) struct Binder<'a> {
     decorrelated_tables: HashMap<MaterializedCteId, decorrelation::KeyedPlan>,
     /// The one row of each variable that has been read and is not a constant.
     variables: HashMap<String, Relation>,
-    correlated_random_columns: Vec<Column>,
+    /// The column of each `random()` so far, except in variables, which are evaluated once.
+    random_columns: Vec<Column>,
+    random_subqueries: Vec<random::RandomSubquery>,
     /// The number of `PIVOT` keys so far that have no list of values in the text.
     open_pivot_count: usize,
     /// The query for the values of the first such key that `options` has none for. Binding stops there.
     pivot_value_query: Option<Relation>,
-    /// The columns of the enclosing queries, innermost last.
-    outer_scopes: Vec<Vec<ScopeColumn>>,
+    /// The enclosing queries, innermost last.
+    outer_scopes: Vec<OuterScope>,
+}
+
+/// A query, as its subqueries see it.
+struct OuterScope {
+    columns: Vec<ScopeColumn>,
+    /// The aggregates of `columns` that the subquery calls. It is `None` where they are not allowed, as in a lateral join.
+    aggregates: Option<Vec<outer_aggregates::OuterAggregate>>,
 }
 
 /// A query's plan, whose columns are those of the result.
@@ -182,7 +194,8 @@ impl<'a> Binder<'a> {
             materialized_tables: Vec::new(),
             decorrelated_tables: HashMap::new(),
             variables: HashMap::new(),
-            correlated_random_columns: Vec::new(),
+            random_columns: Vec::new(),
+            random_subqueries: Vec::new(),
             open_pivot_count: 0,
             pivot_value_query: None,
             outer_scopes: Vec::new(),
@@ -231,11 +244,28 @@ impl<'a> Binder<'a> {
     }
 
     /// Binds with `columns` visible as those of an enclosing query.
-    fn bind_correlated<T>(&mut self, columns: &[ScopeColumn], bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        self.outer_scopes.push(columns.to_vec());
+    fn bind_correlated(
+        &mut self,
+        columns: &[ScopeColumn],
+        bind: impl FnOnce(&mut Self) -> Result<Relation>,
+    ) -> Result<Relation> {
+        self.bind_in_scope(OuterScope { columns: columns.to_vec(), aggregates: None }, bind)
+            .map(|(relation, _)| relation)
+    }
+
+    /// Also returns `scope`, with the aggregates that `bind` has added.
+    fn bind_in_scope(
+        &mut self,
+        scope: OuterScope,
+        bind: impl FnOnce(&mut Self) -> Result<Relation>,
+    ) -> Result<(Relation, OuterScope)> {
+        let random_column_count = self.random_columns.len();
+        self.outer_scopes.push(scope);
         let result = bind(self);
-        self.outer_scopes.pop();
-        result
+        let scope = self.outer_scopes.pop();
+        let relation = result?;
+        self.register_random_subquery(&relation.plan, random_column_count);
+        Ok((relation, scope.expect("`bind` keeps the scopes if it succeeds")))
     }
 
     fn charge_expansion(&mut self, plan: &LogicalPlan) -> Result<()> {

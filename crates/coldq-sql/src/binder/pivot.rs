@@ -26,6 +26,10 @@ const MAX_PIVOT_COLUMN_COUNT: usize = 1000;
 /// The name of a result column, and the condition that selects its rows.
 type PivotColumn = (String, Expr);
 
+fn create_text_columns(key_text: &Typed, values: &[String]) -> Vec<PivotColumn> {
+    values.iter().map(|value| (value.clone(), key_text.compare_with(Operator::Eq, Typed::from_text(value)))).collect()
+}
+
 /// Returns the keys of a `PIVOT` statement, if the parser has made `select` from one.
 pub(super) fn find_pivot_keys(select: &ast::Select) -> Option<&[FunctionArg]> {
     match select.projection.first()? {
@@ -128,17 +132,22 @@ impl Binder<'_> {
         let (mut key_values, mut key_syntax, mut columns_by_key) = (Vec::new(), Vec::new(), Vec::new());
         for key in keys {
             let FunctionArg::Unnamed(FunctionArgExpr::Expr(key)) = key else { return not_impl_err!("PIVOT ON {key}") };
-            key_syntax.push(if let ast::Expr::InList { expr, negated: false, .. } = key { &**expr } else { key });
-            let (key, values) = match key {
-                ast::Expr::InList { expr, list, negated: false } => (scope.bind_row(expr)?, Some(list)),
-                _ => (vec![scope.bind_expr(key)?], None),
+            let (syntax, values, value_query) = match key {
+                ast::Expr::InList { expr, list, negated: false } => (&**expr, Some(list), None),
+                ast::Expr::InSubquery { expr, subquery, negated: false } => (&**expr, None, Some(subquery)),
+                _ => (key, None, None),
             };
+            key_syntax.push(syntax);
+            let key = if values.is_some() { scope.bind_row(syntax)? } else { vec![scope.bind_expr(syntax)?] };
             if key.iter().any(|value| value.is_adaptable) {
                 return plan_err!("a key of PIVOT is a constant; a column's name takes double quotes");
             }
-            columns_by_key.push(match values {
-                Some(values) => values.iter().map(|value| scope.bind_pivot_column(&key, value, None)).try_collect()?,
-                None => scope.list_open_pivot_columns(&mut input, &key[0])?,
+            columns_by_key.push(match (values, value_query) {
+                (Some(values), _) => {
+                    values.iter().map(|value| scope.bind_pivot_column(&key, value, None)).try_collect()?
+                }
+                (_, Some(query)) => scope.list_queried_pivot_columns(query, &key[0])?,
+                _ => scope.list_open_pivot_columns(&mut input, &key[0])?,
             });
             key_values.extend(key);
         }
@@ -257,18 +266,44 @@ impl Scope<'_, '_> {
         if let Some(values) = self.binder.options.pivot_values.get(self.binder.open_pivot_count - 1) {
             let check = self.create_pivot_value_check(&text, values)?;
             input.plan = self.plan_filter(input.plan.clone(), check, "PIVOT ON")?;
-            return Ok(values
-                .iter()
-                .map(|value| (value.clone(), text.compare_with(Operator::Eq, Typed::from_text(value))))
-                .collect());
-        }
-        if !plan::list_outer_references(&input.plan).is_empty() {
-            return not_impl_err!("a PIVOT without a list of values in a correlated subquery");
+            return Ok(create_text_columns(&text, values));
         }
         let mut scope = Scope::new(self.binder, input.columns.clone());
         scope.items = vec![ScopeColumn::new("value", text.clone())];
         let rows = scope.plan_filter(input.plan.clone(), key.expr.clone().is_not_null(), "PIVOT ON")?;
-        let mut values = scope.finish_select(rows, Some(Grouping::from_keys(vec![text])), LateClauses::default())?;
+        let values = scope.finish_select(rows, Some(Grouping::from_keys(vec![text])), LateClauses::default())?;
+        self.request_pivot_values(values)
+    }
+
+    /// Returns a column for each distinct value of `query`, in its order. As in DuckDB, `key` matches them as text.
+    fn list_queried_pivot_columns(&mut self, query: &ast::Query, key: &Typed) -> Result<Vec<PivotColumn>> {
+        // The open keys inside `query` precede this one, since it needs their values.
+        let mut rows = self.binder.bind_query(query)?;
+        let [column] = rows.columns.as_mut_slice() else {
+            return plan_err!("the subquery of a PIVOT key returns {} columns, expected 1", rows.columns.len());
+        };
+        self.binder.open_pivot_count += 1;
+        if let Some(values) = self.binder.options.pivot_values.get(self.binder.open_pivot_count - 1) {
+            return Ok(create_text_columns(&self.resolver.cast(key, &VARCHAR)?, values));
+        }
+        let mut scope = Scope::new(self.binder, Vec::new());
+        let text = scope.resolver.cast(&column.value, &VARCHAR)?;
+        let plan = plan::filter(rows.plan, [text.expr.clone().is_not_null()])?;
+        scope.input_order = RowOrder::from_request(rows.order.keys);
+        let position = scope.bind_built_in("row_number() OVER ()", &[], &[])?;
+        scope.items = vec![ScopeColumn::new("value", text), ScopeColumn::new("position", position)];
+        let mut rows = scope.finish_select(plan, None, LateClauses::default())?;
+        rows.order = RowOrder::from_request(RowOrder::from_values(rows.columns.pop().map(|column| column.value)).keys);
+        let keys = vec![rows.columns[0].value.clone()];
+        let values = self.binder.deduplicate(rows, keys)?;
+        self.request_pivot_values(values)
+    }
+
+    /// Stores the query for the `values` of a key, and fails so that the caller runs it.
+    fn request_pivot_values(&mut self, mut values: Relation) -> Result<Vec<PivotColumn>> {
+        if !plan::list_outer_references(&values.plan).is_empty() {
+            return not_impl_err!("a PIVOT without a list of values in a correlated subquery");
+        }
         values.order = RowOrder::from_request(values.order.keys);
         values.plan = plan::limit(
             self.binder.sort_plan(values.plan, &values.order)?,

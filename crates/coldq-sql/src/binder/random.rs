@@ -3,9 +3,11 @@
 //! Many functions copy an operand: `coalesce`, `BETWEEN`, `stddev`. A copy of a column has the value of the original,
 //! and a copy of a call does not. The column is defined just below the first plan node that reads it.
 
+use std::collections::HashSet;
+
 use coldq_functions::types::DOUBLE;
-use datafusion::common::{Column, JoinType, Result, not_impl_err};
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::common::{Column, Result, not_impl_err};
+use datafusion::logical_expr::{Expr, LogicalPlan, MaterializedCtePlan};
 use itertools::Itertools;
 
 use super::scope::Scope;
@@ -66,43 +68,57 @@ pub(super) fn reads_random_column(expr: &Expr) -> bool {
     expr.column_refs().into_iter().any(is_random_column)
 }
 
-fn list_random_columns<'p>(nodes: impl Iterator<Item = &'p LogicalPlan>) -> Vec<Column> {
-    nodes.flat_map(|node| node.schema().columns()).filter(is_random_column).unique().collect()
-}
-
-/// Whether decorrelation can evaluate the inputs of `node` for each outer row. If not, they draw their random values once.
-fn accepts_outer_rows(node: &LogicalPlan) -> bool {
-    match node {
-        LogicalPlan::Join(join) => join.join_type != JoinType::Full,
-        LogicalPlan::Aggregate(aggregate) => !matches!(aggregate.group_expr.as_slice(), [Expr::GroupingSet(_)]),
-        other => !matches!(other, LogicalPlan::AsOfJoin(_) | LogicalPlan::RecursiveQuery(_)),
-    }
+/// A correlated subquery that calls `random()`. It draws new values for each outer row.
+#[derive(Clone)]
+pub(super) struct RandomSubquery {
+    outer_references: Vec<Column>,
+    random_columns: Vec<Column>,
+    /// The column that tells outer rows with equal references apart.
+    pub row_identifier: Column,
 }
 
 impl Scope<'_, '_> {
     pub fn create_random_column(&mut self) -> Typed {
         let column = Column::from_name(format!("{NAME_PREFIX}{}", self.binder.create_column("").name));
         self.random_columns.push(column.clone());
+        self.binder.random_columns.push(column.clone());
         Typed::from_column(column, DOUBLE)
-    }
-
-    /// If `plan`, that of this scope's query, is correlated, marks the random columns in it, those of its inputs too.
-    pub fn classify_random_columns(&mut self, plan: &LogicalPlan) {
-        if !self.binder.outer_scopes.is_empty() && !plan::list_outer_references(plan).is_empty() {
-            let nodes = plan::list_nodes(plan);
-            let fixed_nodes =
-                nodes.iter().filter(|node| !accepts_outer_rows(node)).flat_map(|node| plan::list_nodes(node));
-            let fixed_columns = list_random_columns(fixed_nodes);
-            let columns = list_random_columns(nodes.into_iter()).into_iter();
-            self.binder.correlated_random_columns.extend(columns.filter(|column| !fixed_columns.contains(column)));
-        }
     }
 }
 
 impl Binder<'_> {
-    /// Whether `plan` draws random values for each outer row.
-    pub(super) fn has_correlated_random_column(&self, plan: &LogicalPlan) -> bool {
-        let is_defined = |column| plan::list_nodes(plan).into_iter().any(|node| plan::has_column(node, column));
-        self.correlated_random_columns.iter().any(is_defined)
+    /// Records the subquery `plan` if it is correlated and `random_columns` has entries from `first_index` on.
+    pub(super) fn register_random_subquery(&mut self, plan: &LogicalPlan, first_index: usize) {
+        let random_columns = self.random_columns[first_index..].to_vec();
+        let outer_references = if random_columns.is_empty() { Vec::new() } else { plan::list_outer_references(plan) };
+        if !outer_references.is_empty() {
+            let row_identifier = self.create_column("row_identifier");
+            self.random_subqueries.push(RandomSubquery { outer_references, random_columns, row_identifier });
+        }
+    }
+
+    /// Returns the outermost subquery of `outer` whose random values `plan` draws.
+    pub(super) fn find_random_subquery(&self, plan: &LogicalPlan, outer: &LogicalPlan) -> Option<RandomSubquery> {
+        let is_match = |subquery: &&RandomSubquery| {
+            subquery.outer_references.iter().any(|column| plan::has_column(outer, column))
+                && self.draws_random_values(plan, subquery)
+        };
+        self.random_subqueries.iter().rfind(is_match).cloned()
+    }
+
+    /// Whether `plan`, or a shared plan that it reads, defines a random column of `subquery`.
+    pub(super) fn draws_random_values(&self, plan: &LogicalPlan, subquery: &RandomSubquery) -> bool {
+        let (mut nodes, mut visited_ids) = (plan::list_nodes(plan), HashSet::new());
+        while let Some(node) = nodes.pop() {
+            if subquery.random_columns.iter().any(|column| plan::has_column(node, column)) {
+                return true;
+            }
+            if let LogicalPlan::MaterializedCte(MaterializedCtePlan::Scan(scan)) = node
+                && visited_ids.insert(scan.id())
+            {
+                nodes.extend(self.find_shared_body(scan.id()).into_iter().flat_map(plan::list_nodes));
+            }
+        }
+        false
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use coldq_functions::types::has_interval;
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Result, TableReference, not_impl_err, plan_err};
 use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::provider_as_source;
@@ -38,6 +39,9 @@ fn keeps_work_table_order(plan: &LogicalPlan) -> bool {
 
 /// Qualifies the names of work tables. No other scan has a schema.
 const WORK_SCHEMA: &str = "work";
+
+/// Ends the name of a work table in each scan of a recursive term but the first.
+pub const REPEATED_WORK_TABLE_SUFFIX: &str = " repeated";
 
 impl Binder<'_> {
     /// Binds a common table expression whose query reads its own name. The first input of its union fixes the types.
@@ -78,9 +82,10 @@ impl Binder<'_> {
             let outputs = term.columns.iter().zip(&columns).map(cast_value).collect::<Result<Vec<_>>>()?;
             let is_sorted = term.order.requested_key_count == 0 && keeps_work_table_order(&term.plan);
             let rows = if is_sorted { term.plan } else { self.sort_plan(term.plan, &term.order)? };
-            plan::project(rows, outputs).map(Arc::new)
+            plan::project(rows, outputs)
         };
-        let query = RecursiveQuery::try_new(work_table_name, project_term(initial)?, project_term(step)?, is_distinct)?;
+        let step = Arc::new(rename_repeated_scans(project_term(step)?, &work_table_name)?);
+        let query = RecursiveQuery::try_new(work_table_name, Arc::new(project_term(initial)?), step, is_distinct)?;
         // A column of the initial rows may be NULL in later ones.
         let schema = Arc::new(create_schema(&columns).try_into()?);
         let plan = LogicalPlan::RecursiveQuery(RecursiveQuery { schema, ..query });
@@ -98,6 +103,20 @@ impl Binder<'_> {
         let order = RowOrder::from_values([Typed::from_column(row_number, DataType::UInt64)]);
         Ok(Relation { plan: LogicalPlan::Window(window), columns, order })
     }
+}
+
+/// DataFusion refuses a term that scans its work table twice, so the later scans get [`REPEATED_WORK_TABLE_SUFFIX`].
+fn rename_repeated_scans(term: LogicalPlan, name: &str) -> Result<LogicalPlan> {
+    let (table_name, mut is_first) = (TableReference::partial(WORK_SCHEMA, name), true);
+    let rename_scan = |node: LogicalPlan| match node {
+        LogicalPlan::TableScan(mut scan) if scan.table_name == table_name && !std::mem::take(&mut is_first) => {
+            let table = CteWorkTable::new(&format!("{name}{REPEATED_WORK_TABLE_SUFFIX}"), scan.source.schema());
+            scan.source = provider_as_source(Arc::new(table));
+            Ok(Transformed::yes(LogicalPlan::TableScan(scan)))
+        }
+        other => Ok(Transformed::no(other)),
+    };
+    term.transform_up(rename_scan).data()
 }
 
 fn get_field_name(column: &ScopeColumn) -> &str {

@@ -119,7 +119,7 @@ impl<'a, 'b> Scope<'a, 'b> {
     /// Returns the argument of the macro whose body has this subquery, if `name` is one of its parameters.
     pub fn find_outer_parameter(&self, name: &str) -> Result<Option<Typed>> {
         let mut is_hidden = false;
-        for columns in self.binder.outer_scopes.iter().chain([&self.columns]).rev() {
+        for columns in self.binder.outer_scopes.iter().map(|scope| &scope.columns).chain([&self.columns]).rev() {
             match columns.iter().find(|column| is_same_name(&column.name, name)) {
                 Some(parameter) if parameter.is_parameter && is_hidden => {
                     return plan_err!(
@@ -148,8 +148,8 @@ impl<'a, 'b> Scope<'a, 'b> {
             (None, Some(item), _) => return Ok(Some(Typed { is_adaptable: false, ..item })),
             (None, None, _) => {}
         }
-        for outer_columns in self.binder.outer_scopes.iter().rev() {
-            if let Some(value) = find_value(outer_columns, table_name, name)? {
+        for scope in self.binder.outer_scopes.iter().rev() {
+            if let Some(value) = find_value(&scope.columns, table_name, name)? {
                 return convert_to_outer_reference(&value).map(Some);
             }
         }

@@ -223,7 +223,6 @@ impl Scope<'_, '_> {
         }
         let columns = items.into_iter().map(|item| ScopeColumn::new(item.name, item.value)).collect();
         let relation = Relation { plan: plan::project(plan, outputs)?, columns, order };
-        self.classify_random_columns(&relation.plan);
         match clauses.distinct_keys {
             Some(keys) => self.binder.deduplicate(relation, keys),
             None => Ok(relation),

@@ -62,6 +62,11 @@ pub(super) fn attach_shared_body(
 }
 
 impl Binder<'_> {
+    /// Returns the body of the table `id`, unless it has outer references.
+    pub(super) fn find_shared_body(&self, id: MaterializedCteId) -> Option<&LogicalPlan> {
+        self.materialized_tables.iter().find(|(other_id, ..)| *other_id == id).map(|(.., body)| body)
+    }
+
     /// Returns a plan with the columns of `plan`, all of whose copies have the same rows.
     ///
     /// A plan with outer references stays in place, as the body of a `MaterializedCte` node. Decorrelation rewrites that

@@ -18,7 +18,7 @@ use super::function_call::BoundCall;
 use super::random::{define_random_columns, reads_random_column, restore_random_calls};
 use super::row_order::RowOrder;
 use super::scope::{Scope, convert_to_outer_reference, reads_any};
-use super::{Relation, ScopeColumn, check_count, plan};
+use super::{OuterScope, Relation, ScopeColumn, check_count, plan};
 use crate::overloads::Typed;
 
 const MAX_SUBQUERY_COUNT: usize = 200;
@@ -37,7 +37,7 @@ pub(super) struct Subquery {
     relation: Relation,
     /// The values of the outer query that are compared with the subquery's rows.
     operands: Vec<Typed>,
-    /// The arguments of enclosing macros that the subquery reads, and the outer columns that stand for them.
+    /// The outer aggregates and macro arguments that the subquery reads, and the outer columns that stand for them.
     arguments: Vec<(Column, Typed)>,
 }
 
@@ -49,6 +49,13 @@ impl Subquery {
 
     pub fn iterate_inputs_mut(&mut self) -> impl Iterator<Item = &mut Typed> {
         self.operands.iter_mut().chain(self.arguments.iter_mut().map(|(_, value)| value))
+    }
+
+    /// Whether the subquery or one of its inputs reads a column of `rows`.
+    fn reads_rows(&self, rows: &LogicalPlan) -> bool {
+        let references = plan::list_outer_references(&self.relation.plan);
+        let operand_columns = self.iterate_inputs().flat_map(|operand| operand.expr.column_refs());
+        references.iter().chain(operand_columns).any(|column| plan::has_column(rows, column))
     }
 
     fn list_values(&self) -> Vec<Typed> {
@@ -143,9 +150,11 @@ impl Scope<'_, '_> {
             let value = Typed::from_column(column.clone(), parameter.value.data_type.clone());
             arguments.push((column, std::mem::replace(&mut parameter.value, value)));
         }
-        let relation = self.binder.bind_correlated(&self.columns, |binder| {
-            binder.bind_correlated(&parameters, |binder| binder.bind_query(query))
-        })?;
+        let scope = OuterScope { columns: self.columns.clone(), aggregates: Some(Vec::new()) };
+        let (relation, scope) = self
+            .binder
+            .bind_in_scope(scope, |binder| binder.bind_correlated(&parameters, |binder| binder.bind_query(query)))?;
+        arguments.extend(self.register_subquery_aggregates(scope)?);
         arguments.retain(|(column, _)| plan::list_outer_references(&relation.plan).contains(column));
         Ok(Subquery { kind, relation, operands, arguments })
     }
@@ -178,6 +187,10 @@ impl Scope<'_, '_> {
         Ok(input)
     }
 
+    pub fn has_subquery_on_both_inputs(&self, condition: &Expr, inputs: [&LogicalPlan; 2]) -> bool {
+        self.list_subqueries(condition).iter().any(|(_, subquery)| inputs.iter().all(|rows| subquery.reads_rows(rows)))
+    }
+
     /// Joins each subquery of a join's `condition` to the input whose columns it reads.
     pub fn prepare_join_inputs(
         &mut self,
@@ -186,10 +199,8 @@ impl Scope<'_, '_> {
         condition: &Expr,
     ) -> Result<(LogicalPlan, LogicalPlan)> {
         for (column, subquery) in self.list_subqueries(condition) {
-            let mut inputs = plan::list_outer_references(&subquery.relation.plan);
-            inputs.extend(subquery.iterate_inputs().flat_map(|operand| operand.expr.column_refs()).cloned());
-            match [&left, &right].map(|side| inputs.iter().any(|input| plan::has_column(side, input))) {
-                [true, true] => return not_impl_err!("a subquery in ON that reads both inputs of an outer join"),
+            match [&left, &right].map(|side| subquery.reads_rows(side)) {
+                [true, true] => return not_impl_err!("a subquery in ON that reads both inputs of an ASOF JOIN"),
                 [_, false] => left = self.join_subquery(left, &column, subquery, "ON")?,
                 [_, true] => right = self.join_subquery(right, &column, subquery, "ON")?,
             }
@@ -219,12 +230,14 @@ impl Scope<'_, '_> {
 
     pub fn plan_filter(&mut self, input: LogicalPlan, condition: Expr, clause: &str) -> Result<LogicalPlan> {
         // Correlated conjuncts go on top, where decorrelation finds them first.
-        let (late_conjuncts, early_conjuncts): (Vec<Expr>, Vec<Expr>) =
+        let (mut late_conjuncts, early_conjuncts): (Vec<Expr>, Vec<Expr>) =
             split_conjunction_owned(condition).into_iter().partition(|conjunct| {
                 conjunct.contains_outer() || reads_any(conjunct, &self.subqueries) || reads_random_column(conjunct)
             });
         early_conjuncts.iter().try_for_each(|conjunct| self.check_columns(&input, conjunct, clause))?;
         let mut plan = plan::filter(input, early_conjuncts)?;
+        // Decorrelation copies `plan`, which a recursive term cannot do once it has a random column.
+        late_conjuncts.sort_by_key(|conjunct| reads_random_column(conjunct) && !reads_any(conjunct, &self.subqueries));
         let mut remaining_conjuncts = Vec::new();
         for conjunct in late_conjuncts {
             let (tested, is_negated) =
@@ -455,13 +468,14 @@ impl Scope<'_, '_> {
         column: &Column,
     ) -> Result<LogicalPlan> {
         let LogicalPlan::Aggregate(aggregate) = &summary else { unreachable!("a summary is an aggregate") };
-        let is_correlated = plan::list_outer_references(&summary).iter().any(|outer| plan::has_column(&input, outer));
+        let is_correlated = plan::list_outer_references(&summary).iter().any(|outer| plan::has_column(&input, outer))
+            || self.binder.find_random_subquery(&summary, &input).is_some();
         if !is_correlated && !value.contains_outer() {
             return plan::join(input, plan::project(summary, [value.alias(&column.name)])?, JoinType::Inner, []);
         }
-        let outputs = plan::list_columns(&input);
         let mut value = resolve_outer_references(value, &input)?;
         if !is_correlated {
+            let outputs = plan::list_columns(&input);
             let joined = plan::join(input, summary, JoinType::Inner, [])?;
             return plan::project(joined, outputs.into_iter().chain([value.alias(&column.name)]));
         }
@@ -469,6 +483,7 @@ impl Scope<'_, '_> {
         value = plan::replace_subexpressions(value, |node| {
             defaults.iter().find(|(result, _)| result == node).map(|(_, filled)| filled.clone())
         })?;
+        let outputs = plan::list_columns(&input);
         let joined = plan::join(input, groups, JoinType::Left, conditions)?;
         plan::project(joined, outputs.into_iter().chain([value.alias(&column.name)]))
     }

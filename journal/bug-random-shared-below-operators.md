@@ -1,0 +1,17 @@
+# A correlated subquery shared `random()` between outer rows below some operators
+
+- Found by: model testers of SQL, for a recursive term, `FULL JOIN`, `ASOF JOIN` and grouping sets. The model that fixed those found
+  four more by comparing with DuckDB: a `WITH` table of the subquery, an input of a union without a reference, the condition of an outer
+  join, and a reference that is only above the aggregate, as in `SELECT max(r) + t.x`.
+- Symptom: 12 outer rows with 3 distinct values got 3 distinct results, where DuckDB gives 12.
+- Cause: decorrelation could not add the outer row's identifier as a key to those operators or to a shared plan, so the binder exempted
+  the calls below them. A recursive term had no identifier, since a random one needs the outer rows materialized.
+- Fix: every call that is bound inside a correlated subquery counts, except in a variable. Decorrelation adds keys to both inputs of a full or
+  ASOF join, to each grouping set, and to the subquery's shared plans. So those operators also accept references to the outer query now.
+  A recursive term numbers its rows in the order of the references, which gives each copy of the plan the same keys.
+- Cost: such a subquery is evaluated for each outer row. Two forms that shared their draws are now refused, and have expected failures in
+  `tests/known_issues/test_sql_issues.py`:
+  - `random()` in a recursive table of a correlated subquery. One recursion for all keys would continue a key's iterations after its rows
+    have ended, if the term has an aggregate, and would lose the order of its rows.
+  - Random rows that a recursive term must read twice, which needs an operator that stores rows within one iteration.
+- Test: `tests/test_subquery_forms.py`.
