@@ -99,4 +99,9 @@ pub trait TaskIo: Send + Sync {
 pub trait TaskExecutor: Send + Sync {
     /// Computes one attempt's outputs. The future is CPU-bound, and dropping it cancels the attempt.
     async fn execute_task(&self, request: TaskRequest, io: Arc<dyn TaskIo>) -> Result<TaskMetrics, TaskError>;
+
+    /// True once the attempts have exhausted the memory of the process. Every later attempt fails in the same way.
+    fn is_halted(&self) -> bool {
+        false
+    }
 }

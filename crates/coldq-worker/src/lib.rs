@@ -1,9 +1,10 @@
 //! The function that Lambda runs: it serves invocations and computes their tasks.
 //!
-//! A worker has two threads. The main one runs the commit protocol and all network I/O. The other one runs plans, so
-//! that a long computation delays neither a request nor the reaction to a cancellation.
+//! A worker has three threads. The main one runs the commit protocol and all network I/O. Another one runs plans, so
+//! that a long computation delays neither a request nor the reaction to a cancellation. The third samples the memory.
 
 mod executor;
+mod memory_monitor;
 mod threads;
 
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use nix::sys::statvfs::statvfs;
 use nix::time::ClockId;
 use serde_json::value::RawValue;
 use threads::{ComputeThread, MainThreadStore, read_run_queue_time};
+use tokio_util::sync::CancellationToken;
 use tracing_subscriber::filter::{EnvFilter, LevelFilter};
 
 /// Memory that does not shrink with the function: the runtime, decoded pages and freed blocks that the allocator keeps.
@@ -44,9 +46,12 @@ pub fn run_worker() -> anyhow::Result<()> {
     reset_spill_directory()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let cloud = Cloud::new(&CloudConfig::from_function_environment()?);
-    let store = Arc::new(MainThreadStore::new(cloud.store.clone(), runtime.handle().clone()));
-    let executor = PlanExecutor::new(store.clone(), memory_limit_bytes)?.with_disk_size(read_disk_size()?)?;
-    let executor = Arc::new(ComputeThread::start(executor)?);
+    let create_store = |halted| Arc::new(MainThreadStore::new(cloud.store.clone(), runtime.handle().clone(), halted));
+    // The downloads of a halted task would take the memory that is left for reporting its failure.
+    let halted = CancellationToken::new();
+    let (task_store, store) = (create_store(halted.clone()), create_store(CancellationToken::new()));
+    let executor = PlanExecutor::new(task_store, memory_limit_bytes)?.with_disk_size(read_disk_size()?)?;
+    let executor = Arc::new(ComputeThread::start(executor, memory_megabytes, halted)?);
     let platform = Platform::new(&Cloud { store, ..cloud })
         .with_cpu_meter(|| ClockId::CLOCK_PROCESS_CPUTIME_ID.now().map_or(Duration::ZERO, Duration::from))
         .with_memory_size(memory_bytes)

@@ -11,7 +11,10 @@ use coldq_protocol::{TaskError, TaskExecutor, TaskIo, TaskMetrics, TaskRequest};
 use tokio::runtime::Handle;
 use tokio::task::JoinError;
 use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
+
+use crate::memory_monitor::MemoryMonitor;
 
 /// Deeply nested plans and expressions are evaluated recursively. Only the pages in use take memory.
 const COMPUTE_STACK_BYTES: usize = 64 << 20;
@@ -24,19 +27,31 @@ const CANCELLATION_TIMEOUT: Duration = Duration::from_millis(50);
 pub(crate) struct ComputeThread {
     executor: Arc<dyn TaskExecutor>,
     runtime: Handle,
+    monitor: MemoryMonitor,
 }
 
 impl ComputeThread {
-    pub fn start(executor: impl TaskExecutor + 'static) -> std::io::Result<Self> {
+    /// Cancels `halted` once the tasks exhaust `memory_megabytes`.
+    pub fn start(
+        executor: impl TaskExecutor + 'static,
+        memory_megabytes: u32,
+        halted: CancellationToken,
+    ) -> anyhow::Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
         let handle = runtime.handle().clone();
         let thread = std::thread::Builder::new().name("compute".to_owned()).stack_size(COMPUTE_STACK_BYTES);
+        let (id_sender, id_receiver) = std::sync::mpsc::channel();
         thread.spawn(move || {
+            id_sender.send(nix::unistd::gettid()).ok();
             // SAFETY: `nice` takes no pointer. On Linux it changes only the calling thread.
             unsafe { libc::nice(COMPUTE_NICE_INCREMENT) };
             runtime.block_on(std::future::pending::<()>());
         })?;
-        Ok(Self { executor: Arc::new(executor), runtime: handle })
+        Ok(Self {
+            executor: Arc::new(executor),
+            runtime: handle,
+            monitor: MemoryMonitor::start(id_receiver.recv()?, memory_megabytes, halted)?,
+        })
     }
 
     /// Fails if a cancelled attempt keeps computing. It would resume in the next invocation, and block that one's tasks.
@@ -49,6 +64,7 @@ impl ComputeThread {
             );
             sleep(Duration::from_millis(1)).await;
         }
+        anyhow::ensure!(!self.is_halted(), "the compute thread was halted, so the process exits");
         Ok(())
     }
 }
@@ -56,12 +72,25 @@ impl ComputeThread {
 #[async_trait]
 impl TaskExecutor for ComputeThread {
     async fn execute_task(&self, request: TaskRequest, io: Arc<dyn TaskIo>) -> Result<TaskMetrics, TaskError> {
-        let executor = Arc::clone(&self.executor);
+        let (executor, monitor_token) = (Arc::clone(&self.executor), self.monitor.register_attempt());
         let attempt = AbortOnDropHandle::new(self.runtime.spawn(async move {
+            let _monitor_token = monitor_token;
             let metrics = executor.execute_task(request, Arc::clone(&io)).await?;
             io.close_outputs().map(|()| metrics)
         }));
-        attempt.await.map_err(|error| TaskError::Deterministic(format!("internal error: {error}")))?
+        tokio::select! {
+            biased;
+            result = attempt => result.map_err(|error| TaskError::Deterministic(format!("internal error: {error}")))?,
+            () = self.monitor.halted.cancelled() => Err(TaskError::Deterministic(format!(
+                "Resources exhausted: a task needs more than the {} MB of memory that a worker has, for values that \
+                 cannot spill: the rows of a window frame, the list of one group, or long values in one batch",
+                self.monitor.memory_megabytes
+            ))),
+        }
+    }
+
+    fn is_halted(&self) -> bool {
+        self.monitor.halted.is_cancelled()
     }
 }
 
@@ -79,20 +108,23 @@ pub(crate) fn read_run_queue_time() -> Duration {
 pub(crate) struct MainThreadStore {
     store: Arc<dyn ObjectStore>,
     runtime: Handle,
+    /// Drops all requests, whose callers then never resume.
+    halted: CancellationToken,
 }
 
 impl MainThreadStore {
-    pub fn new(store: Arc<dyn ObjectStore>, runtime: Handle) -> Self {
-        Self { store, runtime }
+    pub fn new(store: Arc<dyn ObjectStore>, runtime: Handle, halted: CancellationToken) -> Self {
+        Self { store, runtime, halted }
     }
 
     async fn run_request<T: Send + 'static>(&self, request: impl Future<Output = T> + Send + 'static) -> T {
+        let request = self.halted.clone().run_until_cancelled_owned(request);
         let result = AbortOnDropHandle::new(self.runtime.spawn(request)).await;
         match result.map_err(JoinError::try_into_panic) {
-            Ok(response) => response,
+            Ok(Some(response)) => response,
             Err(Ok(panic)) => std::panic::resume_unwind(panic),
-            // The main runtime has shut down, so the process is exiting.
-            Err(Err(_)) => std::future::pending().await,
+            // The caller is halted or the main runtime has shut down, so the process is exiting.
+            Ok(None) | Err(Err(_)) => std::future::pending().await,
         }
     }
 }

@@ -51,7 +51,7 @@ pub enum WorkerEnd {
         worker_index: u32,
         generation: u32,
     },
-    /// The store does not answer.
+    /// The store does not answer, or the executor has halted, so the invocation fails and is replaced.
     Disconnected(CloudError),
 }
 

@@ -2,17 +2,19 @@
 //!
 //! A consumer runs a late producer while its own operators keep their reservations. Once either exhausts what they
 //! share, the invocation abandons its running attempts, and computes one at a time, each after its inputs are committed.
+//! If they have exhausted the memory of the whole process, the invocation fails, and its replacement starts afresh.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use coldq_aws::{CloudError, CloudErrorKind};
 use coldq_protocol::{AttemptKind, TaskError};
 use futures::channel::mpsc::unbounded;
 use futures::future::try_join_all;
 use tokio_util::sync::CancellationToken;
 
 use super::attempt::AttemptOutput;
-use super::context::Worker;
+use super::context::{Worker, WorkerEnd};
 use crate::plan::TaskId;
 
 #[derive(Default)]
@@ -37,6 +39,10 @@ impl Worker {
             () = sharing.cancelled() => {}
             result = self.compute_whole_task(task, kind) => match result {
                 Err(error) if error.is_resource_exhaustion() && has_stolen_task.load(Ordering::Relaxed) => {
+                    if self.executor.is_halted() {
+                        let error = CloudError::new(CloudErrorKind::Transient, error.to_string());
+                        match self.terminate_worker(WorkerEnd::Disconnected(error)).await {}
+                    }
                     tracing::warn!(?task, %error, "attempts no longer overlap");
                     sharing.cancel();
                 }
