@@ -11,10 +11,12 @@ of an incomplete frame. Nothing limited those rows.
 **Fix.** Each step adds at least a sixteenth of the retained bytes, so it reads a row about 17 times in all. A step fails with
 `Resources exhausted` if its estimated memory exceeds the worker's.
 
-**Cost.** A frame needs a sixteenth more memory. The estimate is approximate. A frame below its limit can still kill the worker,
-as `tests/known_issues/test_frame_issues.py` shows; a lower limit would refuse frames that fit. On a 256 MB worker, that happens with
-1.45 million `FOLLOWING` rows, 120,000 peers of 1 KB, and a sliding frame of 55,000 such rows. All three also failed before the fix.
-`lead(i, 2100000)` succeeded there only after 3 to 8 kills, and before the fix without any.
+**Cost.** A frame needs a sixteenth more memory. The estimate is approximate, and a frame below its limit could still kill the worker,
+until [the process's memory was measured](bug-memory-outside-the-pool-kills-worker.md).
+
+`lead(i, 2100000)` succeeded on a 256 MB worker only after 3 to 8 kills, and before the fix without any. At the partition's end,
+DataFusion holds a 64-byte scalar for each pending row. `lag` and `lead` now copy a range of the retained rows instead, and an offset
+of 14 million works there. `test_long_lead_is_evaluated` in `tests/test_memory_monitor.py` shows it.
 
 **Tests.** `long_frames_beyond_the_memory_limit_read_each_row_a_bounded_number_of_times` counts the reads, which were 288 for each row.
 `tests/test_long_frames.py` checks the answers and the error.

@@ -1,6 +1,4 @@
-"""Window frames whose size is near a worker's memory."""
-
-from contextlib import suppress
+"""Known issues: functions that still need a whole partition in memory for a frame to `UNBOUNDED FOLLOWING`."""
 
 import pytest
 
@@ -9,21 +7,10 @@ from harness.launcher import write_profile
 from harness.process import CommandError
 
 
-@pytest.mark.xfail(strict=False, reason="the estimate of a frame's memory omits the blocks that the allocator keeps")
-def test_frame_just_below_the_estimated_limit_kills_no_worker(tmp_path):
-    window = "ORDER BY i RANGE BETWEEN CURRENT ROW AND 1450000 FOLLOWING"
-    sql = f"SELECT max(total) FROM (SELECT sum(i) OVER ({window}) AS total FROM range(2500000) r(i))"
+@pytest.mark.xfail(strict=True, raises=CommandError, reason="the function has no form for rows in reverse order")
+@pytest.mark.parametrize("call", ["arg_max(i, i % 1000)", "count(DISTINCT i % 5)"])
+def test_frame_to_unbounded_following_beyond_memory_finishes(tmp_path, call):
+    window = "ORDER BY i ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING"
+    sql = f"SELECT count(x) FROM (SELECT {call} OVER ({window}) AS x FROM range(3000000) r(i))"
     with start_cloud(tmp_path / "cloud", profile=write_profile(tmp_path, memory_mb=256), node_count=1) as cloud:
-        with suppress(CommandError):
-            cloud.run_query(sql, worker_count=1, timeout_seconds=30)
-        assert cloud.get_status()["limit_kill_count"] == 0
-
-
-@pytest.mark.xfail(strict=False, reason="the estimate of a frame's memory omits the copy of its strings")
-def test_frame_of_long_strings_below_the_estimated_limit_kills_no_worker(tmp_path):
-    rows = "SELECT i, repeat(md5(i::VARCHAR), 30) AS body FROM range(300000) r(i)"
-    totals = f"SELECT body, sum(i) OVER (ORDER BY i ROWS 150000 PRECEDING) AS total FROM ({rows})"
-    with start_cloud(tmp_path / "cloud", profile=write_profile(tmp_path, memory_mb=256), node_count=1) as cloud:
-        with suppress(CommandError):
-            cloud.run_query(f"SELECT max(total), sum(ascii(body)) FROM ({totals})", worker_count=1, timeout_seconds=30)
-        assert cloud.get_status()["limit_kill_count"] == 0
+        assert cloud.run_query(sql, worker_count=1).table[0][0].as_py() == 3_000_000

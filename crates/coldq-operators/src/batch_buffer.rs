@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use coldq_fragment::BatchStream;
-use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::array::{RecordBatch, RecordBatchOptions, UInt32Array};
+use datafusion::arrow::compute::take_arrays;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::error::Result;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
@@ -67,4 +68,22 @@ impl BatchBuffer {
             stream::iter(self.files.clone()).map(move |file| manager.read_spill_as_stream_unbuffered(file, None));
         files.try_flatten().chain(stream::iter(self.batches.clone()).map(Ok)).boxed()
     }
+
+    /// Returns all rows from the last to the first. It holds one file's rows at a time.
+    pub fn read_reversed_rows(&self) -> BatchStream {
+        let manager = self.manager.clone();
+        let read_file = move |file| {
+            let batches = manager.read_spill_as_stream_unbuffered(file, None);
+            async { batches?.try_collect::<Vec<_>>().await }
+        };
+        let files = stream::iter(self.files.clone().into_iter().rev()).then(read_file);
+        let parts = stream::iter([Ok(self.batches.clone())]).chain(files);
+        parts.map_ok(|batches| stream::iter(batches.into_iter().rev().map(reverse_rows))).try_flatten().boxed()
+    }
+}
+
+fn reverse_rows(batch: RecordBatch) -> Result<RecordBatch> {
+    let (schema, columns, row_count) = batch.into_parts();
+    let columns = take_arrays(&columns, &UInt32Array::from_iter_values((0..row_count as u32).rev()), None)?;
+    Ok(RecordBatch::try_new_with_options(schema, columns, &RecordBatchOptions::new().with_row_count(Some(row_count)))?)
 }

@@ -5,12 +5,12 @@
 
 use std::sync::Arc;
 
-use coldq_fragment::{BatchStream, Plan};
+use coldq_fragment::{BatchStream, Expression, Plan, evaluate_to_array};
 use coldq_functions::AggregateId;
 use datafusion::arrow::array::{ArrayData, ArrayRef, RecordBatch, RecordBatchOptions, make_array, new_empty_array};
 use datafusion::arrow::compute::concat;
-use datafusion::arrow::datatypes::{DataType, Schema};
-use datafusion::common::{ScalarValue, resources_err};
+use datafusion::arrow::datatypes::{DataType, Schema, SchemaRef};
+use datafusion::common::{ScalarValue, resources_datafusion_err, resources_err};
 use datafusion::error::Result;
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::window_state::{PartitionBatchState, WindowAggState};
@@ -20,16 +20,18 @@ use datafusion::physical_expr::window::{
 };
 use datafusion::physical_plan::WindowExpr;
 use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 
 use super::first_pass::FirstPass;
 use super::offset_past_nulls::OffsetPastNulls;
 use super::partitions::{Partitions, WORKING_BYTES_PER_ROW};
 use super::range_overflow::widen_range_key;
-use super::{compute_windows, get_window_expressions};
+use super::reversed_frames::{RowReader, reverse_window};
+use super::{WindowCall, compute_windows, get_window_expressions};
 use crate::batch_buffer::BatchBuffer;
 use crate::batches::{concatenate_batches, limit_taken_rows, release_unused_buffers, split_into_batches};
-use crate::get_slice_memory_size;
 use crate::spill::get_memory_share;
+use crate::{fits_in_i64, get_slice_memory_size};
 
 /// What even the smallest worker has outside its memory pool.
 const MIN_COLLECTED_BYTES: usize = 16 << 20;
@@ -58,23 +60,34 @@ pub(super) async fn compute_large_partition(
     let max_neighbor_bytes = get_memory_share(&context, NEIGHBOR_MEMORY_DIVISOR).max(MIN_COLLECTED_BYTES);
     let create_offset = |window: &Arc<dyn WindowExpr>| OffsetPastNulls::try_new(window.as_ref(), max_neighbor_bytes);
     let mut offsets = windows.iter().map(create_offset).collect::<Result<Vec<_>>>()?;
-    if itertools::izip!(windows, &first_passes, &offsets)
-        .any(|(window, pass, offset)| pass.is_none() && offset.is_none() && !window.uses_bounded_memory())
-    {
-        let rows = concatenate_batches(schema, collect_partition(batches, &context).await?)?;
-        let own_rows = 0..rows.num_rows();
-        let partition = Partitions {
-            rows,
-            ranges: vec![own_rows.clone()],
-            own_rows,
-            is_continued: false,
-            preceding_row_count: 0,
-            is_closed: true,
-        };
-        let output = compute_windows(&node, &partition)?;
-        return Ok(split_into_batches(output, context.session_config().batch_size()));
+    let unbounded_indices: Vec<usize> = itertools::izip!(windows, &first_passes, &offsets)
+        .positions(|(window, pass, offset)| pass.is_none() && offset.is_none() && !window.uses_bounded_memory())
+        .collect();
+    let mut reversed_windows = Vec::new();
+    if !unbounded_indices.is_empty() {
+        let max_bytes = get_memory_share(&context, 1).max(MIN_COLLECTED_BYTES);
+        let unbounded_windows = || unbounded_indices.iter().map(|&index| windows[index].as_ref());
+        let reversible_windows: Option<Vec<_>> = unbounded_windows().map(reverse_window).collect();
+        // Without the alternative of a reverse pass, a partition that might fit is tried.
+        let counts_scalars = reversible_windows.is_some() && !unbounded_windows().all(has_kernel);
+        let row_bytes = WORKING_BYTES_PER_ROW + usize::from(counts_scalars) * 2 * size_of::<ScalarValue>();
+        let (first_batches, is_complete) = collect_partition(&mut batches, row_bytes, max_bytes).await?;
+        if is_complete {
+            let output = compute_whole_partition(&node, concatenate_batches(schema, first_batches)?)?;
+            return Ok(split_into_batches(output, context.session_config().batch_size()));
+        }
+        reversed_windows = reversible_windows.ok_or_else(|| {
+            resources_datafusion_err!(
+                "a window function needs its whole partition in memory, but one exceeds {max_bytes} bytes"
+            )
+        })?;
+        batches = stream::iter(first_batches).map(Ok).chain(batches).boxed();
     }
-    if first_passes.iter().any(Option::is_some) || offsets.iter().flatten().any(OffsetPastNulls::reads_ahead) {
+    let mut reversed_results = None;
+    if !reversed_windows.is_empty()
+        || first_passes.iter().any(Option::is_some)
+        || offsets.iter().flatten().any(OffsetPastNulls::reads_ahead)
+    {
         let mut buffer = BatchBuffer::new(Arc::clone(&schema), &context);
         while let Some(batch) = batches.try_next().await? {
             if batch.num_rows() == 0 {
@@ -85,45 +98,111 @@ pub(super) async fn compute_large_partition(
         }
         offsets.iter_mut().flatten().for_each(|function| function.set_partition(buffer.read_batches()));
         batches = buffer.read_batches();
+        if !reversed_windows.is_empty() {
+            reversed_results = Some(compute_in_reverse(&reversed_windows, &buffer, &schema, &context).await?);
+        }
     }
-    let create_state = |(window, pass, offset): (&Arc<dyn WindowExpr>, Option<FirstPass<'_>>, _)| {
-        let field = window.field()?;
+    let create_state = |(index, (pass, offset)): (usize, (Option<FirstPass<'_>>, _))| {
+        let field = windows[index].field()?;
         Ok(match pass {
             Some(FirstPass::Total { mut accumulator, .. }) => FunctionState::Constant(accumulator.evaluate()?),
             Some(FirstPass::Edge { result, .. }) => {
                 FunctionState::Constant(result.unwrap_or(field.data_type().try_into()?))
             }
             None if let Some(function) = offset => FunctionState::Offset(function, new_empty_array(field.data_type())),
+            None if let Ok(column_index) = unbounded_indices.binary_search(&index) => {
+                FunctionState::Reversed { column_index }
+            }
+            None if let Some(WindowCall::Shift { value, offset, default, .. }) =
+                WindowCall::parse(windows[index].as_ref()) =>
+            {
+                let default =
+                    default.map_or_else(|| field.data_type().try_into(), |value| value.cast_to(field.data_type()))?;
+                FunctionState::Shift { value: Arc::clone(value), offset: offset as isize, default }
+            }
             None => FunctionState::Incremental(PartitionWindowAggStates::default()),
         })
     };
-    let states = itertools::izip!(windows, first_passes, offsets).map(create_state).collect::<Result<_>>()?;
-    let windows =
-        windows.iter().map(|window| widen_range_key(window.as_ref()).unwrap_or_else(|| Arc::clone(window))).collect();
-    let rows = RecordBatch::new_empty(schema);
-    let evaluator = Evaluator { node, windows, states, rows, emitted_row_count: 0, received_row_count: 0, context };
-    let outputs = stream::try_unfold(Some((evaluator, batches)), |state| async move {
-        let Some((mut evaluator, mut batches)) = state else { return Result::<_>::Ok(None) };
-        let (new_batches, is_end) = evaluator.read_step(&mut batches).await?;
-        Ok(Some((evaluator.add_rows(new_batches, is_end).await?, (!is_end).then_some((evaluator, batches)))))
-    });
-    Ok(outputs.try_flatten().boxed())
+    let states = std::iter::zip(first_passes, offsets).enumerate().map(create_state).collect::<Result<_>>()?;
+    let evaluator = Evaluator::new(windows, states, schema, node.schema(), context);
+    Ok(Evaluator { reversed_results, ..evaluator }.evaluate_partition(batches))
 }
 
-/// The pool may be full, so this uses the worker's memory outside it, and fails before that is exhausted too.
-async fn collect_partition(mut batches: BatchStream, context: &TaskContext) -> Result<Vec<RecordBatch>> {
+/// Returns the first batches, and whether they are all. The pool may be full, so `max_bytes` is memory outside it.
+async fn collect_partition(
+    batches: &mut BatchStream,
+    working_bytes_per_row: usize,
+    max_bytes: usize,
+) -> Result<(Vec<RecordBatch>, bool)> {
     let (mut partition, mut byte_count) = (Vec::new(), 0);
-    let max_bytes = get_memory_share(context, 1).max(MIN_COLLECTED_BYTES);
     while let Some(batch) = batches.try_next().await? {
-        byte_count += get_slice_memory_size(&batch)? + WORKING_BYTES_PER_ROW * batch.num_rows();
-        if byte_count > max_bytes {
-            return resources_err!(
-                "a window function needs its whole partition in memory, but one exceeds {max_bytes} bytes"
-            );
-        }
+        byte_count += get_slice_memory_size(&batch)? + working_bytes_per_row * batch.num_rows();
         partition.push(batch);
+        if byte_count > max_bytes {
+            return Ok((partition, false));
+        }
     }
-    Ok(partition)
+    Ok((partition, true))
+}
+
+/// False if DataFusion evaluates a long frame of `window`, with a scalar and a state for each row.
+fn has_kernel(window: &dyn WindowExpr) -> bool {
+    match WindowCall::parse(window) {
+        Some(WindowCall::Aggregate { aggregate, .. }) => match AggregateId::identify_function(aggregate.fun()) {
+            Some(AggregateId::Min | AggregateId::Max) => fits_in_i64(aggregate.field().data_type()),
+            function => matches!(function, Some(AggregateId::Count | AggregateId::Sum | AggregateId::CoMoment)),
+        },
+        _ => true,
+    }
+}
+
+fn compute_whole_partition(node: &Plan, rows: RecordBatch) -> Result<RecordBatch> {
+    let own_rows = 0..rows.num_rows();
+    let ranges = vec![own_rows.clone()];
+    compute_windows(
+        node,
+        &Partitions { rows, ranges, own_rows, is_continued: false, preceding_row_count: 0, is_closed: true },
+    )
+}
+
+/// Evaluates `windows` from the last row of `partition` to the first. Returns a column for each, in the original order.
+async fn compute_in_reverse(
+    windows: &[Arc<dyn WindowExpr>],
+    partition: &BatchBuffer,
+    input_schema: &SchemaRef,
+    context: &Arc<TaskContext>,
+) -> Result<RowReader> {
+    let result_fields = windows.iter().map(|window| window.field()).collect::<Result<Vec<_>>>()?;
+    let output_schema = Arc::new(Schema::new([input_schema.fields(), &result_fields[..]].concat()));
+    let result_indices = Vec::from_iter(input_schema.fields().len()..output_schema.fields().len());
+    let result_schema = Arc::new(Schema::new(result_fields));
+    let states = windows.iter().map(|_| FunctionState::Incremental(PartitionWindowAggStates::default())).collect();
+    let evaluator = Evaluator::new(windows, states, Arc::clone(input_schema), output_schema, Arc::clone(context));
+    let mut outputs = evaluator.evaluate_partition(partition.read_reversed_rows());
+    let mut results = BatchBuffer::new(Arc::clone(&result_schema), context);
+    while let Some(output) = outputs.try_next().await? {
+        results.push_batch(copy_batch(output.project(&result_indices)?)?)?;
+    }
+    Ok(RowReader::new(results.read_reversed_rows(), result_schema))
+}
+
+/// Returns `value` for the `row_count` rows from `start` on, and `default` for those of them that are outside `rows`.
+fn evaluate_shifted_rows(
+    value: &Expression,
+    default: &ScalarValue,
+    rows: &RecordBatch,
+    start: isize,
+    row_count: usize,
+) -> Result<ArrayRef> {
+    let leading_count = row_count.min(start.min(0).unsigned_abs());
+    let start = rows.num_rows().min(start.max(0).unsigned_abs());
+    let value_count = (row_count - leading_count).min(rows.num_rows() - start);
+    let values = match value_count {
+        0 => default.to_array_of_size(0)?,
+        _ => evaluate_to_array(value, &rows.slice(start, value_count))?,
+    };
+    let trailing_count = row_count - leading_count - value_count;
+    Ok(concat(&[&default.to_array_of_size(leading_count)?, &values, &default.to_array_of_size(trailing_count)?])?)
 }
 
 fn get_windows(node: &Plan) -> &[Arc<dyn WindowExpr>] {
@@ -155,16 +234,28 @@ enum FunctionState {
     /// The function, and its results that were not returned yet.
     Offset(OffsetPastNulls, ArrayRef),
     Constant(ScalarValue),
+    /// `lag` or `lead`. DataFusion would hold a scalar for each of the last `offset` rows.
+    Shift {
+        value: Expression,
+        offset: isize,
+        default: ScalarValue,
+    },
+    /// The results are a column of [`Evaluator::reversed_results`].
+    Reversed {
+        column_index: usize,
+    },
     /// DataFusion's state for the one partition.
     Incremental(PartitionWindowAggStates),
 }
 
 /// Evaluates the functions in steps, and retains only the rows that a later frame includes.
 struct Evaluator {
-    node: Plan,
-    /// The functions of `node`, after [`widen_range_key`].
+    output_schema: SchemaRef,
+    /// The functions, after [`widen_range_key`].
     windows: Vec<Arc<dyn WindowExpr>>,
     states: Vec<FunctionState>,
+    /// The results of [`compute_in_reverse`] that were not returned yet.
+    reversed_results: Option<RowReader>,
     rows: RecordBatch,
     /// The leading `rows` whose results were returned.
     emitted_row_count: usize,
@@ -174,10 +265,48 @@ struct Evaluator {
 }
 
 impl Evaluator {
+    fn new(
+        windows: &[Arc<dyn WindowExpr>],
+        states: Vec<FunctionState>,
+        input_schema: SchemaRef,
+        output_schema: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Self {
+        let widen_key = |window: &Arc<dyn WindowExpr>| widen_range_key(window.as_ref()).unwrap_or(Arc::clone(window));
+        Self {
+            output_schema,
+            windows: windows.iter().map(widen_key).collect(),
+            states,
+            reversed_results: None,
+            rows: RecordBatch::new_empty(input_schema),
+            emitted_row_count: 0,
+            received_row_count: 0,
+            context,
+        }
+    }
+
+    fn evaluate_partition(self, batches: BatchStream) -> BatchStream {
+        let outputs = stream::try_unfold(Some((self, batches)), |state| async move {
+            let Some((mut evaluator, mut batches)) = state else { return Result::<_>::Ok(None) };
+            let (new_batches, is_end) = evaluator.read_step(&mut batches).await?;
+            Ok(Some((evaluator.add_rows(new_batches, is_end).await?, (!is_end).then_some((evaluator, batches)))))
+        });
+        outputs.try_flatten().boxed()
+    }
+
+    /// Returns the most rows that `lag` reads before the current one, and that `lead` reads after it.
+    fn get_shift_extents(&self) -> [usize; 2] {
+        self.states.iter().fold([0, 0], |[before_count, after_count], state| match *state {
+            FunctionState::Shift { offset: offset @ ..0, .. } => [before_count.max(offset.unsigned_abs()), after_count],
+            FunctionState::Shift { offset, .. } => [before_count, after_count.max(offset.unsigned_abs())],
+            _ => [before_count, after_count],
+        })
+    }
+
     fn iterate_incremental_states(&mut self) -> impl Iterator<Item = &mut WindowAggState> {
         let states = self.states.iter_mut().filter_map(|state| match state {
-            FunctionState::Constant(_) | FunctionState::Offset(..) => None,
             FunctionState::Incremental(states) => states.values_mut().next(),
+            _ => None,
         });
         states.map(|state| &mut state.state)
     }
@@ -204,14 +333,16 @@ impl Evaluator {
     /// Fails if a step over `row_count` rows of `byte_count` bytes exceeds the worker's memory. The pool may be full, so
     /// the step reserves none of it.
     fn check_memory(&self, row_count: usize, byte_count: usize) -> Result<()> {
+        let is_incremental = |(_, state): &(_, &FunctionState)| matches!(state, FunctionState::Incremental(_));
+        let windows = std::iter::zip(&self.windows, &self.states).filter(is_incremental).map(|(window, _)| window);
         let mut argument_width = 0;
-        for window in &self.windows {
+        for window in windows.clone() {
             argument_width = argument_width.max(estimate_argument_width(window.as_ref(), self.rows.schema_ref())?);
         }
-        let state_count = self.windows.iter().filter(|window| has_state_for_each_row(window.as_ref())).count();
+        let state_count = windows.clone().filter(|window| has_state_for_each_row(window.as_ref())).count();
         let working_bytes = row_count * (argument_width + state_count * SLIDING_STATE_BYTES);
         // DataFusion collects the results of all pending rows as scalars.
-        let result_bytes = (row_count - self.emitted_row_count) * size_of::<ScalarValue>();
+        let result_bytes = windows.count().min(1) * (row_count - self.emitted_row_count) * size_of::<ScalarValue>();
         let pool_bytes = get_memory_share(&self.context, 1);
         let worker_bytes = pool_bytes.saturating_add(pool_bytes / 2 + FIXED_FREE_BYTES);
         // Every step allocates these again, and the allocator keeps the freed blocks, so they get a lower limit. They
@@ -251,23 +382,33 @@ impl Evaluator {
             }
         }
 
-        let pending_count = rows.num_rows() - self.emitted_row_count;
+        let [lag_count, lead_count] = self.get_shift_extents();
+        let pending_count =
+            (rows.num_rows() - self.emitted_row_count).saturating_sub(if is_end { 0 } else { lead_count });
         let row_count =
             self.iterate_incremental_states().map(|state| state.out_col.len()).fold(pending_count, Ord::min);
         let mut columns = rows.slice(self.emitted_row_count, row_count).columns().to_vec();
+        let reversed_columns = match &mut self.reversed_results {
+            Some(results) => results.read_rows(row_count).await?.columns().to_vec(),
+            None => Vec::new(),
+        };
         for state in &mut self.states {
             columns.push(match state {
                 FunctionState::Offset(_, results) => {
                     std::mem::replace(results, copy_suffix(results, row_count)).slice(0, row_count)
                 }
                 FunctionState::Constant(value) => value.to_array_of_size(row_count)?,
+                FunctionState::Shift { value, offset, default } => {
+                    evaluate_shifted_rows(value, default, &rows, self.emitted_row_count as isize + *offset, row_count)?
+                }
+                FunctionState::Reversed { column_index } => Arc::clone(&reversed_columns[*column_index]),
                 FunctionState::Incremental(states) => states[0].state.out_col.slice(0, row_count),
             });
         }
 
         let emitted_count = self.emitted_row_count + row_count;
         let frame_starts = self.iterate_incremental_states().map(|state| state.window_frame_range.start);
-        let pruned_count = frame_starts.fold(emitted_count, Ord::min);
+        let pruned_count = frame_starts.fold(emitted_count.saturating_sub(lag_count), Ord::min);
         for state in self.iterate_incremental_states() {
             state.out_col = copy_suffix(&state.out_col, row_count);
             state.prune_state(pruned_count);
@@ -276,7 +417,7 @@ impl Evaluator {
         let options = RecordBatchOptions::new().with_row_count(Some(rows.num_rows() - pruned_count));
         self.rows = RecordBatch::try_new_with_options(rows.schema(), retained_columns, &options)?;
         self.emitted_row_count = emitted_count - pruned_count;
-        let output = RecordBatch::try_new(self.node.schema(), columns)?;
+        let output = RecordBatch::try_new(Arc::clone(&self.output_schema), columns)?;
         let batch_size = self.context.session_config().batch_size();
         if row_count * 3 / 2 >= rows.num_rows() {
             return Ok(split_into_batches(output, batch_size));

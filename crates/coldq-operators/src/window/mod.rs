@@ -13,6 +13,7 @@ mod large_partition;
 mod offset_past_nulls;
 mod partitions;
 mod range_overflow;
+mod reversed_frames;
 mod sort;
 mod task_index;
 #[cfg(test)]
