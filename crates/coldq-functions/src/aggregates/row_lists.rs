@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, UInt32Array, new_empty_array};
-use datafusion::arrow::compute::{interleave, take};
+use datafusion::arrow::compute::{concat, interleave, take};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
@@ -52,6 +52,13 @@ fn gather_lists(arrays: &[ArrayRef], positions: &[(u32, u32)], lengths: Vec<usiz
 impl GroupedLists for RowLists {
     fn drain_pieces(&mut self, emit_to: EmitTo, piece_value_count: usize) -> Pieces {
         let Self { arrays, groups, group_count, .. } = std::mem::replace(self, Self::new(self.arrays[0].data_type()));
+        if group_count == 1 && matches!(emit_to, EmitTo::All) && !groups.is_empty() {
+            // The positions below would take 24 bytes for each value.
+            let lengths = vec![groups.len()];
+            drop(groups);
+            let values = concat(&arrays.iter().map(AsRef::as_ref).collect_vec()).map_err(Into::into);
+            return Box::new(std::iter::once(values.and_then(|values| build_lists(values, lengths, None))));
+        }
         let positions = (0..)
             .zip(&arrays)
             .flat_map(|(array_index, array)| (0..array.len() as u32).map(move |index| (array_index, index)));

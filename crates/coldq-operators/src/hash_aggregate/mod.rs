@@ -33,7 +33,7 @@ pub use self::distinct_sets::{CountSets, SplitSets};
 use self::groups::{Aggregation, Groups, Output, OutputKind, collects_values};
 use self::growth::GrowthMonitor;
 use self::state_buffer::{GroupStates, StateBuffer};
-use crate::spill::{MAX_SPILL_DEPTH, MemoryBudget, StreamSource};
+use crate::spill::{MAX_SPILL_DEPTH, MemoryBudget, StreamSource, get_memory_share};
 use crate::spilled_partitions::spill_partitions;
 
 /// If a table is emitted with more groups than this for each row, the next rows pass through.
@@ -146,7 +146,7 @@ fn finish_groups(mut aggregator: Aggregator, output: Output, depth: u64, context
             return Ok(finish_groups(Aggregator::try_new(Arc::new(merge), states, &context)?, output, depth, context));
         }
         if depth >= max_depth || merge.keys.is_empty() {
-            return resources_err!("the aggregate state of one group exceeds a worker's memory");
+            return finish_large_group(states, &merge, &output, &context).await;
         }
         let partitions = spill_partitions(states, state_output.schema, &merge.keys, depth, &context).await?;
         let merges = stream::iter(partitions).map(move |partition| -> Result<_> {
@@ -156,6 +156,26 @@ fn finish_groups(mut aggregator: Aggregator, output: Output, depth: u64, context
         Ok(merges.try_flatten().boxed())
     };
     batches.try_flatten_stream().boxed()
+}
+
+/// Merges `states` that no partitioning can divide. The pool has refused them, so they use the worker's memory outside it.
+async fn finish_large_group(
+    mut states: BatchStream,
+    merge: &Arc<Aggregation>,
+    output: &Output,
+    context: &TaskContext,
+) -> Result<BatchStream> {
+    // The size of the groups includes a copy of their states.
+    let max_bytes = get_memory_share(context, 1).saturating_mul(2);
+    let mut groups = Groups::try_new(merge, 0)?;
+    while let Some(batch) = states.try_next().await? {
+        groups.consume_batch(&batch)?;
+        if groups.get_memory_size() > max_bytes {
+            return resources_err!("the aggregate state of one group exceeds a worker's memory");
+        }
+    }
+    drop(states);
+    Ok(stream::iter(groups.into_batches(output)?).boxed())
 }
 
 /// Drops the values that the results do not need from `states`, which are all states of their groups.

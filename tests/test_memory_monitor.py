@@ -1,0 +1,84 @@
+"""Values outside the operators' pool that come near a 256 MB worker's memory, or exceed it. No worker is killed."""
+
+from contextlib import suppress
+
+import pytest
+
+from harness.cloud import start_cloud
+from harness.launcher import write_profile
+from harness.process import CommandError
+
+LONG_ROWS = "(SELECT i, repeat(md5(i::VARCHAR), 30) AS body FROM range(300000) r(i))"
+OVERSIZED_STATEMENTS = {
+    "long_strings": "SELECT max(md5(repeat('x', 1000000 + id))) FROM range(9000) r(id)",
+    "one_allocation": "SELECT max(md5(repeat('x', 1000000) || id)) FROM range(9000) r(id)",
+    "long_lists": "SELECT max(list_sum(range(id + 1000000))) FROM range(9000) r(id)",
+    "sliding_frame": f"""SELECT max(total), sum(ascii(body))
+                         FROM (SELECT body, sum(i) OVER (ORDER BY i ROWS 150000 PRECEDING) AS total FROM {LONG_ROWS})""",
+}
+
+
+@pytest.fixture(scope="module")
+def module_cloud(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("cloud")
+    with start_cloud(directory, profile=write_profile(directory, memory_mb=256), node_count=1) as cloud:
+        yield cloud
+
+
+@pytest.fixture
+def small_cloud(module_cloud):
+    initial_kill_count = module_cloud.get_status()["limit_kill_count"]
+    yield module_cloud
+    assert module_cloud.get_status()["limit_kill_count"] == initial_kill_count
+
+
+def fetch_value(cloud, sql):
+    return cloud.run_query(sql, worker_count=1, timeout_seconds=600).table[0][0].as_py()
+
+
+@pytest.mark.parametrize("sql", OVERSIZED_STATEMENTS.values(), ids=OVERSIZED_STATEMENTS)
+def test_task_beyond_memory_fails_with_the_cause(small_cloud, sql):
+    with pytest.raises(CommandError, match=r"Resources exhausted: .* 256 MB of memory") as failure:
+        fetch_value(small_cloud, sql)
+    assert "failed 8 times" not in str(failure.value)
+    assert fetch_value(small_cloud, "SELECT count(*) FROM range(10)") == 10
+
+
+def test_frame_just_below_the_estimated_limit_kills_no_worker(small_cloud):
+    window = "ORDER BY i RANGE BETWEEN CURRENT ROW AND 1450000 FOLLOWING"
+    with suppress(CommandError):
+        fetch_value(
+            small_cloud, f"SELECT max(total) FROM (SELECT sum(i) OVER ({window}) AS total FROM range(2500000) r(i))"
+        )
+
+
+@pytest.mark.parametrize("offset", [2_100_000, 4_000_000])
+def test_long_lead_is_evaluated(small_cloud, offset):
+    rows = f"SELECT i, lead(i, {offset}) OVER (ORDER BY i) AS later FROM range(5000000) r(i)"
+    assert (
+        fetch_value(small_cloud, f"SELECT count(*) FILTER (later = i + {offset}) FROM ({rows})") == 5_000_000 - offset
+    )
+
+
+@pytest.mark.parametrize(
+    ("sql", "expected"),
+    [
+        ("SELECT list_sum(list(i)) FROM range(2000000) r(i)", sum(range(2_000_000))),
+        ("SELECT list(i ORDER BY -i)[5] FROM range(1000000) r(i)", 999_995),
+        ("SELECT strlen(string_agg(md5(i::VARCHAR))) FROM range(700000) r(i)", 33 * 700_000 - 1),
+        (
+            "SELECT max(len(ids)) FROM (SELECT list(i) AS ids FROM range(2000000) r(i) GROUP BY if(i % 10 = 0, i, 1))",
+            1_800_000,
+        ),
+    ],
+    ids=["list", "ordered", "string_agg", "among_small_groups"],
+)
+def test_group_beyond_the_pool_is_collected(small_cloud, sql, expected):
+    assert fetch_value(small_cloud, sql) == expected
+
+
+@pytest.mark.parametrize("call", ["len(list(payload))", "strlen(string_agg(payload))"])
+def test_value_beyond_memory_fails_before_its_input_ends(small_cloud, call):
+    rows = "SELECT md5(i::VARCHAR) AS payload FROM range(1000000000) r(i)"
+    with pytest.raises(CommandError, match="Resources exhausted: the aggregate state of one group"):
+        fetch_value(small_cloud, f"SELECT {call} FROM ({rows})")
