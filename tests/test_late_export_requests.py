@@ -43,7 +43,7 @@ def test_late_deletion_keeps_the_file_of_the_next_export(cloud, prefix):
         return forward_request(request)
 
     process = run_proxied_command(cloud, withhold_first_deletion, "query", sql)
-    assert process.returncode != 0 and re.search("may still (delete a later|create a text) file", process.stderr)
+    assert process.returncode != 0 and list_paths(cloud, prefix) == []
     cloud.run_command("query", sql)
     forward_request(late_requests[0])
     assert list_paths(cloud, prefix) == [f"{prefix}rows.parquet"]
@@ -80,7 +80,7 @@ def test_failed_export_deletes_a_file_that_has_replaced_its_placeholder(cloud, p
 
     process = run_proxied_command(cloud, replace_placeholder, "query", format_copy(cloud, key))
     assert process.returncode == 1 and list_paths(cloud, prefix) == []
-    assert ("may still delete a later file" in process.stderr) != is_answered
+    assert "no file was kept" in process.stderr and "use another URL" not in process.stderr
 
 
 def test_late_deletion_of_a_published_file_keeps_an_export_of_the_same_rows(cloud, prefix):

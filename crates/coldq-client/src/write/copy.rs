@@ -111,7 +111,8 @@ impl StatementContext<'_> {
         let spent_dollars = write.result.report.statistics.cost_dollars;
         self.check_publication_cost(spent_dollars, destinations.len())?;
         let query_id = write.result.report.record.query_id;
-        let mut export = Export::new(copy, &file_stem, query_id, connection, &deadline);
+        let mut export =
+            Export::new(copy, &file_stem, query_id, &write.files[0].object.location, connection, &deadline);
         let publish_files = async {
             let etags = export.reserve_keys(&destinations).await?;
             let publications = itertools::izip!(sources, destinations, etags)

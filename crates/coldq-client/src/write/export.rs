@@ -31,6 +31,7 @@ const MIN_DELETION_TIMEOUT: Duration = Duration::from_secs(3);
 /// Workers that are not paused stop within 2 s of a query's outcome.
 const WORKER_STOP_DELAY: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+const UNUSED_ETAG: &str = "00000000000000000000000000000000";
 
 type CloudResult<T> = std::result::Result<T, CloudError>;
 
@@ -109,6 +110,8 @@ pub(super) struct Export<'a> {
     placeholder_etag: Option<String>,
     /// A key beside the destination that nothing else writes.
     probe_key: String,
+    /// A file that is needed only until the publication has ended.
+    staged_file: ObjectLocation,
     /// The PUTs of the marker and the placeholders that may still take effect once their keys are deleted.
     unanswered_put_count: AtomicUsize,
     /// Whether one of them is for `claim`.
@@ -129,6 +132,7 @@ impl<'a> Export<'a> {
         copy: &'a CopyTo,
         file_stem: &str,
         query_id: QueryId,
+        staged_file: &ObjectLocation,
         connection: &'a Connection,
         deadline: &'a Deadline,
     ) -> Self {
@@ -156,6 +160,7 @@ impl<'a> Export<'a> {
             file_keys: Vec::new(),
             placeholder_etag: None,
             probe_key,
+            staged_file: staged_file.clone(),
             unanswered_put_count: AtomicUsize::new(0),
             has_unanswered_claim: false,
             has_unanswered_deletion: AtomicBool::new(false),
@@ -262,19 +267,39 @@ impl<'a> Export<'a> {
         self.limit_cleanup(retry_request(|| self.store.delete_objects(&self.claim.bucket, keys))).await
     }
 
-    async fn delete_matching_claim(&self, etag: &str) -> CloudResult<()> {
-        let send_request = || async {
-            self.s3_client.delete_matching_object(&self.claim, etag).await.inspect_err(|error| {
-                self.has_unanswered_deletion.fetch_or(error.kind == CloudErrorKind::Transient, Ordering::Relaxed);
-            })
+    /// Returns false if the store ignores the ETag of a deletion, as MinIO does. Such a store deletes the staged file.
+    async fn has_conditional_deletions(&self) -> bool {
+        let result = retry_request(|| self.s3_client.delete_matching_object(&self.staged_file, UNUSED_ETAG)).await;
+        result.is_err_and(|error| error.kind == CloudErrorKind::PreconditionFailed)
+    }
+
+    /// If `is_reusable`, the next statement may create the key once it is deleted. An unanswered deletion that the store
+    /// runs unconditionally is then not repeated, so the key stays taken until that deletion has run.
+    async fn delete_matching_claim(&self, etag: &str, is_reusable: bool) -> CloudResult<()> {
+        let send_requests = async {
+            loop {
+                let error = match self.s3_client.delete_matching_object(&self.claim, etag).await {
+                    Err(error) if error.is_retryable() => error,
+                    result => return result,
+                };
+                if error.kind == CloudErrorKind::Transient
+                    && !self.has_unanswered_deletion.swap(true, Ordering::Relaxed)
+                    && is_reusable
+                    && !self.has_conditional_deletions().await
+                {
+                    let risk = "the store may still run it without its ETag condition, so use another URL";
+                    return Err(CloudError::new(error.kind, format!("{error}; {risk}")));
+                }
+                sleep(RETRY_DELAY).await;
+            }
         };
-        self.limit_cleanup(retry_request(send_request)).await
+        self.limit_cleanup(send_requests).await
     }
 
     /// `etag` is that of the marker or the placeholder, so no object of another statement has it.
-    async fn delete_claim(&self, etag: &str) -> CloudResult<()> {
+    async fn delete_claim(&self, etag: &str, is_reusable: bool) -> CloudResult<()> {
         let may_be_published = self.copy.is_one_file() && self.placeholder_etag.is_some();
-        match self.delete_matching_claim(etag).await {
+        match self.delete_matching_claim(etag, is_reusable).await {
             Err(error) if error.kind == CloudErrorKind::PreconditionFailed => {
                 match (may_be_published, self.has_unanswered_deletion.load(Ordering::Relaxed)) {
                     (false, _) => Ok(()),
@@ -291,7 +316,7 @@ impl<'a> Export<'a> {
     async fn delete_published_file(&self) -> CloudResult<()> {
         let read_file = || self.store.get_object(&self.claim, GetOptions::from_range(0..1));
         let file = self.limit_cleanup(retry_request(read_file)).await?;
-        match self.delete_matching_claim(&file.etag).await {
+        match self.delete_matching_claim(&file.etag, true).await {
             Err(error) if error.kind == CloudErrorKind::PreconditionFailed => Ok(()),
             result => result,
         }
@@ -353,7 +378,7 @@ impl<'a> Export<'a> {
             sleep(WORKER_STOP_DELAY).await;
         }
         self.delete_files().await?;
-        self.delete_claim(&claim_etag).await
+        self.delete_claim(&claim_etag, self.claim == self.copy.locate_exclusive_claim()).await
     }
 
     /// Makes the export readable, and returns a warning for the user if there is one.
@@ -364,7 +389,7 @@ impl<'a> Export<'a> {
         if self.copy.is_one_file() {
             return Ok(None);
         }
-        self.delete_claim(etag).await.map_err(|cause| ClientError::CopyUnknown {
+        self.delete_claim(etag, false).await.map_err(|cause| ClientError::CopyUnknown {
             url: self.copy.url.clone(),
             cause: format!("all files are written, but readers fail until `{claim}` is deleted: {cause}"),
         })?;
@@ -382,12 +407,6 @@ impl<'a> Export<'a> {
                 Ok(()) if self.unanswered_put_count.load(Ordering::Relaxed) > 0 => {
                     let consequence = "an unanswered request may still create a text file there, which must be deleted";
                     ClientError::CopyUnknown { url, cause: format!("no row was kept, but {consequence}: {error}") }
-                }
-                Ok(()) if self.copy.is_one_file() && self.has_unanswered_deletion.load(Ordering::Relaxed) => {
-                    let risk =
-                        "a store that ignores the ETag of a deletion, such as MinIO, may still delete a later file";
-                    self.copy
-                        .create_error(&format!("no file was kept, but a request is unanswered, so {risk}: {error}"))
                 }
                 Ok(()) => match error {
                     // No worker can publish a file any more, whatever the query's outcome is.
