@@ -7,6 +7,7 @@
 **Cause.** The snapshot was resolved from one listing, and cleanup deleted a listed file before it was read.
 
 **Fix.** If a snapshot is unreadable, the table is listed again. If an object of the previous listing is gone, the resolution starts
-again, with at most four listings in all. An unreadable table costs one more listing.
+again, with at most four listings in all. An unreadable table costs one more listing. The check whether a lone first commit
+has a schema also accepts its deletion.
 
 **Test.** `tests/test_lake_cleanup.py`.

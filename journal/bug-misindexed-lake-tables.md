@@ -26,3 +26,7 @@ that file or expired the snapshot. Only a snapshot ID counted as pinned; now tha
 An independent model tester of upgrades then found that such a table returned 0 of 3 rows if format 2 had indexed a truncated manifest list: every
 unreadable pinned snapshot counted as expired. A truncated manifest or list is now an error of its own kind, which also fails the query of a pinned
 table. The test is in the same file.
+
+The model that fixed this listed a case that it had not examined, which proved real: a query refused a correctly indexed Delta Lake version once a later commit
+used an unsupported feature, and no refresh could succeed either. If the log has a later commit and the directory no other log, the query now checks the indexed
+version instead of the latest, and treats it as pinned once its commit has expired. That costs two more listings. The test is the last of `tests/test_format_2_history.py`.

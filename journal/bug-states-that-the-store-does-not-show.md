@@ -14,4 +14,7 @@ answers leave the same objects. coldq refuses the default where it can tell that
 | That pattern is outdated after `write.metadata.path` has moved | It is refused if the new directory is inside the table's | The commit that sets the property is written to the new directory, so no file in the old one names it |
 | The files of a lake table are read without its log | Directories and patterns are refused | The URL of one file chooses that file as it is. Files with plain names outside their table have nothing that points to the log |
 
+Data files that no listed snapshot names do not tell these histories apart. Every write in progress and every failed write leaves such files, and a
+commit that only deletes rows leaves none.
+
 **Test.** The remaining lake cases are expected to fail in `tests/known_issues/test_lake_issues.py`.

@@ -66,3 +66,16 @@ def test_iceberg_metadata_is_listed_again_after_a_cleanup(cloud, tmp_path):
         delete_files(lake, "metadata/0000[01]-*.metadata.json")
 
     assert count_rows_during_cleanup(lake, replace_metadata, 1) == 2
+
+
+def test_delta_log_is_listed_again_after_the_cleanup_of_its_only_commit(cloud, tmp_path):
+    lake = Lake(cloud, tmp_path)
+    write_deltalake(lake.path, pa.table({"id": [0]}))
+
+    def replace_commit():
+        write_deltalake(lake.path, pa.table({"id": [1]}), mode="append")
+        DeltaTable(lake.path).create_checkpoint()
+        lake.upload_table()
+        delete_files(lake, f"_delta_log/{0:020}.json")
+
+    assert count_rows_during_cleanup(lake, replace_commit, 1) == 2

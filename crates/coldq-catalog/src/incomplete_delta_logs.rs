@@ -36,7 +36,7 @@ struct Action {
     remove: Option<FileAction>,
 }
 
-fn parse_commit_version(path: &str) -> Option<i64> {
+pub(crate) fn parse_commit_version(path: &str) -> Option<i64> {
     path.strip_prefix("_delta_log/")?.strip_suffix(".json")?.parse().ok()
 }
 

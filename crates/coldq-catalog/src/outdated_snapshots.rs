@@ -3,18 +3,20 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coldq_aws::ObjectStore;
+use coldq_aws::{ObjectStore, list_objects_concurrently};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 
 use crate::copy_sources::find_column;
+use crate::incomplete_delta_logs::parse_commit_version;
 use crate::listing::list_candidate_files;
 use crate::manifest::ManifestFormat;
 use crate::snapshot_schema::{depends_on_case, is_stored_path};
 use crate::table_builder::{CONCURRENT_MANIFEST_COUNT, decode_layouts};
-use crate::table_formats::is_iceberg_metadata;
+use crate::table_formats::{find_logs, is_iceberg_metadata};
 use crate::{
-    CatalogError, FileIndex, FileLayout, ResolveSnapshot, Result, Snapshot, TableFormat, TableRecord, locate_file,
+    CatalogError, FileIndex, FileLayout, ResolveSnapshot, Result, Snapshot, SnapshotSelection, TableFormat, TableLog,
+    TableRecord, locate_file,
 };
 
 /// Returns true if `key` names one Iceberg metadata file, which pins its snapshot.
@@ -28,8 +30,20 @@ impl TableRecord {
     pub async fn check_snapshot(&self, store: &Arc<dyn ObjectStore>, resolve_snapshot: ResolveSnapshot) -> Result<()> {
         let has_format_2 = self.manifests.iter().any(|manifest| manifest.format == ManifestFormat::Version2);
         let Some(record) = self.snapshot.filter(|_| has_format_2) else { return Ok(()) };
-        let selection = record.get_selection();
-        let snapshot = match list_candidate_files(store, &self.url, selection, false, resolve_snapshot).await {
+        let mut selection = record.get_selection();
+        let mut candidates = list_candidate_files(store, &self.url, selection, false, resolve_snapshot).await;
+        // A later commit may use an unsupported feature, which does not affect the indexed version.
+        if let (Err(CatalogError::UnreadableSnapshot { log, .. }), None, Some(id)) =
+            (&candidates, selection.id, record.id)
+            && let Some(first_version) = self.find_first_commit_if_superseded(store.as_ref(), log, id).await?
+        {
+            let pinned = SnapshotSelection { id: Some(id), ..selection };
+            candidates = list_candidate_files(store, &self.url, pinned, false, resolve_snapshot).await;
+            if first_version > id {
+                selection = pinned;
+            }
+        }
+        let snapshot = match candidates {
             // A table stays readable after its log, or its pinned snapshot, has expired.
             Err(CatalogError::LogNotFound { .. }) => None,
             Err(CatalogError::UnreadableSnapshot { log, .. }) if let Some(id) = selection.id => {
@@ -57,6 +71,26 @@ impl TableRecord {
             return Err(CatalogError::RefreshRequired(self.url.clone()));
         }
         Ok(())
+    }
+
+    /// Returns the version of the first remaining commit if `log` is a Delta Lake log with a commit after `version`, and
+    /// the table's URL selects no other log.
+    async fn find_first_commit_if_superseded(
+        &self,
+        store: &dyn ObjectStore,
+        log: &TableLog,
+        version: i64,
+    ) -> Result<Option<i64>> {
+        if log.format != TableFormat::DeltaLake {
+            return Ok(None);
+        }
+        let objects = list_objects_concurrently(store, &log.root).await?;
+        let logs = find_logs(store, &log.root.bucket, &objects).await?;
+        let is_ambiguous =
+            TableLog::from_url(&self.url).is_none() && logs.iter().any(|other| other.root == log.root && other != log);
+        let versions =
+            objects.iter().filter_map(|object| parse_commit_version(object.key.strip_prefix(&log.root.key)?));
+        Ok(versions.minmax().into_option().filter(|(_, last)| *last > version && !is_ambiguous).map(|(first, _)| first))
     }
 
     /// Returns true if the stored `layout` has no field IDs, and has a column's name in another case.

@@ -100,7 +100,7 @@ pub struct Snapshot {
 pub struct SnapshotRecord {
     pub(crate) format: TableFormat,
     /// `None` for an Iceberg table that was never written.
-    id: Option<i64>,
+    pub(crate) id: Option<i64>,
     /// True if the user chose `id`.
     is_pinned: bool,
     /// While it is unchanged, the record's renamed layouts stay valid.

@@ -109,9 +109,11 @@ pub async fn find_logs(store: &dyn ObjectStore, bucket: &str, objects: &[ObjectS
     for (log, ObjectSummary { key, .. }) in last_entries {
         // A lone first commit without a schema defines no table, and cannot have removed a file.
         if key.ends_with(FIRST_DELTA_COMMIT) {
-            let commit = store.get_object(&ObjectLocation::new(bucket, key), GetOptions::default()).await?.body;
-            if !String::from_utf8_lossy(&commit).contains("\"schemaString\"") {
-                continue;
+            match store.get_object(&ObjectLocation::new(bucket, key), GetOptions::default()).await {
+                Ok(commit) if !String::from_utf8_lossy(&commit.body).contains("\"schemaString\"") => continue,
+                Err(error) if error.kind != CloudErrorKind::NotFound => return Err(error.into()),
+                // Log cleanup may have deleted it since the listing.
+                _ => {}
             }
         }
         logs.push(log);
