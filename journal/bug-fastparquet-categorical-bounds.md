@@ -13,5 +13,10 @@ fastparquet itself, and replaces a test whose file was pyarrow's with a changed 
 
 **Follow-up.** An independent model tester of table upkeep found that pyarrow's files with only times and text were taken for fastparquet's, as both name their
 root `schema`. With one archived file, such a table was neither read nor refreshed. fastparquet's `find_type` gives text no logical type, so a file with
-one is now exempt (`tests/test_unaffected_tables.py`). Files of fastparquet, and pyarrow's without numbers or text, still have to be restored
-from the archive for that refresh (`tests/known_issues/test_table_file_issues.py`).
+one is now exempt (`tests/test_unaffected_tables.py`).
+
+**Second follow-up.** A table with an archived file of fastparquet was still neither read nor refreshed: no bound excluded that file, and its footer was
+unreadable. But the stored index of every format has a `distinct_count_hint` for each chunk with a dictionary. A refresh now keeps an archived file's index
+without the bounds of those chunks. Before that refresh, a scan with a filter computes the same bounds from the indexes of each manifest with an archived
+file, which costs one more GET for each. Format 1 recorded no storage classes, so there it does so for every manifest. A file of pyarrow with only times has
+dictionaries, so an archived one can be refreshed, but only partition values exclude it (`tests/test_format_2_history.py`).

@@ -29,3 +29,12 @@ hidden name reads all file lists, so it also finds an original in another manife
 **Third follow-up.** An independent model tester of table upkeep found that an ignored file with `=` in its path, such as `_logs/run=1/log.txt`, counted as
 data beside `_day=1/`, which was then refused. Files that a listing ignores no longer count (`tests/test_hidden_names.py`). `.SPX/C/0.parquet` beside `C/`
 stays refused: it has the names of a copy of `C/`.
+
+**Fourth follow-up.** `_SAVED/0.parquet` beside `AAPL/0.parquet` was read as a symbol. No rule on names can tell it from `_NDX/0.parquet`, which the
+documents list as data. So the files decide: a hidden symbol is refused if one of its files has rows and equals a file outside it, also an original of
+`table optimize`. Files are equal if they have the same ETag or, since KMS and part sizes change that, the same size and index with bounds for every column.
+That costs a read of the table's file indexes, only if such a file has another's size. A stored table of format 3 is checked by its next refresh, and
+one of format 2 by each scan. The tests are in `tests/test_hidden_copies.py`.
+
+No fix is possible once the original has been rewritten or deleted: the objects are then those of a table with a symbol `_SAVED`, whose rows must be read
+(`tests/known_issues/test_table_file_issues.py`). A copy with another ETag is also missed if a column has no bounds.

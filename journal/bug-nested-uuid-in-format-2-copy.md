@@ -6,12 +6,13 @@ original, the refresh failed with "mixes STRUCT(x BLOB) and STRUCT(x VARCHAR)".
 **Cause.** Format 2 copied a nested UUID as a plain `BLOB`, and one such file makes the leaf a `BLOB` for the whole table. The comparison of
 a copy with its originals read the originals as a table of their own, in which the leaf was a UUID.
 
-**Fix.** The first refresh reads the footers of the originals. If they have only UUIDs in such a leaf, they replace the copies of format 2.
+**Fix.** A refresh makes such a leaf text if the user's files store only UUIDs in it, whatever the written files store. It takes the layouts of the
+originals from their footers, or from earlier dataset versions (bug-uuid-columns-of-format-2.md). A scan formats the 16 bytes of a `BLOB` leaf in an
+undeclared text column, which only this rule produces. Any other inserted value is read as text, so an inserted UUID string matches too.
 The comparison reads the originals with the copy's type.
 
-**Cost.** One footer for each original of a format 2 copy with a nested `BLOB`, once. An affected table must be optimized again.
+A first fix replaced the copies by their originals. That left the `BLOB` in copies with inserted rows or deleted originals, and in tables with only inserted files.
 
-**Open.** If a copy has inserted rows, or a deleted or archived original, the copies stay and the leaf remains a `BLOB` with the 16 bytes.
-Reading those as UUIDs needs a conversion in the scan, which was not tried (`tests/known_issues/test_nested_uuid_issues.py`).
+**Cost.** One footer for each original of a format 2 copy with a nested `BLOB`, once. Earlier builds cannot read that column after the refresh.
 
-**Test.** `tests/test_nested_uuid_upgrade.py`.
+**Test.** `tests/test_nested_uuid_upgrade.py`, and the first two tests of `tests/test_format_2_history.py`.

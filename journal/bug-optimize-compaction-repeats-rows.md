@@ -27,8 +27,8 @@ It fails if they are archived or share a row with the deleted ones, until the op
 **Follow-up.** An independent model tester of table upkeep found three flaws in that change.
 
 - It had removed the check in `optimize`, and its two tests, so an exact compaction that was refused before stayed doubled once all originals
-  were deleted. Both are restored. The false refusal, which comes from comparing a file with all files within its bounds, is back too
-  (`tests/known_issues/test_optimize_issues.py`). An attempt to remove it also required one run of consecutive files to have the file's rows. An
+  were deleted. Both are restored. The false refusal, which comes from comparing a file with all files within its bounds, came back too
+  (bug-optimize-refuses-unrelated-file.md). An attempt to remove it also required one run of consecutive files to have the file's rows. An
   independent model tester of upgrades showed that this missed the compaction of `a` and `c` among three files with equal row counts, and doubled
   its rows. It is undone, because the refusal loses nothing and ends after 24 hours.
 - `drop` deleted inserted rows, and rows that `keep` had kept, if a remaining original had equal ones: it took all rows beyond the remaining originals
@@ -40,9 +40,7 @@ It fails if they are archived or share a row with the deleted ones, until the op
 
 A refresh that finds repeated rows runs up to two more queries, and lists the written files again if the copy has inserted rows.
 
-A compaction that `optimize` misses, such as that of one file into one, still stays doubled if all originals are deleted before the next refresh
-(`tests/known_issues/test_optimize_issues.py`). The refresh then has no file to compare. `optimize` could refuse every step whose files share a row,
-at the cost of a second shuffle in each step and of refusing unrelated files with equal rows.
+For a compaction whose inputs and outputs are deleted together, see bug-deleted-compaction-stays-doubled.md.
 
 **Test.** `test_compaction_that_two_refreshes_see_is_refused_and_the_remedy_loses_no_row` and `test_optimize_refuses_*` in
 `tests/test_optimized_tables.py`, `tests/test_catalog_upgrade.py`, and `tests/test_partial_compactions.py`.

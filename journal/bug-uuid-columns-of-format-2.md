@@ -8,7 +8,9 @@
   Guessing the type from the values would change the answers for real text.
 - Fix for an optimized table: its first refresh reads the footers of the originals, and keeps the layouts with a UUID or a zoned time in an
   optional attribute of the record. The column then has its type, as in a partly optimized table, also with inserted rows and after the
-  originals are deleted. Originals that were deleted or archived before that refresh show nothing.
-- Cost: one footer for each original, once, if the table has a text or time column. Commit cfa6fdb refuses a version with the attribute.
+  originals are deleted.
+- Originals that are deleted or archived before that refresh were first taken for lost evidence. But version records are never deleted, and each has
+  its table's layouts. So the refresh searches the earlier versions, newest first, for a manifest with the original's key and ETag.
+- Cost: one footer for each original, once, if the table has a text or time column. With an unreadable original, up to one GET for each dataset version, once. Commit cfa6fdb refuses a version with the attribute.
 - Upgrade: refresh an optimized table. Create a created table again from its source.
 - Tests: `tests/test_optimized_uuid_upgrade.py`, `tests/test_format_2_repairs.py`, and for a created table, expected to fail, `tests/known_issues/test_type_issues.py`.

@@ -7,6 +7,8 @@ from pathlib import Path
 import pytest
 from test_catalog_upgrade import get_error
 from test_files import read_values
+from test_optimized_tables import Table
+from test_restored_originals import upload_in_parts
 from test_substituted_types import FIRST, SECOND
 
 from harness.cloud import start_cloud
@@ -97,3 +99,11 @@ def test_refresh_restores_the_uuids_and_zoned_times_of_a_fully_optimized_table(c
     ):
         cloud.run_command(*arguments)
         check_types()
+
+
+def test_original_of_a_format_2_copy_with_inserted_rows_is_restored(pinned_cloud):
+    table, key = Table(pinned_cloud), "version-2-unrepaired/optimized/0.parquet"
+    expected = read_values(pinned_cloud, "FROM optimized")
+    upload_in_parts(table, key, table.client.get_object(Bucket=pinned_cloud.bucket, Key=key)["Body"].read())
+    pinned_cloud.run_command("table", "refresh", "optimized")
+    assert read_values(pinned_cloud, "FROM optimized") == expected

@@ -8,8 +8,8 @@ ICEBERG_NAME = "00000-0-67072fb1-bda6-4101-ac6e-00774ca9ed37"
 
 def create_table(cloud, names):
     table = Table(cloud)
-    for name in names:
-        table.put_file(f"{name}.parquet", id=[1])
+    for index, name in enumerate(names):
+        table.put_file(f"{name}.parquet", id=[index + 1])
     return table
 
 

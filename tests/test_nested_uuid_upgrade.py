@@ -34,8 +34,18 @@ def test_refresh_restores_nested_uuids_from_the_originals(cloud):
     assert run_sql(cloud, "SELECT id FROM t ORDER BY id") == ["10", "11"]
 
 
+def test_refresh_restores_nested_uuids_after_the_deletion_of_all_originals(cloud):
+    for name in "ab":
+        delete_original(cloud, name)
+    cloud.run_command("table", "refresh")
+    assert run_sql(cloud, UUID_FILTER) == ["10"]
+
+
 def test_copy_with_nested_blobs_is_refreshed_after_the_deletion_of_an_original(cloud):
     for name in "ab":
         delete_original(cloud, name)
         cloud.run_command("table", "refresh")
-        assert run_sql(cloud, "SELECT hex(parent.u) FROM t ORDER BY id") == [f"{number:032X}" for number in (10, 11)]
+        assert run_sql(cloud, "SELECT hex(parent.u::BLOB) FROM t ORDER BY id") == [
+            f"{number:032X}" for number in (10, 11)
+        ]
+        assert run_sql(cloud, UUID_FILTER) == ["10"]

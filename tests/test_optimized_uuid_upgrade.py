@@ -29,3 +29,10 @@ def test_a_refresh_keeps_a_copy_with_the_rows_of_a_deleted_original(cloud):
     cloud.create_client().delete_object(Bucket=cloud.bucket, Key="version-2-uuids/orders/1.parquet")
     cloud.run_command("table", "refresh")
     assert read_values(cloud, "SELECT id FROM orders ORDER BY id") == [0, 1]
+
+
+def test_a_refresh_restores_the_uuid_type_from_an_earlier_version_if_the_originals_are_deleted(cloud):
+    for index in range(2):
+        cloud.create_client().delete_object(Bucket=cloud.bucket, Key=f"version-2-uuids/orders/{index}.parquet")
+    cloud.run_command("table", "refresh")
+    assert read_values(cloud, COUNT_ROWS) == [[2, 1]]

@@ -162,6 +162,8 @@ def test_equal_rows_of_unrelated_files_are_optimized_and_can_be_kept(table):
     table.add_files("--repeated-rows", "keep")
     table.add_files()
     delete_files(table, "bcz")
+    table.assert_refresh_fails("--repeated-rows keep")
+    table.add_files("--repeated-rows", "keep")
     table.add_files()
     assert read_ids(table) == sorted(value for ids in files.values() for value in ids)
 

@@ -2,6 +2,7 @@
 //!
 //! A copy that was made during a compaction has the rows of the inputs and of the outputs. Once the inputs are deleted,
 //! that shows as rows that the copy has more often than the remaining originals. So do equal rows of unrelated files.
+//! If both sides are deleted at once, it shows as equal rows in the copy, of originals that had rows in common.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -23,6 +24,13 @@ fn create_repeated_rows_query(subtracted_tables: &[&str]) -> String {
         "FROM (FROM copied EXCEPT ALL FROM {}) INTERSECT FROM originals",
         subtracted_tables.join(" EXCEPT ALL FROM ")
     )
+}
+
+/// Returns a query for the rows that only deleted originals can have given `copied` more than once.
+fn create_deleted_duplicates_query(has_inserted_table: bool, has_originals: bool) -> String {
+    let inserted_rows = if has_inserted_table { "EXCEPT ALL FROM inserted" } else { "" };
+    let original_rows = if has_originals { "EXCEPT FROM originals" } else { "" };
+    format!("SELECT * FROM (FROM copied {inserted_rows}) GROUP BY ALL HAVING count(*) > 1 {original_rows}")
 }
 
 /// Returns a query for the rows of `copied`, in their order, without those of the deleted originals that `originals` has
@@ -95,7 +103,10 @@ impl SortedCopy {
         }
         let is_compared = !self.originals.is_empty() && repeated_rows != Some(RepeatedRows::Keep);
         let deleted_key = self.newly_deleted_keys.first().filter(|_| is_compared).cloned();
-        if deleted_key.is_none() && self.unverified_keys.is_empty() {
+        let overlapping_keys = self.newly_deleted_keys.iter().filter(|&key| self.overlapping_keys.contains(key));
+        let overlapping_pair: Option<(String, String)> =
+            overlapping_keys.cloned().next_tuple().filter(|_| repeated_rows != Some(RepeatedRows::Keep));
+        if deleted_key.is_none() && overlapping_pair.is_none() && self.unverified_keys.is_empty() {
             return Ok(());
         }
         let (store, record) = (table.catalog.store.as_ref(), table.table.record);
@@ -126,9 +137,14 @@ impl SortedCopy {
         {
             return Err(create_change_error(key).into());
         }
-        let Some(deleted_key) = deleted_key else { return Ok(()) };
         let mut subtracted_tables = vec!["originals"];
-        if !runner.has_rows(&create_repeated_rows_query(&subtracted_tables), version.clone()).await? {
+        let create_duplicates_query =
+            |has_inserted_table| create_deleted_duplicates_query(has_inserted_table, !self.originals.is_empty());
+        let mut has_duplicates =
+            overlapping_pair.is_some() && runner.has_rows(&create_duplicates_query(false), version.clone()).await?;
+        let mut has_repeated_rows = deleted_key.is_some()
+            && runner.has_rows(&create_repeated_rows_query(&subtracted_tables), version.clone()).await?;
+        if !has_duplicates && !has_repeated_rows {
             return Ok(());
         }
         let write = table.describe_copy(&copied, self.order.clone()).await?;
@@ -136,10 +152,14 @@ impl SortedCopy {
             inserted.adopt_blob_leaves(&copied);
             version.insert_table("inserted", Arc::new(inserted));
             subtracted_tables.push("inserted");
-            if !runner.has_rows(&create_repeated_rows_query(&subtracted_tables), version.clone()).await? {
-                return Ok(());
-            }
+            has_duplicates = has_duplicates && runner.has_rows(&create_duplicates_query(true), version.clone()).await?;
+            has_repeated_rows = has_repeated_rows
+                && runner.has_rows(&create_repeated_rows_query(&subtracted_tables), version.clone()).await?;
         }
+        if let Some((first_key, second_key)) = overlapping_pair.filter(|_| has_duplicates) {
+            return Err(CatalogError::DeletedRowsRepeated(first_key, second_key).into());
+        }
+        let Some(deleted_key) = deleted_key.filter(|_| has_repeated_rows) else { return Ok(()) };
         if repeated_rows.is_none() {
             return Err(CatalogError::RowsRepeated(deleted_key).into());
         } else if has_kept_rows || write.has_inserted_rows && version.find_table("inserted").is_none() {
@@ -156,11 +176,11 @@ impl SortedCopy {
     /// Returns an unverified key whose file in `originals` may have another footer than the copied one. Without a
     /// recorded hash, the row count and the layout suffice only if a restore has changed the ETags of `table` too.
     fn find_changed_footer(&self, table: &TableFiles<'_>, originals: &[IndexedFile]) -> Option<&String> {
-        let write = table.find_write(&self.files[0].file);
         let originals: HashMap<_, _> = originals.iter().map(|indexed| (&indexed.file.key, indexed)).collect();
         let has_same_footer = |copied: &IndexedFile| {
             let Some(actual) = originals.get(&copied.file.key) else { return false };
-            match (write.and_then(|write| write.index_hashes.get(&copied.file.etag)), &actual.index) {
+            let etag = &copied.file.etag;
+            match (self.index_hashes.get(etag).or(self.recorded_index_hashes.get(etag)), &actual.index) {
                 (Some(&hash), IndexSource::Encoded(index)) => hash == xxh3_64(index),
                 _ => {
                     !table.new_etags.is_empty()

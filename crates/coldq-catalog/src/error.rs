@@ -17,6 +17,8 @@ const MOVE_FILE_HINT: &str =
     "move that file out of the table's URL, refresh the table, and INSERT those of its rows that the table lacks";
 const ADD_AGAIN_HINT: &str = "`coldq table remove` and `coldq table add` would keep only the rows of the current files, so \
      first save any inserted rows, and those of deleted files, with CREATE TABLE AS";
+const HIDDEN_NAME_HINT: &str = "move them, or use a pattern that excludes that character, as `[!._]*/*.parquet` does, or that \
+     names it, as `[._a-z]*/*.parquet` does; `coldq table add` gives a table such a pattern and keeps its inserted rows";
 
 /// No type holds the values of a column in all files.
 #[derive(Debug)]
@@ -71,6 +73,13 @@ pub enum CatalogError {
     RowsRepeated(String),
 
     #[error(
+        "`{0}` and `{1}` were deleted together, and the copy that `table optimize` made of them has equal rows that may \
+         come from different files. If a compaction moved those rows, restore its output files and use \
+         `--repeated-rows drop`; otherwise use `--repeated-rows keep`, which keeps all rows"
+    )]
+    DeletedRowsRepeated(String, String),
+
+    #[error(
         "`{0}` was deleted, and `--repeated-rows drop` cannot tell its rows from the inserted or earlier kept rows of the \
          copy that `table optimize` made of it; keep all rows with `--repeated-rows keep`, or only those of this copy \
          by moving its other originals out of the table's URL"
@@ -111,10 +120,15 @@ pub enum CatalogError {
 
     #[error(
         "files under a name that starts with `.` or `_` may be data or copies of data: file_count={file_count}, the first \
-         is `{first_key}`; move them, or use a pattern that excludes that character, as `[!._]*/*.parquet` does, or that \
-         names it, as `[._a-z]*/*.parquet` does; `coldq table add` gives a table such a pattern and keeps its inserted rows"
+         is `{first_key}`; {HIDDEN_NAME_HINT}"
     )]
     AmbiguousFiles { first_key: String, file_count: usize },
+
+    #[error(
+        "files under a name that starts with `.` or `_` may be data or copies of data: `{key}` has the size and the \
+         ETag or statistics of `{other_key}`; {HIDDEN_NAME_HINT}"
+    )]
+    HiddenCopy { key: String, other_key: String },
 
     #[error("`{0}` was indexed in an earlier format; run `coldq table refresh` first")]
     RefreshRequired(ObjectLocation),

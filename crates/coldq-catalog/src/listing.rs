@@ -122,6 +122,11 @@ impl KeyMatcher {
             && self.pattern.as_ref().is_none_or(|pattern| pattern.matches_with(key, MATCH_OPTIONS))
     }
 
+    /// Returns true if `key` matches, and the URL does not name its ASCII character at `index`.
+    pub fn matches_by_wildcard(&self, key: &str, index: usize) -> bool {
+        self.is_match(key) && matches_by_wildcard(key, index, |key| self.is_match(key))
+    }
+
     /// Returns true if a listing may refuse `key` for its name.
     pub fn may_refuse(&self, key: &str) -> bool {
         let mut names = key.strip_prefix(&self.directory).into_iter().flat_map(|path| path.split('/'));

@@ -8,16 +8,20 @@ use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 
 use crate::column_types::merge_types;
+use crate::hidden_copies::list_compared_files;
 use crate::listing::{KeyMatcher, find_literal_prefix};
 use crate::manifest::ManifestFormat;
-use crate::table_builder::CONCURRENT_MANIFEST_COUNT;
+use crate::table_builder::{CONCURRENT_MANIFEST_COUNT, decode_layouts};
 use crate::table_formats::{find_enclosing_logs, find_logs};
-use crate::writer_defects::has_fastparquet_schema;
+use crate::writer_defects::{has_fastparquet_schema, remove_categorical_bounds};
 use crate::written_paths::is_written_file;
-use crate::{CatalogError, FileLayout, Granularity, Result, TableColumn, TableRecord};
+use crate::{
+    CatalogError, Containers, FileLayout, Granularity, ManifestRecord, Result, TableColumn, TableRecord,
+    describe_row_groups,
+};
 
 impl TableRecord {
-    pub(crate) fn has_format_1(&self) -> bool {
+    pub fn has_format_1(&self) -> bool {
         matches!(self.manifests[0].format, ManifestFormat::Version1 { .. })
     }
 
@@ -33,6 +37,35 @@ impl TableRecord {
         let layouts = self.list_unchecked_layouts();
         let is_unchecked = |name: &str| layouts.values().any(|layout| layout.find_column(name).is_some());
         columns.iter().map(|column| is_unchecked(&column.name) || self.has_misconverted_bounds(column)).collect()
+    }
+
+    /// Returns statistics of `columns` without invalid bounds, which it computes from the file indexes of `manifest`.
+    pub async fn recompute_statistics(
+        &self,
+        store: &dyn ObjectStore,
+        manifest: &ManifestRecord,
+        granularity: Granularity,
+        columns: &[TableColumn],
+    ) -> Result<Containers> {
+        let (layouts, unchecked_layouts) = (decode_layouts(&self.layouts)?, self.list_unchecked_layouts());
+        let mut parts = vec![Containers::create_empty(columns.iter().map(|column| &column.data_type))];
+        for (file, encoded_index) in manifest.read_file_indexes(store).await? {
+            let mut index = postcard::from_bytes(&encoded_index)?;
+            if unchecked_layouts.contains_key(&file.layout_index) {
+                remove_categorical_bounds(&mut index);
+            }
+            let row_groups = match file.row_count {
+                0 => parts[0].clone(),
+                _ => describe_row_groups(
+                    file.get_partition_path(),
+                    &index,
+                    &layouts[file.layout_index as usize],
+                    columns,
+                )?,
+            };
+            parts.push(if granularity == Granularity::File { row_groups.merge_all()? } else { row_groups });
+        }
+        Ok(Containers::concatenate(&parts)?)
     }
 
     /// Format 2 rounded the bounds of a column whose declared type is narrower than a file's, and converted the offset
@@ -70,7 +103,8 @@ impl TableRecord {
         let reads = self.manifests.iter().map(|manifest| manifest.read_contents(store, Granularity::File, &[]));
         let reads = futures::stream::iter(reads.collect_vec()).buffer_unordered(CONCURRENT_MANIFEST_COUNT);
         let files = reads.map_ok(|contents| contents.files).try_concat().await?;
-        matcher.check_keys(files.iter().filter(|file| !file.is_written()).map(|file| file.key.as_str()))
+        matcher.check_keys(files.iter().filter(|file| !file.is_written()).map(|file| file.key.as_str()))?;
+        self.refuse_hidden_copies(store, std::slice::from_ref(&self.url), &list_compared_files(&files), &[]).await
     }
 
     /// Format 1 took every data file of a Delta Lake, Iceberg or Hudi table, also those that its log had replaced. Only

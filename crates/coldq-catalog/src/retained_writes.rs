@@ -4,7 +4,7 @@
 //! originals. Where that is not certain, the command fails. An original is identified by its key and its ETag. Once a
 //! refresh has seen its deletion, another object with its key is a new file.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use bytes::Bytes;
 use coldq_aws::{GetOptions, ObjectLocation, ObjectSummary, StorageClass};
@@ -14,14 +14,16 @@ use serde::de::DeserializeOwned;
 
 use crate::copy_sources::{CopySources, describe_written_file, find_column};
 use crate::encoding::{decode_record, encode_record};
+use crate::hidden_copies::ComparedFile;
 use crate::manifest::{compute_object_name, store_named_object};
+use crate::table_history::{RecordedFiles, TableHistory};
 use crate::version_format::TableAttributes;
 use crate::{
-    Catalog, CatalogError, IndexedFile, Result, TableColumn, TableFiles, TableOrder, TableRecord, WriteRecord,
+    Catalog, CatalogError, DataFile, IndexedFile, Result, TableColumn, TableFiles, TableOrder, TableRecord, WriteRecord,
 };
 
 /// The key and the ETag of each file.
-type FileVersions = BTreeSet<(String, String)>;
+pub(crate) type FileVersions = BTreeSet<(String, String)>;
 
 /// The key, the copied ETag and the current ETag of each file.
 type RestoredVersions = BTreeSet<(String, String, String)>;
@@ -51,6 +53,12 @@ pub(crate) struct SortedCopy {
     pub unverified_keys: Vec<String>,
     /// The keys of the originals that were overwritten.
     pub changed_keys: Vec<String>,
+    /// See [`WriteRecord::overlapping_keys`].
+    pub overlapping_keys: BTreeSet<String>,
+    /// See [`WriteRecord::index_hashes`].
+    pub index_hashes: BTreeMap<String, u64>,
+    /// The same for the originals with another ETag whose hashes only earlier versions have.
+    pub recorded_index_hashes: BTreeMap<String, u64>,
 }
 
 impl SortedCopy {
@@ -67,22 +75,53 @@ impl SortedCopy {
         self.order.partition_columns.first().map(String::as_str)
     }
 
+    /// Returns the copied versions of the originals that are deleted or archived.
+    pub fn list_unreadable_originals(&self) -> FileVersions {
+        let readable = self.originals.iter().filter(|object| object.storage_class != StorageClass::Archived);
+        let readable_keys: HashSet<&String> = readable.map(|object| &object.key).collect();
+        let unreadable = self.sources.iterate_originals().filter(|file| !readable_keys.contains(&file.key));
+        unreadable.map(|file| (file.key.clone(), file.etag.clone())).collect()
+    }
+
+    /// Returns the originals that have their own layouts in `sources`, and not that of a copy.
+    pub fn list_described_originals(&self) -> Vec<IndexedFile> {
+        let is_described = |file: &DataFile| !self.sources.is_approximate || self.index_hashes.contains_key(&file.etag);
+        self.sources.list_files().filter(|indexed| !indexed.file.is_written() && is_described(&indexed.file)).collect()
+    }
+
+    pub fn list_compared_originals(&self) -> Vec<ComparedFile> {
+        let convert_object = |object: &ObjectSummary| ComparedFile {
+            key: object.key.clone(),
+            etag: object.etag.clone(),
+            size: object.size,
+            index_hash: self.index_hashes.get(&object.etag).copied(),
+        };
+        self.originals.iter().map(convert_object).collect()
+    }
+
     /// Compares the originals with `objects`, by key. The last argument has the findings of earlier refreshes.
     fn new(
         write: &WriteRecord,
         files: Vec<IndexedFile>,
         table: &TableRecord,
         objects: &HashMap<&String, &ObjectSummary>,
+        recorded_files: &RecordedFiles,
         (seen_deletions, seen_restorations): &(FileVersions, RestoredVersions),
     ) -> Result<Self> {
         let sources = CopySources::from_write(write, &files, &table.columns)?;
         let (mut originals, mut deleted_originals, mut changed_keys) = (Vec::new(), FileVersions::new(), Vec::new());
-        let mut restored_originals = RestoredVersions::new();
+        let (mut restored_originals, mut recorded_index_hashes) = (RestoredVersions::new(), BTreeMap::new());
         for file in sources.iterate_originals() {
             let version = (file.key.clone(), file.etag.clone());
+            let recorded = recorded_files.get(&version);
+            recorded_index_hashes.extend(recorded.map(|recorded| (file.etag.clone(), recorded.index_hash)));
+            let may_be_restored = |object: &ObjectSummary| {
+                object.size == recorded.map_or(file.size, |recorded| recorded.size)
+                    || seen_restorations.contains(&(file.key.clone(), file.etag.clone(), object.etag.clone()))
+            };
             match objects.get(&file.key) {
                 Some(&object) if object.etag == file.etag => originals.push(object.clone()),
-                Some(&object) if !seen_deletions.contains(&version) && object.size == file.size => {
+                Some(&object) if !seen_deletions.contains(&version) && may_be_restored(object) => {
                     originals.push(object.clone());
                     restored_originals.insert((version.0, version.1, object.etag.clone()));
                 }
@@ -103,6 +142,9 @@ impl SortedCopy {
             unverified_keys: restored_originals.difference(seen_restorations).map(|(key, ..)| key.clone()).collect(),
             restored_originals,
             changed_keys,
+            overlapping_keys: write.list_overlapping_keys(),
+            index_hashes: write.index_hashes.clone(),
+            recorded_index_hashes,
         };
         // Dropping the copy is right whether or not their rows have changed.
         if !copy.has_exclusive_rows() {
@@ -110,6 +152,25 @@ impl SortedCopy {
         }
         Ok(copy)
     }
+}
+
+/// Returns the originals of `write` that have a new ETag in `objects` and no recorded hash, unless the copy can be dropped.
+fn list_unhashed_originals(
+    write: &WriteRecord,
+    objects: &HashMap<&String, &ObjectSummary>,
+    (seen_deletions, seen_restorations): &(FileVersions, RestoredVersions),
+) -> FileVersions {
+    let (mut originals, mut has_exclusive_rows) = (FileVersions::new(), write.has_inserted_rows);
+    for (key, etag) in &write.replaced_files {
+        let version = (key.clone(), etag.clone());
+        match objects.get(key).filter(|_| !seen_deletions.contains(&version)) {
+            None => has_exclusive_rows = true,
+            Some(object) if object.etag == *etag || write.index_hashes.contains_key(etag) => {}
+            Some(object) if seen_restorations.contains(&(key.clone(), etag.clone(), object.etag.clone())) => {}
+            Some(_) => drop(originals.insert(version)),
+        }
+    }
+    if has_exclusive_rows { originals } else { FileVersions::new() }
 }
 
 impl Catalog {
@@ -160,20 +221,29 @@ fn sort_files(files: impl Iterator<Item = (Option<String>, IndexedFile)>) -> Vec
 
 impl RetainedWrites {
     /// Removes the originals of the retained copies from `objects`, the new listing of the table's URL.
-    pub async fn new(catalog: &Catalog, files: &TableFiles<'_>, objects: &mut Vec<ObjectSummary>) -> Result<Self> {
-        let table = files.table.record;
+    pub async fn new(
+        history: &TableHistory<'_>,
+        files: &TableFiles<'_>,
+        objects: &mut Vec<ObjectSummary>,
+    ) -> Result<Self> {
+        let (catalog, table) = (history.catalog, files.table.record);
         let seen_changes = futures::try_join!(
             catalog.load_named_set(table.attributes.deleted_originals.as_ref()),
             catalog.load_named_set(table.attributes.restored_originals.as_ref())
         )?;
         let objects_by_key = objects.iter().map(|object| (&object.key, object)).collect();
+        let unhashed_originals: FileVersions = files
+            .iterate_writes()
+            .flat_map(|write| list_unhashed_originals(write, &objects_by_key, &seen_changes))
+            .collect();
+        let recorded_files = history.find_files(unhashed_originals, |_| true).await?;
         let mut retained = Self::default();
         for (write, written_files) in files.group_written_files(files.iterate_files()) {
             if write.order.is_none() {
                 retained.writes.push(RetainedWrite::Insertion(written_files));
                 continue;
             }
-            let copy = SortedCopy::new(write, written_files, table, &objects_by_key, &seen_changes)?;
+            let copy = SortedCopy::new(write, written_files, table, &objects_by_key, &recorded_files, &seen_changes)?;
             match copy.changed_keys.first() {
                 None => retained.writes.push(RetainedWrite::Copy(Box::new(copy))),
                 Some(_) if !copy.has_exclusive_rows() => retained.outdated_copies.push(copy),
@@ -253,19 +323,6 @@ impl RetainedWrites {
             self.writes.push(write);
         }
         Ok(originals)
-    }
-
-    /// Drops all copies of format 2 and returns their originals, unless those cannot replace one of them.
-    pub fn drop_approximate_copies(&mut self) -> Vec<ObjectSummary> {
-        let copies = self.iterate_copies().filter(|copy| copy.sources.is_approximate).collect_vec();
-        let originals = copies.iter().flat_map(|copy| copy.originals.clone()).collect_vec();
-        if copies.iter().any(|copy| copy.has_exclusive_rows())
-            || originals.iter().any(|object| object.storage_class == StorageClass::Archived)
-        {
-            return Vec::new();
-        }
-        self.writes.retain(|write| !matches!(write, RetainedWrite::Copy(copy) if copy.sources.is_approximate));
-        originals
     }
 
     /// Stores the sets of the deleted and the restored originals, and returns the attributes that name them.

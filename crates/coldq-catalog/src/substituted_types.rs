@@ -40,7 +40,7 @@ fn is_zoned_time(leaf: &ColumnDescPtr) -> bool {
     matches!(leaf.logical_type_ref(), Some(LogicalType::Time(time)) if time.is_adjusted_to_u_t_c)
 }
 
-pub(crate) fn has_substituted_leaf(layout: &FileLayout) -> bool {
+fn has_substituted_leaf(layout: &FileLayout) -> bool {
     layout.schema.columns().iter().any(|leaf| is_uuid(leaf) || is_zoned_time(leaf))
 }
 
@@ -68,8 +68,30 @@ fn correct_nested_type(column: &TableColumn, layouts: &[FileLayout]) -> DataType
     })
 }
 
+fn is_nested_blob(data_type: &DataType) -> bool {
+    data_type.is_nested() && list_leaf_types(data_type).contains(&DataType::BinaryView)
+}
+
 pub(crate) fn has_nested_blob(column: &TableColumn) -> bool {
-    column.data_type.is_nested() && list_leaf_types(&column.data_type).contains(&DataType::BinaryView)
+    is_nested_blob(&column.data_type)
+}
+
+/// Returns true if a file with `layout` may decide whether a leaf of its table has a substituted type.
+pub(crate) fn has_substitution_evidence(layout: &[u8]) -> bool {
+    FileLayout::decode(layout).is_ok_and(|layout| {
+        has_substituted_leaf(&layout) || layout.columns.iter().any(|column| is_nested_blob(&column.sql_type))
+    })
+}
+
+/// Format 2 wrote a nested UUID as a `BLOB`, which makes that the inferred type. Makes each such leaf of `column` text
+/// if the user's files, which have `user_layouts`, store only UUIDs in it. A scan then converts the written values.
+pub(crate) fn restore_nested_uuids(column: &mut TableColumn, user_layouts: &[FileLayout]) {
+    let mut stored_leaves = list_stored_leaves(column, user_layouts).into_iter();
+    column.data_type = replace_leaf_types(&column.data_type, |leaf_type| {
+        let leaves = stored_leaves.next().unwrap_or_default();
+        let has_uuids = *leaf_type == DataType::BinaryView && !leaves.is_empty() && leaves.iter().all(is_uuid);
+        if has_uuids { DataType::Utf8View } else { leaf_type.clone() }
+    });
 }
 
 impl TableRecord {
@@ -83,17 +105,6 @@ impl TableRecord {
         if columns.any(|(own, copied)| own.data_type != copied.data_type) {
             self.layouts.extend_from_slice(&copy.layouts);
         }
-    }
-
-    /// Returns true if a nested leaf is a `BLOB` although the files of `original_layouts` store only UUIDs in it.
-    pub(crate) fn has_uuids_as_blobs(&self, original_layouts: &[FileLayout]) -> bool {
-        let mut columns = self.list_current_columns().into_iter().filter(has_nested_blob);
-        columns.any(|column| {
-            let mut leaves = izip!(list_leaf_types(&column.data_type), list_stored_leaves(&column, original_layouts));
-            leaves.any(|(leaf_type, stored)| {
-                leaf_type == DataType::BinaryView && !stored.is_empty() && stored.iter().all(is_uuid)
-            })
-        })
     }
 
     /// Returns the columns with the types that queries see.

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::datatypes::Schema;
-use coldq_aws::{ObjectLocation, ObjectSummary, list_objects_concurrently};
+use coldq_aws::{ObjectLocation, ObjectSummary, StorageClass, list_objects_concurrently};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::add_tables::store_manifests;
 use crate::copy_sources::{CopySources, describe_written_file};
-use crate::table_builder::{CONCURRENT_MANIFEST_COUNT, IndexSource, PreviousTable, TableBuilder};
+use crate::table_builder::{CONCURRENT_MANIFEST_COUNT, IndexSource, PreviousTable, TableBuilder, read_indexes};
 use crate::{
     Catalog, CatalogError, Containers, DataFile, Granularity, IndexedFile, Result, SchemaOptions, TableOrder,
     TableRecord, WriteRecord,
@@ -197,7 +197,25 @@ impl TableFiles<'_> {
         originals.into_iter().map(find_object).collect()
     }
 
-    /// Returns the record of a write that copies `input`, a table of some of these files, in `order`. It names no new file.
+    /// Returns a table of the files with `keys`, in which each copy is replaced by its originals. Returns `None` if one of
+    /// those is deleted, overwritten or archived.
+    pub async fn select_originals(&self, keys: &HashSet<String>) -> Result<Option<TableRecord>> {
+        let (store, record) = (self.catalog.store.as_ref(), self.table.record);
+        let files = self.iterate_files().filter(|file| keys.contains(&file.key)).cloned().collect_vec();
+        let files = [self.list_copied_originals(files.iter())?, files].concat();
+        let objects = match self.list_originals(files.iter()).await {
+            Err(CatalogError::FileOverwritten(_) | CatalogError::FileDeleted(_)) => return Ok(None),
+            objects => objects?,
+        };
+        if objects.iter().any(|object| object.storage_class == StorageClass::Archived) {
+            return Ok(None);
+        }
+        let files = read_indexes(store, &record.url, objects).await?;
+        TableBuilder::with_directories(record.url.clone(), files, &record.columns)?.build_record(store).await.map(Some)
+    }
+
+    /// Returns the record of a write that copies `input`, a table of some of these files, in `order`. It names no new file,
+    /// and its `overlapping_keys` are only those of the earlier copies in `input`.
     pub async fn describe_copy(&self, input: &TableRecord, order: TableOrder) -> Result<WriteRecord> {
         let (mut keys, mut index_hashes) = (HashSet::new(), BTreeMap::new());
         for manifest in &input.manifests {
@@ -212,7 +230,9 @@ impl TableFiles<'_> {
             (originals.map(|file| self.reuse_file(file)).collect_vec(), &self.table.record.columns);
         let (mut has_inserted_rows, mut is_approximate) = (false, false);
         let (mut inserted_file_urls, mut has_unrecorded_insertion) = (BTreeSet::new(), false);
+        let mut overlapping_keys = BTreeSet::new();
         for (write, written_files) in self.group_written_files(input_files.into_iter()) {
+            overlapping_keys.append(&mut write.list_overlapping_keys());
             has_inserted_rows |= write.has_inserted_rows;
             index_hashes.extend(write.index_hashes.clone());
             if write.replaced_files.is_empty() {
@@ -241,6 +261,7 @@ impl TableFiles<'_> {
             order: Some(order),
             sources: Some(sources.encode()?),
             index_hashes,
+            overlapping_keys: Some(overlapping_keys),
             ..WriteRecord::default()
         })
     }

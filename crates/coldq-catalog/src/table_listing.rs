@@ -16,15 +16,17 @@ use tokio::sync::OnceCell;
 
 use crate::add_tables::{TableChanges, check_not_archived, store_manifests};
 use crate::copy_sources::find_column;
+use crate::hidden_copies::list_compared_files;
 use crate::index_stage::PinnedObject;
 use crate::listing::{Candidates, KeyMatcher, list_candidate_files};
 use crate::restored_files::WrittenObjects;
-use crate::retained_writes::RetainedWrites;
-use crate::substituted_types::{has_nested_blob, has_substituted_leaf};
+use crate::retained_writes::{FileVersions, RetainedWrites, SortedCopy};
+use crate::substituted_types::{has_nested_blob, has_substitution_evidence, restore_nested_uuids};
 use crate::table_builder::{IndexSource, IndexedFile, PreviousTable, TableBuilder, decode_layouts, infer_columns};
+use crate::table_history::TableHistory;
 use crate::version_format::TableAttributes;
 use crate::{
-    AddedTable, Catalog, CatalogError, CopyQueryRunner, DataFile, DatasetVersion, FileLayout, ResolveSnapshot, Result,
+    AddedTable, Catalog, CatalogError, CopyQueryRunner, DataFile, DatasetVersion, ResolveSnapshot, Result,
     SchemaOptions, Snapshot, TableColumn, TableFiles, TableRecord, TableSource, locate_file,
 };
 
@@ -53,6 +55,8 @@ pub(crate) struct Listing<'a> {
     /// True if the descriptions of the previous files are valid for the new record.
     reuses_indexes: bool,
     snapshot: Option<Snapshot>,
+    /// The result of [`Self::find_recorded_layouts`].
+    recorded_layouts: Option<Vec<Bytes>>,
 }
 
 /// A table from `table add` may have the URL of another catalog's write. Its files then have plain keys.
@@ -137,10 +141,12 @@ impl<'a> ListingContext<'a> {
         if locations.any(|location| catalog.is_written(&location) || !names_result && catalog.is_in_result(&location)) {
             return Err(CatalogError::TableContainsCatalog { url: source.url, catalog: catalog.root.clone() });
         }
+        let table_name = source.name.clone();
+        let history = TableHistory { catalog, table_name: &table_name, last_version_number: self.base.number };
         let writes = match previous_files.as_ref().filter(|files| files.has_written_files()) {
             None => RetainedWrites::default(),
             Some(files) if snapshot.is_none() && selects_same_files(files, &source.url) => {
-                RetainedWrites::new(catalog, files, &mut objects).await?
+                RetainedWrites::new(&history, files, &mut objects).await?
             }
             Some(_) => return Err(CatalogError::WrittenFiles(source.name)),
         };
@@ -160,7 +166,9 @@ impl<'a> ListingContext<'a> {
             previous_files,
             reuses_indexes,
             snapshot,
+            recorded_layouts: None,
         };
+        listing.recorded_layouts = listing.find_recorded_layouts(&history).await?;
         listing.add_objects(objects)?;
         Ok(listing)
     }
@@ -175,11 +183,13 @@ impl Listing<'_> {
         let previous = self.get_reusable_table();
         let unchecked_layouts = previous.map(|previous| previous.record.list_unchecked_layouts()).unwrap_or_default();
         let files = previous.iter().flat_map(|previous| previous.file_lists.iter().flatten());
-        let files = files.filter(|file| !unchecked_layouts.contains_key(&file.layout_index));
         let known_files: HashMap<&String, &DataFile> = files.map(|file| (&file.key, file)).collect();
         let recognize_object = |object: &ObjectSummary| {
             let file =
                 *known_files.get(&object.key).filter(|file| file.etag == object.etag && file.size == object.size)?;
+            if unchecked_layouts.contains_key(&file.layout_index) && object.storage_class != StorageClass::Archived {
+                return None;
+            }
             Some(IndexedFile {
                 file: DataFile { storage_class: object.storage_class, ..file.clone() },
                 layout: previous?.record.layouts[file.layout_index as usize].clone(),
@@ -199,32 +209,48 @@ impl Listing<'_> {
         objects.map(|object| PinnedObject::new(&self.source.url.bucket, object))
     }
 
-    /// Returns the readable originals of format 2 copies, if only their footers can show a column's substituted type.
-    fn list_unread_originals(&self) -> Vec<&ObjectSummary> {
+    /// Returns the format 2 copies, if only the layouts of their originals can show a column's substituted type.
+    fn iterate_untyped_copies(&self) -> impl Iterator<Item = &SortedCopy> {
         let record = self.previous_record.filter(|record| record.attributes.original_layouts.is_none());
         let mut columns = record.into_iter().flat_map(|record| &record.columns);
         let has_substitute = columns
             .any(|column| has_nested_blob(column) || list_leaf_types(&column.data_type).iter().any(is_substitute));
-        let copies = self.writes.iterate_copies().filter(|copy| has_substitute && copy.sources.is_approximate);
-        let originals = copies.flat_map(|copy| &copy.originals);
+        self.writes.iterate_copies().filter(move |copy| has_substitute && copy.sources.is_approximate)
+    }
+
+    /// Returns the readable originals of [`Self::iterate_untyped_copies`].
+    fn list_unread_originals(&self) -> Vec<&ObjectSummary> {
+        let originals = self.iterate_untyped_copies().flat_map(|copy| &copy.originals);
         originals.filter(|object| object.storage_class != StorageClass::Archived).collect()
+    }
+
+    /// Returns the layouts that `history` has of the other originals, which are deleted or archived, if there are any.
+    async fn find_recorded_layouts(&self, history: &TableHistory<'_>) -> Result<Option<Vec<Bytes>>> {
+        let files: FileVersions =
+            self.iterate_untyped_copies().flat_map(SortedCopy::list_unreadable_originals).collect();
+        if files.is_empty() {
+            return Ok(None);
+        }
+        let has_evidence = |record: &TableRecord| record.layouts.iter().any(|layout| has_substitution_evidence(layout));
+        let files = history.find_files(files, has_evidence).await?;
+        Ok(Some(files.into_values().map(|file| file.layout).unique().collect()))
     }
 
     /// Returns the next value of [`TableAttributes::original_layouts`].
     fn list_original_layouts(&self, cache: &IndexCache) -> Result<Option<Vec<Bytes>>> {
         let originals = self.list_unread_originals();
-        if originals.is_empty() {
+        if originals.is_empty() && self.recorded_layouts.is_none() {
             let has_format_2_copy = self.writes.iterate_copies().any(|copy| copy.sources.is_approximate);
             let record = self.previous_record.filter(|_| has_format_2_copy);
             return Ok(record.and_then(|record| record.attributes.original_layouts.clone()));
         }
-        let mut layouts = BTreeSet::new();
+        let mut layouts: BTreeSet<Bytes> = self.recorded_layouts.iter().flatten().cloned().collect();
         for object in originals {
             if let Some(description) = &cache[&PinnedObject::new(&self.source.url.bucket, object)] {
                 layouts.insert(IndexedFile::new(object.clone(), description)?.layout);
             }
         }
-        layouts.retain(|bytes| FileLayout::decode(bytes).is_ok_and(|layout| has_substituted_leaf(&layout)));
+        layouts.retain(|layout| has_substitution_evidence(layout));
         Ok(Some(layouts.into_iter().collect()))
     }
 
@@ -261,24 +287,29 @@ impl Listing<'_> {
             .is_some_and(|files| is_created_table(files) && files.table.record.url == self.source.url)
     }
 
-    fn infer_columns(&self, listed_files: Vec<IndexedFile>) -> Result<Vec<TableColumn>> {
+    fn infer_columns(&self, listed_files: Vec<IndexedFile>, cache: &IndexCache) -> Result<Vec<TableColumn>> {
         let inherited_types: Vec<(String, DataType)> =
             self.list_declared_columns().map(|column| (column.name.clone(), column.data_type.clone())).collect();
-        let files = self.writes.merge_sources(listed_files)?;
-        infer_columns(&self.source.url, &files, &self.get_schema_options(), &inherited_types)
+        let files = self.writes.merge_sources(listed_files.clone())?;
+        let mut columns = infer_columns(&self.source.url, &files, &self.get_schema_options(), &inherited_types)?;
+        let mut blob_columns =
+            columns.iter_mut().filter(|column| has_nested_blob(column) && !column.is_declared).peekable();
+        if blob_columns.peek().is_some() {
+            let originals = self.writes.iterate_copies().flat_map(SortedCopy::list_described_originals);
+            let layouts = listed_files.into_iter().chain(originals).map(|indexed| indexed.layout);
+            let layouts = layouts.chain(self.list_original_layouts(cache)?.into_iter().flatten());
+            let layouts = decode_layouts(&layouts.unique().collect_vec())?;
+            blob_columns.for_each(|column| restore_nested_uuids(column, &layouts));
+        }
+        Ok(columns)
     }
 
     /// Replaces the copies that the table's new columns would misread by their originals. Returns true if there are any.
     pub fn restore_originals(&mut self, cache: &IndexCache) -> Result<bool> {
         let has_copies = self.writes.iterate_copies().next().is_some() && !self.is_created();
         let Some(previous) = self.previous_record.filter(|_| has_copies) else { return Ok(false) };
-        let columns = self.infer_columns(self.describe_objects(cache)?.0)?;
-        let original_layouts = decode_layouts(&self.list_original_layouts(cache)?.unwrap_or_default())?;
-        let mut originals = self.writes.drop_stale_copies(&columns, previous)?;
-        // Format 2 copied a nested UUID as its 16 bytes, which makes that leaf a `BLOB` for the whole table.
-        if previous.has_uuids_as_blobs(&original_layouts) {
-            originals.append(&mut self.writes.drop_approximate_copies());
-        }
+        let columns = self.infer_columns(self.describe_objects(cache)?.0, cache)?;
+        let originals = self.writes.drop_stale_copies(&columns, previous)?;
         let has_originals = !originals.is_empty();
         self.add_objects(originals).map(|()| has_originals)
     }
@@ -330,10 +361,12 @@ impl Listing<'_> {
         let files = self.writes.merge_files(listed_files.clone());
         let changes = self.compare_files(&files);
         let original_layouts = self.list_original_layouts(cache)?;
+        let plain_files = listed_files.iter().filter(|_| self.snapshot.is_none());
+        let compared_files = list_compared_files(plain_files.map(|indexed| &indexed.file));
         let mut builder = match (self.snapshot.take(), self.previous_record) {
             (snapshot @ Some(_), _) => TableBuilder::from_listing(url, files, snapshot, &self.get_schema_options())?,
             (None, Some(previous)) if self.is_created() => TableBuilder::with_columns(url, files, &previous.columns)?,
-            (None, _) => TableBuilder::with_directories(url, files, &self.infer_columns(listed_files)?)?,
+            (None, _) => TableBuilder::with_directories(url, files, &self.infer_columns(listed_files, cache)?)?,
         };
         if let Some(previous) = self.get_reusable_table() {
             builder.reuse_manifests(store, previous).await?;
@@ -342,6 +375,8 @@ impl Listing<'_> {
             builder.add_stored_manifests(&run_graph(graph).await?)?;
         }
         let mut record = builder.build_record(store).await?;
+        let originals = self.writes.iterate_copies().flat_map(SortedCopy::list_compared_originals).collect_vec();
+        record.refuse_hidden_copies(store, std::slice::from_ref(&record.url), &compared_files, &originals).await?;
         let previous_attributes = self.previous_record.map(|record| record.attributes.clone()).unwrap_or_default();
         if let Some(previous) = self.previous_record {
             let new_keys = changes.added_keys.iter().chain(&changes.changed_keys).collect();

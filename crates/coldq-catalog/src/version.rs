@@ -24,7 +24,7 @@ use crate::{CatalogError, Deadline, Result, TableRecord};
 const DEFAULT_UPDATE_TIMEOUT: Duration = Duration::from_secs(120);
 const COMMIT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const LATEST_COPY_TIMEOUT: Duration = Duration::from_secs(2);
-const CONCURRENT_VERSION_COUNT: usize = 16;
+pub(crate) const CONCURRENT_VERSION_COUNT: usize = 16;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DatasetVersion {

@@ -43,8 +43,8 @@ pub(crate) struct TableAttributes {
     /// True if the table may have files of fastparquet, and all were indexed without the bounds of their categoricals.
     #[serde(skip_serializing_if = "is_default")]
     pub has_checked_categoricals: bool,
-    /// The layouts with a UUID or a zoned time among the originals of format 2 copies, which store neither type. `None`
-    /// until a refresh has read the footers of those originals.
+    /// The layouts with a UUID, a zoned time or a nested `BLOB` among the originals of format 2 copies, which store
+    /// neither of the first two types. `None` until a refresh has looked them up.
     #[serde(skip_serializing_if = "is_default")]
     pub original_layouts: Option<Vec<Bytes>>,
 }

@@ -44,6 +44,16 @@ pub struct WriteRecord {
     /// Earlier releases did not record them.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub inserted_file_urls: BTreeSet<String>,
+    /// The keys of the originals that may have a row in common with another. Earlier releases did not record them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub overlapping_keys: Option<BTreeSet<String>>,
+}
+
+impl WriteRecord {
+    /// Returns the keys of all originals if `overlapping_keys` is unknown.
+    pub(crate) fn list_overlapping_keys(&self) -> BTreeSet<String> {
+        self.overlapping_keys.clone().unwrap_or_else(|| self.replaced_files.keys().cloned().collect())
+    }
 }
 
 impl Catalog {

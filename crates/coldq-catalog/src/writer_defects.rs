@@ -7,7 +7,7 @@ use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::schema::types::ColumnDescPtr;
 
 use crate::footer::RowGroupEntry;
-use crate::{FileColumn, FileLayout};
+use crate::{FileColumn, FileIndex, FileLayout};
 
 const MAX_DICTIONARY_HEADER_BYTES: u64 = 100;
 
@@ -49,6 +49,15 @@ pub fn has_fastparquet_schema(layout: &FileLayout) -> bool {
         && layout.columns.iter().any(is_time)
         && !layout.schema.columns().iter().any(has_string_type);
     layout.schema.name() == "schema" && (has_only_times || layout.schema.columns().iter().any(has_width))
+}
+
+/// Removes the bounds that [`has_invalid_bounds`] rejects if fastparquet wrote the file. An index does not record
+/// whether a chunk has a dictionary, but every such chunk has a `distinct_count_hint`.
+pub fn remove_categorical_bounds(index: &mut FileIndex) {
+    let entries = index.row_groups.iter_mut().flat_map(|row_group| &mut row_group.columns);
+    for entry in entries.filter(|entry| entry.distinct_count_hint.is_some()) {
+        (entry.minimum, entry.maximum) = (None, None);
+    }
 }
 
 /// Early parquet-mr left the header of the dictionary page out of a chunk's size. Its chunks end where the next starts.

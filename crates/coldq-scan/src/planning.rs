@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::new_null_array;
 use arrow::datatypes::DataType;
 use bytes::Bytes;
-use coldq_aws::ObjectStore;
+use coldq_aws::{ObjectStore, StorageClass};
 use coldq_catalog::{
     ColumnStatistics, Containers, Granularity, ManifestContents, ManifestRecord, TableColumn, TableRecord,
 };
@@ -136,7 +136,7 @@ impl SplitPlanner<'_> {
     pub async fn plan_splits(&self) -> Result<SplitSet> {
         self.table.check_is_readable(self.store).await.map_err(convert_error)?;
         let mut summaries = self.table.describe_manifests(self.column_indices).map_err(convert_error)?;
-        self.remove_invalid_bounds(&mut summaries);
+        self.remove_invalid_bounds(&mut summaries, false);
         let first_positions = compute_first_positions(0, &summaries.row_counts);
         summaries.columns.extend(
             self.list_virtual_columns()
@@ -199,11 +199,13 @@ impl SplitPlanner<'_> {
         self.table.manifests.iter().all(ManifestRecord::has_valid_bounds)
     }
 
-    fn remove_invalid_bounds(&self, containers: &mut Containers) {
+    /// `invalid_bounds` does not apply if the bounds of `containers` `are_recomputed`.
+    fn remove_invalid_bounds(&self, containers: &mut Containers, are_recomputed: bool) {
         for (statistics, column, &is_invalid) in
             izip!(&mut containers.columns, &self.definition.columns, &self.invalid_bounds)
         {
             // A nested column has no bounds, but the nulls of an earlier format may have another type.
+            let is_invalid = is_invalid && !are_recomputed;
             if !column.is_partition && !self.has_valid_bounds() || column.data_type.is_nested() || is_invalid {
                 statistics.minimums = new_null_array(&column.data_type, containers.row_counts.len());
                 statistics.maximums = Arc::clone(&statistics.minimums);
@@ -229,10 +231,21 @@ impl SplitPlanner<'_> {
         (index, first_position): ManifestReference,
         granularity: Granularity,
     ) -> Result<SplitSet> {
-        let contents = self.table.manifests[index].read_contents(self.store, granularity, self.column_indices).await;
-        let contents = contents.map_err(convert_error)?;
+        let manifest = &self.table.manifests[index];
+        let contents = manifest.read_contents(self.store, granularity, self.column_indices).await;
+        let mut contents = contents.map_err(convert_error)?;
+        // A query fails unless bounds exclude its archived files. Format 1 did not record storage classes.
+        let may_be_archived =
+            self.table.has_format_1() || contents.files.iter().any(|file| file.storage_class == StorageClass::Archived);
+        let recomputes_bounds =
+            may_be_archived && !self.definition.conjuncts.is_empty() && self.invalid_bounds.contains(&true);
+        if recomputes_bounds {
+            let columns = &self.definition.columns[..self.column_indices.len()];
+            let containers = self.table.recompute_statistics(self.store, manifest, granularity, columns).await;
+            contents.containers = containers.map_err(convert_error)?;
+        }
         let mut set = create_splits(contents, granularity, first_position);
-        self.remove_invalid_bounds(&mut set.containers);
+        self.remove_invalid_bounds(&mut set.containers, recomputes_bounds);
         for column in self.list_virtual_columns() {
             let containers = set.splits.iter().map(|split| (&*split.file, split.get_rows())).collect_vec();
             set.containers.columns.push(describe_virtual_column(column, &self.definition.bucket, &containers));

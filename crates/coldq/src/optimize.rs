@@ -51,7 +51,8 @@ pub async fn run_optimize_command(connection: &Connection, args: OptimizeArgs) -
         let files = format_count(step.input_files.len() as u64, "file");
         let label = format!("step {step_number} of {step_count} ({files}, {})", format_bytes(byte_count));
         if args.dry_run {
-            estimated_dollars += step.statement.estimate_cost_dollars();
+            let comparison_dollars = optimizer.estimate_comparison_dollars(&step).await?;
+            estimated_dollars += step.statement.estimate_cost_dollars() + comparison_dollars;
             print_line(&format!("{label}: {}", step.statement.describe_estimate()))?;
         } else {
             print_message(&format!("{label}: {}", optimizer.run_step(step).await?.describe_summary()));

@@ -8,7 +8,7 @@ use std::panic::resume_unwind;
 
 use arrow::datatypes::DataType;
 use bytes::Bytes;
-use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary};
+use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary, StorageClass};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -19,7 +19,7 @@ use crate::hive::{add_time_offsets, remove_ambiguous_directories};
 use crate::index_stage::{FileDescription, PinnedObject, index_object};
 use crate::schema_merge::merge_columns;
 use crate::version_format::TableAttributes;
-use crate::writer_defects::has_fastparquet_schema;
+use crate::writer_defects::{has_fastparquet_schema, remove_categorical_bounds};
 use crate::{
     CatalogError, Containers, DataFile, FileLayout, ManifestRecord, Result, SchemaOptions, Snapshot, SnapshotRecord,
     TableColumn, TableRecord, describe_row_groups, locate_file, read_footer,
@@ -152,7 +152,7 @@ impl TableBuilder {
             self.manifests
                 .insert(file_ranges[index].start, (manifest.clone(), summaries.take_containers(&[index as u32])?));
         }
-        self.load_indexes(store, replaced).await
+        self.load_indexes(store, replaced, &previous.record.list_unchecked_layouts()).await
     }
 
     /// Builds the missing manifests, which are inline in the returned record.
@@ -201,16 +201,29 @@ impl TableBuilder {
         pairs.take_while(|(range, files)| has_same_columns && self.files[(*range).clone()] == files[..]).count()
     }
 
-    /// Fills in the indexes of the unchanged files that `manifests` hold.
-    async fn load_indexes(&mut self, store: &dyn ObjectStore, manifests: &[ManifestRecord]) -> Result<()> {
+    /// Fills in the indexes of the unchanged files that `manifests` hold, without the bounds that may be wrong for an
+    /// archived file with one of `unchecked_layouts`.
+    async fn load_indexes(
+        &mut self,
+        store: &dyn ObjectStore,
+        manifests: &[ManifestRecord],
+        unchecked_layouts: &HashMap<u32, FileLayout>,
+    ) -> Result<()> {
         let reads = manifests.iter().map(|manifest| manifest.read_file_indexes(store)).collect_vec();
         let mut reads = futures::stream::iter(reads).buffer_unordered(CONCURRENT_MANIFEST_COUNT);
         let file_indices: HashMap<&str, usize> = self.files.iter().map(|file| file.key.as_str()).zip(0..).collect();
         while let Some(files) = reads.try_next().await? {
-            for (file, encoded_index) in files {
+            for (file, mut encoded_index) in files {
                 if let Some(&file_index) = file_indices.get(file.key.as_str())
                     && self.indexes[file_index] == IndexSource::PreviousManifest
                 {
+                    if self.files[file_index].storage_class == StorageClass::Archived
+                        && unchecked_layouts.contains_key(&file.layout_index)
+                    {
+                        let mut index = postcard::from_bytes(&encoded_index)?;
+                        remove_categorical_bounds(&mut index);
+                        encoded_index = postcard::to_stdvec(&index)?.into();
+                    }
                     self.indexes[file_index] = IndexSource::Encoded(encoded_index);
                 }
             }

@@ -7,6 +7,7 @@ mod copy;
 mod export;
 mod optimize;
 mod optimize_compactions;
+mod optimize_overlaps;
 mod optimize_units;
 mod refresh;
 mod staging;

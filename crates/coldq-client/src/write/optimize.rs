@@ -14,7 +14,10 @@ use futures::TryStreamExt;
 use itertools::Itertools;
 
 use super::label_query;
-use super::optimize_compactions::{Compaction, CompactionFinder, MAX_COMPACTION_AGE, MAX_COMPARED_COLUMN_COUNT};
+use super::optimize_compactions::{
+    Compaction, CompactionFinder, MAX_COMPACTION_AGE, MAX_COMPARED_COLUMN_COUNT, create_contained_files_query,
+};
+use super::optimize_overlaps::OverlapFinder;
 use super::optimize_units::divide_into_units;
 use crate::session::text::quote_name;
 use crate::{Change, ClientError, Connection, PreparedStatement, QueryOptions, QueryWatcher, Result};
@@ -43,6 +46,8 @@ pub struct OptimizeStep<'a> {
     files: &'a TableFiles<'a>,
     version_number: u64,
     compaction: Option<Compaction>,
+    overlap_finder: Option<OverlapFinder<'a>>,
+    options: QueryOptions,
 }
 
 fn find_column(table: &TableRecord, name: &str) -> Result<usize> {
@@ -136,19 +141,46 @@ impl TableOptimizer<'_> {
         units.iter().map(find_compaction).collect()
     }
 
-    /// Fails if the possible inputs of a compaction in `step` have all rows of its outputs.
+    /// Prepares `sql`, which reads only `tables`.
+    async fn prepare_comparison(
+        &self,
+        sql: &str,
+        tables: &[(&str, &Arc<TableRecord>)],
+        version_number: u64,
+        options: &QueryOptions,
+    ) -> Result<PreparedStatement> {
+        let mut version = DatasetVersion::default();
+        version.number = version_number;
+        tables.iter().for_each(|(name, table)| version.insert_table(name, Arc::clone(table)));
+        let sql = label_query("table optimize", sql);
+        self.connection.prepare_query(&sql, options, Some(&version), None, self.watcher).await
+    }
+
+    /// Returns true if `inputs_query`, which reads `inputs` and `outputs`, has all rows of `outputs`.
+    async fn has_all_rows(
+        &self,
+        step: &OptimizeStep<'_>,
+        inputs_query: &str,
+        inputs: TableRecord,
+        outputs: &Arc<TableRecord>,
+    ) -> Result<bool> {
+        let sql = format!("SELECT 1 FROM (FROM outputs EXCEPT ALL {inputs_query}) LIMIT 1");
+        let tables = [("outputs", outputs), ("inputs", &Arc::new(inputs))];
+        let statement = self.prepare_comparison(&sql, &tables, step.version_number, &self.options).await?;
+        let batches: Vec<_> = statement.run_query(self.watcher).await?.read_batches()?.1.try_collect().await?;
+        Ok(batches.iter().all(|batch| batch.num_rows() == 0))
+    }
+
+    /// Fails if possible inputs of a compaction in `step` have all rows of its outputs, and each has no other row.
     async fn refuse_compaction(&self, step: &OptimizeStep<'_>) -> Result<()> {
         let Some(Compaction { output_keys, input_keys }) = &step.compaction else { return Ok(()) };
         let deadline = self.options.create_deadline(self.watcher);
-        let mut version = DatasetVersion::default();
-        version.number = step.version_number;
-        for (name, keys) in [("outputs", output_keys), ("inputs", input_keys)] {
-            version.insert_table(name, Arc::new(deadline.run_step(step.files.select_files(keys)).await?));
+        let outputs = Arc::new(deadline.run_step(step.files.select_files(output_keys)).await?);
+        let inputs = deadline.run_step(step.files.select_files(input_keys)).await?;
+        let mut is_repeated = self.has_all_rows(step, "FROM inputs", inputs, &outputs).await?;
+        if is_repeated && let Some(originals) = deadline.run_step(step.files.select_originals(input_keys)).await? {
+            is_repeated = self.has_all_rows(step, &create_contained_files_query(&outputs), originals, &outputs).await?;
         }
-        let sql = label_query("table optimize", "SELECT 1 FROM (FROM outputs EXCEPT ALL FROM inputs) LIMIT 1");
-        let statement = self.connection.prepare_query(&sql, &self.options, Some(&version), None, self.watcher).await?;
-        let batches: Vec<_> = statement.run_query(self.watcher).await?.read_batches()?.1.try_collect().await?;
-        let is_repeated = batches.iter().all(|batch| batch.num_rows() == 0);
         match output_keys.iter().min().filter(|_| is_repeated) {
             None => Ok(()),
             Some(key) => Err(ClientError::Planning(format!(
@@ -170,6 +202,9 @@ impl TableOptimizer<'_> {
         let options = QueryOptions { start_time: Some(Instant::now()), ..self.options.clone() };
         let keys = input_files.iter().map(|file| file.key.clone()).collect();
         let table = options.create_deadline(self.watcher).run_step(files.select_files(&keys)).await?;
+        let catalog = self.connection.get_catalog();
+        let overlap_finder =
+            options.create_deadline(self.watcher).run_step(OverlapFinder::new(&catalog, files, &input_files)).await?;
         let record = files.describe_copy(&table, order.clone()).await?;
         let (query, sink) = self.connection.create_sorted_query(&quote_name(self.table_name), &table, order)?;
         let (sql, table) = (label_query("table optimize", &query), Arc::new(table));
@@ -187,13 +222,22 @@ impl TableOptimizer<'_> {
             files,
             version_number: version.number,
             compaction,
+            overlap_finder,
+            options,
         })
     }
 
+    /// Returns the estimated cost of the query that finds the files of `step` with a row in common.
+    pub async fn estimate_comparison_dollars(&self, step: &OptimizeStep<'_>) -> Result<f64> {
+        let Some(finder) = &step.overlap_finder else { return Ok(0.0) };
+        let (sql, tables) = (finder.create_query(), [("inputs", &finder.table)]);
+        Ok(self.prepare_comparison(&sql, &tables, step.version_number, &step.options).await?.estimate_cost_dollars())
+    }
+
     /// Writes the copy, and commits it unless one of the step's files has left the table meanwhile.
-    pub async fn run_step(&self, step: OptimizeStep<'_>) -> Result<Change> {
+    pub async fn run_step(&self, mut step: OptimizeStep<'_>) -> Result<Change> {
         self.refuse_compaction(&step).await?;
-        let write = self.connection.run_write(step.statement, step.sink, self.watcher).await?;
+        let mut write = self.connection.run_write(step.statement, step.sink, self.watcher).await?;
         let commit_copy = async {
             let expected_row_count: u64 = step.input_files.iter().map(|file| file.row_count).sum();
             if write.count_rows() != expected_row_count {
@@ -201,6 +245,19 @@ impl TableOptimizer<'_> {
                     "the copy has row_count={}, expected {expected_row_count}",
                     write.count_rows()
                 )));
+            }
+            if let Some(finder) = &step.overlap_finder {
+                step.options.max_cost_dollars -= write.result.report.statistics.cost_dollars;
+                let (sql, tables) = (finder.create_query(), [("inputs", &finder.table)]);
+                let statement = self.prepare_comparison(&sql, &tables, step.version_number, &step.options).await?;
+                let result = statement.run_query(self.watcher).await?;
+                let batches = result.read_batches()?.1.err_into::<ClientError>().try_collect::<Vec<_>>();
+                let batches = write.deadline.run_step(batches).await?;
+                write.result.report.append_query(&result.report);
+                step.record
+                    .overlapping_keys
+                    .get_or_insert_default()
+                    .append(&mut finder.list_overlapping_keys(&batches));
             }
             write.commit_files(step.record).await?;
             let base = write.get_catalog().load_version(None).await?;

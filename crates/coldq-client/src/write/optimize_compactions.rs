@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use arrow::array::{Array, ArrayRef, DynComparator, make_comparator};
 use arrow::compute::SortOptions;
-use coldq_catalog::{DataFile, TableColumn, TableFiles};
+use coldq_catalog::{DataFile, TableColumn, TableFiles, TableRecord};
 use datafusion::error::Result;
 use itertools::Itertools;
+
+use super::optimize_overlaps::{FILE_START, create_column_aliases};
 
 /// Older files that repeat other files' rows are taken for intended.
 pub(super) const MAX_COMPACTION_AGE: Duration = Duration::from_hours(24);
@@ -20,6 +22,21 @@ const MAX_OUTPUT_FILE_COUNT: usize = 32;
 pub(super) struct Compaction {
     pub output_keys: HashSet<String>,
     pub input_keys: HashSet<String>,
+}
+
+/// Returns a query for the rows of each file of the table `inputs` that has no row more often than `outputs` has it.
+pub(super) fn create_contained_files_query(outputs: &TableRecord) -> String {
+    let aliases = create_column_aliases(outputs).join(", ");
+    format!(
+        "SELECT * FROM inputs AS inputs({aliases}) WHERE {FILE_START} NOT IN (
+            SELECT file_start FROM (
+                SELECT *, count(*) AS row_count FROM (
+                    SELECT *, {FILE_START} AS file_start FROM inputs AS inputs({aliases})
+                    UNION ALL SELECT *, -1 FROM outputs
+                ) GROUP BY ALL
+            ) QUALIFY row_count > max(if(file_start = -1, row_count, 0)) OVER (PARTITION BY {aliases})
+        )"
+    )
 }
 
 /// The minimums or the maximums of one column, for each file.

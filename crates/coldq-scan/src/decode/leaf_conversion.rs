@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, Int64Array, IntervalMonthDayNanoArray};
+use arrow::array::{ArrayRef, AsArray, Int64Array, IntervalMonthDayNanoArray, StringViewArray};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, IntervalMonthDayNano};
-use coldq_encoding::format_uuids;
+use coldq_encoding::{format_uuid, format_uuids};
 use parquet::basic::{ConvertedType, LogicalType, Type as PhysicalType};
 use parquet::errors::Result;
 use parquet::schema::types::{ColumnDescriptor, Type, TypePtr};
@@ -16,6 +16,8 @@ pub(super) enum LeafConversion {
     Int96(Int96Decoder),
     Interval,
     Uuid,
+    /// Catalog format 2 wrote a nested UUID as a `BLOB`. No other `BLOB` is read as text unless that type is declared.
+    UuidBlob,
     Unchanged,
 }
 
@@ -35,15 +37,23 @@ fn decode_interval(bytes: &[u8]) -> IntervalMonthDayNano {
     IntervalMonthDayNano::new(get_field(0) as i32, get_field(1) as i32, i64::from(get_field(2)) * 1_000_000)
 }
 
+/// An `INSERT` may have stored a UUID's text, or any other bytes.
+fn format_uuid_blob(bytes: &[u8]) -> String {
+    if bytes.len() == size_of::<u128>() { format_uuid(bytes) } else { bytes.escape_ascii().to_string() }
+}
+
 impl LeafConversion {
     /// `target_type` is the type of `leaf` in the table, or `Null` if the table lacks it.
-    pub fn new(leaf: &ColumnDescriptor, target_type: &DataType, allows_rounding: bool) -> Self {
+    pub fn new(leaf: &ColumnDescriptor, target_type: &DataType, is_declared: bool) -> Self {
         match (leaf.physical_type(), leaf.converted_type(), leaf.logical_type_ref()) {
             (PhysicalType::INT96, ..) if !target_type.is_null() => {
-                Self::Int96(Int96Decoder::new(target_type, allows_rounding))
+                Self::Int96(Int96Decoder::new(target_type, is_declared))
             }
             (_, ConvertedType::INTERVAL, _) => Self::Interval,
             (.., Some(LogicalType::Uuid)) if target_type.is_string() => Self::Uuid,
+            (PhysicalType::BYTE_ARRAY, ConvertedType::NONE, None) if target_type.is_string() && !is_declared => {
+                Self::UuidBlob
+            }
             _ => Self::Unchanged,
         }
     }
@@ -61,6 +71,11 @@ impl LeafConversion {
                 Arc::new(intervals.collect::<IntervalMonthDayNanoArray>())
             }
             Self::Uuid => format_uuids(array),
+            Self::UuidBlob => {
+                let blobs = cast(array, &DataType::Binary)?;
+                let texts = blobs.as_binary::<i32>().iter().map(|bytes| bytes.map(format_uuid_blob));
+                Arc::new(texts.collect::<StringViewArray>())
+            }
             Self::Unchanged => Arc::clone(array),
         })
     }

@@ -1,0 +1,72 @@
+"""Both sides of a compaction that `table optimize` has copied are deleted before the next refresh."""
+
+import pytest
+from test_optimized_tables import OPTIMIZE_BY_DAY, Table
+from test_partial_compactions import COMPACTIONS, delete_files, put_files, read_ids
+
+
+@pytest.fixture
+def table(cloud):
+    return Table(cloud)
+
+
+@pytest.mark.parametrize("name", ["added_rows", "dropped_rows", "inputs_not_consecutive"])
+@pytest.mark.parametrize("has_remaining_original", [False, True])
+def test_deletion_of_both_sides_is_refused_until_the_output_is_restored(table, name, has_remaining_original):
+    files, input_names = COMPACTIONS[name]
+    files = {**files, "z": [100]}
+    put_files(table, files)
+    table.optimize_files("--sort-by", "id")
+    delete_files(table, [*input_names, "o"] if has_remaining_original else files)
+    for arguments in ([], ["--repeated-rows", "drop"]):
+        table.assert_refresh_fails("were deleted together", *arguments)
+    table.put_file("day=1/o.parquet", id=files["o"])
+    table.add_files("--repeated-rows", "drop")
+    assert read_ids(table) == sorted({value for ids in files.values() for value in ids})
+
+
+@pytest.mark.parametrize("step_count", [1, 2, 3])
+def test_one_file_that_was_rewritten_into_one_is_refused_unless_its_rows_are_kept(table, step_count):
+    """The stored columns hide the virtual ones."""
+    for index, name in enumerate(["input", "output", "other"][: max(step_count, 2)]):
+        table.put_file(f"{name}.parquet", rowid=[index // 2, 5 + index // 2], file_row_number=[0, 0])
+        if index > 0 or step_count > 1:
+            table.add_files()
+            table.run_sql("INSERT INTO t VALUES (9, 9)")
+            process = table.cloud.run_command("table", "optimize", "t", "--sort-by", "rowid", check=False)
+            assert process.returncode == 0, process.stderr
+    expected = table.read_rows()
+    for name in ("input", "output", "other"):
+        table.delete_file(f"{name}.parquet")
+    table.assert_refresh_fails("were deleted together")
+    for arguments in (["--repeated-rows", "keep"], []):
+        table.add_files(*arguments)
+        assert table.read_rows() == expected
+
+
+def test_originals_that_repeat_only_their_own_or_inserted_rows_are_deleted_without_a_query(table):
+    put_files(table, {"a": [1, 1, 10], "b": [2, 9, 9]})
+    table.run_sql("INSERT INTO t VALUES (1, 1)")
+    table.optimize_files()
+    put_files(table, {"c": [5, 5]})
+    table.optimize_files()
+    delete_files(table, "abc")
+    table.add_files()
+    assert read_ids(table) == [1, 1, 1, 2, 5, 5, 9, 9, 10]
+    assert "table refresh" not in table.cloud.run_command("history").stdout
+
+
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_file_with_some_rows_of_unrelated_files_is_optimized(table, is_copied):
+    put_files(table, {"a": [1, 2], "b": [1, 2], "c": [1, 2, 1, 2, 1]})
+    if is_copied:
+        table.optimize_files()
+    put_files(table, {"z": [1, 1, 1, 2]})
+    assert "after 1 step" in table.cloud.run_command("table", "optimize", "t", *OPTIMIZE_BY_DAY, check=False).stderr
+
+
+@pytest.mark.parametrize(("ids", "is_compared"), [([3, 4], False), ([2, 4], True), ([4, None], True)])
+def test_optimize_compares_rows_only_if_bounds_cannot_tell_the_files_apart(table, ids, is_compared):
+    put_files(table, {"a": [1, 2], "b": ids})
+    table.optimize_files()
+    assert ("GROUP BY" in table.cloud.run_command("history").stdout) == is_compared

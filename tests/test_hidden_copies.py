@@ -1,0 +1,50 @@
+"""A hidden name that looks like a symbol is refused if one of its files equals another file of the table."""
+
+import pyarrow as pa
+import pytest
+from test_files import encode_file
+from test_optimized_tables import Table
+from test_restored_originals import upload_in_parts
+
+
+@pytest.fixture
+def table(cloud):
+    table = Table(cloud)
+    table.put_file("AAPL/0.parquet", id=[1])
+    table.put_file("_NDX/0.parquet", id=[2])
+    table.add_files()
+    return table
+
+
+@pytest.mark.parametrize("is_optimized", [False, True])
+@pytest.mark.parametrize("has_same_etag", [False, True])
+def test_hidden_copy_whose_name_shows_nothing_of_its_original_is_refused(table, has_same_etag, is_optimized):
+    if is_optimized:
+        table.optimize_files("--sort-by", "id")
+    if has_same_etag:
+        table.put_file("_SAVED/0.parquet", id=[1])
+    else:
+        upload_in_parts(table, f"{table.prefix}/_SAVED/0.parquet", encode_file({"id": [1]}))
+    query = table.cloud.run_command("query", f"SELECT count(*) FROM '{table.url}'", check=False)
+    for error in (query.stderr, table.assert_refresh_fails("may be data or copies")):
+        assert "_SAVED/0.parquet" in error and "AAPL/0.parquet" in error
+    assert table.read_rows() == ["1", "2"]
+    assert table.run_sql(f"SELECT sum(id) FROM read_parquet(['{table.url}/AAPL', '{table.url}/_SAVED'])") == ["2"]
+    table.cloud.add_tables({"t": f"{table.url}/[_A-Z]*/*.parquet"})
+    assert table.read_rows() == ["1", "1", "2"]
+
+
+def test_symbol_is_read_with_empty_files_and_with_equal_files_of_its_own(table):
+    for symbol in ("AAPL", "_NDX"):
+        table.put_file(f"{symbol}/holiday.parquet", id=pa.array([], pa.int64()))
+    table.put_file("_NDX/1.parquet", id=[2])
+    table.add_files()
+    assert table.read_rows() == table.run_sql(f"FROM '{table.url}' ORDER BY id") == ["1", "2", "2"]
+
+
+def test_symbols_whose_files_differ_only_in_a_column_without_bounds_are_read(cloud):
+    table = Table(cloud)
+    table.put_file("AAPL/0.parquet", id=[1], prices=[[1]])
+    table.put_file("_NDX/0.parquet", id=[1], prices=[[2]])
+    table.add_files()
+    assert table.run_sql("SELECT sum(prices[1]) FROM t") == ["3"]
