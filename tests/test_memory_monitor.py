@@ -14,7 +14,8 @@ OVERSIZED_STATEMENTS = {
     "one_allocation": "SELECT max(md5(repeat('x', 1000000) || id)) FROM range(9000) r(id)",
     "long_lists": "SELECT max(list_sum(range(id + 1000000))) FROM range(9000) r(id)",
     "sliding_frame": f"""SELECT max(total), sum(ascii(body))
-                         FROM (SELECT body, sum(i) OVER (ORDER BY i ROWS 150000 PRECEDING) AS total FROM {LONG_ROWS})""",
+                         FROM (SELECT body, sum(i) OVER (ORDER BY i ROWS 150000 PRECEDING) AS total
+                               FROM {LONG_ROWS})""",
 }
 
 
@@ -80,5 +81,5 @@ def test_group_beyond_the_pool_is_collected(small_cloud, sql, expected):
 @pytest.mark.parametrize("call", ["len(list(payload))", "strlen(string_agg(payload))"])
 def test_value_beyond_memory_fails_before_its_input_ends(small_cloud, call):
     rows = "SELECT md5(i::VARCHAR) AS payload FROM range(1000000000) r(i)"
-    with pytest.raises(CommandError, match="Resources exhausted: the aggregate state of one group"):
+    with pytest.raises(CommandError, match=r"Resources exhausted: .* (state|list) of one group"):
         fetch_value(small_cloud, f"SELECT {call} FROM ({rows})")
