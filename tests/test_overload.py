@@ -46,7 +46,8 @@ def sum_cpu_seconds(processes):
     return sum(sum(process.cpu_times()[:2]) for process in processes)
 
 
-def test_worker_gets_a_fair_share_of_a_cpu_beside_another_program(tmp_path):
+def measure_worker_seconds_beside_a_busy_loop(tmp_path):
+    """Returns a worker's CPU time while a loop on its core gets 1 s."""
     sql = "SELECT sum(levenshtein(repeat(range::VARCHAR, 200), repeat((7 * range)::VARCHAR, 200))) FROM range(10000000)"
     cpus = {min(os.sched_getaffinity(0))}
     with start_cloud(tmp_path, node_count=1) as cloud:
@@ -64,4 +65,8 @@ def test_worker_gets_a_fair_share_of_a_cpu_beside_another_program(tmp_path):
                 worker_seconds = sum_cpu_seconds(workers) - initial_seconds
             finally:
                 process.kill()
-    assert worker_seconds > 0.25
+    return worker_seconds
+
+
+def test_worker_gets_a_fair_share_of_a_cpu_beside_another_program(tmp_path):
+    assert measure_worker_seconds_beside_a_busy_loop(tmp_path) > 0.25
