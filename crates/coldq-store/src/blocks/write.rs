@@ -48,8 +48,10 @@ impl BlockNode {
         redundancy == Redundancy::ErasureCoded && self.peers.len() >= MIN_CODING_NODE_COUNT
     }
 
-    pub fn get_node_count(&self) -> usize {
-        self.peers.len()
+    /// Returns whether no node from `start_index` up to this one, in ring order, is healthy.
+    pub fn is_first_healthy_node(&self, start_index: usize) -> bool {
+        let mut nodes = (0..self.peers.len()).map(|offset| ((start_index + offset) % self.peers.len()) as NodeIndex);
+        nodes.find(|&node| self.health.is_healthy(node)) == Some(self.node_index)
     }
 
     /// Returns whether enough nodes are healthy for a coded block that is not narrow.

@@ -1,9 +1,11 @@
 //! Buckets. Every index group has a record of each bucket, so that no object operation needs a second group.
 //!
 //! The record in the group of the bucket's root directory is created last and deleted last, and is the one that the
-//! bucket operations report. Repeating an interrupted creation or deletion completes it.
+//! bucket operations report. Repeating an interrupted creation or deletion completes it. Otherwise one gateway
+//! soon adds the missing records.
 //! The first record to be created decides the redundancy, so interrupted and concurrent creations agree on it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +28,7 @@ const COPY_COUNT_HEADER: &str = "x-coldq-copy-count";
 /// How long a creation is retried while it overlaps deletions of the bucket.
 const CREATION_RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 const CREATION_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+const COMPLETION_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Returns the group of the bucket's root directory, and the other groups.
 fn split_groups(index: &IndexClient, bucket: &str) -> (GroupIndex, Vec<GroupIndex>) {
@@ -44,6 +47,22 @@ async fn find_bucket(index: &IndexClient, group: GroupIndex, bucket: &str) -> St
 async fn fetch_records(index: &IndexClient, bucket: &str) -> StoreResult<Vec<BucketRecord>> {
     let lookups = (0..index.topology.get_group_count()).map(|group| find_bucket(index, group, bucket));
     Ok(try_join_all(lookups).await?.into_iter().flatten().collect())
+}
+
+/// Returns the buckets of each group.
+async fn list_records(index: &IndexClient) -> StoreResult<Vec<Vec<(String, BucketRecord)>>> {
+    try_join_all((0..index.topology.get_group_count()).map(|group| index.run_query(group, None, Query::ListBuckets)))
+        .await
+}
+
+/// Returns the creation times of the records of each bucket that some groups lack.
+async fn list_partial_buckets(index: &IndexClient) -> StoreResult<BTreeMap<String, Vec<u64>>> {
+    let mut buckets = BTreeMap::<_, Vec<_>>::new();
+    for (bucket, record) in list_records(index).await?.into_iter().flatten() {
+        buckets.entry(bucket).or_default().push(record.creation_time_ms);
+    }
+    buckets.retain(|_, creation_times| creation_times.len() < usize::from(index.topology.get_group_count()));
+    Ok(buckets)
 }
 
 /// Creates the bucket if it does not exist. An existing or partly created bucket keeps its redundancy, which is an
@@ -90,6 +109,32 @@ async fn run_to_completion(operation: impl Future<Output = StoreResult<()>> + Se
 }
 
 impl Gateway {
+    /// Makes a bucket exist whose creation or deletion was interrupted, since its records may have accepted objects.
+    pub(super) async fn complete_buckets_periodically(self: Arc<Self>) {
+        let mut previous_buckets = BTreeMap::new();
+        loop {
+            sleep(COMPLETION_INTERVAL).await;
+            if !self.blocks.is_first_healthy_node(0) {
+                continue;
+            }
+            let buckets = list_partial_buckets(&self.index).await.unwrap_or_default();
+            // Records that have changed belong to a request that is still running.
+            let stalled_buckets = buckets.iter().filter(|&(name, times)| previous_buckets.get(name) == Some(times));
+            for (bucket, _) in stalled_buckets {
+                if let Err(error) = self.complete_bucket(bucket).await {
+                    tracing::info!("some index groups still lack bucket `{bucket}`: {error}");
+                }
+            }
+            previous_buckets = buckets;
+        }
+    }
+
+    /// Makes one attempt, which the fences of a deletion refuse. A retry would undo that deletion.
+    async fn complete_bucket(&self, bucket: &str) -> StoreResult<()> {
+        let Some(record) = fetch_records(&self.index, bucket).await?.pop() else { return Ok(()) };
+        create_bucket_records(&self.index, bucket, record.redundancy).await
+    }
+
     async fn get_bucket(&self, bucket: &str) -> StoreResult<BucketRecord> {
         let record = find_bucket(&self.index, self.index.topology.find_group(bucket, ""), bucket).await?;
         record.ok_or_else(|| StoreError::NoSuchBucket(bucket.to_owned()))
@@ -191,11 +236,8 @@ impl Gateway {
         _: RequestContext,
     ) -> S3Result<S3Response<ListBucketsOutput>> {
         let (topology, prefix) = (&self.index.topology, request.input.prefix.unwrap_or_default());
-        let list_group = |group| self.index.run_query::<Vec<(String, BucketRecord)>>(group, None, Query::ListBuckets);
         let mut buckets = Vec::new();
-        for (records, group) in
-            try_join_all((0..topology.get_group_count()).map(list_group)).await?.into_iter().zip(0..)
-        {
+        for (records, group) in list_records(&self.index).await?.into_iter().zip(0..) {
             let is_listed = |name: &str| name.starts_with(&prefix) && topology.find_group(name, "") == group;
             buckets.extend(records.into_iter().filter(|(name, _)| is_listed(name)));
         }

@@ -122,6 +122,7 @@ pub async fn serve_store(context: NodeContext, listener: TcpListener) -> anyhow:
     for group in 0..context.topology.get_group_count() {
         spawn_essential_task(gateway.clone().recode_periodically(group));
     }
+    spawn_essential_task(gateway.clone().complete_buckets_periodically());
     let http_server = HttpServer::new(gateway, &context)?;
     let peer_server = Server::new(blocks, context.identity, context.topology.secret.clone());
     loop {

@@ -9,7 +9,7 @@ use super::Gateway;
 use crate::error::{StoreError, StoreResult};
 use crate::index::protocol::{BucketState, Command, NarrowBlockPage, Query};
 use crate::object::{BlockId, LocatedBlock, ObjectName, Redundancy};
-use crate::topology::{GroupIndex, NodeIndex};
+use crate::topology::GroupIndex;
 
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -36,10 +36,7 @@ impl Gateway {
 
     /// Nodes that disagree about this only repeat work, since the index accepts one replacement of a block.
     fn is_recoder(&self, group: GroupIndex) -> bool {
-        let node_count = self.blocks.get_node_count();
-        let mut nodes = (0..node_count).map(|offset| ((usize::from(group) + offset) % node_count) as NodeIndex);
-        nodes.find(|&node| self.blocks.health.is_healthy(node)) == Some(self.blocks.node_index)
-            && self.blocks.can_write_all_shards()
+        self.blocks.is_first_healthy_node(group.into()) && self.blocks.can_write_all_shards()
     }
 
     /// Continues after a block that fails, and returns the first error.
