@@ -1,7 +1,7 @@
 # A correlated subquery shared `random()` between outer rows below some operators
 
 - Found by: model testers of SQL, for a recursive term, `FULL JOIN`, `ASOF JOIN` and grouping sets. The model that fixed those found
-  four more by comparing with DuckDB: a `WITH` table of the subquery, an input of a union without a reference, the condition of an outer
+  four more by reading the binder and comparing with DuckDB: a `WITH` table of the subquery, an input of a union without a reference, the condition of an outer
   join, and a reference that is only above the aggregate, as in `SELECT max(r) + t.x`.
 - Symptom: 12 outer rows with 3 distinct values got 3 distinct results, where DuckDB gives 12.
 - Cause: decorrelation could not add the outer row's identifier as a key to those operators or to a shared plan, so the binder exempted

@@ -22,7 +22,7 @@ RANDOM_SUBQUERIES = {
     "grouping_sets": f"SELECT max(m) FROM (SELECT g, max(r) m FROM {RANDOM_ROWS} GROUP BY ROLLUP (g)) WHERE g <= o.f",
     "reference_above_aggregate": f"SELECT max(r) + o.f FROM {RANDOM_ROWS}",
     "common_table": "WITH c AS (SELECT random() AS r) SELECT r + o.f FROM c",
-    "union": "SELECT max(r) FROM (SELECT random() AS r UNION ALL SELECT o.f - 5)",
+    "union": "SELECT random() UNION ALL SELECT o.f WHERE o.f < 0",
     "outer_join_condition": """SELECT sum(hash(x, y) >> 20) FROM range(30) a(x)
         LEFT JOIN range(30) b(y) ON random() < 0.5 WHERE x > o.f""",
 }
@@ -70,6 +70,12 @@ def test_exists_in_a_recursive_term_draws_for_equal_rows(dataset, condition):
 )
 def test_random_value_from_outside_the_subquery_is_drawn_once(dataset, sql):
     assert dataset.cloud.run_query(sql).table.to_pylist() == [{"n": 3}]
+
+
+def test_alias_of_a_random_subquery_before_and_after_an_aggregation(dataset):
+    subquery = "WITH c AS (SELECT i, random() AS r FROM u) SELECT count(*) FROM c WHERE c.i < t.g AND r < 2"
+    result = dataset.cloud.run_query(f"SELECT g, ({subquery}) AS n FROM t WHERE n > 0 GROUP BY g ORDER BY g")
+    assert result.table.to_pylist() == [{"g": 1, "n": 2}, {"g": 2, "n": 4}]
 
 
 @pytest.mark.parametrize(("left", "right"), [("t", "u"), ("u", "e"), ("e", "u")])

@@ -217,6 +217,8 @@ impl<'a, 'b> Decorrelator<'a, 'b> {
     fn choose_key_columns(&mut self, plan: &LogicalPlan) -> Result<Vec<Column>> {
         if let Some(identifier) = self.find_row_identifier(plan).filter(|column| !plan::has_column(self.outer, column))
         {
+            // An alias can make one subquery join two plans. The tables that it has for the first have other identifiers.
+            self.binder.decorrelated_tables.retain(|_, table| table.get_key(&identifier).is_none());
             *self.outer = if reads_work_table(self.outer) {
                 let order = self.list_references(plan).into_iter().map(|column| Expr::Column(column).sort(true, false));
                 let call = create_row_number(Vec::new(), order.collect()).alias(identifier.name);
