@@ -17,6 +17,10 @@ use crate::distribute::exchange::KEEP_ROWS;
 use crate::distribute::relation::{Fragment, Relation};
 use crate::distribute::top_rows::limit_scan_to_top_rows;
 use crate::distribute::{Distributor, RequiredOrder, RequiredProperties};
+use crate::statistics::estimate_unnest_factor;
+
+/// A sort of this many rows has over [`MAX_UNMEASURED_TASK_COUNT`] tasks, so it gets its width from their measured size.
+const MAX_ASSUMED_ROW_COUNT: f64 = 50e6;
 
 impl Distributor {
     pub fn distribute_sort(&mut self, sort: &SortExec, required: RequiredProperties) -> Result<Relation> {
@@ -56,6 +60,8 @@ impl Distributor {
         if can_be_result && relation.are_tasks_ordered_by(ordering) {
             return relation.map_fragments(sort_each_task);
         }
+        let may_partition = required.order == RequiredOrder::AcrossTasks && !has_volatile_key(ordering);
+        let relation = if may_partition { count_unnested_rows(relation, sort.input())? } else { relation };
         let sort_seconds = relation.get_row_count() * (SORT_SECONDS_PER_ROW + required.seconds_per_row);
         let task_count = self.cost_model.choose_consumer_count(relation.get_byte_count(), sort_seconds);
         // Range partitioning takes two more stages than a sort in one task. After a wide stage, a decision merges
@@ -64,12 +70,11 @@ impl Distributor {
         let task_count = if may_be_large { self.choose_elastic_width(task_count, &[&relation]) } else { task_count };
         let is_worth_partitioning =
             task_count > 1 && (may_be_large || sort_seconds > 2.0 * self.cost_model.stage_latency_seconds);
-        let fragment =
-            if required.order == RequiredOrder::AcrossTasks && is_worth_partitioning && !has_volatile_key(ordering) {
-                self.partition_by_range(vec![(relation, ordering.to_vec())], task_count, true)?.remove(0)
-            } else {
-                self.gather(relation, KEEP_ROWS)?
-            };
+        let fragment = if may_partition && is_worth_partitioning {
+            self.partition_by_range(vec![(relation, ordering.to_vec())], task_count, true)?.remove(0)
+        } else {
+            self.gather(relation, KEEP_ROWS)?
+        };
         Ok(sort_each_task(fragment)?.into())
     }
 
@@ -89,6 +94,14 @@ impl Distributor {
 
 fn has_volatile_key(ordering: &LexOrdering) -> bool {
     ordering.iter().any(|key| is_volatile(&key.expr))
+}
+
+/// Raises the estimates of `relation`, the rows of `plan`, so that their sort does not exceed the disk of one task.
+fn count_unnested_rows(relation: Relation, plan: &Plan) -> Result<Relation> {
+    let factor = estimate_unnest_factor(plan)?.min(MAX_ASSUMED_ROW_COUNT / relation.get_row_count().max(1.0)).max(1.0);
+    relation.map_fragments(|rows| {
+        Ok(Fragment { row_count: rows.row_count * factor, byte_count: rows.byte_count * factor, ..rows })
+    })
 }
 
 /// Extends `fragment` by `plan`, which keeps at most `fetch` rows in each task.

@@ -1,5 +1,7 @@
 //! Estimates of row counts.
 
 mod cardinality;
+mod list_lengths;
 
 pub(crate) use cardinality::CardinalityEstimator;
+pub(crate) use list_lengths::estimate_unnest_factor;

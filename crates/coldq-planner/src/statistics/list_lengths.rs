@@ -1,0 +1,50 @@
+//! Estimates the lengths of unnested lists, for which the other row counts assume one element.
+
+use coldq_fragment::{Expression, Plan};
+use coldq_functions::row_order::ELEMENT_INDEX_PREFIX;
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
+use datafusion::error::Result;
+use datafusion::physical_expr::ScalarFunctionExpr;
+use datafusion::physical_expr::expressions::Literal;
+use datafusion::physical_plan::joins::CrossJoinExec;
+use datafusion::physical_plan::unnest::UnnestExec;
+
+use crate::row_pipeline::RowPipeline;
+use crate::time_bounds::get_integer_literal;
+
+/// Assumed for a list whose length the query does not show.
+const UNKNOWN_LIST_LENGTH: f64 = 10_000.0;
+
+/// Returns a high estimate of the factor by which the lists that are unnested at the top of `plan` multiply its rows.
+#[recursive::recursive]
+pub(crate) fn estimate_unnest_factor(plan: &Plan) -> Result<f64> {
+    let source = RowPipeline::decompose(plan)?.source;
+    if source.is::<CrossJoinExec>() {
+        return source.children().into_iter().map(estimate_unnest_factor).product();
+    }
+    let Some(unnest) = source.downcast_ref::<UnnestExec>() else { return Ok(1.0) };
+    let (schema, columns) = (unnest.input().schema(), RowPipeline::decompose(unnest.input())?.columns);
+    let lengths = unnest
+        .list_column_indices()
+        .iter()
+        .map(|list| list.index_in_input_schema)
+        .filter(|&index| !schema.field(index).name().starts_with(ELEMENT_INDEX_PREFIX))
+        .map(|index| find_list_length(&columns[index]).unwrap_or(UNKNOWN_LIST_LENGTH));
+    Ok(lengths.fold(1.0, f64::max) * estimate_unnest_factor(unnest.input())?)
+}
+
+fn find_list_length(list: &Expression) -> Option<f64> {
+    if let Some(ScalarValue::List(lists)) = list.downcast_ref::<Literal>().map(Literal::value) {
+        return Some(f64::from(lists.value_length(0)));
+    }
+    let call = list.downcast_ref::<ScalarFunctionExpr>()?;
+    match (call.name(), call.args()) {
+        ("list_value", [elements @ .., _]) => Some(elements.len() as f64),
+        ("series", [start, stop, step, ..]) => {
+            let [start, stop, step] = [start, stop, step].map(|value| get_integer_literal(value, &DataType::Int64));
+            Some((stop? as f64 - start? as f64) / step.filter(|&step| step != 0)? as f64)
+        }
+        _ => None,
+    }
+}
