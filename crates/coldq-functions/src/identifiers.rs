@@ -46,6 +46,7 @@ define_identifiers!(
         IntervalNanoseconds = "interval_nanoseconds",
         IntervalSeconds = "interval_seconds",
         MonotonicCast = "monotonic_cast",
+        NearestHint = "nearest_hint",
         Relabel = "relabel",
         Round = "round",
         Subtract = "subtract",

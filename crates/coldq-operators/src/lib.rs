@@ -29,6 +29,7 @@ use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::error::Result;
 
+pub use crate::hash_join::{NearestHint, bind_filter_operand};
 pub use crate::specialize::{SPECIALIZER, specialize_node};
 pub use crate::time_encoding::fits_in_i64;
 

@@ -1,4 +1,5 @@
-//! `greatest` and `least`, which ignore NULL arguments, and the integer keys of `arg_min` and `arg_max`.
+//! `greatest` and `least`, which ignore NULL arguments, the integer keys of `arg_min` and `arg_max`, and the hint that a
+//! join needs only the nearest pairs, which is true for every row.
 
 use std::sync::Arc;
 
@@ -20,6 +21,7 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
     ("greatest", |arguments| select_extremes(arguments, Operator::Gt)),
     ("least", |arguments| select_extremes(arguments, Operator::Lt)),
     ("integer_key", create_integer_keys),
+    ("nearest_hint", |arguments| Ok(Arc::new(BooleanArray::from(vec![true; arguments.get_array(0)?.len()])))),
 ];
 
 fn get_keys(values: &ArrayRef) -> Result<ColumnarValue> {

@@ -9,6 +9,7 @@ mod existence;
 mod frequent_key;
 mod key_filter;
 mod key_set;
+mod nearest;
 mod passes;
 mod probe;
 mod runtime_filters;
@@ -28,6 +29,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use self::frequent_key::{find_dominant_partition, split_off_partition};
 use self::key_filter::KeyFilter;
+pub use self::nearest::{NearestHint, bind_filter_operand};
 use self::probe::BuildInput;
 use self::runtime_filters::RuntimeFilters;
 pub(crate) use self::runtime_filters::replace_source_scan;
@@ -78,6 +80,9 @@ async fn read_build_side(node: &Plan, context: &Arc<TaskContext>) -> Result<(Pla
 
 fn run_at_depth(node: Plan, depth: u64, context: Arc<TaskContext>) -> BatchStream {
     let batches = async move {
+        if NearestHint::detect(get_hash_join(&node)).is_some_and(|hint| !hint.has_right_build_side) {
+            return run_swapped(&node, |swapped| run_at_depth(swapped, depth, Arc::clone(&context)), &context);
+        }
         let (node, has_probe_keys) = match read_shared_input(&node, depth, &context).await? {
             SharedInput::Join { node, has_same_keys } => (node, has_same_keys),
             SharedInput::Partitions(partitions) => return Ok(join_shared_partitions(node, partitions, depth, context)),

@@ -20,6 +20,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::build_side::{KeyIndex, NO_MATCH, RowsByKey};
 use super::existence::{ExistenceSearch, SearchPosition};
+use super::nearest::{NearestHint, NearestSearch};
 use super::passes::Pass;
 use super::runtime_filters::RuntimeFilters;
 use crate::batches::{coalesce_batches, concatenate_batches, limit_taken_rows, split_into_batches};
@@ -58,8 +59,11 @@ pub(super) fn join_in_memory(
     // All passes must see the same probe batches.
     let has_wide_rows = batch_size < context.session_config().batch_size() && input.pass.is_none();
     let emits_pairs = matches!(join_type, JoinType::Inner | JoinType::Left | JoinType::Right | JoinType::Full);
-    let needs_pairs = emits_pairs || join.filter().is_some();
     let key_count = index.get_key_count();
+    let hint = NearestHint::detect(join).filter(|hint| hint.has_right_build_side);
+    let nearest_search =
+        hint.map(|hint| NearestSearch::try_new(hint, &build_rows, &build_key_ids, key_count)).transpose()?;
+    let needs_pairs = (emits_pairs || join.filter().is_some()) && nearest_search.is_none();
     let (rows_by_key, existence_search) = match needs_pairs.then(|| RowsByKey::new(&build_key_ids, key_count)) {
         Some(RowsByKey::Repeated { offsets, row_indices }) if !emits_pairs => {
             (None, Some(ExistenceSearch::new(offsets, row_indices)))
@@ -69,6 +73,7 @@ pub(super) fn join_in_memory(
     let prober = Prober {
         rows_by_key,
         existence_search,
+        nearest_search,
         are_build_rows_matched: vec![false; build_rows.num_rows()],
         are_keys_matched: vec![false; key_count],
         key_source: if input.has_probe_keys {
@@ -202,6 +207,16 @@ struct Pairs {
     probe: Rows,
 }
 
+impl Pairs {
+    fn select_pairs(&self, selected: &UInt32Array) -> Self {
+        Self {
+            row_count: selected.len(),
+            build: self.build.select_rows(selected),
+            probe: self.probe.select_rows(selected),
+        }
+    }
+}
+
 struct Prober {
     build_rows: RecordBatch,
     build_key_ids: Vec<u32>,
@@ -210,6 +225,8 @@ struct Prober {
     rows_by_key: Option<RowsByKey>,
     /// Replaces `rows_by_key` in a semi or anti join whose build side repeats a key.
     existence_search: Option<ExistenceSearch>,
+    /// Replaces `rows_by_key` in a join that needs only the nearest pairs.
+    nearest_search: Option<NearestSearch>,
     are_build_rows_matched: Vec<bool>,
     /// Replaces `are_build_rows_matched` if there is no filter.
     are_keys_matched: Vec<bool>,
@@ -251,6 +268,9 @@ impl Prober {
                 self.are_keys_matched[key_id as usize] = true;
             }
         }
+        if let Some(search) = &mut self.nearest_search {
+            search.start_batch(&batch, &key_ids)?;
+        }
         let has_flags = self.emits_probe_rows() && self.filter.is_some();
         let are_rows_matched = vec![false; if has_flags { key_ids.len() } else { 0 }];
         let batch_size = limit_taken_rows(&batch, self.batch_size)?;
@@ -266,6 +286,13 @@ impl Prober {
         };
         if let Some(filter) = self.filter.as_ref().filter(|_| pairs.row_count > 0) {
             pairs = self.filter_pairs(pairs, &cursor.batch, filter)?;
+            if let (Some(search), Rows::Some(build), Rows::Some(probe)) =
+                (&mut self.nearest_search, &pairs.build, &pairs.probe)
+            {
+                let is_nearest = |index| search.record_match(build.value(index), probe.value(index));
+                pairs =
+                    pairs.select_pairs(&list_set_indices(&BooleanBuffer::collect_bool(pairs.row_count, is_nearest)));
+            }
             if self.emits_build_rows() {
                 pairs.build.mark_rows(&mut self.are_build_rows_matched);
             }
@@ -282,9 +309,14 @@ impl Prober {
         Ok((if self.emits_pairs { pairs } else { Pairs::default() }, probe_rows, next_step))
     }
 
-    /// Returns the next pairs that may change the output of a semi or anti join.
+    /// Returns the next pairs that may change the output of a semi or anti join, or be the nearest of their probe row.
     fn list_undecided_pairs(&mut self, cursor: &mut Cursor) -> Pairs {
         let Cursor { key_ids, position, batch_size, are_rows_matched, .. } = cursor;
+        if let Some(search) = &mut self.nearest_search {
+            let (build, probe) = search.list_pairs(*batch_size);
+            position.row_index = if search.is_batch_finished() { key_ids.len() } else { 0 };
+            return Pairs { row_count: build.len(), build: Rows::Some(build.into()), probe: Rows::Some(probe.into()) };
+        }
         let emits_build_rows = self.emits_build_rows();
         let Some(search) = &mut self.existence_search else {
             position.row_index = key_ids.len();
@@ -349,8 +381,7 @@ impl Prober {
             (Some(results), None) => list_set_indices(results.values()),
             (None, _) => return Ok(Pairs::default()),
         };
-        let (build, probe) = (pairs.build.select_rows(&selected), pairs.probe.select_rows(&selected));
-        Ok(Pairs { row_count: selected.len(), build, probe })
+        Ok(pairs.select_pairs(&selected))
     }
 
     /// Returns the probe rows that are emitted without a build row, once all their pairs are known.

@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, Plan};
+use coldq_operators::NearestHint;
 use datafusion::arrow::datatypes::Schema;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{JoinSide, JoinType, NullEquality, Result, internal_datafusion_err};
@@ -127,6 +128,8 @@ impl<'a> JoinConditions<'a> {
     fn detect(node: &'a Plan) -> Option<Self> {
         let conditions = match node.downcast_ref::<HashJoinExec>() {
             Some(join) if join.null_equality() == NullEquality::NullEqualsNull => return None,
+            // Its nearest pairs are those of exactly these inputs and conditions.
+            Some(join) if NearestHint::detect(join).is_some() => return None,
             Some(join) => Self { keys: join.on(), filter: join.filter() },
             None => Self { keys: &[], filter: node.downcast_ref().and_then(NestedLoopJoinExec::filter) },
         };

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use coldq_fragment::{Expression, Operator, Plan};
 use coldq_functions::AggregateId;
+use coldq_operators::NearestHint;
 use coldq_operators::window::KeepTopRows;
 use coldq_scan::{Assumption, LOW_SELECTIVITY, TableScanExec};
 use datafusion::arrow::array::{ArrayRef, Int64Array, RecordBatch, new_null_array};
@@ -187,6 +188,8 @@ impl CardinalityEstimator {
             row_count = Some(key_count * operator.rank_limit as f64);
         } else if detect_band_join(node)?.is_some() {
             row_count = Some(input_row_counts[0].max(input_row_counts[1]) * BAND_MATCHES_PER_ROW);
+        } else if let Some(hint) = node.downcast_ref().and_then(NearestHint::detect) {
+            row_count = Some(input_row_counts[usize::from(hint.has_right_build_side)]);
         } else if let Some(join) = node.downcast_ref::<HashJoinExec>() {
             let (left_keys, right_keys): (Vec<_>, Vec<_>) = join.on().iter().cloned().unzip();
             let key_count = self

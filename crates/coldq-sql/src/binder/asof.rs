@@ -4,9 +4,12 @@ use std::sync::Arc;
 
 use coldq_functions::row_order::attach_tie_breakers;
 use coldq_functions::types::DOUBLE;
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{JoinConstraint, JoinType, Result, not_impl_err};
 use datafusion::logical_expr::utils::conjunction;
-use datafusion::logical_expr::{AsOfJoin, Expr, ExprSchemable, LogicalPlan, Operator, SortExpr, Window, lit, when};
+use datafusion::logical_expr::{
+    AsOfJoin, AsOfMatch, Expr, ExprSchemable, LogicalPlan, Operator, SortExpr, Window, lit, when,
+};
 use itertools::Itertools;
 
 use super::asof_condition::{AsofCondition, create_null_safe_keys};
@@ -36,16 +39,21 @@ impl Binder<'_> {
         }
         let equal_keys = Vec::from_iter(keys.iter().map(|(_, key)| key).chain([&inequality.right]));
         let tie_breakers = right_order.list_tie_breakers(self.resolver, &equal_keys)?;
+        let filter = conjunction(residual_filters);
+        let should_search =
+            filter.as_ref().is_some_and(|filter| can_search_by_time([&left, &right], &keys, &inequality, filter));
         // The right time is null in exactly the unmatched rows only if it is a column: `coalesce(ts, 0)` is not.
         let mut right = self.replace_by_columns(plan::filter(right, right_filters)?, [&mut inequality.right])?;
         let (right_time, is_forward) =
             (inequality.right.clone(), matches!(inequality.op, Operator::Lt | Operator::LtEq));
+        let search_order = should_search.then(|| inequality.clone());
         inequality.right = attach_tie_breakers(right_time.clone(), tie_breakers.clone());
 
         let mut candidate_columns = None;
-        if let Some(filter) = conjunction(residual_filters) {
+        if let Some(filter) = filter {
             right = self.share_plan("asof", right)?;
-            let (candidates, columns) = self.join_candidates(left, &right, &mut keys, filter, join_type)?;
+            let (candidates, columns) =
+                self.join_candidates(left, &right, &mut keys, filter, search_order, join_type)?;
             (left, candidate_columns) = (candidates, Some(columns));
         }
         let join = AsOfJoin::try_new(Arc::new(left), Arc::new(right), keys, inequality, JoinConstraint::On)?;
@@ -79,12 +87,15 @@ impl Binder<'_> {
 
     /// Repeats each left row for each distinct combination of right values with which it passes `filter`, and adds those
     /// values to `keys`. Returns the rows and the columns of the values. The nearest of a row's matches is its result.
+    ///
+    /// With `search_order`, the ASOF join's inequality, a left row needs only the combinations with the nearest time.
     fn join_candidates(
         &mut self,
         left: LogicalPlan,
         right: &LogicalPlan,
         keys: &mut Vec<(Expr, Expr)>,
         mut filter: Expr,
+        search_order: Option<AsOfMatch>,
         join_type: JoinType,
     ) -> Result<(LogicalPlan, Vec<Expr>)> {
         if filter.is_volatile() {
@@ -102,21 +113,30 @@ impl Binder<'_> {
                 *column = bits.expr;
             }
         }
-        let values = keys.iter().map(|(_, key)| key).chain(&right_columns).unique();
+        let right_time = search_order.as_ref().map(|order| &order.right);
+        let values = keys.iter().map(|(_, key)| key).chain(&right_columns).chain(right_time).unique();
         let copies = values.map(|value| (value.clone(), self.create_column("candidate"))).collect_vec();
         let find_copy = |value: &Expr| {
             copies.iter().find(|(original, _)| original == value).map(|(_, copy)| Expr::Column(copy.clone()))
         };
         let rows = plan::project(right.clone(), copies.iter().map(|(value, copy)| value.clone().alias(&copy.name)))?;
         let columns = plan::list_columns(&rows);
-        let conditions =
-            keys.iter().map(|(left_key, right_key)| left_key.clone().eq(right_key.clone())).chain([filter]);
+        let hints = search_order.map(|order| create_search_hints(order, &left, keys.is_empty())).transpose()?;
+        let conditions = keys.iter().map(|(left_key, right_key)| left_key.clone().eq(right_key.clone()));
+        let conditions = conditions.chain([filter]).chain(hints.into_iter().flatten());
         let conditions: Vec<_> =
             conditions.map(|condition| plan::replace_subexpressions(condition, find_copy)).try_collect()?;
-        let candidates = plan::join(left, plan::aggregate(rows, columns.clone(), Vec::new())?, join_type, conditions)?;
+        let is_present = self.create_column("is_present");
+        let rows = plan::aggregate(rows, columns.clone(), Vec::new())?;
+        let candidates =
+            plan::join(left, plan::extend(rows, vec![lit(true).alias(&is_present.name)])?, join_type, conditions)?;
         for column in right_columns {
             let copy = find_copy(&column).expect("each right column has a copy");
             keys.extend(create_null_safe_keys(copy, column, candidates.schema())?);
+        }
+        // A left row without a candidate has NULL values, but must not match the right rows that have them too.
+        if let Some((left_key, _)) = keys.last_mut().filter(|_| join_type == JoinType::Left) {
+            *left_key = when(Expr::Column(is_present), left_key.clone()).end()?;
         }
         Ok((candidates, columns))
     }
@@ -136,6 +156,33 @@ impl Binder<'_> {
             Window::try_new(vec![create_ranking("rank", partition_by, order).alias(&rank.name)], Arc::new(input))?;
         plan::filter(LogicalPlan::Window(window), [Expr::Column(rank).lt_eq(lit(1_u64))])
     }
+}
+
+/// True if the right values that `filter` reads determine the right time, so that they can be ordered by it.
+fn can_search_by_time(inputs: [&LogicalPlan; 2], keys: &[(Expr, Expr)], inequality: &AsOfMatch, filter: &Expr) -> bool {
+    let keys = keys.iter().flat_map(|(left_key, right_key)| [left_key, right_key]);
+    let mut expressions = keys.chain([&inequality.left, &inequality.right, filter]);
+    // Decorrelation might move a condition above the join, where it would reject the nearest candidate too late.
+    inequality.right.column_refs().is_subset(&filter.column_refs())
+        && !expressions.any(|expression| expression.is_volatile() || expression.contains_outer())
+        && inputs.into_iter().all(|input| plan::list_outer_references(input).is_empty())
+}
+
+/// Returns conditions that are always true, and let a hash join omit all but the nearest pairs of each left row.
+fn create_search_hints(order: AsOfMatch, left: &LogicalPlan, needs_key: bool) -> Result<Vec<Expr>> {
+    let time_type = order.left.get_type(left.schema())?;
+    let times = [order.left, order.right].map(|time| Typed::new(time, time_type.clone()));
+    let (is_forward, is_strict) =
+        (matches!(order.op, Operator::Lt | Operator::LtEq), matches!(order.op, Operator::Lt | Operator::Gt));
+    let flags = [is_forward, is_strict].map(|flag| Typed::new(lit(flag), DataType::Boolean));
+    let create_hint = |arguments: &[Typed]| {
+        Typed::call_unevaluated("nearest_hint", arguments.iter().cloned(), DataType::Boolean).map(|hint| hint.expr)
+    };
+    let mut hints = vec![create_hint(&[&times[..], &flags].concat())?];
+    if needs_key {
+        hints.push(create_hint(&times[..1])?.eq(create_hint(&times[1..])?));
+    }
+    Ok(hints)
 }
 
 /// Sets the right columns to NULL in the rows that fail `is_matched`.

@@ -8,12 +8,11 @@ use std::sync::Arc;
 
 use coldq_fragment::{Expression, Plan};
 use coldq_operators::band::{BandJoin, BandSide, ColumnSource, Columns, RowOutput};
-use coldq_operators::fits_in_i64;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use coldq_operators::{bind_filter_operand, fits_in_i64};
 use datafusion::common::{JoinSide, JoinType, NullEquality};
 use datafusion::error::Result;
 use datafusion::logical_expr::Operator;
-use datafusion::physical_expr::expressions::{BinaryExpr, Column};
+use datafusion::physical_expr::expressions::BinaryExpr;
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr::{conjunction_opt, split_conjunction};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
@@ -43,20 +42,8 @@ fn get_source(column: &ColumnIndex) -> ColumnSource {
 
 /// If `operand` of `filter` reads one side, returns that side and the operand on that side's schema.
 fn bind_operand(operand: &Expression, filter: &JoinFilter) -> Option<(usize, Expression)> {
-    let find_source = |column: &Column| get_source(&filter.column_indices()[column.index()]);
-    let (side, _) = collect_columns(operand)
-        .iter()
-        .map(find_source)
-        .dedup_by(|a, b| a.map(|a| a.0) == b.map(|b| b.0))
-        .exactly_one()
-        .ok()??;
-    let bind_column = |expression: Expression| {
-        let bound = expression
-            .downcast_ref::<Column>()
-            .and_then(|column| Some(Column::new(column.name(), find_source(column)?.1)));
-        Ok(bound.map_or(Transformed::no(expression), |column| Transformed::yes(Arc::new(column) as _)))
-    };
-    Some((side, Arc::clone(operand).transform_up(bind_column).ok()?.data))
+    let (side, operand) = bind_filter_operand(operand, filter)?;
+    Some((get_source(&ColumnIndex { side, index: 0 })?.0, operand))
 }
 
 /// Returns the inequalities between the two sides that `conjunct` states or implies.

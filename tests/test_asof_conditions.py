@@ -1,0 +1,88 @@
+"""ASOF joins with a further condition on both inputs, which applies before the match."""
+
+from random import Random
+
+import pyarrow as pa
+import pytest
+
+from harness.cloud import start_cloud
+from harness.comparison import assert_tables_equal
+from harness.dataset import load_dataset, write_tables
+from harness.launcher import write_profile
+
+CONDITIONS = {
+    "other_value": "a.x <> b.x",
+    "both_times": "(a.ts + b.ts) % 5 = 1",
+    "times_and_values": "(a.ts + b.ts + b.x) % 7 = a.x",
+    "minimum_distance": "abs(a.ts - b.ts) >= 40 + a.x",
+    "with_tolerance": "(a.ts + b.ts) % 3 = 1 AND abs(a.ts - b.ts) < 9",
+    "null_passes": "(a.ts * b.ts + b.x) % 11 IS NOT DISTINCT FROM nullif(a.x, 1)",
+}
+
+
+def generate_rows(seed):
+    random = Random(seed)
+    columns = {"k": [None, 0, 0, 0, 1, 2 + seed], "ts": [None, *range(120)], "x": [None, 0, 1, 1, 2]}
+    return pa.table({"id": range(400)} | {name: random.choices(values, k=400) for name, values in columns.items()})
+
+
+@pytest.fixture(scope="module")
+def dataset(cloud, tmp_path_factory):
+    tables = {"a": generate_rows(0), "b": generate_rows(1)}
+    return load_dataset(cloud, write_tables(tmp_path_factory.mktemp("tables"), tables, file_count=4))
+
+
+def check_join(dataset, join_type, condition, operator, worker_count, left_input="a"):
+    """Compares with the nearest of all pairs that satisfy `condition`."""
+    direction = "DESC" if ">" in operator else "ASC"
+    expected = dataset.reference.run_query(
+        f"""SELECT a.id, b.id AS match_id FROM {left_input} {join_type} JOIN b ON {condition}
+            QUALIFY row_number() OVER (PARTITION BY a.id ORDER BY b.ts {direction}, b.id {direction}) = 1"""
+    )
+    sql = f"SELECT a.id, b.id AS match_id FROM {left_input} ASOF {join_type} JOIN b ON {condition}"
+    assert_tables_equal(dataset.cloud.run_query(sql, worker_count=worker_count).table, expected, [])
+
+
+@pytest.mark.parametrize("join_type", ["INNER", "LEFT"])
+@pytest.mark.parametrize("name", CONDITIONS)
+def test_match_is_the_nearest_row_that_satisfies_the_condition(dataset, name, join_type):
+    keys = ["a.k = b.k AND", "", "a.k IS NOT DISTINCT FROM b.k AND", "a.k = b.k AND"]
+    for operator, key, worker_count in zip([">=", ">", "<=", "<"], keys, [1, 3, 1, 3], strict=True):
+        check_join(dataset, join_type, f"{key} a.ts {operator} b.ts AND {CONDITIONS[name]}", operator, worker_count)
+
+
+@pytest.mark.parametrize("time", ["{}.ts::DOUBLE", "{}.ts::DECIMAL(30, 2)", "({}.ts + 100)::VARCHAR"])
+def test_time_of_another_type_is_searched_in_order(dataset, time):
+    condition = f"a.k = b.k AND {time.format('a')} > {time.format('b')} AND {CONDITIONS['times_and_values']}"
+    check_join(dataset, "LEFT", condition, ">", 1)
+
+
+def test_condition_on_two_joined_left_tables_applies_before_the_match(dataset):
+    condition = "a.k = b.k AND a.ts >= b.ts AND (a.ts + b.ts + c.x) % 5 = 1"
+    check_join(dataset, "INNER", condition, ">=", 3, left_input="a JOIN b c ON a.id = c.id")
+
+
+def test_left_row_that_fails_the_condition_does_not_match_a_null_value(cloud):
+    sql = """SELECT q.id FROM (VALUES (5, 'A')) t(ts, venue)
+             ASOF LEFT JOIN (VALUES (1, 3, NULL), (2, 4, 'A')) q(id, ts, venue) ON t.ts >= q.ts AND t.venue <> q.venue"""
+    assert cloud.run_query(sql).table.to_pylist() == [{"id": None}]
+
+
+@pytest.fixture(scope="module")
+def small_cloud(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("cloud")
+    with start_cloud(directory, profile=write_profile(directory, memory_mb=256), node_count=1) as cloud:
+        yield cloud
+
+
+@pytest.mark.parametrize(
+    ("row_count", "condition", "expected_row"),
+    [
+        (2_000_000, "x.k = y.k AND x.i > y.i AND (x.i + y.i) % 2 = 1", {"n": 1_999_997, "distance": 3}),
+        (300_000, "x.i <= y.i AND (y.i - x.i) % 16 = 11", {"n": 299_989, "distance": 11}),
+    ],
+)
+def test_condition_on_both_times_does_not_list_all_pairs(small_cloud, row_count, condition, expected_row):
+    rows = f"(SELECT i, i % 3 AS k FROM range({row_count}) r(i))"
+    sql = f"SELECT count(*) AS n, max(abs(x.i - y.i)) AS distance FROM {rows} x ASOF JOIN {rows} y ON {condition}"
+    assert small_cloud.run_query(sql, worker_count=1).table.to_pylist() == [expected_row]
