@@ -6,6 +6,7 @@
 
 mod build_side;
 mod existence;
+mod extremes;
 mod frequent_key;
 mod key_filter;
 mod key_set;

@@ -20,6 +20,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::build_side::{KeyIndex, NO_MATCH, RowsByKey};
 use super::existence::{ExistenceSearch, SearchPosition};
+use super::extremes::ComparedOperand;
 use super::nearest::{NearestHint, NearestSearch};
 use super::passes::Pass;
 use super::runtime_filters::RuntimeFilters;
@@ -64,7 +65,16 @@ pub(super) fn join_in_memory(
     let nearest_search =
         hint.map(|hint| NearestSearch::try_new(hint, &build_rows, &build_key_ids, key_count)).transpose()?;
     let needs_pairs = (emits_pairs || join.filter().is_some()) && nearest_search.is_none();
-    let (rows_by_key, existence_search) = match needs_pairs.then(|| RowsByKey::new(&build_key_ids, key_count)) {
+    let (mut rows_by_key, mut probe_operand) = (needs_pairs.then(|| RowsByKey::new(&build_key_ids, key_count)), None);
+    if let Some(RowsByKey::Repeated { offsets, .. }) = &rows_by_key {
+        match ComparedOperand::detect(join, offsets) {
+            Some((JoinSide::Left, operand)) => {
+                rows_by_key = Some(RowsByKey::new(&operand.keep_extreme_rows(&build_rows, &build_key_ids)?, key_count));
+            }
+            other => probe_operand = other.map(|(_, operand)| operand),
+        }
+    }
+    let (rows_by_key, existence_search) = match rows_by_key {
         Some(RowsByKey::Repeated { offsets, row_indices }) if !emits_pairs => {
             (None, Some(ExistenceSearch::new(offsets, row_indices)))
         }
@@ -74,6 +84,7 @@ pub(super) fn join_in_memory(
         rows_by_key,
         existence_search,
         nearest_search,
+        probe_operand,
         are_build_rows_matched: vec![false; build_rows.num_rows()],
         are_keys_matched: vec![false; key_count],
         key_source: if input.has_probe_keys {
@@ -227,6 +238,8 @@ struct Prober {
     existence_search: Option<ExistenceSearch>,
     /// Replaces `rows_by_key` in a join that needs only the nearest pairs.
     nearest_search: Option<NearestSearch>,
+    /// Set if only the probe rows with its extreme values need pairs.
+    probe_operand: Option<ComparedOperand>,
     are_build_rows_matched: Vec<bool>,
     /// Replaces `are_build_rows_matched` if there is no filter.
     are_keys_matched: Vec<bool>,
@@ -256,13 +269,16 @@ impl Prober {
     }
 
     fn start_batch(&mut self, batch: RecordBatch) -> Result<Cursor> {
-        let key_ids = match &mut self.key_source {
+        let mut key_ids = match &mut self.key_source {
             KeySource::Index(index, keys) => index.find_key_ids(&evaluate_expressions(&*keys, &batch)?)?,
             KeySource::BuildRows(row_index) => {
                 *row_index += batch.num_rows();
                 self.build_key_ids[*row_index - batch.num_rows()..*row_index].to_vec()
             }
         };
+        if let Some(operand) = &self.probe_operand {
+            key_ids = operand.keep_extreme_rows(&batch, &key_ids)?;
+        }
         if self.emits_build_rows() && self.filter.is_none() {
             for &key_id in key_ids.iter().filter(|&&key_id| key_id != NO_MATCH) {
                 self.are_keys_matched[key_id as usize] = true;
