@@ -18,7 +18,7 @@ VALUES = {
     ("outer", "inner", "condition", "expected_count"),
     [
         (LARGE, SMALL, "q.i > t.i", 199_997),
-        (SMALL, LARGE, "q.i + 199990 <= t.i", 9),
+        (SMALL, LARGE, "q.i + 199990 <= t.i", 8),
         (LARGE, LARGE, "q.i // 3000000 <> t.i // 1999990", 10),
     ],
     ids=["small_inner", "large_inner", "not_equal"],

@@ -3,8 +3,8 @@
 //! If any row of a key passes `<`, `<=`, `>`, `>=` or `<>`, so does the row with the least or the greatest operand.
 
 use coldq_fragment::{Expression, evaluate_to_array};
-use datafusion::arrow::array::{Array, RecordBatch, make_comparator};
-use datafusion::arrow::compute::SortOptions;
+use datafusion::arrow::array::{Array, BooleanArray, RecordBatch, make_comparator};
+use datafusion::arrow::compute::{SortOptions, filter_record_batch};
 use datafusion::common::{HashMap, JoinSide, JoinType};
 use datafusion::error::Result;
 use datafusion::logical_expr::Operator;
@@ -14,6 +14,7 @@ use datafusion::physical_plan::joins::HashJoinExec;
 
 use super::build_side::NO_MATCH;
 use super::nearest::bind_filter_operand;
+use crate::batches::{compact_batch, concatenate_batches};
 
 /// With fewer build rows for each key, testing all pairs is as fast.
 const MIN_KEY_ROW_COUNT: u32 = 64;
@@ -44,9 +45,10 @@ impl ComparedOperand {
 
     /// Returns `key_ids` with [`NO_MATCH`] for all `rows` but the two extreme ones of each key. NULL operands
     /// are a group of their own, so that every key keeps a row.
-    pub fn keep_extreme_rows(&self, rows: &RecordBatch, key_ids: &[u32]) -> Result<Vec<u32>> {
-        // The operand may fail for a row that has no pair. If the row has one, the filter raises the error.
-        let Ok(values) = evaluate_to_array(&self.0, rows) else { return Ok(key_ids.to_vec()) };
+    ///
+    /// Returns `None` if the operand fails, perhaps for a row that has no pair. If it has one, the filter raises the error.
+    pub fn keep_extreme_rows(&self, rows: &RecordBatch, key_ids: &[u32]) -> Result<Option<Vec<u32>>> {
+        let Ok(values) = evaluate_to_array(&self.0, rows) else { return Ok(None) };
         let (compare_rows, nulls) =
             (make_comparator(&values, &values, SortOptions::default())?, values.logical_nulls());
         let mut extremes = HashMap::<(u32, bool), [usize; 2]>::new();
@@ -63,6 +65,56 @@ impl ComparedOperand {
         }
         let mut kept_ids = vec![NO_MATCH; key_ids.len()];
         extremes.into_values().flatten().for_each(|row_index| kept_ids[row_index] = key_ids[row_index]);
-        Ok(kept_ids)
+        Ok(Some(kept_ids))
+    }
+}
+
+/// The extreme probe rows of the frequent keys so far. A join that emits build rows tests them after its last batch.
+pub(super) struct ExtremeProbeRows {
+    operand: ComparedOperand,
+    are_keys_frequent: Vec<bool>,
+    batches: Vec<RecordBatch>,
+    /// One for each row of `batches`.
+    key_ids: Vec<u32>,
+    max_row_count: usize,
+}
+
+impl ExtremeProbeRows {
+    pub fn new(operand: ComparedOperand, key_offsets: &[u32]) -> Self {
+        let are_keys_frequent =
+            key_offsets.windows(2).map(|bounds| bounds[1] - bounds[0] >= MIN_KEY_ROW_COUNT).collect();
+        Self { operand, are_keys_frequent, batches: Vec::new(), key_ids: Vec::new(), max_row_count: 0 }
+    }
+
+    /// Sets `key_ids` to [`NO_MATCH`] for the rows of `batch` that need no pairs now.
+    pub fn defer_rows(&mut self, batch: &RecordBatch, key_ids: &mut [u32]) -> Result<()> {
+        let is_frequent = |key_id: u32| self.are_keys_frequent.get(key_id as usize) == Some(&true);
+        let frequent_ids =
+            Vec::from_iter(key_ids.iter().map(|&key_id| if is_frequent(key_id) { key_id } else { NO_MATCH }));
+        let Some(kept_ids) = self.operand.keep_extreme_rows(batch, &frequent_ids)? else { return Ok(()) };
+        key_ids.iter_mut().filter(|key_id| is_frequent(**key_id)).for_each(|key_id| *key_id = NO_MATCH);
+        self.push_rows(batch, kept_ids)?;
+        if self.key_ids.len() > self.max_row_count
+            && let Some((rows, key_ids)) = self.take_rows()?
+        {
+            self.push_rows(&rows, self.operand.keep_extreme_rows(&rows, &key_ids)?.unwrap_or(key_ids))?;
+            self.max_row_count = 2 * self.key_ids.len();
+        }
+        Ok(())
+    }
+
+    fn push_rows(&mut self, rows: &RecordBatch, key_ids: Vec<u32>) -> Result<()> {
+        let is_kept = BooleanArray::from_iter(key_ids.iter().map(|&key_id| Some(key_id != NO_MATCH)));
+        if is_kept.true_count() > 0 {
+            self.batches.push(compact_batch(filter_record_batch(rows, &is_kept)?)?);
+            self.key_ids.extend(key_ids.into_iter().filter(|&key_id| key_id != NO_MATCH));
+        }
+        Ok(())
+    }
+
+    /// Removes the rows, and returns them with their key identifiers, unless there are none.
+    pub fn take_rows(&mut self) -> Result<Option<(RecordBatch, Vec<u32>)>> {
+        let Some(schema) = self.batches.first().map(RecordBatch::schema) else { return Ok(None) };
+        Ok(Some((concatenate_batches(schema, self.batches.drain(..))?, std::mem::take(&mut self.key_ids))))
     }
 }

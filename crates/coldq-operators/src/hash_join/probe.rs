@@ -20,7 +20,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::build_side::{KeyIndex, NO_MATCH, RowsByKey};
 use super::existence::{ExistenceSearch, SearchPosition};
-use super::extremes::ComparedOperand;
+use super::extremes::{ComparedOperand, ExtremeProbeRows};
 use super::nearest::{NearestHint, NearestSearch};
 use super::passes::Pass;
 use super::runtime_filters::RuntimeFilters;
@@ -65,13 +65,16 @@ pub(super) fn join_in_memory(
     let nearest_search =
         hint.map(|hint| NearestSearch::try_new(hint, &build_rows, &build_key_ids, key_count)).transpose()?;
     let needs_pairs = (emits_pairs || join.filter().is_some()) && nearest_search.is_none();
-    let (mut rows_by_key, mut probe_operand) = (needs_pairs.then(|| RowsByKey::new(&build_key_ids, key_count)), None);
+    let (mut rows_by_key, mut extreme_probe_rows) =
+        (needs_pairs.then(|| RowsByKey::new(&build_key_ids, key_count)), None);
     if let Some(RowsByKey::Repeated { offsets, .. }) = &rows_by_key {
         match ComparedOperand::detect(join, offsets) {
             Some((JoinSide::Left, operand)) => {
-                rows_by_key = Some(RowsByKey::new(&operand.keep_extreme_rows(&build_rows, &build_key_ids)?, key_count));
+                if let Some(key_ids) = operand.keep_extreme_rows(&build_rows, &build_key_ids)? {
+                    rows_by_key = Some(RowsByKey::new(&key_ids, key_count));
+                }
             }
-            other => probe_operand = other.map(|(_, operand)| operand),
+            other => extreme_probe_rows = other.map(|(_, operand)| ExtremeProbeRows::new(operand, offsets)),
         }
     }
     let (rows_by_key, existence_search) = match rows_by_key {
@@ -84,7 +87,7 @@ pub(super) fn join_in_memory(
         rows_by_key,
         existence_search,
         nearest_search,
-        probe_operand,
+        extreme_probe_rows,
         are_build_rows_matched: vec![false; build_rows.num_rows()],
         are_keys_matched: vec![false; key_count],
         key_source: if input.has_probe_keys {
@@ -111,7 +114,7 @@ pub(super) fn join_in_memory(
         probe_batches = probe_batches.map_ok(move |rows| split_into_batches(rows, batch_size)).try_flatten().boxed();
     }
     let no_probe_rows = RecordBatch::new_empty(join.right().schema());
-    let state = (prober, probe_batches, Step::ReadBatch);
+    let state = (prober, probe_batches.fuse(), Step::ReadBatch);
     let batches = stream::try_unfold(state, move |(mut prober, mut probe_batches, step)| {
         let no_probe_rows = no_probe_rows.clone();
         async move {
@@ -121,7 +124,10 @@ pub(super) fn join_in_memory(
                         let cursor = prober.start_batch(batch)?;
                         prober.join_next_rows(cursor)?
                     }
-                    None => (Pairs::default(), no_probe_rows, Step::EmitBuildRows(prober.select_build_rows())),
+                    None => match prober.extreme_probe_rows.as_mut().map_or(Ok(None), ExtremeProbeRows::take_rows)? {
+                        Some((batch, key_ids)) => prober.join_next_rows(prober.create_cursor(batch, key_ids)?)?,
+                        None => (Pairs::default(), no_probe_rows, Step::EmitBuildRows(prober.select_build_rows())),
+                    },
                 },
                 Step::Join(cursor) => prober.join_next_rows(cursor)?,
                 Step::EmitProbeRows(cursor) => (prober.select_probe_rows(&cursor), cursor.batch, Step::ReadBatch),
@@ -238,8 +244,7 @@ struct Prober {
     existence_search: Option<ExistenceSearch>,
     /// Replaces `rows_by_key` in a join that needs only the nearest pairs.
     nearest_search: Option<NearestSearch>,
-    /// Set if only the probe rows with its extreme values need pairs.
-    probe_operand: Option<ComparedOperand>,
+    extreme_probe_rows: Option<ExtremeProbeRows>,
     are_build_rows_matched: Vec<bool>,
     /// Replaces `are_build_rows_matched` if there is no filter.
     are_keys_matched: Vec<bool>,
@@ -276,8 +281,8 @@ impl Prober {
                 self.build_key_ids[*row_index - batch.num_rows()..*row_index].to_vec()
             }
         };
-        if let Some(operand) = &self.probe_operand {
-            key_ids = operand.keep_extreme_rows(&batch, &key_ids)?;
+        if let Some(rows) = &mut self.extreme_probe_rows {
+            rows.defer_rows(&batch, &mut key_ids)?;
         }
         if self.emits_build_rows() && self.filter.is_none() {
             for &key_id in key_ids.iter().filter(|&&key_id| key_id != NO_MATCH) {
@@ -287,6 +292,10 @@ impl Prober {
         if let Some(search) = &mut self.nearest_search {
             search.start_batch(&batch, &key_ids)?;
         }
+        self.create_cursor(batch, key_ids)
+    }
+
+    fn create_cursor(&self, batch: RecordBatch, key_ids: Vec<u32>) -> Result<Cursor> {
         let has_flags = self.emits_probe_rows() && self.filter.is_some();
         let are_rows_matched = vec![false; if has_flags { key_ids.len() } else { 0 }];
         let batch_size = limit_taken_rows(&batch, self.batch_size)?;
