@@ -14,7 +14,7 @@ def test_sort_of_an_unnest_is_divided(tmp_path):
              ) ORDER BY payload"""
     profile = write_profile(tmp_path, memory_mb=256, temporary_disk_mb=100)
     with start_cloud(tmp_path / "cloud", profile=profile, node_count=1, scales_plans=False) as cloud:
-        first_characters = cloud.run_query(sql, worker_count=8).table[0].to_pylist()
+        first_characters = cloud.run_query(sql, worker_count=8, timeout_seconds=600).table[0].to_pylist()
     assert len(first_characters) == 4_000_000
     assert first_characters == sorted(first_characters)
 

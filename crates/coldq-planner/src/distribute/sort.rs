@@ -20,7 +20,9 @@ use crate::distribute::{Distributor, RequiredOrder, RequiredProperties};
 use crate::statistics::estimate_unnest_factor;
 
 /// A sort of this many rows has over [`MAX_UNMEASURED_TASK_COUNT`] tasks, so it gets its width from their measured size.
-const MAX_ASSUMED_ROW_COUNT: f64 = 50e6;
+const ASSUMED_ROW_COUNT: f64 = 50e6;
+/// Fewer unnested rows fit on the disk of one task, and are not worth the stages that measure them.
+const MIN_MEASURED_ROW_COUNT: f64 = 5e6;
 
 impl Distributor {
     pub fn distribute_sort(&mut self, sort: &SortExec, required: RequiredProperties) -> Result<Relation> {
@@ -98,7 +100,11 @@ fn has_volatile_key(ordering: &LexOrdering) -> bool {
 
 /// Raises the estimates of `relation`, the rows of `plan`, so that their sort does not exceed the disk of one task.
 fn count_unnested_rows(relation: Relation, plan: &Plan) -> Result<Relation> {
-    let factor = estimate_unnest_factor(plan)?.min(MAX_ASSUMED_ROW_COUNT / relation.get_row_count().max(1.0)).max(1.0);
+    let (row_count, unnest_factor) = (relation.get_row_count().max(1.0), estimate_unnest_factor(plan)?);
+    if unnest_factor <= 1.0 || row_count * unnest_factor < MIN_MEASURED_ROW_COUNT {
+        return Ok(relation);
+    }
+    let factor = (ASSUMED_ROW_COUNT / row_count).max(1.0);
     relation.map_fragments(|rows| {
         Ok(Fragment { row_count: rows.row_count * factor, byte_count: rows.byte_count * factor, ..rows })
     })
