@@ -64,7 +64,8 @@ def test_condition_on_two_joined_left_tables_applies_before_the_match(dataset):
 
 def test_left_row_that_fails_the_condition_does_not_match_a_null_value(cloud):
     sql = """SELECT q.id FROM (VALUES (5, 'A')) t(ts, venue)
-             ASOF LEFT JOIN (VALUES (1, 3, NULL), (2, 4, 'A')) q(id, ts, venue) ON t.ts >= q.ts AND t.venue <> q.venue"""
+             ASOF LEFT JOIN (VALUES (1, 3, NULL), (2, 4, 'A')) q(id, ts, venue)
+             ON t.ts >= q.ts AND t.venue <> q.venue"""
     assert cloud.run_query(sql).table.to_pylist() == [{"id": None}]
 
 

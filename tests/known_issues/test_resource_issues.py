@@ -9,9 +9,15 @@ from harness.process import CommandError
 NUMBERS = "(SELECT i, i % 3 AS k FROM range(2000000) r(i))"
 # Each takes under a second in linear time, and minutes in quadratic time.
 QUADRATIC_STATEMENTS = {
-    "asof_condition_on_both_times": (
-        f"SELECT count(*) FROM {NUMBERS} x ASOF JOIN {NUMBERS} y ON x.k = y.k AND x.i > y.i AND (x.i + y.i) % 2 = 1",
+    "asof_condition_on_unique_values": (
+        f"SELECT count(*) FROM {NUMBERS} x ASOF JOIN (SELECT *, hash(i) AS v FROM {NUMBERS}) y "
+        "ON x.k = y.k AND x.i >= y.i AND hash(x.i) <> y.v",
         1_999_997,
+    ),
+    "exists_with_two_comparisons_that_most_rows_fail": (
+        f"SELECT count(*) FROM {NUMBERS} x "
+        f"WHERE EXISTS (FROM {NUMBERS} y WHERE y.k = x.k AND y.i > x.i + 1999990 AND y.i % 2 <> x.i % 2)",
+        5,
     ),
 }
 EVENTS = """(SELECT i AS id, i * 7919 % 4000000 AS ts, md5(i::VARCHAR) || md5((-i)::VARCHAR) AS payload
@@ -22,10 +28,6 @@ STATEMENTS_BEYOND_MEMORY = {
         f"SELECT count(x) FROM (SELECT max(payload) OVER w AS x FROM {EVENTS} "
         "WINDOW w AS (ORDER BY ts ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING))",
         4_000_000,
-    ),
-    "asof_join_on_one_key": (
-        f"SELECT count(*) FILTER (a.payload <> b.payload) FROM {EVENTS} a ASOF JOIN {EVENTS} b ON a.ts > b.ts",
-        3_999_999,
     ),
 }
 
@@ -60,12 +62,11 @@ def test_statement_beyond_memory_finishes(small_cloud, name):
     assert fetch_value(small_cloud, sql, 15) == expected
 
 
-@mark_issue("a sort whose input was underestimated stays in one task, and exceeds its disk")
-def test_sort_of_an_unnest_is_divided(tmp_path):
-    sql = """SELECT payload[1] FROM (
-                 SELECT md5(i::VARCHAR) || md5((-i)::VARCHAR) AS payload
-                 FROM (SELECT unnest(range(id * 4000, id * 4000 + 4000)) AS i FROM range(1000) r(id))
-             ) ORDER BY payload"""
-    profile = write_profile(tmp_path, memory_mb=256, temporary_disk_mb=100)
+@mark_issue("one task spills all rows of a key that is frequent in both inputs, and exceeds its disk")
+def test_join_on_a_key_that_is_frequent_in_both_inputs_finishes(tmp_path):
+    rows = """(SELECT if(i % 10 = 0, i // 20, 0) AS k, md5(i::VARCHAR) || md5((-i)::VARCHAR) AS payload
+               FROM range(2000000) r(i))"""
+    sql = f"SELECT count(*) FROM {rows} a WHERE EXISTS (FROM {rows} b WHERE b.k = a.k AND b.payload <> a.payload)"
+    profile = write_profile(tmp_path, memory_mb=256, temporary_disk_mb=60)
     with start_cloud(tmp_path / "cloud", profile=profile, node_count=1, scales_plans=False) as cloud:
-        assert len(cloud.run_query(sql, worker_count=8, timeout_seconds=20).table) == 4_000_000
+        assert cloud.run_query(sql, worker_count=8, timeout_seconds=60).table[0][0].as_py() == 2_000_000
