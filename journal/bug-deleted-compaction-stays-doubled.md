@@ -16,6 +16,11 @@ Looking only at the copy was rejected for new copies: it would refuse every tabl
 files, the stand-ins reported $0.0025 for that query and $0.0033 for the sort, in one run of an unoptimized build. The generator's files in arrival
 order have disjoint times, so they now skip it. A copy of an earlier release that has equal rows needs `--repeated-rows keep` once, when several of its originals are deleted together.
 
+**Two generations.** An independent model tester of the operator's tools found that `drop` succeeded and left rows twice if a file and its first
+compaction were deleted together, while the second remained. Those rows look like the equal rows of two inputs, so `drop` now fails if several overlapping
+originals were deleted and a row would stay more often than the remaining ones have it. The same tester found that one later, unrelated file hid a compaction
+with several outputs from `optimize`, which now tries every run among the 32 newest files.
+
 **Open.** No fix is possible for a row that the compaction has changed. Input and output are then two files with different rows, and the documented
 effect of deleting one is that the copy keeps its rows (`tests/known_issues/test_optimize_issues.py`).
 

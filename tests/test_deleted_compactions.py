@@ -1,5 +1,7 @@
 """Both sides of a compaction that `table optimize` has copied are deleted before the next refresh."""
 
+import time
+
 import pytest
 from test_optimized_tables import OPTIMIZE_BY_DAY, Table
 from test_partial_compactions import COMPACTIONS, delete_files, put_files, read_ids
@@ -70,3 +72,24 @@ def test_optimize_compares_rows_only_if_bounds_cannot_tell_the_files_apart(table
     put_files(table, {"a": [1, 2], "b": ids})
     table.optimize_files()
     assert ("GROUP BY" in table.cloud.run_command("history").stdout) == is_compared
+
+
+def test_two_generations_of_a_compaction_are_dropped_only_one_at_a_time(table):
+    put_files(table, {"a": [1, 2], "o": [1, 2, 3], "p": [1, 2, 3, 4]})
+    table.optimize_files()
+    delete_files(table, "ao")
+    table.assert_refresh_fails("were deleted together", "--repeated-rows", "drop")
+    table.put_file("day=1/o.parquet", id=[1, 2, 3])
+    table.add_files("--repeated-rows", "drop")
+    delete_files(table, "o")
+    table.add_files("--repeated-rows", "drop")
+    assert read_ids(table) == [1, 2, 3, 4]
+
+
+def test_optimize_refuses_a_compaction_into_two_files_that_an_unrelated_file_follows(table):
+    for files in ({"a": [1, 2], "b": [3, 4], "c": [5, 6]}, {"o": [1, 2, 3], "p": [4, 5, 6]}, {"z": [100]}):
+        # Modification times have a resolution of one second.
+        time.sleep(1.1)
+        put_files(table, files)
+    process = table.cloud.run_command("table", "optimize", "t", *OPTIMIZE_BY_DAY, check=False)
+    assert process.returncode == 1 and "o.parquet` repeats" in process.stderr

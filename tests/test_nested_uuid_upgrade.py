@@ -49,3 +49,10 @@ def test_copy_with_nested_blobs_is_refreshed_after_the_deletion_of_an_original(c
             f"{number:032X}" for number in (10, 11)
         ]
         assert run_sql(cloud, UUID_FILTER) == ["10"]
+
+
+def test_refresh_restores_nested_uuids_after_an_insertion_into_the_blob(cloud):
+    run_sql(cloud, f"INSERT INTO t (id, parent) VALUES (12, {{u: '{str(UUID(int=12)).upper()}'}})")
+    cloud.run_command("table", "refresh")
+    assert run_sql(cloud, UUID_FILTER) == ["10"]
+    assert run_sql(cloud, "SELECT parent.u FROM t WHERE id = 12") == [str(UUID(int=12))]

@@ -14,7 +14,7 @@ COMPACTIONS = {
     "dropped_rows": ({"a": [1, 2, 3], "o": [1, 2, 4]}, "a"),
     "inputs_not_consecutive": ({"a": [1, 10], "b": [3, 4, 5, 6, 7], "c": [2, 9], "o": [1, 10, 2, 9]}, "ac"),
     "later_file": (
-        {"a": [1, 2, 3], "b": [4, 5, 6], "c": [7, 8], "o": [1, 2, 3, 4], "p": [5, 6, 7, 8], "n": [100]},
+        {"a": [1, 2, 3], "b": [4, 5, 6], "c": [7, 8], "o": [1, 2, 3, 4], "p": [5, 6, 7, 8, 9], "n": [100]},
         "abc",
     ),
     "empty_input": ({"a": [1, 10], "b": [], "o": [1, 10]}, "ab"),
@@ -154,7 +154,7 @@ def test_optimize_refuses_a_compaction_of_later_files_with_equal_row_counts(tabl
 
 
 def test_equal_rows_of_unrelated_files_are_optimized_and_can_be_kept(table):
-    files = {"a": [1, 2], "b": [1, 2], "c": [1, 2, 1, 2, 1], "z": [1, 1, 1, 3]}
+    files = {"a": [1, 2], "b": [1, 2], "c": [1, 2, 1, 2, 1], "z": [1, 1, 1, 2]}
     put_files(table, files)
     table.optimize_files()
     delete_files(table, "a")

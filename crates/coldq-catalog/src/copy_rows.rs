@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::copy_sources::CopySources;
 use crate::retained_writes::SortedCopy;
 use crate::table_builder::{IndexSource, TableBuilder, read_indexes};
+use crate::uuid_blobs::mark_uuid_blobs;
 use crate::{CatalogError, DatasetVersion, IndexedFile, Result, TableColumn, TableFiles, TableRecord, WriteRecord};
 
 const MISSING_ROWS_QUERY: &str = "FROM originals EXCEPT ALL FROM copied";
@@ -58,10 +59,11 @@ impl TableFiles<'_> {
         let objects = self.catalog.list_written_objects().await?;
         let find_object = |url: &String| Some(ObjectSummary { key: url.clone(), ..objects.get(url)?.clone() });
         let Some(objects) = write.inserted_file_urls.iter().map(find_object).collect() else { return Ok(None) };
-        let files = read_indexes(store, &record.url, objects).await?;
+        let mut files = read_indexes(store, &record.url, objects).await?;
         if files.len() < write.inserted_file_urls.len() {
             return Ok(None);
         }
+        mark_uuid_blobs(files.iter_mut(), &record.columns, &record.decode_layouts())?;
         TableBuilder::with_columns(record.url.clone(), files, &record.columns)?.build_record(store).await.map(Some)
     }
 }
@@ -156,7 +158,7 @@ impl SortedCopy {
             has_repeated_rows = has_repeated_rows
                 && runner.has_rows(&create_repeated_rows_query(&subtracted_tables), version.clone()).await?;
         }
-        if let Some((first_key, second_key)) = overlapping_pair.filter(|_| has_duplicates) {
+        if let Some((first_key, second_key)) = overlapping_pair.clone().filter(|_| has_duplicates) {
             return Err(CatalogError::DeletedRowsRepeated(first_key, second_key).into());
         }
         let Some(deleted_key) = deleted_key.filter(|_| has_repeated_rows) else { return Ok(()) };
@@ -167,6 +169,10 @@ impl SortedCopy {
         }
         subtracted_tables.push("originals");
         self.has_kept_rows = runner.has_rows(&create_repeated_rows_query(&subtracted_tables), version.clone()).await?;
+        // The rows that would stay repeated may be those of two generations of a compaction.
+        if let Some((first_key, second_key)) = overlapping_pair.filter(|_| self.has_kept_rows) {
+            return Err(CatalogError::DeletedRowsRepeated(first_key, second_key).into());
+        }
         self.sources = CopySources::from_write(&write, &self.files, &record.columns)?;
         let sql = create_merged_rows_query(&record.columns, write.has_inserted_rows);
         self.files = runner.write_copy(&sql, version, record, write).await?;

@@ -27,7 +27,7 @@ pub(crate) struct CopySources {
     columns: Vec<TableColumn>,
     /// The user's files, deleted or not, and one inserted file of each layout and traits.
     files: Vec<DataFile>,
-    layouts: Vec<Bytes>,
+    pub layouts: Vec<Bytes>,
     /// True if the layout of an earlier copy stands in for that of some originals.
     pub is_approximate: bool,
 }

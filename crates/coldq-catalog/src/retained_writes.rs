@@ -62,7 +62,7 @@ pub(crate) struct SortedCopy {
 }
 
 impl SortedCopy {
-    fn has_exclusive_rows(&self) -> bool {
+    pub fn has_exclusive_rows(&self) -> bool {
         self.has_inserted_rows || !self.deleted_originals.is_empty()
     }
 
@@ -270,6 +270,13 @@ impl RetainedWrites {
         })
     }
 
+    pub fn iterate_files_mut(&mut self) -> impl Iterator<Item = &mut IndexedFile> {
+        self.writes.iter_mut().flat_map(|write| match write {
+            RetainedWrite::Copy(copy) => &mut copy.files,
+            RetainedWrite::Insertion(files) => files,
+        })
+    }
+
     /// Returns the table's files in dataset order. A copy stands at its first original, and inserted rows come last.
     pub fn merge_files(&self, listed_files: Vec<IndexedFile>) -> Vec<IndexedFile> {
         let written_files = self.writes.iter().flat_map(|write| {
@@ -300,13 +307,19 @@ impl RetainedWrites {
         Ok(sort_files(files.into_iter().map(|indexed| (get_key(&indexed), indexed))))
     }
 
-    /// Drops the copies whose values differ from their sources' under `columns`, and returns their originals.
-    pub fn drop_stale_copies(&mut self, columns: &[TableColumn], previous: &TableRecord) -> Result<Vec<ObjectSummary>> {
+    /// Drops the copies whose values differ from their sources' under `columns`, and those that `is_misread` accepts.
+    /// Returns their originals.
+    pub fn drop_stale_copies(
+        &mut self,
+        columns: &[TableColumn],
+        previous: &TableRecord,
+        is_misread: impl Fn(&SortedCopy) -> bool,
+    ) -> Result<Vec<ObjectSummary>> {
         let mut originals = Vec::new();
         for write in std::mem::take(&mut self.writes) {
             if let RetainedWrite::Copy(copy) = &write {
                 let stale_columns = copy.sources.find_stale_columns(&copy.files, columns)?;
-                if !stale_columns.is_empty() && !copy.has_exclusive_rows() {
+                if (!stale_columns.is_empty() || is_misread(copy)) && !copy.has_exclusive_rows() {
                     originals.extend_from_slice(&copy.originals);
                     continue;
                 }

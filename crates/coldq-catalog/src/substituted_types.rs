@@ -7,6 +7,7 @@ use parquet::basic::{ConvertedType, LogicalType};
 use parquet::schema::types::ColumnDescPtr;
 
 use crate::column_types::{HUGEINT, match_leaves, normalize_type};
+use crate::uuid_blobs::{is_plain_blob, is_uuid_blob};
 use crate::{FileLayout, TableColumn, TableRecord};
 
 #[derive(Debug, Clone, Default)]
@@ -17,7 +18,7 @@ pub struct ColumnSubstitution {
 }
 
 /// Returns, for each leaf of `column`, the leaves of `layouts` that store it.
-fn list_stored_leaves(column: &TableColumn, layouts: &[FileLayout]) -> Vec<Vec<ColumnDescPtr>> {
+pub(crate) fn list_stored_leaves(column: &TableColumn, layouts: &[FileLayout]) -> Vec<Vec<ColumnDescPtr>> {
     let mut stored_leaves = vec![Vec::new(); list_leaf_types(&column.data_type).len()];
     for layout in layouts {
         let Some(file_column) = layout.find_column(&column.name).map(|index| &layout.columns[index]) else { continue };
@@ -32,8 +33,12 @@ fn list_stored_leaves(column: &TableColumn, layouts: &[FileLayout]) -> Vec<Vec<C
     stored_leaves
 }
 
-fn is_uuid(leaf: &ColumnDescPtr) -> bool {
-    leaf.logical_type_ref() == Some(&LogicalType::Uuid)
+pub(crate) fn is_uuid(leaf: &ColumnDescPtr) -> bool {
+    leaf.logical_type_ref() == Some(&LogicalType::Uuid) || is_uuid_blob(leaf)
+}
+
+pub(crate) fn is_text(leaf: &ColumnDescPtr) -> bool {
+    leaf.converted_type() == ConvertedType::UTF8
 }
 
 fn is_zoned_time(leaf: &ColumnDescPtr) -> bool {
@@ -44,15 +49,18 @@ fn has_substituted_leaf(layout: &FileLayout) -> bool {
     layout.schema.columns().iter().any(|leaf| is_uuid(leaf) || is_zoned_time(leaf))
 }
 
-/// Returns true if a copy has converted between UUIDs and text, and `column` reads its sources without that conversion.
+/// Returns true if a copy has converted between UUIDs and text or bytes, and `column` reads its sources without that conversion.
 pub(crate) fn has_stale_uuids(column: &TableColumn, copy_layouts: &[FileLayout], layouts: &[FileLayout]) -> bool {
     let (copy_leaves, source_leaves) = (list_stored_leaves(column, copy_layouts), list_stored_leaves(column, layouts));
     izip!(list_leaf_types(&column.data_type), copy_leaves, source_leaves).any(|(leaf_type, copied, sources)| {
         let is_blob = leaf_type == DataType::BinaryView;
-        let has_normalized_text = copied.iter().any(is_uuid) && !sources.iter().all(is_uuid);
-        let is_text = |leaf: &ColumnDescPtr| leaf.converted_type() == ConvertedType::UTF8;
+        let has_normalized_text =
+            copied.iter().any(|leaf| is_uuid(leaf) && !is_uuid_blob(leaf)) && !sources.iter().all(is_uuid);
+        let has_uuid_bytes = copied.iter().any(is_plain_blob) && sources.iter().any(is_uuid);
         let has_formatted_uuids = copied.iter().any(is_text) && sources.iter().any(is_uuid);
-        has_normalized_text && (column.is_declared || is_blob) || has_formatted_uuids && is_blob
+        has_normalized_text && (column.is_declared || is_blob)
+            || has_formatted_uuids && is_blob
+            || has_uuid_bytes && leaf_type.is_string()
     })
 }
 
@@ -81,17 +89,6 @@ pub(crate) fn has_substitution_evidence(layout: &[u8]) -> bool {
     FileLayout::decode(layout).is_ok_and(|layout| {
         has_substituted_leaf(&layout) || layout.columns.iter().any(|column| is_nested_blob(&column.sql_type))
     })
-}
-
-/// Format 2 wrote a nested UUID as a `BLOB`, which makes that the inferred type. Makes each such leaf of `column` text
-/// if the user's files, which have `user_layouts`, store only UUIDs in it. A scan then converts the written values.
-pub(crate) fn restore_nested_uuids(column: &mut TableColumn, user_layouts: &[FileLayout]) {
-    let mut stored_leaves = list_stored_leaves(column, user_layouts).into_iter();
-    column.data_type = replace_leaf_types(&column.data_type, |leaf_type| {
-        let leaves = stored_leaves.next().unwrap_or_default();
-        let has_uuids = *leaf_type == DataType::BinaryView && !leaves.is_empty() && leaves.iter().all(is_uuid);
-        if has_uuids { DataType::Utf8View } else { leaf_type.clone() }
-    });
 }
 
 impl TableRecord {

@@ -19,14 +19,16 @@ use crate::copy_sources::find_column;
 use crate::hidden_copies::list_compared_files;
 use crate::index_stage::PinnedObject;
 use crate::listing::{Candidates, KeyMatcher, list_candidate_files};
+use crate::misread_copies::has_nested_int96;
 use crate::restored_files::WrittenObjects;
 use crate::retained_writes::{FileVersions, RetainedWrites, SortedCopy};
-use crate::substituted_types::{has_nested_blob, has_substitution_evidence, restore_nested_uuids};
+use crate::substituted_types::{has_nested_blob, has_substitution_evidence};
 use crate::table_builder::{IndexSource, IndexedFile, PreviousTable, TableBuilder, decode_layouts, infer_columns};
 use crate::table_history::TableHistory;
+use crate::uuid_blobs::{mark_uuid_blobs, may_have_uuid_blobs, restore_nested_uuids};
 use crate::version_format::TableAttributes;
 use crate::{
-    AddedTable, Catalog, CatalogError, CopyQueryRunner, DataFile, DatasetVersion, ResolveSnapshot, Result,
+    AddedTable, Catalog, CatalogError, CopyQueryRunner, DataFile, DatasetVersion, FileLayout, ResolveSnapshot, Result,
     SchemaOptions, Snapshot, TableColumn, TableFiles, TableRecord, TableSource, locate_file,
 };
 
@@ -205,8 +207,32 @@ impl Listing<'_> {
 
     pub fn list_new_objects(&self) -> impl Iterator<Item = PinnedObject> {
         let new_objects = self.objects.iter().filter(|(_, known)| known.is_none()).map(|(object, _)| object);
-        let objects = new_objects.chain(self.list_unread_originals());
+        let unchecked_originals = self.writes.iterate_copies().filter(|copy| self.has_unchecked_times(copy));
+        let unchecked_originals = unchecked_originals.flat_map(|copy| &copy.originals);
+        let objects = new_objects.chain(self.list_unread_originals()).chain(unchecked_originals);
         objects.map(|object| PinnedObject::new(&self.source.url.bucket, object))
+    }
+
+    fn has_checked_copied_times(&self) -> bool {
+        self.previous_record.is_some_and(|record| record.attributes.has_checked_copied_times)
+    }
+
+    /// Returns true if this command reads the footers of the originals of `copy` for their `INT96` leaves.
+    fn has_unchecked_times(&self, copy: &SortedCopy) -> bool {
+        !self.has_checked_copied_times() && copy.may_have_misread_times() && !copy.has_archived_original()
+    }
+
+    /// Returns the keys of the originals that [`Self::has_unchecked_times`] selects and that have a nested `INT96`.
+    fn find_int96_originals(&self, cache: &IndexCache) -> Result<HashSet<String>> {
+        let (copies, mut keys) =
+            (self.writes.iterate_copies().filter(|copy| self.has_unchecked_times(copy)), HashSet::new());
+        for object in copies.flat_map(|copy| &copy.originals) {
+            if let Some(description) = &cache[&PinnedObject::new(&self.source.url.bucket, object)] {
+                let layouts = decode_layouts(&[IndexedFile::new(object.clone(), description)?.layout])?;
+                keys.extend(layouts.iter().any(has_nested_int96).then(|| object.key.clone()));
+            }
+        }
+        Ok(keys)
     }
 
     /// Returns the format 2 copies, if only the layouts of their originals can show a column's substituted type.
@@ -287,19 +313,25 @@ impl Listing<'_> {
             .is_some_and(|files| is_created_table(files) && files.table.record.url == self.source.url)
     }
 
-    fn infer_columns(&self, listed_files: Vec<IndexedFile>, cache: &IndexCache) -> Result<Vec<TableColumn>> {
+    /// Returns the layouts of the user's files, copied or not.
+    fn list_user_layouts(&self, listed_files: &[IndexedFile], cache: &IndexCache) -> Result<Vec<FileLayout>> {
+        let originals = self.writes.iterate_copies().flat_map(SortedCopy::list_described_originals);
+        let layouts = listed_files.iter().map(|indexed| indexed.layout.clone());
+        let layouts = layouts.chain(originals.map(|indexed| indexed.layout));
+        decode_layouts(&layouts.chain(self.list_original_layouts(cache)?.into_iter().flatten()).unique().collect_vec())
+    }
+
+    /// Also marks the leaves of the written files that hold the UUIDs of a returned column as `BLOB`s.
+    fn infer_columns(&mut self, listed_files: Vec<IndexedFile>, cache: &IndexCache) -> Result<Vec<TableColumn>> {
         let inherited_types: Vec<(String, DataType)> =
             self.list_declared_columns().map(|column| (column.name.clone(), column.data_type.clone())).collect();
         let files = self.writes.merge_sources(listed_files.clone())?;
         let mut columns = infer_columns(&self.source.url, &files, &self.get_schema_options(), &inherited_types)?;
-        let mut blob_columns =
-            columns.iter_mut().filter(|column| has_nested_blob(column) && !column.is_declared).peekable();
-        if blob_columns.peek().is_some() {
-            let originals = self.writes.iterate_copies().flat_map(SortedCopy::list_described_originals);
-            let layouts = listed_files.into_iter().chain(originals).map(|indexed| indexed.layout);
-            let layouts = layouts.chain(self.list_original_layouts(cache)?.into_iter().flatten());
-            let layouts = decode_layouts(&layouts.unique().collect_vec())?;
-            blob_columns.for_each(|column| restore_nested_uuids(column, &layouts));
+        if columns.iter().any(may_have_uuid_blobs) {
+            let layouts = self.list_user_layouts(&listed_files, cache)?;
+            let nested_columns = columns.iter_mut().filter(|column| may_have_uuid_blobs(column));
+            nested_columns.for_each(|column| restore_nested_uuids(column, &layouts));
+            mark_uuid_blobs(self.writes.iterate_files_mut(), &columns, &layouts)?;
         }
         Ok(columns)
     }
@@ -309,7 +341,12 @@ impl Listing<'_> {
         let has_copies = self.writes.iterate_copies().next().is_some() && !self.is_created();
         let Some(previous) = self.previous_record.filter(|_| has_copies) else { return Ok(false) };
         let columns = self.infer_columns(self.describe_objects(cache)?.0, cache)?;
-        let originals = self.writes.drop_stale_copies(&columns, previous)?;
+        let int96_keys = self.find_int96_originals(cache)?;
+        let is_misread = |copy: &SortedCopy| {
+            copy.may_have_misread_fields() && !copy.has_archived_original()
+                || copy.originals.iter().any(|object| int96_keys.contains(&object.key))
+        };
+        let originals = self.writes.drop_stale_copies(&columns, previous, is_misread)?;
         let has_originals = !originals.is_empty();
         self.add_objects(originals).map(|()| has_originals)
     }
@@ -358,15 +395,17 @@ impl Listing<'_> {
     ) -> Result<AddedTable, E> {
         let (store, url) = (catalog.store.as_ref(), self.source.url.clone());
         let (listed_files, skipped_keys) = self.describe_objects(cache)?;
+        let has_inferred_columns = self.snapshot.is_none() && !self.is_created();
+        let columns = has_inferred_columns.then(|| self.infer_columns(listed_files.clone(), cache)).transpose()?;
         let files = self.writes.merge_files(listed_files.clone());
         let changes = self.compare_files(&files);
         let original_layouts = self.list_original_layouts(cache)?;
         let plain_files = listed_files.iter().filter(|_| self.snapshot.is_none());
         let compared_files = list_compared_files(plain_files.map(|indexed| &indexed.file));
-        let mut builder = match (self.snapshot.take(), self.previous_record) {
-            (snapshot @ Some(_), _) => TableBuilder::from_listing(url, files, snapshot, &self.get_schema_options())?,
-            (None, Some(previous)) if self.is_created() => TableBuilder::with_columns(url, files, &previous.columns)?,
-            (None, _) => TableBuilder::with_directories(url, files, &self.infer_columns(listed_files, cache)?)?,
+        let mut builder = match (self.snapshot.take(), columns, self.previous_record) {
+            (None, Some(columns), _) => TableBuilder::with_directories(url, files, &columns)?,
+            (None, None, Some(created)) => TableBuilder::with_columns(url, files, &created.columns)?,
+            (snapshot, ..) => TableBuilder::from_listing(url, files, snapshot, &self.get_schema_options())?,
         };
         if let Some(previous) = self.get_reusable_table() {
             builder.reuse_manifests(store, previous).await?;
@@ -385,7 +424,10 @@ impl Listing<'_> {
         }
         let is_absent =
             |column: &&TableColumn| record.snapshot.is_none() && find_column(&record.columns, &column.name).is_none();
+        let timed_copies = self.writes.iterate_copies().filter(|copy| copy.may_have_misread_times()).collect_vec();
+        let is_checked = |copy: &&SortedCopy| self.has_checked_copied_times() || !copy.has_archived_original();
         record.attributes = TableAttributes {
+            has_checked_copied_times: !timed_copies.is_empty() && timed_copies.iter().all(is_checked),
             absent_columns: self.list_declared_columns().filter(is_absent).cloned().collect(),
             has_checked_categoricals: record.attributes.has_checked_categoricals,
             original_layouts,

@@ -101,11 +101,14 @@ impl<'a> CompactionFinder<'a> {
         let newest_indices = recent_indices.sorted_by_key(get_age).take(MAX_OUTPUT_FILE_COUNT).collect_vec();
         let newest_groups = (2..=newest_indices.len()).map(|count| &newest_indices[..count]);
         let groups = newest_indices.chunks(1).chain(newest_groups);
+        // Unrelated files may have arrived after the outputs.
+        let mut earlier_groups = (2..newest_indices.len()).flat_map(|count| newest_indices[1..].windows(count));
         let has_inserted_rows =
             |index: usize| self.table.find_write(self.files[index]).is_some_and(|write| write.has_inserted_rows);
         let exact_candidates = indices.iter().copied().filter(|&index| !has_inserted_rows(index)).collect_vec();
         (groups.clone().find_map(|outputs| self.match_inputs(outputs, &exact_candidates)))
             .or_else(|| groups.clone().find_map(|outputs| self.match_consecutive_inputs(outputs, &indices, originals)))
+            .or_else(|| earlier_groups.find_map(|outputs| self.match_inputs(outputs, &exact_candidates)))
     }
 
     /// Returns each known bound of `outputs`, with the file that has it.

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Int64Array, IntervalMonthDayNanoArray, StringViewArray};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, IntervalMonthDayNano};
-use coldq_encoding::{format_uuid, format_uuids};
+use coldq_catalog::is_uuid_blob;
+use coldq_encoding::{format_uuid, format_uuids, parse_uuid};
 use parquet::basic::{ConvertedType, LogicalType, Type as PhysicalType};
 use parquet::errors::Result;
 use parquet::schema::types::{ColumnDescriptor, Type, TypePtr};
@@ -16,7 +17,6 @@ pub(super) enum LeafConversion {
     Int96(Int96Decoder),
     Interval,
     Uuid,
-    /// Catalog format 2 wrote a nested UUID as a `BLOB`. No other `BLOB` is read as text unless that type is declared.
     UuidBlob,
     Unchanged,
 }
@@ -39,21 +39,20 @@ fn decode_interval(bytes: &[u8]) -> IntervalMonthDayNano {
 
 /// An `INSERT` may have stored a UUID's text, or any other bytes.
 fn format_uuid_blob(bytes: &[u8]) -> String {
-    if bytes.len() == size_of::<u128>() { format_uuid(bytes) } else { bytes.escape_ascii().to_string() }
+    let uuid = <[u8; 16]>::try_from(bytes).ok().or_else(|| parse_uuid(str::from_utf8(bytes).ok()?));
+    uuid.map_or_else(|| bytes.escape_ascii().to_string(), |uuid| format_uuid(&uuid))
 }
 
 impl LeafConversion {
     /// `target_type` is the type of `leaf` in the table, or `Null` if the table lacks it.
-    pub fn new(leaf: &ColumnDescriptor, target_type: &DataType, is_declared: bool) -> Self {
+    pub fn new(leaf: &ColumnDescriptor, target_type: &DataType, allows_rounding: bool) -> Self {
         match (leaf.physical_type(), leaf.converted_type(), leaf.logical_type_ref()) {
             (PhysicalType::INT96, ..) if !target_type.is_null() => {
-                Self::Int96(Int96Decoder::new(target_type, is_declared))
+                Self::Int96(Int96Decoder::new(target_type, allows_rounding))
             }
             (_, ConvertedType::INTERVAL, _) => Self::Interval,
             (.., Some(LogicalType::Uuid)) if target_type.is_string() => Self::Uuid,
-            (PhysicalType::BYTE_ARRAY, ConvertedType::NONE, None) if target_type.is_string() && !is_declared => {
-                Self::UuidBlob
-            }
+            _ if is_uuid_blob(leaf) && target_type.is_string() => Self::UuidBlob,
             _ => Self::Unchanged,
         }
     }

@@ -1,0 +1,18 @@
+# A refresh kept the copies in which format 2 had stored misread values
+
+**Found.** By an independent model tester of the operator's tools. After a refresh, a nested `9999-12-31` of Spark still read `1816-03-29`, and a file
+without the field `B` still had the value of `b` in it, although all originals existed.
+
+**Cause.** Commit e11a78a misread those values (bug-nested-int96-wraps.md, bug-struct-fields-differing-in-case.md), and `table optimize` stored them.
+A refresh took the copy's layout for that of its originals.
+
+**Fix.** A refresh replaces a format 2 copy by its originals if it has struct fields that differ in case, or if an original has a nested `INT96`. For the
+latter it reads the footers of the originals of copies with nested nanosecond times, once. The optional attribute `has_checked_copied_times` records that.
+
+**Cost.** Those footers, and another `table optimize` of an affected table. Earlier builds refuse a version with the attribute.
+
+**Open.** A copy with inserted rows, or a deleted or archived original, stays (`tests/known_issues/test_optimize_issues.py`). The values of a deleted
+original are lost, since a wrapped time is also a valid one. For the others, a repair has to find the copy's rows of each original, and so to repeat the
+old decoder's mistakes. That was not built.
+
+**Test.** `tests/test_misread_copies.py`.
