@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, Thread};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use nix::errno::Errno;
@@ -83,7 +83,12 @@ impl MemoryMonitor {
             match halt_at_limit(gauge, compute_thread_id, || attempts.strong_count() > 1) {
                 Ok(_timer) => {
                     halt_token.cancel();
-                    thread::sleep(EXIT_TIMEOUT);
+                    // The main thread frees the buffers of the attempt, and needs that memory to report the failure.
+                    let halted_at = Instant::now();
+                    while halted_at.elapsed() < EXIT_TIMEOUT {
+                        purge_freed_blocks();
+                        thread::sleep(MIN_SAMPLE_INTERVAL);
+                    }
                     std::process::abort();
                 }
                 Err(error) => tracing::warn!(%error, "cannot set the timer of the memory monitor"),
@@ -113,8 +118,7 @@ fn halt_at_limit(gauge: &MemoryGauge, thread_id: Pid, has_attempt: impl Fn() -> 
             timer.set(Expiration::Interval(TIMER_INTERVAL.into()), TimerSetTimeFlags::empty())?;
         }
         if free_bytes < PURGE_MARGIN_BYTES {
-            // SAFETY: it takes no pointers. It also waits for no lock, which the paused thread might hold.
-            unsafe { mimalloc::sys::mi_arenas_purge() };
+            purge_freed_blocks();
             free_bytes = gauge.read_free_bytes();
         }
         if let Some(timer) = timer.take_if(|_| free_bytes < HALT_MARGIN_BYTES) {
@@ -128,6 +132,11 @@ fn halt_at_limit(gauge: &MemoryGauge, thread_id: Pid, has_attempt: impl Fn() -> 
             thread::park();
         }
     }
+}
+
+fn purge_freed_blocks() {
+    // SAFETY: it takes no pointers. It also waits for no lock, which the paused thread might hold.
+    unsafe { mimalloc::sys::mi_arenas_purge() };
 }
 
 extern "C" fn wait_for_free_memory(_: libc::c_int) {
