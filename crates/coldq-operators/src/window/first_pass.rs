@@ -8,7 +8,7 @@ use datafusion::error::Result;
 use datafusion::physical_plan::{Accumulator, WindowExpr};
 
 use super::WindowCall;
-use crate::batches::release_unused_buffers;
+use super::row_copies::copy_strings;
 
 pub(super) enum FirstPass<'a> {
     /// An aggregate whose frame is the whole partition.
@@ -23,7 +23,7 @@ pub(super) fn take_edge(values: &ArrayRef, count: usize, is_last: bool, ignores_
     let rows = (0..values.len() as u32).filter(|&row| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row as usize)));
     let mut rows: Vec<u32> = if is_last { rows.rev().take(count).collect() } else { rows.take(count).collect() };
     rows.sort_unstable();
-    Ok(release_unused_buffers(take(values, &UInt32Array::from(rows), None)?))
+    copy_strings(take(values, &UInt32Array::from(rows), None)?)
 }
 
 impl<'a> FirstPass<'a> {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use coldq_fragment::{BatchStream, Expression, Plan, evaluate_to_array};
 use coldq_functions::AggregateId;
-use datafusion::arrow::array::{ArrayData, ArrayRef, RecordBatch, RecordBatchOptions, make_array, new_empty_array};
+use datafusion::arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, new_empty_array};
 use datafusion::arrow::compute::concat;
 use datafusion::arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::common::{ScalarValue, resources_datafusion_err, resources_err};
@@ -27,9 +27,10 @@ use super::offset_past_nulls::OffsetPastNulls;
 use super::partitions::{Partitions, WORKING_BYTES_PER_ROW};
 use super::range_overflow::widen_range_key;
 use super::reversed_frames::{RowReader, reverse_window};
+use super::row_copies::{copy_batch, copy_suffix};
 use super::{WindowCall, compute_windows, get_window_expressions};
 use crate::batch_buffer::BatchBuffer;
-use crate::batches::{concatenate_batches, limit_taken_rows, release_unused_buffers, split_into_batches};
+use crate::batches::{concatenate_batches, limit_taken_rows, split_into_batches};
 use crate::spill::get_memory_share;
 use crate::{fits_in_i64, get_slice_memory_size};
 
@@ -395,7 +396,7 @@ impl Evaluator {
         for state in &mut self.states {
             columns.push(match state {
                 FunctionState::Offset(_, results) => {
-                    std::mem::replace(results, copy_suffix(results, row_count)).slice(0, row_count)
+                    std::mem::replace(results, copy_suffix(results, row_count)?).slice(0, row_count)
                 }
                 FunctionState::Constant(value) => value.to_array_of_size(row_count)?,
                 FunctionState::Shift { value, offset, default } => {
@@ -410,10 +411,11 @@ impl Evaluator {
         let frame_starts = self.iterate_incremental_states().map(|state| state.window_frame_range.start);
         let pruned_count = frame_starts.fold(emitted_count.saturating_sub(lag_count), Ord::min);
         for state in self.iterate_incremental_states() {
-            state.out_col = copy_suffix(&state.out_col, row_count);
+            state.out_col = copy_suffix(&state.out_col, row_count)?;
             state.prune_state(pruned_count);
         }
-        let retained_columns = rows.columns().iter().map(|column| copy_suffix(column, pruned_count)).collect();
+        let retained_columns =
+            rows.columns().iter().map(|column| copy_suffix(column, pruned_count)).collect::<Result<_>>()?;
         let options = RecordBatchOptions::new().with_row_count(Some(rows.num_rows() - pruned_count));
         self.rows = RecordBatch::try_new_with_options(rows.schema(), retained_columns, &options)?;
         self.emitted_row_count = emitted_count - pruned_count;
@@ -425,54 +427,5 @@ impl Evaluator {
         // A slice keeps all of `rows` alive, but an operator that buffers it reserves only the slice's size.
         let batch_size = limit_taken_rows(&output, batch_size)?;
         Ok(split_into_batches(output, batch_size).map(|batch| copy_batch(batch?)).boxed())
-    }
-}
-
-/// Copies the rows of `batch`, except for the buffers of string columns. Arrow's `concat` would only slice a single array.
-fn copy_batch(batch: RecordBatch) -> Result<RecordBatch> {
-    let schema = batch.schema();
-    let copy = concatenate_batches(Arc::clone(&schema), [batch, RecordBatch::new_empty(schema)])?;
-    let (schema, columns, _) = copy.into_parts();
-    Ok(RecordBatch::try_new(schema, columns.into_iter().map(release_nested_buffers).collect::<Result<_>>()?)?)
-}
-
-/// Copies the strings inside a struct, list or map, because later operators charge each batch for all their buffers.
-fn release_nested_buffers(array: ArrayRef) -> Result<ArrayRef> {
-    if !array.data_type().is_nested() {
-        return Ok(array);
-    }
-    let data = array.to_data();
-    let copy_child =
-        |child: &ArrayData| Ok(release_nested_buffers(release_unused_buffers(make_array(child.clone())))?.to_data());
-    let children = data.child_data().iter().map(copy_child).collect::<Result<_>>()?;
-    Ok(make_array(data.into_builder().child_data(children).build()?))
-}
-
-/// Returns the values from `offset` on, without the string buffers of those before it.
-fn copy_suffix(array: &ArrayRef, offset: usize) -> ArrayRef {
-    match offset {
-        0 => Arc::clone(array),
-        _ => release_unused_buffers(array.slice(offset, array.len() - offset)),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use datafusion::arrow::array::{Array, StringViewArray, StructArray};
-
-    use super::*;
-
-    #[test]
-    fn copied_batch_keeps_only_its_own_nested_strings() -> Result<()> {
-        let texts: ArrayRef =
-            Arc::new(StringViewArray::from_iter_values((0..10_000).map(|index| format!("{index:0100}"))));
-        let structs: ArrayRef = Arc::new(StructArray::try_from(vec![("body", texts)])?);
-        let slice = RecordBatch::try_from_iter([("payload", structs)])?.slice(5000, 10);
-
-        let copy = copy_batch(slice.clone())?;
-
-        assert_eq!(copy, slice);
-        assert!(copy.column(0).get_array_memory_size() < 10_000);
-        Ok(())
     }
 }

@@ -14,6 +14,7 @@ mod offset_past_nulls;
 mod partitions;
 mod range_overflow;
 mod reversed_frames;
+mod row_copies;
 mod sort;
 mod task_index;
 #[cfg(test)]
