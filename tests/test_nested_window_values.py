@@ -12,6 +12,7 @@ ROWS = """
     FROM (SELECT i, repeat(md5(i::VARCHAR), 10) AS body FROM range(400000) r(i))
 """
 CALLS = {
+    "short_lag": "lag(record) OVER (ORDER BY id)",
     "lag_of_structs": "lag(record, 25000) OVER (ORDER BY id)",
     "lag_of_lists": "lag(items, 25000) OVER (ORDER BY id)",
     "lead_past_nulls": "lead(record, 9000 IGNORE NULLS) OVER (ORDER BY id)",
@@ -30,8 +31,8 @@ def small_workers(tmp_path_factory):
 
 @pytest.mark.parametrize("call", CALLS.values(), ids=CALLS)
 def test_nested_results_of_a_long_frame_fit_in_memory(small_workers, call):
-    sql = f"""SELECT sum((id % 1009 + y) * ascii(md5(x::VARCHAR)))::BIGINT AS checksum
-              FROM (SELECT *, lag(k) OVER (ORDER BY -id) AS y FROM (SELECT id, k, {call} AS x FROM events))"""
+    sql = f"""SELECT sum((id % 1009 + y) * ascii(md5(x::VARCHAR || record.body)))::BIGINT AS checksum
+              FROM (SELECT *, lag(k) OVER (ORDER BY -id) AS y FROM (SELECT id, k, record, {call} AS x FROM events))"""
     initial_kill_count = small_workers.cloud.get_status()["limit_kill_count"]
     small_workers.check_query(sql, worker_count=1, timeout_seconds=240)
     assert small_workers.cloud.get_status()["limit_kill_count"] == initial_kill_count

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use coldq_fragment::{BatchStream, Expression, Plan, evaluate_to_array};
 use coldq_functions::AggregateId;
-use datafusion::arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, new_empty_array};
+use datafusion::arrow::array::{ArrayRef, RecordBatch, new_empty_array};
 use datafusion::arrow::compute::concat;
 use datafusion::arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::common::{ScalarValue, resources_datafusion_err, resources_err};
@@ -27,7 +27,7 @@ use super::offset_past_nulls::OffsetPastNulls;
 use super::partitions::{Partitions, WORKING_BYTES_PER_ROW};
 use super::range_overflow::widen_range_key;
 use super::reversed_frames::{RowReader, reverse_window};
-use super::row_copies::{copy_batch, copy_suffix};
+use super::row_copies::{copy_batch, copy_batch_suffix, copy_suffix};
 use super::{WindowCall, compute_windows, get_window_expressions};
 use crate::batch_buffer::BatchBuffer;
 use crate::batches::{concatenate_batches, limit_taken_rows, split_into_batches};
@@ -414,10 +414,7 @@ impl Evaluator {
             state.out_col = copy_suffix(&state.out_col, row_count)?;
             state.prune_state(pruned_count);
         }
-        let retained_columns =
-            rows.columns().iter().map(|column| copy_suffix(column, pruned_count)).collect::<Result<_>>()?;
-        let options = RecordBatchOptions::new().with_row_count(Some(rows.num_rows() - pruned_count));
-        self.rows = RecordBatch::try_new_with_options(rows.schema(), retained_columns, &options)?;
+        self.rows = copy_batch_suffix(&rows, pruned_count)?;
         self.emitted_row_count = emitted_count - pruned_count;
         let output = RecordBatch::try_new(Arc::clone(&self.output_schema), columns)?;
         let batch_size = self.context.session_config().batch_size();

@@ -14,7 +14,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 
-use crate::batches::compact_batch;
+use super::row_copies::copy_batch_suffix;
 use crate::get_slice_memory_size;
 use crate::spill::MemoryBudget;
 
@@ -141,8 +141,7 @@ impl PartitionReader {
         part.own_rows.end -= after_count;
         (self.open_row_count, self.repeated_row_count) = (before_count + after_count, before_count);
         // A slice alone would pass this part's string buffers on to all later parts.
-        let kept_rows =
-            compact_batch(part.rows.slice(part.rows.num_rows() - self.open_row_count, self.open_row_count))?;
+        let kept_rows = copy_batch_suffix(&part.rows, part.rows.num_rows() - self.open_row_count)?;
         self.open_batches.extend((self.open_row_count > 0).then_some(kept_rows));
         self.is_continued = true;
         self.preceding_row_count = part.preceding_row_count + part.rows.num_rows() - self.open_row_count;

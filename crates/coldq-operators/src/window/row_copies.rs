@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayData, ArrayRef, RecordBatch, make_array, new_empty_array};
+use datafusion::arrow::array::{ArrayData, ArrayRef, RecordBatch, RecordBatchOptions, make_array, new_empty_array};
 use datafusion::arrow::compute::concat;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::error::Result;
@@ -35,6 +35,13 @@ pub(super) fn copy_suffix(array: &ArrayRef, offset: usize) -> Result<ArrayRef> {
         0 => Ok(Arc::clone(array)),
         _ => copy_strings(array.slice(offset, array.len() - offset)),
     }
+}
+
+/// Applies [`copy_suffix`] to each column.
+pub(super) fn copy_batch_suffix(batch: &RecordBatch, offset: usize) -> Result<RecordBatch> {
+    let columns = batch.columns().iter().map(|column| copy_suffix(column, offset)).collect::<Result<_>>()?;
+    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows() - offset));
+    Ok(RecordBatch::try_new_with_options(batch.schema(), columns, &options)?)
 }
 
 /// Copies the strings of `array`, at any depth.
