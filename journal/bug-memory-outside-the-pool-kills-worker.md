@@ -25,7 +25,20 @@ timer, and left 10 MiB for the time that the monitor waits for a core, which ref
 and did up to 32,400. Reporting the failure needs some memory, so that margin cannot be zero. The returned blocks gain more
 elsewhere: `repeat('x', n + id)` over 7,000 rows worked up to n = 22,000, and with the first version up to 29,000.
 
+CPU time on 256 MB workers, as the median of three alternating runs of builds at opt-level 1 on a heavily loaded machine:
+
+| Statement | Before | After |
+|---|---|---|
+| `count(*)` of ten rows | 27.7 ms | 27.3 ms |
+| 3 million groups | 2.1 s | 1.7 s |
+| Strings of 203 MiB, with the timer running | 1.36 s | 1.35 s |
+| Strings of 242 MiB, with freed blocks being returned | 1.46 s | 1.85 s |
+
+Runs of one build differed by up to 80%, so only the last row suggests a cost.
+
 **Limits.** The main thread is not halted, so its exchange buffers can still cross the limit; the worker is then replaced as before.
+Of 38 oversized scans, joins and aggregates on 1 to 12 workers, one had one kill before its error. Its cause was not traced; the monitor has
+since been made to return freed blocks after the halt too.
 All this was checked on the launcher only, not on Lambda.
 
 **Test.** `tests/test_memory_monitor.py`.

@@ -3,9 +3,8 @@
 Independent model testers found these. None gives a wrong answer. Their expected failures are in
 `tests/known_issues/test_resource_issues.py`.
 
-**`list` of a huge group, and a frame to `UNBOUNDED FOLLOWING`,** fail with `Resources exhausted`, as docs/architecture.md
-and docs/asof.md state. A list is one value, so spilling its state would not make the result fit. The frame needs a backward
-pass over the spilled partition.
+**`list` of a group beyond the pool's size** fails with `Resources exhausted`: see [bug-list-of-a-large-group.md](bug-list-of-a-large-group.md).
+So do [some functions over a frame to `UNBOUNDED FOLLOWING`](bug-frame-to-unbounded-following.md).
 
 **An ASOF condition on right values that are mostly distinct, but not on the right time,** still repeats each left row for each
 of them. The search of [bug-asof-condition-lists-all-pairs.md](bug-asof-condition-lists-all-pairs.md) would serve it, but would
@@ -21,6 +20,3 @@ build rows an eighth of the pool. On a default worker, with rows of 100 bytes, t
 with a filter could finish. Such a join could take passes without a disk, by executing both inputs again after the disk has
 filled. That was not built: it needs repeatable inputs, and the passes of a join that emits probe rows need the same batches each
 time, which an exchange does not guarantee.
-
-**An expression that makes a whole batch long** is not accounted for, since its size is known only after it was allocated. It
-has no test.

@@ -24,11 +24,6 @@ EVENTS = """(SELECT i AS id, i * 7919 % 4000000 AS ts, md5(i::VARCHAR) || md5((-
              FROM range(4000000) r(i))"""
 STATEMENTS_BEYOND_MEMORY = {
     "list_of_a_large_group": (f"SELECT len(list(payload)) FROM {EVENTS}", 4_000_000),
-    "frame_to_unbounded_following": (
-        f"SELECT count(x) FROM (SELECT max(payload) OVER w AS x FROM {EVENTS} "
-        "WINDOW w AS (ORDER BY ts ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING))",
-        4_000_000,
-    ),
 }
 
 
