@@ -5,8 +5,11 @@
 //! limit by the latency that it sees, and starts from its share of [`INITIAL_QUERY_READ_COUNT`].
 //!
 //! Fewer reads do not shorten the latency of a store that is slow without a queue. A worker therefore keeps its initial
-//! limit while the latency stays near its baseline, the lowest latency that it has seen.
+//! limit while the latency stays near its baseline, the lowest latency that it has seen. If that
+//! baseline is too low, the worker finds that its minimum limit leaves the latency unchanged, and returns to the initial one.
 
+use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -33,6 +36,44 @@ const MIN_LIMIT: f64 = 4.0;
 /// For each response. In one round trip, the limit grows at most fourfold, and shrinks at most by half.
 const MAX_INCREASE: f64 = 3.0;
 const MAX_DECREASE: f64 = 0.5;
+/// Four round trips at the lowest limit.
+const PROBE_SAMPLE_COUNT: usize = 16;
+/// The minimum limit is at most half of the initial one, so it would at least halve a queue of the query's own reads.
+const UNCHANGED_LATENCY_RATIOS: Range<f64> = 0.8..1.25;
+/// A latency above the response timeout is overload, whichever client causes it.
+const UNQUEUED_LATENCIES: Range<Duration> = TARGET_LATENCY..Duration::from_secs(8);
+/// The target is at least this multiple of a latency that does not depend on the limit.
+const UNQUEUED_LATENCY_FACTOR: f64 = 1.5;
+
+/// The latest latencies of the reads that were sent at the initial and at the minimum limit.
+#[derive(Debug, Default)]
+struct LatencyProbe {
+    initial_latencies: VecDeque<Duration>,
+    min_latencies: VecDeque<Duration>,
+    /// Set once the latency has risen after a finding. Siblings that lower their limits as others start can keep a queue
+    /// constant for a while.
+    is_refuted: bool,
+}
+
+fn insert_sample(latencies: &mut VecDeque<Duration>, latency: Duration) {
+    latencies.push_front(latency);
+    latencies.truncate(PROBE_SAMPLE_COUNT);
+}
+
+fn find_median(latencies: &VecDeque<Duration>) -> Option<Duration> {
+    let mut latencies = Vec::from_iter(latencies.iter().copied());
+    latencies.sort_unstable();
+    latencies.get(latencies.len() / 2).copied()
+}
+
+impl LatencyProbe {
+    /// Returns the latency if it is the same at both limits.
+    fn find_unqueued_latency(&self) -> Option<Duration> {
+        let latency = find_median(&self.min_latencies).filter(|_| self.min_latencies.len() == PROBE_SAMPLE_COUNT)?;
+        let ratio = latency.div_duration_f64(find_median(&self.initial_latencies)?);
+        (UNCHANGED_LATENCY_RATIOS.contains(&ratio) && UNQUEUED_LATENCIES.contains(&latency)).then_some(latency)
+    }
+}
 
 #[derive(Debug)]
 struct State {
@@ -41,6 +82,9 @@ struct State {
     initial_limit: f64,
     baseline_latency: Option<Duration>,
     has_bulk_baseline: bool,
+    probe: LatencyProbe,
+    /// The probe's finding, or zero.
+    unqueued_latency: Duration,
     in_flight_count: usize,
     /// When the latest read was answered.
     response_time: Option<Instant>,
@@ -56,7 +100,8 @@ pub struct ReadLimiter {
     release_notify: Notify,
 }
 
-pub(crate) struct ReadPermit<'a>(&'a ReadLimiter);
+/// Holds the limit at which its read was admitted.
+pub(crate) struct ReadPermit<'a>(&'a ReadLimiter, f64);
 
 impl Default for ReadLimiter {
     fn default() -> Self {
@@ -66,6 +111,8 @@ impl Default for ReadLimiter {
             initial_limit: f64::INFINITY,
             baseline_latency: None,
             has_bulk_baseline: false,
+            probe: LatencyProbe::default(),
+            unqueued_latency: Duration::ZERO,
             in_flight_count: 0,
             response_time: None,
         };
@@ -82,6 +129,7 @@ impl ReadLimiter {
         state.initial_limit = state.limit;
         state.has_bulk_baseline = worker_count <= MAX_BULK_BASELINE_WORKER_COUNT;
         state.baseline_latency = None;
+        (state.probe, state.unqueued_latency) = Default::default();
     }
 
     /// `latency` is the time until the first byte of any read.
@@ -100,13 +148,13 @@ impl ReadLimiter {
     pub(crate) async fn acquire_permit(&self) -> ReadPermit<'_> {
         if self.state.lock().limit.is_infinite() {
             self.state.lock().in_flight_count += 1;
-            return ReadPermit(self);
+            return ReadPermit(self, f64::INFINITY);
         }
         let _queue_guard = self.queue.lock().await;
         while !self.try_start_read() {
             self.release_notify.notified().await;
         }
-        ReadPermit(self)
+        ReadPermit(self, self.state.lock().limit)
     }
 
     fn try_start_read(&self) -> bool {
@@ -121,13 +169,39 @@ impl ReadPermit<'_> {
     /// `latency` is the time until the first byte.
     pub fn record_response(self, latency: Duration) {
         self.0.state.lock().response_time = Some(Instant::now());
+        self.update_probe(latency);
         self.record_latency(latency);
+    }
+
+    fn update_probe(&self, latency: Duration) {
+        let (state, admission_limit) = (&mut *self.0.state.lock(), self.1);
+        if state.probe.is_refuted {
+            return;
+        }
+        if !state.unqueued_latency.is_zero() {
+            insert_sample(&mut state.probe.initial_latencies, latency);
+            let max_latency = state.unqueued_latency.mul_f64(UNCHANGED_LATENCY_RATIOS.end);
+            if find_median(&state.probe.initial_latencies) > Some(max_latency) {
+                (state.unqueued_latency, state.probe.is_refuted) = (Duration::ZERO, true);
+            }
+        } else if admission_limit >= state.initial_limit {
+            insert_sample(&mut state.probe.initial_latencies, latency);
+            state.probe.min_latencies.clear();
+        } else if admission_limit <= state.min_limit {
+            insert_sample(&mut state.probe.min_latencies, latency);
+            if let Some(latency) = state.probe.find_unqueued_latency() {
+                (state.limit, state.unqueued_latency) = (state.initial_limit, latency);
+            }
+        }
     }
 
     pub fn record_latency(self, latency: Duration) {
         let (mut state, has_waiters) = (self.0.state.lock(), self.0.queue.try_lock().is_err());
         let baseline_target = state.baseline_latency.unwrap_or_default() * BASELINE_LATENCY_FACTOR;
-        let target_latency = baseline_target.clamp(TARGET_LATENCY, MAX_TARGET_LATENCY);
+        let mut target_latency = baseline_target.clamp(TARGET_LATENCY, MAX_TARGET_LATENCY);
+        if state.limit <= state.initial_limit {
+            target_latency = target_latency.max(state.unqueued_latency.mul_f64(UNQUEUED_LATENCY_FACTOR));
+        }
         let change = (target_latency.div_duration_f64(latency) - 1.0).clamp(-MAX_DECREASE, MAX_INCREASE);
         if change < 0.0 {
             state.limit = state.min_limit.max(state.limit.min(state.in_flight_count as f64) + change);

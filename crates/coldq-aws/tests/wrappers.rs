@@ -26,6 +26,10 @@ enum Response {
         gap_ms: u64,
         gap_count: u32,
     },
+    /// The store serves one request in this time, in the order of their arrival.
+    Queue {
+        service_us: u64,
+    },
     /// 100 MB arrive each second, for 400 ms.
     Saturate,
     /// After the delay, 1 MiB arrives in each of 10 intervals of 100 ms.
@@ -39,6 +43,8 @@ enum Response {
 struct ScriptedStore {
     responses: Mutex<VecDeque<Response>>,
     downloaded_mib: AtomicU64,
+    /// When the last request of [`Response::Queue`] is served.
+    idle_time: Mutex<Instant>,
 }
 
 impl ScriptedStore {
@@ -60,6 +66,11 @@ impl ScriptedStore {
                     self.downloaded_mib.fetch_add(1, Ordering::Relaxed);
                     sleep(Duration::from_millis(100)).await;
                 }
+            }
+            Response::Queue { service_us } => {
+                let end_time = Instant::now().max(*self.idle_time.lock()) + Duration::from_micros(service_us);
+                *self.idle_time.lock() = end_time;
+                tokio::time::sleep_until(end_time).await;
             }
             Response::Saturate => {
                 for _ in 0..400 {
@@ -114,6 +125,7 @@ impl Fixture {
         let scripted_store = Arc::new(ScriptedStore {
             responses: Mutex::new(responses.iter().copied().collect()),
             downloaded_mib: 0.into(),
+            idle_time: Mutex::new(Instant::now()),
         });
         Self {
             store: wrap_store(scripted_store.clone(), meter.clone(), 1),
@@ -315,9 +327,47 @@ async fn slow_store_without_a_queue_keeps_the_initial_limit() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn latency_above_the_baseline_or_the_maximum_target_lowers_the_limit() {
-    for (poll_delay_ms, delay_ms) in [(30, 2000), (1000, 4000), (7000, 7000)] {
-        let round_trip_count = measure_bulk_reads_ms(256, 16, poll_delay_ms, delay_ms).await / u128::from(delay_ms);
-        assert!(round_trip_count > 60, "delay_ms={delay_ms}, round_trip_count={round_trip_count}");
+async fn latency_that_does_not_follow_the_limit_restores_the_initial_limit() {
+    for (worker_count, initial_limit, poll_delay_ms, delay_ms) in
+        [(256, 16, 30, 2000), (64, 64, 30, 2000), (256, 16, 1000, 4000), (256, 16, 7000, 7000), (2, 400, 7000, 7000)]
+    {
+        let elapsed_ms = measure_bulk_reads_ms(worker_count, initial_limit, poll_delay_ms, delay_ms).await;
+        let round_trip_count = elapsed_ms / u128::from(delay_ms);
+        assert!((20..=26).contains(&round_trip_count), "worker_count={worker_count}, count={round_trip_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn queue_of_the_workers_own_reads_keeps_the_limit_low() {
+    // The workers start within `launch_ms`, and have 4,096 reads in flight at their initial limits.
+    for (worker_count, service_us, launch_ms) in [(256, 700, 0), (256, 700, 2000), (256, 2000, 2000), (64, 2000, 500)] {
+        let (fixture, location) = (Fixture::new(&[Response::Queue { service_us }]), ObjectLocation::new("b", "key"));
+        let run_worker = async |worker_index: u32| {
+            let meter = Arc::new(RequestMeter::default());
+            let store = wrap_store(fixture.scripted_store.clone(), meter.clone(), 1);
+            sleep(Duration::from_millis(launch_ms) * worker_index / worker_count).await;
+            meter.read_limiter.reset_limit(worker_count);
+            store.get_object(&location, GetOptions::default()).await.unwrap();
+            let read_objects = async |_| {
+                while store.get_object(&location, GetOptions { is_bulk: true, ..GetOptions::default() }).await.is_ok() {
+                }
+            };
+            futures::future::join_all((0..96).map(read_objects)).await;
+        };
+        let measure_queue = async {
+            let mut queue_lengths = Vec::new();
+            sleep(Duration::from_secs(30)).await;
+            for _ in 0..90 {
+                sleep(Duration::from_secs(1)).await;
+                let queue_time = *fixture.scripted_store.idle_time.lock() - Instant::now();
+                queue_lengths.push(queue_time.as_micros() as u64 / service_us);
+            }
+            queue_lengths.iter().sum::<u64>() / 90
+        };
+        let queue_length = tokio::select! {
+            _ = futures::future::join_all((0..worker_count).map(run_worker)) => unreachable!("no read fails"),
+            queue_length = measure_queue => queue_length,
+        };
+        assert!(queue_length < 4000, "worker_count={worker_count}, service_us={service_us}, length={queue_length}");
     }
 }
