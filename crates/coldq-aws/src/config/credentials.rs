@@ -1,13 +1,14 @@
 //! Keeps credentials until shortly before they expire.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use aws_credential_types::Credentials;
 use aws_credential_types::provider::error::CredentialsError;
 use aws_credential_types::provider::{ProvideCredentials, SharedCredentialsProvider};
 use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::{CloudError, CloudErrorKind};
 
@@ -17,6 +18,9 @@ const EXPIRY_MARGIN: Duration = Duration::from_mins(5);
 const RENEWAL_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// After this, a provider call that no caller waits for does not prevent another.
 const MAX_SHARED_CALL_AGE: Duration = Duration::from_mins(1);
+/// A caller with valid keys waits this long for their renewal. Once they have expired, a call that has taken this much more
+/// than twice the previous one is raced by another.
+const SLOW_CALL_MARGIN: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(crate) enum CredentialSource {
@@ -28,6 +32,8 @@ pub(crate) enum CredentialSource {
 pub(crate) struct CredentialCache {
     /// The last credentials, and the time at which to renew them.
     entry: parking_lot::Mutex<Option<(Credentials, Option<SystemTime>)>>,
+    /// Of the latest provider call that succeeded.
+    call_duration: parking_lot::Mutex<Duration>,
     /// Held by the caller that waits for the provider.
     renewal: Mutex<Renewal>,
 }
@@ -54,8 +60,10 @@ impl CredentialCache {
     }
 
     async fn renew_credentials(&self, provider: &SharedCredentialsProvider) -> Result<Credentials, CloudError> {
+        let started_at = Instant::now();
         let (credentials, renewal_time) = match provider.provide_credentials().await {
             Ok(credentials) => {
+                *self.call_duration.lock() = started_at.elapsed();
                 let get_lifetime = |expiry: SystemTime| expiry.duration_since(SystemTime::now()).unwrap_or_default();
                 let renewal_time =
                     credentials.expiry().map(|expiry| expiry - EXPIRY_MARGIN.min(get_lifetime(expiry) / 2));
@@ -97,11 +105,25 @@ impl CredentialSource {
             let (provider, cache) = (provider.clone(), cache.clone());
             (Instant::now(), tokio::spawn(async move { cache.renew_credentials(&provider).await }))
         };
-        let result = match cache.find_valid() {
-            Some(credentials) if renewal.call.is_some() => return Ok(credentials),
-            Some(_) => (&mut renewal.call.insert(start_call()).1).await,
+        let mut result = None;
+        if renewal.call.is_none() && cache.find_valid().is_some() {
+            result = timeout(SLOW_CALL_MARGIN, &mut renewal.call.insert(start_call()).1).await.ok();
+        }
+        let result = match (result, cache.find_valid()) {
+            (Some(result), _) => result,
+            (None, Some(credentials)) => return Ok(credentials),
             // No hedge can succeed without keys, so a cancellation means that the call may hang. The next caller starts another.
-            None => renewal.call.take().unwrap_or_else(start_call).1.await,
+            (None, None) => match renewal.call.take() {
+                None => start_call().1.await,
+                Some((called_at, task)) => {
+                    let race_time = called_at + *cache.call_duration.lock() * 2 + SLOW_CALL_MARGIN;
+                    tokio::select! {
+                        biased;
+                        result = task => result,
+                        result = async { sleep_until(race_time).await; start_call().1.await } => result,
+                    }
+                }
+            },
         };
         let result = result.map_err(|error| describe_error(CredentialsError::unhandled(error))).flatten();
         *renewal = Renewal { call: None, failure: result.as_ref().err().map(|error| (Instant::now(), error.clone())) };
@@ -133,7 +155,6 @@ mod tests {
     use std::sync::atomic::{AtomicU32, Ordering};
 
     use aws_credential_types::provider::future;
-    use tokio::time::timeout;
 
     use super::*;
 
@@ -153,26 +174,44 @@ mod tests {
         }
     }
 
+    fn create_source() -> (CredentialSource, Arc<CredentialCache>, Arc<AtomicU32>) {
+        let (call_count, cache) = (Arc::new(AtomicU32::new(0)), Arc::new(CredentialCache::default()));
+        let provider = SharedCredentialsProvider::new(HangingProvider(call_count.clone()));
+        (CredentialSource::Provider(provider, cache.clone()), cache, call_count)
+    }
+
+    async fn get_key_id(source: &CredentialSource) -> Option<String> {
+        let result = timeout(Duration::from_secs(5), source.get_credentials()).await.ok()?;
+        Some(result.unwrap().access_key_id().to_owned())
+    }
+
     #[tokio::test(start_paused = true)]
     async fn hung_provider_call_fails_only_one_caller_without_keys() {
-        for has_valid_keys in [false, true] {
-            let (call_count, cache) = (Arc::new(AtomicU32::new(0)), Arc::new(CredentialCache::default()));
-            let provider = SharedCredentialsProvider::new(HangingProvider(call_count.clone()));
-            let source = CredentialSource::Provider(provider, cache.clone());
-            let get_key_id = async || {
-                let result = timeout(Duration::from_secs(5), source.get_credentials()).await.ok()?;
-                Some(result.unwrap().access_key_id().to_owned())
-            };
-            if has_valid_keys {
-                let credentials = Credentials::new("old", "secret", None, None, "test");
-                *cache.entry.lock() = Some((credentials.clone(), Some(SystemTime::UNIX_EPOCH)));
-                assert_eq!(get_key_id().await, None);
-                assert_eq!(get_key_id().await.as_deref(), Some("old"));
+        let (source, _, call_count) = create_source();
+        assert_eq!(get_key_id(&source).await, None);
+        assert_eq!(call_count.load(Ordering::Relaxed), 1);
+        assert_eq!(get_key_id(&source).await.as_deref(), Some("new"));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn renewal_that_hangs_before_the_expiry_fails_no_caller() {
+        for expires_during_first_call in [false, true] {
+            let (source, cache, call_count) = create_source();
+            let credentials = Credentials::new("old", "secret", None, None, "test");
+            *cache.entry.lock() = Some((credentials.clone(), Some(SystemTime::UNIX_EPOCH)));
+            if !expires_during_first_call {
+                for _ in 0..2 {
+                    assert_eq!(get_key_id(&source).await.as_deref(), Some("old"));
+                }
+                assert_eq!(call_count.load(Ordering::Relaxed), 1);
                 source.discard_credentials(&credentials);
             }
-            assert_eq!(get_key_id().await, None);
-            assert_eq!(call_count.load(Ordering::Relaxed), 1);
-            assert_eq!(get_key_id().await.as_deref(), Some("new"), "has_valid_keys={has_valid_keys}");
+            let expire_keys = async {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                source.discard_credentials(&credentials);
+            };
+            assert_eq!(tokio::join!(get_key_id(&source), expire_keys).0.as_deref(), Some("new"));
+            assert_eq!(call_count.load(Ordering::Relaxed), 2);
         }
     }
 }
