@@ -6,7 +6,8 @@
 //! While several requests are overdue together, the cause is probably the network, and each waits longer. Of two reads
 //! that both get a response, the later one is dropped.
 //!
-//! Like a retry, a hedged PUT may take effect twice, and a hedged `PutMode::Create` may fail on its own write.
+//! Like a retry, a hedged PUT may take effect twice, and a hedged `PutMode::Create` may fail on its own write. The slower
+//! PUT can take effect after the caller has its answer: see [`collect_hedge_losers`].
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -18,9 +19,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::StreamExt;
-use futures::future::OptionFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -58,6 +59,20 @@ const BUSY_LINK_BYTES_PER_SECOND: f64 = 60e6;
 const OVERDUE_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 /// A response with more bytes than this is not an error document.
 const MIN_WINNING_BYTES: u64 = 16 << 10;
+
+tokio::task_local! {
+    static LOSER_SINK: Box<dyn Fn(BoxFuture<'static, ()>) + Send + Sync>;
+}
+
+/// Runs `operation`, and passes the unanswered attempts of each of its hedged PUTs to `sink` instead of dropping them.
+/// Closing a connection does not stop a PUT that the store has received, so only their completion shows when the key
+/// can be deleted for good.
+pub async fn collect_hedge_losers<T>(
+    operation: impl Future<Output = T>,
+    sink: impl Fn(BoxFuture<'static, ()>) + Send + Sync + 'static,
+) -> T {
+    LOSER_SINK.scope(Box::new(sink), operation).await
+}
 
 /// Runs `attempt`, unless another one that shares `has_winner` starts to receive a long body first.
 async fn race_for_body<T>(
@@ -146,12 +161,16 @@ impl HedgingStore {
         is_covered
     }
 
-    async fn run_hedged<T, F: Future<Output = Result<T, CloudError>>>(
+    /// Returns the first answer, and the attempts that have none yet.
+    async fn run_hedged<T, F: Future<Output = Result<T, CloudError>>, S>(
         &self,
         model: &Mutex<LatencyModel>,
-        send_request: impl Fn(Arc<TransferProgress>) -> F,
+        send_request: S,
         permit: Option<ReadPermit<'_>>,
-    ) -> Result<T, CloudError> {
+    ) -> (Result<T, CloudError>, FuturesUnordered<impl Future<Output = Result<T, CloudError>> + use<T, F, S>>)
+    where
+        S: Fn(Arc<TransferProgress>) -> F,
+    {
         self.adjust_budget(BUDGET_PER_REQUEST);
         let start_time = Instant::now();
         let mut transfers = vec![Arc::new(TransferProgress::default())];
@@ -178,7 +197,7 @@ impl HedgingStore {
                             if let Some(permit) = permit.filter(|_| start_time.elapsed() >= MIN_TIMEOUT_DURATION) {
                                 permit.record_latency(start_time.elapsed());
                             }
-                            return Err(error);
+                            return (Err(error), attempts);
                         }
                         earlier_error = Some(error);
                     }
@@ -228,7 +247,7 @@ impl HedgingStore {
         if let Some(permit) = permit {
             permit.record_response(latency);
         }
-        result
+        (result, attempts)
     }
 }
 
@@ -237,7 +256,7 @@ impl ObjectStore for HedgingStore {
     async fn get_object(&self, location: &ObjectLocation, options: GetOptions) -> Result<GetOutput, CloudError> {
         let send_request = |progress| self.inner.get_object(location, GetOptions { progress, ..options.clone() });
         let permit = OptionFuture::from(options.is_bulk.then(|| self.meter.read_limiter.acquire_permit())).await;
-        self.run_hedged(&self.get_model, send_request, permit).await
+        self.run_hedged(&self.get_model, send_request, permit).await.0
     }
 
     async fn put_object(
@@ -249,7 +268,16 @@ impl ObjectStore for HedgingStore {
         if mode == PutMode::CreateUnhedged || chunks.iter().map(Bytes::len).sum::<usize>() > MAX_HEDGED_PUT_BYTES {
             return self.inner.put_object(location, chunks, mode).await;
         }
-        self.run_hedged(&self.put_model, |_| self.inner.put_object(location, chunks.clone(), mode.clone()), None).await
+        let (inner, location) = (self.inner.clone(), location.clone());
+        let send_request = move |_| {
+            let (inner, location, chunks, mode) = (inner.clone(), location.clone(), chunks.clone(), mode.clone());
+            async move { inner.put_object(&location, chunks, mode).await }
+        };
+        let (result, losers) = self.run_hedged(&self.put_model, send_request, None).await;
+        if !losers.is_empty() {
+            LOSER_SINK.try_with(|sink| sink(losers.count().map(drop).boxed())).ok();
+        }
+        result
     }
 
     async fn list_page(
@@ -258,7 +286,7 @@ impl ObjectStore for HedgingStore {
         start_after: Option<&str>,
         max_key_count: usize,
     ) -> Result<ListPage, CloudError> {
-        self.run_hedged(&self.list_model, |_| self.inner.list_page(prefix, start_after, max_key_count), None).await
+        self.run_hedged(&self.list_model, |_| self.inner.list_page(prefix, start_after, max_key_count), None).await.0
     }
 
     async fn delete_objects(&self, bucket: &str, keys: &[String]) -> Result<(), CloudError> {

@@ -39,7 +39,7 @@ pub use config::{CloudConfig, ConfigError};
 pub use discarded_ranges::DiscardedRanges;
 pub use error::{CloudError, CloudErrorKind};
 pub use function_runtime::{FunctionEvent, FunctionRuntime};
-pub use hedging::HedgingStore;
+pub use hedging::{HedgingStore, collect_hedge_losers};
 pub use in_memory::InMemoryStore;
 pub use invoker::{FunctionInvoker, InvocationType, InvokeOutput};
 pub use lambda::LambdaClient;

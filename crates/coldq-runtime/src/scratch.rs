@@ -2,19 +2,20 @@
 //!
 //! A coordinator lists and deletes scratch as soon as the outcome exists, while other workers may still be writing.
 //! Invariant: a write that finished before its process last found the query running is visible to that LIST. The
-//! process itself deletes every other write when it learns of the outcome. `gc` removes the writes of processes that
-//! crashed.
+//! process itself deletes every other write when it learns of the outcome. A write has finished only when the store has
+//! answered each of its requests, a hedge's loser included. `gc` removes the writes of processes that crashed.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::future::poll_fn;
 use std::ops::Range;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coldq_aws::{CloudError, CloudErrorKind, GetOutput, ObjectLocation, PutMode};
+use coldq_aws::{CloudError, CloudErrorKind, GetOutput, ObjectLocation, PutMode, collect_hedge_losers};
+use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 
 use crate::Platform;
@@ -27,6 +28,9 @@ struct WriteLog {
     unconfirmed: VecDeque<ObjectLocation>,
     /// Requests whose callers were cancelled. Dropping one would leave it unknown when its object appears.
     abandoned: Vec<BoxFuture<'static, ()>>,
+    /// Attempts of hedged PUTs that were unanswered when their callers continued.
+    hedge_losers: Vec<BoxFuture<'static, ()>>,
+    /// Of both kinds of request.
     abandoned_locations: Vec<ObjectLocation>,
 }
 
@@ -73,7 +77,17 @@ impl ScratchWriter {
         send_request: impl FnOnce(Platform, ObjectLocation, Vec<Bytes>) -> F,
     ) -> T {
         let is_small = chunks.iter().map(Bytes::len).sum::<usize>() <= MAX_ABANDONED_BYTES;
-        let request = send_request(self.platform.clone(), location.clone(), chunks).boxed();
+        // The log owns an abandoned request, and so this closure.
+        let (log, loser_location) = (Arc::downgrade(&self.log), location.clone());
+        let keep_losers = move |losers| {
+            if let Some(log) = log.upgrade() {
+                let mut log = log.lock();
+                log.hedge_losers.push(losers);
+                log.abandoned_locations.push(loser_location.clone());
+            }
+        };
+        let request = send_request(self.platform.clone(), location.clone(), chunks);
+        let request = collect_hedge_losers(request, keep_losers).boxed();
         let mut write = PendingWrite { log: self.log.clone(), location: location.clone(), request: None, is_small };
         let output = write.request.insert(request).await;
         write.request = None;
@@ -124,12 +138,9 @@ impl ScratchWriter {
     }
 
     /// Returns false if another process holds the claim. A claim only limits duplicate work, so an error grants it.
-    ///
-    /// Many claims are sent just before the outcome. Nobody would wait for the slower of two hedged PUTs, which could
-    /// then create the key again after its deletion.
     pub async fn create_claim(&self, location: &ObjectLocation, body: Bytes) -> bool {
         let result = self.log_write(location, vec![body], async |platform, location, chunks| {
-            platform.store.put_object(&location, chunks, PutMode::CreateUnhedged).await
+            platform.store.put_object(&location, chunks, PutMode::Create).await
         });
         !result.await.is_err_and(|error| error.kind == CloudErrorKind::PreconditionFailed)
     }
@@ -152,18 +163,42 @@ impl ScratchWriter {
         !(log.unconfirmed.is_empty() && log.abandoned_locations.is_empty())
     }
 
+    /// With the hedge losers, and with those that have been answered since.
+    pub fn count_abandoned_writes(&self) -> usize {
+        self.log.lock().abandoned_locations.len()
+    }
+
     pub fn has_written(&self) -> bool {
         self.count_finished_writes() > 0 || self.has_unconfirmed_writes()
     }
 
-    /// Advances the abandoned requests without waiting, so that they do not look like unanswered ones.
-    pub fn poll_abandoned_writes(&self) {
-        self.log.lock().abandoned.retain_mut(|request| request.now_or_never().is_none());
+    /// Advances the abandoned requests and the hedge losers without waiting, so that they do not look like unanswered
+    /// ones. Returns true if one is still unanswered.
+    pub fn poll_abandoned_writes(&self) -> bool {
+        self.finish_all_writes().now_or_never().is_none()
     }
 
     pub async fn finish_abandoned_writes(&self) {
-        let requests: FuturesUnordered<_> = std::mem::take(&mut self.log.lock().abandoned).into_iter().collect();
-        requests.count().await;
+        self.finish_requests(|log| &mut log.abandoned).await;
+    }
+
+    /// Waits for the abandoned requests, and then for the hedge losers, to which those may add.
+    pub async fn finish_all_writes(&self) {
+        futures::join!(self.finish_abandoned_writes(), self.finish_requests(|log| &mut log.hedge_losers));
+        self.finish_requests(|log| &mut log.hedge_losers).await;
+    }
+
+    /// The unanswered requests stay in the log if the caller is cancelled.
+    async fn finish_requests(&self, select_requests: fn(&mut WriteLog) -> &mut Vec<BoxFuture<'static, ()>>) {
+        poll_fn(|context| {
+            // A request locks the log when its hedge is answered.
+            let mut requests = std::mem::take(select_requests(&mut self.log.lock()));
+            requests.retain_mut(|request| request.poll_unpin(context).is_pending());
+            let poll = if requests.is_empty() { Poll::Ready(()) } else { Poll::Pending };
+            select_requests(&mut self.log.lock()).extend(requests);
+            poll
+        })
+        .await;
     }
 
     /// Call it only after the outcome exists.

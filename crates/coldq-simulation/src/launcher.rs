@@ -173,9 +173,11 @@ impl Call {
         let kill_delay = world.lock_state().faults.kill_time.and_then(|time| time.checked_duration_since(started_at));
         let crash_delay = crash_delay.or(kill_delay);
         let pause_delay = draw_fault(faults.pause_probability, faults.pause_window_seconds);
-        let slow_factor = if world.draw_bool(faults.slow_probability) { faults.slow_factor } else { 1.0 };
         let WorkerName { worker_index, generation, role } =
             serde_json::from_slice::<PayloadView<_>>(&self.payload).map_err(|error| error.to_string())?.content;
+        let is_slow = world.draw_bool(faults.slow_probability)
+            || generation == 0 && world.lock_state().faults.slow_worker_index == Some(worker_index);
+        let slow_factor = if is_slow { faults.slow_factor } else { 1.0 };
         let span = tracing::info_span!("worker", worker_index, generation);
         span.in_scope(|| tracing::debug!(?crash_delay, ?pause_delay, slow_factor, "starting"));
 
@@ -231,6 +233,7 @@ impl Call {
             started_at,
             exited_at: Instant::now(),
             is_paused,
+            is_slow: slow_factor > 1.0,
             is_watchdog,
         });
         response

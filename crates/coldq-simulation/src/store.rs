@@ -15,6 +15,8 @@ use crate::process::Process;
 
 /// That of the S3 client.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(8);
+/// Of the key that claims a worker's generation, until its first heartbeat overwrites it.
+const CLAIM_LENGTH: usize = 8;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 enum Operation {
@@ -41,7 +43,20 @@ fn classify_object(location: &ObjectLocation) -> &str {
 }
 
 impl World {
-    fn draw_request_behavior(&self, operation: Operation, location: &ObjectLocation) -> RequestBehavior {
+    fn find_write_delay(&self, location: &ObjectLocation) -> Option<Duration> {
+        let state = &mut *self.lock_state();
+        let (kind, delay) = state.faults.late_write?;
+        let is_late = classify_object(location) == kind && state.late_locations.insert(location.clone());
+        state.counters.late_write_count += u64::from(is_late);
+        is_late.then_some(delay)
+    }
+
+    fn draw_request_behavior(
+        &self,
+        operation: Operation,
+        location: &ObjectLocation,
+        body_length: usize,
+    ) -> RequestBehavior {
         let (profile, state) = (&self.profile.store, &mut *self.lock_state());
         if state.faults.is_store_unreachable {
             return RequestBehavior {
@@ -51,7 +66,8 @@ impl World {
             };
         }
         if state.faults.are_heartbeats_lost
-            && (&operation, classify_object(location)) == (&Operation::Put(PutMode::Overwrite), "heartbeat")
+            && classify_object(location) == "heartbeat"
+            && body_length > CLAIM_LENGTH
             && location.key.rsplit('.').nth(1).and_then(|index| index.parse().ok())
                 >= Some(state.faults.first_silent_worker_index)
         {
@@ -105,15 +121,18 @@ impl Process {
         &self,
         operation: Operation,
         location: &ObjectLocation,
+        body_length: usize,
         apply_request: impl FnOnce(Arc<World>, ObjectLocation) -> F,
     ) -> Result<T, CloudError> {
         let RequestBehavior { latency, takes_effect, error } =
-            self.world.draw_request_behavior(operation.clone(), location);
+            self.world.draw_request_behavior(operation.clone(), location, body_length);
         let latency = (latency + self.draw_network_delay()).min(RESPONSE_TIMEOUT);
         let error = error.or((latency == RESPONSE_TIMEOUT).then_some(CloudErrorKind::Transient));
         let error = error.map(|kind| CloudError::new(kind, format!("{operation:?} {location}: simulated {kind:?}")));
-        let response_time = Instant::now() + latency;
-        let effect_delay = self.world.draw_duration(0.0, latency.as_secs_f64());
+        let write_delay =
+            matches!(operation, Operation::Put(_)).then(|| self.world.find_write_delay(location)).flatten();
+        let response_time = Instant::now() + write_delay.unwrap_or(latency);
+        let effect_delay = write_delay.unwrap_or_else(|| self.world.draw_duration(0.0, latency.as_secs_f64()));
         let effect = apply_request(self.world.clone(), location.clone());
         let world = self.world.clone();
         world.lock_state().counters.pending_request_count += 1;
@@ -138,7 +157,7 @@ impl ObjectStore for Process {
     async fn get_object(&self, location: &ObjectLocation, options: GetOptions) -> Result<GetOutput, CloudError> {
         let progress = options.progress.clone();
         let read = |world: Arc<World>, location| async move { world.objects.get_object(&location, options).await };
-        let mut output = self.send_request(Operation::Get, location, read).await?;
+        let mut output = self.send_request(Operation::Get, location, 0, read).await?;
         if self.is_partitioned
             && classify_object(location) == "commit"
             && location.key.ends_with(['1', '3', '5', '7', '9'])
@@ -168,8 +187,9 @@ impl ObjectStore for Process {
             sleep(RESPONSE_TIMEOUT).await;
             return Err(CloudError::new(CloudErrorKind::Transient, format!("PUT {location}: no response within 8s")));
         }
-        self.transfer_bytes(chunks.iter().map(Bytes::len).sum(), true).await;
-        self.send_request(Operation::Put(mode.clone()), location, |world, location| async move {
+        let body_length = chunks.iter().map(Bytes::len).sum();
+        self.transfer_bytes(body_length, true).await;
+        self.send_request(Operation::Put(mode.clone()), location, body_length, |world, location| async move {
             let etag = world.objects.put_object(&location, chunks, mode).await?;
             world.lock_state().modified_times.insert(location, Instant::now());
             Ok(etag)
@@ -184,7 +204,7 @@ impl ObjectStore for Process {
         max_key_count: usize,
     ) -> Result<ListPage, CloudError> {
         let start_after = start_after.map(str::to_owned);
-        self.send_request(Operation::List, prefix, |world, mut location| async move {
+        self.send_request(Operation::List, prefix, 0, |world, mut location| async move {
             let mut page = world.objects.list_page(&location, start_after.as_deref(), max_key_count).await?;
             for object in &mut page.objects {
                 location.key.clone_from(&object.key);
@@ -202,6 +222,6 @@ impl ObjectStore for Process {
         let delete = |world: Arc<World>, location: ObjectLocation| async move {
             world.objects.delete_objects(&location.bucket, &keys).await
         };
-        self.send_request(Operation::Delete, &location, delete).await
+        self.send_request(Operation::Delete, &location, 0, delete).await
     }
 }

@@ -38,12 +38,16 @@ pub struct Faults {
     pub congestion_delay: Duration,
     /// A worker's store requests get no response during its first 1 to 4 s, as on a new network path.
     pub slow_connection_probability: f64,
-    /// Every PUT that overwrites a heartbeat times out, and stores nothing.
+    /// Every PUT of a heartbeat, other than the claim of a generation, times out, and stores nothing.
     pub are_heartbeats_lost: bool,
     /// `are_heartbeats_lost` applies only to the workers from this index on.
     pub first_silent_worker_index: u32,
     /// Every PUT of a worker from this index on times out, and stores nothing.
     pub first_read_only_worker_index: Option<u64>,
+    /// The first PUT of each scratch key of this kind, such as `claim`, takes effect and is answered after this time.
+    pub late_write: Option<(&'static str, Duration)>,
+    /// The first generation of this worker is as slow as the profile's slow workers.
+    pub slow_worker_index: Option<u64>,
     /// The time of a new worker minus the true time.
     pub worker_clock_skew_ms: i64,
     /// No scan can stop early, as in an ASOF join.
@@ -79,6 +83,8 @@ pub struct Counters {
     pub pause_count: u64,
     pub duplicate_count: u64,
     pub store_error_count: u64,
+    /// See [`Faults::late_write`].
+    pub late_write_count: u64,
     pub running_worker_count: u32,
     pub max_running_worker_count: u32,
     /// Running workers, and invocations that the launcher has yet to start.
@@ -97,6 +103,7 @@ pub struct WorkerRecord {
     pub started_at: Instant,
     pub exited_at: Instant,
     pub is_paused: bool,
+    pub is_slow: bool,
     pub is_watchdog: bool,
 }
 
@@ -106,6 +113,8 @@ pub(crate) struct State {
     pub counters: Counters,
     pub workers: Vec<WorkerRecord>,
     pub saturated_functions: BTreeSet<String>,
+    /// The keys that [`Faults::late_write`] has delayed.
+    pub late_locations: BTreeSet<ObjectLocation>,
     pub modified_times: BTreeMap<ObjectLocation, Instant>,
     /// By prefix or function name, and whether the limit is for writes.
     pub rate_limits: BTreeMap<(String, bool), TokenBucket>,
@@ -131,6 +140,7 @@ pub fn run_simulation<T>(profile: Profile, seed: u64, simulate: impl AsyncFnOnce
             counters: Counters::default(),
             workers: Vec::new(),
             saturated_functions: BTreeSet::new(),
+            late_locations: BTreeSet::new(),
             modified_times: BTreeMap::new(),
             rate_limits: BTreeMap::new(),
         };

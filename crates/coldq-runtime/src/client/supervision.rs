@@ -40,6 +40,8 @@ const MAX_TIMER_LATENESS: Duration = Duration::from_millis(250);
 const LAUNCH_TIMEOUT: Duration = Duration::from_secs(3);
 /// Coordinators delete scratch too, if any is running.
 const DELETION_TIMEOUT: Duration = Duration::from_millis(300);
+/// The time allowed for the client's own unanswered writes and their deletion, unless the query has failed.
+const LATE_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub fn compute_poll_interval(query_age: Duration) -> Duration {
     (query_age / POLL_COUNT_PER_AGE).clamp(POLL_INTERVALS.start, POLL_INTERVALS.end)
@@ -56,6 +58,7 @@ pub(super) struct SupervisedQuery {
     pub(super) commit_counts: Mutex<CommitCounts>,
     supervisor: Arc<Supervisor>,
     supervision: Shared<BoxFuture<'static, SupervisionEnd>>,
+    supervision_stop: CancellationToken,
     launch_task: Mutex<Option<AbortOnDropHandle<SupervisionEnd>>>,
     lease_task: Mutex<Option<AbortOnDropHandle<()>>>,
     outcome: Mutex<Option<Outcome>>,
@@ -66,7 +69,15 @@ pub(super) struct SupervisedQuery {
 impl SupervisedQuery {
     fn new(query: Arc<Query>, worker_indices: Range<u32>, mode: LaunchMode) -> Self {
         let supervisor = Arc::new(Supervisor::new(query.clone(), None, worker_indices, mode));
-        let owned_supervisor = supervisor.clone();
+        let (owned_supervisor, supervision_stop) = (supervisor.clone(), CancellationToken::new());
+        let stopped = supervision_stop.clone().cancelled_owned();
+        let supervise_children = async move {
+            tokio::select! {
+                biased;
+                () = stopped => SupervisionEnd::ChildrenDone,
+                end = owned_supervisor.supervise_children() => end,
+            }
+        };
         let is_bound_by_deadline =
             matches!(mode, LaunchMode::LaunchAll) || query.platform.get_unix_ms() < query.plan.get_timeout_unix_ms();
         Self {
@@ -74,7 +85,8 @@ impl SupervisedQuery {
             query,
             commit_counts: Mutex::default(),
             supervisor,
-            supervision: async move { owned_supervisor.supervise_children().await }.boxed().shared(),
+            supervision: supervise_children.boxed().shared(),
+            supervision_stop,
             launch_task: Mutex::default(),
             lease_task: Mutex::default(),
             outcome: Mutex::default(),
@@ -167,19 +179,39 @@ impl SupervisedQuery {
                 () = wait_until(|| !self.supervisor.is_child_starting() && !others.is_child_starting()) => {}
                 () = sleep(LAUNCH_TIMEOUT) => {}
             }
-            // If this fails, the coordinators invoke it once the lease has expired.
-            timeout(LAUNCH_TIMEOUT * 2, query.enqueue_watchdog()).await.ok();
+            // Without an accepted `Event`, nothing would resume the query if Invoke fails until its workers have expired.
+            // After any other failure, the coordinators invoke it once the lease has expired.
+            while let Ok(Err(error)) = timeout(LAUNCH_TIMEOUT * 2, query.enqueue_watchdog()).await
+                && error.is_retryable()
+            {}
         };
-        tokio::select! {
+        let outcome = tokio::select! {
             biased;
-            outcome = self.wait_for_outcome() => match outcome? {
-                Outcome { result: Err(failure), .. }
-                    if failure.kind == FailureKind::Timeout
-                        || matches!(self.supervision.peek(), Some(SupervisionEnd::Failed(_))) => Err(failure.into()),
-                outcome => Ok(Some(outcome)),
-            },
-            () = launch_other_roots => Ok(None),
+            outcome = self.wait_for_outcome() => Some(outcome?),
+            () = launch_other_roots => None,
+        };
+        timeout(self.limit_to_deadline(LATE_WRITE_TIMEOUT), self.release_lease()).await.ok();
+        match outcome {
+            Some(Outcome { result: Err(failure), .. })
+                if failure.kind == FailureKind::Timeout
+                    || matches!(self.supervision.peek(), Some(SupervisionEnd::Failed(_))) =>
+            {
+                Err(failure.into())
+            }
+            outcome => Ok(outcome),
         }
+    }
+
+    /// Leaves no write in flight, since a short query can end and delete its scratch while the client exits.
+    async fn release_lease(&self) -> Result<(), CloudError> {
+        let lease_task = self.lease_task.lock().take();
+        OptionFuture::from(lease_task.inspect(AbortOnDropHandle::abort)).await;
+        let scratch = &self.query.scratch;
+        scratch.finish_all_writes().await;
+        if scratch.has_unconfirmed_writes() && self.query.check_has_ended().await? {
+            scratch.delete_unconfirmed_writes().await?;
+        }
+        Ok(())
     }
 
     /// A poll that starts just after the commit is faster than the commit's PUT and the committer's response.
@@ -210,6 +242,7 @@ impl SupervisedQuery {
     }
 
     async fn find_outcome_head(&self) -> Result<Option<GetOutput>, CloudError> {
+        self.query.scratch.poll_abandoned_writes();
         let finished_write_count = self.query.scratch.count_finished_writes();
         let head = self.query.platform.find_object(&self.locate_outcome(), Some(0..POLL_BYTES)).await?;
         if head.is_none() {
@@ -284,8 +317,15 @@ impl SupervisedQuery {
         self.launch_task.lock().take();
         self.query.ended.cancel();
         let lease_task = OptionFuture::from(self.lease_task.lock().take());
-        let delete_writes = lease_task.then(|_| self.query.scratch.delete_unconfirmed_writes());
-        timeout(self.limit_to_deadline(DELETION_TIMEOUT), delete_writes).await.ok();
+        let delete_writes = async {
+            // The supervisor's claims in flight enter the write log when it stops.
+            self.supervision_stop.cancel();
+            futures::join!(self.supervision.clone(), lease_task);
+            self.query.scratch.finish_all_writes().await;
+            self.query.scratch.delete_unconfirmed_writes().await
+        };
+        let duration = if outcome.result.is_ok() { LATE_WRITE_TIMEOUT } else { DELETION_TIMEOUT };
+        timeout(self.limit_to_deadline(duration), delete_writes).await.ok();
         self.outcome.lock().insert(outcome).clone()
     }
 }

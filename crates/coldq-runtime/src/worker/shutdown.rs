@@ -7,7 +7,7 @@ use bytes::Bytes;
 use coldq_aws::{CloudError, ObjectSummary};
 use coldq_protocol::{FailureKind, Outcome, QueryFailure};
 use futures::TryFutureExt;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::context::{Worker, WorkerEnd};
 use crate::RuntimeError;
@@ -25,7 +25,9 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(20);
 /// A diagnosis, the commit, and the delay until other workers see the outcome.
 const FAILURE_CLAIM_DURATION: Duration = Duration::from_millis(1500);
 const ABANDONED_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
-/// The slower of two hedged PUTs can take effect after its writer has exited. The deletion waits for it.
+/// A worker waits this long for its unanswered PUTs, unless the query has failed. It is the store client's response timeout.
+const LATE_WRITE_TIMEOUT: Duration = Duration::from_secs(8);
+/// A PUT can take effect after its writer has crashed or dropped it. The deletion waits for most of those.
 const LATE_WRITE_DELAY: Duration = Duration::from_millis(400);
 /// After a failure, workers write until their next poll for the outcome. The deletion follows this much later.
 const LAST_WRITE_MARGIN: Duration = Duration::from_millis(200);
@@ -170,9 +172,17 @@ impl Worker {
         timeout(ABANDONED_WRITE_TIMEOUT, scratch.finish_abandoned_writes()).await.ok();
         // A worker without any heartbeat would be taken for one that has not started.
         let has_heartbeat = self.has_twin() || self.has_heartbeat.load(Ordering::Relaxed);
-        let needs_heartbeat = !has_heartbeat || self.query.plan.needs_last_heartbeat(self.index, self.generation);
+        // One that waits for a write would be taken for a silent one.
+        let needs_heartbeat = !has_heartbeat
+            || self.query.plan.needs_last_heartbeat(self.index, self.generation)
+            || scratch.poll_abandoned_writes();
         if self.role == Role::Worker && !self.is_superseded() && needs_heartbeat {
             self.write_heartbeat(None).await?;
+        }
+        tokio::select! {
+            biased;
+            _ = timeout(LATE_WRITE_TIMEOUT, scratch.finish_all_writes()) => {}
+            () = self.wait_for_query_end() => return self.delete_late_writes(Instant::now()).await,
         }
         if scratch.has_unconfirmed_writes() && self.query.check_has_ended().await? {
             scratch.delete_unconfirmed_writes().await?;
@@ -180,13 +190,29 @@ impl Worker {
         Ok(())
     }
 
+    /// Deletes the writes that the deletion of all scratch may miss, once the store has answered them. After a failure,
+    /// a prompt exit takes precedence. `ended_at` is when this worker learned of the outcome.
+    async fn delete_late_writes(&self, ended_at: Instant) -> Result<(), RuntimeError> {
+        let (platform, plan, scratch) = (&self.query.platform, &self.query.plan, &self.query.scratch);
+        let wait_for_timeout = async {
+            let deadline = ended_at + ABANDONED_WRITE_TIMEOUT;
+            sleep_until(deadline - ABANDONED_WRITE_TIMEOUT / 2).await;
+            match timeout_at(deadline, read_outcome(platform, &plan.deployment, plan.query_id)).await {
+                Ok(Ok(Some(Outcome { result: Ok(_), .. }))) => sleep_until(ended_at + LATE_WRITE_TIMEOUT).await,
+                _ => sleep_until(deadline).await,
+            }
+        };
+        tokio::select! {
+            biased;
+            () = scratch.finish_all_writes() => {}
+            () = wait_for_timeout => {}
+        }
+        Ok(scratch.delete_unconfirmed_writes().await?)
+    }
+
     /// `own_outcome` is set if this worker committed the outcome.
     async fn exit_ended_query(&self, own_outcome: Option<Outcome>) -> Reply {
-        let (query, plan) = (&self.query, &self.query.plan);
-        let delete_own_writes = async {
-            timeout(ABANDONED_WRITE_TIMEOUT, query.scratch.finish_abandoned_writes()).await.ok();
-            Ok(query.scratch.delete_unconfirmed_writes().await?)
-        };
+        let (query, plan, ended_at) = (&self.query, &self.query.plan, Instant::now());
         // The committer's response reaches the client sooner if it leaves the deletion to another coordinator.
         // A replacement does not, because the others may have been lost with its predecessor and still look alive.
         let is_coordinator_left =
@@ -199,11 +225,16 @@ impl Worker {
         let deletes_scratch =
             has_scratch && if own_outcome.is_some() { !is_coordinator_left } else { self.is_coordinator() };
         let delete_all = async { if deletes_scratch { self.delete_query_garbage().await } else { Ok(()) } };
+        let abandoned_count = query.scratch.count_abandoned_writes();
         futures::join!(
-            run_step("delete late writes", delete_own_writes),
+            run_step("delete late writes", self.delete_late_writes(ended_at)),
             run_step("delete unused result files", self.delete_own_result_files(own_outcome.as_ref())),
             run_step("delete scratch", delete_all),
         );
+        // The claim of the deletion is a write too.
+        if query.scratch.count_abandoned_writes() > abandoned_count {
+            run_step("delete a late claim", self.delete_late_writes(Instant::now())).await;
+        }
         Reply { outcome: own_outcome.filter(is_small), ..Reply::default() }
     }
 

@@ -7,6 +7,7 @@ mod diagnosis;
 mod downloads;
 mod failures;
 mod known_issues;
+mod late_writes;
 mod launches;
 mod limits;
 mod overload;
