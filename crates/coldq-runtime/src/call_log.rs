@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 /// An invocation whose first heartbeat takes longer than this to store counts as unrecorded.
@@ -12,13 +13,22 @@ pub const MAX_REGISTRATION_DURATION: Duration = Duration::from_secs(5);
 /// By worker index and generation.
 pub type ResponseTimes = BTreeMap<(u32, u32), u64>;
 
+/// What a heartbeat or a lease tells other processes of its writer's calls.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct CallSummary {
+    /// Of the latest call that the launcher refused or failed.
+    pub failed_unix_ms: Option<u64>,
+    /// The total duration that invocations have reported when they failed without having stored a heartbeat.
+    pub unrecorded_duration: Duration,
+}
+
 #[derive(Default)]
 pub struct CallLog(Mutex<State>);
 
 #[derive(Default)]
 struct State {
     response_unix_ms: ResponseTimes,
-    has_failed_call: bool,
+    summary: CallSummary,
     has_many_replacements: bool,
     unrecorded_unix_ms: Option<u64>,
     /// Set until this process has stored its first heartbeat.
@@ -26,11 +36,12 @@ struct State {
 }
 
 impl CallLog {
-    /// `is_unrecorded` is true if the invocation failed without having stored a heartbeat.
-    pub fn record_response(&self, worker_index: u32, generation: u32, unix_ms: u64, is_unrecorded: bool) {
+    /// `unrecorded_seconds` is set if the invocation failed without having stored a heartbeat.
+    pub fn record_response(&self, worker_index: u32, generation: u32, unix_ms: u64, unrecorded_seconds: Option<f64>) {
         let mut state = self.0.lock();
         state.response_unix_ms.insert((worker_index, generation), unix_ms);
-        if is_unrecorded {
+        if let Some(seconds) = unrecorded_seconds {
+            state.summary.unrecorded_duration += Duration::try_from_secs_f64(seconds).unwrap_or_default();
             state.unrecorded_unix_ms = Some(unix_ms);
         }
     }
@@ -48,12 +59,12 @@ impl CallLog {
         self.0.lock().response_unix_ms.extend(responses);
     }
 
-    pub fn record_failed_call(&self) {
-        self.0.lock().has_failed_call = true;
+    pub fn record_failed_call(&self, unix_ms: u64) {
+        self.0.lock().summary.failed_unix_ms = Some(unix_ms);
     }
 
-    pub fn has_failed_call(&self) -> bool {
-        self.0.lock().has_failed_call
+    pub fn get_summary(&self) -> CallSummary {
+        self.0.lock().summary
     }
 
     /// Records that a supervisor has seen replacements of `replaced_count` of its `child_count` children.

@@ -13,7 +13,7 @@ use coldq_protocol::Usage;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::call_log::ResponseTimes;
+use crate::call_log::{CallSummary, ResponseTimes};
 use crate::plan::Role;
 use crate::query::Query;
 use crate::usage_ledger::project_client_usage;
@@ -43,8 +43,10 @@ struct Lease {
     responses: ResponseTimes,
 }
 
-fn decode_lease(body: &[u8]) -> Lease {
-    postcard::from_bytes(body).unwrap_or_default()
+/// The summary follows the lease, and is optional.
+fn decode_lease(body: &[u8]) -> (Lease, CallSummary) {
+    let (lease, remainder) = postcard::take_from_bytes(body).unwrap_or_default();
+    (lease, postcard::from_bytes(remainder).unwrap_or_default())
 }
 
 impl Query {
@@ -53,14 +55,13 @@ impl Query {
         let mut delay = FIRST_RENEWAL_AGE.saturating_sub(self.get_age());
         while self.ended.run_until_cancelled(sleep(delay)).await.is_some() {
             let (age, started_at) = (self.get_age(), Instant::now());
-            let body = Bytes::from(
-                postcard::to_stdvec(&Lease {
-                    query_age: age,
-                    usage: self.platform.count_requests(),
-                    responses: self.call_log.list_responses(),
-                })
-                .expect("a lease is serializable"),
-            );
+            let lease = Lease {
+                query_age: age,
+                usage: self.platform.count_requests(),
+                responses: self.call_log.list_responses(),
+            };
+            let body = postcard::to_stdvec(&(lease, self.call_log.get_summary()));
+            let body = Bytes::from(body.expect("a lease is serializable"));
             self.scratch.write_object(&self.plan.locate_client_lease(), vec![body]).await.ok();
             if matches!(self.check_has_ended().await, Ok(true)) {
                 self.scratch.delete_unconfirmed_writes().await.ok();
@@ -69,22 +70,22 @@ impl Query {
         }
     }
 
-    /// Returns the requests of the client that has launched the query, and adds its responses to the call log.
-    pub async fn measure_client_usage(&self) -> Result<Usage, CloudError> {
+    /// Returns the requests and calls of the client that has launched the query, and adds its responses to the call log.
+    pub async fn measure_client_usage(&self) -> Result<(Usage, CallSummary), CloudError> {
         if self.is_lease_holder.load(Ordering::Relaxed) {
-            return Ok(self.platform.count_requests());
+            return Ok((self.platform.count_requests(), self.call_log.get_summary()));
         }
         let Some(stored) = self.platform.find_object(&self.plan.locate_client_lease(), None).await? else {
-            return Ok(project_client_usage(self, self.get_age().min(FIRST_RENEWAL_AGE)));
+            return Ok((project_client_usage(self, self.get_age().min(FIRST_RENEWAL_AGE)), CallSummary::default()));
         };
-        let Lease { query_age, usage, responses } = decode_lease(&stored.body);
+        let (Lease { query_age, usage, responses }, calls) = decode_lease(&stored.body);
         self.call_log.merge_responses(responses);
         let interval = compute_renewal_interval(query_age);
         // A client that has missed a renewal has gone in the interval before it.
         let is_held = self.get_age() < query_age + interval + LEASE_MARGIN;
         let end_age = if is_held { self.get_age() } else { query_age + interval / 2 };
         let [earlier_usage, later_usage] = [query_age, end_age].map(|age| project_client_usage(self, age));
-        Ok(Usage::sum_scaled(&[(usage, 1.0), (later_usage, 1.0), (earlier_usage, -1.0)]))
+        Ok((Usage::sum_scaled(&[(usage, 1.0), (later_usage, 1.0), (earlier_usage, -1.0)]), calls))
     }
 
     /// Returns once the query has a watchdog, or another process is invoking one.
@@ -98,7 +99,7 @@ impl Query {
             if stored != lease {
                 delay = stored
                     .as_deref()
-                    .map_or(Duration::ZERO, |body| compute_renewal_interval(decode_lease(body).query_age))
+                    .map_or(Duration::ZERO, |body| compute_renewal_interval(decode_lease(body).0.query_age))
                     + LEASE_MARGIN;
                 (lease, is_margin_added) = (stored, false);
             } else if !is_margin_added && self.platform.measure_usage().throttled_request_count > 0 {

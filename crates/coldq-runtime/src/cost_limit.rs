@@ -33,6 +33,10 @@ const STOP_REQUEST_DELAY_COUNT: u32 = 4;
 /// Slow heartbeats do not prove that the workers exit late, so they stop a query at most this fraction below its limit.
 const MAX_STOP_COST_FRACTION: f64 = 0.2;
 
+/// The requests of the last census and of the diagnosis, which exceed 2 s of a narrow query's spending.
+const STOP_REQUEST_DOLLARS: f64 = 0.0001;
+const MAX_STOP_REQUEST_FRACTION: f64 = 0.03;
+
 const REPLACEMENT_COST_FACTOR: u32 = 3;
 
 /// The cost at one age of the query.
@@ -76,7 +80,8 @@ impl Query {
             (LOST_INVOCATION_USAGE, if is_replacement { self.plan.count_coordinators().into() } else { 0.0 }),
             (COORDINATOR_EXIT_USAGE, self.plan.count_coordinators().into()),
         ];
-        let fixed_dollars = Usage::sum_scaled(&fixed_usages).compute_cost_dollars();
+        let fixed_dollars = Usage::sum_scaled(&fixed_usages).compute_cost_dollars()
+            + STOP_REQUEST_DOLLARS.min(limit_dollars * MAX_STOP_REQUEST_FRACTION);
         let scale_age = |age: Duration, turn_count: u32| age.mul_f64(CENSUS_AGE_FACTOR.powi(turn_count as i32));
         let mut turn_age = coordinator_index.map(|index| scale_age(FIRST_CENSUS_AGE, index));
         let (mut sample, first_age) = (CostSample::default(), self.get_age());
@@ -101,10 +106,11 @@ impl Query {
                     let dollars = census.usage.compute_cost_dollars().max(own_usage.compute_cost_dollars());
                     let age = self.get_age();
                     let stop_delay = (census.measure_request_delay() * STOP_REQUEST_DELAY_COUNT).min(MAX_STOP_DELAY);
-                    let measured_rate = if stop_delay.is_zero() {
+                    let is_prompt = stop_delay.is_zero() && started_at.elapsed() <= MAX_NORMAL_CENSUS_DURATION;
+                    let measured_rate = if is_prompt {
                         (dollars - sample.dollars) / age.saturating_sub(sample.age).max(CHECK_INTERVAL).as_secs_f64()
                     } else {
-                        // With late heartbeats, two censuses differ by their errors more than by what was spent.
+                        // With late heartbeats or reads, two censuses differ by their errors more than by what was spent.
                         dollars / census.usage.worker_seconds * f64::from(census.running_worker_count)
                     };
                     let dollars_per_second = measured_rate.max(compute_worker_rate(census.running_worker_count));

@@ -10,6 +10,7 @@ use coldq_aws::{CloudError, ObjectLocation};
 use coldq_protocol::Usage;
 use serde::{Deserialize, Serialize};
 
+use crate::call_log::CallSummary;
 use crate::plan::{SECONDARY_GROUP, TaskId};
 use crate::query::Query;
 use crate::scratch::NONCE_LENGTH;
@@ -84,6 +85,7 @@ pub struct HeartbeatBody {
     pub was_last_write_fast: bool,
     /// See [`crate::call_log::CallLog::get_unrecorded_callee_unix_ms`].
     pub unrecorded_unix_ms: Option<u64>,
+    pub calls: CallSummary,
 }
 
 /// What a LIST shows of a heartbeat.

@@ -5,8 +5,8 @@
 //!
 //! | Evidence of | Is |
 //! |---|---|
-//! | A start | A heartbeat under a key that no other invocation writes, or a report in a commit |
-//! | The start of every call without a heartbeat until then | An invocation that could not store its first heartbeat |
+//! | A start | A heartbeat under a key that no other invocation writes, a report in a commit, or a response |
+//! | The start of every call without a heartbeat until then | An invocation that could not store its first heartbeat, while no call fails |
 //! | An end | The commit of its last task, its last heartbeat, or its response |
 //! | A loss | Its silence after its replacement or its heartbeat timeout, while the others' heartbeats arrive |
 //!
@@ -14,6 +14,7 @@
 //! which an overloaded store delays.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -23,7 +24,8 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 use tokio::time::Instant;
 
-use crate::call_log::MAX_REGISTRATION_DURATION;
+use crate::call_log::{CallSummary, MAX_REGISTRATION_DURATION};
+use crate::client_lease::compute_renewal_interval;
 use crate::failure_detector::START_TIMEOUT;
 use crate::final_usage::InvocationEstimate;
 use crate::heartbeat::{HEARTBEAT_TIMEOUT, Heartbeat, HeartbeatBody, WorkerProgress, WorkerState};
@@ -40,6 +42,8 @@ pub const OVERDUE_USAGE: Usage = create_usage(1.0, 2, 1);
 const TWIN_USAGE: Usage = Usage { invocation_count: 1, ..create_usage(0.12, 5, 1) };
 /// A call and a median cold start, which are not billed.
 pub const START_DELAY: Duration = Duration::from_millis(300);
+/// A supervisor repeats a failed call within this time.
+const MAX_CALL_RETRY_DELAY: Duration = Duration::from_secs(6);
 
 /// Each class is sampled separately, so that a few workers that outlast all others are not missed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -217,12 +221,12 @@ impl<'a> Liveness<'a> {
         (seconds, if end_unix_ms.is_none() && duration < max_duration { probability } else { 0.0 })
     }
 
-    /// Returns an estimate for each planned or claimed call without a heartbeat. They are charged until `charged_unix_ms`.
+    /// Returns an estimate for each planned or claimed call without a heartbeat. They are charged within `charged_range`.
     /// If `may_be_starting`, a recent one is marked as starting.
     fn estimate_unrecorded_calls<'b>(
         &self,
         heartbeats: impl Iterator<Item = &'b Heartbeat>,
-        charged_unix_ms: u64,
+        charged_range: Range<u64>,
         may_be_starting: bool,
     ) -> impl Iterator<Item = InvocationEstimate> {
         let (platform, plan) = (&self.query.platform, &self.query.plan);
@@ -247,11 +251,12 @@ impl<'a> Liveness<'a> {
             let max_duration = max_duration.clamp(MAX_REGISTRATION_DURATION, HEARTBEAT_TIMEOUT);
             let max_unix_ms = (start_unix_ms + max_duration.as_millis() as u64).min(plan.deadline_unix_ms);
             let end_unix_ms = end_unix_ms.unwrap_or(u64::MAX).min(max_unix_ms);
-            let seconds = end_unix_ms.min(charged_unix_ms).saturating_sub(start_unix_ms) as f64 / 1e3;
+            let seconds =
+                end_unix_ms.min(charged_range.end).saturating_sub(start_unix_ms.max(charged_range.start)) as f64 / 1e3;
             let usage = Usage { invocation_count: (seconds > 0.0).into(), ..Usage::default() };
             let is_running = seconds > 0.0
                 && end_unix_ms > platform.get_unix_ms()
-                && platform.get_time_since(charged_unix_ms) < START_TIMEOUT;
+                && platform.get_time_since(charged_range.end) < START_TIMEOUT;
             let is_starting = may_be_starting && platform.get_time_since(call_unix_ms) < START_TIMEOUT;
             InvocationEstimate {
                 worker_index,
@@ -283,10 +288,11 @@ pub async fn take_census(query: &Query, listing: &QueryListing) -> Result<Worker
     let measure_client_usage = async {
         match listing.heartbeats {
             Some(_) => query.measure_client_usage().await,
-            None => Ok(project_client_usage(query, query.get_age())),
+            None => Ok((project_client_usage(query, query.get_age()), CallSummary::default())),
         }
     };
-    let (bodies, client_usage) = futures::try_join!(try_join_all(reads.collect_vec()), measure_client_usage)?;
+    let (bodies, (client_usage, client_calls)) =
+        futures::try_join!(try_join_all(reads.collect_vec()), measure_client_usage)?;
     let (mut invocations, mut running_workers) = (Vec::new(), Vec::new());
     let list_bodies = || bodies.iter().flatten().map(|(_, body)| body);
     let is_launch_throttled =
@@ -297,12 +303,20 @@ pub async fn take_census(query: &Query, listing: &QueryListing) -> Result<Worker
     };
     let unrecorded_unix_ms =
         list_bodies().map(|body| body.unrecorded_unix_ms).fold(own_unrecorded_unix_ms, Option::max);
+    let own_calls = query.call_log.get_summary();
+    let failed_unix_ms = list_bodies()
+        .map(|body| body.calls)
+        .chain([own_calls, client_calls])
+        .filter_map(|calls| calls.failed_unix_ms)
+        .max();
+    let mut unrecorded_seconds = client_calls.unrecorded_duration.as_secs_f64();
     for (((class, heartbeat), weight), body) in sample.into_iter().zip(bodies) {
         let Some((state, body)) = body else { continue };
         let (seconds, probability) = match state {
             WorkerState::Finished => (0.0, 0.0),
             _ => liveness.estimate_runtime(heartbeat, body.written_unix_ms, unrecorded_unix_ms.is_some()),
         };
+        unrecorded_seconds += body.calls.unrecorded_duration.as_secs_f64() * weight;
         let process_count = f64::from(1 + body.running_helper_count);
         let usage_per_second = if class == WorkerClass::Overdue { OVERDUE_USAGE } else { create_usage(1.0, 0, 0) };
         invocations.push(InvocationEstimate {
@@ -321,18 +335,22 @@ pub async fn take_census(query: &Query, listing: &QueryListing) -> Result<Worker
     let charged_unix_ms = unrecorded_unix_ms
         .filter(|_| !is_launch_throttled)
         .map_or(0, |unix_ms| query.platform.get_unix_ms().min(unix_ms + MAX_REGISTRATION_DURATION.as_millis() as u64));
-    let may_be_starting = !is_launch_throttled && !query.call_log.has_failed_call();
-    invocations.extend(liveness.estimate_unrecorded_calls(
-        listing.heartbeats.iter().flatten(),
-        charged_unix_ms,
-        may_be_starting,
-    ));
+    // Calls may still be failing until the next failure would have been reported.
+    let recovered_unix_ms = failed_unix_ms.map_or(0, |unix_ms| {
+        unix_ms + (MAX_CALL_RETRY_DELAY + compute_renewal_interval(query.convert_to_age(unix_ms))).as_millis() as u64
+    });
+    let may_be_starting = !is_launch_throttled && own_calls.failed_unix_ms.is_none();
+    let charged_range = recovered_unix_ms..charged_unix_ms;
+    let calls = liveness.estimate_unrecorded_calls(listing.heartbeats.iter().flatten(), charged_range, may_be_starting);
+    // What the responses of such invocations report is charged in any case.
+    invocations.extend(calls.inspect(|call| unrecorded_seconds -= call.usage.worker_seconds));
     let has_twin = |(_, heartbeat): &&(_, &Heartbeat)| {
         let is_raced = plan.is_launch_raced && !plan.is_only_worker_raced() && !is_launch_throttled;
         is_raced && heartbeat.generation == 0 && heartbeat.worker_index < plan.worker_count
     };
     let twin_count = workers.iter().filter(has_twin).count() as f64;
-    let other_usage = client_usage.add_scaled(&TWIN_USAGE, twin_count);
+    let other_usage =
+        client_usage.add_scaled(&TWIN_USAGE, twin_count).add_scaled(&OVERDUE_USAGE, unrecorded_seconds.max(0.0));
     let parts = invocations.iter().map(|invocation| (invocation.usage, invocation.weight)).chain([(other_usage, 1.0)]);
     let running_count: f64 = invocations.iter().map(|invocation| invocation.running_count * invocation.weight).sum();
     let census = WorkerCensus {

@@ -28,6 +28,8 @@ const MAX_START_LATENESS: Duration = Duration::from_secs(1);
 const LATE_ARRIVAL_WINDOW: Duration = Duration::from_secs(10);
 /// By how much each heartbeat of a healthy worker can follow its schedule.
 const SCHEDULE_DRIFT: Duration = Duration::from_millis(20);
+/// Of the heartbeat interval. A heartbeat that is seen later than this after it was due is not dated back to that time.
+const MAX_LIST_DELAY_FRACTION: f64 = 0.75;
 /// If many children are silent at once, the cause is more likely the store or the launcher, and timeouts grow by this.
 const COMMON_CAUSE_TIMEOUT_FACTOR: u32 = 8;
 /// If many children stall within this time, the cause is the store, and replacements would only add to its load.
@@ -185,7 +187,10 @@ impl Child {
                     Phase::Running { due_at, .. } => {
                         self.max_lateness = self.max_lateness.max(due_at.elapsed().saturating_sub(list_period));
                         // A worker keeps to its schedule, so the delay until this LIST does not postpone its next heartbeat.
-                        written_at -= due_at.elapsed().saturating_sub(SCHEDULE_DRIFT).min(list_period);
+                        // After a delay near the interval, this heartbeat can be a later one than that which was due.
+                        if due_at.elapsed() < heartbeat_interval.mul_f64(MAX_LIST_DELAY_FRACTION) {
+                            written_at -= due_at.elapsed().saturating_sub(SCHEDULE_DRIFT).min(list_period);
+                        }
                     }
                     Phase::Refused | Phase::Done => {}
                 }
@@ -209,6 +214,8 @@ pub struct ListConditions {
     /// The same, but a common cause does not multiply it.
     pub standby_delay: Duration,
     pub own_progress: WorkerProgress,
+    /// True if the process that had to launch the children is known to have gone, which explains why many have not started.
+    pub is_caller_lost: bool,
 }
 
 /// Returns the indices of the children that should be replaced.
@@ -260,7 +267,11 @@ pub fn find_stragglers(children: &[Child], conditions: &ListConditions) -> Vec<u
         if children.iter().filter(is_late).count() > 1 + children.len() / 8 { COMMON_CAUSE_TIMEOUT_FACTOR } else { 1 };
     let has_stalled = |child: &&Child| child.stalled_at.is_some_and(|time| time.elapsed() < COMMON_STALL_WINDOW);
     let are_stalls_common = children.iter().filter(has_stalled).count() > 2 + children.len() / 6;
-    let is_straggler = |child: &Child| match classify_child(child, timeout_factor) {
+    let is_unlaunched = |child: &Child| {
+        conditions.is_caller_lost && child.generation == 0 && matches!(child.phase, Phase::Starting { .. })
+    };
+    let get_timeout_factor = |child: &Child| if is_unlaunched(child) { 1 } else { timeout_factor };
+    let is_straggler = |child: &Child| match classify_child(child, get_timeout_factor(child)) {
         _ if child.has_pending_request => false,
         Verdict::Healthy => false,
         Verdict::Silent => true,
@@ -300,10 +311,31 @@ mod tests {
                 extra_margin: Duration::ZERO,
                 standby_delay: Duration::ZERO,
                 own_progress: WorkerProgress::default(),
+                is_caller_lost: false,
             };
             let straggler_count = find_stragglers(&children, &conditions).len();
             assert_eq!(straggler_count, 8, "launch_seconds={launch_seconds}, heartbeat_count={heartbeat_count}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn heartbeat_that_follows_an_unseen_one_is_not_dated_back() {
+        let (interval, mut child) = (Duration::from_millis(300), Child::new(0, Instant::now()));
+        // The second LIST is slow, and returns the third heartbeat just after it was written.
+        for (etag, list_period) in [("first", Duration::ZERO), ("third", interval * 2)] {
+            tokio::time::sleep(list_period).await;
+            let state = WorkerState::Running(WorkerProgress::default());
+            let heartbeat = Heartbeat {
+                worker_index: 0,
+                generation: 0,
+                secondary_id: None,
+                state,
+                etag: etag.into(),
+                modified_unix_ms: 0,
+            };
+            child.observe_heartbeat(heartbeat, Duration::ZERO, interval, list_period);
+        }
+        assert!(!child.is_overdue(Instant::now() + interval, Duration::ZERO));
     }
 
     #[test]
@@ -323,6 +355,7 @@ mod tests {
                 extra_margin: Duration::ZERO,
                 standby_delay: Duration::ZERO,
                 own_progress: WorkerProgress::default(),
+                is_caller_lost: false,
             };
             let children = [create_child(now, false), create_child(listed_at, is_contended)];
             assert_eq!(find_stragglers(&children, &conditions), expected_indices, "lateness_ms={lateness_ms}");

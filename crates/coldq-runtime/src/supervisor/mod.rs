@@ -291,8 +291,12 @@ impl Supervisor {
         let extra_margin = compute_overload_margin(list_duration).max(compute_congestion_margin(&self.query.platform))
             + single_worker_margin;
         let is_launch_throttled = self.query.is_launch_throttled.load(Ordering::Relaxed);
-        let conditions =
-            ListConditions { listed_at, extra_margin, standby_delay, own_progress: *self.query.progress.lock() };
+        // A client that detaches leaves only after its launch.
+        let is_caller_lost = self.parent_index.is_none()
+            && !self.query.plan.is_detached
+            && self.query.is_client_lost.load(Ordering::Relaxed);
+        let own_progress = *self.query.progress.lock();
+        let conditions = ListConditions { listed_at, extra_margin, standby_delay, own_progress, is_caller_lost };
         let stragglers = find_stragglers(&state.children, &conditions);
         let refill_count = self.created_at.elapsed().div_duration_f64(BUDGET_REFILL_INTERVAL) as u32;
         let budget = 2 + state.children.len() as u32 / 8 + refill_count;
@@ -333,7 +337,7 @@ impl Supervisor {
                 child.worker_index,
                 generation,
                 now_unix_ms,
-                unrecorded_error.is_some(),
+                reply.as_ref().filter(|_| unrecorded_error.is_some()).map(|reply| reply.usage.worker_seconds),
             );
         }
         if child.generation != generation || child.is_done() {
@@ -341,8 +345,13 @@ impl Supervisor {
         }
         child.is_response_awaited = false;
         let error = output.is_function_error.then(|| String::from_utf8_lossy(&output.payload).into_owned());
+        // Such a worker exits for the sake of the cost limit, which the query may be far from.
+        let is_cost_exit = unrecorded_error.is_some()
+            && child.worker_index >= self.query.plan.count_coordinators()
+            && (self.query.find_unrecorded_exit_age(child.worker_index, generation))
+                .is_some_and(|age| self.query.get_age() > age);
         if let Some(error) = error.or(unrecorded_error) {
-            child.crash_count += 1;
+            child.crash_count += u32::from(!is_cost_exit);
             if child.crash_count >= MAX_CRASH_COUNT {
                 let worker_index = child.worker_index;
                 let message =
@@ -380,7 +389,7 @@ impl Supervisor {
         {
             return Some(SupervisionEnd::Failed(convert_to_failure(format!("cannot launch a worker: {error}"))));
         }
-        self.query.call_log.record_failed_call();
+        self.query.call_log.record_failed_call(self.query.platform.get_unix_ms());
         if error.kind == CloudErrorKind::Throttled {
             self.query.is_launch_throttled.store(true, Ordering::Relaxed);
         }

@@ -211,6 +211,7 @@ impl Worker {
             last_error: last_error.map(|error| error.message.chars().take(MAX_ERROR_LENGTH).collect()),
             was_last_write_fast: self.was_last_heartbeat_fast.load(Ordering::Relaxed),
             unrecorded_unix_ms: self.query.call_log.get_unrecorded_callee_unix_ms(),
+            calls: self.query.call_log.get_summary(),
         }
     }
 }

@@ -13,7 +13,7 @@ use crate::call_log::MAX_REGISTRATION_DURATION;
 use crate::cost_limit::compute_worker_rate;
 use crate::heartbeat::{WorkerProgress, WorkerState, encode_heartbeat};
 
-/// In a wider query, one duplicate is too small a part of the cost for a GET from every worker.
+/// In a wider query, the first heartbeat is sent without a GET beside it, and a late invocation may take its key over.
 const MAX_CLAIMING_WORKER_COUNT: u32 = 32;
 /// Of a worker's recorded cost, and of its share of the cost limit. Fees below the price of a worker's second never count.
 const MAX_UNRECORDED_COST_FRACTION: f64 = 0.1;
@@ -32,7 +32,13 @@ impl Worker {
     pub async fn claim_heartbeat(&self, progress: WorkerProgress) -> Result<bool, CloudError> {
         let location = self.query.locate_heartbeat(self.index, self.generation);
         let heartbeat = encode_heartbeat(Some(progress), &self.create_heartbeat_body());
-        let is_claimed = self.query.scratch.claim_object(&location, heartbeat).await?;
+        let scratch = &self.query.scratch;
+        let is_claimed = if self.has_twin() || self.query.plan.count_workers() <= MAX_CLAIMING_WORKER_COUNT {
+            scratch.claim_object(&location, heartbeat).await?
+        } else {
+            let stored = scratch.create_object(&location, vec![heartbeat.clone()], None).await?;
+            stored.is_none_or(|stored| stored.body == heartbeat)
+        };
         if is_claimed {
             self.query.call_log.finish_registration();
         }
@@ -42,7 +48,8 @@ impl Worker {
     pub async fn register_or_write_heartbeat(&self, progress: WorkerProgress) -> Result<(), CloudError> {
         let query = &self.query;
         if query.call_log.is_unrecorded() {
-            if self.generation == 0 && query.plan.count_workers() <= MAX_CLAIMING_WORKER_COUNT {
+            let is_narrow = query.plan.count_workers() <= MAX_CLAIMING_WORKER_COUNT;
+            if self.generation == 0 && (is_narrow || !self.is_payload_stale) {
                 self.has_heartbeat.store(true, Ordering::Relaxed);
                 if self.claim_heartbeat(progress).await? {
                     return Ok(());

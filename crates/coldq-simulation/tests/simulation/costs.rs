@@ -30,7 +30,7 @@ enum Fault {
     /// The calls of the workers from this index on are pending.
     InvokeHold(u64),
     Concurrency(u32),
-    /// The platform runs every invocation twice, or a tenth of those of a wide query.
+    /// The platform runs every invocation twice.
     Duplicates,
     LostResponses,
     /// All workers crash, and cannot be replaced for a while.
@@ -67,9 +67,7 @@ impl Case {
         let mut profile = Profile::load("fault-free").unwrap();
         match self.fault {
             Fault::Concurrency(slot_count) => profile.launcher.account_concurrency = slot_count,
-            Fault::Duplicates => {
-                profile.launcher.faults.duplicate_probability = if self.worker_count > 32 { 0.1 } else { 1.0 }
-            }
+            Fault::Duplicates => profile.launcher.faults.duplicate_probability = 1.0,
             _ => {}
         }
         profile
@@ -185,13 +183,11 @@ fn cost_limit_agrees_with_the_meters_under_every_fault() {
             case.run_query(&world, &case.build_workload(500.0), Some(limit_dollars)).await?;
         let failure = outcome.result.err().context("the query succeeded")?;
         ensure!(failure.kind == FailureKind::CostLimit, "failure={failure}");
-        let excess_seconds = (metered_dollars - limit_dollars - STOP_DOLLARS) / dollars_per_second;
+        let excess_seconds = (metered_dollars - limit_dollars) / dollars_per_second;
         let (ratio, reported_ratio) =
             (metered_dollars / limit_dollars, outcome.statistics.cost_dollars / metered_dollars);
         let (min_ratio, max_excess_seconds) = match case.fault {
             _ if case.hides_workers() => (0.8, 10.0),
-            // In a wide query, a duplicate that starts with its original shares its heartbeat.
-            Fault::Duplicates if case.worker_count > 32 => (0.95, 4.0),
             _ => (0.95, 2.0),
         };
         ensure!(
@@ -287,4 +283,41 @@ fn slow_first_census_does_not_charge_the_launcher_outage_before_it() {
         ensure!(is_ok, "ratio={ratio}");
         Ok(())
     });
+}
+
+#[test]
+fn cost_limit_does_not_count_failed_calls_after_slow_heartbeats() {
+    let workload = build_workload(Shape::Aggregate, 40, 0.1);
+    run_with_seeds("fault-free", SEED_COUNT, async |world| {
+        let inject_faults = async {
+            world.change_faults(|faults| faults.are_heartbeats_lost = true);
+            // The first five calls have been accepted by then.
+            sleep(Duration::from_secs_f64(world.profile.launcher.invoke_latency_ms / 1e3 + 0.02)).await;
+            let restore_heartbeats = async {
+                sleep(Duration::from_secs(7)).await;
+                world.change_faults(|faults| faults.are_heartbeats_lost = false);
+            };
+            let outage = fail_invocations(&world, CloudErrorKind::Transient, Duration::from_secs(15));
+            futures::join!(outage, restore_heartbeats);
+        };
+        let (is_ok, ratio) = futures::join!(inject_faults, run_with_cost_limit(&world, &workload, 0.012, false)).1?;
+        ensure!(is_ok || ratio >= 0.8, "ratio={ratio}");
+        Ok(())
+    });
+}
+
+#[test]
+fn cost_limit_counts_workers_without_a_heartbeat_after_a_failed_call() {
+    let workload = build_workload(Shape::Aggregate, 40, 600.0);
+    for kind in [CloudErrorKind::Throttled, CloudErrorKind::Transient] {
+        for is_detached in [false, true] {
+            run_with_seeds("fault-free", SEED_COUNT, async |world| {
+                world.change_faults(|faults| faults.first_read_only_worker_index = Some(3));
+                let outage = fail_invocations(&world, kind, Duration::from_millis(100));
+                let (_, ratio) = futures::join!(outage, run_with_cost_limit(&world, &workload, 0.025, is_detached)).1?;
+                ensure!((0.8..1.4).contains(&ratio), "kind={kind:?}, is_detached={is_detached}, ratio={ratio}");
+                Ok(())
+            });
+        }
+    }
 }

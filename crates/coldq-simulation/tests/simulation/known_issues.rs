@@ -5,12 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use coldq_aws::CloudErrorKind;
 use coldq_profile::Profile;
 use coldq_runtime::QueryRequest;
 use coldq_simulation::{Shape, World, run_simulation};
 use tokio::time::sleep;
 
 use crate::build_workload;
+use crate::launches::run_with_cost_limit;
 
 const TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -65,27 +67,84 @@ fn query_survives_the_simultaneous_loss_of_its_client_and_all_workers() {
     assert!(check_succeeds(Duration::from_secs(7)), "control");
     assert!(check_succeeds(Duration::ZERO), "the query timed out without a worker");
 }
+/// Runs a detached query of 40 tasks, and returns its metered cost over the cost limit, or 1 if it has succeeded.
+fn measure_stop_ratio(
+    profile: Profile,
+    task_seconds: f64,
+    limit_dollars: f64,
+    inject_fault: impl AsyncFn(&World),
+) -> f64 {
+    let workload = build_workload(Shape::Aggregate, 40, task_seconds);
+    simulate(profile, async |world| {
+        let query = run_with_cost_limit(&world, &workload, limit_dollars, true);
+        let (is_ok, ratio) = futures::join!(inject_fault(&world), query).1?;
+        Ok(if is_ok { 1.0 } else { ratio })
+    })
+}
 
-/// Known issue: the launcher has accepted no `Event` that it could repeat.
+/// Known issue: from outside, a worker that has crashed is the same as one whose heartbeats are lost.
 #[test]
-#[should_panic(expected = "the query timed out without a worker")]
-fn query_survives_launcher_errors_from_its_launch_until_the_time_limit() {
-    let workload = crate::launches::build_long_workload(8);
-    let check_succeeds = |outage_delay| {
-        simulate(create_profile(|profile| profile.launcher.worker.timeout_seconds = 20.0), async |world| {
-            let request = QueryRequest { is_detached: true, ..world.create_request(TIMEOUT * 30) };
-            let fail_invocations = async {
-                sleep(outage_delay).await;
-                crate::launches::fail_invocations(&world, coldq_aws::CloudErrorKind::Transient, TIMEOUT).await;
-            };
-            let submit = async {
-                anyhow::Ok(world.start_client().submit_query(request, &workload.graph).await?.get_record().query_id)
-            };
-            let query_id = futures::join!(fail_invocations, submit).1?;
-            sleep(TIMEOUT * 30).await;
-            Ok(world.start_client().open_query(query_id).await?.wait_for_outcome().await?.result.is_ok())
+#[should_panic(expected = "the query was stopped early")]
+fn cost_limit_does_not_count_workers_that_crashed_unseen() {
+    let measure_ratio = |crash_count: u64| {
+        measure_stop_ratio(create_profile(|_| {}), 250.0, 0.03, async |world| {
+            sleep(Duration::from_secs(5)).await;
+            world.change_faults(|faults| faults.invoke_error = Some(CloudErrorKind::Transient));
+            world.kill_workers(3..3 + crash_count);
         })
     };
-    assert!(check_succeeds(Duration::from_secs(5)), "control");
-    assert!(check_succeeds(Duration::from_millis(200)), "the query timed out without a worker");
+    assert!(measure_ratio(0) >= 0.95, "control");
+    assert!(measure_ratio(37) >= 0.95, "the query was stopped early");
+}
+
+/// Known issue: a helper writes no heartbeat, so its worker cannot tell a pending call from a running helper.
+#[test]
+#[should_panic(expected = "the query was stopped early")]
+fn cost_limit_does_not_count_pending_helpers() {
+    let measure_ratio = |hold_seconds| {
+        let profile = create_profile(|profile| {
+            (profile.launcher.faults.slow_probability, profile.launcher.faults.slow_factor) = (0.2, 2.0)
+        });
+        measure_stop_ratio(profile, 30.0, 0.06, async |world| {
+            while world.get_counters().running_worker_count < 40 {
+                sleep(Duration::from_millis(10)).await;
+            }
+            let end_time = world.started_at + Duration::from_secs(hold_seconds);
+            world.change_faults(|faults| faults.invoke_hold = Some((0, end_time)));
+        })
+    };
+    assert!(measure_ratio(0) >= 0.95, "control");
+    assert!(measure_ratio(200) >= 0.95, "the query was stopped early");
+}
+
+/// Known issue: the response is the only evidence of such a worker, and a client that has detached does not receive it.
+#[test]
+#[should_panic(expected = "the query was stopped late")]
+fn cost_limit_of_a_throttled_detached_query_counts_workers_without_a_heartbeat() {
+    let measure_ratio = |concurrency| {
+        let profile = create_profile(|profile| profile.launcher.account_concurrency = concurrency);
+        measure_stop_ratio(profile, 250.0, 0.025, async |world| {
+            world.change_faults(|faults| faults.first_read_only_worker_index = Some(3));
+        })
+    };
+    assert!(measure_ratio(1000) < 1.4, "control");
+    assert!(measure_ratio(35) < 1.4, "the query was stopped late");
+}
+
+/// Known issue: no worker learns that the launcher refuses the calls of another query.
+#[test]
+#[should_panic(expected = "the second query got no slot")]
+fn query_gets_a_share_of_a_concurrency_limit() {
+    let [long_workload, short_workload] = [100.0, 0.1].map(|seconds| build_workload(Shape::Aggregate, 8, seconds));
+    let check_succeeds = |concurrency| {
+        simulate(create_profile(|profile| profile.launcher.account_concurrency = concurrency), async |world| {
+            let client = world.start_client();
+            let _first = client.submit_query(world.create_request(TIMEOUT * 10), &long_workload.graph).await?;
+            sleep(Duration::from_secs(5)).await;
+            let second = client.submit_query(world.create_request(TIMEOUT), &short_workload.graph).await?;
+            Ok(second.wait_for_outcome().await?.result.is_ok())
+        })
+    };
+    assert!(check_succeeds(9), "control");
+    assert!(check_succeeds(8), "the second query got no slot");
 }

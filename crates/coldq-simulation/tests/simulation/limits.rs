@@ -7,7 +7,7 @@ use coldq_aws::{ObjectStore, PutMode};
 use coldq_profile::Profile;
 use coldq_protocol::FailureKind;
 use coldq_runtime::{Policy, QueryRequest, RuntimeError};
-use coldq_simulation::{Shape, check_result, measure_query, run_simulation};
+use coldq_simulation::{Shape, WorkerRecord, check_result, measure_query, run_simulation};
 use tokio::time::sleep;
 
 use crate::{build_workload, create_builder, run_with_seeds};
@@ -123,7 +123,7 @@ fn cost_limit_counts_killed_workers_and_their_replacements() {
 #[test]
 fn no_worker_starts_long_after_throttled_detached_queries_have_ended() {
     let workload = build_workload(Shape::Aggregate, 32, 0.3);
-    run_with_seeds("throttled", 3, async |world| {
+    run_with_seeds("throttled", 8, async |world| {
         let queries = (0..12).map(async |_| {
             let request = QueryRequest { is_detached: true, ..world.create_request(TIMEOUT * 5) };
             world.start_client().submit_query(request, &workload.graph).await?.wait_for_outcome().await
@@ -133,7 +133,13 @@ fn no_worker_starts_long_after_throttled_detached_queries_have_ended() {
         world.wait_until_idle().await;
         ensure!(world.get_counters().refused_invocation_count > 0);
         // The profile's duplicates start up to 3 s and a cold start late.
-        ensure!(world.list_workers().iter().all(|worker| worker.started_at < end_time + Duration::from_secs(5)));
+        let mut late_workers = world.list_workers();
+        late_workers.retain(|worker| worker.started_at >= end_time + Duration::from_secs(5));
+        // No API removes a query's watchdog from the launcher's queue.
+        let is_brief_watchdog = |worker: &WorkerRecord| {
+            worker.is_watchdog && worker.exited_at - worker.started_at < Duration::from_millis(500)
+        };
+        ensure!(late_workers.iter().all(is_brief_watchdog), "late_workers={late_workers:?}");
         Ok(())
     });
 }

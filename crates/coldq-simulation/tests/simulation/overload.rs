@@ -165,17 +165,63 @@ fn exchange_task_on_a_slow_link_is_backed_up() {
             profile.launcher.faults.slow_probability = slow_probability;
         });
         let policy = Policy { max_resident_count: 0, ..Policy::default() };
-        let run = run_simulation(profile, seed, async |world| measure_query(&world, &workload, policy, false).await);
+        let (run, workers) = run_simulation(profile, seed, async |world| {
+            (measure_query(&world, &workload, policy, false).await, world.list_workers())
+        });
         let attempts = run.unwrap().statistics.attempts;
         let consumers = attempts.iter().filter(|attempt| attempt.stage_index == 1 && attempt.task_index > 0);
+        let count_slow_invocations = |task_index: u32| {
+            workers.iter().filter(|worker| worker.worker_index == u64::from(task_index) && worker.is_slow).count()
+                as u32
+        };
+        let slow_count = consumers.clone().map(|attempt| count_slow_invocations(attempt.task_index)).max().unwrap();
         let mut finish_times = Vec::from_iter(consumers.map(|attempt| attempt.finish_ms));
         finish_times.sort_unstable();
-        finish_times[finish_times.len() - 1] - finish_times[finish_times.len() / 2]
+        (finish_times[finish_times.len() - 1] - finish_times[finish_times.len() / 2], slow_count)
     };
-    assert!(measure_tail_ms(0.0, 0) < 1000, "control");
-    let tails_ms = Vec::from_iter((0..12).map(|seed| measure_tail_ms(0.15, seed)));
+    assert!(measure_tail_ms(0.0, 0).0 < 1000, "control");
+    let runs = Vec::from_iter((0..12).map(|seed| measure_tail_ms(0.15, seed)));
+    // A consumer's input is ready within 1 s of its peers', so a longer tail shows that a slow worker ran it.
+    let slow_run_count = runs.iter().filter(|&&(tail_ms, slow_count)| slow_count == 1 && tail_ms > 1000).count();
+    assert!(slow_run_count >= 3, "too few runs have a slow consumer: {runs:?}");
+    // A backup that is slow too gets 2 s more before its own backup.
     assert!(
-        tails_ms.iter().all(|&tail_ms| tail_ms < 5000),
-        "the slow consumer was not backed up in time: {tails_ms:?}"
+        runs.iter().all(|&(tail_ms, slow_count)| tail_ms < 5000 + 2000 * slow_count.saturating_sub(1)),
+        "the slow consumer was not backed up in time: {runs:?}"
     );
+}
+
+#[test]
+fn only_task_of_a_stage_is_backed_up_on_a_slow_link() {
+    let mut builder = create_builder(0.1);
+    builder.padding_length = 3 << 10;
+    builder.add_scan(40, 128);
+    builder.padding_length = 0;
+    builder.add_direct_exchange(1);
+    let workload = builder.build_workload();
+    // The last task reads its 15 MB in 2.5 s, and on a slow link in 25 s.
+    let run_query = |slow_worker_index| {
+        simulate(create_profile(|profile| limit_worker_links(profile, 6.0)), async |world| {
+            world.change_faults(|faults| faults.slow_worker_index = slow_worker_index);
+            measure_query(&world, &workload, Policy { races_final_task: false, ..Policy::default() }, false).await
+        })
+    };
+    let control = run_query(None);
+    assert!(control.latency < Duration::from_secs(5) && control.counters.replacement_count == 0, "{control:?}");
+    let last_attempt = control.statistics.attempts.iter().find(|attempt| attempt.stage_index == 1).unwrap();
+    let run = run_query(Some(last_attempt.worker_index.into()));
+    assert!(run.latency < Duration::from_secs(12), "latency={:?}", run.latency);
+}
+
+#[test]
+fn workers_that_exit_for_the_cost_limit_do_not_fail_the_query_far_below_it() {
+    let limit_dollars = 0.5;
+    run_with_seeds("standard", 12, async |world| {
+        congest_machines(&world, 400);
+        let failure =
+            run_endless_query(&world, Some(limit_dollars), false).await?.result.err().context("no failure")?;
+        let ratio = world.get_counters().usage.compute_cost_dollars() / limit_dollars;
+        ensure!(failure.kind == FailureKind::CostLimit && (0.8..1.4).contains(&ratio), "ratio={ratio}: {failure}");
+        Ok(())
+    });
 }

@@ -176,3 +176,48 @@ fn reader_that_may_not_invoke_does_not_fail_the_query() {
         Ok(futures::join!(deny_calls, handle.wait_for_outcome()).1?.result.map(drop)?)
     });
 }
+
+#[test]
+fn detached_query_survives_launcher_errors_from_its_launch_until_the_time_limit() {
+    let (workload, timeout) = (build_long_workload(8), Duration::from_secs(600));
+    for (outage_delay_ms, outage_seconds) in [(5000, 20), (200, 20), (200, 100)] {
+        let mut profile = Profile::load("fault-free").unwrap();
+        profile.launcher.worker.timeout_seconds = 20.0;
+        let result = run_simulation(profile, 0, async |world| {
+            let request = QueryRequest { is_detached: true, ..world.create_request(timeout) };
+            let inject_outage = async {
+                sleep(Duration::from_millis(outage_delay_ms)).await;
+                fail_invocations(&world, CloudErrorKind::Transient, Duration::from_secs(outage_seconds)).await;
+            };
+            let submit_query = async {
+                anyhow::Ok(world.start_client().submit_query(request, &workload.graph).await?.get_record().query_id)
+            };
+            let query_id = futures::join!(inject_outage, submit_query).1?;
+            sleep(timeout).await;
+            anyhow::Ok(world.start_client().open_query(query_id).await?.wait_for_outcome().await?.result.map(drop)?)
+        });
+        result.unwrap_or_else(|error| panic!("outage_delay_ms={outage_delay_ms}, seconds={outage_seconds}: {error}"));
+    }
+}
+
+#[test]
+fn roots_that_a_killed_client_has_not_launched_start_promptly() {
+    let workload = build_workload(Shape::Aggregate, 40, 30.0);
+    run_with_seeds("fault-free", 4, async |world| {
+        world.change_faults(|faults| faults.invoke_hold = Some((30, world.started_at + Duration::from_millis(500))));
+        let request = world.create_request(Duration::from_secs(600));
+        let handle = world.start_client().submit_query(request, &workload.graph).await?;
+        tokio::time::sleep_until(world.started_at + Duration::from_millis(400)).await;
+        drop(handle);
+        world.wait_until_idle().await;
+        let workers = world.list_workers();
+        let start_times = (30..40).map(|index| {
+            let invocations = workers.iter().filter(|worker| worker.worker_index == index);
+            invocations.map(|worker| worker.started_at - world.started_at).min().unwrap_or(Duration::MAX)
+        });
+        let start_times = Vec::from_iter(start_times);
+        let expected_times = Duration::from_secs(1)..Duration::from_secs(5);
+        ensure!(start_times.iter().all(|time| expected_times.contains(time)), "start_times={start_times:?}");
+        Ok(())
+    });
+}

@@ -24,19 +24,25 @@ const MIN_SAMPLE_DURATION: Duration = Duration::from_millis(250);
 const MIN_HEALTHY_UTILIZATION: f64 = 0.4;
 /// A task that lags on this many workers in a row is slow by itself.
 const MAX_LAGGING_GENERATION: u32 = 2;
+/// For a task without peers, in samples of [`MIN_LAG_DURATION`]. It gets one backup, since all links may be slow.
+const SLOW_SAMPLE_COUNT: u32 = 3;
 
 impl Worker {
     /// Runs beside the attempts at the worker's own `task`.
     pub(super) async fn watch_exchange_lag(&self, task: TaskId) -> Infallible {
         let (stage, start_unix_ms) = (self.query.plan.get_stage(task.stage_index), self.query.platform.get_unix_ms());
-        let has_peers = stage.task_count > 1 && !stage.inputs.is_empty();
-        if !has_peers || self.can_split(task) || self.generation >= MAX_LAGGING_GENERATION {
+        if stage.inputs.is_empty() || self.can_split(task) || self.generation >= MAX_LAGGING_GENERATION {
+            return pending().await;
+        }
+        if stage.task_count == 1 {
+            if self.generation == 0 {
+                self.wait_for_slow_downloads(task).await;
+                self.running_attempts.mark_lagging(task);
+            }
             return pending().await;
         }
         let watch_ready_task = async {
-            for producer in self.list_producers(task) {
-                self.commits.wait_for_commit(producer).await;
-            }
+            self.wait_for_producers(task).await;
             self.wait_for_exchange_lag(task, start_unix_ms).await;
         };
         // On a slow link, the polls for the last producers wait behind the downloads.
@@ -55,6 +61,29 @@ impl Worker {
         tracing::debug!(?task, "the task lags behind its peers");
         self.running_attempts.mark_lagging(task);
         pending().await
+    }
+
+    async fn wait_for_producers(&self, task: TaskId) {
+        for producer in self.list_producers(task) {
+            self.commits.wait_for_commit(producer).await;
+        }
+    }
+
+    /// A task without peers lags if it waits for its requests while the store answers promptly, and uses little of a CPU
+    /// and of a link.
+    async fn wait_for_slow_downloads(&self, task: TaskId) {
+        let platform = &self.query.platform;
+        let mut slow_sample_count = 0;
+        while slow_sample_count < SLOW_SAMPLE_COUNT {
+            let sample = self.take_sample();
+            sleep(MIN_LAG_DURATION).await;
+            let oldest_request = platform.request_meter.pending_requests.find_oldest_request();
+            let is_slow = oldest_request.is_some_and(|(_, age)| age >= MIN_LAG_DURATION)
+                && compute_congestion_margin(platform).is_zero()
+                && self.take_sample().compute_utilization(&sample) < MIN_HEALTHY_UTILIZATION;
+            slow_sample_count = if is_slow { slow_sample_count + 1 } else { 0 };
+        }
+        tracing::debug!(?task, "the only task of its stage waits for its link");
     }
 
     fn list_producers(&self, task: TaskId) -> Vec<TaskId> {

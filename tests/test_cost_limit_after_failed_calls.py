@@ -1,10 +1,9 @@
-"""Known issues of `--max-cost`."""
+"""`--max-cost` does not charge Invoke calls that have failed."""
 
 import json
 import time
 
 import pyarrow as pa
-import pytest
 
 from harness.cloud import start_cloud
 from harness.dataset import load_dataset, write_tables
@@ -14,11 +13,6 @@ from harness.proxy import Response, forward_request, start_proxy
 LIMIT_DOLLARS = 0.012
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=AssertionError,
-    reason="once a first heartbeat is slow, calls that failed with a 500 are charged; it depends on timing",
-)
 def test_cost_limit_does_not_count_failed_calls_after_slow_heartbeats(tmp_path):
     with start_proxy() as store_proxy, start_proxy() as lambda_proxy:
         endpoints = [f"AWS_ENDPOINT_URL_S3={store_proxy.url}", f"AWS_ENDPOINT_URL_LAMBDA={lambda_proxy.url}"]
