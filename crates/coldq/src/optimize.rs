@@ -1,5 +1,6 @@
 //! `coldq table optimize`.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -34,6 +35,9 @@ pub struct OptimizeArgs {
     #[arg(long = "max-cost", value_name = "DOLLARS", env = "COLDQ_MAX_COST")]
     #[arg(default_value_t = DEFAULT_MAX_COST_DOLLARS, value_parser = parse_dollars)]
     max_cost_dollars: f64,
+    /// The cost limit of all steps together. A later run continues with the steps that are left
+    #[arg(long = "max-total-cost", value_name = "DOLLARS", value_parser = parse_dollars)]
+    max_total_cost_dollars: Option<f64>,
 }
 
 pub async fn run_optimize_command(connection: &Connection, args: OptimizeArgs) -> Result<()> {
@@ -43,7 +47,9 @@ pub async fn run_optimize_command(connection: &Connection, args: OptimizeArgs) -
         QueryOptions { timeout: args.timeout, max_cost_dollars: args.max_cost_dollars, ..QueryOptions::default() };
     options.plan.worker_count = args.worker_count;
     let order = TableOrder { partition_columns: args.partition_columns, sort_columns: args.sort_columns };
-    let optimizer = TableOptimizer { connection, table_name: &args.name, order, options, watcher: &watcher };
+    let remaining_dollars = Cell::new(args.max_total_cost_dollars.unwrap_or(f64::INFINITY));
+    let optimizer =
+        TableOptimizer { connection, table_name: &args.name, order, options, remaining_dollars, watcher: &watcher };
     let (mut step_number, mut estimated_dollars) = (0, 0.0);
     let visit_step = async |step: OptimizeStep<'_>, step_count: usize| -> Result<()> {
         step_number += 1;
@@ -55,7 +61,15 @@ pub async fn run_optimize_command(connection: &Connection, args: OptimizeArgs) -
             estimated_dollars += step.statement.estimate_cost_dollars() + comparison_dollars;
             print_line(&format!("{label}: {}", step.statement.describe_estimate()))?;
         } else {
-            print_message(&format!("{label}: {}", optimizer.run_step(step).await?.describe_summary()));
+            let is_total_binding = optimizer.remaining_dollars.get() < args.max_cost_dollars;
+            let change = match optimizer.run_step(step).await {
+                Err(error) if is_total_binding && error.is_over_cost_limit() => {
+                    let context = format!("{label} exceeds what is left of --max-total-cost");
+                    return Err(anyhow::Error::new(error).context(context));
+                }
+                result => result?,
+            };
+            print_message(&format!("{label}: {}", change.describe_summary()));
         }
         Ok(())
     };

@@ -3,6 +3,7 @@
 //! Each unit of files is one write and one dataset version. A write's record holds its order, so a later run skips the
 //! units that are done, whether an earlier run was interrupted or the table has grown.
 
+use std::cell::Cell;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
@@ -20,7 +21,7 @@ use super::optimize_compactions::{
 use super::optimize_overlaps::OverlapFinder;
 use super::optimize_units::divide_into_units;
 use crate::session::text::quote_name;
-use crate::{Change, ClientError, Connection, PreparedStatement, QueryOptions, QueryWatcher, Result};
+use crate::{Change, ClientError, Connection, PreparedStatement, QueryOptions, QueryResult, QueryWatcher, Result};
 
 /// Each task writes its own files, so it gets as many rows as it can sort in memory: this many values take about 700 MB.
 const TASK_VALUE_COUNT: u64 = 40_000_000;
@@ -33,6 +34,8 @@ pub struct TableOptimizer<'a> {
     pub order: TableOrder,
     /// The timeout and the cost limit apply to each step.
     pub options: QueryOptions,
+    /// What all further steps together may cost.
+    pub remaining_dollars: Cell<f64>,
     pub watcher: &'a QueryWatcher,
 }
 
@@ -141,6 +144,16 @@ impl TableOptimizer<'_> {
         units.iter().map(find_compaction).collect()
     }
 
+    /// Returns the options with a cost limit of at most `remaining_dollars`.
+    fn limit_options(&self) -> QueryOptions {
+        let max_cost_dollars = self.options.max_cost_dollars.min(self.remaining_dollars.get().max(0.0));
+        QueryOptions { max_cost_dollars, ..self.options.clone() }
+    }
+
+    fn record_cost(&self, result: &QueryResult) {
+        self.remaining_dollars.update(|dollars| dollars - result.report.statistics.cost_dollars);
+    }
+
     /// Prepares `sql`, which reads only `tables`.
     async fn prepare_comparison(
         &self,
@@ -166,8 +179,10 @@ impl TableOptimizer<'_> {
     ) -> Result<bool> {
         let sql = format!("SELECT 1 FROM (FROM outputs EXCEPT ALL {inputs_query}) LIMIT 1");
         let tables = [("outputs", outputs), ("inputs", &Arc::new(inputs))];
-        let statement = self.prepare_comparison(&sql, &tables, step.version_number, &self.options).await?;
-        let batches: Vec<_> = statement.run_query(self.watcher).await?.read_batches()?.1.try_collect().await?;
+        let statement = self.prepare_comparison(&sql, &tables, step.version_number, &self.limit_options()).await?;
+        let result = statement.run_query(self.watcher).await?;
+        self.record_cost(&result);
+        let batches: Vec<_> = result.read_batches()?.1.try_collect().await?;
         Ok(batches.iter().all(|batch| batch.num_rows() == 0))
     }
 
@@ -199,7 +214,7 @@ impl TableOptimizer<'_> {
         compaction: Option<Compaction>,
         order: &TableOrder,
     ) -> Result<OptimizeStep<'f>> {
-        let options = QueryOptions { start_time: Some(Instant::now()), ..self.options.clone() };
+        let options = QueryOptions { start_time: Some(Instant::now()), ..self.limit_options() };
         let keys = input_files.iter().map(|file| file.key.clone()).collect();
         let table = options.create_deadline(self.watcher).run_step(files.select_files(&keys)).await?;
         let catalog = self.connection.get_catalog();
@@ -264,6 +279,7 @@ impl TableOptimizer<'_> {
             write.replace_files(base, (self.table_name, &step.table), &step.input_files).await.map(Some)
         };
         let commit = commit_copy.await;
+        self.record_cost(&write.result);
         write.finish_write(&format!("table `{}`", self.table_name), commit).await
     }
 }

@@ -1,0 +1,26 @@
+"""`table optimize --max-total-cost` limits all steps together."""
+
+import re
+
+from test_optimized_tables import OPTIMIZE_BY_DAY, Table
+
+DAY_COUNT = 12
+
+
+def test_total_cost_limit_stops_the_command_and_a_later_run_continues(cloud):
+    table = Table(cloud)
+    for day in range(DAY_COUNT):
+        table.put_file(f"{day}.parquet", day=[day, day], id=[2 * day + 1, 2 * day])
+    table.add_files()
+    expected_rows = table.read_rows()
+
+    # A step costs $0.00002 to $0.0002.
+    arguments = ["table", "optimize", "t", *OPTIMIZE_BY_DAY, "--max-total-cost", "0.0002"]
+    process = table.cloud.run_command(*arguments, check=False)
+    assert process.returncode == 1 and "--max-total-cost" in process.stderr, process.stderr
+    committed_count = process.stderr.count("dataset version")
+    assert 1 <= committed_count < DAY_COUNT, process.stderr
+
+    process = table.optimize_files(*OPTIMIZE_BY_DAY, "--max-total-cost", "1")
+    assert int(re.search(r"in order after (\d+) step", process.stderr)[1]) == DAY_COUNT - committed_count
+    assert table.read_rows() == expected_rows
