@@ -29,8 +29,6 @@
 of 2,019 requests instead of 1,982, and 9.49 s both times (100 seeds, with the lease). A result that needs a census waits for one LIST and one GET, at most 1 s. Heartbeats, requests and responses
 have optional new fields, and their format versions are unchanged.
 
-**Left.** A helper's call is charged while the launcher holds it. Workers that crash together unseen are charged until they are replaced, for up to 42 s. Workers without a heartbeat are not charged
-once a call was refused with 429. Under heavy congestion, 1 of 16 simulated runs stopped at 79% of the limit, and on the stand-ins two of four runs behind
-an overloaded proxy stopped at 73 and 74%; their cause was not found.
+**Left.** See [bug-cost-limit-after-failed-calls.md](bug-cost-limit-after-failed-calls.md).
 
 **Tests.** `costs.rs` of the simulation compares the limit and the reported cost with the meters for 13 faults, three kinds of client, 1, 8 and 40 workers, and four seeds each. `tests/test_failure_costs.py`.

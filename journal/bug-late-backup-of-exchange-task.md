@@ -12,7 +12,11 @@ Letting a waiting consumer run long tasks too was rejected unmeasured: it would 
 The tester's three seeds now take 13.4, 17.2 and 17.9 s, and the backups end 4 to 6 s after the median task. That was on one machine only.
 
 **Cost.** One LIST for each such check, at growing intervals. If all links are far slower than Lambda's, a large task gets up to two useless backups.
-**Left.** A stage with one task has no peers, and a worker that waits for a core is not replaced.
+**Left.** A worker that waits for a core is not replaced.
 
-**Test.** The simulation's `exchange_task_on_a_slow_link_is_backed_up`. The last consumer ends at most 4.0 s after the median one in 12 seeds, and up to 12.0 s after it without the fix.
+**A stage with one task** has no peers. Its task reports a stall after three seconds in a row with a request older than 1 s, under 40% of a CPU and of a link, and no sign of a queue at the store. It gets one backup,
+which is useless if all links are that slow. In `only_task_of_a_stage_is_backed_up_on_a_slow_link`, the query takes 6.3 s, although the slow link needs 25 s for the input.
+
+**Test.** The simulation's `exchange_task_on_a_slow_link_is_backed_up`. The last consumer must end within 5 s of the median one in 12 seeds, of which at least three must have a slow consumer. It took up to 12.0 s without the fix.
+Each backup that is slow too adds 2 s to that bound; one seed has two.
 It replaces an expected failure that could not tell: its slow workers were replaced during the scan, and it compared a backup with a median of 0.3 s, which no backup can meet.

@@ -5,9 +5,17 @@
 **Symptom.** One claim of a stolen task was created 0.7 s after the outcome, and so after the deletion's listing. About 800 further queries on MinIO
 did not repeat it.
 
-**Cause.** From reading: a claim's PUT was hedged. Its writer waits for the request before it deletes its own late writes, but only for the faster of the two.
+**Cause.** Any scratch PUT of at most 1 MiB can be hedged, and the slower attempt was dropped. That closes its connection, but the store still runs a request that it has
+received. A writer also waited only 1 s for a cancelled PUT, and the client not at all for its claims. A first fix sent claims without a hedge. It left the same race to
+heartbeats, commits, the lease and the `cleanup` key, which a model tester of load had seen stay.
 
-**Fix.** A claim is sent once, so its writer waits for it for up to 1 s. A slow claim now delays a steal in a wide query. A PUT that takes longer
-still needs `gc`, as documented.
+**Fix.** The writer keeps the losers of its hedges. Before it exits, it waits for them and for its cancelled PUTs, and deletes their keys if the query has ended. The client does
+so too, also when it detaches. Claims are hedged again.
 
-**Test.** None shows this race; the test above covers the path.
+**Cost.** A worker with an unanswered PUT writes a last heartbeat, and stays for up to 8 s, also past the usual 2 s after a result. After a failure it stays for 1 s, as before.
+A client's result can wait for up to 2 s instead of 0.3 s.
+
+**Left to `gc`.** A PUT that takes longer than that, or that the store runs after its timeout: S3 has no request that revokes one. A cancelled PUT above 4 MiB is still dropped, since it
+would hold its memory and the link. A worker at the function's time limit does not wait.
+
+**Tests.** `late_writes.rs` of the simulation delays the first PUT of each key of one kind. All three tests fail if the losers are dropped.

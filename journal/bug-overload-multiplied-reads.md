@@ -23,8 +23,8 @@ each read was repeated at once while the store still served the first. Heartbeat
 
 The data reads alone need 14 s. Heartbeats and polls take the rest of the capacity. This was not repeated on several machines.
 
-**Cost.** A worker of a query wider than 42 can need one or two more round trips for its first reads. A store whose latency is above 5 s without any queue gets as
-few as 25 reads from each worker, and 4 in a wide query. Above 32 workers, so does a table's store above 1 s if the scratch bucket answers promptly. A worker that is lost during congestion is noticed later.
+**Cost.** A worker of a query wider than 42 can need one or two more round trips for its first reads. A store whose latency is above 8 s without any queue gets as
+few as 25 reads from each worker, and 4 in a wide query. A worker that is lost during congestion is noticed later.
 Without congestion, `coldq-simulation measure shuffle --profile standard --runs 6` has these median seconds without and with the limit: 6.03 and 6.03 for 64 workers, 6.84 and 6.78 for 300,
 and 8.92 and 9.15 for 2,000. The simulation sends no scan's reads, and the cost for wide scans was not measured.
 
@@ -37,5 +37,10 @@ and 8.92 and 9.15 for 2,000. The simulation sends no scan's reads, and the cost 
   now counts as at most 1 s late, and only until the next one. That query now takes 17 s.
 
 With both changes, the scan of the table above took 21.9 s, with 1.08 GETs for each chunk and 306 invocations (one run).
+
+A latency above 5 s, or above 32 workers a slow table bucket beside a prompt scratch bucket, still kept the limit at its minimum. A worker now compares the median of 16 reads at that
+minimum with the one at its initial limit. If they are within a quarter, it returns to the initial limit, and gives that up for good once the latency rises. Twenty round trips of reads
+then take at most 26 instead of over 60. The cost is a longer real queue if the workers start one after another: in four simulated FIFO stores its mean was 1,390, 3,521, 2,581 and 2,019
+reads, and without the comparison 1,385, 3,034, 2,506 and 1,719.
 
 **Tests.** `late_launch_does_not_delay_the_detection_of_silent_children` in `supervisor/child.rs`; `tests/test_overload.py`; the timeouts and bulk reads in `crates/coldq-aws/tests/wrappers.rs`; the simulation's `worker_that_waits_for_a_congested_store_is_not_replaced`.

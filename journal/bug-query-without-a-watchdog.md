@@ -17,7 +17,16 @@ by its own first run. New supervisors and consumers timed every old heartbeat an
 **Cost.** One PUT and one GET of the client every 2 to 10 s, from an age of 0.8 s on, and one GET of each coordinator. The bound on invocations grows by one, to 3.5 W + 134. Under throttling a watchdog
 can hold a slot, or start minutes after its query has ended and exit.
 
-**Left.** The loss of all workers before the lease has expired, as when one machine has the client and the stand-ins; and Invoke errors that last from before
-the watchdog's call until every worker has reached the time limit. Both have an expected failure in `known_issues.rs`. For a deadline within a minute, see [limits-without-a-fix.md](limits-without-a-fix.md).
+**Left.** The loss of all workers before the lease has expired, as when one machine has the client and the stand-ins, and a deadline within a minute. Both have an expected failure in
+`known_issues.rs`; see [limits-without-a-fix.md](limits-without-a-fix.md).
+
+**Two later fixes.**
+
+- `--detach` gave up on the watchdog's call after 3 s, and returned. If Invoke then failed until every worker had reached the time limit, nothing resumed the query. The client now repeats the call
+  until it is accepted or the query ends, so `--detach` waits during such an outage.
+- Roots that a killed client had not invoked started after about 13 s, since many late children count as a common cause. Once the lease has expired, they get the normal start timeout. The budget of
+  replacements still applies.
+
+`no_worker_starts_long_after_throttled_detached_queries_have_ended` forbade a late watchdog, which the launcher's queue starts in 6 of 24 seeds. It now requires that only a watchdog starts late, and exits within 0.5 s.
 
 **Tests.** `watchdog.rs` of the simulation.

@@ -13,4 +13,7 @@ began another. Without valid keys, each waiting request repeated a renewal that 
 **Regression of the first version,** found by an independent model tester of load. The task held the renewal's lock, so one call that hung blocked every later statement of a shell.
 Now the waiting caller holds the lock. If it is cancelled without valid keys, the next caller starts another call. A call that began while the keys were valid is shared for one minute.
 
-**Tests.** `tests/client/test_credential_process.py`, and `hung_provider_call_fails_only_one_caller_without_keys` in `config/credentials.rs`.
+A renewal that hung just before the keys expired still failed one statement, which waited for that shared call. Now a caller with valid keys waits 1 s for a renewal. After the expiry, a second call races
+one that has taken 1 s more than twice the previous duration. That can run a slow process twice.
+
+**Tests.** `tests/client/test_credential_process.py`, and the tests in `config/credentials.rs`.
