@@ -15,6 +15,7 @@ mod deadline;
 mod encoding;
 mod error;
 mod expiration;
+mod export_listing;
 mod footer;
 mod footer_repair;
 mod format_1;

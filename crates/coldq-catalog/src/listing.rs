@@ -6,6 +6,7 @@ use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary, list_objects_concurr
 use glob::{MatchOptions, Pattern};
 use itertools::Itertools;
 
+use crate::export_listing::list_whole_exports;
 use crate::hidden_names::{HiddenName, HiddenNameChecker, classify_hidden_name, is_hidden_name};
 use crate::table_formats::{EnclosingLogs, find_logs, is_iceberg_data_name, probe_enclosing_logs, refuse_logged_files};
 use crate::{
@@ -259,6 +260,7 @@ pub async fn list_candidate_files(
             enclosing = probe_enclosing_logs(store, &directory).await?;
         }
         enclosing.logs.extend(inner_logs);
+        let objects = list_whole_exports(store, &directory, objects, |_| true).await?;
         return select_plain_files(&objects, directory.key.len(), |_| true, enclosing);
     }
     candidates.objects = store.list_page(url, None, 1).await?.objects;
@@ -268,7 +270,9 @@ pub async fn list_candidate_files(
     }
     let pattern = Pattern::new(&url.key).map_err(|error| CatalogError::InvalidPattern(url.clone(), error.msg))?;
     let directory_length = prefix.key.rfind('/').map_or(0, |index| index + 1);
-    let objects = list_objects_concurrently(store, &prefix).await?;
+    let is_match = |key: &str| pattern.matches_with(key, MATCH_OPTIONS);
+    let objects =
+        list_whole_exports(store, &prefix, list_objects_concurrently(store, &prefix).await?, is_match).await?;
     enclosing.logs.extend(find_logs(store, &url.bucket, &objects).await?);
-    select_plain_files(&objects, directory_length, |key| pattern.matches_with(key, MATCH_OPTIONS), enclosing)
+    select_plain_files(&objects, directory_length, is_match, enclosing)
 }

@@ -1,0 +1,50 @@
+"""A listing of several pages that spans a `COPY .. APPEND` gives all rows of that export or none."""
+
+import io
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from string import ascii_uppercase
+
+import pyarrow as pa
+import pytest
+from pyarrow import parquet
+
+from harness.proxied_command import run_proxied_command
+from harness.proxy import forward_request
+
+KEY = "listed-exports"
+SYMBOLS = [f"{first}{second}{third}" for first in "AB" for second in ascii_uppercase for third in ascii_uppercase][
+    :1100
+]
+
+
+@pytest.fixture(scope="module")
+def url(cloud):
+    client, body = cloud.create_client(), io.BytesIO()
+    parquet.write_table(pa.table({"batch": [0]}), body)
+
+    def upload_file(symbol):
+        client.put_object(Bucket=cloud.bucket, Key=f"{KEY}/symbol={symbol}/0.parquet", Body=body.getvalue())
+
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(upload_file, SYMBOLS))
+    return f"s3://{cloud.bucket}/{KEY}"
+
+
+@pytest.mark.parametrize(("first_batch", "suffix"), [(10, ""), (20, "/symbol=*/*.parquet")])
+def test_query_has_all_rows_of_an_export_or_none(cloud, url, first_batch, suffix):
+    lock, batches = threading.Lock(), iter([first_batch, first_batch + 1])
+
+    def append_before_each_second_page(request, _):
+        if "start-after" in request.target and KEY in request.target:
+            with lock:
+                if batch := next(batches, None):
+                    rows = f"SELECT {batch}::BIGINT AS batch, unnest({[SYMBOLS[0], SYMBOLS[-1]]}) AS symbol"
+                    cloud.run_command("query", f"COPY ({rows}) TO '{url}' (PARTITION_BY (symbol), APPEND)")
+        return forward_request(request)
+
+    sql = f"SELECT batch, count(*) FROM '{url}{suffix}' WHERE batch >= {first_batch} GROUP BY 1 ORDER BY 1"
+    process = run_proxied_command(cloud, append_before_each_second_page, "query", sql, "--timeout", "300s")
+
+    assert process.returncode == 0, process.stderr
+    assert process.stdout.split()[1:] in ([f"{first_batch},2"], [f"{first_batch},2", f"{first_batch + 1},2"])
