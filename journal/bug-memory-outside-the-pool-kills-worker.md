@@ -17,6 +17,7 @@ missed copies, and the blocks that the allocator keeps for 4 s after they are fr
 | Below 3 MiB after that | The compute thread stays in the handler, its downloads are dropped, and the task fails with `Resources exhausted`. The process exits after its response |
 
 A worker that has also run another worker's task fails its invocation instead, and is replaced, since either task may fit alone.
+Only its first two generations are: with an account concurrency of one, unlimited replacements repeated the task until a 40 s timeout.
 
 **Rejected.** An allocator cannot return an error to Arrow, and counts capacity that is never touched. A first version had no
 timer, and left 10 MiB for the time that the monitor waits for a core, which refused more statements that fit.

@@ -2,9 +2,11 @@
 
 from contextlib import suppress
 
+import duckdb
 import pytest
 
 from harness.cloud import start_cloud
+from harness.dataset import upload_tables
 from harness.launcher import write_profile
 from harness.process import CommandError
 
@@ -55,9 +57,9 @@ def test_frame_just_below_the_estimated_limit_kills_no_worker(small_cloud):
 
 @pytest.mark.parametrize("offset", [2_100_000, 4_000_000])
 def test_long_lead_is_evaluated(small_cloud, offset):
-    rows = f"SELECT i, lead(i, {offset}) OVER (ORDER BY i) AS later FROM range(5000000) r(i)"
+    rows = f"SELECT i, lead(i, {offset}) OVER (ORDER BY -i) AS later FROM range(8000000) r(i)"
     assert (
-        fetch_value(small_cloud, f"SELECT count(*) FILTER (later = i + {offset}) FROM ({rows})") == 5_000_000 - offset
+        fetch_value(small_cloud, f"SELECT count(*) FILTER (later = i - {offset}) FROM ({rows})") == 8_000_000 - offset
     )
 
 
@@ -83,3 +85,16 @@ def test_value_beyond_memory_fails_before_its_input_ends(small_cloud, call):
     rows = "SELECT md5(i::VARCHAR) AS payload FROM range(1000000000) r(i)"
     with pytest.raises(CommandError, match=r"Resources exhausted: .* (state|list) of one group"):
         fetch_value(small_cloud, f"SELECT {call} FROM ({rows})")
+
+
+def test_stolen_task_beyond_memory_fails_after_few_replacements(tmp_path):
+    (tmp_path / "events").mkdir()
+    rows = "SELECT i AS id, md5(i::VARCHAR) AS body FROM range(6000000) r(i)"
+    duckdb.execute(f"COPY ({rows}) TO '{tmp_path}/events/0.parquet'")
+    sql = "SELECT max(md5(repeat(body, if(id > 5900000, 30000, 1)))) FROM events"
+    profile = write_profile(tmp_path, memory_mb=256, account_concurrency=1)
+    with start_cloud(tmp_path / "cloud", profile=profile, node_count=1, scales_plans=False) as cloud:
+        client = upload_tables(cloud, {"events": tmp_path / "events"})[0]
+        with pytest.raises(CommandError, match=r"Resources exhausted: .* 256 MB of memory") as failure:
+            client.run_query(sql, worker_count=4, timeout_seconds=600)
+    assert "failed 8 times" not in str(failure.value)

@@ -17,6 +17,9 @@ use super::attempt::AttemptOutput;
 use super::context::{Worker, WorkerEnd};
 use crate::plan::TaskId;
 
+/// A later generation whose executor halts fails the query, because the stolen task probably fits in no worker.
+const MAX_REPLACED_GENERATION: u32 = 1;
+
 #[derive(Default)]
 pub struct MemorySharing {
     has_stolen_task: AtomicBool,
@@ -40,6 +43,9 @@ impl Worker {
             result = self.compute_whole_task(task, kind) => match result {
                 Err(error) if error.is_resource_exhaustion() && has_stolen_task.load(Ordering::Relaxed) => {
                     if self.executor.is_halted() {
+                        if self.generation > MAX_REPLACED_GENERATION {
+                            return Err(error);
+                        }
                         let error = CloudError::new(CloudErrorKind::Transient, error.to_string());
                         match self.terminate_worker(WorkerEnd::Disconnected(error)).await {}
                     }
