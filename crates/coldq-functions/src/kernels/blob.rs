@@ -13,6 +13,9 @@ pub(super) const KERNELS: &[(&str, Evaluate)] = &[
     ("md5", |arguments| map_bytes(arguments, |bytes| hex::encode(md5::Md5::digest(bytes)))),
     ("sha256", |arguments| map_bytes(arguments, |bytes| hex::encode(sha2::Sha256::digest(bytes)))),
     ("to_hex", |arguments| map_bytes(arguments, |bytes| hex::encode_upper(bytes))),
+    ("to_binary", |arguments| {
+        map_bytes(arguments, |bytes| bytes.iter().map(|byte| format!("{byte:08b}")).collect::<String>())
+    }),
     ("to_base64", |arguments| map_bytes(arguments, |bytes| STANDARD.encode(bytes))),
     ("encode", |arguments| map_bytes(arguments, <[u8]>::to_vec)),
     ("strlen", |arguments| map_bytes(arguments, |bytes| bytes.len() as i64)),

@@ -4,7 +4,7 @@ import re
 import sys
 from collections.abc import Collection, Iterable, Mapping
 from copy import deepcopy
-from datetime import date, datetime, time, timedelta
+from datetime import MAXYEAR, MINYEAR, date, datetime, time, timedelta
 from itertools import accumulate, chain
 from math import isnan
 from typing import TYPE_CHECKING, Any
@@ -105,7 +105,12 @@ def unwrap_value(value: Any) -> Any:
         return None
     if type_name in ("datetime64", "timedelta64"):
         value = remove_unit_multiple(value)
-        return value.item() if value.dtype == "datetime64[D]" else value
+        if value.dtype != "datetime64[D]":
+            return value
+        # Outside the years of `date`, the item is the number of days.
+        return pa.scalar(value.item(), pa.date32()) if isinstance(value.item(), int) else value.item()
+    if type_name == "MaskedArray":
+        return [None if type(item).__name__ == "MaskedConstant" else item for item in value]
     if type_name == "float16":
         # Beside an integer, PyArrow truncates it.
         return value.astype("float32")
@@ -153,10 +158,24 @@ def convert_times(values: list[Any]) -> pa.Array:
         ]
     for value in present_values:
         if getattr(value, "nanosecond", 0) > 0:
-            return pa.array(values, pa.timestamp("ns", pa.scalar(value).type.tz))
+            return convert_timestamps(values, pa.timestamp("ns", pa.scalar(value).type.tz))
         if isinstance(value, timedelta) and getattr(value, "nanoseconds", 0) > 0:
             return pa.array(values, pa.duration("ns"))
+    if any(map(is_distant_timestamp, present_values)):
+        return convert_timestamps(values, pa.timestamp("us", "UTC" if any(has_zones) else None))
     return pa.array(values)
+
+
+def is_distant_timestamp(value: Any) -> bool:
+    """Only a `pandas.Timestamp` can be outside the years of `datetime`. PyArrow reads it as a time in 1970 or 1972."""
+    return isinstance(value, datetime) and not MINYEAR <= value.year <= MAXYEAR
+
+
+def convert_timestamps(values: list[Any], data_type: pa.TimestampType) -> pa.Array:
+    def count_ticks(timestamp: "pandas.Timestamp") -> int:
+        return int(timestamp.as_unit(data_type.unit).asm8.astype("int64"))
+
+    return pa.array([count_ticks(value) if is_distant_timestamp(value) else value for value in values], data_type)
 
 
 def split_days(durations: pa.Array) -> pa.Array:
@@ -247,8 +266,13 @@ def convert_columns(columns: Mapping[Any, Any]) -> pa.Table:
     return pa.table({name: convert_column(name, column) for name, column in columns.items()})
 
 
+def fold_name(name: Any) -> bytes:
+    """In SQL names, only ASCII letters match without regard to case."""
+    return str(name).encode().lower()
+
+
 def find_unused_name(name: str, used_names: Collection[Any]) -> str:
-    return find_unused_name(f"{name}_", used_names) if name in used_names else name
+    return find_unused_name(f"{name}_", used_names) if fold_name(name) in map(fold_name, used_names) else name
 
 
 def convert_column(name: Any, column: Any) -> pa.Array | pa.ChunkedArray:
@@ -261,9 +285,25 @@ def convert_column(name: Any, column: Any) -> pa.Array | pa.ChunkedArray:
         return column.to_arrow()
     dtype = getattr(column, "dtype", None)
     check_has_arrow_values(name, dtype)
-    if dtype is not None and str(dtype) != "object":
+    if str(dtype) == "category" and str(column.dtype.categories.dtype) == "object":
+        return convert_object_categories(column)
+    # PyArrow ends a NumPy string at its first NUL.
+    has_inner_nul = getattr(dtype, "char", None) in ("U", "S") and has_nul_character(column.tolist())
+    if dtype is not None and str(dtype) != "object" and not has_inner_nul:
         return pa.array(remove_unit_multiple(column))
     return convert_objects(column.tolist() if hasattr(column, "tolist") else list(column), is_pandas_column(column))
+
+
+def has_nul_character(texts: list[str | bytes | None]) -> bool:
+    return any("\0" in text if isinstance(text, str) else b"\0" in text for text in texts if text)
+
+
+def convert_object_categories(column: Any) -> pa.Array:
+    import pandas
+
+    values = pandas.Categorical(column)
+    categories = convert_objects(values.categories.tolist(), is_nan_null=True)
+    return pa.DictionaryArray.from_arrays(values.codes, categories, mask=values.codes < 0, ordered=values.ordered)
 
 
 def check_has_arrow_values(name: Any, dtype: Any) -> None:
@@ -276,10 +316,10 @@ def check_has_arrow_values(name: Any, dtype: Any) -> None:
 
 
 def convert_objects(values: list[Any], is_nan_null: bool) -> pa.Array | pa.ChunkedArray:
-    """PyArrow's own conversion is faster than `convert_values`, and exact for all but times and `float16`."""
+    """PyArrow's own conversion is faster than `convert_values`, and exact for all but times, `float16` and masks."""
     try:
         array = pa.array(values, from_pandas=is_nan_null)
-        if not has_time_type(array.type) and not has_float16(values):
+        if not has_time_type(array.type) and not has_inexact_numpy_value(values):
             return array
     except CONVERSION_ERRORS:
         # `convert_values` accepts some of these values, and raises the error again for the others.
@@ -287,7 +327,7 @@ def convert_objects(values: list[Any], is_nan_null: bool) -> pa.Array | pa.Chunk
     return convert_values(values, is_nan_null=is_nan_null)
 
 
-def has_float16(values: Collection[Any]) -> bool:
+def has_inexact_numpy_value(values: Collection[Any]) -> bool:
     value_types = set(map(type, values))
     if any(issubclass(value_type, list | tuple | dict) for value_type in value_types):
         containers = (
@@ -295,9 +335,9 @@ def has_float16(values: Collection[Any]) -> bool:
             for value in values
             if isinstance(value, list | tuple | dict)
         )
-        if has_float16(list(chain.from_iterable(containers))):
+        if has_inexact_numpy_value(list(chain.from_iterable(containers))):
             return True
-    return any(value_type.__name__ == "float16" for value_type in value_types)
+    return any(value_type.__name__ in ("float16", "MaskedArray") for value_type in value_types)
 
 
 def has_time_type(data_type: pa.DataType) -> bool:
@@ -323,10 +363,15 @@ def move_index_to_columns(frame: "pandas.DataFrame") -> "pandas.DataFrame":
     import pandas
 
     names, kept_levels = list(frame.index.names), []
+    labels = {fold_name(label): label for label in frame.columns}
     for level, name in enumerate(frame.index.names):
-        if name is not None and name in frame.columns:
+        if name is None:
+            default_name = "index" if len(names) == 1 and b"index" not in labels else f"level_{level}"
+            names[level] = find_unused_name(default_name, [*frame.columns, *names])
+        elif name in frame.columns or fold_name(name) in labels:
             names[level] = find_unused_name(f"{name}_index", [*frame.columns, *names])
-            if frame.index.get_level_values(level).equals(pandas.Index(frame[name])):
+            column = frame[name if name in frame.columns else labels[fold_name(name)]]
+            if frame.index.get_level_values(level).equals(pandas.Index(column)):
                 continue
         kept_levels.append(level)
     return frame.rename_axis(names).reset_index(level=kept_levels) if kept_levels else frame

@@ -3,6 +3,7 @@
 import re
 import uuid
 from contextlib import suppress
+from datetime import datetime
 from types import ModuleType
 from typing import Any
 
@@ -121,6 +122,23 @@ class StatementCompiler(compiler.SQLCompiler):
         return "".join(
             f" {keyword} {self.process(value, **options)}" for keyword, value in clauses.items() if value is not None
         )
+
+    def get_select_precolumns(self, select: Any, **options: Any) -> str:
+        """The default omits the columns of `distinct(column)`."""
+        if not select._distinct_on:
+            return super().get_select_precolumns(select, **options)
+        return f"DISTINCT ON ({', '.join(self.process(column, **options) for column in select._distinct_on)}) "
+
+    def visit_neg_unary_operator(self, unary: Any, operator: Any, **options: Any) -> str:
+        """Before a negative literal, a plain minus sign would start a comment."""
+        return f"-({self.process(unary.element, **options)})"
+
+    def render_literal_value(self, value: Any, type_: Any) -> str:
+        """A `datetime` gets the type of its bound parameter. Compared with a `DATE`, a string would lose its time."""
+        text = super().render_literal_value(value, type_)
+        if not isinstance(value, datetime) or not isinstance(type_, types.DateTime):
+            return text
+        return f"TIMESTAMP{'TZ' if value.tzinfo else ''}{'_NS' if getattr(value, 'nanosecond', 0) else ''} {text}"
 
     def visit_bitwise_xor_op_binary(self, binary: Any, operator: Any, **options: Any) -> str:
         """`^` is the power operator."""

@@ -2,9 +2,7 @@
 
 use coldq_encoding::{format_uuids, is_substitute, list_leaf_types, replace_leaf_arrays};
 use coldq_functions::kernels::date_part::DatePart;
-use coldq_functions::types::{
-    BIGINT, DOUBLE, HUGEINT, INTERVAL, MAX_DECIMAL_PRECISION, create_decimal_type, normalize_type,
-};
+use coldq_functions::types::{INTERVAL, normalize_type};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue, not_impl_err, plan_datafusion_err};
 use datafusion::sql::sqlparser::ast;
@@ -31,17 +29,7 @@ impl Scope<'_, '_> {
 
     /// `text` may start with a minus sign.
     pub fn bind_number(&self, text: &str) -> Result<Typed> {
-        let text = text.replace('_', "");
-        let digit_count = text.bytes().filter(u8::is_ascii_digit).count();
-        let data_type = match text.split_once('.') {
-            _ if text.contains(['e', 'E']) || digit_count > MAX_DECIMAL_PRECISION.into() => DOUBLE,
-            Some((_, fraction)) => create_decimal_type(digit_count as u8, fraction.len() as u8),
-            None if text.trim_start_matches('-').parse::<i32>().is_ok() => DataType::Int32,
-            None if text.parse::<i64>().is_ok() => BIGINT,
-            None => HUGEINT,
-        };
-        let number = self.resolver.cast(&Typed::from_text(text), &data_type)?;
-        Ok(if data_type.is_integer() { number.into_adaptable() } else { number })
+        self.resolver.parse_number(text)
     }
 
     fn bind_parameter(&self, placeholder: &str) -> Result<Typed> {

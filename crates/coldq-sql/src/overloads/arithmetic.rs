@@ -86,6 +86,10 @@ impl Resolver {
     }
 
     fn calculate_numbers(&self, left: &Typed, operator: Arithmetic, right: &Typed) -> Result<Option<Typed>> {
+        let (left, right) = (
+            &self.infer_numeric_operand(left, operator, &right.data_type)?,
+            &self.infer_numeric_operand(right, operator, &left.data_type)?,
+        );
         let mut common = match self.find_comparison_type([left, right])? {
             DataType::Null => BIGINT,
             common if common.is_numeric() => common,
@@ -153,12 +157,9 @@ impl Resolver {
         use DataType::{Date32, Interval, Null, Time64, Timestamp};
         Ok(Some(match (&left.data_type, operator, &right.data_type) {
             (Null, _, other) | (other, _, Null) => Typed::create_null(other)?,
-            (Timestamp(..) | Date32, Subtract, _) if right.is_text_literal() => {
-                let right = self.cast(right, &INTERVAL).or_else(|_| self.cast(right, &left.data_type))?;
-                return self.calculate_times(left, operator, &right);
-            }
             (_, Add | Subtract, _) if right.is_text_literal() => {
-                return self.calculate_times(left, operator, &self.cast(right, &INTERVAL)?);
+                let right = self.infer_temporal_operand(right, operator, &left.data_type)?;
+                return self.calculate_times(left, operator, &right);
             }
             (Date32, Add | Subtract, days) if days.is_integer() => {
                 let days = self.cast(right, &DataType::Int32)?;

@@ -206,6 +206,13 @@ impl Resolver {
         match value.data_type {
             DataType::Null => self.cast(value, &DataType::Int32),
             DataType::Timestamp(unit, Some(_)) => value.relabel(DataType::Timestamp(unit, Some(self.time_zone.into()))),
+            _ if value.data_type.is_nested() && self.time_zone != UTC => {
+                let replace_zone = |leaf: &DataType| match leaf {
+                    DataType::Timestamp(unit, Some(_)) => DataType::Timestamp(*unit, Some(self.time_zone.into())),
+                    _ => leaf.clone(),
+                };
+                self.cast(value, &replace_leaf_types(&value.data_type, replace_zone))
+            }
             _ => Ok(value.clone()),
         }
     }
@@ -289,6 +296,7 @@ impl Resolver {
     /// Returns a date or timestamp as a `TIMESTAMP` on the session's clock. DuckDB drops the nanoseconds of an instant,
     /// but rounds those of a `TIMESTAMP_NS`.
     pub(super) fn get_local_microseconds(&self, value: &Typed) -> Result<Typed> {
+        let value = &self.infer_timestamp(value)?;
         if !is_zoned(&value.data_type) {
             return self.cast(value, &TIMESTAMP);
         }

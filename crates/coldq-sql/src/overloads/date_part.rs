@@ -68,14 +68,15 @@ impl Resolver {
 
     /// Accepts a date, timestamp, time or interval. An untyped literal is a timestamp.
     pub(super) fn coerce_to_temporal(&self, value: &Typed) -> Result<Typed> {
-        if value.data_type.is_temporal() { Ok(value.clone()) } else { self.coerce(value, &TIMESTAMP) }
+        let value = self.infer_timestamp(value)?;
+        if value.data_type.is_temporal() { Ok(value) } else { self.coerce(&value, &TIMESTAMP) }
     }
 
     /// `date_part` and `extract` read the date of a `TIMESTAMP_NS` as it is, while `day(..)` rounds to microseconds.
     pub fn extract_named_part(&self, part_name: &str, value: &Typed) -> Result<Typed> {
         match DatePart::parse(part_name)?.is_time_of_day() {
             true => self.extract_part(part_name, value),
-            false => self.extract_part(part_name, &drop_nanoseconds(value)?),
+            false => self.extract_part(part_name, &drop_nanoseconds(&self.infer_timestamp(value)?)?),
         }
     }
 

@@ -1,5 +1,6 @@
 //! List, struct and series functions.
 
+use coldq_encoding::list_leaf_types;
 use coldq_functions::kernels::list::encode_sort_options;
 use coldq_functions::types::{
     BIGINT, BOOLEAN, DATE, DOUBLE, HUGEINT, INTERVAL, TIMESTAMP, VARCHAR, create_list_type, create_map_type,
@@ -82,6 +83,7 @@ impl Resolver {
             ("list_concat" | "list_cat", [first, ..]) if arguments.iter().all(|list| list.data_type.is_null()) => {
                 first.clone()
             }
+            ("#cast_to_element", [list, value]) if list.data_type == DataType::Null => value.clone(),
             (_, [list, rest @ ..]) if list.data_type == DataType::Null && name.starts_with("list_") => {
                 return self.call_function_of_list(&name, &convert_null_to_list(list)?, rest);
             }
@@ -94,6 +96,10 @@ impl Resolver {
         let apply = |list: &Typed, kernel| list.apply(kernel, [], list.data_type.clone());
         Ok(Some(match (name, rest) {
             ("len" | "length" | "list_length", []) => list.apply("list_length", [], BIGINT)?,
+            ("#cast_to_element", [value]) => match get_element_type(&list.data_type)? {
+                element_type if list_leaf_types(&element_type).contains(&DataType::Null) => value.clone(),
+                element_type => self.cast(value, &element_type)?,
+            },
             ("list_reverse", []) => apply(list, "list_reverse")?,
             ("list_distinct", []) => apply(&apply(list, "list_drop_nulls")?, "list_distinct")?,
             ("list_unique", []) => {
@@ -153,6 +159,7 @@ impl Resolver {
                 list.expr.clone().is_not_null(),
                 self.aggregate_list("histogram", list, &[])?.apply("histogram_entropy", [], DOUBLE)?,
             ),
+            ("median", []) if element_type == INTERVAL => self.interpolate_median_interval(list),
             ("avg" | "mean", []) => {
                 let sum = self.cast(&self.aggregate_list("sum", list, &[])?, &DOUBLE)?;
                 self.calculate(&sum, Arithmetic::Divide, &self.aggregate_list("count", list, &[])?)
@@ -165,6 +172,22 @@ impl Resolver {
                 None => plan_err!("function list_{function} does not exist or is not supported"),
             },
         }
+    }
+
+    /// As in DuckDB, an odd number of intervals gives the middle one with its own months and days.
+    fn interpolate_median_interval(&self, list: &Typed) -> Result<Typed> {
+        let lengths = map_elements(list, |interval| {
+            let nanoseconds = self.get_comparison_key(interval)?;
+            let microseconds = self.calculate(&nanoseconds, Arithmetic::IntegerDivide, &Typed::from_value(1000))?;
+            self.cast(&microseconds, &BIGINT)?.relabel(TIMESTAMP)
+        })?;
+        let microseconds = self.cast(&self.aggregate_list("median", &lengths, &[])?.relabel(BIGINT)?, &HUGEINT)?;
+        let nanoseconds = self.calculate(&microseconds, Arithmetic::Multiply, &Typed::from_value(1000))?;
+        let count = self.aggregate_list("count", list, &[])?;
+        let is_odd = self.calculate(&count, Arithmetic::Modulo, &Typed::from_value(2))?;
+        let middle = self.aggregate_list("quantile_disc", list, &[Typed::from_value(0.5)])?;
+        let interpolated = nanoseconds.apply("nanoseconds_interval", [], INTERVAL)?;
+        self.create_case(vec![(self.cast(&is_odd, &BOOLEAN)?.expr, middle)], Some(interpolated))
     }
 
     pub fn create_list(&self, elements: &[Typed]) -> Result<Typed> {
@@ -282,6 +305,10 @@ impl Resolver {
             [stop] => [Typed::from_value(0), stop.clone(), Typed::from_value(1)],
             [start, stop] => [start.clone(), stop.clone(), Typed::from_value(1)],
             _ => std::array::from_fn(|index| arguments[index].clone()),
+        };
+        let (start, stop) = match start.is_text_literal() && stop.is_text_literal() && step.data_type == INTERVAL {
+            true => (self.infer_timestamp(&start)?, self.infer_timestamp(&stop)?),
+            false => (start, stop),
         };
         let (element_type, step_type) = match self.find_common_type([&start, &stop])? {
             timestamp @ DataType::Timestamp(..) => (timestamp, INTERVAL),

@@ -26,6 +26,7 @@ impl Resolver {
                 Typed::call_kernel(name, self.unify(arguments)?, DataType::Float32)?
             }
             ("equi_width_bins", [minimum, maximum, bin_count, is_rounded]) => {
+                let [minimum, maximum] = &[minimum, maximum].map(|bound| self.infer_fractional_number(bound));
                 let bound_type = if is_integer(&self.find_common_type([minimum, maximum])?) { BIGINT } else { DOUBLE };
                 let rest = [
                     self.coerce_to_double(maximum)?,

@@ -16,6 +16,7 @@ mod math;
 mod moments;
 mod pattern;
 mod string;
+mod text_literal;
 mod time;
 mod typed;
 

@@ -28,6 +28,7 @@ const PLAIN_FUNCTIONS: &[(&[&str], &str, &[DataType], DataType)] = &[
     (&["encode"], "encode", &[VARCHAR], BLOB),
     (&["decode"], "decode", &[BLOB], VARCHAR),
     (&["octet_length"], "strlen", &[BLOB], BIGINT),
+    (&["bin", "to_binary"], "to_binary", &[VARCHAR], VARCHAR),
     (&["bin", "to_binary"], "bin", &[BIGINT], VARCHAR),
     (&["bar"], "bar", &[DOUBLE, DOUBLE, DOUBLE, DOUBLE], VARCHAR),
     (&["length", "len", "char_length", "character_length"], "length", &[VARCHAR], BIGINT),

@@ -4,7 +4,7 @@ use coldq_functions::kernels::calendar::{MICROSECONDS_PER_SECOND, NANOSECONDS_PE
 use coldq_functions::kernels::date_part::DatePart;
 use coldq_functions::types::{
     BIGINT, DATE, DOUBLE, HUGEINT, INTERVAL, TIME, TIMESTAMP, TIMESTAMP_NS, UTC, VARCHAR, create_zoned_type,
-    get_ticks_per_second, is_integer,
+    get_ticks_per_second, is_integer, is_zoned,
 };
 use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::{Result, ScalarValue};
@@ -67,9 +67,15 @@ impl Resolver {
                 self.format_time(&time, &Typed::from_text(if name == "dayname" { "%A" } else { "%B" }))?
             }
             ("age", [end, start]) => {
-                self.get_local_microseconds(end)?.apply("age", [self.get_local_microseconds(start)?], INTERVAL)?
+                let convert_time = |time: &Typed, other: &Typed| match time.is_text_literal() {
+                    true if is_zoned(&other.data_type) => self.get_local_microseconds(&self.cast(time, &zoned_type)?),
+                    true if other.data_type.is_temporal() => self.cast(time, &TIMESTAMP),
+                    _ => self.get_local_microseconds(time),
+                };
+                convert_time(end, start)?.apply("age", [convert_time(start, end)?], INTERVAL)?
             }
-            ("age", [start]) => self.call_function("age", &[self.cast(&now, &DATE)?, start.clone()])?,
+            ("age", [start]) => self.call_function("age", &[self.cast(&now, &DATE)?, self.infer_timestamp(start)?])?,
+            ("#infer_timestamp", [time]) => self.infer_timestamp(time)?,
             ("strftime", [format, time]) if time.data_type.is_temporal() => self.format_time(time, format)?,
             ("strftime", [time, format]) => self.format_time(time, format)?,
             ("strptime" | "try_strptime", [text, formats]) if formats.data_type.is_nested() => {
@@ -102,7 +108,7 @@ impl Resolver {
 
     /// `time AT TIME ZONE zone`.
     pub fn convert_time_zone(&self, time: &Typed, zone: &Typed) -> Result<Typed> {
-        let zone = self.coerce_to_text(zone)?;
+        let (time, zone) = (&self.infer_timestamp(time)?, self.coerce_to_text(zone)?);
         match &time.data_type {
             DataType::Timestamp(_, Some(_)) => shift_to_local(time, &zone),
             DataType::Timestamp(_, None) => shift_to_utc(time, &zone),
@@ -147,6 +153,7 @@ impl Resolver {
     }
 
     fn format_time(&self, time: &Typed, format: &Typed) -> Result<Typed> {
+        let time = &self.infer_timestamp(time)?;
         let is_timestamp = matches!(time.data_type, DataType::Timestamp(..));
         let time = if is_timestamp { time.clone() } else { self.coerce(time, &TIMESTAMP)? };
         let zone = self.get_calendar_zone(&time.data_type);
