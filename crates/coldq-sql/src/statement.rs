@@ -68,6 +68,8 @@ pub struct SqlOptions {
     pub allows_unused_parameters: bool,
     /// Set if the result must have the columns of a table.
     pub insert_target: Option<InsertTarget>,
+    /// True if the result is stored as a table or as files. It then has the query's row order even without `ORDER BY`.
+    pub preserves_row_order: bool,
 }
 
 impl Default for SqlOptions {
@@ -84,6 +86,7 @@ impl Default for SqlOptions {
             session: SessionDefinitions::default(),
             allows_unused_parameters: false,
             insert_target: None,
+            preserves_row_order: false,
         }
     }
 }

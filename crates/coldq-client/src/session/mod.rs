@@ -137,6 +137,13 @@ impl StatementContext<'_> {
     }
 }
 
+/// Returns `options` for a query whose rows are stored. Later queries observe their order, as in `first` or `rowid`.
+pub(crate) fn preserve_row_order(options: &QueryOptions) -> QueryOptions {
+    let mut options = options.clone();
+    options.sql.preserves_row_order = true;
+    options
+}
+
 impl Command {
     /// Returns true if the statement holds only for its text when a query follows it there.
     fn can_precede_query(&self) -> bool {
@@ -296,8 +303,10 @@ impl Session {
             let message = "only one query, after any temporary definitions, can be estimated or detached";
             return Err(ClientError::Planning(message.into()));
         };
+        let is_stored = !matches!(command, Command::Query);
         let mut context = self.create_context(options, watcher);
         self.run_leading_statements(&mut context, commands, !is_detached).await?;
+        context.options.sql.preserves_row_order = is_stored;
         context.options.is_detached = is_detached;
         context.prepare_query(&query).await
     }
@@ -463,7 +472,9 @@ impl Session {
             change.description += "; CREATE PERSISTENT MACRO shares one";
         }
         if kind == ObjectKind::Table {
-            let result = context.prepare_query(&definition.sql).await?.run_query(context.watcher).await?;
+            let (sql, options) = (context.prepend_definitions(&definition.sql), preserve_row_order(&context.options));
+            let statement = context.connection.prepare_statement(&sql, &options, context.watcher).await?;
+            let result = statement.run_query(context.watcher).await?;
             definition.sql = format!("CREATE TEMP TABLE {} AS FROM {}", quote_name(&name), result.get_table_name());
             (change.row_count, change.result) = (Some(result.count_rows()), Some(result));
         } else if kind == ObjectKind::Variable {

@@ -8,9 +8,9 @@ use itertools::Itertools;
 
 use super::export::Export;
 use super::{Write, label_query};
-use crate::session::StatementContext;
 use crate::session::command::CopyTo;
 use crate::session::text::quote_name;
+use crate::session::{StatementContext, preserve_row_order};
 use crate::units::format_dollars;
 use crate::{Change, ClientError, Result, RunningQuery, format_bytes};
 
@@ -80,7 +80,8 @@ impl StatementContext<'_> {
             sort_columns: Vec::new(),
             substituted_types: None,
         };
-        let statement = connection.prepare_query(&sql, &self.options, None, Some(&sink), self.watcher).await?;
+        let statement =
+            connection.prepare_query(&sql, &preserve_row_order(&self.options), None, Some(&sink), self.watcher).await?;
         let mut write = connection.run_write(statement, sink, self.watcher).await?;
         let commit = self.export_files(&copy, &mut write).await;
         let warning = commit.as_ref().ok().and_then(|warning| Some(format!(" (warning: {})", warning.as_ref()?)));

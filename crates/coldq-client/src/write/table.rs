@@ -6,8 +6,8 @@ use coldq_sql::InsertTarget;
 use coldq_write::FileSink;
 
 use super::{Write, check_columns, label_query};
-use crate::session::StatementContext;
 use crate::session::command::{Definition, Insert, ObjectKind};
+use crate::session::{StatementContext, preserve_row_order};
 use crate::{Change, ClientError, QueryOptions, Result};
 
 impl Write {
@@ -57,7 +57,8 @@ impl StatementContext<'_> {
         let (connection, sql) = (self.connection, label_query(label, &self.prepend_definitions(query)));
         let sink = FileSink { substituted_types, ..connection.create_file_sink() };
         let version = options.dataset_version.is_none().then_some(base);
-        let statement = connection.prepare_query(&sql, options, version, Some(&sink), self.watcher).await?;
+        let statement =
+            connection.prepare_query(&sql, &preserve_row_order(options), version, Some(&sink), self.watcher).await?;
         connection.run_write(statement, sink, self.watcher).await
     }
 

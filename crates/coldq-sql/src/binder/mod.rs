@@ -49,7 +49,7 @@ mod window;
 mod window_exclusion;
 mod window_frame;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use datafusion::common::{Column, Result, plan_err};
 use datafusion::logical_expr::{Expr, LogicalPlan, MaterializedCteId};
@@ -142,6 +142,8 @@ pub(crate) struct Binder<'a> {
     /// The name and error of each shared view that cannot be bound. Only a statement that reads it fails.
     view_errors: Vec<(String, String)>,
     materialized_tables: Vec<(MaterializedCteId, String, LogicalPlan)>,
+    /// The `materialized_tables` with random values that belong to a view or a `NOT MATERIALIZED` table.
+    per_reference_ids: HashSet<MaterializedCteId>,
     /// The rewritten body of each shared plan that had outer references.
     decorrelated_tables: HashMap<MaterializedCteId, decorrelation::KeyedPlan>,
     /// The one row of each variable that has been read and is not a constant.
@@ -192,6 +194,7 @@ impl<'a> Binder<'a> {
             listed_definitions: Vec::new(),
             view_errors: Vec::new(),
             materialized_tables: Vec::new(),
+            per_reference_ids: HashSet::new(),
             decorrelated_tables: HashMap::new(),
             variables: HashMap::new(),
             random_columns: Vec::new(),
@@ -206,7 +209,9 @@ impl<'a> Binder<'a> {
         let result = self.bind_after_definitions(query);
         let is_for_pivot_values = self.pivot_value_query.is_some();
         let relation = self.pivot_value_query.take().map_or(result, Ok)?;
-        let relation = if relation.order.requested_key_count > 0 { self.sort_result(relation)? } else { relation };
+        let is_sorted = relation.order.requested_key_count > 0
+            || (self.options.preserves_row_order && !row_order::is_streamed_in_order(&relation.plan));
+        let relation = if is_sorted { self.sort_result(relation)? } else { relation };
         let mut outputs = Vec::new();
         for column in &relation.columns {
             let value = self.resolver.prepare_result(&column.value)?;

@@ -16,6 +16,7 @@ use super::scope::Scope;
 use super::sharing::calls_random;
 use super::{Binder, Relation, ScopeColumn, check_count, is_same_name, plan};
 use crate::overloads::{Typed, has_marked_constant};
+use crate::parser::NOT_MATERIALIZED_MARKER;
 
 const MAX_COMPUTED_ROW_COUNT: usize = 200;
 
@@ -26,6 +27,12 @@ pub(super) fn count_references(query: &impl ast::Visit, table_name: &str) -> usi
         ControlFlow::<()>::Continue(())
     });
     reference_count
+}
+
+/// Returns the query of a `WITH` table if the parser has marked `definition` as `NOT MATERIALIZED`.
+fn unwrap_not_materialized(definition: &ast::Query) -> Option<&ast::Query> {
+    let ast::SetExpr::Query(query) = &*definition.body else { return None };
+    (definition.with.as_ref()?.cte_tables.first()?.alias.name.value == NOT_MATERIALIZED_MARKER).then_some(query)
 }
 
 pub(super) fn has_subquery(node: &impl ast::Visit) -> bool {
@@ -70,8 +77,10 @@ impl Binder<'_> {
     /// Adds the tables of the `WITH` clause of `query` to the scope.
     pub(super) fn bind_common_tables(&mut self, query: &ast::Query) -> Result<()> {
         let Some(with) = &query.with else { return Ok(()) };
-        with.cte_tables.iter().try_for_each(|ast::Cte { alias, query: definition, .. }| {
-            let name = &alias.name.value;
+        with.cte_tables.iter().try_for_each(|ast::Cte { alias, query: marked_definition, .. }| {
+            let inlined_definition = unwrap_not_materialized(marked_definition);
+            let definition = inlined_definition.unwrap_or(marked_definition);
+            let (name, materialized_count) = (&alias.name.value, self.materialized_tables.len());
             let own_reference_count = if with.recursive { count_references(definition, name) } else { 0 };
             let relation = match own_reference_count {
                 0 => self.bind_query(definition)?.apply_alias(Some(alias))?,
@@ -79,7 +88,11 @@ impl Binder<'_> {
             };
             // One reference in the text may be bound or evaluated many times, as under `COLUMNS` or in a recursive term.
             let read_count = if calls_random(&relation.plan) && !reads_work_table(&relation.plan) { 2 } else { 1 };
-            self.define_table(name, relation, read_count * (count_references(query, name) - own_reference_count))
+            self.define_table(name, relation, read_count * (count_references(query, name) - own_reference_count))?;
+            if inlined_definition.is_some() {
+                self.mark_per_reference_tables(materialized_count);
+            }
+            Ok(())
         })
     }
 

@@ -1,6 +1,6 @@
 //! The order of a relation's rows.
 //!
-//! No operator preserves a physical order. Instead a plan carries the keys of the order as further columns, and whatever
+//! Most operators preserve no physical order. Instead a plan carries the keys of the order as further columns, and whatever
 //! can observe the order, such as `first`, `lag` or `LIMIT`, reads them. The planner removes the keys that nothing reads.
 
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use datafusion::common::{Column, Result};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Sort, SortExpr};
 use itertools::Itertools;
 
-use super::{Binder, Relation};
+use super::{Binder, Relation, plan};
 use crate::overloads::aggregate::SortKey;
 use crate::overloads::{Resolver, Typed};
 
@@ -21,7 +21,7 @@ use crate::overloads::{Resolver, Typed};
 #[derive(Debug, Clone, Default)]
 pub(super) struct RowOrder {
     pub keys: Vec<SortKey>,
-    /// The number of leading keys that an `ORDER BY` asked for. A query's result is sorted only if there are any.
+    /// The number of leading keys that an `ORDER BY` asked for. Without any, only a stored result is sorted.
     pub requested_key_count: usize,
 }
 
@@ -81,6 +81,16 @@ pub(super) fn concatenate_orders(orders: &[&RowOrder]) -> Result<(RowOrder, Vec<
         united.requested_key_count = united.keys.len();
     }
     Ok((united, rows))
+}
+
+/// Returns true if `plan` runs as one stage that emits its rows in their implicit order, and so needs no sort. The tasks of
+/// a scan, and the pieces of a task, read consecutive rows, and the result concatenates their outputs.
+pub(super) fn is_streamed_in_order(plan: &LogicalPlan) -> bool {
+    use LogicalPlan::{EmptyRelation, Filter, Projection, SubqueryAlias, TableScan, Unnest};
+    let keeps_order = |node: &LogicalPlan| {
+        matches!(node, EmptyRelation(_) | Filter(_) | Projection(_) | SubqueryAlias(_) | TableScan(_) | Unnest(_))
+    };
+    plan::list_nodes(plan).into_iter().all(keeps_order)
 }
 
 impl Binder<'_> {

@@ -3,6 +3,7 @@
 //! Invariant: the binder copies a plan only after [`Binder::share_plan`]. Two evaluations of a float sum, a sample or a
 //! `LIMIT` may differ, and a join of such copies would lose rows.
 
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
@@ -52,7 +53,11 @@ pub(super) fn attach_shared_body(
     let is_scan = |node: &LogicalPlan| matches!(node, LogicalPlan::MaterializedCte(MaterializedCtePlan::Scan(scan)) if scan.id() == id);
     let count_scans = |root: &LogicalPlan| plan::list_nodes(root).into_iter().filter(|node| is_scan(node)).count();
     let repeats_scan = |node: &LogicalPlan| matches!(node, LogicalPlan::RecursiveQuery(_)) && count_scans(node) > 0;
-    if calls_random(&body) && count_scans(&plan) == 1 && !plan::list_nodes(&plan).into_iter().any(repeats_scan) {
+    let scan_count = count_scans(&plan);
+    if scan_count == 0 {
+        return Ok(plan);
+    }
+    if calls_random(&body) && scan_count == 1 && !plan::list_nodes(&plan).into_iter().any(repeats_scan) {
         let replace_scan =
             |node: LogicalPlan| Ok(if is_scan(&node) { Transformed::yes(body.clone()) } else { Transformed::no(node) });
         return plan.transform_up(replace_scan).data();
@@ -61,7 +66,52 @@ pub(super) fn attach_shared_body(
     Ok(LogicalPlan::MaterializedCte(MaterializedCtePlan::Cte(table)))
 }
 
+fn get_scanned_id(node: &LogicalPlan) -> Option<MaterializedCteId> {
+    if let LogicalPlan::MaterializedCte(MaterializedCtePlan::Scan(scan)) = node { Some(scan.id()) } else { None }
+}
+
+fn list_scanned_ids(plan: &LogicalPlan) -> impl Iterator<Item = MaterializedCteId> {
+    plan::list_nodes(plan).into_iter().filter_map(get_scanned_id)
+}
+
 impl Binder<'_> {
+    /// Makes each reference to a view draw its own random values. The view's definition has added the entries of
+    /// `materialized_tables` from `first_index` on. Those of variables stay shared.
+    pub(super) fn mark_per_reference_tables(&mut self, first_index: usize) {
+        let variable_ids: HashSet<_> = self.variables.values().flat_map(|row| list_scanned_ids(&row.plan)).collect();
+        for (id, _, body) in &self.materialized_tables[first_index..] {
+            let is_random = calls_random(body) || list_scanned_ids(body).any(|id| self.per_reference_ids.contains(&id));
+            if is_random && !variable_ids.contains(id) {
+                self.per_reference_ids.insert(*id);
+            }
+        }
+    }
+
+    /// Makes `plan` scan new copies of the tables in `per_reference_ids`. `copy_ids` has the copies so far, by original.
+    #[recursive::recursive]
+    pub(super) fn copy_per_reference_tables(
+        &mut self,
+        plan: LogicalPlan,
+        copy_ids: &mut HashMap<MaterializedCteId, MaterializedCteId>,
+    ) -> Result<LogicalPlan> {
+        let replace_scan = |node: LogicalPlan| {
+            let Some(id) = get_scanned_id(&node).filter(|id| self.per_reference_ids.contains(id)) else {
+                return Ok(Transformed::no(node));
+            };
+            let original = self.materialized_tables.iter().find(|(other_id, ..)| *other_id == id);
+            let (_, name, body) = original.cloned().expect("`per_reference_ids` has only IDs of `materialized_tables`");
+            if !copy_ids.contains_key(&id) {
+                self.charge_expansion(&body)?;
+                let body = self.copy_per_reference_tables(body, copy_ids)?;
+                copy_ids.insert(id, MaterializedCteId::next());
+                self.materialized_tables.push((copy_ids[&id], name.clone(), body));
+            }
+            let scan = MaterializedCteScan::new(copy_ids[&id], name, Arc::clone(node.schema()));
+            Ok(Transformed::yes(LogicalPlan::MaterializedCte(MaterializedCtePlan::Scan(scan))))
+        };
+        plan.transform_up(replace_scan).data()
+    }
+
     /// Returns the body of the table `id`, unless it has outer references.
     pub(super) fn find_shared_body(&self, id: MaterializedCteId) -> Option<&LogicalPlan> {
         self.materialized_tables.iter().find(|(other_id, ..)| *other_id == id).map(|(.., body)| body)

@@ -1,5 +1,6 @@
 //! Binds the views and temporary tables around a query, and finds the table that a name refers to.
 
+use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use coldq_functions::row_order::VirtualColumn;
@@ -45,6 +46,7 @@ impl Binder<'_> {
         let reference_count: usize = (readers.clone().map(|reader| count_references(reader, name)))
             .chain(scalar_macros.clone().map(|body| 2 * count_references(body, name)))
             .sum();
+        let materialized_count = self.materialized_tables.len();
         let mut relation = self.bind_query(&table.query)?;
         if !table.is_view && (readers.into_iter().any(reads_row_id) || scalar_macros.into_iter().any(reads_row_id)) {
             relation = self.append_row_id(relation)?;
@@ -52,6 +54,9 @@ impl Binder<'_> {
         let relation = relation.apply_alias(Some(&table.alias))?;
         let read_count = if calls_random(&relation.plan) { 2 } else { 1 };
         self.define_table(name, relation, read_count * reference_count)?;
+        if table.is_view {
+            self.mark_per_reference_tables(materialized_count);
+        }
         let prefix = if definitions.is_shared { SHARED_PREFIX } else { TEMPORARY_PREFIX };
         self.common_tables.last_mut().expect("the table was just added").0.insert_str(0, prefix);
         Ok(())
@@ -69,11 +74,12 @@ impl Binder<'_> {
 
     /// Returns a copy of the innermost common table expression or definition whose name with its prefix is `key`.
     pub(super) fn read_common_table(&mut self, key: &str) -> Result<Option<Relation>> {
-        let Some((_, relation)) = self.common_tables.iter().rfind(|(other, _)| is_same_name(other, key)).cloned()
+        let Some((_, mut relation)) = self.common_tables.iter().rfind(|(other, _)| is_same_name(other, key)).cloned()
         else {
             return Ok(None);
         };
         self.charge_expansion(&relation.plan)?;
+        relation.plan = self.copy_per_reference_tables(relation.plan, &mut HashMap::new())?;
         let mut relation = self.rename_columns(relation)?;
         if key.starts_with(TEMPORARY_PREFIX)
             && let Some(row_id) = relation.columns.pop_if(|column| column.name == ROW_ID_COLUMN)

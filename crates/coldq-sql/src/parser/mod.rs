@@ -24,6 +24,7 @@ pub(crate) const PIVOT_MARKER: &str = "#pivot";
 // The functions that `shorthand` and `tokens` make from other syntax.
 pub(crate) const COMPREHENSION_MARKER: &str = "#comprehension";
 pub(crate) const DESCRIBE_MARKER: &str = "#describe";
+pub(crate) const NOT_MATERIALIZED_MARKER: &str = "#not materialized";
 pub(crate) const PERCENT_MARKER: &str = "#percent";
 pub(crate) const SAMPLE_MARKER: &str = "#sample";
 pub(crate) const SUMMARIZE_MARKER: &str = "#summarize";

@@ -5,7 +5,8 @@
 //! | `ASOF [LEFT] JOIN` | `GLOBAL [LEFT] JOIN`, which sets `Join::global` |
 //! | `FROM t WHERE ..` | `SELECT * FROM t WHERE ..` |
 //! | `lag(f(x) IGNORE NULLS) OVER` | `lag(f(x)) IGNORE NULLS OVER`, so that the clause is not taken for `f`'s |
-//! | `AS [NOT] MATERIALIZED (..)` | `AS (..)`; the binder decides |
+//! | `AS MATERIALIZED (..)` | `AS (..)`; the binder decides |
+//! | `AS NOT MATERIALIZED (..)` | `AS (WITH "#not materialized" AS (SELECT 1) (..))` |
 //! | `(PARTITION BY a .. EXCLUDE CURRENT ROW)` | `(PARTITION BY a, "#exclude CurrentRow" ..)` |
 //! | `a ** b` | `a ^ b` |
 //! | `FILTER (condition)` | `FILTER (WHERE condition)` |
@@ -23,7 +24,7 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
 use super::dialect::AnalystDialect;
 use super::shorthand::rewrite_shorthand;
-use super::{Exclusion, MAX_CHAIN_LENGTH, MAX_NESTING_DEPTH, UNPACK_MARKER, VARIABLE_MARKER};
+use super::{Exclusion, MAX_CHAIN_LENGTH, MAX_NESTING_DEPTH, NOT_MATERIALIZED_MARKER, UNPACK_MARKER, VARIABLE_MARKER};
 
 /// Words that other dialects reserve, and that are plain identifiers in DuckDB.
 const UNRESERVED_KEYWORDS: &[Keyword] = &[
@@ -137,6 +138,7 @@ pub(super) fn rewrite_tokens(input: Vec<TokenWithSpan>) -> Result<Vec<TokenWithS
         let previous = output.last().map_or(Token::EOF, |previous| previous.token.clone());
         if rewritten_index != Some(index)
             && let Some((length, replacement)) = rewrite_shorthand(&input[index..], &previous, is_query_start)?
+                .or_else(|| mark_not_materialized(&input[index..], &previous))
         {
             // Each rewrite moves all later tokens.
             (rewrite_count, rewritten_index) = (rewrite_count + 1, Some(index));
@@ -265,12 +267,6 @@ pub(super) fn rewrite_tokens(input: Vec<TokenWithSpan>) -> Result<Vec<TokenWithS
             Token::Word(_)
                 if get_keyword(&previous) == Keyword::AS
                     && (keyword, peek(1)) == (Keyword::MATERIALIZED, &Token::LParen) => {}
-            Token::Word(_)
-                if (keyword, get_keyword(peek(1)), peek(2))
-                    == (Keyword::NOT, Keyword::MATERIALIZED, &Token::LParen) =>
-            {
-                index += 1
-            }
             Token::Mul if *peek(1) == Token::Mul => {
                 emit(Token::Caret);
                 index += 1;
@@ -280,6 +276,18 @@ pub(super) fn rewrite_tokens(input: Vec<TokenWithSpan>) -> Result<Vec<TokenWithS
         index += 1;
     }
     Ok(output)
+}
+
+/// If `tokens` start with `NOT MATERIALIZED (..)`, returns the length and the replacement of that clause.
+fn mark_not_materialized(tokens: &[TokenWithSpan], previous: &Token) -> Option<(usize, Vec<TokenWithSpan>)> {
+    let [first, second, third, ..] = tokens else { return None };
+    let keywords = [previous, &first.token, &second.token].map(get_keyword);
+    if keywords != [Keyword::AS, Keyword::NOT, Keyword::MATERIALIZED] || third.token != Token::LParen {
+        return None;
+    }
+    let length = 3 + iterate_top_level(&tokens[2..]).next()?.0;
+    let prefix = tokenize(&format!("(WITH \"{NOT_MATERIALIZED_MARKER}\" AS (SELECT 1)"));
+    Some((length, [&prefix, &tokens[2..length], &tokenize(")")].concat()))
 }
 
 /// Returns the tokens outside brackets, with their indices, up to the end of the enclosing brackets or statement.
