@@ -6,19 +6,22 @@ up still took 4.00 times its size 40 s after all had returned. The control took 
 **Cause.** A block gets three parity shards and as many data shards as there are further healthy nodes. Repair rebuilds and
 moves single files, and never changed a block's layout.
 
-**Fix.** For each index group, the first healthy store node searches the objects for such narrow blocks: at its start, after
-each period with fewer than 11 healthy nodes, and once per upload timeout. It writes the data as a new block, and commits
-`ReplaceBlock`, which fails if the object no longer has the old one.
+**Attempt, which was undone.** In commit 74d2531, one store node for each index group searched the objects for such narrow blocks,
+wrote each as a new block, and committed a new log command that swapped the two. The new block needed a new ID, because a shard's ID
+does not depend on the layout. A download that lost the old block continued from its successor. Space fell to 1.39 times, and
+717 writes and 3,645 reads under 96 random faults were right. But an independent model tester of the store showed four regressions:
 
-- The new block has a new ID. A shard's ID does not depend on the layout, so with the old ID a reader would take a new shard for
-  an old one.
-- A download holds the locations from its start, and its object has not changed, so it must not fail. The index keeps each
-  block's successor for at least one upload timeout, and a failed read of a narrow block continues there. Keeping the old block
-  for that long would also work, but would first raise the space to 5.4 times.
-- A row for each narrow block would spare the search, but would miss the blocks that earlier releases wrote.
+| Trigger | Result |
+|---|---|
+| `accept-index-loss` from a replica that lagged behind the swap | It names deleted blocks, so objects that no client changed are lost |
+| The rewriting node pauses before its commit, while four holders of the new block are replaced one at a time | An intact block is swapped for a lost one |
+| One old holder is paused during a download that spans the swap | 15 s for every few MiB |
+| A download outlasts the record of the successor | It is cut off |
 
-**Cost.** Node directories have format 3 and the nodes' protocol has version 6, because an older index node could not decode the
-command. Older builds refuse an upgraded directory. Each search reads the group's object and location rows once.
+A safe version must keep the old block until every index replica has applied the swap and the new block is verified after it, must
+be able to swap back, and must keep the sweep from deleting the old block meanwhile. It also needs a new format of node directories.
+The bug costs space, and the attempt could lose data, so the bug stays.
 
-**Test.** `objects_written_during_an_outage_shrink_afterward_and_a_paused_download_continues` in
-`crates/coldq-store/tests/cluster/erasure_coding.rs`, and `tests/test_store_space.py`.
+**Workaround.** Copy or upload the object again.
+
+**Test.** `tests/known_issues/test_store_issues.py` is expected to fail.

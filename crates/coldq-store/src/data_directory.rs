@@ -11,9 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::error::{StoreError, StoreResult};
 use crate::rpc::Identity;
 
-/// Version 2 added erasure-coded blocks, whose shards a node of version 1 would delete as garbage. Version 3 added the
-/// command `ReplaceBlock`, for which a node of version 2 would take its log for damaged.
-const FORMAT_VERSION: u32 = 3;
+/// Version 2 added erasure-coded blocks, whose shards a node of version 1 would delete as garbage.
+const FORMAT_VERSION: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 struct DirectoryRecord<I> {

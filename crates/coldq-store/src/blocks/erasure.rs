@@ -16,8 +16,6 @@ use crate::topology::NodeIndex;
 pub const PARITY_SHARD_COUNT: usize = 3;
 /// With the parity, 1.375 times the data.
 pub const MAX_DATA_SHARD_COUNT: usize = 8;
-/// A smaller shard would cost more for its request than for its bytes, so a block under 2 MiB has fewer.
-const MIN_SHARD_SIZE: usize = 256 << 10;
 const ALIGNMENT: u32 = 64;
 /// The encoder's copies of this much of every shard stay in the CPU's cache.
 const ENCODING_SLICE_SIZE: usize = 32 << 10;
@@ -26,17 +24,6 @@ impl LocatedBlock {
     /// Returns the number of files that suffice to read the block.
     pub fn get_data_shard_count(&self) -> usize {
         self.nodes.len().saturating_sub(PARITY_SHARD_COUNT).max(1)
-    }
-
-    /// Returns whether the block is coded with fewer data shards than its size allows.
-    pub fn is_narrow(&self) -> bool {
-        self.nodes.len() > PARITY_SHARD_COUNT
-            && self.get_data_shard_count() < count_data_shards(self.block.size as usize)
-    }
-
-    /// Returns the end of the shard that contains the byte at `offset` of the block.
-    pub fn get_shard_end(&self, offset: u32) -> u32 {
-        self.block.size.min((offset + 1).next_multiple_of(self.get_shard(0).size))
     }
 
     /// Returns the file on `nodes[position]`. Each shard has its own ID, so that none can be taken for another.
@@ -91,10 +78,6 @@ impl LocatedBlock {
             None => Bytes::copy_from_slice(data_shards[position]),
         })
     }
-}
-
-pub fn count_data_shards(block_size: usize) -> usize {
-    (block_size / MIN_SHARD_SIZE).clamp(1, MAX_DATA_SHARD_COUNT)
 }
 
 /// Widens a range of a shard to one that can be reconstructed.

@@ -15,7 +15,6 @@ use super::{BlockNode, BlockRange, BlockRequest};
 use crate::data_directory::run_blocking;
 use crate::error::{StoreError, StoreResult};
 use crate::health::Route;
-use crate::index::protocol::Query;
 use crate::object::LocatedBlock;
 use crate::topology::NodeIndex;
 
@@ -53,26 +52,6 @@ impl BlockNode {
         let shard_size = located.get_shard(0).size;
         let (position, start) = (range.start / shard_size, range.start % shard_size);
         self.read_shard(located, position as usize, start..start + range.len() as u32).await
-    }
-
-    /// Reads any range of the block's data, one piece at a time.
-    pub async fn read_long_range(&self, located: &LocatedBlock, mut range: Range<u32>) -> StoreResult<Bytes> {
-        let mut data = Vec::with_capacity(range.len());
-        while !range.is_empty() {
-            let end = range.end.min(range.start + PIECE_SIZE).min(located.get_shard_end(range.start));
-            data.extend_from_slice(&self.read_range(located, range.start..end).await?);
-            range.start = end;
-        }
-        Ok(data.into())
-    }
-
-    /// Returns the block that has replaced `located` since it was looked up.
-    pub async fn fetch_successor(&self, located: &LocatedBlock) -> Option<LocatedBlock> {
-        if !located.is_narrow() {
-            return None;
-        }
-        let id = located.block.id;
-        self.index.run_query(id.group, None, Query::LocateSuccessor(id)).await.ok()?
     }
 
     /// Reads a range of the file at `position`, from its node or from the block's other files.

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use super::deletion::MIN_DELETION_GRACE;
 use super::disk::WriteMode;
-use super::erasure::{MAX_DATA_SHARD_COUNT, PARITY_SHARD_COUNT, count_data_shards};
+use super::erasure::{MAX_DATA_SHARD_COUNT, PARITY_SHARD_COUNT};
 use super::placement::{choose_member, rank_nodes};
 use super::{BlockNode, BlockRequest};
 use crate::data_directory::run_blocking;
@@ -21,6 +21,8 @@ use crate::topology::NodeIndex;
 const MAX_COPIED_BLOCK_SIZE: usize = 4 << 20;
 /// Gives shards of 2 MiB, so that most ranged reads touch one.
 const MAX_CODED_BLOCK_SIZE: usize = 16 << 20;
+/// A smaller shard would cost more for its request than for its bytes, so a block under 2 MiB has fewer.
+const MIN_SHARD_SIZE: usize = 256 << 10;
 /// One node more than a block has, so that a lost shard can be rebuilt. Smaller clusters keep two copies.
 const MIN_CODING_NODE_COUNT: usize = MAX_DATA_SHARD_COUNT + PARITY_SHARD_COUNT + 1;
 
@@ -46,18 +48,6 @@ impl Drop for UncommittedBlock {
 impl BlockNode {
     fn uses_coding(&self, redundancy: Redundancy) -> bool {
         redundancy == Redundancy::ErasureCoded && self.peers.len() >= MIN_CODING_NODE_COUNT
-    }
-
-    /// Returns whether no node from `start_index` up to this one, in ring order, is healthy.
-    pub fn is_first_healthy_node(&self, start_index: usize) -> bool {
-        let mut nodes = (0..self.peers.len()).map(|offset| ((start_index + offset) % self.peers.len()) as NodeIndex);
-        nodes.find(|&node| self.health.is_healthy(node)) == Some(self.node_index)
-    }
-
-    /// Returns whether enough nodes are healthy for a coded block that is not narrow.
-    pub fn can_write_all_shards(&self) -> bool {
-        let healthy_count = (0..self.peers.len() as NodeIndex).filter(|&node| self.health.is_healthy(node)).count();
-        self.uses_coding(Redundancy::ErasureCoded) && healthy_count >= MAX_DATA_SHARD_COUNT + PARITY_SHARD_COUNT
     }
 
     /// Returns the size of the next block of a body that has `remaining_size` bytes left, and the memory to write it.
@@ -155,4 +145,8 @@ impl BlockNode {
         let memory_bytes = data.len();
         self.call_peer(node, BlockRequest::Write { id, mode }, data, memory_bytes).await.map(drop)
     }
+}
+
+fn count_data_shards(block_size: usize) -> usize {
+    (block_size / MIN_SHARD_SIZE).clamp(1, MAX_DATA_SHARD_COUNT)
 }

@@ -114,7 +114,7 @@ impl Gateway {
         let mut previous_buckets = BTreeMap::new();
         loop {
             sleep(COMPLETION_INTERVAL).await;
-            if !self.blocks.is_first_healthy_node(0) {
+            if (0..self.blocks.node_index).any(|node| self.blocks.health.is_healthy(node)) {
                 continue;
             }
             let buckets = list_partial_buckets(&self.index).await.unwrap_or_default();

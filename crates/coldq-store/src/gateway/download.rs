@@ -171,7 +171,8 @@ impl Download {
             return Some(piece);
         }
         let located = self.blocks.front().filter(|_| self.unplanned_size > 0)?;
-        let shard_end = located.get_shard_end(self.block_offset);
+        let shard_size = located.get_shard(0).size;
+        let shard_end = located.block.size.min((self.block_offset + 1).next_multiple_of(shard_size));
         let size = u64::from(PIECE_SIZE.min(shard_end - self.block_offset)).min(self.unplanned_size) as u32;
         let range = self.block_offset..self.block_offset + size;
         let due_time = self.pacer.reserve_bytes(size as usize);
@@ -203,16 +204,9 @@ impl Download {
 
 /// The bytes hold `permit` until the socket has taken them.
 async fn fetch_piece(node: Arc<BlockNode>, piece: Piece, permit: Option<OwnedSemaphorePermit>) -> StoreResult<Bytes> {
-    let result = match &piece.hot_sources {
-        Some(sources) => Box::pin(node.read_hot_range(&piece.located, &piece.range, sources)).await,
-        None => node.read_range(&piece.located, piece.range.clone()).await,
-    };
-    let bytes = match result {
-        Ok(bytes) => bytes,
-        Err(error) => {
-            let successor = Box::pin(node.fetch_successor(&piece.located)).await.ok_or(error)?;
-            Box::pin(node.read_long_range(&successor, piece.range)).await?
-        }
+    let bytes = match &piece.hot_sources {
+        Some(sources) => Box::pin(node.read_hot_range(&piece.located, &piece.range, sources)).await?,
+        None => node.read_range(&piece.located, piece.range).await?,
     };
     Ok(match permit {
         Some(permit) => attach_permit(bytes, permit),

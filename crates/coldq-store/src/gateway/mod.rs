@@ -12,7 +12,6 @@ mod listing;
 mod multipart;
 mod multipart_verification;
 mod objects;
-mod recoding;
 mod request_body;
 mod request_validation;
 mod routing;
@@ -119,9 +118,6 @@ pub async fn serve_store(context: NodeContext, listener: TcpListener) -> anyhow:
         inline_upload_budget: Semaphore::new(INLINE_UPLOAD_BUDGET_BYTES),
         upload_timeout,
     });
-    for group in 0..context.topology.get_group_count() {
-        spawn_essential_task(gateway.clone().recode_periodically(group));
-    }
     spawn_essential_task(gateway.clone().complete_buckets_periodically());
     let http_server = HttpServer::new(gateway, &context)?;
     let peer_server = Server::new(blocks, context.identity, context.topology.secret.clone());

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::ControlFlow;
 
 use md5::{Digest, Md5};
 
@@ -10,8 +9,8 @@ use super::protocol::{BucketRecord, Command, Proposal, StoredBody, UploadId, Wri
 use super::rows::*;
 use crate::error::{StoreError, StoreResult};
 use crate::object::{
-    Block, BlockId, Content, EntityTag, LocatedBlock, MAX_OBJECT_SIZE, MIN_PART_SIZE, ObjectName, ObjectSummary,
-    Redundancy, StoredHeaders,
+    Block, BlockId, Content, EntityTag, MAX_OBJECT_SIZE, MIN_PART_SIZE, ObjectName, ObjectSummary, Redundancy,
+    StoredHeaders,
 };
 use crate::topology::{GroupMask, NodeIndex};
 
@@ -67,10 +66,8 @@ impl Update<'_, '_> {
             Command::MoveCopy { block_id, old_node, new_node } => self.move_copy(*block_id, *old_node, *new_node),
             Command::AdvanceEpoch { max_upload_age_ms } => {
                 self.advance_epoch()?;
-                self.remove_old_successors()?;
                 Ok(self.remove_uploads(UPLOAD_TAG, self.time_ms.saturating_sub(*max_upload_age_ms))?)
             }
-            Command::ReplaceBlock { name, old_id, new_block } => self.replace_block(name, *old_id, new_block),
         }
     }
 
@@ -166,10 +163,12 @@ impl Update<'_, '_> {
     }
 
     fn remove_content(&mut self, bucket: &str, key: &str, record: &ObjectRecord) -> io::Result<()> {
+        let content_key = encode_content_key(bucket, key);
         if !record.is_inline {
-            self.remove_blocks(self.rows.read_blocks(bucket, key, record)?)?;
+            let blocks = self.rows.read_row(&content_key)?.unwrap_or_default();
+            self.remove_blocks(blocks)?;
         }
-        self.rows.delete_row(&encode_content_key(bucket, key))
+        self.rows.delete_row(&content_key)
     }
 
     fn add_blocks(&mut self, content: &Content) -> RowResult<Vec<Block>> {
@@ -212,32 +211,6 @@ impl Update<'_, '_> {
         self.rows.delete_row(&old_key)?;
         self.rows.write_row(&encode_inventory_key(new_node, block_id), &block)?;
         Ok(self.rows.write_row(&encode_location_key(block_id), &nodes)?)
-    }
-
-    fn replace_block(&mut self, name: &ObjectName, old_id: BlockId, new_block: &LocatedBlock) -> RowResult<()> {
-        let record = self.rows.read_row(&encode_object_key(&name.bucket, &name.key))?;
-        let mut blocks =
-            self.rows.read_blocks(&name.bucket, &name.key, &record.ok_or(StoreError::PreconditionFailed)?)?;
-        let block = blocks.iter_mut().find(|block| block.id == old_id).ok_or(StoreError::PreconditionFailed)?;
-        // A download follows one successor, so that must not need one itself.
-        if new_block.is_narrow() {
-            return Err(StoreError::Unavailable(format!("too few store nodes took the successor of {old_id}")).into());
-        }
-        self.add_blocks(&Content::Blocks(vec![new_block.clone()]))?;
-        self.remove_blocks(vec![std::mem::replace(block, new_block.block)])?;
-        self.rows.write_row(&encode_successor_key(old_id), &new_block.block)?;
-        Ok(self.rows.write_row(&encode_content_key(&name.bucket, &name.key), &blocks)?)
-    }
-
-    fn remove_old_successors(&mut self) -> io::Result<()> {
-        let (oldest_open_epoch, mut row_keys) = (self.rows.read_epochs()?.previous, Vec::new());
-        self.rows.scan_rows(SUCCESSOR_TAG, &[], |row_key, value| {
-            if decode_row::<Block>(value)?.id.epoch < oldest_open_epoch {
-                row_keys.push(row_key.to_vec());
-            }
-            Ok(ControlFlow::<()>::Continue(()))
-        })?;
-        row_keys.iter().try_for_each(|row_key| self.rows.delete_row(row_key))
     }
 
     fn put_part(

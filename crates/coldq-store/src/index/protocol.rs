@@ -77,10 +77,6 @@ pub enum Query {
     GetPart { name: ObjectName, upload_id: UploadId, part_number: u16, digest: [u8; 16] },
     /// Replies with [`LocatedBlock`], which has no nodes unless the index refers to the block.
     LocateBlock(Block),
-    /// Replies with [`NarrowBlockPage`]. `start` is empty for the first page.
-    ListNarrowBlocks { start: Vec<u8> },
-    /// Replies with `Option<LocatedBlock>`: the block that has recently replaced this one.
-    LocateSuccessor(BlockId),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -139,12 +135,6 @@ pub enum Command {
     /// Starts a new epoch, and aborts the multipart uploads that are older than `max_upload_age_ms`.
     AdvanceEpoch {
         max_upload_age_ms: u64,
-    },
-    /// Replaces a block of an object by one with the same data, unless the object no longer has it or `new_block` is narrow.
-    ReplaceBlock {
-        name: ObjectName,
-        old_id: BlockId,
-        new_block: LocatedBlock,
     },
 }
 
@@ -245,14 +235,6 @@ pub struct PendingUpload {
     pub key: String,
     pub upload_id: UploadId,
     pub creation_time_ms: u64,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct NarrowBlockPage {
-    /// The blocks for which [`LocatedBlock::is_narrow`] holds, with their objects.
-    pub blocks: Vec<(ObjectName, LocatedBlock)>,
-    /// `None` after the last page.
-    pub next_start: Option<Vec<u8>>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -11,14 +11,13 @@ use tokio::time::Instant;
 use super::damage::DamageSignal;
 use super::hot_ranges::ReadTracker;
 use super::protocol::{
-    BlockPage, BucketRecord, BucketState, FoundObject, ListPage, ListQuery, NarrowBlockPage, ObjectSlice,
-    PendingUpload, Query, UploadId,
+    BlockPage, BucketRecord, BucketState, FoundObject, ListPage, ListQuery, ObjectSlice, PendingUpload, Query, UploadId,
 };
 use super::replica::Replica;
 use super::rows::*;
 use crate::error::StoreError;
 use crate::health::HealthAssessment;
-use crate::object::{Block, BlockId, ByteRange, Content, LocatedBlock, ObjectName, ObjectSummary, get_directory};
+use crate::object::{Block, BlockId, ByteRange, Content, ObjectName, ObjectSummary, get_directory};
 use crate::rpc::Reply;
 use crate::topology::{GroupMask, NodeIndex};
 
@@ -73,8 +72,6 @@ pub fn answer_query(replica: &Replica, hints: &PlacementHints, query: Query, rep
             reply.send_result(get_part(rows, &name, &upload_id, part_number, digest));
         }
         Query::LocateBlock(block) => reply.send_result(rows.locate_block(block).map_err(RowError::from)),
-        Query::ListNarrowBlocks { start } => reply.send_result(list_narrow_blocks(rows, &start)),
-        Query::LocateSuccessor(block_id) => reply.send_result(locate_successor(rows, block_id)),
     }
 }
 
@@ -224,33 +221,6 @@ fn list_uploads(
         creation_time_ms,
     };
     Ok(rows.collect_rows(&row_prefix, &after, max_count)?.into_iter().map(convert_record).collect())
-}
-
-/// A page ends after a fixed amount of work, so it can be empty and yet not the last.
-fn list_narrow_blocks(rows: &impl ReadRows, start: &[u8]) -> RowResult<NarrowBlockPage> {
-    let (mut blocks, mut visited_row_count) = (Vec::new(), 0);
-    let next_start = rows.scan_rows(OBJECT_TAG, start, |row_key, value| {
-        if visited_row_count >= BLOCKS_PER_PAGE {
-            return Ok(ControlFlow::Break(row_key.to_vec()));
-        }
-        visited_row_count += 1;
-        let name = decode_object_key(row_key)?;
-        for block in rows.read_blocks(&name.bucket, &name.key, &decode_row(value)?)? {
-            visited_row_count += 1;
-            let located = rows.locate_block(block)?;
-            if located.is_narrow() && blocks.len() < BLOCKS_PER_PAGE {
-                blocks.push((name.clone(), located));
-            }
-        }
-        Ok(ControlFlow::Continue(()))
-    })?;
-    Ok(NarrowBlockPage { blocks, next_start })
-}
-
-fn locate_successor(rows: &impl ReadRows, block_id: BlockId) -> RowResult<Option<LocatedBlock>> {
-    let successor = rows.read_row(&encode_successor_key(block_id))?;
-    let located = successor.map(|block| rows.locate_block(block)).transpose()?;
-    Ok(located.filter(|located| !located.nodes.is_empty()))
 }
 
 fn list_blocks(rows: &impl ReadRows, node: NodeIndex, after: Option<BlockId>) -> RowResult<BlockPage> {

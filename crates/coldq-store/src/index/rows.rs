@@ -21,8 +21,7 @@ pub const APPLIED_STATE_KEY: &[u8] = b"a";
 /// [`Epochs`].
 pub const EPOCHS_KEY: &[u8] = b"e";
 pub const BUCKET_TAG: &[u8] = b"b";
-pub const OBJECT_TAG: &[u8] = b"o";
-pub const SUCCESSOR_TAG: &[u8] = b"s";
+const OBJECT_TAG: &[u8] = b"o";
 pub const UPLOAD_TAG: &[u8] = b"u";
 
 /// [`BucketRecord`].
@@ -64,11 +63,6 @@ pub fn encode_location_key(block_id: BlockId) -> Vec<u8> {
     [b"l", &block_id.to_bytes()[..]].concat()
 }
 
-/// The [`Block`] that has replaced `block_id`, until the epoch of that block is closed.
-pub fn encode_successor_key(block_id: BlockId) -> Vec<u8> {
-    [SUCCESSOR_TAG, &block_id.to_bytes()].concat()
-}
-
 /// The common prefix of a store node's inventory, whose rows hold a [`Block`].
 pub fn encode_inventory_prefix(node: NodeIndex) -> Vec<u8> {
     [b"i", &node.to_be_bytes()[..]].concat()
@@ -80,12 +74,6 @@ pub fn encode_inventory_key(node: NodeIndex, block_id: BlockId) -> Vec<u8> {
 
 pub fn encode_name(tag: &[u8], bucket: &str, key: &str) -> Vec<u8> {
     [tag, bucket.as_bytes(), b"\0", key.as_bytes()].concat()
-}
-
-pub fn decode_object_key(row_key: &[u8]) -> io::Result<ObjectName> {
-    let text = str::from_utf8(&row_key[OBJECT_TAG.len()..]).map_err(io::Error::other)?;
-    let (bucket, key) = text.split_once('\0').ok_or_else(|| io::Error::other(format!("row `{text}` has no bucket")))?;
-    Ok(ObjectName { bucket: bucket.to_owned(), key: key.to_owned() })
 }
 
 #[derive(Serialize, Deserialize)]
@@ -193,14 +181,6 @@ pub trait ReadRows: ReadableTable<Raw, Raw> {
     fn read_upload(&self, name: &ObjectName, upload_id: &UploadId) -> RowResult<UploadRecord> {
         self.read_bucket(&name.bucket)?;
         Ok(self.read_row(&encode_upload_key(name, upload_id))?.ok_or(StoreError::NoSuchUpload)?)
-    }
-
-    /// Returns no blocks for an inline object.
-    fn read_blocks(&self, bucket: &str, key: &str, record: &ObjectRecord) -> io::Result<Vec<Block>> {
-        if record.is_inline {
-            return Ok(Vec::new());
-        }
-        Ok(self.read_row(&encode_content_key(bucket, key))?.unwrap_or_default())
     }
 
     fn read_parts(&self, upload_id: &UploadId) -> io::Result<Vec<PartRecord>> {

@@ -6,25 +6,19 @@ use anyhow::Result;
 use coldq_aws::GetOptions;
 use coldq_aws::ObjectStore;
 use nix::sys::signal::Signal;
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::TcpStream;
 
 use crate::support::samples::*;
 use crate::support::*;
 
 const SIZE: usize = 40_000_003;
 
-fn measure_stored_bytes(cluster: &Cluster) -> u64 {
-    let paths = (0..12).flat_map(|store_index| cluster.list_block_files(store_index));
-    paths.flat_map(fs::metadata).map(|metadata| metadata.len()).sum()
-}
-
 #[tokio::test]
 async fn objects_survive_three_lost_nodes_and_a_fourth_gives_an_error() -> Result<()> {
     let mut cluster = Cluster::start(ClusterOptions { store_count: 12, ..Default::default() }).await?;
     let (client, location) = (cluster.create_client(0), locate_key("large"));
     write_object(&client, &location, SIZE).await?;
-    let stored_bytes = measure_stored_bytes(&cluster);
+    let paths = (0..12).flat_map(|store_index| cluster.list_block_files(store_index));
+    let stored_bytes = paths.map(|path| Ok(fs::metadata(path)?.len())).sum::<Result<u64>>()?;
     assert!(stored_bytes as f64 <= 1.4 * SIZE as f64, "stored_bytes={stored_bytes}");
     // These nodes hold a shard of each of the three blocks.
     let holders: Vec<_> = (1..12).filter(|&index| cluster.count_block_files([index]) == 3).map(Node::Store).collect();
@@ -93,41 +87,4 @@ async fn lost_and_corrupt_shards_are_rebuilt_and_deleted_with_their_object() -> 
     let keys: Vec<_> = list_samples("samples").into_iter().map(|(location, _)| location.key).collect();
     cluster.create_client(0).delete_objects(BUCKET, &keys).await?;
     wait_until("all files are deleted", async || Ok(cluster.count_block_files(0..9) == 0)).await
-}
-
-#[tokio::test]
-async fn objects_written_during_an_outage_shrink_afterward_and_a_paused_download_continues() -> Result<()> {
-    let mut cluster = Cluster::start(ClusterOptions { store_count: 12, ..Default::default() }).await?;
-    let (client, nodes) = (cluster.create_client(0), Vec::from_iter((4..12).map(Node::Store)));
-    let locations = [locate_key("six-nodes/large"), locate_key("four-nodes/large")];
-    let mut etags = Vec::new();
-    for (location, lost_range) in locations.iter().zip([0..6, 6..8]) {
-        nodes[lost_range.clone()].iter().try_for_each(|&node| cluster.kill_node(node))?;
-        cluster.wait_for_impaired_nodes(&nodes[..lost_range.end]).await?;
-        etags.push(write_object(&client, location, SIZE).await?);
-    }
-    assert!(measure_stored_bytes(&cluster) >= 6 * SIZE as u64);
-    let mut downloads = Vec::new();
-    for location in &locations {
-        let mut stream = BufReader::new(TcpStream::connect(cluster.get_address(Node::Store(0))).await?);
-        stream.write_all(cluster.create_request_head(LOADER_KEY, "GET", location, 0)?.as_bytes()).await?;
-        while stream.read_line(&mut String::new()).await? > "\r\n".len() {}
-        downloads.push(stream);
-    }
-
-    nodes.iter().try_for_each(|&node| cluster.start_node(node))?;
-
-    let max_bytes = (2.0 * 1.4 * SIZE as f64) as u64;
-    wait_until("the blocks are recoded", async || Ok(measure_stored_bytes(&cluster) <= max_bytes)).await?;
-    for mut stream in downloads {
-        let mut body = vec![0; SIZE];
-        stream.read_exact(&mut body).await?;
-        assert!(body == create_body(SIZE));
-    }
-    (1..4).try_for_each(|store_index| cluster.destroy_node(Node::Store(store_index)))?;
-    for (location, etag) in locations.iter().zip(etags) {
-        verify_object(&client, location, SIZE).await?;
-        assert_eq!(client.list_objects(location).await?[0].etag, etag);
-    }
-    Ok(())
 }

@@ -1,6 +1,9 @@
-"""The space that objects take in the store."""
+"""Open bugs of the store."""
 
-from contextlib import ExitStack, suppress
+import time
+from contextlib import ExitStack
+
+import pytest
 
 from harness.cloud import start_cloud
 from harness.launcher import list_nodes
@@ -10,14 +13,9 @@ from harness.process import wait_until
 OBJECT_SIZE = 8 << 20
 
 
-def measure_stored_bytes(nodes):
-    stored_bytes = 0
-    for path in (path for node in nodes for path in list_block_paths(node)):
-        with suppress(FileNotFoundError):
-            stored_bytes += path.stat().st_size
-    return stored_bytes
-
-
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="blocks written while most nodes are down are never coded again"
+)
 def test_object_written_during_an_outage_shrinks_to_its_usual_size(tmp_path):
     with start_cloud(tmp_path / "cloud", node_count=12) as cloud, ExitStack() as stack:
         nodes = list_nodes(cloud.directory, "store")
@@ -29,5 +27,6 @@ def test_object_written_during_an_outage_shrinks_to_its_usual_size(tmp_path):
         for node in nodes[4:]:
             stack.enter_context(start_node(node, ["--repair-delay-seconds=1"]))
         wait_for_store(cloud)
+        time.sleep(5)
 
-        wait_until(lambda: measure_stored_bytes(nodes) <= 1.4 * OBJECT_SIZE, "the object is recoded")
+        assert sum(path.stat().st_size for node in nodes for path in list_block_paths(node)) <= 1.4 * OBJECT_SIZE
