@@ -41,7 +41,7 @@ impl LatencyTracker {
 
 pub struct HedgePolicy {
     pub latency: LatencyTracker,
-    timeout: Duration,
+    pub timeout: Duration,
 }
 
 impl HedgePolicy {

@@ -12,6 +12,7 @@ mod range_cache;
 mod read;
 pub mod repair;
 mod service;
+mod verification;
 mod write;
 
 use std::ops::Range;

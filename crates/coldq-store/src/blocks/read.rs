@@ -144,7 +144,7 @@ impl BlockNode {
     }
 
     /// Starts again when another route to the node is found.
-    async fn read_from_holder(&self, node: NodeIndex, range: BlockRange) -> StoreResult<Bytes> {
+    pub(super) async fn read_from_holder(&self, node: NodeIndex, range: BlockRange) -> StoreResult<Bytes> {
         if node == self.node_index {
             return self.read_local_range(range).await;
         }

@@ -33,6 +33,10 @@ pub struct UncommittedBlock {
 }
 
 impl UncommittedBlock {
+    pub fn get_location(&self) -> &LocatedBlock {
+        self.located.as_ref().expect("only `release_block` takes the block")
+    }
+
     /// Releases the responsibility for deleting the block.
     pub fn release_block(mut self) -> LocatedBlock {
         self.located.take().expect("only this method takes the block")

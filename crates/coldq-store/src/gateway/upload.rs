@@ -22,6 +22,8 @@ use crate::object::{BlockId, Content, EntityTag, INLINE_SIZE_LIMIT, ObjectName};
 const MAX_CONCURRENT_BLOCK_WRITES: usize = 3;
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_BLOCK_FILL_TIME: Duration = Duration::from_secs(20);
+/// Blocks are verified if their commit takes longer, because the disks of their holders may have been replaced meanwhile.
+const MAX_UNVERIFIED_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum UploadKind {
@@ -54,6 +56,7 @@ impl Gateway {
         }
         let is_inline = size < INLINE_SIZE_LIMIT && matches!(kind, UploadKind::Object | UploadKind::CopiedObject);
         let (mut inline_bytes, mut blocks, mut _inline_permit) = (Vec::new(), Vec::new(), None);
+        let write_time = Instant::now();
         let end_time = if is_inline {
             _inline_permit = self.receive_inline_body(&mut body, &mut inline_bytes).await?;
             pacer.reserve_bytes(size as usize)
@@ -61,14 +64,26 @@ impl Gateway {
             Box::pin(self.store_blocks(&mut route, &name.bucket, &mut body, pacer, &mut blocks)).await?
         };
         let (digest, checksums) = body.verify_end().await?;
+        let mut verification_time = write_time;
+        if write_time.elapsed() > MAX_UNVERIFIED_TIME {
+            verification_time = Instant::now();
+            let locations = Vec::from_iter(blocks.iter().map(|block| block.get_location().clone()));
+            Box::pin(self.blocks.verify_blocks(&locations)).await?;
+        }
         // From here on the index may refer to the blocks, so only its refusal allows deleting them.
         let blocks: Vec<_> = blocks.into_iter().map(UncommittedBlock::release_block).collect();
         let content = if is_inline { Content::Inline(inline_bytes.into()) } else { Content::Blocks(blocks.clone()) };
         let command = create_command(name.clone(), StoredBody { size, digest, content });
-        let result = self.commit_new_key(route, &name, command).await;
+        let mut result = self.commit_new_key(route, &name, command).await;
         drop(_inline_permit);
         if result.as_ref().is_err_and(|error| *error != StoreError::OutcomeUnknown) {
             self.blocks.delete_blocks(blocks, Duration::ZERO);
+        } else if write_time.elapsed() > MAX_UNVERIFIED_TIME {
+            self.blocks.start_repairs(&blocks);
+            let is_late = verification_time.elapsed() > MAX_UNVERIFIED_TIME;
+            if is_late && Box::pin(self.blocks.verify_blocks(&blocks)).await.is_err() {
+                result = Err(StoreError::OutcomeUnknown);
+            }
         }
         wait_until(end_time + context.latency).await;
         result?;

@@ -1,16 +1,20 @@
 //! On a large cluster, objects survive any three lost store nodes within 1.4 times their size.
 
 use std::fs;
+use std::time::Duration;
 
 use anyhow::Result;
 use coldq_aws::GetOptions;
 use coldq_aws::ObjectStore;
 use nix::sys::signal::Signal;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
 
 use crate::support::samples::*;
 use crate::support::*;
 
 const SIZE: usize = 40_000_003;
+const TWO_BLOCK_SIZE: usize = 32 << 20;
 
 #[tokio::test]
 async fn objects_survive_three_lost_nodes_and_a_fourth_gives_an_error() -> Result<()> {
@@ -87,4 +91,50 @@ async fn lost_and_corrupt_shards_are_rebuilt_and_deleted_with_their_object() -> 
     let keys: Vec<_> = list_samples("samples").into_iter().map(|(location, _)| location.key).collect();
     cluster.create_client(0).delete_objects(BUCKET, &keys).await?;
     wait_until("all files are deleted", async || Ok(cluster.count_block_files(0..9) == 0)).await
+}
+
+/// Uploads two blocks, and replaces the disks of `disk_count` holders of the first before the second. Returns the status line.
+async fn replace_disks_during_upload(cluster: &mut Cluster, key: &str, disk_count: usize) -> Result<String> {
+    let (body, location) = (create_body(TWO_BLOCK_SIZE), locate_key(key));
+    let mut stream = BufReader::new(TcpStream::connect(cluster.get_address(Node::Store(0))).await?);
+    stream.write_all(cluster.create_request_head(LOADER_KEY, "PUT", &location, body.len())?.as_bytes()).await?;
+    stream.write_all(&body[..TWO_BLOCK_SIZE / 2]).await?;
+    wait_until("the first block is stored", async || Ok(cluster.count_block_files(0..12) >= 11)).await?;
+    let holders = Vec::from_iter((1..12).filter(|&index| cluster.count_block_files([index]) > 0).map(Node::Store));
+    for &node in &holders[..disk_count] {
+        // Outlasts the write's reply, and the first reconciliation of the previous node.
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        cluster.destroy_node(node)?;
+        cluster.start_node(node)?;
+        cluster.wait_until_healthy().await?;
+    }
+    cluster.wait_until_none_is_avoided().await?;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    stream.write_all(&body[TWO_BLOCK_SIZE / 2..]).await?;
+    let mut status_line = String::new();
+    stream.read_line(&mut status_line).await?;
+    Ok(status_line)
+}
+
+#[tokio::test]
+async fn upload_fails_if_its_first_block_is_lost_before_its_end() -> Result<()> {
+    let mut cluster = Cluster::start(ClusterOptions { store_count: 12, ..Default::default() }).await?;
+    let client = cluster.create_client(0);
+    write_object(&client, &locate_key("key"), 10).await?;
+
+    let status_line = replace_disks_during_upload(&mut cluster, "key", 5).await?;
+
+    assert!(status_line.contains(" 503 "), "{status_line}");
+    verify_object(&client, &locate_key("key"), 10).await
+}
+
+#[tokio::test]
+async fn files_that_are_lost_during_an_upload_are_rebuilt_after_it() -> Result<()> {
+    let mut cluster = Cluster::start(ClusterOptions { store_count: 12, ..Default::default() }).await?;
+
+    let status_line = replace_disks_during_upload(&mut cluster, "key", 2).await?;
+
+    assert!(status_line.contains(" 200 "), "{status_line}");
+    wait_until("both blocks have all files", async || Ok(cluster.count_block_files(0..12) >= 22)).await?;
+    verify_object(&cluster.create_client(0), &locate_key("key"), TWO_BLOCK_SIZE).await
 }
