@@ -135,10 +135,10 @@ class StatementCompiler(compiler.SQLCompiler):
 
     def render_literal_value(self, value: Any, type_: Any) -> str:
         """A `datetime` gets the type of its bound parameter. Compared with a `DATE`, a string would lose its time."""
-        text = super().render_literal_value(value, type_)
-        if not isinstance(value, datetime) or not isinstance(type_, types.DateTime):
-            return text
-        return f"TIMESTAMP{'TZ' if value.tzinfo else ''}{'_NS' if getattr(value, 'nanosecond', 0) else ''} {text}"
+        if not isinstance(value, datetime) or not isinstance(type_, types.Date | types.DateTime):
+            return super().render_literal_value(value, type_)
+        type_name = f"TIMESTAMP{'TZ' if value.tzinfo else ''}{'_NS' if getattr(value, 'nanosecond', 0) else ''}"
+        return f"{type_name} '{value.isoformat()}'"
 
     def visit_bitwise_xor_op_binary(self, binary: Any, operator: Any, **options: Any) -> str:
         """`^` is the power operator."""
