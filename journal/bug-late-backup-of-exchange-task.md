@@ -15,7 +15,7 @@ The tester's three seeds now take 13.4, 17.2 and 17.9 s, and the backups end 4 t
 **Left.** A worker that waits for a core is not replaced.
 
 **A stage with one task** has no peers. Its task reports a stall after three seconds in a row with a request older than 1 s, under 40% of a CPU and of a link, and no sign of a queue at the store. It gets one backup,
-which is useless if all links are that slow. In `only_task_of_a_stage_is_backed_up_on_a_slow_link`, the query takes 6.3 s, although the slow link needs 25 s for the input.
+which is useless if all links are that slow. In `only_task_of_a_stage_is_backed_up_on_a_slow_link`, the query takes 10.6 s instead of 42.0 s.
 
 **Test.** The simulation's `exchange_task_on_a_slow_link_is_backed_up`. The last consumer must end within 5 s of the median one in 12 seeds, of which at least three must have a slow consumer. It took up to 12.0 s without the fix.
 Each backup that is slow too adds 2 s to that bound; one seed has two.

@@ -22,7 +22,7 @@ pub async fn read_outcome(
     query_id: QueryId,
 ) -> Result<Option<Outcome>, RuntimeError> {
     let location = deployment.locate_outcome(query_id);
-    let object = platform.find_object(&location, None).await?;
+    let object = platform.download_object(&location).await?;
     let outcome = object.map(|object| decode_record(&object.body)).transpose();
     outcome.map_err(|error| RuntimeError::from_unreadable(&location, error))
 }

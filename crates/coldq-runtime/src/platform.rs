@@ -19,6 +19,10 @@ use tokio::time::{Instant, sleep, timeout};
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(25);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
+/// Every request has a timeout for a stall, but not for a response that trickles. A download must end within this time,
+/// which outlasts the store client's retries, plus that of its bytes at `MIN_DOWNLOAD_BYTES_PER_SECOND`.
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(150);
+const MIN_DOWNLOAD_BYTES_PER_SECOND: u64 = 32 << 10;
 
 #[derive(Clone)]
 pub struct Platform {
@@ -208,6 +212,19 @@ impl Platform {
         }
     }
 
+    /// Like [`Self::find_object`] for a whole object, but fails if its download trickles twice.
+    pub(crate) async fn download_object(&self, location: &ObjectLocation) -> Result<Option<GetOutput>, CloudError> {
+        if let Ok(result) = timeout(DOWNLOAD_TIMEOUT, self.find_object(location, None)).await {
+            return result;
+        }
+        let head = limit_duration(DOWNLOAD_TIMEOUT, self.find_object(location, Some(0..1))).await?;
+        let duration = compute_download_timeout(head.map_or(0, |head| head.object_size));
+        timeout(duration, self.find_object(location, None)).await.unwrap_or_else(|_| {
+            let message = format!("GET {location}: the download twice took over {DOWNLOAD_TIMEOUT:?}");
+            Err(CloudError::new(CloudErrorKind::Transient, message))
+        })
+    }
+
     pub(crate) async fn list_objects(&self, prefix: &ObjectLocation) -> Result<Vec<ObjectSummary>, CloudError> {
         self.record_request(true);
         self.retry_request(|| self.store.list_objects(prefix)).await
@@ -241,6 +258,10 @@ impl Platform {
     pub(crate) async fn delete_objects(&self, bucket: &str, keys: &[String]) -> Result<(), CloudError> {
         self.retry_request(|| self.store.delete_all_objects(bucket, keys)).await
     }
+}
+
+pub(crate) fn compute_download_timeout(byte_count: u64) -> Duration {
+    DOWNLOAD_TIMEOUT + Duration::from_secs(byte_count / MIN_DOWNLOAD_BYTES_PER_SECOND)
 }
 
 /// Turns the absence of an answer within `duration` into a store error.

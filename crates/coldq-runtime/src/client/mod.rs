@@ -237,7 +237,7 @@ impl QueryClient {
 
     async fn read_stored_query(&self, query_id: QueryId) -> Result<StoredQuery, RuntimeError> {
         let location = self.deployment.locate_record(query_id);
-        let object = self.platform.find_object(&location, None).await?.ok_or(RuntimeError::UnknownQuery(query_id))?;
+        let object = self.platform.download_object(&location).await?.ok_or(RuntimeError::UnknownQuery(query_id))?;
         let stored: StoredQuery =
             decode_record(&object.body).map_err(|error| RuntimeError::from_unreadable(&location, error))?;
         if stored.record.query_id != query_id {

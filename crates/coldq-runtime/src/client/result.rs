@@ -15,6 +15,7 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::QueryClient;
+use crate::platform::compute_download_timeout;
 use crate::result_files::EMPTY_FILE_NAME;
 use crate::{Platform, RuntimeError};
 
@@ -25,10 +26,6 @@ const READ_AHEAD_BYTES: u64 = 16 << 20;
 const READ_AHEAD_FILE_COUNTS: std::ops::RangeInclusive<u64> = 3..=64;
 /// A saved result has no deadline, so a read outlasts the failover of a store node.
 const READ_RETRY_TIMEOUT: Duration = Duration::from_secs(15);
-/// Every request has a timeout for a stall, but not for a response that trickles. A file must arrive within this time,
-/// which outlasts the store client's retries, plus that of all concurrent files at `MIN_DOWNLOAD_BYTES_PER_SECOND`.
-const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(150);
-const MIN_DOWNLOAD_BYTES_PER_SECOND: u64 = 32 << 10;
 const MAX_CORRUPT_READ_COUNT: u32 = 3;
 const MAX_CONCURRENT_WRITE_COUNT: usize = 64;
 
@@ -61,7 +58,7 @@ impl QueryClient {
         let (platform, deployment) = (self.platform.with_retry_timeout(READ_RETRY_TIMEOUT), self.deployment.clone());
         let max_file_bytes = manifest.parts.iter().map(|part| part.byte_count).max().unwrap_or(0);
         let concurrent_bytes = total_bytes.min(max_file_bytes * read_ahead_count);
-        let file_timeout = DOWNLOAD_TIMEOUT + Duration::from_secs(concurrent_bytes / MIN_DOWNLOAD_BYTES_PER_SECOND);
+        let file_timeout = compute_download_timeout(concurrent_bytes);
         let files = stream::iter(manifest.parts.clone()).map(move |part| {
             let location = deployment.locate_result_file(query_id, &part.file_name);
             // The task starts here and not at the future's first poll, so that it runs while the caller decodes.

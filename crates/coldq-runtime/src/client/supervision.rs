@@ -17,7 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::progress::CommitCounts;
 use crate::RuntimeError;
 use crate::client_lease::SINGLE_WORKER_CLEANUP_AGE;
-use crate::outcome::complete_outcome;
+use crate::outcome::{complete_outcome, read_outcome};
 use crate::query::Query;
 use crate::scratch::delete_scratch;
 use crate::supervisor::{LaunchMode, SupervisionEnd, Supervisor};
@@ -30,6 +30,8 @@ const POLL_COUNT_PER_AGE: u32 = 80;
 const MAX_CONCURRENT_POLL_COUNT: usize = 3;
 /// Concurrent polls share the client's link, so each asks for at most 5 ms of it.
 const POLL_BYTES: u64 = 256 << 10;
+/// A larger outcome holds rows, whose download has its own timeout. This takes 0.5 s at the lowest supported rate.
+const MAX_SMALL_OUTCOME_BYTES: u64 = 16 << 10;
 /// How long before the deadline the client stops waiting for the store.
 const DEADLINE_MARGIN: Duration = Duration::from_millis(100);
 /// The time allowed for committing a failure if the deadline does not bound it.
@@ -275,9 +277,19 @@ impl SupervisedQuery {
             }
             commit_timeout
         };
+        let is_timeout = failure.kind == FailureKind::Timeout;
+        let find_large_outcome = async {
+            sleep(commit_timeout / 3).await;
+            let head = query.platform.find_object(&self.locate_outcome(), Some(0..1)).await;
+            head.is_ok_and(|head| head.is_some_and(|head| head.object_size > MAX_SMALL_OUTCOME_BYTES))
+        };
         let committed = tokio::select! {
             biased;
             committed = query.commit_failure(failure) => committed,
+            true = find_large_outcome, if is_timeout => {
+                let outcome = read_outcome(&query.platform, &plan.deployment, plan.query_id).await?;
+                return Ok(self.record_outcome(outcome.ok_or(RuntimeError::UnknownQuery(plan.query_id))?).await);
+            }
             duration = wait_for_commit_timeout => {
                 Err(CloudError::new(CloudErrorKind::Transient, format!("no response within {duration:.1?}")).into())
             }

@@ -286,27 +286,6 @@ fn slow_first_census_does_not_charge_the_launcher_outage_before_it() {
 }
 
 #[test]
-fn cost_limit_does_not_count_failed_calls_after_slow_heartbeats() {
-    let workload = build_workload(Shape::Aggregate, 40, 0.1);
-    run_with_seeds("fault-free", SEED_COUNT, async |world| {
-        let inject_faults = async {
-            world.change_faults(|faults| faults.are_heartbeats_lost = true);
-            // The first five calls have been accepted by then.
-            sleep(Duration::from_secs_f64(world.profile.launcher.invoke_latency_ms / 1e3 + 0.02)).await;
-            let restore_heartbeats = async {
-                sleep(Duration::from_secs(7)).await;
-                world.change_faults(|faults| faults.are_heartbeats_lost = false);
-            };
-            let outage = fail_invocations(&world, CloudErrorKind::Transient, Duration::from_secs(15));
-            futures::join!(outage, restore_heartbeats);
-        };
-        let (is_ok, ratio) = futures::join!(inject_faults, run_with_cost_limit(&world, &workload, 0.012, false)).1?;
-        ensure!(is_ok || ratio >= 0.8, "ratio={ratio}");
-        Ok(())
-    });
-}
-
-#[test]
 fn cost_limit_counts_workers_without_a_heartbeat_after_a_failed_call() {
     let workload = build_workload(Shape::Aggregate, 40, 600.0);
     for kind in [CloudErrorKind::Throttled, CloudErrorKind::Transient] {

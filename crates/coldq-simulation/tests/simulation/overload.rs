@@ -195,22 +195,26 @@ fn exchange_task_on_a_slow_link_is_backed_up() {
 fn only_task_of_a_stage_is_backed_up_on_a_slow_link() {
     let mut builder = create_builder(0.1);
     builder.padding_length = 3 << 10;
-    builder.add_scan(40, 128);
+    builder.add_scan(200, 128);
     builder.padding_length = 0;
     builder.add_direct_exchange(1);
     let workload = builder.build_workload();
-    // The last task reads its 15 MB in 2.5 s, and on a slow link in 25 s.
+    // The last task reads its 79 MB in 4 s, and on a slow link in 38 s.
     let run_query = |slow_worker_index| {
-        simulate(create_profile(|profile| limit_worker_links(profile, 6.0)), async |world| {
+        simulate(create_profile(|profile| limit_worker_links(profile, 20.0)), async |world| {
             world.change_faults(|faults| faults.slow_worker_index = slow_worker_index);
             measure_query(&world, &workload, Policy { races_final_task: false, ..Policy::default() }, false).await
         })
     };
     let control = run_query(None);
-    assert!(control.latency < Duration::from_secs(5) && control.counters.replacement_count == 0, "{control:?}");
+    assert!(
+        control.latency < Duration::from_secs(6) && control.counters.replacement_count == 0,
+        "{:?}",
+        control.counters
+    );
     let last_attempt = control.statistics.attempts.iter().find(|attempt| attempt.stage_index == 1).unwrap();
     let run = run_query(Some(last_attempt.worker_index.into()));
-    assert!(run.latency < Duration::from_secs(12), "latency={:?}", run.latency);
+    assert!(run.latency < Duration::from_secs(20), "latency={:?}", run.latency);
 }
 
 #[test]
