@@ -109,7 +109,7 @@ async fn replace_disks_during_upload(cluster: &mut Cluster, key: &str, disk_coun
         cluster.wait_until_healthy().await?;
     }
     cluster.wait_until_none_is_avoided().await?;
-    tokio::time::sleep(Duration::from_secs(2)).await;
+    tokio::time::sleep(Duration::from_secs(6)).await;
     stream.write_all(&body[TWO_BLOCK_SIZE / 2..]).await?;
     let mut status_line = String::new();
     stream.read_line(&mut status_line).await?;
@@ -135,6 +135,10 @@ async fn files_that_are_lost_during_an_upload_are_rebuilt_after_it() -> Result<(
     let status_line = replace_disks_during_upload(&mut cluster, "key", 2).await?;
 
     assert!(status_line.contains(" 200 "), "{status_line}");
-    wait_until("both blocks have all files", async || Ok(cluster.count_block_files(0..12) >= 22)).await?;
+    // One of the two nodes may have had only the file of a hedged write.
+    wait_until("the files are rebuilt", async || {
+        Ok(cluster.admin.get_status().await.blocks.repaired_block_count > 0 && cluster.count_block_files(0..12) >= 22)
+    })
+    .await?;
     verify_object(&cluster.create_client(0), &locate_key("key"), TWO_BLOCK_SIZE).await
 }
