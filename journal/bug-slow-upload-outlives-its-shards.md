@@ -16,4 +16,5 @@ byte of every file in the background, which makes a holder that lacks one reconc
 an unreadable object, and the client a 500. Registering each block in the index before its write would close that, at the cost of a commit for each.
 
 **Test.** `upload_fails_if_its_first_block_is_lost_before_its_end` and `files_that_are_lost_during_an_upload_are_rebuilt_after_it` in
-`crates/coldq-store/tests/cluster/erasure_coding.rs`.
+`crates/coldq-store/tests/cluster/erasure_coding.rs`. Only the first fails without the fix: on so small a store, the next scrub
+also finds the missing files.
