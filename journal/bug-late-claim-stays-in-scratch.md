@@ -12,10 +12,12 @@ heartbeats, commits, the lease and the `cleanup` key, which a model tester of lo
 **Fix.** The writer keeps the losers of its hedges. Before it exits, it waits for them and for its cancelled PUTs, and deletes their keys if the query has ended. The client does
 so too, also when it detaches. Claims are hedged again.
 
-**Cost.** A worker with an unanswered PUT writes a last heartbeat, and stays for up to 8 s, also past the usual 2 s after a result. After a failure it stays for 1 s, as before.
+**Cost.** A worker with an unanswered PUT writes a last heartbeat, and stays for up to 8 s while the query runs, and for 1 s after its end. A first version
+also waited 8 s after a result, which broke the promise that workers exit within 2 s.
 A client's result can wait for up to 2 s instead of 0.3 s.
 
 **Left to `gc`.** A PUT that takes longer than that, or that the store runs after its timeout: S3 has no request that revokes one. A cancelled PUT above 4 MiB is still dropped, since it
 would hold its memory and the link. A worker at the function's time limit does not wait.
 
 **Tests.** `late_writes.rs` of the simulation delays the first PUT of each key of one kind. All three tests fail if the losers are dropped.
+`known_issues.rs` has a delay of 5 s.

@@ -25,7 +25,7 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(20);
 /// A diagnosis, the commit, and the delay until other workers see the outcome.
 const FAILURE_CLAIM_DURATION: Duration = Duration::from_millis(1500);
 const ABANDONED_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
-/// A worker waits this long for its unanswered PUTs, unless the query has failed. It is the store client's response timeout.
+/// A worker waits this long for its unanswered PUTs, while the query runs. It is the store client's response timeout.
 const LATE_WRITE_TIMEOUT: Duration = Duration::from_secs(8);
 /// A PUT can take effect after its writer has crashed or dropped it. The deletion waits for most of those.
 const LATE_WRITE_DELAY: Duration = Duration::from_millis(400);
@@ -190,23 +190,11 @@ impl Worker {
         Ok(())
     }
 
-    /// Deletes the writes that the deletion of all scratch may miss, once the store has answered them. After a failure,
-    /// a prompt exit takes precedence. `ended_at` is when this worker learned of the outcome.
+    /// Deletes the writes that the deletion of all scratch may miss, once the store has answered them. A prompt exit
+    /// takes precedence. `ended_at` is when this worker learned of the outcome.
     async fn delete_late_writes(&self, ended_at: Instant) -> Result<(), RuntimeError> {
-        let (platform, plan, scratch) = (&self.query.platform, &self.query.plan, &self.query.scratch);
-        let wait_for_timeout = async {
-            let deadline = ended_at + ABANDONED_WRITE_TIMEOUT;
-            sleep_until(deadline - ABANDONED_WRITE_TIMEOUT / 2).await;
-            match timeout_at(deadline, read_outcome(platform, &plan.deployment, plan.query_id)).await {
-                Ok(Ok(Some(Outcome { result: Ok(_), .. }))) => sleep_until(ended_at + LATE_WRITE_TIMEOUT).await,
-                _ => sleep_until(deadline).await,
-            }
-        };
-        tokio::select! {
-            biased;
-            () = scratch.finish_all_writes() => {}
-            () = wait_for_timeout => {}
-        }
+        let scratch = &self.query.scratch;
+        timeout_at(ended_at + ABANDONED_WRITE_TIMEOUT, scratch.finish_all_writes()).await.ok();
         Ok(scratch.delete_unconfirmed_writes().await?)
     }
 

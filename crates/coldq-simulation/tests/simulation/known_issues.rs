@@ -148,3 +148,10 @@ fn query_gets_a_share_of_a_concurrency_limit() {
     assert!(check_succeeds(9), "control");
     assert!(check_succeeds(8), "the second query got no slot");
 }
+
+/// A worker that waited for it would not exit within 2 s of the outcome. `late_writes.rs` has the control, of 900 ms.
+#[test]
+#[should_panic(expected = "delay_ms=5000, locations=")]
+fn write_that_is_five_seconds_late_leaves_no_scratch() {
+    crate::late_writes::check_late_writes("commit", 5000, &build_workload(Shape::Shuffle, 25, 0.1), false);
+}

@@ -10,7 +10,7 @@ use crate::overload::create_profile;
 use crate::{build_workload, run_with_seeds};
 
 /// Delays the first PUT of each key of `kind`. Its hedge, if it gets one, is prompt.
-fn check_late_writes(kind: &'static str, delay_ms: u64, workload: &Workload, is_detached: bool) {
+pub fn check_late_writes(kind: &'static str, delay_ms: u64, workload: &Workload, is_detached: bool) {
     let write_counts = run_with_seeds("fault-free", 8, async |world| {
         world.change_faults(|faults| faults.late_write = Some((kind, Duration::from_millis(delay_ms))));
         let run = measure_query(&world, workload, Policy::default(), is_detached).await?;
@@ -24,26 +24,23 @@ fn check_late_writes(kind: &'static str, delay_ms: u64, workload: &Workload, is_
 #[test]
 fn late_claim_of_a_stolen_task_leaves_no_scratch() {
     let workload = build_workload(Shape::Shuffle, 25, 0.05);
-    for delay_ms in [900, 5000] {
-        let write_counts = run_seeds(0..16, |seed| {
-            let profile = create_profile(|profile| profile.launcher.faults.slow_probability = 0.2);
-            run_simulation(profile, seed, async |world| {
-                world.change_faults(|faults| faults.late_write = Some(("claim", Duration::from_millis(delay_ms))));
-                let run = measure_query(&world, &workload, Policy::default(), false).await.unwrap();
-                assert_eq!(world.list_scratch_objects(), [], "delay_ms={delay_ms}, seed={seed}");
-                run.counters.late_write_count
-            })
-        });
-        assert!(write_counts.iter().any(|&count| count > 0), "no task was stolen");
-    }
+    let write_counts = run_seeds(0..16, |seed| {
+        let profile = create_profile(|profile| profile.launcher.faults.slow_probability = 0.2);
+        run_simulation(profile, seed, async |world| {
+            world.change_faults(|faults| faults.late_write = Some(("claim", Duration::from_millis(900))));
+            let run = measure_query(&world, &workload, Policy::default(), false).await.unwrap();
+            assert_eq!(world.list_scratch_objects(), [], "seed={seed}");
+            run.counters.late_write_count
+        })
+    });
+    assert!(write_counts.iter().any(|&count| count > 0), "no task was stolen");
 }
 
 #[test]
 fn late_writes_of_workers_leave_no_scratch() {
     let workloads = [build_workload(Shape::Shuffle, 25, 0.1), build_workload(Shape::Aggregate, 4, 0.1)];
-    for (kind, delay_ms) in ["heartbeat", "commit", "cleanup"].into_iter().flat_map(|kind| [(kind, 900), (kind, 5000)])
-    {
-        workloads.iter().for_each(|workload| check_late_writes(kind, delay_ms, workload, false));
+    for kind in ["heartbeat", "commit", "cleanup"] {
+        workloads.iter().for_each(|workload| check_late_writes(kind, 900, workload, false));
     }
 }
 
