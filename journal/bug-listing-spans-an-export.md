@@ -7,8 +7,9 @@ export to the first and the last partition committed one of its two rows. There 
 marker existed, and later ones after the export had been confirmed.
 
 **Fix.** If a listing has files with an export's names, the directory is listed again. An export whose published file was in the
-first listing had all its keys before the second began, so the second has all its files, or its marker. An export that only the
-second listing has is left out: it was not confirmed when the statement began.
+first listing had all its keys before the second began, so the second has all its files, or its marker. Only those files and markers are added to the
+first listing. A first version took all other files from the second, and an independent model tester of tables showed that it
+lost a file which a new export had replaced between the two.
 
 A file count in the names would not help a pattern that selects some partitions. Listing again only for recent files would save the
 cost below, but would depend on the store's clock.

@@ -1,6 +1,7 @@
 """A listing of several pages that spans a `COPY .. APPEND` gives all rows of that export or none."""
 
 import io
+import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from string import ascii_uppercase
@@ -48,3 +49,22 @@ def test_query_has_all_rows_of_an_export_or_none(cloud, url, first_batch, suffix
 
     assert process.returncode == 0, process.stderr
     assert process.stdout.split()[1:] in ([f"{first_batch},2"], [f"{first_batch},2", f"{first_batch + 1},2"])
+
+
+def test_file_that_an_export_replaces_between_the_listings_is_not_omitted(cloud):
+    key, lock, listing_indices = "replaced-export", threading.Lock(), itertools.count()
+    url = f"s3://{cloud.bucket}/{key}"
+    cloud.run_command("query", f"COPY (SELECT 1 AS id) TO '{url}' (APPEND)")
+    cloud.run_command("query", f"COPY (SELECT 2 AS id) TO '{url}/upload.parquet'")
+
+    def replace_file_before_second_listing(request, _):
+        if request.target.endswith(f"prefix={key}%2F"):
+            with lock:
+                if next(listing_indices) == 1:
+                    cloud.run_command("query", f"COPY (SELECT 2 AS id) TO '{url}' (APPEND)")
+                    cloud.create_client().delete_object(Bucket=cloud.bucket, Key=f"{key}/upload.parquet")
+        return forward_request(request)
+
+    process = run_proxied_command(cloud, replace_file_before_second_listing, "query", f"SELECT sum(id) FROM '{url}'")
+
+    assert "upload.parquet" in process.stderr or process.stdout.split()[1:] == ["3"]

@@ -10,6 +10,9 @@ use itertools::Itertools;
 
 use crate::Result;
 
+/// Starts the name of the object that makes readers fail until an export is confirmed.
+pub const EXPORT_MARKER_STEM: &str = "coldq_incomplete_export";
+
 /// Returns `data_TIME_RANDOM` of a file named `data_TIME_RANDOM_INDEX.parquet`, which all files of one export share.
 fn parse_export_stem(key: &str) -> Option<&str> {
     let (stem, index) = key.rsplit('/').next()?.strip_suffix(".parquet")?.rsplit_once('_')?;
@@ -18,8 +21,8 @@ fn parse_export_stem(key: &str) -> Option<&str> {
     is_export.then_some(stem)
 }
 
-/// Lists `prefix` again if `first_listing` has matching files of an export. An export is taken from the second listing if
-/// the first had one of its objects already. Any other keeps its objects of the first: none, or ETags that fail a read.
+/// Adds the missing files of each export that has a matching file in `first_listing`, and any marker. A placeholder that
+/// has been replaced since proves nothing about the other keys, so it keeps its ETag, which fails the read.
 pub(crate) async fn list_whole_exports(
     store: &dyn ObjectStore,
     prefix: &ObjectLocation,
@@ -37,8 +40,11 @@ pub(crate) async fn list_whole_exports(
         index.is_ok_and(|index| first_listing[index].etag == object.etag)
     };
     let whole_stems: HashSet<_> = second_listing.iter().filter(is_unchanged).filter_map(get_stem).collect();
-    let is_uncertain = |object: &ObjectSummary| get_stem(object).is_some_and(|stem| !whole_stems.contains(&stem));
-    let certain_objects = second_listing.into_iter().filter(|object| !is_uncertain(object));
-    let uncertain_objects = first_listing.into_iter().filter(is_uncertain);
-    Ok(certain_objects.merge_by(uncertain_objects, |left, right| left.key < right.key).collect())
+    let is_added = |object: &ObjectSummary| {
+        get_stem(object).is_some_and(|stem| whole_stems.contains(&stem))
+            || object.key.rsplit('/').next().is_some_and(|name| name.starts_with(EXPORT_MARKER_STEM))
+    };
+    let objects =
+        second_listing.into_iter().filter(is_added).merge_by(first_listing, |left, right| left.key <= right.key);
+    Ok(objects.dedup_by(|left, right| left.key == right.key).collect())
 }

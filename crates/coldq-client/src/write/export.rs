@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coldq_aws::{CloudError, CloudErrorKind, GetOptions, ObjectLocation, ObjectStore, PutMode, S3Client};
-use coldq_catalog::{CatalogError, Deadline};
+use coldq_catalog::{CatalogError, Deadline, EXPORT_MARKER_STEM};
 use coldq_protocol::QueryId;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -22,7 +22,6 @@ use tokio::time::sleep;
 use crate::session::command::CopyTo;
 use crate::{ClientError, Connection, Result};
 
-const MARKER_STEM: &str = "coldq_incomplete_export";
 const CONCURRENT_PLACEHOLDER_COUNT: usize = 128;
 const CONCURRENT_DELETION_COUNT: usize = 4;
 const MAX_DELETION_KEY_COUNT: usize = 1000;
@@ -46,7 +45,7 @@ impl CopyTo {
 
     /// Returns the key for which statements without `APPEND` compete.
     fn locate_exclusive_claim(&self) -> ObjectLocation {
-        if self.is_one_file() { self.url.clone() } else { self.url.join(&format!("{MARKER_STEM}.parquet")) }
+        if self.is_one_file() { self.url.clone() } else { self.url.join(&format!("{EXPORT_MARKER_STEM}.parquet")) }
     }
 
     fn describe_existing_claim(&self) -> ClientError {
@@ -137,7 +136,7 @@ impl<'a> Export<'a> {
         deadline: &'a Deadline,
     ) -> Self {
         let claim = if copy.may_append && !copy.is_one_file() {
-            copy.url.join(&format!("{MARKER_STEM}_{file_stem}.parquet"))
+            copy.url.join(&format!("{EXPORT_MARKER_STEM}_{file_stem}.parquet"))
         } else {
             copy.locate_exclusive_claim()
         };
