@@ -98,3 +98,18 @@ def test_stolen_task_beyond_memory_fails_after_few_replacements(tmp_path):
         with pytest.raises(CommandError, match=r"Resources exhausted: .* 256 MB of memory") as failure:
             client.run_query(sql, worker_count=4, timeout_seconds=600)
     assert "failed 8 times" not in str(failure.value)
+
+
+def test_speculative_attempts_beyond_memory_do_not_fail_the_query(module_cloud, tmp_path):
+    (tmp_path / "t").mkdir()
+    for index in range(8):
+        duckdb.execute(f"COPY (SELECT i % 4000 AS k FROM range(20000) r(i)) TO '{tmp_path}/t/{index}.parquet'")
+    client = upload_tables(module_cloud, {"t": tmp_path / "t"})[0]
+    # Each of the two tasks after the exchange holds about 150 MB. A worker that races them runs both at once.
+    groups = "SELECT count(*) AS n FROM t WHERE k < 64 GROUP BY k"
+    rows = (
+        f"SELECT text, unnest(range(n + 40000)) AS i FROM (SELECT n, repeat('x', n + 4700000) AS text FROM ({groups}))"
+    )
+    for _ in range(15):
+        result = client.run_query(f"SELECT strlen(text) > i FROM ({rows})", worker_count=2, timeout_seconds=600)
+        assert result.table.num_rows == 64 * 40040

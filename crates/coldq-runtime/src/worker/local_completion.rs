@@ -22,6 +22,7 @@ use tokio::time::timeout;
 
 use super::attempt::AttemptOutput;
 use super::context::Worker;
+use super::memory_sharing::MAX_REPLACED_GENERATION;
 use super::readiness::FoundCommit;
 use crate::commit_object::{SliceRecord, decode_commit};
 use crate::error::classify_cloud_error;
@@ -123,7 +124,9 @@ impl Worker {
             self.commits.wait_for_commit(plan.phases.get_last_phase().get_last_task()).await;
         }
         // Worker 0 has the most tasks of its own.
-        if plan.policy.races_final_task && (self.index > 0 || plan.worker_count == 1) {
+        let is_racing = plan.policy.races_final_task && (self.index > 0 || plan.worker_count == 1);
+        // A later generation is not replaced if these attempts exhaust its memory.
+        if is_racing && self.generation <= MAX_REPLACED_GENERATION {
             let log_error = |error| tracing::debug!(%error, "cannot complete the query locally");
             join_all(
                 list_stage_suffixes(plan).iter().map(|suffix| self.run_stage_suffix(suffix).unwrap_or_else(log_error)),
@@ -206,6 +209,7 @@ impl Worker {
         let compute_task = |task, outputs: &Arc<LocalOutputs>| {
             self.compute_attempt(task, Piece::WHOLE_TASK, AttemptKind::Planned, Some(outputs.clone()))
         };
+        self.memory_sharing.record_speculative_attempt();
         let mut outputs = Arc::new(outputs);
         for stage_index in suffix.first_stage_index..suffix.final_task.stage_index {
             let tasks =

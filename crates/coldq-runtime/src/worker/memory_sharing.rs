@@ -18,15 +18,23 @@ use super::context::{Worker, WorkerEnd};
 use crate::plan::TaskId;
 
 /// A later generation whose executor halts fails the query, because the stolen task probably fits in no worker.
-const MAX_REPLACED_GENERATION: u32 = 1;
+pub const MAX_REPLACED_GENERATION: u32 = 1;
 
 #[derive(Default)]
 pub struct MemorySharing {
     has_stolen_task: AtomicBool,
+    /// Whether the invocation has run tasks or pieces that other workers were planned for, without committing them.
+    has_speculative_attempt: AtomicBool,
     /// Cancelled when attempts may no longer overlap.
     sharing: CancellationToken,
     /// Held by the only attempt that computes after that.
     exclusive_lock: tokio::sync::Mutex<()>,
+}
+
+impl MemorySharing {
+    pub fn record_speculative_attempt(&self) {
+        self.has_speculative_attempt.store(true, Ordering::Relaxed);
+    }
 }
 
 impl Worker {
@@ -35,13 +43,17 @@ impl Worker {
         task: TaskId,
         kind: AttemptKind,
     ) -> Result<AttemptOutput, TaskError> {
-        let MemorySharing { has_stolen_task, sharing, exclusive_lock } = &self.memory_sharing;
+        let MemorySharing { has_stolen_task, has_speculative_attempt, sharing, exclusive_lock } = &self.memory_sharing;
         has_stolen_task.fetch_or(kind == AttemptKind::Stolen, Ordering::Relaxed);
+        let has_shared_memory = || {
+            has_stolen_task.load(Ordering::Relaxed)
+                || (has_speculative_attempt.load(Ordering::Relaxed) && self.executor.is_halted())
+        };
         tokio::select! {
             biased;
             () = sharing.cancelled() => {}
             result = self.compute_whole_task(task, kind) => match result {
-                Err(error) if error.is_resource_exhaustion() && has_stolen_task.load(Ordering::Relaxed) => {
+                Err(error) if error.is_resource_exhaustion() && has_shared_memory() => {
                     if self.executor.is_halted() {
                         if self.generation > MAX_REPLACED_GENERATION {
                             return Err(error);

@@ -110,6 +110,7 @@ impl Worker {
                 futures::future::select(pin!(has_failed.wait()), pin!(timeout(duration * 2, wait_until_overdue())))
                     .await;
                 let _one_at_a_time = local_lock.lock().await;
+                self.memory_sharing.record_speculative_attempt();
                 self.compute_attempt(task, piece, AttemptKind::Piece, None).await
             };
             tokio::select! {
