@@ -8,20 +8,35 @@ refresh, and the table kept their rows twice. The same happened if an unrelated 
 **Fix.** Each step records the originals that may have a row in common with another, in the optional `overlapping_keys` of its write record. If two of
 them are deleted together, the refresh looks for equal rows of the copy that are neither inserted nor in a remaining original. A compaction and unrelated
 files with equal rows both give those, so it fails until `--repeated-rows keep`, or until the outputs are restored for `drop`. Without that record, as in
-the copies of earlier releases, every original counts.
+the copies of earlier releases, a threshold decides (see below).
 
 Looking only at the copy was rejected for new copies: it would refuse every table whose files repeat their own rows. Making all equal rows distinct would lose those.
 
 **Cost.** A second query in each step, unless some column has disjoint ranges in its files. It shuffles a hash of each row. For 12 million quotes in 8
 files, the stand-ins reported $0.0025 for that query and $0.0033 for the sort, in one run of an unoptimized build. The generator's files in arrival
-order have disjoint times, so they now skip it. A copy of an earlier release that has equal rows needs `--repeated-rows keep` once, when several of its originals are deleted together.
+order have disjoint times, so they now skip it.
 
 **Two generations.** An independent model tester of the operator's tools found that `drop` succeeded and left rows twice if a file and its first
 compaction were deleted together, while the second remained. Those rows look like the equal rows of two inputs, so `drop` now fails if several overlapping
 originals were deleted and a row would stay more often than the remaining ones have it. The same tester found that one later, unrelated file hid a compaction
 with several outputs from `optimize`, which now tries every run among the 32 newest files.
 
-**Open.** No fix is possible for a row that the compaction has changed. Input and output are then two files with different rows, and the documented
+**Follow-up.** An independent model tester of this fix found four regressions.
+
+- One repeated row in a copy of an earlier release failed the refresh for each deleted day, and the advised `keep` doubled another day's compaction.
+  Such a copy is now refused only if a third of the deleted rows are duplicates. That takes one query for each copy. Format 3 recorded row counts, so there it
+  runs only if one deleted file has a third of the deleted rows, as a compaction's output has. A copy of such a copy inherits no overlaps.
+- `drop` was refused for one compaction if a deleted file repeated its own row, since every input overlaps the output. With a remaining output it now fails only
+  if the deleted originals have as many duplicates as the smallest of them has rows, as two generations do, or a third of their rows.
+- The overlap query failed above 1,000 `FLOAT` columns. It now hashes `FLOAT` and `BOOLEAN`, and groups by at most 999 other columns.
+- It cost up to 10 times the sort, because many workers shuffled what one sorted. It now has the sort's task limit, or one task for 10 million rows. A step of
+  8 million narrow rows reported $0.00038 with it and $0.00021 without, in one run of an unoptimized build.
+
+**Open.** A compaction below those thresholds in a copy of an earlier release stays doubled if both sides are deleted together. The originals `[1, 1], [5, 6]` and
+`[1, 5], [1, 6]` give the same copy and record, and refusing both stopped ordinary tables. `drop` is still refused for one compaction whose inputs have as many
+duplicates as the smallest has rows; allowing it needs a record of which two files overlap. Both have expected failures.
+
+No fix is possible for a row that the compaction has changed. Input and output are then two files with different rows, and the documented
 effect of deleting one is that the copy keeps its rows (`tests/known_issues/test_optimize_issues.py`).
 
-**Test.** `tests/test_deleted_compactions.py`, and `test_deletion_of_both_sides_of_a_copied_compaction_is_refused` in `tests/test_format_2_history.py`.
+**Test.** `tests/test_deleted_compactions.py`, `tests/test_refreshed_format_2_copies.py`, and `test_deletion_of_both_sides_of_a_copied_compaction_is_refused` in `tests/test_format_2_history.py`.

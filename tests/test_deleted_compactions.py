@@ -2,6 +2,8 @@
 
 import time
 
+import numpy as np
+import pyarrow as pa
 import pytest
 from test_optimized_tables import OPTIMIZE_BY_DAY, Table
 from test_partial_compactions import COMPACTIONS, delete_files, put_files, read_ids
@@ -93,3 +95,46 @@ def test_optimize_refuses_a_compaction_into_two_files_that_an_unrelated_file_fol
         put_files(table, files)
     process = table.cloud.run_command("table", "optimize", "t", *OPTIMIZE_BY_DAY, check=False)
     assert process.returncode == 1 and "o.parquet` repeats" in process.stderr
+
+
+@pytest.mark.parametrize(
+    ("files", "expected"),
+    [
+        ({"a": [1, 7, 7], "b": [2, 9], "o": [1, 2, 7, 9]}, [1, 2, 7, 7, 9]),
+        ({"a": [1, 10], "b": [7, 7], "c": [2, 9], "o": [1, 2, 9, 10, 11]}, [1, 2, 7, 7, 9, 10, 11]),
+    ],
+    ids=["input", "unrelated_file"],
+)
+def test_one_compaction_is_dropped_if_a_deleted_file_repeats_its_own_row(table, files, expected):
+    put_files(table, files)
+    table.optimize_files()
+    delete_files(table, files.keys() - {"o"})
+    table.assert_refresh_fails("--repeated-rows drop")
+    table.add_files("--repeated-rows", "drop")
+    assert read_ids(table) == expected
+
+
+def test_small_first_generation_of_a_compaction_is_not_left_twice(table):
+    put_files(table, {"a": [1, 2], "o": list(range(50)), "p": list(range(100))})
+    table.optimize_files()
+    delete_files(table, "ao")
+    table.assert_refresh_fails("were deleted together", "--repeated-rows", "drop")
+
+
+@pytest.mark.parametrize("data_type", [pa.float32(), pa.bool_(), pa.binary()], ids=str)
+def test_files_with_more_columns_than_group_by_has_keys_are_compared(table, data_type):
+    values = pa.array([b"x", None] if data_type == pa.binary() else [True, None]).cast(data_type)
+    for name in "ab":
+        table.put_file(f"day=1/{name}.parquet", id=[1, 2], **{f"f{index}": values for index in range(1024)})
+    table.add_files()
+    table.optimize_files()
+    delete_files(table, "ab")
+    table.assert_refresh_fails("were deleted together")
+
+
+def test_overlap_query_has_no_shuffle_if_the_sort_has_none(table):
+    for index in range(4):
+        table.put_file(f"day=1/{index}.parquet", id=np.arange(index, 8_000_000, 4))
+    table.add_files()
+    assert "0 B exchanged" in table.optimize_files().stderr
+    assert "GROUP BY" in table.cloud.run_command("history").stdout

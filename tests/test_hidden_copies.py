@@ -48,3 +48,15 @@ def test_symbols_whose_files_differ_only_in_a_column_without_bounds_are_read(clo
     table.put_file("_NDX/0.parquet", id=[1], prices=[[2]])
     table.add_files()
     assert table.run_sql("SELECT sum(prices[1]) FROM t") == ["3"]
+
+
+def test_hidden_copy_that_was_optimized_with_its_original_is_refused(table):
+    table.put_file("_SAVED/0.parquet", id=[1])
+    for symbol in ("AAPL", "_NDX"):
+        table.put_file(f"{symbol}/holiday.parquet", id=pa.array([], pa.int64()))
+    table.cloud.add_tables({"t": f"{table.url}/[_A-Z]*/*.parquet"})
+    table.optimize_files("--sort-by", "id")
+    assert "_SAVED/0.parquet" in table.add_files(check=False).stderr
+    table.delete_file("_SAVED/0.parquet")
+    table.add_files("--repeated-rows", "drop")
+    assert table.read_rows() == ["1", "2"]

@@ -4,6 +4,7 @@ import pytest
 from test_misread_copies import upgraded_cloud  # noqa: F401
 from test_optimized_tables import Table
 from test_partial_compactions import delete_files, put_files, read_ids
+from test_refreshed_format_2_copies import delete_originals, refreshed_cloud  # noqa: F401
 from test_table_writes import run_sql
 
 
@@ -20,3 +21,19 @@ def test_input_of_a_copied_compaction_that_changed_every_row_is_deleted(cloud):
 def test_refresh_repairs_a_nested_int96_of_a_format_2_copy_with_inserted_rows(upgraded_cloud):  # noqa: F811
     upgraded_cloud.run_command("table", "refresh", "extended")
     assert run_sql(upgraded_cloud, "SELECT v.ts::DATE FROM extended WHERE id = 1") == ["9999-12-31"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy equals that of a file that repeats its own row")
+def test_both_sides_of_a_small_compaction_in_a_format_2_copy_are_deleted(refreshed_cloud):  # noqa: F811
+    delete_originals(refreshed_cloud, "partial", "abo")
+    process = refreshed_cloud.run_command("table", "refresh", "partial", check=False)
+    assert process.returncode != 0 or run_sql(refreshed_cloud, "SELECT count(*) FROM partial") == ["4"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the record does not say which two files overlap")
+def test_compaction_that_removed_as_many_duplicates_as_an_input_has_rows_is_dropped(cloud):
+    table = Table(cloud)
+    put_files(table, {"a": [1, 7, 7], "b": [2], "o": [1, 2, 7]})
+    table.optimize_files()
+    delete_files(table, "ab")
+    assert table.add_files("--repeated-rows", "drop", check=False).returncode == 0

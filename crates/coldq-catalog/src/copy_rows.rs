@@ -12,12 +12,18 @@ use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::copy_sources::CopySources;
+use crate::hive::find_directory_value;
 use crate::retained_writes::SortedCopy;
 use crate::table_builder::{IndexSource, TableBuilder, read_indexes};
 use crate::uuid_blobs::mark_uuid_blobs;
-use crate::{CatalogError, DatasetVersion, IndexedFile, Result, TableColumn, TableFiles, TableRecord, WriteRecord};
+use crate::{
+    CatalogError, DataFile, DatasetVersion, IndexedFile, Result, TableColumn, TableFiles, TableRecord, WriteRecord,
+};
 
 const MISSING_ROWS_QUERY: &str = "FROM originals EXCEPT ALL FROM copied";
+/// If the files of a step are compacted, about half of the rows of both sides are duplicates. Without recorded overlaps,
+/// fewer than one duplicate in this many rows count as rows that the originals repeat themselves.
+const MAX_ROWS_PER_DUPLICATE: u64 = 3;
 
 /// Returns a query for the rows of `originals` that `copied` still has without those of each of `subtracted_tables`.
 fn create_repeated_rows_query(subtracted_tables: &[&str]) -> String {
@@ -32,6 +38,14 @@ fn create_deleted_duplicates_query(has_inserted_table: bool, has_originals: bool
     let inserted_rows = if has_inserted_table { "EXCEPT ALL FROM inserted" } else { "" };
     let original_rows = if has_originals { "EXCEPT FROM originals" } else { "" };
     format!("SELECT * FROM (FROM copied {inserted_rows}) GROUP BY ALL HAVING count(*) > 1 {original_rows}")
+}
+
+/// Returns a query that has a row if `copied`, without the rows of `subtracted_tables`, has `min_count` duplicates.
+fn create_duplicate_count_query(subtracted_tables: &[&str], min_count: u64) -> String {
+    let rows = format!("FROM (FROM {})", ["copied"].iter().chain(subtracted_tables).join(" EXCEPT ALL FROM "));
+    format!(
+        "SELECT 1 WHERE (SELECT count(*) {rows}) - (SELECT count(*) FROM (SELECT DISTINCT * {rows})) >= {min_count}"
+    )
 }
 
 /// Returns a query for the rows of `copied`, in their order, without those of the deleted originals that `originals` has
@@ -105,9 +119,10 @@ impl SortedCopy {
         }
         let is_compared = !self.originals.is_empty() && repeated_rows != Some(RepeatedRows::Keep);
         let deleted_key = self.newly_deleted_keys.first().filter(|_| is_compared).cloned();
-        let overlapping_keys = self.newly_deleted_keys.iter().filter(|&key| self.overlapping_keys.contains(key));
-        let overlapping_pair: Option<(String, String)> =
-            overlapping_keys.cloned().next_tuple().filter(|_| repeated_rows != Some(RepeatedRows::Keep));
+        let overlapping_files = self.list_deleted_overlapping_files();
+        let overlapping_keys = overlapping_files.iter().map(|file| file.key.clone());
+        let mut overlapping_pair: Option<(String, String)> =
+            overlapping_keys.unique().next_tuple().filter(|_| repeated_rows != Some(RepeatedRows::Keep));
         if deleted_key.is_none() && overlapping_pair.is_none() && self.unverified_keys.is_empty() {
             return Ok(());
         }
@@ -124,13 +139,16 @@ impl SortedCopy {
         if let Some(key) = self.find_changed_footer(table, &originals) {
             return Err(create_change_error(key).into());
         }
-        let originals = TableBuilder::with_directories(record.url.clone(), originals, &record.columns)?;
+        let columns = self.list_original_columns(&record.columns);
+        let originals = TableBuilder::with_directories(record.url.clone(), originals, &columns)?;
         let mut copied = TableBuilder::with_columns(record.url.clone(), self.files.clone(), &record.columns)?;
         copied.reuse_manifests(store, &table.table).await?;
         let mut version = DatasetVersion { number: version_number, ..DatasetVersion::default() };
         let (mut originals, copied) =
             (originals.build_record(store).await?, Arc::new(copied.build_record(store).await?));
         originals.adopt_blob_leaves(&copied);
+        let compacted_row_count =
+            copied.get_row_count().saturating_sub(originals.get_row_count()).div_ceil(MAX_ROWS_PER_DUPLICATE);
         version.insert_table("originals", Arc::new(originals));
         version.insert_table("copied", Arc::clone(&copied));
 
@@ -140,6 +158,12 @@ impl SortedCopy {
             return Err(create_change_error(key).into());
         }
         let mut subtracted_tables = vec!["originals"];
+        if overlapping_pair.is_some() && self.overlapping_keys.is_none() {
+            let tables = if self.originals.is_empty() { &[] } else { subtracted_tables.as_slice() };
+            if !runner.has_rows(&create_duplicate_count_query(tables, compacted_row_count), version.clone()).await? {
+                overlapping_pair = None;
+            }
+        }
         let create_duplicates_query =
             |has_inserted_table| create_deleted_duplicates_query(has_inserted_table, !self.originals.is_empty());
         let mut has_duplicates =
@@ -157,6 +181,13 @@ impl SortedCopy {
             has_duplicates = has_duplicates && runner.has_rows(&create_duplicates_query(true), version.clone()).await?;
             has_repeated_rows = has_repeated_rows
                 && runner.has_rows(&create_repeated_rows_query(&subtracted_tables), version.clone()).await?;
+        }
+        // Each input of a compaction overlaps its remaining output. An earlier generation repeats a whole file.
+        if has_repeated_rows && overlapping_pair.is_some() {
+            let min_count = overlapping_files.iter().map(|file| file.row_count).fold(compacted_row_count, u64::min);
+            if !runner.has_rows(&create_duplicate_count_query(&subtracted_tables, min_count), version.clone()).await? {
+                overlapping_pair = None;
+            }
         }
         if let Some((first_key, second_key)) = overlapping_pair.clone().filter(|_| has_duplicates) {
             return Err(CatalogError::DeletedRowsRepeated(first_key, second_key).into());
@@ -177,6 +208,30 @@ impl SortedCopy {
         let sql = create_merged_rows_query(&record.columns, write.has_inserted_rows);
         self.files = runner.write_copy(&sql, version, record, write).await?;
         Ok(())
+    }
+
+    /// Returns the newly deleted originals that may have a row in common with another. Without recorded overlaps, those
+    /// are all, if one is large enough to be the output of a compaction of the others.
+    fn list_deleted_overlapping_files(&self) -> Vec<DataFile> {
+        let deleted_keys: HashSet<&String> = self.newly_deleted_keys.iter().collect();
+        let files =
+            self.sources.iterate_originals().filter(|file| file.row_count > 0 && deleted_keys.contains(&file.key));
+        let mut files = files.cloned().collect_vec();
+        let row_count: u64 = files.iter().map(|file| file.row_count).sum();
+        let may_have_output = self.sources.is_approximate
+            || files.iter().any(|file| file.row_count * MAX_ROWS_PER_DUPLICATE >= row_count);
+        files.retain(|file| self.overlapping_keys.as_ref().map_or(may_have_output, |keys| keys.contains(&file.key)));
+        files
+    }
+
+    /// Returns the columns with which to read the originals. Format 2 recorded no partition column if only copies remained.
+    fn list_original_columns(&self, table_columns: &[TableColumn]) -> Vec<TableColumn> {
+        let mut columns = table_columns.to_vec();
+        for column in columns.iter_mut().filter(|_| self.sources.is_approximate) {
+            column.is_partition |=
+                self.originals.iter().any(|object| find_directory_value(&object.key, &column.name).is_some());
+        }
+        columns
     }
 
     /// Returns an unverified key whose file in `originals` may have another footer than the copied one. Without a

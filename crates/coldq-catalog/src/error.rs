@@ -75,7 +75,7 @@ pub enum CatalogError {
     #[error(
         "`{0}` and `{1}` were deleted together, and the copy that `table optimize` made of them has equal rows that may \
          come from different files. If a compaction moved those rows, restore its output files and use \
-         `--repeated-rows drop`; otherwise use `--repeated-rows keep`, which keeps all rows"
+         `--repeated-rows drop`; otherwise use `--repeated-rows keep`, which keeps all rows of every copy"
     )]
     DeletedRowsRepeated(String, String),
 

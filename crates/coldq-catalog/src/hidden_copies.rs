@@ -49,13 +49,11 @@ struct Duplicate<'a> {
     other_key: &'a str,
 }
 
-/// Returns the duplicates among `files`, of those or of `originals`.
 fn find_duplicates<'a, Identity: Hash + Eq>(
-    files: &'a [ComparedFile],
-    originals: &'a [ComparedFile],
+    files: impl Iterator<Item = &'a ComparedFile> + Clone,
     get_identity: impl Fn(&'a ComparedFile) -> Identity,
 ) -> Vec<Duplicate<'a>> {
-    let keys = files.iter().chain(originals).map(|file| (get_identity(file), file.key.as_str()));
+    let keys = files.clone().map(|file| (get_identity(file), file.key.as_str()));
     let key_ranges = keys.into_grouping_map().minmax();
     let mut duplicates = Vec::new();
     for file in files {
@@ -76,8 +74,8 @@ fn has_all_bounds(index: &FileIndex) -> bool {
 }
 
 impl TableRecord {
-    /// Fails if one of the table's `files` has the ETag, or the size and index, of a file outside a hidden symbol that
-    /// one of `urls` does not name. Reads the manifests only if such a file has the size of another.
+    /// Fails if one of the table's `files` or `originals` has the ETag, or the size and index, of a file outside a hidden
+    /// symbol that one of `urls` does not name. Reads the manifests only if such a file has the size of another.
     pub(crate) async fn refuse_hidden_copies(
         &self,
         store: &dyn ObjectStore,
@@ -85,8 +83,10 @@ impl TableRecord {
         files: &[ComparedFile],
         originals: &[ComparedFile],
     ) -> Result<()> {
-        let sizes: HashSet<u64> =
-            find_duplicates(files, originals, |file| file.size).iter().map(|duplicate| duplicate.file.size).collect();
+        let sizes: HashSet<u64> = find_duplicates(files.iter().chain(originals), |file| file.size)
+            .iter()
+            .map(|duplicate| duplicate.file.size)
+            .collect();
         if sizes.is_empty() {
             return Ok(());
         }
@@ -103,8 +103,12 @@ impl TableRecord {
                 };
             }
         }
-        let duplicates =
-            find_duplicates(files, originals, |file| (file.size, index_hashes.get(&file.etag).ok_or(&file.etag)));
+        let mut duplicates = find_duplicates(files.iter().chain(originals), |file| {
+            (file.size, index_hashes.get(&file.etag).ok_or(&file.etag))
+        });
+        // The index of an original may lack bounds, so only its ETag identifies it as a copy.
+        duplicates.retain(|duplicate| duplicate.file.index_hash.is_none());
+        duplicates.extend(find_duplicates(originals.iter(), |file| &file.etag));
         let is_ambiguous = |Duplicate { file, name_start, .. }: &&Duplicate<'_>| {
             urls.iter().any(|url| KeyMatcher::new(url, Some(&file.key)).matches_by_wildcard(&file.key, *name_start))
         };

@@ -54,7 +54,7 @@ pub(crate) struct SortedCopy {
     /// The keys of the originals that were overwritten.
     pub changed_keys: Vec<String>,
     /// See [`WriteRecord::overlapping_keys`].
-    pub overlapping_keys: BTreeSet<String>,
+    pub overlapping_keys: Option<BTreeSet<String>>,
     /// See [`WriteRecord::index_hashes`].
     pub index_hashes: BTreeMap<String, u64>,
     /// The same for the originals with another ETag whose hashes only earlier versions have.
@@ -90,13 +90,15 @@ impl SortedCopy {
     }
 
     pub fn list_compared_originals(&self) -> Vec<ComparedFile> {
+        let empty_originals = self.sources.iterate_originals().filter(|file| file.row_count == 0);
+        let empty_etags: HashSet<&String> = empty_originals.map(|file| &file.etag).collect();
         let convert_object = |object: &ObjectSummary| ComparedFile {
             key: object.key.clone(),
             etag: object.etag.clone(),
             size: object.size,
             index_hash: self.index_hashes.get(&object.etag).copied(),
         };
-        self.originals.iter().map(convert_object).collect()
+        self.originals.iter().filter(|object| !empty_etags.contains(&object.etag)).map(convert_object).collect()
     }
 
     /// Compares the originals with `objects`, by key. The last argument has the findings of earlier refreshes.
@@ -142,7 +144,7 @@ impl SortedCopy {
             unverified_keys: restored_originals.difference(seen_restorations).map(|(key, ..)| key.clone()).collect(),
             restored_originals,
             changed_keys,
-            overlapping_keys: write.list_overlapping_keys(),
+            overlapping_keys: write.overlapping_keys.clone(),
             index_hashes: write.index_hashes.clone(),
             recorded_index_hashes,
         };

@@ -230,9 +230,10 @@ impl TableFiles<'_> {
             (originals.map(|file| self.reuse_file(file)).collect_vec(), &self.table.record.columns);
         let (mut has_inserted_rows, mut is_approximate) = (false, false);
         let (mut inserted_file_urls, mut has_unrecorded_insertion) = (BTreeSet::new(), false);
-        let mut overlapping_keys = BTreeSet::new();
+        let (mut overlapping_keys, mut has_unknown_overlaps) = (BTreeSet::new(), false);
         for (write, written_files) in self.group_written_files(input_files.into_iter()) {
-            overlapping_keys.append(&mut write.list_overlapping_keys());
+            overlapping_keys.extend(write.overlapping_keys.iter().flatten().cloned());
+            has_unknown_overlaps |= write.overlapping_keys.is_none() && !write.replaced_files.is_empty();
             has_inserted_rows |= write.has_inserted_rows;
             index_hashes.extend(write.index_hashes.clone());
             if write.replaced_files.is_empty() {
@@ -261,7 +262,7 @@ impl TableFiles<'_> {
             order: Some(order),
             sources: Some(sources.encode()?),
             index_hashes,
-            overlapping_keys: Some(overlapping_keys),
+            overlapping_keys: Some(overlapping_keys).filter(|keys| !keys.is_empty() || !has_unknown_overlaps),
             ..WriteRecord::default()
         })
     }

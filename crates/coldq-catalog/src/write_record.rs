@@ -49,13 +49,6 @@ pub struct WriteRecord {
     pub overlapping_keys: Option<BTreeSet<String>>,
 }
 
-impl WriteRecord {
-    /// Returns the keys of all originals if `overlapping_keys` is unknown.
-    pub(crate) fn list_overlapping_keys(&self) -> BTreeSet<String> {
-        self.overlapping_keys.clone().unwrap_or_else(|| self.replaced_files.keys().cloned().collect())
-    }
-}
-
 impl Catalog {
     fn decode_write_record(&self, directory: &ObjectLocation, bytes: &[u8]) -> Result<WriteRecord> {
         let record: WriteRecord = decode_record(bytes)

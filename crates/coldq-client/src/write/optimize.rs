@@ -27,6 +27,8 @@ use crate::{Change, ClientError, Connection, PreparedStatement, QueryOptions, Qu
 const TASK_VALUE_COUNT: u64 = 40_000_000;
 /// Bounds the rows of a task whose values are long.
 const TASK_INPUT_BYTES: u64 = 128 << 20;
+/// The overlap query has one group for each distinct row.
+const TASK_GROUP_COUNT: u64 = 10_000_000;
 
 pub struct TableOptimizer<'a> {
     pub connection: &'a Connection,
@@ -66,6 +68,13 @@ fn choose_task_count(input: &TableRecord) -> u64 {
 }
 
 impl Connection {
+    fn with_max_task_count(&self, task_count: u64) -> Self {
+        let mut connection = self.clone();
+        let max_task_count = &mut connection.cost_model.max_task_count;
+        *max_task_count = task_count.min((*max_task_count).into()) as u32;
+        connection
+    }
+
     /// Returns the query and the sink that write the rows of `source`, which has the columns of `table`, in `order`.
     pub(super) fn create_sorted_query(
         &self,
@@ -157,6 +166,7 @@ impl TableOptimizer<'_> {
     /// Prepares `sql`, which reads only `tables`.
     async fn prepare_comparison(
         &self,
+        connection: &Connection,
         sql: &str,
         tables: &[(&str, &Arc<TableRecord>)],
         version_number: u64,
@@ -166,7 +176,19 @@ impl TableOptimizer<'_> {
         version.number = version_number;
         tables.iter().for_each(|(name, table)| version.insert_table(name, Arc::clone(table)));
         let sql = label_query("table optimize", sql);
-        self.connection.prepare_query(&sql, options, Some(&version), None, self.watcher).await
+        connection.prepare_query(&sql, options, Some(&version), None, self.watcher).await
+    }
+
+    /// Prepares the query of `finder` for about as many tasks as the sort has, since more would shuffle every row.
+    async fn prepare_overlap_query(
+        &self,
+        finder: &OverlapFinder<'_>,
+        version_number: u64,
+        options: &QueryOptions,
+    ) -> Result<PreparedStatement> {
+        let task_count = choose_task_count(&finder.table).max(finder.table.get_row_count().div_ceil(TASK_GROUP_COUNT));
+        let (connection, tables) = (self.connection.with_max_task_count(task_count), [("inputs", &finder.table)]);
+        self.prepare_comparison(&connection, &finder.create_query(), &tables, version_number, options).await
     }
 
     /// Returns true if `inputs_query`, which reads `inputs` and `outputs`, has all rows of `outputs`.
@@ -179,7 +201,8 @@ impl TableOptimizer<'_> {
     ) -> Result<bool> {
         let sql = format!("SELECT 1 FROM (FROM outputs EXCEPT ALL {inputs_query}) LIMIT 1");
         let tables = [("outputs", outputs), ("inputs", &Arc::new(inputs))];
-        let statement = self.prepare_comparison(&sql, &tables, step.version_number, &self.limit_options()).await?;
+        let statement =
+            self.prepare_comparison(self.connection, &sql, &tables, step.version_number, &self.limit_options()).await?;
         let result = statement.run_query(self.watcher).await?;
         self.record_cost(&result);
         let batches: Vec<_> = result.read_batches()?.1.try_collect().await?;
@@ -224,9 +247,7 @@ impl TableOptimizer<'_> {
         let (query, sink) = self.connection.create_sorted_query(&quote_name(self.table_name), &table, order)?;
         let (sql, table) = (label_query("table optimize", &query), Arc::new(table));
         version.insert_table(self.table_name, Arc::clone(&table));
-        let mut connection = self.connection.clone();
-        let max_task_count = &mut connection.cost_model.max_task_count;
-        *max_task_count = choose_task_count(&table).min((*max_task_count).into()) as u32;
+        let connection = self.connection.with_max_task_count(choose_task_count(&table));
         let statement = connection.prepare_query(&sql, &options, Some(&version), Some(&sink), self.watcher).await?;
         Ok(OptimizeStep {
             statement,
@@ -245,8 +266,7 @@ impl TableOptimizer<'_> {
     /// Returns the estimated cost of the query that finds the files of `step` with a row in common.
     pub async fn estimate_comparison_dollars(&self, step: &OptimizeStep<'_>) -> Result<f64> {
         let Some(finder) = &step.overlap_finder else { return Ok(0.0) };
-        let (sql, tables) = (finder.create_query(), [("inputs", &finder.table)]);
-        Ok(self.prepare_comparison(&sql, &tables, step.version_number, &step.options).await?.estimate_cost_dollars())
+        Ok(self.prepare_overlap_query(finder, step.version_number, &step.options).await?.estimate_cost_dollars())
     }
 
     /// Writes the copy, and commits it unless one of the step's files has left the table meanwhile.
@@ -263,16 +283,14 @@ impl TableOptimizer<'_> {
             }
             if let Some(finder) = &step.overlap_finder {
                 step.options.max_cost_dollars -= write.result.report.statistics.cost_dollars;
-                let (sql, tables) = (finder.create_query(), [("inputs", &finder.table)]);
-                let statement = self.prepare_comparison(&sql, &tables, step.version_number, &step.options).await?;
+                let statement = self.prepare_overlap_query(finder, step.version_number, &step.options).await?;
                 let result = statement.run_query(self.watcher).await?;
                 let batches = result.read_batches()?.1.err_into::<ClientError>().try_collect::<Vec<_>>();
                 let batches = write.deadline.run_step(batches).await?;
                 write.result.report.append_query(&result.report);
-                step.record
-                    .overlapping_keys
-                    .get_or_insert_default()
-                    .append(&mut finder.list_overlapping_keys(&batches));
+                for key in finder.list_overlapping_keys(&batches) {
+                    step.record.overlapping_keys.get_or_insert_default().insert(key);
+                }
             }
             write.commit_files(step.record).await?;
             let base = write.get_catalog().load_version(None).await?;

@@ -14,6 +14,8 @@ use itertools::{Itertools, izip};
 
 /// The `rowid` of the first row of a row's file.
 pub(super) const FILE_START: &str = "rowid - file_row_number";
+/// `GROUP BY` has a limit of 1000 keys, of which the hash is one.
+const MAX_UNHASHED_COLUMN_COUNT: usize = 999;
 
 /// Returns names for the columns of `table` that hide no virtual column.
 pub(super) fn create_column_aliases(table: &TableRecord) -> Vec<String> {
@@ -48,7 +50,7 @@ impl<'a> OverlapFinder<'a> {
     }
 
     /// Returns a query on the table `inputs` for the [`FILE_START`] of the first and of the last file that have one row.
-    /// It shuffles a hash instead of the columns that have one. A collision only adds files.
+    /// It shuffles a hash instead of the columns that have one. A collision or an omitted column only adds files.
     pub fn create_query(&self) -> String {
         let aliases = create_column_aliases(&self.table);
         let (mut keys, mut hashed_columns) = (Vec::new(), Vec::new());
@@ -62,11 +64,14 @@ impl<'a> OverlapFinder<'a> {
                         | DataType::Date32
                         | DataType::Timestamp(..)
                 );
-            match has_hash && substitution.types.iter().all(Option::is_none) {
-                true => hashed_columns.push(alias.as_str()),
-                false => keys.push(alias.clone()),
+            match column.data_type {
+                _ if substitution.types.iter().any(Option::is_some) => keys.push(alias.clone()),
+                DataType::Float32 | DataType::Boolean => hashed_columns.push(format!("{alias}::DOUBLE")),
+                _ if has_hash => hashed_columns.push(alias.clone()),
+                _ => keys.push(alias.clone()),
             }
         }
+        keys.truncate(MAX_UNHASHED_COLUMN_COUNT);
         keys.extend((!hashed_columns.is_empty()).then(|| format!("hash({})", hashed_columns.join(", "))));
         format!(
             "SELECT first_start, max(last_start) FROM (SELECT min({FILE_START}) AS first_start, max({FILE_START}) AS \
