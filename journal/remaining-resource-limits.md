@@ -6,6 +6,9 @@ Independent model testers found these. None gives a wrong answer. Their expected
 **`list` of a group beyond the pool's size** fails with `Resources exhausted`: see [bug-list-of-a-large-group.md](bug-list-of-a-large-group.md).
 So do [some functions over a frame to `UNBOUNDED FOLLOWING`](bug-frame-to-unbounded-following.md).
 
+**An ASOF join of one key beyond memory** takes one pass over the right rows for each chunk of left rows. Sorting both inputs
+on disk [was tried and undone](bug-asof-hot-key-is-quadratic.md).
+
 **An ASOF condition on right values that are mostly distinct, but not on the right time,** still repeats each left row for each
 of them. The search of [bug-asof-condition-lists-all-pairs.md](bug-asof-condition-lists-all-pairs.md) would serve it, but would
 make `t.venue <> q.venue` quadratic over a long run of one venue, which is linear now. The binder, which chooses, has no distinct

@@ -49,14 +49,6 @@ def test_join_equals_reference(events, name):
     events.check_query(f"SELECT {TOTALS} FROM events a {JOINS[name]}", worker_count=1, timeout_seconds=600)
 
 
-def test_join_without_a_key_scans_its_right_input_only_a_few_times(events):
-    sql = f"SELECT {TOTALS} FROM events a {JOINS['strict_forward_without_key']}"
-    statistics = events.cloud.run_query(sql, worker_count=1, timeout_seconds=600).statistics
-    scan_statistics = events.cloud.run_query("SELECT max(COLUMNS(*)::VARCHAR) FROM events", worker_count=1).statistics
-    # One scan of the left input; of the right one, the start of one for an index, four passes and one for the sort.
-    assert statistics["bytes_scanned"] <= 8 * scan_statistics["bytes_scanned"]
-
-
 def test_join_whose_inputs_exceed_the_disk_takes_more_passes(tmp_path, table_directory):
     profile = write_profile(tmp_path, memory_mb=256, temporary_disk_mb=10)
     with start_cloud(tmp_path / "cloud", profile=profile, node_count=1) as cloud:
@@ -64,8 +56,17 @@ def test_join_whose_inputs_exceed_the_disk_takes_more_passes(tmp_path, table_dir
         load_dataset(cloud, {"events": table_directory}).check_query(sql, worker_count=1, timeout_seconds=600)
 
 
-def test_join_of_four_million_generated_rows_finishes(events):
-    rows = """(SELECT i AS id, i * 7919 % 4000000 AS ts, md5(i::VARCHAR) || md5((-i)::VARCHAR) AS payload
-               FROM range(4000000) r(i))"""
-    sql = f"SELECT count(*) FILTER (a.payload <> b.payload) FROM {rows} a ASOF JOIN {rows} b ON a.ts > b.ts"
-    assert events.cloud.run_query(sql, worker_count=1).table[0][0].as_py() == 3_999_999
+def test_join_without_a_key_leaves_the_disk_to_a_later_sort(tmp_path):
+    rows = """SELECT i AS id, i * 7919 % 1500000 AS ts,
+                     md5(i::VARCHAR) || md5((-i)::VARCHAR) || md5(i || 'a') || md5(i || 'b') AS payload
+              FROM range(1500000) r(i)"""
+    directory = tmp_path / "events"
+    directory.mkdir()
+    with duckdb.connect(config={"threads": 2}) as connection:
+        connection.execute(f"COPY ({rows}) TO '{directory}/0.parquet' (ROW_GROUP_SIZE 50000, COMPRESSION zstd)")
+    sql = """SELECT count(*) FILTER (previous < payload) AS n FROM (
+                 SELECT a.payload, lag(a.payload) OVER (ORDER BY b.payload, a.id) AS previous
+                 FROM events a ASOF JOIN events b ON a.ts > b.ts)"""
+    profile = write_profile(tmp_path, memory_mb=256, temporary_disk_mb=400)
+    with start_cloud(tmp_path / "cloud", profile=profile, node_count=1, scales_plans=False) as cloud:
+        load_dataset(cloud, {"events": directory}).check_query(sql, worker_count=1, timeout_seconds=600)

@@ -121,10 +121,12 @@ def events(tmp_path_factory):
 
 
 @pytest.mark.parametrize("worker_count", [1, 2])
-@pytest.mark.parametrize("name", QUERIES)
+@pytest.mark.parametrize(
+    "name", [pytest.param(name, marks=[pytest.mark.slow] if name == "asof_join" else []) for name in QUERIES]
+)
 def test_data_beyond_worker_memory_gives_the_reference_answer(events, name, worker_count):
     initial_kill_count = events.cloud.get_status()["limit_kill_count"]
-    # The other cases take seconds of CPU time, and their timeout leaves room for a loaded machine.
+    # The default cases take seconds of CPU time, and their timeout leaves room for a loaded machine.
     timeout_seconds = 120 if name == "asof_join" else 600
 
     result = events.check_query(QUERIES[name], worker_count=worker_count, timeout_seconds=timeout_seconds)

@@ -24,6 +24,10 @@ EVENTS = """(SELECT i AS id, i * 7919 % 4000000 AS ts, md5(i::VARCHAR) || md5((-
              FROM range(4000000) r(i))"""
 STATEMENTS_BEYOND_MEMORY = {
     "list_of_a_large_group": (f"SELECT len(list(payload)) FROM {EVENTS}", 4_000_000),
+    "asof_join_on_one_key": (
+        f"SELECT count(*) FILTER (a.payload <> b.payload) FROM {EVENTS} a ASOF JOIN {EVENTS} b ON a.ts > b.ts",
+        3_999_999,
+    ),
 }
 
 

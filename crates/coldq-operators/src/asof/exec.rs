@@ -115,6 +115,7 @@ impl AsofJoinExec {
             needs_latest_rows: matches!(self.mode, JoinMode::Cell { .. }),
             may_index_right: self.history.is_none() && !matches!(self.mode, JoinMode::Reduce),
             may_left_hold_memory: !is_repeatable(&self.left)?,
+            spill_depth: 0,
             context,
         };
         Ok(match fits_in_i64(&self.specification.right_time.data_type(&self.right.schema())?) {

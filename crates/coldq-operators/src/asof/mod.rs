@@ -20,7 +20,6 @@ mod reader;
 mod right_index;
 mod row_store;
 mod side_output;
-mod sorted_runs;
 mod specification;
 #[cfg(test)]
 mod tests;

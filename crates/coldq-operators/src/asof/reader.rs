@@ -7,7 +7,7 @@
 //! | Neither fits | one pass over the right input for each chunk of the left one |
 //! | The matches of a chunk do not fit | start again with smaller chunks |
 //! | The operators of the left input hold the memory for a chunk | move its rows to disk first |
-//! | That would take many passes | sort both on disk, so that each chunk reads only the right rows near its own |
+//! | That would take many passes | divide both on disk by the hash of their keys, and join each pair of parts |
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -32,12 +32,12 @@ use super::chunk::JoinedChunk;
 use super::exec::ChunkStream;
 use super::joiner::ChunkJoiner;
 use super::right_index::RightIndex;
-use super::sorted_runs::{SortedRightRows, sort_left_rows};
 use crate::batch_buffer::BatchBuffer;
 use crate::batches::{compact_batch, concatenate_batches, split_into_batches};
 use crate::get_slice_memory_size;
 use crate::specialize::get_specialized_node;
-use crate::spill::{BufferedInput, StreamSource, buffer_input, get_memory_share};
+use crate::spill::{BufferedInput, MAX_SPILL_DEPTH, StreamSource, buffer_input, get_memory_share};
+use crate::spilled_partitions::{SpilledPartition, spill_partitions};
 use crate::time_encoding::EncodedTime;
 
 /// The index's bytes for each probe of a left row, while it is built.
@@ -64,15 +64,14 @@ pub(super) struct JoinInputs {
     pub may_index_right: bool,
     /// True while the operators of the left input may have reservations, which they release after their last row.
     pub may_left_hold_memory: bool,
+    /// How often the inputs have been divided on disk.
+    pub spill_depth: u64,
     pub context: Arc<TaskContext>,
 }
 
 pub(super) fn join_inputs<T: EncodedTime>(inputs: JoinInputs) -> ChunkStream {
     let max_chunk_bytes = get_memory_share(&inputs.context, CHUNK_MEMORY_DIVISOR).min(MAXIMUM_CHUNK_BYTES);
-    // A volatile key or time would have another value in the join than in the choice of its right rows.
-    let may_sort = !inputs.specification.iterate_expressions().any(is_volatile);
-    let reader =
-        ChunkReader { inputs, max_chunk_bytes, right_rows: None, is_left_finished: false, pass_count: 0.0, may_sort };
+    let reader = ChunkReader { inputs, max_chunk_bytes, right_rows: None, is_left_finished: false, pass_count: 0.0 };
     stream::try_unfold(Some(reader), |reader| async move {
         match reader {
             Some(reader) => reader.join_next_rows::<T>().await.map(Some),
@@ -101,28 +100,22 @@ pub(super) fn is_repeatable(plan: &Plan) -> Result<bool> {
     Ok(!has_unrepeatable_node)
 }
 
-enum RightRows {
-    /// The right input is read several times, and executing it again might give other rows.
-    Buffered(BatchBuffer),
-    Sorted(SortedRightRows),
-}
-
 struct ChunkReader {
     inputs: JoinInputs,
-    /// Replaces the right input.
-    right_rows: Option<RightRows>,
+    /// Set if the right input is read several times, and executing it again might give other rows.
+    right_rows: Option<BatchBuffer>,
     is_left_finished: bool,
     max_chunk_bytes: usize,
     /// A pass whose scan skips rows counts in part.
     pass_count: f64,
-    may_sort: bool,
 }
 
 impl ChunkReader {
     /// Returns the next chunks, and the reader unless they are the last.
     async fn join_next_rows<T: EncodedTime>(mut self) -> Result<(ChunkStream, Option<Self>)> {
-        if self.pass_count >= MAX_PASS_COUNT && std::mem::take(&mut self.may_sort) {
-            self.sort_inputs().await?;
+        let has_keys = !self.inputs.specification.left_keys.is_empty();
+        if self.pass_count >= MAX_PASS_COUNT && has_keys && self.inputs.spill_depth < MAX_SPILL_DEPTH {
+            return Ok((self.join_partitions::<T>().await?, None));
         }
         let reservation = MemoryConsumer::new("AsofJoinExec").register(self.inputs.context.memory_pool());
         let is_left_larger = self.inputs.may_index_right && self.inputs.specification.is_left_larger;
@@ -206,14 +199,11 @@ impl ChunkReader {
         Ok(probe_count * INDEX_BYTES_PER_PROBE + (probe_count - remote_count) * INDEX_BYTES_PER_LOCAL_PROBE)
     }
 
-    /// Returns right rows that include every match of `left_batches`: all of them, until they are sorted.
-    fn create_right_plan(&self, left_batches: &[RecordBatch]) -> Result<Plan> {
-        let batches = match &self.right_rows {
-            Some(RightRows::Buffered(rows)) => rows.read_batches(),
-            Some(RightRows::Sorted(rows)) => rows.read_candidates(left_batches, &self.inputs.specification)?,
-            None => return Ok(Arc::clone(&self.inputs.right)),
-        };
-        StreamSource::create_plan(batches, self.inputs.right.schema())
+    fn create_right_plan(&self) -> Result<Plan> {
+        match &self.right_rows {
+            Some(rows) => StreamSource::create_plan(rows.read_batches(), self.inputs.right.schema()),
+            None => Ok(Arc::clone(&self.inputs.right)),
+        }
     }
 
     /// Prepares for several passes over the right input, whose rows are `batches` if it has been started.
@@ -224,7 +214,7 @@ impl ChunkReader {
                 .map_or_else(|| Ok(Arc::clone(right)), |batches| StreamSource::create_plan(batches, right.schema()))?;
             let batches = right.execute(0, Arc::clone(context))?;
             let context = Arc::clone(context);
-            self.right_rows = Some(RightRows::Buffered(BatchBuffer::collect_batches(batches, &context).await?));
+            self.right_rows = Some(BatchBuffer::collect_batches(batches, &context).await?);
         }
         Ok(())
     }
@@ -239,7 +229,7 @@ impl ChunkReader {
         if !self.is_left_finished || self.inputs.history.is_some() {
             self.keep_right_rows(None).await?;
         }
-        let (right, inputs) = (self.create_right_plan(&batches)?, &mut self.inputs);
+        let (right, inputs) = (self.create_right_plan()?, &mut self.inputs);
         let (specification, context) = (Arc::clone(&inputs.specification), Arc::clone(&inputs.context));
         let mut joiner = ChunkJoiner::<T>::try_new(
             specification,
@@ -318,15 +308,31 @@ impl ChunkReader {
         stream::iter(latest_rows).chain(stream::iter(first_batches).map(Ok).chain(left_batches).map(join_batch)).boxed()
     }
 
-    /// Prepares for chunks that each read only a part of the right rows, unless the disk has no room for those.
-    async fn sort_inputs(&mut self) -> Result<()> {
-        let (specification, context) = (Arc::clone(&self.inputs.specification), Arc::clone(&self.inputs.context));
-        let right_batches = self.create_right_plan(&[])?.execute(0, Arc::clone(&context))?.boxed();
-        if let Some(rows) = SortedRightRows::write_batches(right_batches, &specification, &context).await? {
-            self.right_rows = Some(RightRows::Sorted(rows));
-            let left_batches = std::mem::replace(&mut self.inputs.left_batches, stream::empty().boxed());
-            self.inputs.left_batches = sort_left_rows(left_batches, &specification, context);
-        }
-        Ok(())
+    async fn join_partitions<T: EncodedTime>(self) -> Result<ChunkStream> {
+        let right = self.create_right_plan()?;
+        let JoinInputs {
+            left_batches, left_schema, history, specification, probe_filters, spill_depth, context, ..
+        } = self.inputs;
+        let (left_keys, right_keys) = (&specification.left_keys, &specification.right_keys);
+        let left_parts =
+            spill_partitions(left_batches, Arc::clone(&left_schema), left_keys, spill_depth, &context).await?;
+        let right_batches = right.execute(0, Arc::clone(&context))?.boxed();
+        let right_parts = spill_partitions(right_batches, right.schema(), right_keys, spill_depth, &context).await?;
+        let join_parts = move |(left_part, right_part): (SpilledPartition, SpilledPartition)| {
+            Result::<_>::Ok(join_inputs::<T>(JoinInputs {
+                left_batches: left_part.read_batches(),
+                left_schema: Arc::clone(&left_schema),
+                right: StreamSource::create_plan(right_part.read_batches(), right.schema())?,
+                history: history.clone(),
+                specification: Arc::clone(&specification),
+                probe_filters: probe_filters.clone(),
+                needs_latest_rows: false,
+                may_index_right: false,
+                may_left_hold_memory: false,
+                spill_depth: spill_depth + 1,
+                context: Arc::clone(&context),
+            }))
+        };
+        Ok(stream::iter(std::iter::zip(left_parts, right_parts)).map(join_parts).try_flatten().boxed())
     }
 }

@@ -333,24 +333,6 @@ async fn inputs_that_both_exceed_memory_are_divided_on_disk() -> Result<()> {
 }
 
 #[tokio::test]
-async fn sorted_runs_give_the_matches_of_a_join_in_memory_on_any_disk() -> Result<()> {
-    for seed in 0..40 {
-        let mut random = StdRng::seed_from_u64(seed);
-        let case = Case { batch_size: 100, ..Case::generate(&mut random) };
-        let (key_cardinality, time_range) =
-            (*[1, 3, 2000].choose(&mut random).unwrap(), *[3, 300, 100_000].choose(&mut random).unwrap());
-        let [left, right] = [(); 2].map(|()| generate_rows(&mut random, 20_000, key_cardinality, time_range));
-        let build_join = || case.build_join(case.build_input(&left), case.build_input(&right), JoinMode::Complete);
-        let context = create_limited_context(1 << 20);
-        let disk_bytes = *[1 << 10, 1 << 20, 3 << 19, 1 << 30].choose(&mut random).unwrap();
-        context.runtime_env().disk_manager.set_max_temp_directory_size(disk_bytes)?;
-        let batches = collect(build_join(), context).await?;
-        assert!(convert_result(&batches) == convert_result(&run_plan(build_join()).await), "seed={seed}, {case:?}");
-    }
-    Ok(())
-}
-
-#[tokio::test]
 async fn cell_with_more_keys_than_memory_passes_them_all_on() -> Result<()> {
     let mut random = StdRng::seed_from_u64(1);
     let case = Case { batch_size: 100, key_count: 1, is_left_larger: false, ..Case::generate(&mut random) };
