@@ -14,4 +14,8 @@ Then `hash_join/extremes.rs` keeps only the inner rows with the least and the gr
 more pass over them, if some key has 64 build rows. Inner rows on the probe side wait for the last batch: with the extremes of
 each batch, a join of 2 million rows on each side still exceeded 120 s on a loaded machine.
 
+An independent model tester of the joins found that this evaluated the operand for every inner row, even once all outer rows had
+a match: 29.6 s instead of 0.2 s for a costly operand. The waiting rows are now also tested whenever the batch count has doubled,
+and the operand is evaluated only for the rows of keys that still have an outer row without a match. That join takes 0.3 s.
+
 **Test.** `tests/test_join_conditions.py` and `tests/test_exists_comparisons.py`.

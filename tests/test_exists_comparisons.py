@@ -58,3 +58,10 @@ def test_operand_that_fails_only_for_a_key_without_pairs_raises_no_error(cloud):
     sql = f"""SELECT count(*) AS n FROM (SELECT i // 5000 AS k, i FROM range(5000) r(i)) t
               WHERE EXISTS (FROM {inner} q WHERE q.k = t.k AND q.v::INT > t.i)"""
     assert cloud.run_query(sql).table.to_pylist() == [{"n": 998}]
+
+
+def test_operand_is_not_evaluated_after_all_outer_rows_have_a_match(cloud):
+    # Hashing 20 kB for each inner row would take far longer than the query's timeout.
+    sql = f"""SELECT count(*) AS n FROM {NUMBERS.format(300)} t WHERE EXISTS (FROM {NUMBERS.format(30_000_000)} q
+              WHERE q.k = t.k AND sha256(repeat(q.i::VARCHAR, 2500)) > t.i::VARCHAR)"""
+    assert cloud.run_query(sql, worker_count=1).table.to_pylist() == [{"n": 300}]

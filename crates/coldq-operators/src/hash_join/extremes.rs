@@ -69,31 +69,49 @@ impl ComparedOperand {
     }
 }
 
-/// The extreme probe rows of the frequent keys so far. A join that emits build rows tests them after its last batch.
+/// The extreme probe rows of the frequent keys so far. A join that emits build rows tests them after its last batch,
+/// and whenever its batch count has doubled, so that it can skip the keys whose build rows all have a match.
 pub(super) struct ExtremeProbeRows {
     operand: ComparedOperand,
+    /// False also once all build rows of the key have a match.
     are_keys_frequent: Vec<bool>,
     batches: Vec<RecordBatch>,
     /// One for each row of `batches`.
     key_ids: Vec<u32>,
     max_row_count: usize,
+    batch_count: usize,
+    /// The value of `batch_count` at the last call of `remove_matched_keys`.
+    tested_batch_count: usize,
 }
 
 impl ExtremeProbeRows {
     pub fn new(operand: ComparedOperand, key_offsets: &[u32]) -> Self {
         let are_keys_frequent =
             key_offsets.windows(2).map(|bounds| bounds[1] - bounds[0] >= MIN_KEY_ROW_COUNT).collect();
-        Self { operand, are_keys_frequent, batches: Vec::new(), key_ids: Vec::new(), max_row_count: 0 }
+        Self {
+            operand,
+            are_keys_frequent,
+            batches: Vec::new(),
+            key_ids: Vec::new(),
+            max_row_count: 0,
+            batch_count: 0,
+            tested_batch_count: 0,
+        }
     }
 
     /// Sets `key_ids` to [`NO_MATCH`] for the rows of `batch` that need no pairs now.
     pub fn defer_rows(&mut self, batch: &RecordBatch, key_ids: &mut [u32]) -> Result<()> {
         let is_frequent = |key_id: u32| self.are_keys_frequent.get(key_id as usize) == Some(&true);
-        let frequent_ids =
-            Vec::from_iter(key_ids.iter().map(|&key_id| if is_frequent(key_id) { key_id } else { NO_MATCH }));
-        let Some(kept_ids) = self.operand.keep_extreme_rows(batch, &frequent_ids)? else { return Ok(()) };
+        let frequent_ids = Vec::from_iter(key_ids.iter().copied().filter(|&key_id| is_frequent(key_id)));
+        if frequent_ids.is_empty() {
+            return Ok(());
+        }
+        let is_selected = BooleanArray::from_iter(key_ids.iter().map(|&key_id| Some(is_frequent(key_id))));
+        let frequent_rows = filter_record_batch(batch, &is_selected)?;
+        let Some(kept_ids) = self.operand.keep_extreme_rows(&frequent_rows, &frequent_ids)? else { return Ok(()) };
         key_ids.iter_mut().filter(|key_id| is_frequent(**key_id)).for_each(|key_id| *key_id = NO_MATCH);
-        self.push_rows(batch, kept_ids)?;
+        self.push_rows(&frequent_rows, kept_ids)?;
+        self.batch_count += 1;
         if self.key_ids.len() > self.max_row_count
             && let Some((rows, key_ids)) = self.take_rows()?
         {
@@ -110,6 +128,22 @@ impl ExtremeProbeRows {
             self.key_ids.extend(key_ids.into_iter().filter(|&key_id| key_id != NO_MATCH));
         }
         Ok(())
+    }
+
+    /// True if the caller should test the result of `take_rows`, and then call `remove_matched_keys`.
+    pub fn is_test_due(&self) -> bool {
+        self.batch_count > 2 * self.tested_batch_count
+    }
+
+    /// Stops deferring the rows of the keys whose build rows all have a match.
+    pub fn remove_matched_keys(&mut self, build_key_ids: &[u32], are_build_rows_matched: &[bool]) {
+        let mut are_keys_frequent = vec![false; self.are_keys_frequent.len()];
+        for (&key_id, &is_matched) in std::iter::zip(build_key_ids, are_build_rows_matched) {
+            if !is_matched && key_id != NO_MATCH {
+                are_keys_frequent[key_id as usize] = self.are_keys_frequent[key_id as usize];
+            }
+        }
+        (self.are_keys_frequent, self.tested_batch_count) = (are_keys_frequent, self.batch_count);
     }
 
     /// Removes the rows, and returns them with their key identifiers, unless there are none.

@@ -119,6 +119,9 @@ pub(super) fn join_in_memory(
         let no_probe_rows = no_probe_rows.clone();
         async move {
             let (pairs, probe_rows, next_step) = match step {
+                Step::ReadBatch if let Some((batch, key_ids)) = prober.take_due_rows()? => {
+                    prober.join_next_rows(prober.create_cursor(batch, key_ids)?)?
+                }
                 Step::ReadBatch => match probe_batches.try_next().await? {
                     Some(batch) => {
                         let cursor = prober.start_batch(batch)?;
@@ -293,6 +296,18 @@ impl Prober {
             search.start_batch(&batch, &key_ids)?;
         }
         self.create_cursor(batch, key_ids)
+    }
+
+    /// Returns the deferred probe rows if their test is due. The call after that test updates the keys to defer.
+    fn take_due_rows(&mut self) -> Result<Option<(RecordBatch, Vec<u32>)>> {
+        let Some(extremes) = self.extreme_probe_rows.as_mut().filter(|rows| rows.is_test_due()) else {
+            return Ok(None);
+        };
+        let rows = extremes.take_rows()?;
+        if rows.is_none() {
+            extremes.remove_matched_keys(&self.build_key_ids, &self.are_build_rows_matched);
+        }
+        Ok(rows)
     }
 
     fn create_cursor(&self, batch: RecordBatch, key_ids: Vec<u32>) -> Result<Cursor> {
