@@ -13,6 +13,11 @@ steps still choose among whatever pairs they get, so tasks, spilled partitions a
 order leaves such a join intact, because a condition that moved above it would reject the nearest pair too late; for the same
 reason a correlated join gets no hint. Without keys it gets a constant one.
 
+An independent model tester of the joins found that the first version lost rows of an inner join, if a time was also a key and an
+input was a join. Filter pushdown copied the hint across that key into the input's join, which then kept only its nearest pairs.
+The hint now reads two columns that are defined for it alone, so they are never keys. The join order also leaves a nested loop
+with a hint intact.
+
 Not chosen: a filter in the ASOF operator. Its matcher keeps one right row for each left row, and a cell passes on one row of each key.
 
 **Cost.** The right values are always the build side. Plans have a new function name, so the client and the function must be of

@@ -62,6 +62,38 @@ def test_condition_on_two_joined_left_tables_applies_before_the_match(dataset):
     check_join(dataset, "INNER", condition, ">=", 3, left_input="a JOIN b c ON a.id = c.id")
 
 
+@pytest.mark.parametrize("join_type", ["INNER", "LEFT"])
+@pytest.mark.parametrize(
+    ("left_input", "right_input", "condition"),
+    [
+        ("a JOIN b c ON a.k = c.k", "b", "a.ts = b.ts AND c.ts > b.ts AND (a.id + b.ts) % 2 = 0"),
+        (
+            "a JOIN b c ON a.id = c.id",
+            "(SELECT x.id * 400 + y.id AS id, x.ts, y.ts AS other_ts FROM b x JOIN b y ON x.k = y.k)",
+            "a.ts = b.other_ts AND a.ts > b.ts AND (a.id + b.ts + b.id) % 11 = 0",
+        ),
+    ],
+    ids=["left_join", "right_join"],
+)
+def test_time_that_is_also_a_key_keeps_the_rows_of_joined_input(dataset, join_type, left_input, right_input, condition):
+    sql = f"SELECT a.id, c.id AS other_id, b.id AS match_id FROM {left_input} {{}} JOIN {right_input} b ON {condition}"
+    nearest = "QUALIFY row_number() OVER (PARTITION BY a.id, c.id ORDER BY b.ts DESC, b.id DESC) = 1"
+    expected = dataset.reference.run_query(f"{sql.format(join_type)} {nearest}")
+    assert_tables_equal(dataset.cloud.run_query(sql.format(f"ASOF {join_type}"), worker_count=1).table, expected, [])
+
+
+@pytest.mark.parametrize("join_type", ["INNER", "LEFT"])
+@pytest.mark.parametrize(
+    "condition",
+    ["a.x <> b.one", "(a.ts + b.ts) % 3 = b.one", "a.x IS NOT DISTINCT FROM b.one", "(a.x IS NULL) = (b.one IS NULL)"],
+)
+def test_operand_that_simplifies_to_a_constant_is_accepted(dataset, join_type, condition):
+    sql = "SELECT a.id, b.id AS match_id FROM a {} JOIN (SELECT *, 1 AS one FROM b) b ON a.ts >= b.ts AND " + condition
+    nearest = "QUALIFY row_number() OVER (PARTITION BY a.id ORDER BY b.ts DESC, b.id DESC) = 1"
+    expected = dataset.reference.run_query(f"{sql.format(join_type)} {nearest}")
+    assert_tables_equal(dataset.cloud.run_query(sql.format(f"ASOF {join_type}")).table, expected, [])
+
+
 def test_left_row_that_fails_the_condition_does_not_match_a_null_value(cloud):
     sql = """SELECT q.id FROM (VALUES (5, 'A')) t(ts, venue)
              ASOF LEFT JOIN (VALUES (1, 3, NULL), (2, 4, 'A')) q(id, ts, venue)

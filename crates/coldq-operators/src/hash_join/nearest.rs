@@ -48,15 +48,20 @@ pub fn bind_filter_operand(operand: &Expression, filter: &JoinFilter) -> Option<
     Some((side, Arc::clone(operand).transform_up(bind_column).ok()?.data))
 }
 
+fn find_hint_arguments(filter: &JoinFilter) -> Option<&[Expression]> {
+    let mut calls = split_conjunction(filter.expression()).into_iter().filter_map(parse_call);
+    calls.find(|(kernel, _)| *kernel == KernelId::NearestHint).map(|(_, arguments)| arguments)
+}
+
 impl NearestHint {
+    /// True also if the join of `filter` cannot use the hint.
+    pub fn is_in_filter(filter: &JoinFilter) -> bool {
+        find_hint_arguments(filter).is_some()
+    }
+
     pub fn detect(join: &HashJoinExec) -> Option<Self> {
         let filter = join.filter()?;
-        let mut calls = split_conjunction(filter.expression()).into_iter().filter_map(parse_call);
-        let (_, [left_time, right_time, is_forward, is_strict]) =
-            calls.find(|(kernel, _)| *kernel == KernelId::NearestHint)?
-        else {
-            return None;
-        };
+        let [left_time, right_time, is_forward, is_strict] = find_hint_arguments(filter)? else { return None };
         let is_true = |flag: &Expression| {
             flag.downcast_ref::<Literal>().is_some_and(|flag| *flag.value() == ScalarValue::Boolean(Some(true)))
         };

@@ -13,6 +13,7 @@ mod limit_pushdown;
 mod local_time_bounds;
 mod materialized_tables;
 mod row_order;
+mod simplification;
 mod substituted_types;
 
 use std::sync::Arc;
@@ -25,7 +26,6 @@ use datafusion::optimizer::eliminate_filter::EliminateFilter;
 use datafusion::optimizer::eliminate_limit::EliminateLimit;
 use datafusion::optimizer::optimize_projections::OptimizeProjections;
 use datafusion::optimizer::propagate_empty_relation::PropagateEmptyRelation;
-use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
 use datafusion::optimizer::{Optimizer, OptimizerRule};
 
 use asof_key_filters::InferAsofKeyFilters;
@@ -39,11 +39,12 @@ use limit_pushdown::PushDownSafeLimits;
 use local_time_bounds::AddLocalTimeBounds;
 use materialized_tables::{filter_bodies, prune_bodies};
 use row_order::{add_window_sorts, limit_scans, remove_unobservable_tie_breakers, remove_unused_element_indices};
+use simplification::SimplifySafeExpressions;
 pub(crate) use substituted_types::apply_substituted_types;
 
 pub(crate) fn optimize_logical_plan(plan: LogicalPlan, session: &SessionState) -> Result<LogicalPlan> {
     let filter_rules: Vec<Arc<dyn OptimizerRule + Send + Sync>> = vec![
-        Arc::new(SimplifyExpressions::new()),
+        Arc::new(SimplifySafeExpressions),
         Arc::new(ExtractJoinKeys),
         Arc::new(EliminateFilter::new()),
         Arc::new(EliminateLimit::new()),

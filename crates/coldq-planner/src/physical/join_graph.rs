@@ -128,11 +128,13 @@ impl<'a> JoinConditions<'a> {
     fn detect(node: &'a Plan) -> Option<Self> {
         let conditions = match node.downcast_ref::<HashJoinExec>() {
             Some(join) if join.null_equality() == NullEquality::NullEqualsNull => return None,
-            // Its nearest pairs are those of exactly these inputs and conditions.
-            Some(join) if NearestHint::detect(join).is_some() => return None,
             Some(join) => Self { keys: join.on(), filter: join.filter() },
             None => Self { keys: &[], filter: node.downcast_ref().and_then(NestedLoopJoinExec::filter) },
         };
+        // The hint is valid for exactly these inputs and conditions.
+        if conditions.filter.is_some_and(NearestHint::is_in_filter) {
+            return None;
+        }
         let keys = conditions.keys.iter().flat_map(|(left, right)| [left, right]);
         (!keys.chain(conditions.filter.map(JoinFilter::expression)).any(is_volatile)).then_some(conditions)
     }

@@ -91,7 +91,7 @@ impl Binder<'_> {
     /// With `search_order`, the ASOF join's inequality, a left row needs only the combinations with the nearest time.
     fn join_candidates(
         &mut self,
-        left: LogicalPlan,
+        mut left: LogicalPlan,
         right: &LogicalPlan,
         keys: &mut Vec<(Expr, Expr)>,
         mut filter: Expr,
@@ -121,15 +121,23 @@ impl Binder<'_> {
         };
         let rows = plan::project(right.clone(), copies.iter().map(|(value, copy)| value.clone().alias(&copy.name)))?;
         let columns = plan::list_columns(&rows);
-        let hints = search_order.map(|order| create_search_hints(order, &left, keys.is_empty())).transpose()?;
+        let is_present = self.create_column("is_present");
+        let (mut right_definitions, mut hints) = (vec![lit(true).alias(&is_present.name)], Vec::new());
+        if let Some(order) = search_order {
+            // The optimizer copies a condition on a key to the other key, and from there into the joins of an input.
+            // The hints are valid only for this join, so they read columns that nothing else does.
+            let [left_time, right_time] = ["left_time", "right_time"].map(|name| self.create_column(name));
+            right_definitions.push(find_copy(&order.right).expect("the time has a copy").alias(&right_time.name));
+            left = plan::extend(left, vec![order.left.alias(&left_time.name)])?;
+            let order = AsOfMatch::new(Expr::Column(left_time), order.op, Expr::Column(right_time));
+            hints = create_search_hints(order, &left, keys.is_empty())?;
+        }
         let conditions = keys.iter().map(|(left_key, right_key)| left_key.clone().eq(right_key.clone()));
-        let conditions = conditions.chain([filter]).chain(hints.into_iter().flatten());
+        let conditions = conditions.chain([filter]).chain(hints);
         let conditions: Vec<_> =
             conditions.map(|condition| plan::replace_subexpressions(condition, find_copy)).try_collect()?;
-        let is_present = self.create_column("is_present");
         let rows = plan::aggregate(rows, columns.clone(), Vec::new())?;
-        let candidates =
-            plan::join(left, plan::extend(rows, vec![lit(true).alias(&is_present.name)])?, join_type, conditions)?;
+        let candidates = plan::join(left, plan::extend(rows, right_definitions)?, join_type, conditions)?;
         for column in right_columns {
             let copy = find_copy(&column).expect("each right column has a copy");
             keys.extend(create_null_safe_keys(copy, column, candidates.schema())?);
