@@ -20,7 +20,7 @@ A worker that has also run another worker's task fails its invocation instead, a
 Only its first two generations are: with an account concurrency of one, unlimited replacements repeated the task until a 40 s timeout.
 
 So does one that has run the remaining stages speculatively, or a helper's piece. An independent model tester of memory showed that such
-attempts halted the worker in 7 of 25 runs of a query whose tasks each fit.
+attempts halted the worker in 7 of 25 runs of a query whose tasks each fit. Its test repeats that query, and failed in one of two runs without the fix.
 
 **Rejected.** An allocator cannot return an error to Arrow, and counts capacity that is never touched. A first version had no
 timer, and left 10 MiB for the time that the monitor waits for a core, which refused more statements that fit.

@@ -13,3 +13,7 @@ partition with short frames repeat.
 for a plain string.
 
 **Test.** `tests/test_nested_window_values.py`.
+
+**A flaw of the fix.** An independent model tester of memory showed that it copied nested strings whose buffers were all in use, and gave
+each row its own copy of a shared one, so long frames that had fit failed. Only buffers above 1.5 times their used bytes are now copied.
+`test_long_frame_does_not_copy_nested_strings_in_use` shows it.

@@ -36,3 +36,21 @@ def test_nested_results_of_a_long_frame_fit_in_memory(small_workers, call):
     initial_kill_count = small_workers.cloud.get_status()["limit_kill_count"]
     small_workers.check_query(sql, worker_count=1, timeout_seconds=240)
     assert small_workers.cloud.get_status()["limit_kill_count"] == initial_kill_count
+
+
+@pytest.mark.parametrize(
+    ("row_count", "value_count", "repeat_count", "preceding_count"),
+    [(1_500_000, 10, 15, 300_000), (140_000, 140_000, 30, 130_000)],
+    ids=["shared_strings", "distinct_strings"],
+)
+def test_long_frame_does_not_copy_nested_strings_in_use(
+    small_workers, row_count, value_count, repeat_count, preceding_count
+):
+    record = f"{{'body': repeat(md5(j::VARCHAR), {repeat_count})}} AS record"
+    rows = f"SELECT j AS id, {record} FROM range({row_count}) r(j)"
+    if value_count < row_count:
+        values = f"SELECT j, {record} FROM range({value_count}) r(j)"
+        rows = f"SELECT id, record FROM range({row_count}) r(id) JOIN ({values}) ON id % {value_count} = j"
+    sql = f"""SELECT sum(total)::BIGINT AS total, sum(ascii(record.body))::BIGINT AS codes
+              FROM (SELECT record, sum(id) OVER (ORDER BY id ROWS {preceding_count} PRECEDING) AS total FROM ({rows}))"""
+    small_workers.check_query(sql, worker_count=1, timeout_seconds=240)

@@ -110,18 +110,19 @@ pub(crate) fn release_unused_buffers(array: ArrayRef) -> ArrayRef {
     }
 }
 
-/// Copies the strings of each view column whose buffers are mostly unused, so that holding `batch` costs about what
-/// `get_slice_memory_size` reports.
-pub(crate) fn compact_batch(batch: RecordBatch) -> Result<RecordBatch> {
+/// Copies the strings of a view array whose buffers are mostly unused.
+pub(crate) fn compact_column(column: ArrayRef) -> ArrayRef {
     fn is_sparse<T: ByteViewType>(array: &GenericByteViewArray<T>) -> bool {
         let buffer_bytes: usize = array.data_buffers().iter().map(Buffer::capacity).sum();
         buffer_bytes > 0 && buffer_bytes > array.total_buffer_bytes_used() * 3 / 2
     }
-    let compact_column = |column: ArrayRef| {
-        let is_sparse =
-            column.as_string_view_opt().is_some_and(is_sparse) || column.as_binary_view_opt().is_some_and(is_sparse);
-        if is_sparse { release_unused_buffers(column) } else { column }
-    };
+    let is_sparse =
+        column.as_string_view_opt().is_some_and(is_sparse) || column.as_binary_view_opt().is_some_and(is_sparse);
+    if is_sparse { release_unused_buffers(column) } else { column }
+}
+
+/// Compacts each column, so that holding `batch` costs about what `get_slice_memory_size` reports.
+pub(crate) fn compact_batch(batch: RecordBatch) -> Result<RecordBatch> {
     let (schema, columns, row_count) = batch.into_parts();
     let options = RecordBatchOptions::new().with_row_count(Some(row_count));
     Ok(RecordBatch::try_new_with_options(schema, columns.into_iter().map(compact_column).collect(), &options)?)

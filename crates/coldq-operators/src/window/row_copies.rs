@@ -7,7 +7,7 @@ use datafusion::arrow::compute::concat;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::error::Result;
 
-use crate::batches::{concatenate_batches, release_unused_buffers};
+use crate::batches::{compact_column, concatenate_batches, release_unused_buffers};
 
 /// Copies the rows of `batch`, except for the buffers of string columns. Arrow's `concat` would only slice a single array.
 pub(super) fn copy_batch(batch: RecordBatch) -> Result<RecordBatch> {
@@ -17,14 +17,14 @@ pub(super) fn copy_batch(batch: RecordBatch) -> Result<RecordBatch> {
     Ok(RecordBatch::try_new(schema, columns.into_iter().map(release_nested_buffers).collect::<Result<_>>()?)?)
 }
 
-/// Copies the strings inside a struct, list or map, because later operators charge each batch for all their buffers.
+/// Compacts the strings inside a struct, list or map, because later operators charge each batch for all their buffers.
 fn release_nested_buffers(array: ArrayRef) -> Result<ArrayRef> {
     if !array.data_type().is_nested() {
         return Ok(array);
     }
     let data = array.to_data();
     let copy_child =
-        |child: &ArrayData| Ok(release_nested_buffers(release_unused_buffers(make_array(child.clone())))?.to_data());
+        |child: &ArrayData| Ok(release_nested_buffers(compact_column(make_array(child.clone())))?.to_data());
     let children = data.child_data().iter().map(copy_child).collect::<Result<_>>()?;
     Ok(make_array(data.into_builder().child_data(children).build()?))
 }
