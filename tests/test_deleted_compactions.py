@@ -132,9 +132,9 @@ def test_files_with_more_columns_than_group_by_has_keys_are_compared(table, data
     table.assert_refresh_fails("were deleted together")
 
 
-def test_overlap_query_has_no_shuffle_if_the_sort_has_none(table):
+def test_overlap_query_uses_one_worker_if_the_sort_does(table):
     for index in range(4):
         table.put_file(f"day=1/{index}.parquet", id=np.arange(index, 8_000_000, 4))
     table.add_files()
-    assert "0 B exchanged" in table.optimize_files().stderr
+    assert ", 1 worker," in table.optimize_files().stderr
     assert "GROUP BY" in table.cloud.run_command("history").stdout
