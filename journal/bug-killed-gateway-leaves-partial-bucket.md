@@ -13,4 +13,6 @@ A repair by the request that meets a missing record was rejected: it would also 
 
 **Cost.** One query of each index group every 2 s. The bucket stays partial for up to 4 s, or until the dead node's fences expire after 10 s.
 
+**Limit,** from reading: if that node is paused in its attempt while a client deletes the same partial bucket, the empty bucket exists again.
+
 **Test.** `tests/stand_ins/test_partial_buckets.py`. The kill's timing is not controlled, so it interrupts 200 requests.

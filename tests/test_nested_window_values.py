@@ -51,6 +51,6 @@ def test_long_frame_does_not_copy_nested_strings_in_use(
     if value_count < row_count:
         values = f"SELECT j, {record} FROM range({value_count}) r(j)"
         rows = f"SELECT id, record FROM range({row_count}) r(id) JOIN ({values}) ON id % {value_count} = j"
-    sql = f"""SELECT sum(total)::BIGINT AS total, sum(ascii(record.body))::BIGINT AS codes
-              FROM (SELECT record, sum(id) OVER (ORDER BY id ROWS {preceding_count} PRECEDING) AS total FROM ({rows}))"""
+    sums = f"SELECT record, sum(id) OVER (ORDER BY id ROWS {preceding_count} PRECEDING) AS total FROM ({rows})"
+    sql = f"SELECT sum(total)::BIGINT AS total, sum(ascii(record.body))::BIGINT AS codes FROM ({sums})"
     small_workers.check_query(sql, worker_count=1, timeout_seconds=240)
