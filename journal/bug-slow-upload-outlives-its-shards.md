@@ -12,7 +12,7 @@ byte of every file in the background, which makes a holder that lacks one reconc
 
 **Cost.** Such an upload takes one more round trip for every eight blocks, and 19 small reads for each coded block. Faster ones are unchanged.
 
-**Limit.** If the gateway is paused between its check and its commit while more disks are replaced than a block survives, the key gets
+**Limit** (`tests/known_issues/test_store_issues.py`). If the commit is delayed after the check, while more disks are replaced than a block survives, the key gets
 an unreadable object, and the client a 500. Registering each block in the index before its write would close that, at the cost of a commit for each.
 
 **Test.** `upload_fails_if_its_first_block_is_lost_before_its_end` and `files_that_are_lost_during_an_upload_are_rebuilt_after_it` in
