@@ -2,7 +2,6 @@
 
 pub(crate) mod asof;
 pub(crate) mod band;
-mod guarded_calls;
 mod join_graph;
 mod join_order;
 mod key_reduction;
