@@ -15,3 +15,16 @@
     have ended, if the term has an aggregate, and would lose the order of its rows.
   - Random rows that a recursive term must read twice, which needs an operator that stores rows within one iteration.
 - Test: `tests/test_subquery_forms.py`.
+
+An independent model tester found two regressions of that fix. `tests/test_random_subquery_plans.py` has their tests.
+
+- `EXISTS (WITH c AS (FROM big WHERE random() < 0.5) FROM c WHERE c.id = o.id)` timed out. A random `WITH` table was shared even with one
+  reference, so it was stored for every outer row before the equality applied. A subquery's table whose only reference is directly in a
+  `FROM` clause is now planned as a derived table. With several references, or below a `FULL JOIN`, it still costs the product of the row counts.
+- A recursive term with random rows and one random `EXISTS` was refused, because the domain of the subquery reads those rows again. If the
+  subquery's `WHERE` has all of its calls and references, it is now the condition of the semi or anti join, which draws for each pair of
+  rows. Other such subqueries stay refused, as does one that reads its own random `WITH` table twice.
+
+Still open, from the same tester: a view with `random()` is drawn once for a reference in a correlated subquery. The view is bound before
+the subquery, and all of its copies have the same random columns, so marking them would also redraw an outer `WITH` table that reads the
+view. Each copy needs its own columns, which has not been tried. Expected failure: `tests/known_issues/test_sql_issues.py`.

@@ -1,4 +1,4 @@
-"""Forms of SQL features that DuckDB answers, and that coldq refuses."""
+"""Forms of SQL features that DuckDB answers, and that coldq refuses or answers differently."""
 
 import duckdb
 import pytest
@@ -13,7 +13,9 @@ QUERIES = {
         UNION ALL SELECT n + 1, r FROM c WHERE n < 2) SELECT max(r) + g FROM c)) FROM t""",
     "random_rows_read_twice_in_recursive_term": """, r(k, n) AS (SELECT 0, 0 FROM range(1000) UNION ALL
         SELECT k, n + 1 FROM r WHERE n = 0 AND EXISTS (FROM t WHERE i = k AND random() < 0.7)
-        AND EXISTS (FROM t WHERE g = k AND random() < 0.7)) SELECT count(*) BETWEEN 1001 AND 1999 FROM r""",
+        AND (SELECT max(random()) FROM t WHERE g = k) < 0.9) SELECT count(*) BETWEEN 1001 AND 1999 FROM r""",
+    "random_table_read_twice_in_recursive_term": """, r(k) AS (SELECT 1 UNION ALL SELECT k + 1 FROM r WHERE
+        EXISTS (WITH c AS (FROM t WHERE random() < 2) FROM c JOIN c d USING (i) WHERE c.i = k)) FROM r""",
     "type_nested_70_levels": f"SELECT len({'[' * 70}i{']' * 70}) FROM t",
 }
 
@@ -24,3 +26,10 @@ def test_form_gives_the_rows_of_duckdb(cloud, name):
     sql = f"SELECT COLUMNS(*)::VARCHAR FROM ({TABLE}{QUERIES[name]}) ORDER BY ALL"
     columns = cloud.run_query(sql).table.columns
     assert list(zip(*(column.to_pylist() for column in columns), strict=True)) == duckdb.sql(sql).fetchall()
+
+
+@pytest.mark.xfail(strict=True, reason="a view is bound outside the subquery, so its random values are drawn once")
+def test_correlated_subquery_draws_a_random_view_for_each_outer_row(cloud):
+    sql = """CREATE TEMP VIEW c AS SELECT i, random() AS r FROM range(12) s(i);
+        SELECT count(DISTINCT (SELECT max(r) FROM c WHERE c.i < o.i % 3 + 99)) AS n FROM range(12) o(i)"""
+    assert cloud.run_query(sql).table.to_pylist() == [{"n": 12}]

@@ -17,8 +17,9 @@ use datafusion::logical_expr::{
 use itertools::Itertools;
 
 use super::asof_condition::create_null_safe_keys;
-use super::random::{RandomSubquery, create_random_call};
+use super::random::{RandomSubquery, convert_to_join_condition, create_random_call};
 use super::recursion::reads_work_table;
+use super::sharing::calls_random;
 use super::window::create_row_number;
 use super::{Binder, plan};
 use crate::overloads::Typed;
@@ -128,6 +129,17 @@ impl Binder<'_> {
                 LogicalPlan::Filter(filter) if !decorrelator.depends_on_outer_row(&filter.input) => {
                     conditions.push(filter.predicate.clone());
                     right = (*filter.input).clone();
+                }
+                // A recursive term cannot read random outer rows twice, which their domain would need.
+                LogicalPlan::Filter(filter)
+                    if matches!(join_type, JoinType::LeftSemi | JoinType::LeftAnti)
+                        && reads_work_table(decorrelator.outer)
+                        && calls_random(decorrelator.outer)
+                        && let Some((rows, condition)) = convert_to_join_condition(filter, decorrelator.outer)
+                        && !decorrelator.depends_on_outer_row(&rows) =>
+                {
+                    conditions.push(condition);
+                    right = rows;
                 }
                 _ => {
                     let columns = decorrelator.choose_key_columns(&right)?;

@@ -35,6 +35,36 @@ fn unwrap_not_materialized(definition: &ast::Query) -> Option<&ast::Query> {
     (definition.with.as_ref()?.cte_tables.first()?.alias.name.value == NOT_MATERIALIZED_MARKER).then_some(query)
 }
 
+/// Whether all references to `table` of the clause `with` share one evaluation of its random values.
+fn is_evaluated_once(table: &ast::Cte, with: &ast::With) -> bool {
+    let is_recursive = with.recursive && count_references(&table.query, &table.alias.name.value) > 0;
+    !is_recursive && unwrap_not_materialized(&table.query).is_none()
+}
+
+/// Whether `body` reads `table_name` in a `FROM` clause that is bound and evaluated once for each evaluation of `body`.
+#[recursive::recursive]
+fn reads_table_directly(body: &ast::SetExpr, table_name: &str) -> bool {
+    let is_reader = |factor: &ast::TableFactor| match factor {
+        ast::TableFactor::Table { name, args: None, .. } => is_same_name(&split_function_name(name).0, table_name),
+        _ => false,
+    };
+    let select = match body {
+        ast::SetExpr::Select(select) => select,
+        ast::SetExpr::Query(query) => return reads_table_directly(&query.body, table_name),
+        ast::SetExpr::SetOperation { left, right, .. } => {
+            return reads_table_directly(left, table_name) || reads_table_directly(right, table_name);
+        }
+        _ => return false,
+    };
+    // A later derived table may be lateral without the keyword.
+    if let Some(ast::TableFactor::Derived { subquery, .. }) = select.from.first().map(|item| &item.relation)
+        && reads_table_directly(&subquery.body, table_name)
+    {
+        return true;
+    }
+    select.from.iter().any(|item| is_reader(&item.relation) || item.joins.iter().any(|join| is_reader(&join.relation)))
+}
+
 pub(super) fn has_subquery(node: &impl ast::Visit) -> bool {
     struct QueryFinder;
     impl ast::Visitor for QueryFinder {
@@ -51,7 +81,7 @@ impl Binder<'_> {
     #[recursive::recursive]
     pub(super) fn bind_query(&mut self, query: &ast::Query) -> Result<Relation> {
         let common_table_count = self.common_tables.len();
-        self.bind_common_tables(query)?;
+        self.bind_common_tables(query, &query.body)?;
         let relation = match (&*query.body, &query.order_by) {
             (ast::SetExpr::Select(select), order_by) => self.bind_select(select, order_by.as_ref())?,
             (body, None) => self.bind_query_body(body)?,
@@ -74,8 +104,8 @@ impl Binder<'_> {
         }
     }
 
-    /// Adds the tables of the `WITH` clause of `query` to the scope.
-    pub(super) fn bind_common_tables(&mut self, query: &ast::Query) -> Result<()> {
+    /// Adds the tables of the `WITH` clause of `query` to the scope. `body` is its body without a recursive term.
+    pub(super) fn bind_common_tables(&mut self, query: &ast::Query, body: &ast::SetExpr) -> Result<()> {
         let Some(with) = &query.with else { return Ok(()) };
         with.cte_tables.iter().try_for_each(|ast::Cte { alias, query: marked_definition, .. }| {
             let inlined_definition = unwrap_not_materialized(marked_definition);
@@ -87,7 +117,17 @@ impl Binder<'_> {
                 _ => self.bind_recursive_table(alias, definition)?,
             };
             // One reference in the text may be bound or evaluated many times, as under `COLUMNS` or in a recursive term.
-            let read_count = if calls_random(&relation.plan) && !reads_work_table(&relation.plan) { 2 } else { 1 };
+            // A direct reference in a subquery is not, and sharing would keep its correlated filters from being join keys.
+            let is_derived_table = !self.outer_scopes.is_empty()
+                && with
+                    .cte_tables
+                    .iter()
+                    .filter(|table| is_evaluated_once(table, with))
+                    .map(|table| &*table.query.body)
+                    .chain([body])
+                    .any(|reader| reads_table_directly(reader, name));
+            let is_shared = !is_derived_table && calls_random(&relation.plan) && !reads_work_table(&relation.plan);
+            let read_count = if is_shared { 2 } else { 1 };
             self.define_table(name, relation, read_count * (count_references(query, name) - own_reference_count))?;
             if inlined_definition.is_some() {
                 self.mark_per_reference_tables(materialized_count);

@@ -7,7 +7,7 @@ use std::collections::HashSet;
 
 use coldq_functions::types::DOUBLE;
 use datafusion::common::{Column, Result, not_impl_err};
-use datafusion::logical_expr::{Expr, LogicalPlan, MaterializedCtePlan};
+use datafusion::logical_expr::{Expr, Filter, LogicalPlan, MaterializedCtePlan};
 use itertools::Itertools;
 
 use super::scope::Scope;
@@ -62,6 +62,23 @@ pub(super) fn inline_random_columns(condition: Expr, inputs: [&LogicalPlan; 2]) 
     plan::replace_subexpressions(condition, |node| {
         node.try_as_col().is_some_and(is_random_column).then(|| call.expr.clone())
     })
+}
+
+/// Returns the rows of `filter` without the random columns of its predicate, and a condition of a join with `left` that draws
+/// those for each pair of rows. Returns `None` unless the columns are defined just below `filter` and are read once.
+pub(super) fn convert_to_join_condition(filter: &Filter, left: &LogicalPlan) -> Option<(LogicalPlan, Expr)> {
+    let LogicalPlan::Projection(projection) = &*filter.input else { return None };
+    let rows = &*projection.input;
+    if define_random_columns(rows.clone(), &filter.predicate).ok()? != *filter.input
+        || filter
+            .predicate
+            .column_refs()
+            .into_iter()
+            .any(|column| is_random_column(column) && plan::has_column(rows, column))
+    {
+        return None;
+    }
+    Some((rows.clone(), inline_random_columns(filter.predicate.clone(), [left, rows]).ok()?))
 }
 
 pub(super) fn reads_random_column(expr: &Expr) -> bool {

@@ -56,7 +56,7 @@ impl Binder<'_> {
             return plan_err!("the union of recursive table `{name}` cannot have BY NAME, ORDER BY or LIMIT");
         }
         let common_table_count = self.common_tables.len();
-        self.bind_common_tables(query)?;
+        self.bind_common_tables(query, left)?;
         let initial = self.bind_query_body(left)?.apply_alias(Some(alias))?;
         let mut columns = Vec::new();
         for column in &initial.columns {

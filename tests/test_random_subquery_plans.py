@@ -1,0 +1,50 @@
+"""Random rows in a correlated subquery keep its equalities as join keys, also in a `WITH` table or a recursive term."""
+
+import subprocess
+
+import pytest
+
+from harness.process import build_environment
+
+RANDOM_TABLE = "WITH c AS (FROM range(3000) r(id) WHERE random() < 0.5)"
+
+
+@pytest.mark.parametrize(
+    "subquery",
+    [
+        f"{RANDOM_TABLE} FROM c WHERE c.id = o.id",
+        f"{RANDOM_TABLE} FROM (FROM c) d WHERE d.id = o.id",
+        f"{RANDOM_TABLE}, d AS (FROM c) FROM d WHERE d.id = o.id",
+        f"{RANDOM_TABLE} SELECT 0 FROM range(3) r(id) WHERE id - 9 = o.id UNION ALL FROM c WHERE c.id = o.id",
+    ],
+)
+def test_random_table_with_one_reference_is_joined_by_key(cloud, subquery):
+    sql = f"""SELECT count(*) BETWEEN 350 AND 650 AS is_mixed FROM (SELECT i % 2 AS id FROM range(1000) r(i)) o
+        WHERE EXISTS ({subquery})"""
+    assert cloud.run_query(sql).table.to_pylist() == [{"is_mixed": True}]
+    command = [cloud.binary_path, "query", f"EXPLAIN {sql}"]
+    plan = subprocess.check_output(command, env=build_environment(cloud.variables), text=True)
+    assert "CrossJoin" not in plan
+    assert "NestedLoopJoin" not in plan
+
+
+def test_random_table_is_drawn_once_for_the_rows_of_a_nested_subquery(cloud):
+    subquery = "WITH c AS (SELECT random() AS r) SELECT count(DISTINCT (SELECT r + j * 0 FROM c)) FROM range(9) s(j)"
+    assert cloud.run_query(f"SELECT ({subquery}) AS n").table.to_pylist() == [{"n": 1}]
+
+
+@pytest.mark.parametrize("test", ["EXISTS", "NOT EXISTS", "n IN"])
+def test_subquery_draws_for_each_random_row_of_a_recursive_term(cloud, test):
+    sql = f"""WITH RECURSIVE r(k, n) AS (SELECT 0, 0 FROM range(1000) UNION ALL
+        SELECT k, n + 1 FROM (SELECT *, random() AS z FROM r) WHERE z < 2 AND n = 0
+        AND {test} (SELECT i FROM (SELECT i::INT AS i FROM range(5) s(i)) WHERE i = k AND random() < 0.5))
+        SELECT count(*) BETWEEN 1350 AND 1650 AS is_mixed FROM r"""
+    assert cloud.run_query(sql).table.to_pylist() == [{"is_mixed": True}]
+
+
+def test_two_random_subqueries_of_a_recursive_term_draw_independently(cloud):
+    test = "EXISTS (FROM range(5) s(i) WHERE i = k AND random() < 0.5)"
+    sql = f"""WITH RECURSIVE r(k, n) AS (SELECT 0::BIGINT, 0 FROM range(1000) UNION ALL
+        SELECT k, n + 1 FROM r WHERE n = 0 AND {test} AND {test})
+        SELECT count(*) BETWEEN 1130 AND 1370 AS is_mixed FROM r"""
+    assert cloud.run_query(sql).table.to_pylist() == [{"is_mixed": True}]
