@@ -5,13 +5,15 @@ use coldq_functions::types::{
     create_zoned_type, is_integer, is_zoned,
 };
 use datafusion::arrow::datatypes::{DataType, TimeUnit};
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::{Result, ScalarValue, plan_err};
 
 use super::conversion::drop_nanoseconds;
 use super::{Arithmetic, Resolver, Typed};
 
 /// A zone that never has the offset of UTC.
 const FIXED_OFFSET_ZONE: &str = "Etc/GMT-1";
+/// A number with this many digits may be a date without separators, such as `240105` or `20240105`.
+const MIN_COMPACT_DATE_DIGIT_COUNT: usize = 6;
 
 fn get_literal_text(value: &Typed) -> Option<String> {
     value.is_text_literal().then(|| value.require_text("a literal").ok())?
@@ -96,6 +98,12 @@ impl Resolver {
         if *time_type == DATE
             && let Some(day_count) = self.parse_numeric_text(operand)
         {
+            let text = get_literal_text(operand).unwrap_or_default();
+            if text.trim().bytes().take_while(u8::is_ascii_digit).count() >= MIN_COMPACT_DATE_DIGIT_COUNT {
+                return plan_err!(
+                    "'{text}' may be a date or a number of days; write a date as 'YYYY-MM-DD', or cast the days to INTEGER"
+                );
+            }
             return Ok(day_count);
         }
         let interval = self.cast(operand, &INTERVAL);
