@@ -15,6 +15,7 @@ mod query;
 mod report;
 mod session;
 mod statement;
+mod stored_order;
 mod timeline;
 mod units;
 mod write;

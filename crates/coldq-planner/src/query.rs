@@ -38,6 +38,8 @@ pub struct PlanOptions {
     /// The levels of every exchange. By default they are chosen by cost.
     pub exchange_levels: Option<u32>,
     pub cost_model: CostModel,
+    /// True if the final sort gets its width from the measured size of its input, however small the estimate is.
+    pub measures_sort_input: bool,
     /// Is applied to the fragments of every distributed node.
     pub inspect_fragment: Option<FragmentInspector>,
 }
@@ -101,6 +103,7 @@ pub async fn plan_query_into(
     };
     let widest_scan_seconds = options.worker_count.map(|_| scans.largest_scan_seconds).filter(|&seconds| seconds > 0.0);
     let mut distributor = Distributor::new(cost_model, widest_scan_seconds, options.inspect_fragment);
+    distributor.measures_sort_input = options.measures_sort_input;
 
     let schema = plan.schema();
     let seconds_per_row = estimate_transfer_seconds(estimate_row_bytes(&schema));

@@ -24,6 +24,7 @@ use self::command::{Command, ConflictAction, Definition, ObjectKind};
 use self::macros::{drops_table_macro, has_macro};
 use self::temporary::{TemporaryDefinitions, TemporaryObject};
 use self::text::{quote_name, split_statements, tokenize_sql};
+use crate::stored_order::{StoredRows, store_rows_in_order};
 use crate::{
     Change, ClientError, Connection, LocalTable, PreparedStatement, QueryOptions, QueryWatcher, Result, StatementOutput,
 };
@@ -135,13 +136,6 @@ impl StatementContext<'_> {
     async fn prepare_query(&self, query: &str) -> Result<PreparedStatement> {
         self.connection.prepare_statement(&self.prepend_definitions(query), &self.options, self.watcher).await
     }
-}
-
-/// Returns `options` for a query whose rows are stored. Later queries observe their order, as in `first` or `rowid`.
-pub(crate) fn preserve_row_order(options: &QueryOptions) -> QueryOptions {
-    let mut options = options.clone();
-    options.sql.preserves_row_order = true;
-    options
 }
 
 impl Command {
@@ -472,9 +466,13 @@ impl Session {
             change.description += "; CREATE PERSISTENT MACRO shares one";
         }
         if kind == ObjectKind::Table {
-            let (sql, options) = (context.prepend_definitions(&definition.sql), preserve_row_order(&context.options));
-            let statement = context.connection.prepare_statement(&sql, &options, context.watcher).await?;
-            let result = statement.run_query(context.watcher).await?;
+            let (connection, watcher) = (context.connection, context.watcher);
+            let sql = &context.prepend_definitions(&definition.sql);
+            let run_query = |options| async move {
+                connection.prepare_statement(sql, &options, watcher).await?.run_query(watcher).await
+            };
+            let StoredRows { output: result, warning, .. } = store_rows_in_order(&context.options, run_query).await?;
+            change.description += warning;
             definition.sql = format!("CREATE TEMP TABLE {} AS FROM {}", quote_name(&name), result.get_table_name());
             (change.row_count, change.result) = (Some(result.count_rows()), Some(result));
         } else if kind == ObjectKind::Variable {

@@ -93,6 +93,8 @@ pub(crate) struct Distributor {
     pub cost_model: CostModel,
     /// If the user has chosen a width, the time of the scan that gets `max_task_count` tasks.
     widest_scan_seconds: Option<f64>,
+    /// See [`crate::PlanOptions::measures_sort_input`].
+    pub measures_sort_input: bool,
     pub stages: StageBuilder,
     pub estimator: CardinalityEstimator,
     /// The rows of each materialized common table expression, by ID.
@@ -112,6 +114,7 @@ impl Distributor {
         Self {
             cost_model,
             widest_scan_seconds,
+            measures_sort_input: false,
             stages: StageBuilder::default(),
             estimator: CardinalityEstimator::default(),
             materialized_outputs: HashMap::new(),

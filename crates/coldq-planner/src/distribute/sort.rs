@@ -63,7 +63,8 @@ impl Distributor {
             return relation.map_fragments(sort_each_task);
         }
         let may_partition = required.order == RequiredOrder::AcrossTasks && !has_volatile_key(ordering);
-        let relation = if may_partition { count_unnested_rows(relation, sort.input())? } else { relation };
+        let is_measured = may_partition && (self.measures_sort_input || may_unnest_many_rows(&relation, sort.input())?);
+        let relation = if is_measured { raise_estimates(relation)? } else { relation };
         let sort_seconds = relation.get_row_count() * (SORT_SECONDS_PER_ROW + required.seconds_per_row);
         let task_count = self.cost_model.choose_consumer_count(relation.get_byte_count(), sort_seconds);
         // Range partitioning takes two more stages than a sort in one task. After a wide stage, a decision merges
@@ -98,13 +99,15 @@ fn has_volatile_key(ordering: &LexOrdering) -> bool {
     ordering.iter().any(|key| is_volatile(&key.expr))
 }
 
-/// Raises the estimates of `relation`, the rows of `plan`, so that their sort does not exceed the disk of one task.
-fn count_unnested_rows(relation: Relation, plan: &Plan) -> Result<Relation> {
-    let (row_count, unnest_factor) = (relation.get_row_count().max(1.0), estimate_unnest_factor(plan)?);
-    if unnest_factor <= 1.0 || row_count * unnest_factor < MIN_MEASURED_ROW_COUNT {
-        return Ok(relation);
-    }
-    let factor = (ASSUMED_ROW_COUNT / row_count).max(1.0);
+/// `relation` has the rows of `plan`.
+fn may_unnest_many_rows(relation: &Relation, plan: &Plan) -> Result<bool> {
+    let unnest_factor = estimate_unnest_factor(plan)?;
+    Ok(unnest_factor > 1.0 && relation.get_row_count().max(1.0) * unnest_factor >= MIN_MEASURED_ROW_COUNT)
+}
+
+/// Raises the estimates of `relation`, so that its sort does not exceed the disk of one task.
+fn raise_estimates(relation: Relation) -> Result<Relation> {
+    let factor = (ASSUMED_ROW_COUNT / relation.get_row_count().max(1.0)).max(1.0);
     relation.map_fragments(|rows| {
         Ok(Fragment { row_count: rows.row_count * factor, byte_count: rows.byte_count * factor, ..rows })
     })

@@ -7,7 +7,9 @@ use datafusion::common::ScalarValue;
 use datafusion::error::Result;
 use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::expressions::Literal;
+use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::CrossJoinExec;
+use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::unnest::UnnestExec;
 
 use crate::row_pipeline::RowPipeline;
@@ -20,7 +22,8 @@ const UNKNOWN_LIST_LENGTH: f64 = 10_000.0;
 #[recursive::recursive]
 pub(crate) fn estimate_unnest_factor(plan: &Plan) -> Result<f64> {
     let source = RowPipeline::decompose(plan)?.source;
-    if source.is::<CrossJoinExec>() {
+    // A pipeline ends at a projection or filter with a volatile or large expression.
+    if source.is::<CrossJoinExec>() || source.is::<ProjectionExec>() || source.is::<FilterExec>() {
         return source.children().into_iter().map(estimate_unnest_factor).product();
     }
     let Some(unnest) = source.downcast_ref::<UnnestExec>() else { return Ok(1.0) };

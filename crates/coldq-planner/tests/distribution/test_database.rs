@@ -28,7 +28,7 @@ pub const fn create_options(worker_count: Option<u32>, exchange_levels: Option<u
         Some(_) => CostModel { stage_latency_seconds: 4e-6, ..CostModel::DEFAULT },
         None => CostModel::DEFAULT,
     };
-    PlanOptions { worker_count, exchange_levels, cost_model, inspect_fragment: None }
+    PlanOptions { worker_count, exchange_levels, cost_model, measures_sort_input: false, inspect_fragment: None }
 }
 
 pub struct TestDatabase {
