@@ -25,6 +25,12 @@ An independent model tester found two regressions of that fix. `tests/test_rando
   subquery's `WHERE` has all of its calls and references, it is now the condition of the semi or anti join, which draws for each pair of
   rows. Other such subqueries stay refused, as does one that reads its own random `WITH` table twice.
 
-Still open, from the same tester: a view with `random()` is drawn once for a reference in a correlated subquery. The view is bound before
-the subquery, and all of its copies have the same random columns, so marking them would also redraw an outer `WITH` table that reads the
-view. Each copy needs its own columns, which has not been tried. Expected failure: `tests/known_issues/test_sql_issues.py`.
+Two independent model testers found that a view with `random()` was drawn once for a reference in a correlated subquery. The view is bound
+before the subquery, so its calls did not count as the subquery's.
+A reference in a subquery now inlines the view, with new random columns. Test: the same file.
+
+Still shared, with expected failures in `tests/known_issues/test_sql_issues.py`:
+
+- A view with an operator that stops a correlated filter, such as a limit or an aggregate. Redrawing those too made an `EXISTS` on a view
+  with `USING SAMPLE 1000 ROWS` exceed a timeout of 4 s, where it took under 0.1 s, so that was undone.
+- A view that is the first table of a recursive term, and the references to a `NOT MATERIALIZED` table that reads an outer column. Not tried.

@@ -12,6 +12,7 @@ RANDOM_TABLE = "WITH c AS (FROM range(3000) r(id) WHERE random() < 0.5)"
 @pytest.mark.parametrize(
     "subquery",
     [
+        "FROM v WHERE v.id = o.id",
         f"{RANDOM_TABLE} FROM c WHERE c.id = o.id",
         f"{RANDOM_TABLE} FROM (FROM c) d WHERE d.id = o.id",
         f"{RANDOM_TABLE}, d AS (FROM c) FROM d WHERE d.id = o.id",
@@ -19,7 +20,8 @@ RANDOM_TABLE = "WITH c AS (FROM range(3000) r(id) WHERE random() < 0.5)"
     ],
 )
 def test_random_table_with_one_reference_is_joined_by_key(cloud, subquery):
-    sql = f"""SELECT count(*) BETWEEN 350 AND 650 AS is_mixed FROM (SELECT i % 2 AS id FROM range(1000) r(i)) o
+    view = "WITH v AS NOT MATERIALIZED (FROM range(3000) r(id) WHERE random() < 0.5)"
+    sql = f"""{view} SELECT count(*) BETWEEN 350 AND 650 AS is_mixed FROM (SELECT i % 2 AS id FROM range(1000) r(i)) o
         WHERE EXISTS ({subquery})"""
     assert cloud.run_query(sql).table.to_pylist() == [{"is_mixed": True}]
     command = [cloud.binary_path, "query", f"EXPLAIN {sql}"]
@@ -48,3 +50,29 @@ def test_two_random_subqueries_of_a_recursive_term_draw_independently(cloud):
         SELECT k, n + 1 FROM r WHERE n = 0 AND {test} AND {test})
         SELECT count(*) BETWEEN 1130 AND 1370 AS is_mixed FROM r"""
     assert cloud.run_query(sql).table.to_pylist() == [{"is_mixed": True}]
+
+
+@pytest.mark.parametrize(
+    ("definition", "expected"),
+    [
+        ("CREATE TEMP VIEW c AS FROM v;", 12),
+        ("CREATE TEMP VIEW c AS SELECT i, random() AS r FROM range(12) s(i);", 12),
+        ("CREATE TEMP VIEW c AS FROM v UNION ALL FROM v;", 12),
+        ("WITH c AS NOT MATERIALIZED (FROM v)", 12),
+        ("WITH c AS (FROM v)", 1),
+        ("CREATE TEMP TABLE c AS FROM v;", 1),
+        ("CREATE TEMP TABLE d AS FROM v; CREATE TEMP VIEW c AS FROM d;", 1),
+        ("SET VARIABLE x = (SELECT max(r) FROM v); CREATE TEMP VIEW c AS SELECT i, getvariable('x') AS r FROM v;", 1),
+    ],
+)
+@pytest.mark.parametrize("tables", ["c", "c JOIN v USING (i)"])
+def test_correlated_subquery_draws_only_a_view_for_each_outer_row(cloud, definition, expected, tables):
+    sql = f"""CREATE TEMP VIEW v AS SELECT i, random() AS r FROM range(12) s(i); {definition}
+        SELECT count(DISTINCT (SELECT max(c.r) FROM {tables} WHERE c.i < o.i % 3 + 99)) AS n FROM range(12) o(i)"""
+    assert cloud.run_query(sql).table.to_pylist() == [{"n": expected}]
+
+
+def test_sample_view_is_not_evaluated_for_each_outer_row(cloud):
+    sql = """CREATE TEMP VIEW v AS FROM range(300000) r(id) USING SAMPLE 1000 ROWS;
+        SELECT count(*) > 0 AS has_rows FROM range(20000) o(id) WHERE EXISTS (FROM v WHERE v.id = o.id)"""
+    assert cloud.run_query(sql).table.to_pylist() == [{"has_rows": True}]

@@ -28,8 +28,27 @@ def test_form_gives_the_rows_of_duckdb(cloud, name):
     assert list(zip(*(column.to_pylist() for column in columns), strict=True)) == duckdb.sql(sql).fetchall()
 
 
-@pytest.mark.xfail(strict=True, reason="a view is bound outside the subquery, so its random values are drawn once")
-def test_correlated_subquery_draws_a_random_view_for_each_outer_row(cloud):
-    sql = """CREATE TEMP VIEW c AS SELECT i, random() AS r FROM range(12) s(i);
-        SELECT count(DISTINCT (SELECT max(r) FROM c WHERE c.i < o.i % 3 + 99)) AS n FROM range(12) o(i)"""
-    assert cloud.run_query(sql).table.to_pylist() == [{"n": 12}]
+@pytest.mark.xfail(strict=True, reason="the random values of a view or a NOT MATERIALIZED table are shared")
+@pytest.mark.parametrize(
+    ("sql", "expected"),
+    [
+        (
+            """CREATE TEMP VIEW v AS SELECT random() AS r; WITH RECURSIVE w(k, x) AS (SELECT 1, 2e0 UNION ALL
+            SELECT k + 1, r FROM v, w WHERE k < 5) SELECT count(DISTINCT x) AS n FROM w""",
+            5,
+        ),
+        (
+            """SELECT count(*) AS n FROM range(5) u(j), LATERAL (WITH c AS NOT MATERIALIZED
+            (SELECT random() + j AS r FROM range(3)) SELECT r FROM c a JOIN c b USING (r))""",
+            0,
+        ),
+        (
+            """CREATE TEMP VIEW v AS SELECT max(random()) AS r FROM range(9);
+            SELECT count(DISTINCT (SELECT r + j * 0 FROM v)) AS n FROM range(5) u(j)""",
+            5,
+        ),
+    ],
+    ids=["view_in_recursive_term", "correlated_table_with_two_references", "aggregating_view_in_subquery"],
+)
+def test_inlined_table_is_drawn_for_each_evaluation(cloud, sql, expected):
+    assert cloud.run_query(sql).table.to_pylist() == [{"n": expected}]

@@ -6,6 +6,7 @@
 use std::collections::HashSet;
 
 use coldq_functions::types::DOUBLE;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, Result, not_impl_err};
 use datafusion::logical_expr::{Expr, Filter, LogicalPlan, MaterializedCtePlan};
 use itertools::Itertools;
@@ -96,14 +97,32 @@ pub(super) struct RandomSubquery {
 
 impl Scope<'_, '_> {
     pub fn create_random_column(&mut self) -> Typed {
-        let column = Column::from_name(format!("{NAME_PREFIX}{}", self.binder.create_column("").name));
+        let column = self.binder.register_random_column();
         self.random_columns.push(column.clone());
-        self.binder.random_columns.push(column.clone());
         Typed::from_column(column, DOUBLE)
     }
 }
 
 impl Binder<'_> {
+    fn register_random_column(&mut self) -> Column {
+        let column = Column::from_name(format!("{NAME_PREFIX}{}", self.create_column("").name));
+        self.random_columns.push(column.clone());
+        column
+    }
+
+    /// Makes the calls in `plan`, which was bound earlier, count as calls of the enclosing subqueries. Other copies of `plan`
+    /// have the same random columns, so a new, unread one is defined below each call.
+    pub(super) fn register_random_calls(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let add_column = |node: LogicalPlan| match &node {
+            LogicalPlan::Projection(projection) if projection.expr.iter().any(Expr::is_volatile) => {
+                let column = Expr::Column(self.register_random_column());
+                node.map_children(|input| define_random_columns(input, &column).map(Transformed::yes))
+            }
+            _ => Ok(Transformed::no(node)),
+        };
+        plan.transform_up(add_column).data()
+    }
+
     /// Records the subquery `plan` if it is correlated and `random_columns` has entries from `first_index` on.
     pub(super) fn register_random_subquery(&mut self, plan: &LogicalPlan, first_index: usize) {
         let random_columns = self.random_columns[first_index..].to_vec();

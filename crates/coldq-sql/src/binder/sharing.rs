@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Result, not_impl_err};
+use datafusion::common::{JoinType, Result, not_impl_err};
 use datafusion::logical_expr::{
     Expr, LogicalPlan, MaterializedCte, MaterializedCteId, MaterializedCtePlan, MaterializedCteScan,
 };
@@ -85,6 +85,37 @@ impl Binder<'_> {
                 self.per_reference_ids.insert(*id);
             }
         }
+    }
+
+    /// Replaces the scans of the tables in `per_reference_ids` by their bodies, which a correlated subquery then draws for each
+    /// outer row. Returns `None` if a table is scanned twice, or an operator would keep correlated filters from being join
+    /// keys: each outer row would then evaluate the whole table.
+    pub(super) fn inline_per_reference_tables(&mut self, plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+        use LogicalPlan::{Aggregate, AsOfJoin, Join, Limit, RecursiveQuery, Window};
+        let (mut nodes, mut bodies) = (plan::list_nodes(plan), HashMap::new());
+        while let Some(node) = nodes.pop() {
+            if matches!(node, Aggregate(_) | AsOfJoin(_) | Limit(_) | RecursiveQuery(_) | Window(_))
+                || matches!(node, Join(join) if join.join_type == JoinType::Full)
+            {
+                return Ok(None);
+            }
+            if let Some(id) = get_scanned_id(node).filter(|id| self.per_reference_ids.contains(id)) {
+                let body =
+                    self.find_shared_body(id).expect("`per_reference_ids` has only IDs of `materialized_tables`");
+                if bodies.insert(id, body.clone()).is_some() {
+                    return Ok(None);
+                }
+                nodes.extend(plan::list_nodes(body));
+            }
+        }
+        let replace_scan = |node: LogicalPlan| {
+            let Some(body) = get_scanned_id(&node).and_then(|id| bodies.remove(&id)) else {
+                return Ok(Transformed::no(node));
+            };
+            self.charge_expansion(&body)?;
+            self.register_random_calls(body).map(Transformed::yes)
+        };
+        plan.clone().transform_down(replace_scan).data().map(Some)
     }
 
     /// Makes `plan` scan new copies of the tables in `per_reference_ids`. `copy_ids` has the copies so far, by original.

@@ -79,7 +79,13 @@ impl Binder<'_> {
             return Ok(None);
         };
         self.charge_expansion(&relation.plan)?;
-        relation.plan = self.copy_per_reference_tables(relation.plan, &mut HashMap::new())?;
+        relation.plan = if !self.outer_scopes.is_empty()
+            && let Some(plan) = self.inline_per_reference_tables(&relation.plan)?
+        {
+            plan
+        } else {
+            self.copy_per_reference_tables(relation.plan, &mut HashMap::new())?
+        };
         let mut relation = self.rename_columns(relation)?;
         if key.starts_with(TEMPORARY_PREFIX)
             && let Some(row_id) = relation.columns.pop_if(|column| column.name == ROW_ID_COLUMN)
