@@ -19,5 +19,6 @@ A client's result can wait for up to 2 s instead of 0.3 s.
 **Left to `gc`.** A PUT that takes longer than that, or that the store runs after its timeout: S3 has no request that revokes one. A cancelled PUT above 4 MiB is still dropped, since it
 would hold its memory and the link. A worker at the function's time limit does not wait.
 
-**Tests.** `late_writes.rs` of the simulation delays the first PUT of each key of one kind. All three tests fail if the losers are dropped.
-`known_issues.rs` has a delay of 5 s.
+**Tests.** `late_writes.rs` of the simulation delays the first PUT of each key of one kind. The three tests with a delay under 2 s fail if the losers are dropped.
+With a delay of 5 s, only the delayed keys may be left. `known_issues.rs` has expected failures for those keys, and for the exit within 2 s of the outcome: the poll interval, the wait and the
+deletion add up to 2.33 s with a claim, 2.23 s with a commit and 2.09 s with a heartbeat. A shorter wait would leave more late PUTs to `gc`; faster polls while a PUT is unanswered were not tried.

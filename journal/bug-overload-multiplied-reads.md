@@ -41,6 +41,7 @@ With both changes, the scan of the table above took 21.9 s, with 1.08 GETs for e
 A latency above 5 s, or above 32 workers a slow table bucket beside a prompt scratch bucket, still kept the limit at its minimum. A worker now compares the median of 16 reads at that
 minimum with the one at its initial limit. If they are within a quarter, it returns to the initial limit, and gives that up for good once the latency rises. Twenty round trips of reads
 then take at most 26 instead of over 60. The cost is a longer real queue if the workers start one after another: in four simulated FIFO stores its mean was 1,390, 3,521, 2,581 and 2,019
-reads, and without the comparison 1,385, 3,034, 2,506 and 1,719.
+reads, and without the comparison 1,385, 3,034, 2,506 and 1,719. A limit that never adapts keeps 4,096 in flight. The second case is under a quarter below that, and is the expected failure
+`queue_of_workers_with_a_staggered_launch_shrinks_by_a_quarter`.
 
 **Tests.** `late_launch_does_not_delay_the_detection_of_silent_children` in `supervisor/child.rs`; `tests/test_overload.py`; the timeouts and bulk reads in `crates/coldq-aws/tests/wrappers.rs`; the simulation's `worker_that_waits_for_a_congested_store_is_not_replaced`.

@@ -20,13 +20,19 @@ can hold a slot, or start minutes after its query has ended and exit.
 **Left.** The loss of all workers before the lease has expired, as when one machine has the client and the stand-ins, and a deadline within a minute. Both have an expected failure in
 `known_issues.rs`; see [limits-without-a-fix.md](limits-without-a-fix.md).
 
-**Two later fixes.**
+**A later fix.** Roots that a killed client had not invoked started after about 13 s, since many late children count as a common cause. Once the lease has expired, they get the normal start timeout. The budget of
+replacements still applies.
 
-- `--detach` gave up on the watchdog's call after 3 s, and returned. If Invoke then failed until every worker had reached the time limit, nothing resumed the query. The client now repeats the call
-  until it is accepted or the query ends, so `--detach` waits during such an outage.
-- Roots that a killed client had not invoked started after about 13 s, since many late children count as a common cause. Once the lease has expired, they get the normal start timeout. The budget of
-  replacements still applies.
+**An attempt that was undone.** `--detach` gives up on the watchdog's call after 3 s. If Invoke then fails until every worker has reached the time limit, nothing resumes the query. Repeating the call until it
+was accepted or the query ended closed that gap, but an independent model tester of the runtime found two worse bugs in it:
 
-`no_worker_starts_long_after_throttled_detached_queries_have_ended` forbade a late watchdog, which the launcher's queue starts in 6 of 24 seeds. It now requires that only a watchdog starts late, and exits within 0.5 s.
+- A call that times out or loses its response may have been accepted, and a duplicate watchdog runs until the query ends. With responses 3.5 s late, a query of 2 workers had 45 invocations instead of 23. With
+  lost responses it had 91 instead of 26, and one failed at a cost limit that it otherwise met.
+- The client blocked for the whole outage before it printed the query's ID, so Ctrl-C left a running query without one.
+
+Repeating only calls that certainly had no effect would not cover a 5xx response or a timeout, which is what an outage gives. The repetition is removed, and
+`query_survives_launcher_errors_from_its_launch_until_the_time_limit` is an expected failure again. `detaching_client_stops_invoking_its_watchdog_after_ambiguous_failures` bounds the wait and the watchdogs.
+
+`no_worker_starts_long_after_throttled_detached_queries_have_ended` forbade a late watchdog, which the launcher's queue starts in 6 of 24 seeds. It now requires that only a watchdog starts late, at most one for each query besides the platform's duplicates, and exits within 0.5 s.
 
 **Tests.** `watchdog.rs` of the simulation.

@@ -337,37 +337,53 @@ async fn latency_that_does_not_follow_the_limit_restores_the_initial_limit() {
     }
 }
 
+/// Returns the mean length of a FIFO store's queue. The workers start within `launch_ms`, and have 4,096 reads in flight
+/// at their initial limits.
+async fn measure_queue_length(worker_count: u32, service_us: u64, launch_ms: u64) -> u64 {
+    let (fixture, location) = (Fixture::new(&[Response::Queue { service_us }]), ObjectLocation::new("b", "key"));
+    let run_worker = async |worker_index: u32| {
+        let meter = Arc::new(RequestMeter::default());
+        let store = wrap_store(fixture.scripted_store.clone(), meter.clone(), 1);
+        sleep(Duration::from_millis(launch_ms) * worker_index / worker_count).await;
+        meter.read_limiter.reset_limit(worker_count);
+        store.get_object(&location, GetOptions::default()).await.unwrap();
+        let read_objects = async |_| {
+            while store.get_object(&location, GetOptions { is_bulk: true, ..GetOptions::default() }).await.is_ok() {}
+        };
+        futures::future::join_all((0..96).map(read_objects)).await;
+    };
+    let measure_queue = async {
+        let mut queue_lengths = Vec::new();
+        sleep(Duration::from_secs(30)).await;
+        for _ in 0..90 {
+            sleep(Duration::from_secs(1)).await;
+            let queue_time = *fixture.scripted_store.idle_time.lock() - Instant::now();
+            queue_lengths.push(queue_time.as_micros() as u64 / service_us);
+        }
+        queue_lengths.iter().sum::<u64>() / 90
+    };
+    tokio::select! {
+        _ = futures::future::join_all((0..worker_count).map(run_worker)) => unreachable!("no read fails"),
+        queue_length = measure_queue => queue_length,
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn queue_of_the_workers_own_reads_keeps_the_limit_low() {
-    // The workers start within `launch_ms`, and have 4,096 reads in flight at their initial limits.
-    for (worker_count, service_us, launch_ms) in [(256, 700, 0), (256, 700, 2000), (256, 2000, 2000), (64, 2000, 500)] {
-        let (fixture, location) = (Fixture::new(&[Response::Queue { service_us }]), ObjectLocation::new("b", "key"));
-        let run_worker = async |worker_index: u32| {
-            let meter = Arc::new(RequestMeter::default());
-            let store = wrap_store(fixture.scripted_store.clone(), meter.clone(), 1);
-            sleep(Duration::from_millis(launch_ms) * worker_index / worker_count).await;
-            meter.read_limiter.reset_limit(worker_count);
-            store.get_object(&location, GetOptions::default()).await.unwrap();
-            let read_objects = async |_| {
-                while store.get_object(&location, GetOptions { is_bulk: true, ..GetOptions::default() }).await.is_ok() {
-                }
-            };
-            futures::future::join_all((0..96).map(read_objects)).await;
-        };
-        let measure_queue = async {
-            let mut queue_lengths = Vec::new();
-            sleep(Duration::from_secs(30)).await;
-            for _ in 0..90 {
-                sleep(Duration::from_secs(1)).await;
-                let queue_time = *fixture.scripted_store.idle_time.lock() - Instant::now();
-                queue_lengths.push(queue_time.as_micros() as u64 / service_us);
-            }
-            queue_lengths.iter().sum::<u64>() / 90
-        };
-        let queue_length = tokio::select! {
-            _ = futures::future::join_all((0..worker_count).map(run_worker)) => unreachable!("no read fails"),
-            queue_length = measure_queue => queue_length,
-        };
-        assert!(queue_length < 4000, "worker_count={worker_count}, service_us={service_us}, length={queue_length}");
+    for (worker_count, service_us, launch_ms, max_length) in
+        [(256, 700, 0, 1600), (256, 2000, 2000, 2800), (64, 2000, 500, 2200)]
+    {
+        let length = measure_queue_length(worker_count, service_us, launch_ms).await;
+        assert!(length < max_length, "worker_count={worker_count}, service_us={service_us}, length={length}");
     }
+}
+
+/// Known issue: a worker that starts late has its siblings' queue in its baseline. While they lower their limits, the
+/// latency can also seem independent of its own limit.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the queue shrank by less than a quarter")]
+async fn queue_of_workers_with_a_staggered_launch_shrinks_by_a_quarter() {
+    let length = measure_queue_length(256, 700, 2000).await;
+    assert!(length < 3700, "control: length={length}");
+    assert!(length < 4096 * 3 / 4, "the queue shrank by less than a quarter: length={length}");
 }

@@ -40,6 +40,8 @@ struct Call {
     world: Arc<World>,
     function_name: String,
     payload: Bytes,
+    client_seed: u64,
+    is_duplicate: bool,
 }
 
 #[async_trait]
@@ -75,10 +77,20 @@ impl FunctionInvoker for Process {
         if let Some(kind) = world.lock_state().faults.invoke_error {
             return Err(CloudError::new(kind, format!("invoke {function_name}: simulated {kind:?}")));
         }
-        let call = Call { world: world.clone(), function_name: function_name.to_owned(), payload };
+        let call = Call {
+            world: world.clone(),
+            function_name: function_name.to_owned(),
+            payload,
+            client_seed: self.client_seed,
+            is_duplicate: false,
+        };
         if is_event {
             call.spawn_duplicate();
             world.spawn_invocation(call.deliver_event());
+            let response_delay = world.lock_state().faults.client_event_response_delay;
+            if self.is_client && !response_delay.is_zero() {
+                sleep(response_delay).await;
+            }
             return Ok(InvokeOutput { payload: Bytes::new(), is_function_error: false });
         }
         if !call.admit_worker() {
@@ -135,7 +147,10 @@ impl Call {
     fn spawn_duplicate(&self) {
         let faults = &self.world.profile.launcher.faults;
         if self.world.draw_bool(faults.duplicate_probability) {
-            let (call, delay) = (self.clone(), self.world.draw_duration(0.0, faults.duplicate_window_seconds));
+            let (call, delay) = (
+                Self { is_duplicate: true, ..self.clone() },
+                self.world.draw_duration(0.0, faults.duplicate_window_seconds),
+            );
             self.world.spawn_invocation(async move {
                 sleep(delay).await;
                 if call.admit_worker() {
@@ -182,6 +197,7 @@ impl Call {
         span.in_scope(|| tracing::debug!(?crash_delay, ?pause_delay, slow_factor, "starting"));
 
         let mut process = Process::new_worker(world.clone(), slow_factor);
+        process.client_seed = self.client_seed;
         process.is_read_only =
             world.lock_state().faults.first_read_only_worker_index.is_some_and(|index| worker_index >= index);
         let has_payload_seed = world.lock_state().faults.injected_bug == Some(InjectedBug::AttemptIdFromPayload);
@@ -217,7 +233,8 @@ impl Call {
         let mut state = world.lock_state();
         state.counters.running_worker_count -= 1;
         state.counters.usage.invocation_count += 1;
-        if role.get("Helper").is_some() {
+        let is_helper = role.get("Helper").is_some();
+        if is_helper {
             let reply =
                 response.as_ref().ok().and_then(|reply| serde_json::from_slice::<PayloadView<ReplyView>>(reply).ok());
             state.counters.helper_count += 1;
@@ -229,12 +246,15 @@ impl Call {
         state.counters.usage.worker_seconds += started_at.elapsed().as_secs_f64();
         let is_watchdog = role == "Watchdog";
         state.workers.push(WorkerRecord {
+            client_seed: self.client_seed,
             worker_index,
             started_at,
             exited_at: Instant::now(),
             is_paused,
             is_slow: slow_factor > 1.0,
             is_watchdog,
+            is_helper,
+            is_duplicate: self.is_duplicate,
         });
         response
     }

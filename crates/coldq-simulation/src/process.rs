@@ -42,6 +42,8 @@ impl Machine {
 pub struct Process {
     pub world: Arc<World>,
     pub is_client: bool,
+    /// See [`crate::WorkerRecord::client_seed`].
+    pub client_seed: u64,
     /// The process's time minus the true time.
     clock_skew_ms: i64,
     pub is_partitioned: bool,
@@ -117,6 +119,7 @@ impl Process {
         Self {
             world,
             is_client,
+            client_seed: 0,
             clock_skew_ms,
             is_partitioned: false,
             is_read_only: false,

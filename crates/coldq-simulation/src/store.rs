@@ -68,6 +68,7 @@ impl World {
         if state.faults.are_heartbeats_lost
             && classify_object(location) == "heartbeat"
             && body_length > CLAIM_LENGTH
+            && (!state.faults.is_first_heartbeat_stored || operation == Operation::Put(PutMode::Overwrite))
             && location.key.rsplit('.').nth(1).and_then(|index| index.parse().ok())
                 >= Some(state.faults.first_silent_worker_index)
         {

@@ -42,6 +42,10 @@ pub struct Faults {
     pub are_heartbeats_lost: bool,
     /// `are_heartbeats_lost` applies only to the workers from this index on.
     pub first_silent_worker_index: u32,
+    /// `are_heartbeats_lost` applies only to the PUTs that overwrite a key, so a planned worker stores its first heartbeat.
+    pub is_first_heartbeat_stored: bool,
+    /// The launcher accepts a client's `Event` at once, and responds after this time.
+    pub client_event_response_delay: Duration,
     /// Every PUT of a worker from this index on times out, and stores nothing.
     pub first_read_only_worker_index: Option<u64>,
     /// The first PUT of each scratch key of this kind, such as `claim`, takes effect and is answered after this time.
@@ -99,12 +103,17 @@ pub struct Counters {
 
 #[derive(Debug, Clone)]
 pub struct WorkerRecord {
+    /// Identifies the client whose call has led to this invocation.
+    pub client_seed: u64,
     pub worker_index: u64,
     pub started_at: Instant,
     pub exited_at: Instant,
     pub is_paused: bool,
     pub is_slow: bool,
     pub is_watchdog: bool,
+    pub is_helper: bool,
+    /// True for the platform's second run of one call.
+    pub is_duplicate: bool,
 }
 
 pub(crate) struct State {
@@ -209,6 +218,11 @@ impl World {
         locations
     }
 
+    /// Returns the keys that [`Faults::late_write`] has delayed.
+    pub fn list_late_locations(&self) -> BTreeSet<ObjectLocation> {
+        self.lock_state().late_locations.clone()
+    }
+
     pub fn get_outcome_time(&self, query_id: QueryId) -> Option<Instant> {
         self.lock_state().modified_times.get(&self.deployment.locate_outcome(query_id)).copied()
     }
@@ -220,7 +234,9 @@ impl World {
 
     /// Starts a client whose clock is ahead by `clock_skew_ms`.
     pub fn start_skewed_client(self: &Arc<Self>, clock_skew_ms: i64) -> QueryClient {
-        let platform = Process::new_client(self.clone(), clock_skew_ms).create_platform(self.draw_seed());
+        let mut process = Process::new_client(self.clone(), clock_skew_ms);
+        process.client_seed = self.draw_seed();
+        let platform = process.create_platform(process.client_seed);
         QueryClient::new(platform, self.deployment.clone())
     }
 

@@ -181,11 +181,9 @@ impl SupervisedQuery {
                 () = wait_until(|| !self.supervisor.is_child_starting() && !others.is_child_starting()) => {}
                 () = sleep(LAUNCH_TIMEOUT) => {}
             }
-            // Without an accepted `Event`, nothing would resume the query if Invoke fails until its workers have expired.
-            // After any other failure, the coordinators invoke it once the lease has expired.
-            while let Ok(Err(error)) = timeout(LAUNCH_TIMEOUT * 2, query.enqueue_watchdog()).await
-                && error.is_retryable()
-            {}
+            // If this fails, the coordinators invoke it once the lease has expired. It is not repeated here, since a call
+            // that has failed may have started a watchdog.
+            timeout(LAUNCH_TIMEOUT * 2, query.enqueue_watchdog()).await.ok();
         };
         let outcome = tokio::select! {
             biased;

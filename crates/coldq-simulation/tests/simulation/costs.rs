@@ -39,6 +39,8 @@ enum Fault {
     LostHeartbeats,
     /// They store nothing at all.
     LostWrites,
+    /// They store only their first heartbeat.
+    LostLaterHeartbeats,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -97,7 +99,10 @@ impl Case {
                 world.kill_workers(0..u64::MAX);
                 fail_invocations(world, CloudErrorKind::Conflict, OUTAGE_DURATION).await
             }
-            Fault::LostHeartbeats => {
+            Fault::LostHeartbeats | Fault::LostLaterHeartbeats => {
+                world.change_faults(|faults| {
+                    faults.is_first_heartbeat_stored = self.fault == Fault::LostLaterHeartbeats
+                });
                 world.change_faults(|faults| (faults.are_heartbeats_lost, faults.first_silent_worker_index) = (true, 3))
             }
             Fault::LostWrites => world.change_faults(|faults| faults.first_read_only_worker_index = Some(3)),
@@ -130,7 +135,8 @@ impl Case {
     }
 
     fn hides_workers(self) -> bool {
-        matches!(self.fault, Fault::LostHeartbeats | Fault::LostWrites) && self.worker_count > 3
+        matches!(self.fault, Fault::LostHeartbeats | Fault::LostWrites | Fault::LostLaterHeartbeats)
+            && self.worker_count > 3
     }
 
     fn is_report_accurate(self, reported_dollars: f64, metered_dollars: f64) -> bool {
@@ -154,6 +160,7 @@ fn list_cases() -> Vec<Case> {
         Fault::CrashDuringOutage,
         Fault::LostHeartbeats,
         Fault::LostWrites,
+        Fault::LostLaterHeartbeats,
     ];
     let modes = [ClientMode::Attached, ClientMode::Detached, ClientMode::Killed];
     let mut cases = Vec::new();

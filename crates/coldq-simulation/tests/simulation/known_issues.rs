@@ -155,3 +155,52 @@ fn query_gets_a_share_of_a_concurrency_limit() {
 fn write_that_is_five_seconds_late_leaves_no_scratch() {
     crate::late_writes::check_late_writes("commit", 5000, &build_workload(Shape::Shuffle, 25, 0.1), false);
 }
+
+/// Known issue: the launcher has accepted no `Event` that it could repeat.
+#[test]
+#[should_panic(expected = "the query timed out without a worker")]
+fn query_survives_launcher_errors_from_its_launch_until_the_time_limit() {
+    let workload = crate::launches::build_long_workload(8);
+    let check_succeeds = |outage_delay| {
+        simulate(create_profile(|profile| profile.launcher.worker.timeout_seconds = 20.0), async |world| {
+            let request = QueryRequest { is_detached: true, ..world.create_request(TIMEOUT * 30) };
+            let fail_invocations = async {
+                sleep(outage_delay).await;
+                crate::launches::fail_invocations(&world, CloudErrorKind::Transient, TIMEOUT).await;
+            };
+            let submit = async {
+                anyhow::Ok(world.start_client().submit_query(request, &workload.graph).await?.get_record().query_id)
+            };
+            let query_id = futures::join!(fail_invocations, submit).1?;
+            sleep(TIMEOUT * 30).await;
+            Ok(world.start_client().open_query(query_id).await?.wait_for_outcome().await?.result.is_ok())
+        })
+    };
+    assert!(check_succeeds(Duration::from_secs(5)), "control");
+    assert!(check_succeeds(Duration::from_millis(200)), "the query timed out without a worker");
+}
+
+/// Known issue: a worker learns of the outcome within 1 s, then waits 1 s for its unanswered PUT, and then deletes the key.
+fn check_exit_with_an_unanswered_write(kind: &'static str) {
+    let exit_delay = crate::late_writes::measure_exit_delay(kind);
+    assert!(exit_delay < Duration::from_millis(2500), "control: exit_delay={exit_delay:?}");
+    assert!(exit_delay < Duration::from_secs(2), "a worker exited late: exit_delay={exit_delay:?}");
+}
+
+#[test]
+#[should_panic(expected = "a worker exited late")]
+fn worker_with_an_unanswered_claim_exits_within_2_seconds_of_the_outcome() {
+    check_exit_with_an_unanswered_write("claim");
+}
+
+#[test]
+#[should_panic(expected = "a worker exited late")]
+fn worker_with_an_unanswered_heartbeat_exits_within_2_seconds_of_the_outcome() {
+    check_exit_with_an_unanswered_write("heartbeat");
+}
+
+#[test]
+#[should_panic(expected = "a worker exited late")]
+fn worker_with_an_unanswered_commit_exits_within_2_seconds_of_the_outcome() {
+    check_exit_with_an_unanswered_write("commit");
+}

@@ -50,3 +50,37 @@ fn late_writes_of_a_client_leave_no_scratch() {
     check_late_writes("running", 1800, &build_workload(Shape::Aggregate, 130, 0.01), false);
     check_late_writes("watchdog", 1800, &build_workload(Shape::Aggregate, 4, 0.6), true);
 }
+
+/// Delays the first PUT of each key of `kind` by 5 s, which is longer than a worker waits after the outcome. Asserts that
+/// only those keys are left, and returns the longest time from the outcome until a worker's exit.
+pub fn measure_exit_delay(kind: &'static str) -> Duration {
+    // Only a slow worker's task is claimed.
+    let cases = match kind {
+        "claim" => vec![(build_workload(Shape::Shuffle, 25, 0.05), 0.2, 16)],
+        _ => {
+            vec![(build_workload(Shape::Shuffle, 25, 0.1), 0.0, 8), (build_workload(Shape::Aggregate, 4, 0.1), 0.0, 8)]
+        }
+    };
+    let exit_delays = cases.into_iter().flat_map(|(workload, slow_probability, seed_count)| {
+        let runs = run_seeds(0..seed_count, |seed| {
+            let profile = create_profile(|profile| profile.launcher.faults.slow_probability = slow_probability);
+            run_simulation(profile, seed, async |world| {
+                world.change_faults(|faults| faults.late_write = Some((kind, Duration::from_secs(5))));
+                let run = measure_query(&world, &workload, Policy::default(), false).await.unwrap();
+                let (mut locations, late_locations) = (world.list_scratch_objects(), world.list_late_locations());
+                locations.retain(|location| !late_locations.contains(location));
+                assert_eq!(locations, [], "keys without a delay are left: kind={kind}, seed={seed}");
+                run
+            })
+        });
+        assert!(runs.iter().any(|run| run.counters.late_write_count > 0), "no PUT was delayed: kind={kind}");
+        runs.into_iter().map(|run| run.max_exit_delay)
+    });
+    exit_delays.max().unwrap()
+}
+
+#[test]
+fn abandoned_cleanup_write_delays_no_exit_and_leaves_only_its_key() {
+    let exit_delay = measure_exit_delay("cleanup");
+    assert!(exit_delay < Duration::from_secs(2), "exit_delay={exit_delay:?}");
+}

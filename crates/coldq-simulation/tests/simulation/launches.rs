@@ -188,8 +188,18 @@ pub async fn run_with_cost_limit(
 
 #[test]
 fn cost_limit_counts_workers_that_never_store_a_heartbeat() {
+    check_cost_limit_with_lost_heartbeats(false);
+}
+
+#[test]
+fn cost_limit_counts_workers_that_store_only_their_first_heartbeat() {
+    check_cost_limit_with_lost_heartbeats(true);
+}
+
+fn check_cost_limit_with_lost_heartbeats(is_first_heartbeat_stored: bool) {
     let workload = build_workload(Shape::Aggregate, 34, 600.0);
     run_with_seeds("fault-free", 3, async |world| {
+        world.change_faults(|faults| faults.is_first_heartbeat_stored = is_first_heartbeat_stored);
         world.change_faults(|faults| (faults.are_heartbeats_lost, faults.first_silent_worker_index) = (true, 3));
         let (_, ratio) = run_with_cost_limit(&world, &workload, 0.025, false).await?;
         ensure!((0.8..1.4).contains(&ratio), "ratio={ratio}");

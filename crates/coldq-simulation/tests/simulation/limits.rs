@@ -140,6 +140,13 @@ fn no_worker_starts_long_after_throttled_detached_queries_have_ended() {
             worker.is_watchdog && worker.exited_at - worker.started_at < Duration::from_millis(500)
         };
         ensure!(late_workers.iter().all(is_brief_watchdog), "late_workers={late_workers:?}");
+        late_workers.retain(|worker| !worker.is_duplicate);
+        // Each query has its own client.
+        let count_late_watchdogs = |seed| late_workers.iter().filter(|worker| worker.client_seed == seed).count();
+        ensure!(
+            late_workers.iter().all(|worker| count_late_watchdogs(worker.client_seed) == 1),
+            "a query has several late watchdogs: late_workers={late_workers:?}"
+        );
         Ok(())
     });
 }

@@ -53,8 +53,19 @@ fn congestion_does_not_multiply_workers() {
 
 #[test]
 fn invocations_are_bounded_if_every_worker_looks_lost() {
+    check_invocation_bound(false);
+}
+
+#[test]
+fn invocations_are_bounded_if_every_worker_looks_lost_after_its_first_heartbeat() {
+    check_invocation_bound(true);
+}
+
+fn check_invocation_bound(is_first_heartbeat_stored: bool) {
     run_with_seeds("fault-free", 2, async |world| {
-        world.change_faults(|faults| faults.are_heartbeats_lost = true);
+        world.change_faults(|faults| {
+            (faults.are_heartbeats_lost, faults.is_first_heartbeat_stored) = (true, is_first_heartbeat_stored)
+        });
         run_endless_query(&world, None, false).await?;
         let counters = world.get_counters();
         let worker_count = u64::from(WORKER_COUNT);
@@ -69,10 +80,20 @@ fn invocations_are_bounded_if_every_worker_looks_lost() {
 
 #[test]
 fn cost_limit_holds_while_heartbeats_are_late_or_lost() {
-    for (are_heartbeats_lost, limit_dollars) in [(false, 0.2), (false, 0.5), (true, 0.1), (true, 0.3)] {
+    check_cost_limits(&[(false, 0.2), (false, 0.5), (true, 0.1), (true, 0.3)], false);
+}
+
+#[test]
+fn cost_limit_holds_while_heartbeats_after_the_first_are_lost() {
+    check_cost_limits(&[(true, 0.1), (true, 0.3)], true);
+}
+
+fn check_cost_limits(cases: &[(bool, f64)], is_first_heartbeat_stored: bool) {
+    for &(are_heartbeats_lost, limit_dollars) in cases {
         for is_detached in [false, true] {
             run_with_seeds("standard", 2, async |world| {
                 congest_machines(&world, if are_heartbeats_lost { 0 } else { 400 });
+                world.change_faults(|faults| faults.is_first_heartbeat_stored = is_first_heartbeat_stored);
                 // A detached query is submitted once a coordinator has stored a heartbeat.
                 let lose_heartbeats = async {
                     sleep(Duration::from_secs(is_detached.into())).await;
@@ -159,7 +180,8 @@ fn downloading_worker_exits_within_2_seconds_of_a_cancellation() {
 fn exchange_task_on_a_slow_link_is_backed_up() {
     let workload = build_exchange_workload(200, 3 << 10);
     // A consumer reads its 7.7 MB in 1.2 s, and a slow one in 12 s. The uploads are too short to show a slow link.
-    let measure_tail_ms = |slow_probability, seed| {
+    // Returns each consumer's delay after the median one, and the number of its slow invocations.
+    let measure_consumers = |slow_probability, seed| {
         let profile = create_profile(|profile| {
             limit_worker_links(profile, 6.0);
             profile.launcher.faults.slow_probability = slow_probability;
@@ -170,24 +192,28 @@ fn exchange_task_on_a_slow_link_is_backed_up() {
         });
         let attempts = run.unwrap().statistics.attempts;
         let consumers = attempts.iter().filter(|attempt| attempt.stage_index == 1 && attempt.task_index > 0);
-        let count_slow_invocations = |task_index: u32| {
-            workers.iter().filter(|worker| worker.worker_index == u64::from(task_index) && worker.is_slow).count()
-                as u32
-        };
-        let slow_count = consumers.clone().map(|attempt| count_slow_invocations(attempt.task_index)).max().unwrap();
-        let mut finish_times = Vec::from_iter(consumers.map(|attempt| attempt.finish_ms));
+        let mut finish_times = Vec::from_iter(consumers.clone().map(|attempt| attempt.finish_ms));
         finish_times.sort_unstable();
-        (finish_times[finish_times.len() - 1] - finish_times[finish_times.len() / 2], slow_count)
+        let median_ms = finish_times[finish_times.len() / 2];
+        Vec::from_iter(consumers.map(|attempt| {
+            // A helper runs a piece of a scan, and no attempt of the consumer.
+            let invocations = workers
+                .iter()
+                .filter(|worker| worker.worker_index == u64::from(attempt.task_index) && !worker.is_helper);
+            (attempt.finish_ms.saturating_sub(median_ms), invocations.filter(|worker| worker.is_slow).count() as u32)
+        }))
     };
-    assert!(measure_tail_ms(0.0, 0).0 < 1000, "control");
-    let runs = Vec::from_iter((0..12).map(|seed| measure_tail_ms(0.15, seed)));
+    assert!(measure_consumers(0.0, 0).iter().all(|&(tail_ms, _)| tail_ms < 1000), "control");
+    let runs = Vec::from_iter((0..12).map(|seed| measure_consumers(0.15, seed)));
     // A consumer's input is ready within 1 s of its peers', so a longer tail shows that a slow worker ran it.
-    let slow_run_count = runs.iter().filter(|&&(tail_ms, slow_count)| slow_count == 1 && tail_ms > 1000).count();
+    let is_slow_once = |&(tail_ms, slow_count): &(u32, u32)| slow_count == 1 && tail_ms > 1000;
+    let slow_run_count = runs.iter().filter(|consumers| consumers.iter().any(is_slow_once)).count();
     assert!(slow_run_count >= 3, "too few runs have a slow consumer: {runs:?}");
     // A backup that is slow too gets 2 s more before its own backup.
+    let compute_max_tail_ms = |slow_count: u32| if slow_count == 0 { 1000 } else { 5000 + 2000 * (slow_count - 1) };
     assert!(
-        runs.iter().all(|&(tail_ms, slow_count)| tail_ms < 5000 + 2000 * slow_count.saturating_sub(1)),
-        "the slow consumer was not backed up in time: {runs:?}"
+        runs.iter().flatten().all(|&(tail_ms, slow_count)| tail_ms < compute_max_tail_ms(slow_count)),
+        "a slow consumer was not backed up in time: {runs:?}"
     );
 }
 

@@ -178,26 +178,21 @@ fn reader_that_may_not_invoke_does_not_fail_the_query() {
 }
 
 #[test]
-fn detached_query_survives_launcher_errors_from_its_launch_until_the_time_limit() {
-    let (workload, timeout) = (build_long_workload(8), Duration::from_secs(600));
-    for (outage_delay_ms, outage_seconds) in [(5000, 20), (200, 20), (200, 100)] {
-        let mut profile = Profile::load("fault-free").unwrap();
-        profile.launcher.worker.timeout_seconds = 20.0;
-        let result = run_simulation(profile, 0, async |world| {
-            let request = QueryRequest { is_detached: true, ..world.create_request(timeout) };
-            let inject_outage = async {
-                sleep(Duration::from_millis(outage_delay_ms)).await;
-                fail_invocations(&world, CloudErrorKind::Transient, Duration::from_secs(outage_seconds)).await;
-            };
-            let submit_query = async {
-                anyhow::Ok(world.start_client().submit_query(request, &workload.graph).await?.get_record().query_id)
-            };
-            let query_id = futures::join!(inject_outage, submit_query).1?;
-            sleep(timeout).await;
-            anyhow::Ok(world.start_client().open_query(query_id).await?.wait_for_outcome().await?.result.map(drop)?)
-        });
-        result.unwrap_or_else(|error| panic!("outage_delay_ms={outage_delay_ms}, seconds={outage_seconds}: {error}"));
-    }
+fn detaching_client_stops_invoking_its_watchdog_after_ambiguous_failures() {
+    let workload = build_workload(Shape::Aggregate, 2, 60.0);
+    run_with_seeds("fault-free", 4, async |world| {
+        world.change_faults(|faults| faults.client_event_response_delay = Duration::from_millis(3500));
+        let request = QueryRequest { is_detached: true, ..world.create_request(Duration::from_secs(600)) };
+        let handle = world.start_client().submit_query(request, &workload.graph).await?;
+        let launch_duration = world.started_at.elapsed();
+        ensure!(launch_duration < Duration::from_secs(6), "launch_duration={launch_duration:?}");
+        handle.wait_for_outcome().await?.result?;
+        world.wait_until_idle().await;
+        // The client deletes its claim after the timeout, so a coordinator invokes a second one.
+        let watchdog_count = world.list_workers().iter().filter(|worker| worker.is_watchdog).count();
+        ensure!((1..=2).contains(&watchdog_count), "watchdog_count={watchdog_count}");
+        Ok(())
+    });
 }
 
 #[test]
