@@ -32,11 +32,21 @@ with several outputs from `optimize`, which now tries every run among the 32 new
 - It cost up to 10 times the sort, because many workers shuffled what one sorted. It now has the sort's task limit, or one task for 10 million rows. A step of
   8 million narrow rows reported $0.00038 with it and $0.00021 without, in one run of an unoptimized build.
 
-**Open.** A compaction below those thresholds in a copy of an earlier release stays doubled if both sides are deleted together. The originals `[1, 1], [5, 6]` and
+**Second follow-up.** Another independent model tester found rows that those changes left twice without an error.
+
+- In a format 3 copy, the threshold was a third of all rows outside the remaining originals, so inserted rows or an earlier deletion hid a compaction. It is now a third of the
+  newly deleted files' rows. Duplicates among the other rows can now fail a refresh, until `keep`.
+- A compaction with two equal outputs had no file with a third of the rows, so no query ran. That condition is gone, which costs one query for each old copy that loses several originals.
+- A second copy with any new overlap treated the old originals as proven disjoint. The optional `uncompared_keys` of the write record now names them.
+- `drop` ignored the rows that only two deleted generations had, if they were few. They look like the equal rows of one deleted file, so the overlap query now also returns, for each first
+  file of a shared row, the range of the last files, which a first copy records in the optional `last_key_ranges`. Unless that excludes an overlap of only deleted files, `drop` fails.
+
+**Open.** A copy of a copy has no such ranges, so there `drop` is refused if a deleted file repeats a row that no remaining original has; one deletion at a time works. Format 2
+recorded no row counts, so inserted or earlier deleted rows still raise its threshold. A compaction below those thresholds in a copy of an earlier release stays doubled if both sides are deleted together. The originals `[1, 1], [5, 6]` and
 `[1, 5], [1, 6]` give the same copy and record, and refusing both stopped ordinary tables. `drop` is still refused for one compaction whose inputs have as many
-duplicates as the smallest has rows; allowing it needs a record of which two files overlap. Both have expected failures.
+duplicates as the smallest has rows; two generations give the same counts. Each has an expected failure.
 
 No fix is possible for a row that the compaction has changed. Input and output are then two files with different rows, and the documented
 effect of deleting one is that the copy keeps its rows (`tests/known_issues/test_optimize_issues.py`).
 
-**Test.** `tests/test_deleted_compactions.py`, `tests/test_refreshed_format_2_copies.py`, and `test_deletion_of_both_sides_of_a_copied_compaction_is_refused` in `tests/test_format_2_history.py`.
+**Test.** `tests/test_deleted_compactions.py`, `tests/test_format_3_compactions.py`, `tests/test_refreshed_format_2_copies.py`, and `test_deletion_of_both_sides_of_a_copied_compaction_is_refused` in `tests/test_format_2_history.py`.

@@ -41,3 +41,8 @@ No fix is possible once the original has been rewritten or deleted: the objects 
 
 **Fifth follow-up.** An independent model tester of that fix found that a hidden copy still counted twice once `table optimize` had copied it with its original,
 because only listed files were checked. A refresh now checks the originals too, by ETag (`tests/test_hidden_copies.py`).
+
+**Sixth follow-up.** Another independent model tester found two regressions and a gap in that check. Equal empty originals failed each refresh after a restore, because they were
+recognized by their recorded ETags, and in a format 2 copy, which has no row counts. They are now recognized by key, and for format 2 by one footer request for each ETag that would be
+refused; an archived one is still refused. An optimized hidden file was not compared with files that no copy holds. One comparison now covers both kinds, and uses an original's index
+if it equals one with all bounds (`tests/test_hidden_copies.py`, `tests/test_format_2_hidden_originals.py`).

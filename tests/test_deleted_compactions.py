@@ -138,3 +138,32 @@ def test_overlap_query_uses_one_worker_if_the_sort_does(table):
     table.add_files()
     assert ", 1 worker," in table.optimize_files().stderr
     assert "GROUP BY" in table.cloud.run_command("history").stdout
+
+
+@pytest.mark.parametrize("step_count", [1, 2])
+def test_rows_that_only_two_deleted_generations_share_are_not_left_twice(table, step_count):
+    generations = {name: list(range(start, start + 10)) for name, start in {"a": 0, "b": 6, "c": 12}.items()}
+    for names in ("ab", "abc")[-step_count:]:
+        put_files(table, {name: generations[name] for name in names})
+        table.optimize_files()
+    delete_files(table, "ab")
+    table.assert_refresh_fails("were deleted together", "--repeated-rows", "drop")
+    table.put_file("day=1/b.parquet", id=generations["b"])
+    table.add_files("--repeated-rows", "drop")
+    delete_files(table, "b")
+    table.add_files("--repeated-rows", "drop")
+    assert read_ids(table) == list(range(22))
+
+
+def test_compaction_beside_a_file_that_repeats_its_row_is_dropped_one_deletion_at_a_time_from_a_second_copy(table):
+    files = {"a": [1, 10], "b": [7, 7], "c": [2, 9]}
+    for new_files in (files, {"o": [1, 2, 9, 10, 11]}):
+        put_files(table, new_files)
+        table.optimize_files()
+    delete_files(table, files)
+    table.assert_refresh_fails("after each deletion", "--repeated-rows", "drop")
+    put_files(table, files)
+    for name in files:
+        delete_files(table, name)
+        table.add_files("--repeated-rows", "drop")
+    assert read_ids(table) == [1, 2, 7, 7, 9, 10, 11]

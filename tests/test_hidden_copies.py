@@ -60,3 +60,32 @@ def test_hidden_copy_that_was_optimized_with_its_original_is_refused(table):
     table.delete_file("_SAVED/0.parquet")
     table.add_files("--repeated-rows", "drop")
     assert table.read_rows() == ["1", "2"]
+
+
+@pytest.mark.parametrize("has_same_etag", [False, True])
+def test_new_file_that_equals_an_optimized_hidden_file_is_refused(table, has_same_etag):
+    table.optimize_files("--sort-by", "id")
+    if has_same_etag:
+        table.put_file("MSFT/0.parquet", id=[2])
+    else:
+        upload_in_parts(table, f"{table.prefix}/MSFT/0.parquet", encode_file({"id": [2]}))
+    table.assert_refresh_fails("may be data or copies")
+    table.delete_file("_NDX/0.parquet")
+    table.assert_refresh_fails("move that file out of the table's URL")
+    table.delete_file("MSFT/0.parquet")
+    table.add_files()
+    assert table.read_rows() == ["1", "2"]
+
+
+def test_optimized_empty_files_may_be_restored_with_other_etags(table):
+    empty_file = encode_file({"id": pa.array([], pa.int64())})
+    keys = [f"{table.prefix}/{symbol}/holiday.parquet" for symbol in ("AAPL", "_NDX")]
+    for key in keys:
+        table.client.put_object(Bucket=table.cloud.bucket, Key=key, Body=empty_file)
+    table.add_files()
+    table.run_sql("INSERT INTO t VALUES (3)")
+    table.optimize_files("--sort-by", "id")
+    for key in keys:
+        upload_in_parts(table, key, empty_file)
+    table.add_files()
+    assert table.read_rows() == ["1", "2", "3"]

@@ -1,6 +1,7 @@
 """Known issues: copies of `table optimize` with rows that a refresh cannot correct."""
 
 import pytest
+from test_format_2_hidden_originals import format_2_cloud  # noqa: F401
 from test_misread_copies import upgraded_cloud  # noqa: F401
 from test_optimized_tables import Table
 from test_partial_compactions import delete_files, put_files, read_ids
@@ -30,10 +31,38 @@ def test_both_sides_of_a_small_compaction_in_a_format_2_copy_are_deleted(refresh
     assert process.returncode != 0 or run_sql(refreshed_cloud, "SELECT count(*) FROM partial") == ["4"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the record does not say which two files overlap")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two generations of a compaction look the same")
 def test_compaction_that_removed_as_many_duplicates_as_an_input_has_rows_is_dropped(cloud):
     table = Table(cloud)
     put_files(table, {"a": [1, 7, 7], "b": [2], "o": [1, 2, 7]})
     table.optimize_files()
     delete_files(table, "ab")
     assert table.add_files("--repeated-rows", "drop", check=False).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="format 2 did not record how many rows are inserted")
+def test_both_sides_of_a_compaction_in_a_format_2_copy_with_inserted_rows_are_deleted(format_2_cloud):  # noqa: F811
+    client = format_2_cloud.create_client()
+    for name in "abo":
+        client.delete_object(Bucket=format_2_cloud.bucket, Key=f"version-2-hidden/extended/{name}.parquet")
+    process = format_2_cloud.run_command("table", "refresh", "extended", check=False)
+    assert process.returncode != 0 or run_sql(format_2_cloud, "SELECT count(*) FROM extended") == ["15"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy of a copy does not record which files overlap")
+def test_compaction_in_a_second_copy_is_dropped_with_a_file_that_repeats_its_row(cloud):
+    table = Table(cloud)
+    for files in ({"a": [1, 10], "b": [7, 7], "c": [2, 9]}, {"o": [1, 2, 9, 10, 11]}):
+        put_files(table, files)
+        table.optimize_files()
+    delete_files(table, "abc")
+    assert table.add_files("--repeated-rows", "drop", check=False).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the archived footer shows that the file is empty")
+def test_archived_empty_original_of_a_format_2_copy_is_no_hidden_copy(format_2_cloud):  # noqa: F811
+    client = format_2_cloud.create_client()
+    location = {"Bucket": format_2_cloud.bucket, "Key": "version-2-hidden/holidays/.SPX/1.parquet"}
+    client.put_object(**location, Body=client.get_object(**location)["Body"].read(), StorageClass="GLACIER")
+    process = format_2_cloud.run_command("table", "refresh", "holidays", check=False)
+    assert "may be data or copies" not in process.stderr

@@ -4,7 +4,7 @@
 //! that shows as rows that the copy has more often than the remaining originals. So do equal rows of unrelated files.
 //! If both sides are deleted at once, it shows as equal rows in the copy, of originals that had rows in common.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use coldq_aws::{ObjectLocation, ObjectSummary, StorageClass};
@@ -12,7 +12,6 @@ use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::copy_sources::CopySources;
-use crate::hive::find_directory_value;
 use crate::retained_writes::SortedCopy;
 use crate::table_builder::{IndexSource, TableBuilder, read_indexes};
 use crate::uuid_blobs::mark_uuid_blobs;
@@ -119,7 +118,10 @@ impl SortedCopy {
         }
         let is_compared = !self.originals.is_empty() && repeated_rows != Some(RepeatedRows::Keep);
         let deleted_key = self.newly_deleted_keys.first().filter(|_| is_compared).cloned();
-        let overlapping_files = self.list_deleted_overlapping_files();
+        let recorded_files = self.list_deleted_files(&self.overlapping_keys);
+        let has_recorded_overlap = !recorded_files.iter().map(|file| &file.key).all_equal();
+        let overlapping_files =
+            if has_recorded_overlap { recorded_files } else { self.list_deleted_files(&self.uncompared_keys) };
         let overlapping_keys = overlapping_files.iter().map(|file| file.key.clone());
         let mut overlapping_pair: Option<(String, String)> =
             overlapping_keys.unique().next_tuple().filter(|_| repeated_rows != Some(RepeatedRows::Keep));
@@ -139,7 +141,8 @@ impl SortedCopy {
         if let Some(key) = self.find_changed_footer(table, &originals) {
             return Err(create_change_error(key).into());
         }
-        let columns = self.list_original_columns(&record.columns);
+        let mut columns = record.columns.clone();
+        self.sources.mark_partition_columns(&mut columns);
         let originals = TableBuilder::with_directories(record.url.clone(), originals, &columns)?;
         let mut copied = TableBuilder::with_columns(record.url.clone(), self.files.clone(), &record.columns)?;
         copied.reuse_manifests(store, &table.table).await?;
@@ -147,8 +150,12 @@ impl SortedCopy {
         let (mut originals, copied) =
             (originals.build_record(store).await?, Arc::new(copied.build_record(store).await?));
         originals.adopt_blob_leaves(&copied);
-        let compacted_row_count =
-            copied.get_row_count().saturating_sub(originals.get_row_count()).div_ceil(MAX_ROWS_PER_DUPLICATE);
+        // Format 2 recorded no row counts, so its estimate includes inserted rows and those of earlier deletions.
+        let deleted_row_count = match self.sources.is_approximate {
+            true => copied.get_row_count().saturating_sub(originals.get_row_count()),
+            false => overlapping_files.iter().map(|file| file.row_count).sum(),
+        };
+        let compacted_row_count = deleted_row_count.div_ceil(MAX_ROWS_PER_DUPLICATE);
         version.insert_table("originals", Arc::new(originals));
         version.insert_table("copied", Arc::clone(&copied));
 
@@ -158,7 +165,7 @@ impl SortedCopy {
             return Err(create_change_error(key).into());
         }
         let mut subtracted_tables = vec!["originals"];
-        if overlapping_pair.is_some() && self.overlapping_keys.is_none() {
+        if overlapping_pair.is_some() && !has_recorded_overlap {
             let tables = if self.originals.is_empty() { &[] } else { subtracted_tables.as_slice() };
             if !runner.has_rows(&create_duplicate_count_query(tables, compacted_row_count), version.clone()).await? {
                 overlapping_pair = None;
@@ -183,7 +190,8 @@ impl SortedCopy {
                 && runner.has_rows(&create_repeated_rows_query(&subtracted_tables), version.clone()).await?;
         }
         // Each input of a compaction overlaps its remaining output. An earlier generation repeats a whole file.
-        if has_repeated_rows && overlapping_pair.is_some() {
+        let has_exclusive_duplicates = has_duplicates && self.may_have_exclusive_overlap();
+        if has_repeated_rows && overlapping_pair.is_some() && !has_exclusive_duplicates {
             let min_count = overlapping_files.iter().map(|file| file.row_count).fold(compacted_row_count, u64::min);
             if !runner.has_rows(&create_duplicate_count_query(&subtracted_tables, min_count), version.clone()).await? {
                 overlapping_pair = None;
@@ -210,28 +218,21 @@ impl SortedCopy {
         Ok(())
     }
 
-    /// Returns the newly deleted originals that may have a row in common with another. Without recorded overlaps, those
-    /// are all, if one is large enough to be the output of a compaction of the others.
-    fn list_deleted_overlapping_files(&self) -> Vec<DataFile> {
-        let deleted_keys: HashSet<&String> = self.newly_deleted_keys.iter().collect();
-        let files =
-            self.sources.iterate_originals().filter(|file| file.row_count > 0 && deleted_keys.contains(&file.key));
-        let mut files = files.cloned().collect_vec();
-        let row_count: u64 = files.iter().map(|file| file.row_count).sum();
-        let may_have_output = self.sources.is_approximate
-            || files.iter().any(|file| file.row_count * MAX_ROWS_PER_DUPLICATE >= row_count);
-        files.retain(|file| self.overlapping_keys.as_ref().map_or(may_have_output, |keys| keys.contains(&file.key)));
-        files
+    /// Returns the newly deleted originals that have rows and one of `keys`.
+    fn list_deleted_files(&self, keys: &BTreeSet<String>) -> Vec<DataFile> {
+        let deleted_keys: HashSet<&String> = self.newly_deleted_keys.iter().filter(|&key| keys.contains(key)).collect();
+        let files = self.sources.iterate_originals();
+        files.filter(|file| file.row_count > 0 && deleted_keys.contains(&file.key)).cloned().collect()
     }
 
-    /// Returns the columns with which to read the originals. Format 2 recorded no partition column if only copies remained.
-    fn list_original_columns(&self, table_columns: &[TableColumn]) -> Vec<TableColumn> {
-        let mut columns = table_columns.to_vec();
-        for column in columns.iter_mut().filter(|_| self.sources.is_approximate) {
-            column.is_partition |=
-                self.originals.iter().any(|object| find_directory_value(&object.key, &column.name).is_some());
-        }
-        columns
+    /// Returns false if the record shows that a remaining original has each row that two deleted ones have in common.
+    fn may_have_exclusive_overlap(&self) -> bool {
+        let deleted_keys: BTreeSet<&String> = self.deleted_originals.iter().map(|(key, _)| key).collect();
+        let mut ranges = deleted_keys.iter().filter_map(|&key| self.last_key_ranges.get(key));
+        self.last_key_ranges.is_empty()
+            || ranges.any(|range| {
+                deleted_keys.range::<&String, _>(range.start()..).next().is_some_and(|&key| key <= range.end())
+            })
     }
 
     /// Returns an unverified key whose file in `originals` may have another footer than the copied one. Without a

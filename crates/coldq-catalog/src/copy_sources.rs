@@ -104,6 +104,14 @@ impl CopySources {
         self.files.iter().filter(|file| !file.is_written())
     }
 
+    /// Marks those of `columns` that the originals have in their paths. Format 2 recorded none if only copies remained.
+    pub fn mark_partition_columns(&self, columns: &mut [TableColumn]) {
+        for column in columns.iter_mut().filter(|_| self.is_approximate) {
+            column.is_partition |=
+                self.iterate_originals().any(|file| find_directory_value(&file.key, &column.name).is_some());
+        }
+    }
+
     /// Returns the ETag of each original by key. Of several with one key, the last counts.
     pub fn list_original_etags(&self) -> BTreeMap<String, String> {
         self.iterate_originals().map(|file| (file.key.clone(), file.etag.clone())).collect()

@@ -74,8 +74,9 @@ pub enum CatalogError {
 
     #[error(
         "`{0}` and `{1}` were deleted together, and the copy that `table optimize` made of them has equal rows that may \
-         come from different files. If a compaction moved those rows, restore its output files and use \
-         `--repeated-rows drop`; otherwise use `--repeated-rows keep`, which keeps all rows of every copy"
+         come from different files. If a compaction moved rows of that copy, restore its output files and use \
+         `--repeated-rows drop`; if none is missing, restore the deleted files, and refresh with that option after each \
+         deletion. Otherwise use `--repeated-rows keep`, which keeps all rows of every copy"
     )]
     DeletedRowsRepeated(String, String),
 

@@ -4,14 +4,14 @@ use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
 use std::ops::Range;
 
-use coldq_aws::{ObjectLocation, ObjectStore};
+use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary, StorageClass};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::hidden_names::{HiddenName, classify_hidden_name};
 use crate::listing::KeyMatcher;
-use crate::table_builder::CONCURRENT_MANIFEST_COUNT;
+use crate::table_builder::{CONCURRENT_MANIFEST_COUNT, read_indexes};
 use crate::{CatalogError, DataFile, FileIndex, Result, TableRecord};
 
 /// One of the user's files whose rows are in the table.
@@ -21,6 +21,8 @@ pub(crate) struct ComparedFile {
     pub size: u64,
     /// Set for an original of `table optimize`, which no manifest has, if its write recorded one.
     pub index_hash: Option<u64>,
+    /// Set for an original that may have no rows, because catalog format 2 did not record its row count.
+    pub uncounted_object: Option<ObjectSummary>,
 }
 
 /// Skips written files, and those without rows, which are equal for all symbols.
@@ -31,6 +33,7 @@ pub(crate) fn list_compared_files<'a>(files: impl IntoIterator<Item = &'a DataFi
         etag: file.etag.clone(),
         size: file.size,
         index_hash: None,
+        uncounted_object: None,
     };
     files.map(convert_file).collect()
 }
@@ -91,28 +94,38 @@ impl TableRecord {
             return Ok(());
         }
         // Encryption with KMS, or another part size, gives a copy another ETag.
-        let mut index_hashes: HashMap<String, u64> =
-            originals.iter().filter_map(|file| Some((file.etag.clone(), file.index_hash?))).collect();
+        let mut index_hashes = HashMap::new();
         let reads = self.manifests.iter().map(|manifest| manifest.read_file_indexes(store)).collect_vec();
         let mut reads = futures::stream::iter(reads).buffer_unordered(CONCURRENT_MANIFEST_COUNT);
         while let Some(indexes) = reads.try_next().await? {
             for (file, encoded_index) in indexes.into_iter().filter(|(file, _)| sizes.contains(&file.size)) {
-                match has_all_bounds(&postcard::from_bytes(&encoded_index)?) {
-                    true => index_hashes.insert(file.etag, xxh3_64(&encoded_index)),
-                    false => index_hashes.remove(&file.etag),
-                };
+                if has_all_bounds(&postcard::from_bytes(&encoded_index)?) {
+                    index_hashes.insert(file.etag, xxh3_64(&encoded_index));
+                }
             }
         }
-        let mut duplicates = find_duplicates(files.iter().chain(originals), |file| {
+        // The index of an original may lack bounds, unless it equals one that has them.
+        let bounded_hashes: HashSet<u64> = index_hashes.values().copied().collect();
+        let original_hashes = originals.iter().filter_map(|file| Some((file.etag.clone(), file.index_hash?)));
+        index_hashes.extend(original_hashes.filter(|(_, hash)| bounded_hashes.contains(hash)));
+        let duplicates = find_duplicates(files.iter().chain(originals), |file| {
             (file.size, index_hashes.get(&file.etag).ok_or(&file.etag))
         });
-        // The index of an original may lack bounds, so only its ETag identifies it as a copy.
-        duplicates.retain(|duplicate| duplicate.file.index_hash.is_none());
-        duplicates.extend(find_duplicates(originals.iter(), |file| &file.etag));
         let is_ambiguous = |Duplicate { file, name_start, .. }: &&Duplicate<'_>| {
             urls.iter().any(|url| KeyMatcher::new(url, Some(&file.key)).matches_by_wildcard(&file.key, *name_start))
         };
-        match duplicates.iter().find(is_ambiguous) {
+        let duplicates = duplicates.iter().filter(is_ambiguous).collect_vec();
+        let uncounted_objects = (duplicates.iter().filter_map(|duplicate| duplicate.file.uncounted_object.clone()))
+            .filter(|object| object.storage_class != StorageClass::Archived)
+            .unique_by(|object| object.etag.clone())
+            .collect_vec();
+        let counted_files = read_indexes(store, &self.url, uncounted_objects).await?;
+        let empty_etags: HashSet<&String> = counted_files
+            .iter()
+            .filter(|indexed| indexed.file.row_count == 0)
+            .map(|indexed| &indexed.file.etag)
+            .collect();
+        match duplicates.into_iter().find(|duplicate| !empty_etags.contains(&duplicate.file.etag)) {
             Some(Duplicate { file, other_key, .. }) => {
                 Err(CatalogError::HiddenCopy { key: file.key.clone(), other_key: (*other_key).to_owned() })
             }

@@ -5,6 +5,7 @@
 //! refresh has seen its deletion, another object with its key is a new file.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use coldq_aws::{GetOptions, ObjectLocation, ObjectSummary, StorageClass};
@@ -54,7 +55,11 @@ pub(crate) struct SortedCopy {
     /// The keys of the originals that were overwritten.
     pub changed_keys: Vec<String>,
     /// See [`WriteRecord::overlapping_keys`].
-    pub overlapping_keys: Option<BTreeSet<String>>,
+    pub overlapping_keys: BTreeSet<String>,
+    /// See [`WriteRecord::list_uncompared_keys`].
+    pub uncompared_keys: BTreeSet<String>,
+    /// See [`WriteRecord::last_key_ranges`].
+    pub last_key_ranges: BTreeMap<String, RangeInclusive<String>>,
     /// See [`WriteRecord::index_hashes`].
     pub index_hashes: BTreeMap<String, u64>,
     /// The same for the originals with another ETag whose hashes only earlier versions have.
@@ -91,14 +96,17 @@ impl SortedCopy {
 
     pub fn list_compared_originals(&self) -> Vec<ComparedFile> {
         let empty_originals = self.sources.iterate_originals().filter(|file| file.row_count == 0);
-        let empty_etags: HashSet<&String> = empty_originals.map(|file| &file.etag).collect();
+        let is_deleted = |file: &&DataFile| self.deleted_originals.contains(&(file.key.clone(), file.etag.clone()));
+        let empty_keys: HashSet<&String> =
+            empty_originals.filter(|file| !is_deleted(file)).map(|file| &file.key).collect();
         let convert_object = |object: &ObjectSummary| ComparedFile {
             key: object.key.clone(),
             etag: object.etag.clone(),
             size: object.size,
             index_hash: self.index_hashes.get(&object.etag).copied(),
+            uncounted_object: self.sources.is_approximate.then(|| object.clone()),
         };
-        self.originals.iter().filter(|object| !empty_etags.contains(&object.etag)).map(convert_object).collect()
+        self.originals.iter().filter(|object| !empty_keys.contains(&object.key)).map(convert_object).collect()
     }
 
     /// Compares the originals with `objects`, by key. The last argument has the findings of earlier refreshes.
@@ -144,7 +152,9 @@ impl SortedCopy {
             unverified_keys: restored_originals.difference(seen_restorations).map(|(key, ..)| key.clone()).collect(),
             restored_originals,
             changed_keys,
-            overlapping_keys: write.overlapping_keys.clone(),
+            overlapping_keys: write.overlapping_keys.clone().unwrap_or_default(),
+            uncompared_keys: write.list_uncompared_keys(),
+            last_key_ranges: write.last_key_ranges.clone(),
             index_hashes: write.index_hashes.clone(),
             recorded_index_hashes,
         };

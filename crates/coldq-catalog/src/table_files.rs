@@ -202,6 +202,10 @@ impl TableFiles<'_> {
     pub async fn select_originals(&self, keys: &HashSet<String>) -> Result<Option<TableRecord>> {
         let (store, record) = (self.catalog.store.as_ref(), self.table.record);
         let files = self.iterate_files().filter(|file| keys.contains(&file.key)).cloned().collect_vec();
+        let mut columns = record.columns.clone();
+        for (write, written_files) in self.group_written_files(files.iter()) {
+            CopySources::from_write(write, &written_files, &record.columns)?.mark_partition_columns(&mut columns);
+        }
         let files = [self.list_copied_originals(files.iter())?, files].concat();
         let objects = match self.list_originals(files.iter()).await {
             Err(CatalogError::FileOverwritten(_) | CatalogError::FileDeleted(_)) => return Ok(None),
@@ -211,7 +215,7 @@ impl TableFiles<'_> {
             return Ok(None);
         }
         let files = read_indexes(store, &record.url, objects).await?;
-        TableBuilder::with_directories(record.url.clone(), files, &record.columns)?.build_record(store).await.map(Some)
+        TableBuilder::with_directories(record.url.clone(), files, &columns)?.build_record(store).await.map(Some)
     }
 
     /// Returns the record of a write that copies `input`, a table of some of these files, in `order`. It names no new file,
@@ -230,10 +234,10 @@ impl TableFiles<'_> {
             (originals.map(|file| self.reuse_file(file)).collect_vec(), &self.table.record.columns);
         let (mut has_inserted_rows, mut is_approximate) = (false, false);
         let (mut inserted_file_urls, mut has_unrecorded_insertion) = (BTreeSet::new(), false);
-        let (mut overlapping_keys, mut has_unknown_overlaps) = (BTreeSet::new(), false);
+        let (mut overlapping_keys, mut uncompared_keys) = (BTreeSet::new(), BTreeSet::new());
         for (write, written_files) in self.group_written_files(input_files.into_iter()) {
             overlapping_keys.extend(write.overlapping_keys.iter().flatten().cloned());
-            has_unknown_overlaps |= write.overlapping_keys.is_none() && !write.replaced_files.is_empty();
+            uncompared_keys.append(&mut write.list_uncompared_keys());
             has_inserted_rows |= write.has_inserted_rows;
             index_hashes.extend(write.index_hashes.clone());
             if write.replaced_files.is_empty() {
@@ -262,7 +266,8 @@ impl TableFiles<'_> {
             order: Some(order),
             sources: Some(sources.encode()?),
             index_hashes,
-            overlapping_keys: Some(overlapping_keys).filter(|keys| !keys.is_empty() || !has_unknown_overlaps),
+            overlapping_keys: Some(overlapping_keys),
+            uncompared_keys,
             ..WriteRecord::default()
         })
     }

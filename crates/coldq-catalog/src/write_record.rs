@@ -5,6 +5,7 @@
 //! by the writer or, empty, by garbage collection. So any other file in a directory that has a record can be deleted.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use coldq_aws::{CloudErrorKind, GetOptions, ObjectLocation, ObjectSummary};
@@ -47,6 +48,23 @@ pub struct WriteRecord {
     /// The keys of the originals that may have a row in common with another. Earlier releases did not record them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub overlapping_keys: Option<BTreeSet<String>>,
+    /// The keys of the originals that came from a copy without `overlapping_keys`, so their own overlaps are unknown.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub uncompared_keys: BTreeSet<String>,
+    /// For the rows that several originals have, the range of the last of their keys, by the first. It is empty
+    /// unless the write copied only originals and inserted files.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub last_key_ranges: BTreeMap<String, RangeInclusive<String>>,
+}
+
+impl WriteRecord {
+    /// Returns the keys of the originals that no query has compared with each other.
+    pub(crate) fn list_uncompared_keys(&self) -> BTreeSet<String> {
+        match self.overlapping_keys {
+            Some(_) => self.uncompared_keys.clone(),
+            None => self.replaced_files.keys().cloned().collect(),
+        }
+    }
 }
 
 impl Catalog {

@@ -291,6 +291,7 @@ impl TableOptimizer<'_> {
                 for key in finder.list_overlapping_keys(&batches) {
                     step.record.overlapping_keys.get_or_insert_default().insert(key);
                 }
+                step.record.last_key_ranges = finder.list_last_key_ranges(&batches);
             }
             write.commit_files(step.record).await?;
             let base = write.get_catalog().load_version(None).await?;

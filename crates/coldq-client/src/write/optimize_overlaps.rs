@@ -2,7 +2,8 @@
 //!
 //! Once they are deleted, only the copy's record shows that its equal rows came from different files.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use arrow::array::{Array, AsArray, RecordBatch, make_comparator};
@@ -74,25 +75,48 @@ impl<'a> OverlapFinder<'a> {
         keys.truncate(MAX_UNHASHED_COLUMN_COUNT);
         keys.extend((!hashed_columns.is_empty()).then(|| format!("hash({})", hashed_columns.join(", "))));
         format!(
-            "SELECT first_start, max(last_start) FROM (SELECT min({FILE_START}) AS first_start, max({FILE_START}) AS \
-             last_start FROM inputs AS inputs({}) GROUP BY {}) WHERE first_start < last_start GROUP BY first_start",
+            "SELECT first_start, min(last_start), max(last_start) FROM (SELECT min({FILE_START}) AS first_start, \
+             max({FILE_START}) AS last_start FROM inputs AS inputs({}) GROUP BY {}) WHERE first_start < last_start \
+             GROUP BY first_start",
             aliases.join(", "),
             keys.join(", ")
         )
     }
 
-    /// Returns the keys of the originals in each range of files in `batches`, the result of [`Self::create_query`].
-    pub fn list_overlapping_keys(&self, batches: &[RecordBatch]) -> BTreeSet<String> {
+    /// Converts each row of `batches`, the result of [`Self::create_query`], to indices of files.
+    fn list_file_indices(&self, batches: &[RecordBatch]) -> Vec<[usize; 3]> {
         let row_counts = self.files.iter().map(|file| file.row_count as i64);
         let starts = row_counts.scan(0, |start, row_count| Some(std::mem::replace(start, *start + row_count)));
-        let (starts, mut is_overlapping) = (starts.collect_vec(), vec![false; self.files.len()]);
+        let (starts, mut indices) = (starts.collect_vec(), Vec::new());
         for batch in batches {
-            let [first_starts, last_starts] = [0, 1].map(|index| batch.column(index).as_primitive::<Int64Type>());
-            for pair in std::iter::zip(first_starts.values(), last_starts.values()) {
-                let [first, last] = [pair.0, pair.1].map(|start| starts.partition_point(|other| other < start));
-                if !are_in_one_copy(self.table_files, &self.files[first], &self.files[last]) {
-                    is_overlapping[first..=last].fill(true);
-                }
+            let columns = [0, 1, 2].map(|index| batch.column(index).as_primitive::<Int64Type>());
+            for row in 0..batch.num_rows() {
+                indices.push(columns.map(|column| starts.partition_point(|&start| start < column.value(row))));
+            }
+        }
+        indices
+    }
+
+    /// Returns [`WriteRecord::last_key_ranges`] for `batches`, the result of [`Self::create_query`].
+    pub fn list_last_key_ranges(&self, batches: &[RecordBatch]) -> BTreeMap<String, RangeInclusive<String>> {
+        if self.files.iter().any(|file| self.table_files.find_write(file).is_some())
+            || !self.files.iter().map(|file| &file.key).is_sorted()
+        {
+            return BTreeMap::new();
+        }
+        let keys = self
+            .list_file_indices(batches)
+            .into_iter()
+            .map(|indices| indices.map(|index| self.files[index].key.clone()));
+        keys.map(|[first, min_last, max_last]| (first, min_last..=max_last)).collect()
+    }
+
+    /// Returns the keys of the originals in each range of files in `batches`, the result of [`Self::create_query`].
+    pub fn list_overlapping_keys(&self, batches: &[RecordBatch]) -> BTreeSet<String> {
+        let mut is_overlapping = vec![false; self.files.len()];
+        for [first, _, last] in self.list_file_indices(batches) {
+            if !are_in_one_copy(self.table_files, &self.files[first], &self.files[last]) {
+                is_overlapping[first..=last].fill(true);
             }
         }
         let list_keys = |file: &DataFile| match self.table_files.find_write(file) {
