@@ -1,5 +1,8 @@
 """Known issues: copies of `table optimize` with rows that a refresh cannot correct."""
 
+import re
+from dataclasses import replace
+
 import pytest
 from test_format_2_hidden_originals import format_2_cloud  # noqa: F401
 from test_misread_copies import upgraded_cloud  # noqa: F401
@@ -7,6 +10,9 @@ from test_optimized_tables import Table
 from test_partial_compactions import delete_files, put_files, read_ids
 from test_refreshed_format_2_copies import delete_originals, refreshed_cloud  # noqa: F401
 from test_table_writes import run_sql
+
+from harness.proxied_command import run_proxied_command
+from harness.proxy import forward_request
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="two unrelated files with other rows look the same")
@@ -61,8 +67,13 @@ def test_compaction_in_a_second_copy_is_dropped_with_a_file_that_repeats_its_row
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the archived footer shows that the file is empty")
 def test_archived_empty_original_of_a_format_2_copy_is_no_hidden_copy(format_2_cloud):  # noqa: F811
-    client = format_2_cloud.create_client()
-    location = {"Bucket": format_2_cloud.bucket, "Key": "version-2-hidden/holidays/.SPX/1.parquet"}
-    client.put_object(**location, Body=client.get_object(**location)["Body"].read(), StorageClass="GLACIER")
-    process = format_2_cloud.run_command("table", "refresh", "holidays", check=False)
+    def archive_file(request, _):
+        response = forward_request(request)
+        if "list-type" not in request.target:
+            return response
+        return replace(
+            response, body=re.sub(rb"(SPX/1.parquet</Key>.*?<StorageClass>)\w*", rb"\1GLACIER", response.body)
+        )
+
+    process = run_proxied_command(format_2_cloud, archive_file, "table", "refresh", "holidays")
     assert "may be data or copies" not in process.stderr
