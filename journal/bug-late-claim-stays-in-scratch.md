@@ -12,7 +12,7 @@ heartbeats, commits, the lease and the `cleanup` key, which a model tester of lo
 **Fix.** The writer keeps the losers of its hedges. Before it exits, it waits for them and for its cancelled PUTs, and deletes their keys if the query has ended. The client does
 so too, also when it detaches. Claims are hedged again.
 
-**Cost.** A worker with an unanswered PUT writes a last heartbeat, and stays for up to 8 s while the query runs, and for 1 s after its end. A first version
+**Cost.** A worker with an unanswered PUT writes a last heartbeat, and stays for up to 8 s while the query runs, and for up to 0.75 s after its end. A first version
 also waited 8 s after a result, which broke the promise that workers exit within 2 s.
 A client's result can wait for up to 2 s instead of 0.3 s.
 
@@ -20,5 +20,5 @@ A client's result can wait for up to 2 s instead of 0.3 s.
 would hold its memory and the link. A worker at the function's time limit does not wait.
 
 **Tests.** `late_writes.rs` of the simulation delays the first PUT of each key of one kind. The three tests with a delay under 2 s fail if the losers are dropped.
-With a delay of 5 s, only the delayed keys may be left. `known_issues.rs` has expected failures for those keys, and for the exit within 2 s of the outcome: the poll interval, the wait and the
-deletion add up to 2.33 s with a claim, 2.23 s with a commit and 2.09 s with a heartbeat. A shorter wait would leave more late PUTs to `gc`; faster polls while a PUT is unanswered were not tried.
+With a delay of 5 s, only the delayed keys may be left. `known_issues.rs` has an expected failure for those keys.
+A fixed wait of 1 s let workers exit up to 2.33 s after the outcome, so the wait is now 1.45 s less the poll interval.

@@ -288,6 +288,14 @@ def test_client_that_resumes_after_its_deadline_reports_the_stored_outcome(table
     assert "timeout of 4s" in process.stderr and "unknown" not in process.stderr
 
 
+def test_interruption_cancels_a_query_that_is_not_detached_yet(tables, endless_sql):
+    handler = create_action_handler("/queries/", interrupt_process)
+    process = run_proxied_command(tables, handler, "query", "--detach", f"{endless_sql} -- detaching")
+    assert (process.returncode, process.stdout) == (130, "")
+    entries = json.loads(tables.run_command("history", "--format", "json").stdout)
+    assert [entry["status"] for entry in entries if "-- detaching" in entry["sql"]] == ["cancelled"]
+
+
 def test_keyboard_interrupt_cancels_a_submission(tables, package_path, endless_sql):
     handler = create_action_handler("/queries/", interrupt_process)
     script = "coldq.connect().submit_query(sys.argv[1])"

@@ -224,10 +224,10 @@ pub async fn run_query_command(args: QueryArgs) -> Result<()> {
     if !args.detach && !args.dry_run {
         return run_statement(&session, &sql, options, &args.reports, &InterruptListener::start()?).await;
     }
-    let statement = session.prepare_text(&sql, &options, &Default::default()).await?;
     if args.detach {
-        return print_line(&statement.launch_query().await?.get_query_id().to_string());
+        return launch_detached_query(&session, &sql, &options).await;
     }
+    let statement = session.prepare_text(&sql, &options, &Default::default()).await?;
     let status = print_line(&statement.describe_estimate());
     if let Err(error) = statement.check_cost_limit() {
         print_message(&format!("without --dry-run: {error}"));
@@ -238,6 +238,18 @@ pub async fn run_query_command(args: QueryArgs) -> Result<()> {
         write_file(path, &format!("{estimate:#}\n")).await?;
     }
     status
+}
+
+/// Ctrl-C before the ID is printed cancels the query, unless it has already succeeded.
+async fn launch_detached_query(session: &Session, sql: &str, options: &QueryOptions) -> Result<()> {
+    let listener = InterruptListener::start()?;
+    let watcher = coldq_client::QueryWatcher { interrupt: listener.get_interrupt(), ..Default::default() };
+    let query = session.prepare_text(sql, options, &watcher).await?.launch_query().await?;
+    let query_id = query.get_query_id();
+    if watcher.interrupt.is_cancelled() {
+        query.wait_for_result(&watcher).await?;
+    }
+    print_line(&query_id.to_string())
 }
 
 /// Runs a statement to its end. Ctrl-C cancels it.

@@ -25,6 +25,8 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(20);
 /// A diagnosis, the commit, and the delay until other workers see the outcome.
 const FAILURE_CLAIM_DURATION: Duration = Duration::from_millis(1500);
 const ABANDONED_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
+/// From the outcome until a worker stops waiting for its PUTs. The poll's response and the deletion take the rest of 2 s.
+const MAX_EXIT_DELAY: Duration = Duration::from_millis(1450);
 /// A worker waits this long for its unanswered PUTs, while the query runs. It is the store client's response timeout.
 const LATE_WRITE_TIMEOUT: Duration = Duration::from_secs(8);
 /// A PUT can take effect after its writer has crashed or dropped it. The deletion waits for most of those.
@@ -194,7 +196,8 @@ impl Worker {
     /// takes precedence. `ended_at` is when this worker learned of the outcome.
     async fn delete_late_writes(&self, ended_at: Instant) -> Result<(), RuntimeError> {
         let scratch = &self.query.scratch;
-        timeout_at(ended_at + ABANDONED_WRITE_TIMEOUT, scratch.finish_all_writes()).await.ok();
+        let remaining_time = MAX_EXIT_DELAY.saturating_sub(self.query.get_outcome_poll_interval());
+        timeout_at(ended_at + remaining_time.min(ABANDONED_WRITE_TIMEOUT), scratch.finish_all_writes()).await.ok();
         Ok(scratch.delete_unconfirmed_writes().await?)
     }
 

@@ -179,28 +179,3 @@ fn query_survives_launcher_errors_from_its_launch_until_the_time_limit() {
     assert!(check_succeeds(Duration::from_secs(5)), "control");
     assert!(check_succeeds(Duration::from_millis(200)), "the query timed out without a worker");
 }
-
-/// Known issue: a worker learns of the outcome within 1 s, then waits 1 s for its unanswered PUT, and then deletes the key.
-fn check_exit_with_an_unanswered_write(kind: &'static str) {
-    let exit_delay = crate::late_writes::measure_exit_delay(kind);
-    assert!(exit_delay < Duration::from_millis(2500), "control: exit_delay={exit_delay:?}");
-    assert!(exit_delay < Duration::from_secs(2), "a worker exited late: exit_delay={exit_delay:?}");
-}
-
-#[test]
-#[should_panic(expected = "a worker exited late")]
-fn worker_with_an_unanswered_claim_exits_within_2_seconds_of_the_outcome() {
-    check_exit_with_an_unanswered_write("claim");
-}
-
-#[test]
-#[should_panic(expected = "a worker exited late")]
-fn worker_with_an_unanswered_heartbeat_exits_within_2_seconds_of_the_outcome() {
-    check_exit_with_an_unanswered_write("heartbeat");
-}
-
-#[test]
-#[should_panic(expected = "a worker exited late")]
-fn worker_with_an_unanswered_commit_exits_within_2_seconds_of_the_outcome() {
-    check_exit_with_an_unanswered_write("commit");
-}

@@ -53,7 +53,7 @@ fn late_writes_of_a_client_leave_no_scratch() {
 
 /// Delays the first PUT of each key of `kind` by 5 s, which is longer than a worker waits after the outcome. Asserts that
 /// only those keys are left, and returns the longest time from the outcome until a worker's exit.
-pub fn measure_exit_delay(kind: &'static str) -> Duration {
+fn measure_exit_delay(kind: &'static str) -> Duration {
     // Only a slow worker's task is claimed.
     let cases = match kind {
         "claim" => vec![(build_workload(Shape::Shuffle, 25, 0.05), 0.2, 16)],
@@ -80,7 +80,9 @@ pub fn measure_exit_delay(kind: &'static str) -> Duration {
 }
 
 #[test]
-fn abandoned_cleanup_write_delays_no_exit_and_leaves_only_its_key() {
-    let exit_delay = measure_exit_delay("cleanup");
-    assert!(exit_delay < Duration::from_secs(2), "exit_delay={exit_delay:?}");
+fn unanswered_write_delays_no_exit_and_leaves_only_its_key() {
+    for kind in ["claim", "heartbeat", "commit", "cleanup"] {
+        let exit_delay = measure_exit_delay(kind);
+        assert!(exit_delay < Duration::from_secs(2), "kind={kind}, exit_delay={exit_delay:?}");
+    }
 }
