@@ -34,3 +34,6 @@ Still shared, with expected failures in `tests/known_issues/test_sql_issues.py`:
 - A view with an operator that stops a correlated filter, such as a limit or an aggregate. Redrawing those too made an `EXISTS` on a view
   with `USING SAMPLE 1000 ROWS` exceed a timeout of 4 s, where it took under 0.1 s, so that was undone.
 - A view that is the first table of a recursive term, and the references to a `NOT MATERIALIZED` table that reads an outer column. Not tried.
+
+**A flaw of the fix for views.** An independent model tester of subqueries showed that a view with a percentage sample was then sampled for each outer
+row too, so rows of one group got different totals. Only views that call `random()` are inlined. `test_correlated_subquery_draws_a_sample_view_once` shows it.

@@ -76,3 +76,10 @@ def test_sample_view_is_not_evaluated_for_each_outer_row(cloud):
     sql = """CREATE TEMP VIEW v AS FROM range(300000) r(id) USING SAMPLE 1000 ROWS;
         SELECT count(*) > 0 AS has_rows FROM range(20000) o(id) WHERE EXISTS (FROM v WHERE v.id = o.id)"""
     assert cloud.run_query(sql).table.to_pylist() == [{"has_rows": True}]
+
+
+def test_correlated_subquery_draws_a_sample_view_once(cloud):
+    sql = """CREATE TEMP VIEW v AS FROM range(2000) r(id) USING SAMPLE 50% (bernoulli);
+        SELECT count(DISTINCT (SELECT sum(2 * id) + o.id % 2 FROM v WHERE v.id % 2 = o.id % 2)) AS n
+        FROM range(40) o(id)"""
+    assert cloud.run_query(sql).table.to_pylist() == [{"n": 2}]

@@ -22,6 +22,13 @@ fn is_random_column(column: &Column) -> bool {
     column.relation.is_none() && column.name.starts_with(NAME_PREFIX)
 }
 
+/// False for the volatile column of a sample, which is drawn once for all outer rows.
+pub(super) fn defines_random_column(node: &LogicalPlan) -> bool {
+    let is_definition =
+        |expr: &Expr| matches!(expr, Expr::Alias(alias) if alias.name.starts_with(NAME_PREFIX) && expr.is_volatile());
+    matches!(node, LogicalPlan::Projection(projection) if projection.expr.iter().any(is_definition))
+}
+
 pub(super) fn create_random_call() -> Expr {
     Typed::call_kernel("random", [], DOUBLE).expect("the kernel exists").expr
 }
@@ -113,12 +120,12 @@ impl Binder<'_> {
     /// Makes the calls in `plan`, which was bound earlier, count as calls of the enclosing subqueries. Other copies of `plan`
     /// have the same random columns, so a new, unread one is defined below each call.
     pub(super) fn register_random_calls(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        let add_column = |node: LogicalPlan| match &node {
-            LogicalPlan::Projection(projection) if projection.expr.iter().any(Expr::is_volatile) => {
-                let column = Expr::Column(self.register_random_column());
-                node.map_children(|input| define_random_columns(input, &column).map(Transformed::yes))
+        let add_column = |node: LogicalPlan| {
+            if !defines_random_column(&node) {
+                return Ok(Transformed::no(node));
             }
-            _ => Ok(Transformed::no(node)),
+            let column = Expr::Column(self.register_random_column());
+            node.map_children(|input| define_random_columns(input, &column).map(Transformed::yes))
         };
         plan.transform_up(add_column).data()
     }

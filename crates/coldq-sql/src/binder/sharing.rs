@@ -88,7 +88,7 @@ impl Binder<'_> {
     }
 
     /// Replaces the scans of the tables in `per_reference_ids` by their bodies, which a correlated subquery then draws for each
-    /// outer row. Returns `None` if a table is scanned twice, or an operator would keep correlated filters from being join
+    /// outer row. Returns `None` if none calls `random()`, a table is scanned twice, or an operator would keep correlated filters from being join
     /// keys: each outer row would then evaluate the whole table.
     pub(super) fn inline_per_reference_tables(&mut self, plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
         use LogicalPlan::{Aggregate, AsOfJoin, Join, Limit, RecursiveQuery, Window};
@@ -107,6 +107,9 @@ impl Binder<'_> {
                 }
                 nodes.extend(plan::list_nodes(body));
             }
+        }
+        if !bodies.values().flat_map(plan::list_nodes).any(super::random::defines_random_column) {
+            return Ok(None);
         }
         let replace_scan = |node: LogicalPlan| {
             let Some(body) = get_scanned_id(&node).and_then(|id| bodies.remove(&id)) else {

@@ -99,7 +99,9 @@ impl Resolver {
             && let Some(day_count) = self.parse_numeric_text(operand)
         {
             let text = get_literal_text(operand).unwrap_or_default();
-            if text.trim().bytes().take_while(u8::is_ascii_digit).count() >= MIN_COMPACT_DATE_DIGIT_COUNT {
+            if text.bytes().take_while(|&byte| byte != b'.').filter(u8::is_ascii_digit).count()
+                >= MIN_COMPACT_DATE_DIGIT_COUNT
+            {
                 return plan_err!(
                     "'{text}' may be a date or a number of days; write a date as 'YYYY-MM-DD', or cast the days to INTEGER"
                 );
