@@ -1,6 +1,6 @@
 # A zoned time met times that were not in UTC
 
-- Found by: an independent model tester of types, and a model fixer of types.
+- Found by: an independent model tester of types, and a model developer of types.
 - Symptom: in New York, `clock < '08:00:00'` and `DATE + clock` read both sides as UTC, and `INSERT` stored a local time as UTC. An offset
   was dropped inside a lambda, in a struct literal, and against a variable that ran as its own query. Conversely, `plain = text` failed for
   an offset if the table merely had a zoned column.
