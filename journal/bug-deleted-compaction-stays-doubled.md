@@ -50,3 +50,12 @@ No fix is possible for a row that the compaction has changed. Input and output a
 effect of deleting one is that the copy keeps its rows (`tests/known_issues/test_optimize_issues.py`).
 
 **Test.** `tests/test_deleted_compactions.py`, `tests/test_format_3_compactions.py`, `tests/test_refreshed_format_2_copies.py`, and `test_deletion_of_both_sides_of_a_copied_compaction_is_refused` in `tests/test_format_2_history.py`.
+
+## Open: accepted duplicates fail later refreshes
+
+An independent model tester of tables deleted one of 40 days before each refresh. Each file repeated 2% of its own rows. With a copy of b9795bb, all
+refreshes from day 16 on failed until `keep`: the threshold comes from the newly deleted files, but the query counts all deleted rows. With a new copy, one
+row that two remaining files share has the same effect, because the record marks the range of keys between them. b9795bb refreshes both tables.
+
+The check stays, because without it a compaction's rows are doubled silently, and `keep` gives the right rows here. Storing the duplicate count that the
+last refresh accepted would limit each case to one refusal; it was not tried. `tests/known_issues/test_optimize_issues.py` has both cases.

@@ -1,5 +1,6 @@
 """Known issues: copies of `table optimize` with rows that a refresh cannot correct."""
 
+import json
 import re
 from dataclasses import replace
 
@@ -11,6 +12,7 @@ from test_partial_compactions import delete_files, put_files, read_ids
 from test_refreshed_format_2_copies import delete_originals, refreshed_cloud  # noqa: F401
 from test_table_writes import run_sql
 
+from harness.objects import list_paths, read_object, write_object
 from harness.proxied_command import run_proxied_command
 from harness.proxy import forward_request
 
@@ -77,3 +79,22 @@ def test_archived_empty_original_of_a_format_2_copy_is_no_hidden_copy(format_2_c
 
     process = run_proxied_command(format_2_cloud, archive_file, "table", "refresh", "holidays")
     assert "may be data or copies" not in process.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record has the duplicates that a refresh accepted")
+@pytest.mark.parametrize("has_recorded_overlaps", [False, True])
+def test_duplicates_of_an_earlier_deletion_do_not_fail_the_next_refresh(cloud, has_recorded_overlaps):
+    table = Table(cloud)
+    # Only `a` and `z`, which stay, have a row in common.
+    put_files(table, {"a": [1, 20], "b": [2, 2], "c": [3], "d": [4], "z": [20, 21, 22]})
+    table.optimize_files()
+    if not has_recorded_overlaps:
+        for path in filter(lambda path: path.endswith("/write.json"), list_paths(table.cloud, "catalog/data/")):
+            record = json.loads(read_object(table.cloud, path))
+            old_record = {key: record[key] for key in record.keys() - {"overlapping_keys", "last_key_ranges"}}
+            write_object(table.cloud, path, json.dumps(old_record).encode())
+    delete_files(table, "b")
+    table.add_files()
+    delete_files(table, "cd")
+    process = table.add_files(check=False)
+    assert process.returncode == 0, process.stderr
