@@ -173,3 +173,6 @@ times. The first runs found two bugs of infinite times: [beside a NULL operand](
 `--first-case 8100000 --case-count 20000` on f9f1820 then gave no different answer, and no worker was killed: 19,944 were equal, 50 refused,
 3 equal to DuckDB's only without its optimizer, and 1 out of memory. Two failed with the documented error for subtracting an infinite `DATE`,
 where DuckDB subtracts its encoding. Those now count as refused.
+
+`--first-case 9200000 --case-count 20000` on 016e5ec gave no different answer, and no worker was killed: 19,945 were equal, 41 refused, 7 out of memory, and
+5 depended on the optimizer or the order of evaluation. Two failed explicitly, as they do on b9795bb: `tests/known_issues/test_random_query_issues.py`.
