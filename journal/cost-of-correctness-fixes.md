@@ -82,7 +82,55 @@ ranges. The 11% cost of lookups on sorted files at `e68267d` did not recur. `e68
 not show whether the code or the host caused that difference. The cost was not attributed to single fixes, and commits after
 `f9f1820` were not measured.
 
+## Third measurement: `e060458`
+
+`e11a78a3dc09` and `e06045885140` ran with the same method and commands, on 32 AMD EPYC cores of a shared host: alternately, with one
+warmup and three timed runs each. The cells and marks are as above. `COMMANDS` in `time_statements.py` had two more entries, after `copy`:
+
+```python
+"asof":["query","CREATE TABLE a{0} AS SELECT t.*,bid,ask FROM trades t ASOF JOIN quotes USING(symbol,ts)"],
+"group":["query","CREATE TABLE g{0} AS SELECT date,symbol,venue,count(*) n,avg(bid) b FROM quotes GROUP BY ALL"],
+```
+
+| Figure | Elapsed s, start | Elapsed s, candidate | Ratio | Worker CPU s, start | Worker CPU s, candidate | Ratio |
+|---|---|---|---|---|---|---|
+| sorted lookup | 0.524 (0.523–0.561) | 0.539 (0.526–0.556) | 1.03 | 0.043 (0.037–0.044) | 0.044 (0.042–0.050) | 1.02* |
+| sorted scan | 0.852 (0.828–0.894) | 0.897 (0.872–0.907) | 1.05* | 1.40 (1.29–1.51) | 1.45 (1.33–1.50) | 1.04 |
+| sorted join | 0.998 (0.960–0.999) | 1.041 (1.023–1.059) | **1.04** | 1.15 (1.05–1.18) | 1.15 (1.06–1.17) | 1.00 |
+| sorted shuffle | 1.080 (1.078–1.097) | 1.100 (1.088–1.114) | 1.02* | 1.76 (1.61–1.82) | 1.76 (1.60–1.80) | 1.00 |
+| sorted study | 0.879 (0.844–0.888) | 0.913 (0.896–0.915) | **1.04** | 0.66 (0.61–0.68) | 0.67 (0.61–0.68) | 1.01 |
+| arrival lookup | 0.683 (0.643–0.685) | 0.643 (0.628–0.672) | 0.94 | 0.212 (0.205–0.228) | 0.219 (0.189–0.221) | 1.04 |
+| arrival scan | 0.955 (0.906–1.000) | 0.964 (0.963–0.985) | 1.01 | 1.63 (1.50–1.79) | 1.75 (1.57–1.77) | 1.07 |
+| arrival join | 1.285 (1.269–1.288) | 1.290 (1.264–1.356) | 1.00* | 2.40 (2.27–2.44) | 2.39 (2.24–2.45) | 0.99 |
+| arrival shuffle | 1.309 (1.266–1.311) | 1.301 (1.291–1.344) | 0.99 | 2.66 (2.53–2.70) | 2.74 (2.48–2.76) | 1.03* |
+| arrival study | 0.948 (0.940–0.985) | 0.976 (0.970–0.988) | 1.03 | 1.01 (0.91–1.03) | 1.01 (0.90–1.03) | 1.00 |
+| CREATE TABLE AS | 1.006 (0.945–1.107) | 1.288 (1.073–1.322) | 1.28* | 0.54 (0.53–0.57) | 0.64 (0.56–0.67) | 1.19* |
+| One-row INSERT | 0.721 (0.682–0.725) | 0.754 (0.738–0.836) | **1.05** | 0.03 (0.03–0.03) | 0.03 (0.03–0.04) | 1.00 |
+| COPY, 105 files | 2.423 (2.395–2.527) | 2.769 (2.764–2.789) | **1.14** | 1.37 (1.36–1.44) | 1.53 (1.34–1.54) | 1.12* |
+| CREATE TABLE of an ASOF join | 1.591 (1.559–1.625) | 2.016 (1.969–2.107) | **1.27** | 1.82 (1.73–1.96) | 3.07 (2.89–3.10) | **1.69** |
+| CREATE TABLE of a GROUP BY | 1.145 (1.118–1.206) | 1.383 (1.350–1.421) | **1.21** | 0.78 (0.72–0.86) | 1.16 (0.92–1.18) | **1.49** |
+| table refresh | 0.380 (0.339–0.381) | 0.291 (0.285–0.313) | 0.77 | 0.00 (0.00–0.00) | 0.00 (0.00–0.00) | - |
+| Window, 1 minute to 1 second | 0.907 (0.809–0.921) | 0.841 (0.819–0.858) | 0.93 | 1.71 (1.66–1.72) | 1.91 (1.63–2.03) | 1.12* |
+| Window, 1 day, New York | 4.226 (3.646–4.258) | 3.547 (3.511–3.672) | 0.84 | 27.65 (26.79–28.85) | 25.97 (25.40–30.11) | 0.94 |
+
+Over all 128 queries, the three ratios of the geometric means were 1.01, 1.03, 1.04 in elapsed time, and 1.00, 1.02, 1.00 in
+worker CPU time. Each commit had 0 failed, 0 wrong and 0 unchecked among its 384 timed query runs. No statement failed. The two
+windows' sums are equal on both commits. The statements' results were not compared with DuckDB, and the created tables were not read.
+
+| Whole run | Start | Candidate |
+|---|---|---|
+| Elapsed s | 162.4 (159.8–163.3) | 165.8 (163.1–165.8) |
+| Host CPU s | 676.6 (646.1–698.5) | 692.9 (652.1–715.3) |
+| Steal time in s, by run | 4.8, 13.7, 0.9 | 3.9, 2.0, 0.7 |
+
+With no overlap of the ranges, `CREATE TABLE` of an ASOF join takes 27% longer and 69% more worker CPU time, and `CREATE TABLE` of a
+`GROUP BY` 21% longer and 49% more worker CPU time. `COPY` takes 14% longer, `INSERT` 5% longer, and joins and studies on the `sorted`
+layout 4% longer. The plain `CREATE TABLE AS` has a ratio of 1.28, but its ranges overlap.
+
+Of the 15 timed executions of the ASOF statement, 6 took 3.2 to 3.5 s on the candidate, and the others 1.9 to 2.1 s. On the start, 2 took
+2.4 to 2.6 s, and the others 1.4 to 1.7 s. The medians exclude these slow executions. The cost was not attributed to single fixes.
+
 ## Decision
 
-The fixes stay. Writes take 12 to 14% longer, and queries about as long as before. The cost was not attributed to single fixes,
-and commits after `f9f1820` were not measured.
+The fixes stay. Writes take 5 to 28% longer, and queries 1 to 4% longer. The cost was not attributed to single fixes,
+and commits after `e060458` were not measured.
