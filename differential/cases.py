@@ -197,7 +197,7 @@ class RandomDataset:
 
     def _classify_error(self, case: Case, error: CommandError) -> str:
         if (
-            re.search("overflow|could not convert", str(error))
+            re.search("overflow|could not convert|needs a finite TIMESTAMP", str(error))
             and self.reference.run_unoptimized_query(case.sql) is None
         ):
             return "optimizer_dependent"

@@ -23,6 +23,18 @@ def test_random_queries_match_reference(cloud, tmp_path, dataset_index):
     assert sum(outcome.status == "equal" for outcome in outcomes) >= len(numbers) - 2
 
 
+@pytest.mark.parametrize(
+    ("case_number", "expected_status"),
+    [
+        pytest.param(9_200_996, "equal", id="running_sum_of_whole_decimals"),
+        pytest.param(9_207_738, "optimizer_dependent", id="infinite_timestamps_in_a_branch_that_duckdb_removes"),
+    ],
+)
+def test_case_of_a_long_run_has_its_status(cloud, tmp_path, case_number, expected_status):
+    dataset = RandomDataset(cloud, cloud, case_number // CASES_PER_DATASET, tmp_path)
+    assert dataset.run_case(case_number, is_explained=False).status == expected_status
+
+
 def test_seed_determines_query():
     def draw_statement(seed):
         random = Random(seed)

@@ -6,7 +6,7 @@ import duckdb
 import pytest
 
 from harness.dataset import load_dataset
-from harness.process import build_environment
+from harness.process import CommandError, build_environment
 
 
 @pytest.mark.xfail(strict=True, reason="a guarded call that can fail runs for each pair of rows")
@@ -24,3 +24,10 @@ def test_union_of_a_computed_null_time_and_a_zoned_time_joins_a_zoned_time(cloud
     sql = """SET TimeZone = 'America/New_York'; SELECT count(*) AS n
         FROM (SELECT CASE WHEN false THEN plain END AS c FROM z UNION ALL SELECT clock FROM z) JOIN z ON c = clock"""
     assert load_dataset(cloud, {"z": tmp_path}).cloud.run_query(sql).table.to_pylist() == [{"n": 1}]
+
+
+@pytest.mark.xfail(strict=True, raises=CommandError, reason="the union is a zoned time, whose cast to text is refused")
+def test_union_of_a_constant_null_time_and_a_zoned_time_is_plain(cloud, tmp_path):
+    duckdb.execute(f"COPY (SELECT TIMETZ '10:00:00+00' AS clock) TO '{tmp_path}/0.parquet'")
+    sql = "SELECT max(c::VARCHAR) AS text FROM (SELECT NULL::TIME AS c UNION ALL SELECT clock FROM z)"
+    assert load_dataset(cloud, {"z": tmp_path}).cloud.run_query(sql).table.to_pylist() == [{"text": "10:00:00"}]

@@ -72,6 +72,7 @@ async fn running_and_whole_partition_functions_merge_other_cells() -> Result<()>
             "PARTITION BY venue ORDER BY ts DESC",
         ),
         ("row_number() OVER w, min(second) OVER w, avg(id) OVER w", "ORDER BY venue * second, id"),
+        ("sum(id::DECIMAL(9, 0)) OVER w, dense_rank() OVER w", "PARTITION BY symbol ORDER BY ts DESC"),
         ("sum(id) OVER w, count(venue) OVER w", "PARTITION BY symbol"),
         ("max(id) OVER w, dense_rank() OVER (ORDER BY ts)", ""),
         (

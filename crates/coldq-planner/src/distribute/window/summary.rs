@@ -176,7 +176,8 @@ impl Summary {
                 let sum = apply(&local, Operator::Plus, &merged);
                 create_case(vec![(apply(&sum, Operator::Lt, &lit(f64::NEG_INFINITY)), lit(f64::NAN))], sum)?
             }
-            Merge::Sum => apply(&local, Operator::Plus, &merged),
+            // Arrow adds a digit to the precision of a sum of decimals.
+            Merge::Sum => Arc::new(CastExpr::new(apply(&local, Operator::Plus, &merged), data_type.clone(), None)),
             Merge::Min => {
                 create_case(vec![(apply(&local, Operator::Lt, &merged), Arc::clone(&local))], Arc::clone(&merged))?
             }
