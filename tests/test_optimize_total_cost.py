@@ -1,8 +1,12 @@
 """`table optimize --max-total-cost` limits all steps together."""
 
+import json
 import re
 
 from test_optimized_tables import OPTIMIZE_BY_DAY, Table
+from test_partial_compactions import put_files
+
+from harness.objects import list_paths, read_object
 
 DAY_COUNT = 12
 
@@ -24,3 +28,15 @@ def test_total_cost_limit_stops_the_command_and_a_later_run_continues(cloud):
     process = table.optimize_files(*OPTIMIZE_BY_DAY, "--max-total-cost", "1")
     assert int(re.search(r"in order after (\d+) step", process.stderr)[1]) == DAY_COUNT - committed_count
     assert table.read_rows() == expected_rows
+
+
+def test_queries_that_look_for_a_compaction_lower_the_cost_limit_of_the_sort(cloud):
+    table = Table(cloud)
+    # `o` has the row count and the bounds of `a` and `b` together, and other rows.
+    put_files(table, {"a": [1, 10], "b": [2, 9], "o": [1, 10, 4, 7]})
+    table.optimize_files(*OPTIMIZE_BY_DAY, "--max-total-cost", "0.01")
+    paths = list_paths(table.cloud, "queries/")
+    records = [json.loads(read_object(table.cloud, path))["content"]["record"] for path in paths]
+    [comparison_limit] = [record["cost_limit_dollars"] for record in records if "EXCEPT ALL" in record["sql"]]
+    [sort_limit] = [record["cost_limit_dollars"] for record in records if record["is_write"]]
+    assert 0 < sort_limit < comparison_limit == 0.01

@@ -49,7 +49,9 @@ pub struct OptimizeStep<'a> {
     record: WriteRecord,
     table: Arc<TableRecord>,
     files: &'a TableFiles<'a>,
-    version_number: u64,
+    sql: String,
+    /// Has `table` under the name of the optimized table.
+    version: DatasetVersion,
     compaction: Option<Compaction>,
     overlap_finder: Option<OverlapFinder<'a>>,
     options: QueryOptions,
@@ -202,7 +204,7 @@ impl TableOptimizer<'_> {
         let sql = format!("SELECT 1 FROM (FROM outputs EXCEPT ALL {inputs_query}) LIMIT 1");
         let tables = [("outputs", outputs), ("inputs", &Arc::new(inputs))];
         let statement =
-            self.prepare_comparison(self.connection, &sql, &tables, step.version_number, &self.limit_options()).await?;
+            self.prepare_comparison(self.connection, &sql, &tables, step.version.number, &self.limit_options()).await?;
         let result = statement.run_query(self.watcher).await?;
         self.record_cost(&result);
         let batches: Vec<_> = result.read_batches()?.1.try_collect().await?;
@@ -229,6 +231,18 @@ impl TableOptimizer<'_> {
         }
     }
 
+    async fn prepare_sort(
+        &self,
+        sql: &str,
+        version: &DatasetVersion,
+        sink: &FileSink,
+        options: &QueryOptions,
+    ) -> Result<PreparedStatement> {
+        let table = version.find_table(self.table_name).expect("a step's version has its input");
+        let connection = self.connection.with_max_task_count(choose_task_count(table));
+        connection.prepare_query(sql, options, Some(version), Some(sink), self.watcher).await
+    }
+
     async fn plan_step<'f>(
         &self,
         mut version: DatasetVersion,
@@ -247,8 +261,7 @@ impl TableOptimizer<'_> {
         let (query, sink) = self.connection.create_sorted_query(&quote_name(self.table_name), &table, order)?;
         let (sql, table) = (label_query("table optimize", &query), Arc::new(table));
         version.insert_table(self.table_name, Arc::clone(&table));
-        let connection = self.connection.with_max_task_count(choose_task_count(&table));
-        let statement = connection.prepare_query(&sql, &options, Some(&version), Some(&sink), self.watcher).await?;
+        let statement = self.prepare_sort(&sql, &version, &sink, &options).await?;
         Ok(OptimizeStep {
             statement,
             input_files,
@@ -256,7 +269,8 @@ impl TableOptimizer<'_> {
             record,
             table,
             files,
-            version_number: version.number,
+            sql,
+            version,
             compaction,
             overlap_finder,
             options,
@@ -266,12 +280,18 @@ impl TableOptimizer<'_> {
     /// Returns the estimated cost of the query that finds the files of `step` with a row in common.
     pub async fn estimate_comparison_dollars(&self, step: &OptimizeStep<'_>) -> Result<f64> {
         let Some(finder) = &step.overlap_finder else { return Ok(0.0) };
-        Ok(self.prepare_overlap_query(finder, step.version_number, &step.options).await?.estimate_cost_dollars())
+        Ok(self.prepare_overlap_query(finder, step.version.number, &step.options).await?.estimate_cost_dollars())
     }
 
     /// Writes the copy, and commits it unless one of the step's files has left the table meanwhile.
     pub async fn run_step(&self, mut step: OptimizeStep<'_>) -> Result<Change> {
         self.refuse_compaction(&step).await?;
+        let max_cost_dollars = self.limit_options().max_cost_dollars;
+        if max_cost_dollars < step.options.max_cost_dollars {
+            // Those queries have lowered `remaining_dollars`, and a prepared statement has its cost limit.
+            step.options.max_cost_dollars = max_cost_dollars;
+            step.statement = self.prepare_sort(&step.sql, &step.version, &step.sink, &step.options).await?;
+        }
         let mut write = self.connection.run_write(step.statement, step.sink, self.watcher).await?;
         let commit_copy = async {
             let expected_row_count: u64 = step.input_files.iter().map(|file| file.row_count).sum();
@@ -283,7 +303,7 @@ impl TableOptimizer<'_> {
             }
             if let Some(finder) = &step.overlap_finder {
                 step.options.max_cost_dollars -= write.result.report.statistics.cost_dollars;
-                let statement = self.prepare_overlap_query(finder, step.version_number, &step.options).await?;
+                let statement = self.prepare_overlap_query(finder, step.version.number, &step.options).await?;
                 let result = statement.run_query(self.watcher).await?;
                 let batches = result.read_batches()?.1.err_into::<ClientError>().try_collect::<Vec<_>>();
                 let batches = write.deadline.run_step(batches).await?;
