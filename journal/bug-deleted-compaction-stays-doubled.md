@@ -8,7 +8,7 @@ refresh, and the table kept their rows twice. The same happened if an unrelated 
 **Fix.** Each step records the originals that may have a row in common with another, in the optional `overlapping_keys` of its write record. If two of
 them are deleted together, the refresh looks for equal rows of the copy that are neither inserted nor in a remaining original. A compaction and unrelated
 files with equal rows both give those, so it fails until `--repeated-rows keep`, or until the outputs are restored for `drop`. Without that record, as in
-the copies of earlier releases, a threshold decides (see below).
+the copies of earlier releases, all originals count (see the third follow-up).
 
 Looking only at the copy was rejected for new copies: it would refuse every table whose files repeat their own rows. Making all equal rows distinct would lose those.
 
@@ -41,21 +41,26 @@ with several outputs from `optimize`, which now tries every run among the 32 new
 - `drop` ignored the rows that only two deleted generations had, if they were few. They look like the equal rows of one deleted file, so the overlap query now also returns, for each first
   file of a shared row, the range of the last files, which a first copy records in the optional `last_key_ranges`. Unless that excludes an overlap of only deleted files, `drop` fails.
 
-**Open.** A copy of a copy has no such ranges, so there `drop` is refused if a deleted file repeats a row that no remaining original has; one deletion at a time works. Format 2
-recorded no row counts, so inserted or earlier deleted rows still raise its threshold. A compaction below those thresholds in a copy of an earlier release stays doubled if both sides are deleted together. The originals `[1, 1], [5, 6]` and
-`[1, 5], [1, 6]` give the same copy and record, and refusing both stopped ordinary tables. `drop` is still refused for one compaction whose inputs have as many
+**Third follow-up.** An independent model tester of tables deleted one of 40 days before each refresh. Each file repeated 2% of its own rows. With a copy of
+b9795bb, all refreshes from day 16 on failed until `keep`: the threshold came from the newly deleted files, but the query counted all deleted rows. With a new copy, one
+row that two remaining files shared had the same effect, because the record marks the range of keys between them. And a compaction below the threshold stayed doubled.
+
+The threshold for earlier releases is gone: any duplicate counts. Two exact rules in `copy_overlaps.rs` replace it, for all copies.
+
+- The bounds of the deleted files, from earlier dataset versions, exclude files that cannot share a row. They tell `[1, 1], [5, 6]` from `[1, 5], [1, 6]`.
+- A refresh that sees a candidate deleted compares the remaining candidates, and records those without a shared row. Later refreshes and copies omit them.
+
+Storing the accepted duplicate count was rejected: files that repeat their own rows raise it at each deletion. The record is a further kind of entry in the set of deleted
+originals, which earlier builds ignore, so no format changed.
+
+It costs one query over the remaining candidates, and a read of earlier versions before a refusal. An old copy whose deleted files have overlapping bounds and
+any duplicate now needs `keep` once, where it passed below the threshold. With one copy for each day, that is once for each such day. The tester's two scripts now have no failed refresh.
+
+**Open.** A copy of a copy has no such ranges, so there `drop` is refused if a deleted file repeats a row that no remaining original has; one deletion at a time works.
+`drop` is still refused for one compaction whose inputs have as many
 duplicates as the smallest has rows; two generations give the same counts. Each has an expected failure.
 
 No fix is possible for a row that the compaction has changed. Input and output are then two files with different rows, and the documented
 effect of deleting one is that the copy keeps its rows (`tests/known_issues/test_optimize_issues.py`).
 
-**Test.** `tests/test_deleted_compactions.py`, `tests/test_format_3_compactions.py`, `tests/test_refreshed_format_2_copies.py`, and `test_deletion_of_both_sides_of_a_copied_compaction_is_refused` in `tests/test_format_2_history.py`.
-
-## Open: accepted duplicates fail later refreshes
-
-An independent model tester of tables deleted one of 40 days before each refresh. Each file repeated 2% of its own rows. With a copy of b9795bb, all
-refreshes from day 16 on failed until `keep`: the threshold comes from the newly deleted files, but the query counts all deleted rows. With a new copy, one
-row that two remaining files share has the same effect, because the record marks the range of keys between them. b9795bb refreshes both tables.
-
-The check stays, because without it a compaction's rows are doubled silently, and `keep` gives the right rows here. Storing the duplicate count that the
-last refresh accepted would limit each case to one refusal; it was not tried. `tests/known_issues/test_optimize_issues.py` has both cases.
+**Test.** `tests/test_deleted_compactions.py`, `tests/test_repeated_deletions.py`, `tests/test_format_3_compactions.py`, `tests/test_refreshed_format_2_copies.py`, and `test_deletion_of_both_sides_of_a_copied_compaction_is_refused` in `tests/test_format_2_history.py`.

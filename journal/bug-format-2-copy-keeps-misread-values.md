@@ -11,8 +11,12 @@ latter it reads the footers of the originals of copies with nested nanosecond ti
 
 **Cost.** Those footers, and another `table optimize` of an affected table. Earlier builds refuse a version with the attribute.
 
-**Open.** A copy with inserted rows, or a deleted or archived original, stays (`tests/known_issues/test_optimize_issues.py`). The values of a deleted
-original are lost, since a wrapped time is also a valid one. For the others, a repair has to find the copy's rows of each original, and so to repeat the
-old decoder's mistakes. That was not built.
+**Inserted rows.** If such a copy has inserted rows, the refresh writes those to a file of their own, and the originals return. It finds them as the rows whose
+columns that are not nested match no row of an original. One query first checks that this leaves exactly the originals' rows. The inserted file has the
+old type `TIMESTAMP_NS`, so a time outside that range is an error until `--type` declares `TIMESTAMP`, as in a table that was never optimized.
 
-**Test.** `tests/test_misread_copies.py`.
+**Open.** A copy stays if an original is deleted or archived, or if an inserted row equals a row of an original in all those columns (`tests/known_issues/test_optimize_issues.py`).
+The values of a deleted original are lost, since a wrapped time is also a valid one. Its rows would also count as inserted ones, so the other originals of that copy do
+not return. Among equal rows, only repeating the old decoder's mistakes would find the inserted one, which was not built.
+
+**Test.** `tests/test_misread_copies.py` and `tests/test_misread_extended_copies.py`.

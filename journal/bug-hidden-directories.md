@@ -37,12 +37,12 @@ That costs a read of the table's file indexes, only if such a file has another's
 one of format 2 by each scan. The tests are in `tests/test_hidden_copies.py`.
 
 No fix is possible once the original has been rewritten or deleted: the objects are then those of a table with a symbol `_SAVED`, whose rows must be read
-(`tests/known_issues/test_table_file_issues.py`). A copy with another ETag is also missed if a column has no bounds.
+(`tests/known_issues/test_table_file_issues.py`). A copy with another ETag is also missed if a column has no bounds (`tests/known_issues/test_table_upkeep_issues.py`).
 
 **Fifth follow-up.** An independent model tester of that fix found that a hidden copy still counted twice once `table optimize` had copied it with its original,
 because only listed files were checked. A refresh now checks the originals too, by ETag (`tests/test_hidden_copies.py`).
 
 **Sixth follow-up.** Another independent model tester found two regressions and a gap in that check. Equal empty originals failed each refresh after a restore, because they were
 recognized by their recorded ETags, and in a format 2 copy, which has no row counts. They are now recognized by key, and for format 2 by one footer request for each ETag that would be
-refused; an archived one is still refused. An optimized hidden file was not compared with files that no copy holds. One comparison now covers both kinds, and uses an original's index
+refused; for an archived one, by its row count in an earlier dataset version. An optimized hidden file was not compared with files that no copy holds. One comparison now covers both kinds, and uses an original's index
 if it equals one with all bounds (`tests/test_hidden_copies.py`, `tests/test_format_2_hidden_originals.py`).

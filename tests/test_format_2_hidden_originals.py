@@ -8,6 +8,8 @@
 | `stored` | `day=1/a`: 1, 3. `day=1/b`: 2, 4. Added after the copy, `o` stores `day`: 1 to 4 |
 """
 
+import re
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -15,6 +17,8 @@ from test_catalog_upgrade import get_error
 from test_table_writes import run_sql
 
 from harness.cloud import start_cloud
+from harness.proxied_command import run_proxied_command
+from harness.proxy import forward_request
 
 PREFIX = "version-2-hidden"
 
@@ -36,3 +40,23 @@ def test_equal_originals_under_a_hidden_symbol_are_refused_only_if_they_have_row
 
 def test_optimize_compares_a_compaction_with_the_partition_values_of_its_inputs(format_2_cloud):
     assert "o.parquet` repeats" in get_error(format_2_cloud, "table", "optimize", "stored", "--sort-by", "id")
+
+
+def test_deletion_of_both_sides_of_a_compaction_is_refused_beside_inserted_rows(format_2_cloud):
+    client = format_2_cloud.create_client()
+    for name in "abo":
+        client.delete_object(Bucket=format_2_cloud.bucket, Key=f"{PREFIX}/extended/{name}.parquet")
+    assert "were deleted together" in get_error(format_2_cloud, "table", "refresh", "extended")
+
+
+@pytest.mark.parametrize(("name", "is_refused"), [("holidays", False), ("saved", True)])
+def test_archived_original_under_a_hidden_symbol_is_refused_only_if_it_has_rows(format_2_cloud, name, is_refused):
+    def archive_files(request, _):
+        response = forward_request(request)
+        if "list-type" not in request.target:
+            return response
+        body = re.sub(rb"(SPX/\d.parquet</Key>.*?<StorageClass>)\w*", rb"\1GLACIER", response.body)
+        return replace(response, body=body)
+
+    process = run_proxied_command(format_2_cloud, archive_files, "table", "refresh", name)
+    assert (process.returncode, "may be data or copies" in process.stderr) == (is_refused, is_refused), process.stderr

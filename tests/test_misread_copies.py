@@ -7,6 +7,7 @@ it is an INT64. `fields` has the fields `b` and `B` on day 1, and only `b` on da
 from pathlib import Path
 
 import pytest
+from test_catalog_upgrade import get_error
 from test_table_writes import run_sql
 
 from harness.cloud import start_cloud
@@ -37,3 +38,12 @@ def test_copy_of_nested_nanoseconds_stays_and_is_checked_once(upgraded_cloud):
     for footer_count in ("1 footer", "0 footers"):
         assert f"read {footer_count}" in upgraded_cloud.run_command("table", "refresh", "nanoseconds").stderr
         assert "/catalog/data/" in run_sql(upgraded_cloud, "SELECT filename FROM nanoseconds")[0]
+
+
+def test_refresh_repairs_a_nested_int96_of_a_copy_with_inserted_rows(upgraded_cloud):
+    """The inserted row has nanoseconds, so the table needs a declared type, as it would without the copy."""
+    upgraded_cloud.run_command("table", "refresh", "extended")
+    assert "needs the type TIMESTAMP" in get_error(upgraded_cloud, "query", "SELECT v.ts FROM extended")
+    upgraded_cloud.run_command("table", "refresh", "extended", "--type", "v=STRUCT(ts TIMESTAMP)")
+    assert run_sql(upgraded_cloud, "SELECT v.ts::DATE FROM extended WHERE id = 1") == ["9999-12-31"]
+    assert run_sql(upgraded_cloud, "SELECT count(*) FROM extended") == ["2"]

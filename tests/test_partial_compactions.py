@@ -168,6 +168,20 @@ def test_equal_rows_of_unrelated_files_are_optimized_and_can_be_kept(table):
     assert read_ids(table) == sorted(value for ids in files.values() for value in ids)
 
 
+def test_rows_that_were_kept_do_not_fail_the_deletion_of_the_other_originals(table):
+    """Only `a` has rows in common with the others, which repeat their own."""
+    files = {"a": [1, 2, 3], "b": [1, 1, 6], "c": [2, 5, 2, 5, 2], "z": [3, 3, 3, 4]}
+    put_files(table, files)
+    table.optimize_files()
+    delete_files(table, "a")
+    table.assert_refresh_fails("--repeated-rows keep")
+    table.add_files("--repeated-rows", "keep")
+    table.add_files()
+    delete_files(table, "bcz")
+    table.add_files()
+    assert read_ids(table) == sorted(value for ids in files.values() for value in ids)
+
+
 def test_originals_without_common_rows_are_deleted_one_by_one(table):
     put_files(table, {"a": [1, 1, 10], "b": [2, 9, 9], "c": [], "d": [5]})
     table.optimize_files()

@@ -58,3 +58,13 @@ def test_originals_with_few_equal_rows_are_deleted_together(refreshed_cloud, is_
     delete_originals(refreshed_cloud, "repeated", "ab")
     refreshed_cloud.run_command("table", "refresh", "repeated")
     assert run_sql(refreshed_cloud, "SELECT id FROM repeated ORDER BY id") == list("1156")
+
+
+def test_deletion_of_both_sides_of_a_small_compaction_is_refused_until_its_output_is_restored(refreshed_cloud):
+    delete_originals(refreshed_cloud, "partial", "abo")
+    assert "were deleted together" in get_error(refreshed_cloud, "table", "refresh", "partial")
+    path = "partial/day=1/o.parquet"
+    body = (DIRECTORY / path).read_bytes()
+    refreshed_cloud.create_client().put_object(Bucket=refreshed_cloud.bucket, Key=f"{PREFIX}/{path}", Body=body)
+    refreshed_cloud.run_command("table", "refresh", "partial", "--repeated-rows", "drop")
+    assert run_sql(refreshed_cloud, "SELECT id FROM partial ORDER BY id") == list("1234")

@@ -161,8 +161,15 @@ pub async fn add_tables<E: From<CatalogError>>(
             listing.compare_copies(base.number, runner).await?;
         }
         index_new_objects(&mut listings, &mut cache, &run_graph).await?;
+        let mut has_split_copies = false;
+        for listing in &mut listings {
+            has_split_copies |= listing.split_misread_copies(&cache, base.number, runner).await?;
+        }
+        if has_split_copies {
+            index_new_objects(&mut listings, &mut cache, &run_graph).await?;
+        }
         for listing in listings {
-            tables.push(listing.build_table(catalog, &cache, &run_graph).await?);
+            tables.push(listing.build_table(catalog, base.number, &cache, &run_graph).await?);
         }
         tables.retain(|table| sources.iter().any(|source| source.name == table.name));
         if let Some(version_number) = commit_tables(catalog, &base, &tables).await? {

@@ -14,15 +14,23 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::copy_sources::CopySources;
 use crate::retained_writes::SortedCopy;
 use crate::table_builder::{IndexSource, TableBuilder, read_indexes};
+use crate::table_history::TableHistory;
 use crate::uuid_blobs::mark_uuid_blobs;
 use crate::{
     CatalogError, DataFile, DatasetVersion, IndexedFile, Result, TableColumn, TableFiles, TableRecord, WriteRecord,
 };
 
 const MISSING_ROWS_QUERY: &str = "FROM originals EXCEPT ALL FROM copied";
-/// If the files of a step are compacted, about half of the rows of both sides are duplicates. Without recorded overlaps,
-/// fewer than one duplicate in this many rows count as rows that the originals repeat themselves.
+/// Two generations of a compaction have about one duplicate in two rows. Fewer than one in this many may be an input's own.
 const MAX_ROWS_PER_DUPLICATE: u64 = 3;
+
+pub(crate) fn quote_column_name(column: &TableColumn) -> String {
+    format!("\"{}\"", column.name.replace('"', "\"\""))
+}
+
+fn get_first_key_pair(files: &[DataFile]) -> Option<(String, String)> {
+    files.iter().map(|file| file.key.clone()).unique().next_tuple()
+}
 
 /// Returns a query for the rows of `originals` that `copied` still has without those of each of `subtracted_tables`.
 fn create_repeated_rows_query(subtracted_tables: &[&str]) -> String {
@@ -50,7 +58,7 @@ fn create_duplicate_count_query(subtracted_tables: &[&str], min_count: u64) -> S
 /// Returns a query for the rows of `copied`, in their order, without those of the deleted originals that `originals` has
 /// too. Of equal rows the last ones stay, so each run of ties keeps its last row.
 fn create_merged_rows_query(columns: &[TableColumn], has_inserted_rows: bool) -> String {
-    let names = columns.iter().map(|column| format!("\"{}\"", column.name.replace('"', "\"\""))).join(", ");
+    let names = columns.iter().map(quote_column_name).join(", ");
     let inserted_rows = if has_inserted_rows { "UNION ALL SELECT *, NULL, 0, -1 FROM inserted" } else { "" };
     format!(
         r##"SELECT {names} FROM (
@@ -92,7 +100,14 @@ pub enum RepeatedRows {
 pub trait CopyQueryRunner<E> {
     fn has_rows(&self, sql: &str, version: DatasetVersion) -> impl Future<Output = Result<bool, E>>;
 
-    /// Writes the rows of `sql`, which have the columns of `table`, in the order of `record`, and stores that record.
+    /// Returns the position in `table` of the first row of each file that may have a row in common with another file.
+    fn find_shared_file_starts(
+        &self,
+        table: Arc<TableRecord>,
+        version_number: u64,
+    ) -> impl Future<Output = Result<HashSet<u64>, E>>;
+
+    /// Writes the rows of `sql`, which have the columns of `table`, in any order that `record` has, and stores that record.
     fn write_copy(
         &self,
         sql: &str,
@@ -108,7 +123,7 @@ impl SortedCopy {
     pub async fn compare_rows<E: From<CatalogError>>(
         &mut self,
         table: &TableFiles<'_>,
-        version_number: u64,
+        history: &TableHistory<'_>,
         repeated_rows: Option<RepeatedRows>,
         runner: &impl CopyQueryRunner<E>,
     ) -> Result<(), E> {
@@ -118,13 +133,9 @@ impl SortedCopy {
         }
         let is_compared = !self.originals.is_empty() && repeated_rows != Some(RepeatedRows::Keep);
         let deleted_key = self.newly_deleted_keys.first().filter(|_| is_compared).cloned();
-        let recorded_files = self.list_deleted_files(&self.overlapping_keys);
-        let has_recorded_overlap = !recorded_files.iter().map(|file| &file.key).all_equal();
-        let overlapping_files =
-            if has_recorded_overlap { recorded_files } else { self.list_deleted_files(&self.uncompared_keys) };
-        let overlapping_keys = overlapping_files.iter().map(|file| file.key.clone());
-        let mut overlapping_pair: Option<(String, String)> =
-            overlapping_keys.unique().next_tuple().filter(|_| repeated_rows != Some(RepeatedRows::Keep));
+        let mut overlapping_files = self.list_deleted_overlap_candidates();
+        let mut overlapping_pair =
+            get_first_key_pair(&overlapping_files).filter(|_| repeated_rows != Some(RepeatedRows::Keep));
         if deleted_key.is_none() && overlapping_pair.is_none() && self.unverified_keys.is_empty() {
             return Ok(());
         }
@@ -141,12 +152,11 @@ impl SortedCopy {
         if let Some(key) = self.find_changed_footer(table, &originals) {
             return Err(create_change_error(key).into());
         }
-        let mut columns = record.columns.clone();
-        self.sources.mark_partition_columns(&mut columns);
+        let columns = self.list_original_columns(record);
         let originals = TableBuilder::with_directories(record.url.clone(), originals, &columns)?;
         let mut copied = TableBuilder::with_columns(record.url.clone(), self.files.clone(), &record.columns)?;
         copied.reuse_manifests(store, &table.table).await?;
-        let mut version = DatasetVersion { number: version_number, ..DatasetVersion::default() };
+        let mut version = DatasetVersion { number: history.last_version_number, ..DatasetVersion::default() };
         let (mut originals, copied) =
             (originals.build_record(store).await?, Arc::new(copied.build_record(store).await?));
         originals.adopt_blob_leaves(&copied);
@@ -165,12 +175,6 @@ impl SortedCopy {
             return Err(create_change_error(key).into());
         }
         let mut subtracted_tables = vec!["originals"];
-        if overlapping_pair.is_some() && !has_recorded_overlap {
-            let tables = if self.originals.is_empty() { &[] } else { subtracted_tables.as_slice() };
-            if !runner.has_rows(&create_duplicate_count_query(tables, compacted_row_count), version.clone()).await? {
-                overlapping_pair = None;
-            }
-        }
         let create_duplicates_query =
             |has_inserted_table| create_deleted_duplicates_query(has_inserted_table, !self.originals.is_empty());
         let mut has_duplicates =
@@ -188,6 +192,10 @@ impl SortedCopy {
             has_duplicates = has_duplicates && runner.has_rows(&create_duplicates_query(true), version.clone()).await?;
             has_repeated_rows = has_repeated_rows
                 && runner.has_rows(&create_repeated_rows_query(&subtracted_tables), version.clone()).await?;
+        }
+        if overlapping_pair.is_some() && (has_duplicates || has_repeated_rows && repeated_rows.is_some()) {
+            overlapping_files = history.select_overlapping_files(overlapping_files, &columns).await?;
+            overlapping_pair = get_first_key_pair(&overlapping_files);
         }
         // Each input of a compaction overlaps its remaining output. An earlier generation repeats a whole file.
         let has_exclusive_duplicates = has_duplicates && self.may_have_exclusive_overlap();
@@ -216,13 +224,6 @@ impl SortedCopy {
         let sql = create_merged_rows_query(&record.columns, write.has_inserted_rows);
         self.files = runner.write_copy(&sql, version, record, write).await?;
         Ok(())
-    }
-
-    /// Returns the newly deleted originals that have rows and one of `keys`.
-    fn list_deleted_files(&self, keys: &BTreeSet<String>) -> Vec<DataFile> {
-        let deleted_keys: HashSet<&String> = self.newly_deleted_keys.iter().filter(|&key| keys.contains(key)).collect();
-        let files = self.sources.iterate_originals();
-        files.filter(|file| file.row_count > 0 && deleted_keys.contains(&file.key)).cloned().collect()
     }
 
     /// Returns false if the record shows that a remaining original has each row that two deleted ones have in common.

@@ -8,6 +8,7 @@ mod bounds;
 mod column_types;
 mod conditional_create;
 mod conversion;
+mod copy_overlaps;
 mod copy_ranges;
 mod copy_rows;
 mod copy_sources;

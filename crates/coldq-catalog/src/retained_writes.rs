@@ -12,6 +12,7 @@ use coldq_aws::{GetOptions, ObjectLocation, ObjectSummary, StorageClass};
 use itertools::Itertools;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::copy_sources::{CopySources, describe_written_file, find_column};
 use crate::encoding::{decode_record, encode_record};
@@ -20,7 +21,8 @@ use crate::manifest::{compute_object_name, store_named_object};
 use crate::table_history::{RecordedFiles, TableHistory};
 use crate::version_format::TableAttributes;
 use crate::{
-    Catalog, CatalogError, DataFile, IndexedFile, Result, TableColumn, TableFiles, TableOrder, TableRecord, WriteRecord,
+    Catalog, CatalogError, CopyQueryRunner, DataFile, IndexedFile, Result, TableColumn, TableFiles, TableOrder,
+    TableRecord, WriteRecord,
 };
 
 /// The key and the ETag of each file.
@@ -54,10 +56,10 @@ pub(crate) struct SortedCopy {
     pub unverified_keys: Vec<String>,
     /// The keys of the originals that were overwritten.
     pub changed_keys: Vec<String>,
-    /// See [`WriteRecord::overlapping_keys`].
-    pub overlapping_keys: BTreeSet<String>,
-    /// See [`WriteRecord::list_uncompared_keys`].
-    pub uncompared_keys: BTreeSet<String>,
+    /// See [`WriteRecord::list_overlap_candidates`].
+    pub overlap_candidates: [BTreeSet<String>; 2],
+    /// The keys of the originals that a refresh has found to have no row in common with another remaining original.
+    pub unshared_keys: BTreeSet<String>,
     /// See [`WriteRecord::last_key_ranges`].
     pub last_key_ranges: BTreeMap<String, RangeInclusive<String>>,
     /// See [`WriteRecord::index_hashes`].
@@ -78,6 +80,19 @@ impl SortedCopy {
     /// Returns the first column by which the rows were partitioned.
     pub fn get_partition_column(&self) -> Option<&str> {
         self.order.partition_columns.first().map(String::as_str)
+    }
+
+    /// Returns the columns with which the originals give the rows that the copy has in `table`.
+    pub fn list_original_columns(&self, table: &TableRecord) -> Vec<TableColumn> {
+        let mut columns = table.columns.clone();
+        self.sources.mark_partition_columns(&mut columns);
+        columns
+    }
+
+    fn iterate_unshared_markers(&self) -> impl Iterator<Item = (String, String)> {
+        let is_deleted = |file: &DataFile| self.deleted_originals.contains(&(file.key.clone(), file.etag.clone()));
+        let markers = self.sources.iterate_unshared_markers();
+        markers.filter(move |(file, _)| self.unshared_keys.contains(&file.key) && !is_deleted(file)).map(|pair| pair.1)
     }
 
     /// Returns the copied versions of the originals that are deleted or archived.
@@ -124,9 +139,10 @@ impl SortedCopy {
         for file in sources.iterate_originals() {
             let version = (file.key.clone(), file.etag.clone());
             let recorded = recorded_files.get(&version);
-            recorded_index_hashes.extend(recorded.map(|recorded| (file.etag.clone(), recorded.index_hash)));
+            recorded_index_hashes
+                .extend(recorded.map(|recorded| (file.etag.clone(), xxh3_64(&recorded.encoded_index))));
             let may_be_restored = |object: &ObjectSummary| {
-                object.size == recorded.map_or(file.size, |recorded| recorded.size)
+                object.size == recorded.map_or(file.size, |recorded| recorded.file.size)
                     || seen_restorations.contains(&(file.key.clone(), file.etag.clone(), object.etag.clone()))
             };
             match objects.get(&file.key) {
@@ -139,6 +155,7 @@ impl SortedCopy {
                 _ => drop(deleted_originals.insert(version)),
             }
         }
+        let unshared_keys = sources.list_unshared_keys(seen_deletions);
         let mut copy = Self {
             files,
             order: write.order.clone().unwrap_or_default(),
@@ -152,8 +169,8 @@ impl SortedCopy {
             unverified_keys: restored_originals.difference(seen_restorations).map(|(key, ..)| key.clone()).collect(),
             restored_originals,
             changed_keys,
-            overlapping_keys: write.overlapping_keys.clone().unwrap_or_default(),
-            uncompared_keys: write.list_uncompared_keys(),
+            overlap_candidates: write.list_overlap_candidates(&unshared_keys),
+            unshared_keys,
             last_key_ranges: write.last_key_ranges.clone(),
             index_hashes: write.index_hashes.clone(),
             recorded_index_hashes,
@@ -186,7 +203,7 @@ fn list_unhashed_originals(
 }
 
 impl Catalog {
-    async fn load_named_set<T: DeserializeOwned + Ord>(&self, name: Option<&String>) -> Result<BTreeSet<T>> {
+    pub(crate) async fn load_named_set<T: DeserializeOwned + Ord>(&self, name: Option<&String>) -> Result<BTreeSet<T>> {
         let Some(name) = name else { return Ok(BTreeSet::new()) };
         let location = self.root.join(&format!("manifests/{name}"));
         decode_record(&self.store.get_object(&location, GetOptions::default()).await?.body)
@@ -350,10 +367,32 @@ impl RetainedWrites {
         Ok(originals)
     }
 
+    /// Replaces each copy that `is_misread` accepts by its inserted rows, where those can be found. Returns their originals.
+    pub async fn split_misread_copies<E: From<CatalogError>>(
+        &mut self,
+        is_misread: impl Fn(&SortedCopy) -> bool,
+        table: &TableFiles<'_>,
+        version_number: u64,
+        runner: &impl CopyQueryRunner<E>,
+    ) -> Result<Vec<ObjectSummary>, E> {
+        let mut originals = Vec::new();
+        for write in &mut self.writes {
+            if let RetainedWrite::Copy(copy) = write
+                && is_misread(copy)
+                && let Some(inserted_files) = copy.extract_inserted_rows(table, version_number, runner).await?
+            {
+                originals.append(&mut copy.originals);
+                *write = RetainedWrite::Insertion(inserted_files);
+            }
+        }
+        Ok(originals)
+    }
+
     /// Stores the sets of the deleted and the restored originals, and returns the attributes that name them.
     pub async fn store_changes(&self, catalog: &Catalog, previous: &TableAttributes) -> Result<TableAttributes> {
         let disjoint_copies = self.iterate_copies().filter(|copy| !copy.has_kept_rows);
         let markers = disjoint_copies.flat_map(|copy| &copy.deleted_originals).map(create_disjoint_marker);
+        let markers = markers.chain(self.iterate_copies().flat_map(SortedCopy::iterate_unshared_markers));
         let deletions = self.iterate_copies().flat_map(|copy| copy.deleted_originals.clone()).chain(markers).collect();
         let restorations = self.iterate_copies().flat_map(|copy| &copy.restored_originals).collect();
         let (deleted_originals, restored_originals) = futures::try_join!(

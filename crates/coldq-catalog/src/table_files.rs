@@ -235,9 +235,11 @@ impl TableFiles<'_> {
         let (mut has_inserted_rows, mut is_approximate) = (false, false);
         let (mut inserted_file_urls, mut has_unrecorded_insertion) = (BTreeSet::new(), false);
         let (mut overlapping_keys, mut uncompared_keys) = (BTreeSet::new(), BTreeSet::new());
-        for (write, written_files) in self.group_written_files(input_files.into_iter()) {
-            overlapping_keys.extend(write.overlapping_keys.iter().flatten().cloned());
-            uncompared_keys.append(&mut write.list_uncompared_keys());
+        let writes = self.group_written_files(input_files.into_iter());
+        let has_copy = writes.iter().any(|(write, _)| write.order.is_some());
+        let deletions_name = self.table.record.attributes.deleted_originals.as_ref().filter(|_| has_copy);
+        let seen_deletions = self.catalog.load_named_set(deletions_name).await?;
+        for (write, written_files) in writes {
             has_inserted_rows |= write.has_inserted_rows;
             index_hashes.extend(write.index_hashes.clone());
             if write.replaced_files.is_empty() {
@@ -248,6 +250,10 @@ impl TableFiles<'_> {
             }
             if write.order.is_some() {
                 let sources = CopySources::from_write(write, &written_files, columns)?;
+                let [overlapping, uncompared] =
+                    write.list_overlap_candidates(&sources.list_unshared_keys(&seen_deletions));
+                overlapping_keys.extend(overlapping);
+                uncompared_keys.extend(uncompared);
                 is_approximate |= sources.is_approximate;
                 files.extend(sources.list_files());
             } else {

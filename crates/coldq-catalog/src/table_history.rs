@@ -5,17 +5,15 @@ use std::collections::{HashMap, HashSet};
 use bytes::Bytes;
 use coldq_aws::CloudErrorKind;
 use futures::StreamExt;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::retained_writes::FileVersions;
 use crate::version::CONCURRENT_VERSION_COUNT;
-use crate::{Catalog, CatalogError, Result, TableRecord};
+use crate::{Catalog, CatalogError, DataFile, Result, TableRecord};
 
 pub(crate) struct RecordedFile {
-    pub size: u64,
+    pub file: DataFile,
     pub layout: Bytes,
-    /// See [`crate::WriteRecord::index_hashes`].
-    pub index_hash: u64,
+    pub encoded_index: Bytes,
 }
 
 /// The files by key and ETag.
@@ -60,10 +58,9 @@ impl TableHistory<'_> {
                     indexes => indexes?,
                 };
                 for (file, encoded_index) in indexes {
-                    if let Some(file_version) = missing_files.take(&(file.key, file.etag)) {
-                        let (layout, index_hash) =
-                            (record.layouts[file.layout_index as usize].clone(), xxh3_64(&encoded_index));
-                        files.insert(file_version, RecordedFile { size: file.size, layout, index_hash });
+                    if let Some(file_version) = missing_files.take(&(file.key.clone(), file.etag.clone())) {
+                        let layout = record.layouts[file.layout_index as usize].clone();
+                        files.insert(file_version, RecordedFile { file, layout, encoded_index });
                     }
                 }
             }

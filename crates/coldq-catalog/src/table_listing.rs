@@ -16,7 +16,7 @@ use tokio::sync::OnceCell;
 
 use crate::add_tables::{TableChanges, check_not_archived, store_manifests};
 use crate::copy_sources::find_column;
-use crate::hidden_copies::list_compared_files;
+use crate::hidden_copies::{ComparedFile, list_compared_files};
 use crate::index_stage::PinnedObject;
 use crate::listing::{Candidates, KeyMatcher, list_candidate_files};
 use crate::misread_copies::has_nested_int96;
@@ -28,8 +28,8 @@ use crate::table_history::TableHistory;
 use crate::uuid_blobs::{mark_uuid_blobs, may_have_uuid_blobs, restore_nested_uuids};
 use crate::version_format::TableAttributes;
 use crate::{
-    AddedTable, Catalog, CatalogError, CopyQueryRunner, DataFile, DatasetVersion, FileLayout, ResolveSnapshot, Result,
-    SchemaOptions, Snapshot, TableColumn, TableFiles, TableRecord, TableSource, locate_file,
+    AddedTable, Catalog, CatalogError, CopyQueryRunner, DataFile, DatasetVersion, FileLayout, RepeatedRows,
+    ResolveSnapshot, Result, SchemaOptions, Snapshot, TableColumn, TableFiles, TableRecord, TableSource, locate_file,
 };
 
 const CONCURRENT_COMPARISON_COUNT: usize = 4;
@@ -342,13 +342,25 @@ impl Listing<'_> {
         let Some(previous) = self.previous_record.filter(|_| has_copies) else { return Ok(false) };
         let columns = self.infer_columns(self.describe_objects(cache)?.0, cache)?;
         let int96_keys = self.find_int96_originals(cache)?;
-        let is_misread = |copy: &SortedCopy| {
-            copy.may_have_misread_fields() && !copy.has_archived_original()
-                || copy.originals.iter().any(|object| int96_keys.contains(&object.key))
-        };
-        let originals = self.writes.drop_stale_copies(&columns, previous, is_misread)?;
+        let originals = self.writes.drop_stale_copies(&columns, previous, |copy| copy.is_misread(&int96_keys))?;
         let has_originals = !originals.is_empty();
         self.add_objects(originals).map(|()| has_originals)
+    }
+
+    /// Replaces the misread copies that [`Self::restore_originals`] has kept for their inserted rows. Returns true if
+    /// there are any.
+    pub async fn split_misread_copies<E: From<CatalogError>>(
+        &mut self,
+        cache: &IndexCache,
+        version_number: u64,
+        runner: &impl CopyQueryRunner<E>,
+    ) -> Result<bool, E> {
+        let Some(files) = &self.previous_files else { return Ok(false) };
+        let int96_keys = self.find_int96_originals(cache)?;
+        let is_misread = |copy: &SortedCopy| copy.is_misread(&int96_keys);
+        let originals = self.writes.split_misread_copies(is_misread, files, version_number, runner).await?;
+        let has_originals = !originals.is_empty();
+        Ok(self.add_objects(originals).map(|()| has_originals)?)
     }
 
     /// Compares the rows of each copy with its originals, if some of those have changed since `version_number`.
@@ -358,8 +370,15 @@ impl Listing<'_> {
         runner: &impl CopyQueryRunner<E>,
     ) -> Result<(), E> {
         let (Some(files), repeated_rows) = (&self.previous_files, self.source.repeated_rows) else { return Ok(()) };
-        let copies = self.writes.iterate_copies_mut();
-        let comparisons = copies.map(|copy| copy.compare_rows(files, version_number, repeated_rows, runner));
+        let history =
+            TableHistory { catalog: files.catalog, table_name: &self.source.name, last_version_number: version_number };
+        let compare_copy = async |copy: &mut SortedCopy| {
+            copy.compare_rows(files, &history, repeated_rows, runner).await?;
+            let result = copy.find_unshared_originals(files, version_number, runner).await;
+            // That query only prevents later refusals, and `keep` must succeed with unreadable originals.
+            if repeated_rows == Some(RepeatedRows::Keep) { Ok(()) } else { result }
+        };
+        let comparisons = self.writes.iterate_copies_mut().map(compare_copy);
         futures::stream::iter(comparisons.collect_vec()).buffered(CONCURRENT_COMPARISON_COUNT).try_collect().await
     }
 
@@ -387,9 +406,36 @@ impl Listing<'_> {
         changes
     }
 
+    /// Only earlier versions show that an archived original of a format 2 copy is empty. Reads them only before a refusal.
+    async fn refuse_hidden_copies(
+        &self,
+        catalog: &Catalog,
+        record: &TableRecord,
+        files: &[ComparedFile],
+        version_number: u64,
+    ) -> Result<()> {
+        let (store, urls) = (catalog.store.as_ref(), std::slice::from_ref(&record.url));
+        let mut originals = self.writes.iterate_copies().flat_map(SortedCopy::list_compared_originals).collect_vec();
+        let result = record.refuse_hidden_copies(store, urls, files, &originals).await;
+        let Err(CatalogError::HiddenCopy { .. }) = result else { return result };
+        let uncounted_objects = originals.iter().filter_map(|file| file.uncounted_object.as_ref());
+        let archived_objects = uncounted_objects.filter(|object| object.storage_class == StorageClass::Archived);
+        let archived_files = archived_objects.map(|object| (object.key.clone(), object.etag.clone())).collect();
+        let history = TableHistory { catalog, table_name: &self.source.name, last_version_number: version_number };
+        let recorded_files = history.find_files(archived_files, |_| true).await?;
+        let empty_files = recorded_files.into_values().filter(|recorded| recorded.file.row_count == 0);
+        let empty_etags: HashSet<String> = empty_files.map(|recorded| recorded.file.etag).collect();
+        if empty_etags.is_empty() {
+            return result;
+        }
+        originals.retain(|file| !empty_etags.contains(&file.etag));
+        record.refuse_hidden_copies(store, urls, files, &originals).await
+    }
+
     pub async fn build_table<E: From<CatalogError>>(
         mut self,
         catalog: &Catalog,
+        version_number: u64,
         cache: &IndexCache,
         run_graph: &impl AsyncFn(StageGraph) -> Result<Vec<RecordBatch>, E>,
     ) -> Result<AddedTable, E> {
@@ -414,8 +460,7 @@ impl Listing<'_> {
             builder.add_stored_manifests(&run_graph(graph).await?)?;
         }
         let mut record = builder.build_record(store).await?;
-        let originals = self.writes.iterate_copies().flat_map(SortedCopy::list_compared_originals).collect_vec();
-        record.refuse_hidden_copies(store, std::slice::from_ref(&record.url), &compared_files, &originals).await?;
+        self.refuse_hidden_copies(catalog, &record, &compared_files, version_number).await?;
         let previous_attributes = self.previous_record.map(|record| record.attributes.clone()).unwrap_or_default();
         if let Some(previous) = self.previous_record {
             let new_keys = changes.added_keys.iter().chain(&changes.changed_keys).collect();

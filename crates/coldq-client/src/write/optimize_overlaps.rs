@@ -23,6 +23,44 @@ pub(super) fn create_column_aliases(table: &TableRecord) -> Vec<String> {
     (0..table.columns.len()).map(|index| format!("column_{index}")).collect()
 }
 
+/// Returns expressions on [`create_column_aliases`] that are equal for equal rows of `table`. A hash replaces the columns
+/// that have one, so that a shuffle is smaller. A collision or an omitted column only makes more rows equal.
+fn create_row_keys(table: &TableRecord) -> String {
+    let aliases = create_column_aliases(table);
+    let (mut keys, mut hashed_columns) = (Vec::new(), Vec::new());
+    for (alias, column, substitution) in izip!(&aliases, &table.columns, table.list_substitutions()) {
+        let has_hash = column.data_type.is_integer()
+            || matches!(
+                column.data_type,
+                DataType::Utf8View
+                    | DataType::Decimal128(..=MAX_NARROW_PRECISION, _)
+                    | DataType::Float64
+                    | DataType::Date32
+                    | DataType::Timestamp(..)
+            );
+        match column.data_type {
+            _ if substitution.types.iter().any(Option::is_some) => keys.push(alias.clone()),
+            DataType::Float32 | DataType::Boolean => hashed_columns.push(format!("{alias}::DOUBLE")),
+            _ if has_hash => hashed_columns.push(alias.clone()),
+            _ => keys.push(alias.clone()),
+        }
+    }
+    keys.truncate(MAX_UNHASHED_COLUMN_COUNT);
+    keys.extend((!hashed_columns.is_empty()).then(|| format!("hash({})", hashed_columns.join(", "))));
+    keys.join(", ")
+}
+
+/// Returns a query on `table`, as `inputs`, for the [`FILE_START`] of each file that may have a row of another file.
+pub(super) fn create_shared_files_query(table: &TableRecord) -> String {
+    format!(
+        "SELECT DISTINCT file_start FROM (SELECT {FILE_START} AS file_start, min({FILE_START}) OVER equal_rows < \
+         max({FILE_START}) OVER equal_rows AS is_shared FROM inputs AS inputs({}) WINDOW equal_rows AS (PARTITION BY {})) \
+         WHERE is_shared",
+        create_column_aliases(table).join(", "),
+        create_row_keys(table)
+    )
+}
+
 pub(super) struct OverlapFinder<'a> {
     table_files: &'a TableFiles<'a>,
     /// The originals and copies with rows, in dataset order.
@@ -51,35 +89,13 @@ impl<'a> OverlapFinder<'a> {
     }
 
     /// Returns a query on the table `inputs` for the [`FILE_START`] of the first and of the last file that have one row.
-    /// It shuffles a hash instead of the columns that have one. A collision or an omitted column only adds files.
     pub fn create_query(&self) -> String {
-        let aliases = create_column_aliases(&self.table);
-        let (mut keys, mut hashed_columns) = (Vec::new(), Vec::new());
-        for (alias, column, substitution) in izip!(&aliases, &self.table.columns, self.table.list_substitutions()) {
-            let has_hash = column.data_type.is_integer()
-                || matches!(
-                    column.data_type,
-                    DataType::Utf8View
-                        | DataType::Decimal128(..=MAX_NARROW_PRECISION, _)
-                        | DataType::Float64
-                        | DataType::Date32
-                        | DataType::Timestamp(..)
-                );
-            match column.data_type {
-                _ if substitution.types.iter().any(Option::is_some) => keys.push(alias.clone()),
-                DataType::Float32 | DataType::Boolean => hashed_columns.push(format!("{alias}::DOUBLE")),
-                _ if has_hash => hashed_columns.push(alias.clone()),
-                _ => keys.push(alias.clone()),
-            }
-        }
-        keys.truncate(MAX_UNHASHED_COLUMN_COUNT);
-        keys.extend((!hashed_columns.is_empty()).then(|| format!("hash({})", hashed_columns.join(", "))));
         format!(
             "SELECT first_start, min(last_start), max(last_start) FROM (SELECT min({FILE_START}) AS first_start, \
              max({FILE_START}) AS last_start FROM inputs AS inputs({}) GROUP BY {}) WHERE first_start < last_start \
              GROUP BY first_start",
-            aliases.join(", "),
-            keys.join(", ")
+            create_column_aliases(&self.table).join(", "),
+            create_row_keys(&self.table)
         )
     }
 

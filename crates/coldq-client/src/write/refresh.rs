@@ -1,11 +1,16 @@
 //! Runs the queries with which a refresh compares the copies of `table optimize` with their originals.
 
+use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::Duration;
 
+use arrow::array::{AsArray, RecordBatch};
+use arrow::datatypes::Int64Type;
 use coldq_catalog::{AddedTables, CopyQueryRunner, DatasetVersion, IndexedFile, TableRecord, WriteRecord};
 use futures::TryStreamExt;
 use futures::lock::Mutex;
 
+use super::optimize_overlaps::create_shared_files_query;
 use super::{Write, label_query};
 use crate::{ClientError, Connection, QueryOptions, QueryWatcher, Result};
 
@@ -24,6 +29,12 @@ impl<'a> RefreshQueryRunner<'a> {
         Self { connection, options, watcher: QueryWatcher::default(), writes: Mutex::default() }
     }
 
+    async fn run_query(&self, sql: &str, version: &DatasetVersion) -> Result<Vec<RecordBatch>> {
+        let sql = label_query("table refresh", sql);
+        let statement = self.connection.prepare_query(&sql, &self.options, Some(version), None, &self.watcher).await?;
+        Ok(statement.run_query(&self.watcher).await?.read_batches()?.1.try_collect().await?)
+    }
+
     pub async fn finish_writes(self, result: &Result<AddedTables>) {
         for write in self.writes.into_inner() {
             write.report_commit(result.as_ref().map(|added| Some(added.version_number))).await;
@@ -33,10 +44,17 @@ impl<'a> RefreshQueryRunner<'a> {
 
 impl CopyQueryRunner<ClientError> for RefreshQueryRunner<'_> {
     async fn has_rows(&self, sql: &str, version: DatasetVersion) -> Result<bool> {
-        let sql = label_query("table refresh", &format!("SELECT 1 FROM ({sql}) LIMIT 1"));
-        let statement = self.connection.prepare_query(&sql, &self.options, Some(&version), None, &self.watcher).await?;
-        let batches: Vec<_> = statement.run_query(&self.watcher).await?.read_batches()?.1.try_collect().await?;
+        let batches = self.run_query(&format!("SELECT 1 FROM ({sql}) LIMIT 1"), &version).await?;
         Ok(batches.iter().any(|batch| batch.num_rows() > 0))
+    }
+
+    async fn find_shared_file_starts(&self, table: Arc<TableRecord>, version_number: u64) -> Result<HashSet<u64>> {
+        let (sql, mut version) = (create_shared_files_query(&table), DatasetVersion::default());
+        version.number = version_number;
+        version.insert_table("inputs", table);
+        let batches = self.run_query(&sql, &version).await?;
+        let starts = batches.iter().flat_map(|batch| batch.column(0).as_primitive::<Int64Type>().values());
+        Ok(starts.map(|&start| start as u64).collect())
     }
 
     async fn write_copy(
@@ -46,8 +64,10 @@ impl CopyQueryRunner<ClientError> for RefreshQueryRunner<'_> {
         table: &TableRecord,
         record: WriteRecord,
     ) -> Result<Vec<IndexedFile>> {
-        let order = record.order.clone().unwrap_or_default();
-        let (query, sink) = self.connection.create_sorted_query(&format!("({sql})"), table, &order)?;
+        let (query, sink) = match &record.order {
+            Some(order) => self.connection.create_sorted_query(&format!("({sql})"), table, order)?,
+            None => (sql.to_owned(), self.connection.create_file_sink()),
+        };
         let sql = label_query("table refresh", &query);
         let statement =
             self.connection.prepare_query(&sql, &self.options, Some(&version), Some(&sink), &self.watcher).await?;

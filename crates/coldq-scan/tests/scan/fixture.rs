@@ -52,6 +52,10 @@ impl CopyQueryRunner<anyhow::Error> for UnusedRunner {
         unreachable!("no table has a copy")
     }
 
+    async fn find_shared_file_starts(&self, _: Arc<TableRecord>, _: u64) -> Result<std::collections::HashSet<u64>> {
+        unreachable!("no table has a copy")
+    }
+
     async fn write_copy(
         &self,
         _: &str,

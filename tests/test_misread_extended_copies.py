@@ -1,0 +1,48 @@
+"""Commit e11a78a inserted rows into these tables, and then optimized them.
+
+| Table | Originals | Inserted |
+|---|---|---|
+| `fields` | Day 1 has the IDs 1 and NULL, and the fields `b` and `B`. Day 2 has the ID 2 twice, and only `b` | IDs 7 and NULL |
+| `tied` | The same | ID 2 on day 2 |
+| `int96` | ID 1, whose `v.ts` is an INT96 in 2020 | ID 2 |
+| `times` | pyarrow wrote one file for each of two days, with only the column `ts`. Not optimized | None |
+"""
+
+from pathlib import Path
+
+import pytest
+from test_table_writes import run_sql
+
+from harness.cloud import start_cloud
+
+PREFIX = "version-2-inserted"
+
+
+@pytest.fixture(scope="module")
+def extended_cloud(tmp_path_factory):
+    """The records name the keys of the files, so no other test may share the bucket. Each changes only its table."""
+    with start_cloud(tmp_path_factory.mktemp("cloud"), node_count=1) as cloud:
+        cloud.upload_directory(Path(__file__).parent / f"data/catalog-{PREFIX}", PREFIX)
+        yield cloud.with_catalog(f"{PREFIX}/coldq")
+
+
+@pytest.mark.parametrize(
+    ("name", "expressions", "expected"),
+    [
+        ("fields", "day, v.b, v.B_1", ["1,1,1,2", "2,2,3,", "2,2,3,", "7,3,1,2", ",1,1,2", ",2,,"]),
+        ("int96", "v.ts::DATE", ["1,2020-01-02", "2,2020-01-02"]),
+    ],
+)
+def test_refresh_replaces_a_misread_copy_by_its_originals_and_inserted_rows(
+    extended_cloud, name, expressions, expected
+):
+    refresh = ["refresh", name]
+    for arguments in (refresh, refresh, ["optimize", name, "--sort-by", "id"], refresh):
+        extended_cloud.run_command("table", *arguments)
+        extended_cloud.run_command("gc", "--version-retention", "0s")
+        assert run_sql(extended_cloud, f"SELECT id, {expressions} FROM {name} ORDER BY ALL") == expected
+
+
+def test_refresh_keeps_an_inserted_row_that_differs_from_an_original_only_in_a_nested_column(extended_cloud):
+    extended_cloud.run_command("table", "refresh", "tied")
+    assert run_sql(extended_cloud, "SELECT v.b FROM tied WHERE id = 2 ORDER BY ALL") == ["1", "3", "3"]
