@@ -1,7 +1,7 @@
 //! Indexes the files of some tables and commits the next dataset version.
 //!
 //! Invariant: each committed table derives from its record in the version that is replaced, and so does the URL of a
-//! refreshed one.
+//! refreshed one. A commit changes a table only if its listing started after the commit of every other listing of it.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -12,10 +12,12 @@ use arrow::datatypes::DataType;
 use coldq_aws::{ObjectLocation, ObjectSummary, StorageClass};
 use coldq_protocol::StageGraph;
 use futures::future::try_join_all;
+use futures::lock::Mutex;
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 
 use crate::index_stage::{list_index_outputs, plan_index_stage};
+use crate::listed_tables::{ListedTables, compute_filter};
 use crate::manifest::ManifestStorage;
 use crate::table_builder::CONCURRENT_MANIFEST_COUNT;
 use crate::table_listing::{IndexCache, Listing, ListingContext};
@@ -58,6 +60,13 @@ pub struct AddedTable {
     /// Parquet files whose paths mark them as temporary or as metadata.
     pub ignored_keys: Vec<String>,
     pub changes: TableChanges,
+}
+
+impl AddedTable {
+    /// Returns true if `version` may have a newer listing of the table, with another result.
+    fn is_superseded(&self, version: &DatasetVersion, listed_tables: &ListedTables) -> bool {
+        listed_tables.may_contain(&self.name) && version.find_table(&self.name) != Some(&self.record)
+    }
 }
 
 /// How a table differs from that of the previous version.
@@ -149,10 +158,16 @@ pub async fn add_tables<E: From<CatalogError>>(
     runner: &impl CopyQueryRunner<E>,
 ) -> Result<AddedTables, E> {
     let (start, mut cache, mut tables) = (Instant::now(), IndexCache::new(), Vec::new());
+    let mut listed_tables = ListedTables::new(0);
     loop {
         let base = catalog.load_latest_version().await?;
         let sources = selection.list_sources(catalog, &base)?;
         tables = rebase_tables(catalog, &base, tables).await?;
+        if !tables.is_empty() {
+            listed_tables.read_versions(catalog, &base).await?;
+            tables.retain(|table| !table.is_superseded(&base, &listed_tables));
+        }
+        listed_tables = ListedTables::new(base.number);
         let is_missing = |source: &&TableSource| !tables.iter().any(|table| table.name == source.name);
         let context = ListingContext::new(catalog, &base, resolve_snapshot);
         let mut listings =
@@ -172,7 +187,7 @@ pub async fn add_tables<E: From<CatalogError>>(
             tables.push(listing.build_table(catalog, base.number, &cache, &run_graph).await?);
         }
         tables.retain(|table| sources.iter().any(|source| source.name == table.name));
-        if let Some(version_number) = commit_tables(catalog, &base, &tables).await? {
+        if let Some(version_number) = commit_tables(catalog, &base, &tables, &mut listed_tables).await? {
             tables.sort_by_key(|table| sources.iter().position(|source| source.name == table.name));
             return Ok(AddedTables { version_number, tables, read_footer_count: cache.len() });
         } else if start.elapsed() > timeout {
@@ -251,18 +266,28 @@ pub(crate) async fn store_manifests(catalog: &Catalog, record: &mut TableRecord)
     futures::stream::iter(uploads.collect_vec()).buffer_unordered(CONCURRENT_MANIFEST_COUNT).try_collect().await
 }
 
-/// Returns `None` if another writer has changed one of the tables, whose files a commit could drop.
-async fn commit_tables(catalog: &Catalog, base: &DatasetVersion, tables: &[AddedTable]) -> Result<Option<u64>> {
+/// Returns `None` if another writer has changed or listed one of the tables, whose files a commit could drop.
+async fn commit_tables(
+    catalog: &Catalog,
+    base: &DatasetVersion,
+    tables: &[AddedTable],
+    listed_tables: &mut ListedTables,
+) -> Result<Option<u64>> {
+    let listed_tables = Mutex::new(listed_tables);
     let edit_version = async |mut version: DatasetVersion| {
-        for AddedTable { name, record, .. } in tables {
+        let mut listed_tables = listed_tables.lock().await;
+        listed_tables.read_versions(catalog, &version).await?;
+        for table @ AddedTable { name, record, .. } in tables {
             if version.views.contains_key(&name.to_ascii_lowercase()) {
                 return Err(CatalogError::NameOfView(name.clone()));
-            } else if version.find_table(name) != base.find_table(name) {
+            } else if version.find_table(name) != base.find_table(name) || table.is_superseded(&version, &listed_tables)
+            {
                 return Ok(None);
             }
             version.insert_table(name, Arc::clone(record));
         }
         Ok(Some(version))
     };
-    catalog.update_version(base.clone(), edit_version).await
+    let listing_filter = compute_filter(tables.iter().map(|table| table.name.as_str()));
+    catalog.update_listed_version(base.clone(), listing_filter, edit_version).await
 }

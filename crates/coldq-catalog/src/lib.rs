@@ -28,6 +28,7 @@ mod hive;
 mod incomplete_delta_logs;
 mod index_stage;
 mod layout;
+mod listed_tables;
 mod listing;
 mod manifest;
 mod misread_copies;

@@ -31,7 +31,7 @@ pub struct DatasetVersion {
     /// Version 0 is the empty dataset, and is not stored.
     pub number: u64,
     pub created_unix_ms: i64,
-    /// Random, so that a writer recognizes its own record.
+    /// The lower half is random, so that a writer recognizes its own record. [`crate::listed_tables`] uses the upper half.
     pub(crate) writer_id: u128,
     pub tables: BTreeMap<String, Arc<TableRecord>>,
     /// The defining statements, by name in lowercase.
@@ -155,7 +155,20 @@ impl Catalog {
     /// After any error but [`CatalogError::CommitUnknown`], nothing is committed.
     pub async fn update_version<E: From<CatalogError>, F: Future<Output = Result<Option<DatasetVersion>, E>>>(
         &self,
+        base: DatasetVersion,
+        edit_version: impl Fn(DatasetVersion) -> F,
+    ) -> Result<Option<u64>, E> {
+        self.update_listed_version(base, 0, edit_version).await
+    }
+
+    /// Like [`Self::update_version`], but stores `listing_filter`, a result of [`crate::listed_tables::compute_filter`].
+    pub(crate) async fn update_listed_version<
+        E: From<CatalogError>,
+        F: Future<Output = Result<Option<DatasetVersion>, E>>,
+    >(
+        &self,
         mut base: DatasetVersion,
+        listing_filter: u128,
         edit_version: impl Fn(DatasetVersion) -> F,
     ) -> Result<Option<u64>, E> {
         let deadline = self.deadline.clone().unwrap_or_else(|| Deadline::from_timeout(DEFAULT_UPDATE_TIMEOUT));
@@ -164,7 +177,10 @@ impl Catalog {
             match deadline.run_step(edit_version(base)).await {
                 Ok(None) => return Ok(None),
                 Ok(Some(version)) => {
-                    if self.commit_version(DatasetVersion { number, ..version }, &deadline).await? {
+                    if self
+                        .commit_version(DatasetVersion { number, writer_id: listing_filter, ..version }, &deadline)
+                        .await?
+                    {
                         return Ok(Some(number));
                     }
                 }
@@ -192,7 +208,8 @@ impl Catalog {
             let cause = format!("`{}` has a doubled slash; remove it from COLDQ_URL", self.root);
             return Err(CatalogError::CommitFailed { number, cause });
         }
-        (version.created_unix_ms, version.writer_id) = (chrono::Utc::now().timestamp_millis(), rand::random());
+        version.created_unix_ms = chrono::Utc::now().timestamp_millis();
+        version.writer_id |= u128::from(rand::random::<u64>());
         let body = encode_version(&version)?;
         deadline.check_can_continue()?;
         let mut cause = "no response".to_owned();
