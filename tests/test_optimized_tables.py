@@ -77,6 +77,22 @@ def test_key_that_is_reused_between_two_refreshes_is_refused(table):
     assert table.read_rows() == ["1,1", "2,2"]
 
 
+def test_original_that_is_overwritten_with_a_deleted_original_of_another_copy_is_refused(table):
+    table.put_file("part-0.parquet", day=[1], id=[1])
+    table.add_files()
+    table.optimize_files()
+    table.delete_file("part-0.parquet")
+    table.add_files()
+    table.put_file("part-0.parquet", day=[2], id=[2])
+    table.add_files()
+    table.optimize_files()
+    table.put_file("part-0.parquet", day=[1], id=[1])
+    table.assert_refresh_fails("give it another name")
+    table.delete_file("part-0.parquet")
+    table.add_files()
+    assert table.read_rows() == ["1,1", "2,2"]
+
+
 @pytest.mark.parametrize("is_indexed_file_rewritten", [False, True])
 def test_compaction_that_two_refreshes_see_is_refused_and_the_remedy_loses_no_row(table, is_indexed_file_rewritten):
     table.put_file("day=1/a.parquet", id=[1, 2])

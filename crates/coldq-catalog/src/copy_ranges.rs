@@ -95,7 +95,8 @@ impl RetainedWrites {
         Ok(())
     }
 
-    /// Fails if the rows of an overwritten original are all outside the range of the copy that was dropped for it.
+    /// Fails if the rows of an overwritten original are all outside the range of the copy that was dropped for it,
+    /// or if it has become the original of another copy, which had seen it deleted.
     pub async fn refuse_reused_keys(
         &self,
         catalog: &Catalog,
@@ -104,6 +105,11 @@ impl RetainedWrites {
     ) -> Result<()> {
         let copies =
             self.outdated_copies.iter().filter(|copy| copy.files.iter().any(|indexed| indexed.file.row_count > 0));
+        let changed_keys: HashSet<&String> = copies.clone().flat_map(|copy| &copy.changed_keys).collect();
+        let mut originals = self.iterate_copies().flat_map(|copy| &copy.originals);
+        if let Some(object) = originals.find(|object| changed_keys.contains(&object.key)) {
+            return Err(CatalogError::OriginalKeyReused(ObjectLocation::new(&record.url.bucket, &object.key)));
+        }
         for (column_name, copies) in copies.into_group_map_by(|copy| copy.get_partition_column()) {
             let (previous_ranges, ranges) = futures::try_join!(
                 FileRanges::load(catalog, previous, column_name),
