@@ -93,6 +93,15 @@ def test_original_that_is_overwritten_with_a_deleted_original_of_another_copy_is
     assert table.read_rows() == ["1,1", "2,2"]
 
 
+def test_single_directory_value_fills_a_column_that_only_some_other_files_store(table):
+    table.put_file("a.parquet", id=[1], day=[1])
+    table.put_file("b.parquet", id=[2])
+    table.put_file("day=3/c.parquet", id=[3])
+    for run_command in (table.add_files, table.optimize_files, table.add_files):
+        run_command()
+        assert table.run_sql("SELECT coalesce(day, 0) FROM t ORDER BY id") == ["1", "0", "3"]
+
+
 @pytest.mark.parametrize("is_indexed_file_rewritten", [False, True])
 def test_compaction_that_two_refreshes_see_is_refused_and_the_remedy_loses_no_row(table, is_indexed_file_rewritten):
     table.put_file("day=1/a.parquet", id=[1, 2])

@@ -134,8 +134,9 @@ pub fn merge_columns(
         let is_stored = |file: &&DataFile| layouts[file.layout_index as usize].find_column(name).is_some();
         let (with_directory, without_directory): (Vec<_>, Vec<_>) =
             files.iter().partition(|file| find_directory_value(file.get_partition_path(), name).is_some());
-        // `CL=F/` beside `IBM/` is a symbol.
-        let is_plain_name = partition.distinct_count == 1 && !without_directory.iter().all(is_stored);
+        // `CL=F/` beside `IBM/` is a symbol, unless a stored column `CL` would then be NULL for its files.
+        let is_needed = files.iter().any(|file| is_stored(&file)) && !with_directory.iter().all(is_stored);
+        let is_plain_name = partition.distinct_count == 1 && !without_directory.iter().all(is_stored) && !is_needed;
         if is_plain_name || with_directory.is_empty() {
             continue;
         }
