@@ -2,7 +2,7 @@
 
 | Table | Originals | Inserted |
 |---|---|---|
-| `fields` | Day 1 has the IDs 1 and NULL, and the fields `b` and `B`. Day 2 has the ID 2 twice, and only `b` | IDs 7 and NULL |
+| `fields` | Day 1: IDs 1 and NULL, with the fields `b` and `B`. Day 2: ID 2 twice, with only `b` | IDs 7 and NULL |
 | `tied` | The same | ID 2 on day 2 |
 | `int96` | ID 1, whose `v.ts` is an INT96 in 2020 | ID 2 |
 | `times` | pyarrow wrote one file for each of two days, with only the column `ts`. Not optimized | None |

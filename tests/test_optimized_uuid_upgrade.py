@@ -3,7 +3,7 @@
 from pathlib import Path
 
 import pytest
-from test_files import read_values
+from test_files import encode_file, read_values
 from test_substituted_types import FIRST
 
 from harness.cloud import start_cloud
@@ -36,3 +36,10 @@ def test_a_refresh_restores_the_uuid_type_from_an_earlier_version_if_the_origina
         cloud.create_client().delete_object(Bucket=cloud.bucket, Key=f"version-2-uuids/orders/{index}.parquet")
     cloud.run_command("table", "refresh")
     assert read_values(cloud, COUNT_ROWS) == [[2, 1]]
+
+
+def test_a_new_file_with_blobs_makes_a_refresh_read_the_bytes_of_the_originals(cloud):
+    body = encode_file({"id": [2], "u": [bytes(16)]})
+    cloud.create_client().put_object(Bucket=cloud.bucket, Key="version-2-uuids/orders/2.parquet", Body=body)
+    cloud.run_command("table", "refresh")
+    assert read_values(cloud, "SELECT octet_length(u) FROM orders") == [16, 16, 16]

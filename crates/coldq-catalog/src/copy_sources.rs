@@ -16,7 +16,7 @@ use crate::column_types::{HUGEINT, is_convertible, merge_types};
 use crate::encoding::{decode_record, encode_record};
 use crate::hive::find_directory_value;
 use crate::schema_merge::ColumnSource;
-use crate::substituted_types::has_stale_uuids;
+use crate::substituted_types::{has_formatted_uuids, has_stale_uuids};
 use crate::table_builder::{IndexSource, decode_layouts, separate_layouts};
 use crate::value_traits::ValueTrait;
 use crate::{DataFile, FileLayout, IndexedFile, Result, TableColumn, WriteRecord, convert_to_table_type};
@@ -126,16 +126,20 @@ impl CopySources {
         })
     }
 
-    /// Returns those of `columns` whose values in `copy_files` may differ from those in the sources.
+    /// Returns those of `columns` whose values in `copy_files` may differ from those in the sources. Only
+    /// `original_layouts` show the UUIDs of a format 2 copy.
     pub fn find_stale_columns<'a>(
         &self,
         copy_files: &[IndexedFile],
         columns: &'a [TableColumn],
+        original_layouts: &[FileLayout],
     ) -> Result<Vec<&'a TableColumn>> {
         let layouts = decode_layouts(&self.layouts)?;
         let copy_layouts = decode_layouts(&separate_layouts(copy_files).1)?;
         let is_stale = |column: &&TableColumn| {
-            if has_stale_uuids(column, &copy_layouts, &layouts) {
+            if has_stale_uuids(column, &copy_layouts, &layouts)
+                || self.is_approximate && has_formatted_uuids(column, &copy_layouts, original_layouts)
+            {
                 return true;
             }
             let copied = self.find_column(&column.name);

@@ -21,8 +21,8 @@ use crate::manifest::{compute_object_name, store_named_object};
 use crate::table_history::{RecordedFiles, TableHistory};
 use crate::version_format::TableAttributes;
 use crate::{
-    Catalog, CatalogError, CopyQueryRunner, DataFile, IndexedFile, Result, TableColumn, TableFiles, TableOrder,
-    TableRecord, WriteRecord,
+    Catalog, CatalogError, CopyQueryRunner, DataFile, FileLayout, IndexedFile, Result, TableColumn, TableFiles,
+    TableOrder, TableRecord, WriteRecord,
 };
 
 /// The key and the ETag of each file.
@@ -342,12 +342,13 @@ impl RetainedWrites {
         &mut self,
         columns: &[TableColumn],
         previous: &TableRecord,
+        original_layouts: &[FileLayout],
         is_misread: impl Fn(&SortedCopy) -> bool,
     ) -> Result<Vec<ObjectSummary>> {
         let mut originals = Vec::new();
         for write in std::mem::take(&mut self.writes) {
             if let RetainedWrite::Copy(copy) = &write {
-                let stale_columns = copy.sources.find_stale_columns(&copy.files, columns)?;
+                let stale_columns = copy.sources.find_stale_columns(&copy.files, columns, original_layouts)?;
                 if (!stale_columns.is_empty() || is_misread(copy)) && !copy.has_exclusive_rows() {
                     originals.extend_from_slice(&copy.originals);
                     continue;

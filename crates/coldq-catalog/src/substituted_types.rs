@@ -57,10 +57,15 @@ pub(crate) fn has_stale_uuids(column: &TableColumn, copy_layouts: &[FileLayout],
         let has_normalized_text =
             copied.iter().any(|leaf| is_uuid(leaf) && !is_uuid_blob(leaf)) && !sources.iter().all(is_uuid);
         let has_uuid_bytes = copied.iter().any(is_plain_blob) && sources.iter().any(is_uuid);
-        let has_formatted_uuids = copied.iter().any(is_text) && sources.iter().any(is_uuid);
-        has_normalized_text && (column.is_declared || is_blob)
-            || has_formatted_uuids && is_blob
-            || has_uuid_bytes && leaf_type.is_string()
+        has_normalized_text && (column.is_declared || is_blob) || has_uuid_bytes && leaf_type.is_string()
+    }) || has_formatted_uuids(column, copy_layouts, layouts)
+}
+
+/// Returns true if a copy stores as text the UUIDs of `layouts`, which `column` reads as bytes.
+pub(crate) fn has_formatted_uuids(column: &TableColumn, copy_layouts: &[FileLayout], layouts: &[FileLayout]) -> bool {
+    let (copy_leaves, source_leaves) = (list_stored_leaves(column, copy_layouts), list_stored_leaves(column, layouts));
+    izip!(list_leaf_types(&column.data_type), copy_leaves, source_leaves).any(|(leaf_type, copied, sources)| {
+        leaf_type == DataType::BinaryView && copied.iter().any(is_text) && sources.iter().any(is_uuid)
     })
 }
 

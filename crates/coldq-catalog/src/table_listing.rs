@@ -342,7 +342,9 @@ impl Listing<'_> {
         let Some(previous) = self.previous_record.filter(|_| has_copies) else { return Ok(false) };
         let columns = self.infer_columns(self.describe_objects(cache)?.0, cache)?;
         let int96_keys = self.find_int96_originals(cache)?;
-        let originals = self.writes.drop_stale_copies(&columns, previous, |copy| copy.is_misread(&int96_keys))?;
+        let layouts = decode_layouts(&self.list_original_layouts(cache)?.unwrap_or_default())?;
+        let originals =
+            self.writes.drop_stale_copies(&columns, previous, &layouts, |copy| copy.is_misread(&int96_keys))?;
         let has_originals = !originals.is_empty();
         self.add_objects(originals).map(|()| has_originals)
     }
