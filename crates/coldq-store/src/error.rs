@@ -50,6 +50,9 @@ pub enum StoreError {
     /// The request had no effect.
     #[error("bucket `{0}` is being deleted")]
     BucketIsFenced(String),
+    /// The request had no effect.
+    #[error("the write reached the index too late, or after a change of its leader")]
+    DeadlineExceeded,
 }
 
 impl From<std::io::Error> for StoreError {

@@ -94,7 +94,7 @@ impl Gateway {
             result => result?,
         }
         let command = Command::CompleteUpload { name: name.clone(), upload_id, parts, condition };
-        let outcome = self.commit_new_key(route, &name, command).await?;
+        let outcome = self.commit_new_key(route, &name, command.into(), None).await?;
         Ok(S3Response::new(CompleteMultipartUploadOutput {
             location: Some(request.uri.path().to_owned()),
             bucket: Some(name.bucket),

@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128_with_seed};
 
 use super::Gateway;
 use crate::error::{StoreError, StoreResult};
+use crate::index::deadline::Deadline;
 use crate::index::protocol::{Charge, Command, Query, WriteOutcome};
 use crate::object::{ObjectName, get_directory};
 use crate::topology::{GroupIndex, GroupMask};
@@ -59,10 +60,11 @@ impl Gateway {
         &self,
         route: Route,
         name: &ObjectName,
-        command: Command,
+        command: Arc<Command>,
+        deadline: Option<Deadline>,
     ) -> StoreResult<WriteOutcome> {
         let group = route.group;
-        let outcome = self.commit_command(route, command).await?;
+        let outcome = self.commit_command_before(route, command, deadline).await?;
         // The index may have been restored from a backup since `route_new_key`. Otherwise this is a cache hit.
         self.register_key(name, group).await.map_err(|_| StoreError::OutcomeUnknown)?;
         Ok(outcome)
@@ -102,7 +104,16 @@ impl Gateway {
 
     /// Runs `command`, and deletes the blocks that it frees.
     pub(super) async fn commit_command(&self, route: Route, command: Command) -> StoreResult<WriteOutcome> {
-        let mut outcome = self.index.run_command(route.group, route.charge, command).await?;
+        self.commit_command_before(route, command.into(), None).await
+    }
+
+    async fn commit_command_before(
+        &self,
+        route: Route,
+        command: Arc<Command>,
+        deadline: Option<Deadline>,
+    ) -> StoreResult<WriteOutcome> {
+        let mut outcome = self.index.run_command_before(route.group, route.charge, command, deadline).await?;
         self.blocks.delete_freed_blocks(std::mem::take(&mut outcome.freed_blocks));
         Ok(outcome)
     }

@@ -35,6 +35,7 @@ impl From<StoreError> for S3Error {
             StoreError::NotLeader
             | StoreError::AwaitingPeers(_)
             | StoreError::Unavailable(_)
+            | StoreError::DeadlineExceeded
             | StoreError::BucketIsFenced(_) => S3ErrorCode::ServiceUnavailable,
             StoreError::MissingBlock(_)
             | StoreError::CorruptBlock(_)

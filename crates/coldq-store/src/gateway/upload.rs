@@ -1,6 +1,7 @@
 //! Stores the body of an upload and commits it to the index.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,14 +17,19 @@ use super::routing::Route;
 use super::{Gateway, RequestContext};
 use crate::blocks::UncommittedBlock;
 use crate::error::{StoreError, StoreResult};
+use crate::index::deadline::{Deadline, LeaderTime};
 use crate::index::protocol::{BucketState, Command, Query, StoredBody};
-use crate::object::{BlockId, Content, EntityTag, INLINE_SIZE_LIMIT, ObjectName};
+use crate::object::{BlockId, Content, EntityTag, INLINE_SIZE_LIMIT, LocatedBlock, ObjectName};
+use crate::topology::GroupIndex;
 
 const MAX_CONCURRENT_BLOCK_WRITES: usize = 3;
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_BLOCK_FILL_TIME: Duration = Duration::from_secs(20);
 /// Blocks are verified if their commit takes longer, because the disks of their holders may have been replaced meanwhile.
 const MAX_UNVERIFIED_TIME: Duration = Duration::from_secs(2);
+/// The time from a verification to its commit. It doubles after each refusal, so that a slow cluster can still commit.
+const MIN_COMMIT_TIMEOUT: Duration = Duration::from_secs(4);
+const MAX_COMMIT_TIMEOUT: Duration = Duration::from_secs(32);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum UploadKind {
@@ -57,37 +63,78 @@ impl Gateway {
         let is_inline = size < INLINE_SIZE_LIMIT && matches!(kind, UploadKind::Object | UploadKind::CopiedObject);
         let (mut inline_bytes, mut blocks, mut _inline_permit) = (Vec::new(), Vec::new(), None);
         let write_time = Instant::now();
-        let end_time = if is_inline {
+        let (end_time, leader_time) = if is_inline {
             _inline_permit = self.receive_inline_body(&mut body, &mut inline_bytes).await?;
-            pacer.reserve_bytes(size as usize)
+            (pacer.reserve_bytes(size as usize), None)
         } else {
-            Box::pin(self.store_blocks(&mut route, &name.bucket, &mut body, pacer, &mut blocks)).await?
+            let query = Query::GetBucket { bucket: name.bucket.clone() };
+            let bucket: BucketState = Box::pin(self.index.run_query(route.group, route.charge.take(), query)).await?;
+            let end_time = Box::pin(self.store_blocks(route.group, &bucket, &mut body, pacer, &mut blocks)).await?;
+            (end_time, Some(bucket.leader_time))
         };
         let (digest, checksums) = body.verify_end().await?;
-        let mut verification_time = write_time;
-        if write_time.elapsed() > MAX_UNVERIFIED_TIME {
-            verification_time = Instant::now();
-            let locations = Vec::from_iter(blocks.iter().map(|block| block.get_location().clone()));
-            Box::pin(self.blocks.verify_blocks(&locations)).await?;
-        }
-        // From here on the index may refer to the blocks, so only its refusal allows deleting them.
-        let blocks: Vec<_> = blocks.into_iter().map(UncommittedBlock::release_block).collect();
-        let content = if is_inline { Content::Inline(inline_bytes.into()) } else { Content::Blocks(blocks.clone()) };
-        let command = create_command(name.clone(), StoredBody { size, digest, content });
-        let mut result = self.commit_new_key(route, &name, command).await;
-        drop(_inline_permit);
-        if result.as_ref().is_err_and(|error| *error != StoreError::OutcomeUnknown) {
-            self.blocks.delete_blocks(blocks, Duration::ZERO);
-        } else if write_time.elapsed() > MAX_UNVERIFIED_TIME {
-            self.blocks.start_repairs(&blocks);
-            let is_late = verification_time.elapsed() > MAX_UNVERIFIED_TIME;
-            if is_late && Box::pin(self.blocks.verify_blocks(&blocks)).await.is_err() {
-                result = Err(StoreError::OutcomeUnknown);
+        let create_command = |content| Arc::new(create_command(name.clone(), StoredBody { size, digest, content }));
+        let result = match leader_time {
+            None => {
+                let command = create_command(Content::Inline(inline_bytes.into()));
+                self.commit_new_key(route, &name, command, None).await.map(drop)
             }
-        }
+            Some(leader_time) => {
+                let command = create_command(Content::Blocks(list_locations(&blocks)));
+                Box::pin(self.commit_blocks(route.group, &name, command, blocks, write_time, leader_time)).await
+            }
+        };
+        drop(_inline_permit);
         wait_until(end_time + context.latency).await;
         result?;
         Ok((EntityTag { digest, part_count: 0 }, checksums))
+    }
+
+    /// Commits `command`, which refers to `blocks`. `write_time` and `leader_time` precede the write of the first block.
+    ///
+    /// No node repairs the blocks before the commit. So the leader refuses a command that arrives long after they were
+    /// written or verified, which could replace an intact object by an unreadable one.
+    async fn commit_blocks(
+        &self,
+        group: GroupIndex,
+        name: &ObjectName,
+        command: Arc<Command>,
+        blocks: Vec<UncommittedBlock>,
+        write_time: Instant,
+        leader_time: LeaderTime,
+    ) -> StoreResult<()> {
+        let locations = list_locations(&blocks);
+        let verify_blocks = async || {
+            let (local_time, query) = (Instant::now(), Query::GetLeaderTime);
+            let leader_time: LeaderTime = self.index.run_query(group, None, query).await?;
+            self.blocks.verify_blocks(&locations).await.map(|()| (local_time, leader_time))
+        };
+        let is_slow = write_time.elapsed() > MAX_UNVERIFIED_TIME;
+        let (mut verification_time, mut start_time) =
+            if is_slow { verify_blocks().await? } else { (write_time, leader_time) };
+        // From here on the index may refer to the blocks, so only its refusal allows deleting them.
+        blocks.into_iter().map(UncommittedBlock::release_block).for_each(drop);
+        let commit_with_retries = async {
+            let mut timeout = MIN_COMMIT_TIMEOUT;
+            loop {
+                let (route, deadline) = (Route { group, charge: None }, Deadline { start_time, timeout });
+                match self.commit_new_key(route, name, command.clone(), Some(deadline)).await {
+                    Err(StoreError::DeadlineExceeded) if timeout < MAX_COMMIT_TIMEOUT => timeout *= 2,
+                    result => return result.map(drop),
+                }
+                (verification_time, start_time) = verify_blocks().await?;
+            }
+        };
+        let result = commit_with_retries.await;
+        if result.as_ref().is_err_and(|error| *error != StoreError::OutcomeUnknown) {
+            self.blocks.delete_blocks(locations, Duration::ZERO);
+        } else if write_time.elapsed() > MAX_UNVERIFIED_TIME {
+            self.blocks.start_repairs(&locations);
+            if verification_time.elapsed() > MAX_UNVERIFIED_TIME {
+                self.blocks.verify_blocks(&locations).await.map_err(|_| StoreError::OutcomeUnknown)?;
+            }
+        }
+        result
     }
 
     /// Fills `buffer` with the whole body. A client that stalls gives its permit back until the rest has arrived, so
@@ -112,14 +159,12 @@ impl Gateway {
     /// Cuts the body into blocks and stripes them over the nodes. Returns when the transfer ends at the permitted rate.
     async fn store_blocks(
         &self,
-        route: &mut Route,
-        bucket: &str,
+        group: GroupIndex,
+        BucketState { record, epoch, .. }: &BucketState,
         body: &mut RequestBody,
         mut pacer: Pacer,
         blocks: &mut Vec<UncommittedBlock>,
     ) -> S3Result<Instant> {
-        let query = Query::GetBucket { bucket: bucket.to_owned() };
-        let BucketState { record, epoch } = self.index.run_query(route.group, route.charge.take(), query).await?;
         // Dropping a handle detaches its task, whose result then deletes the block.
         let mut writes: VecDeque<JoinHandle<StoreResult<UncommittedBlock>>> = VecDeque::new();
         let mut stripe_position = rand::random::<u32>() as usize;
@@ -138,7 +183,7 @@ impl Gateway {
             remaining_size -= data.len() as u64;
             end_time = pacer.reserve_bytes(data.len());
             stripe_position += 1;
-            let id = BlockId::generate(route.group, epoch);
+            let id = BlockId::generate(group, *epoch);
             let write = self.blocks.clone().write_block(id, data, record.redundancy, stripe_position);
             writes.push_back(tokio::spawn(async move { (write.await, permit).0 }));
         }
@@ -162,4 +207,8 @@ impl Gateway {
             }
         }
     }
+}
+
+fn list_locations(blocks: &[UncommittedBlock]) -> Vec<LocatedBlock> {
+    blocks.iter().map(|block| block.get_location().clone()).collect()
 }

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::deadline::Deadline;
 use super::protocol::{Charge, Command, IndexRequest, Operation, Query, StoredBody, WriteOutcome};
 use super::raft_network::{RaftRequest, ReplicaStatus};
 use crate::error::{StoreError, StoreResult};
@@ -82,7 +83,9 @@ impl IndexClient {
         query: Query,
     ) -> StoreResult<T> {
         let memory_bytes = match query {
-            Query::ConfirmLeader | Query::GetBucket { .. } | Query::GetNestedGroups { .. } => 1 << 10,
+            Query::ConfirmLeader | Query::GetLeaderTime | Query::GetBucket { .. } | Query::GetNestedGroups { .. } => {
+                1 << 10
+            }
             Query::GetObject { .. } => 16 << 10,
             _ => 64 << 10,
         };
@@ -95,14 +98,25 @@ impl IndexClient {
         charge: Option<Charge>,
         command: Command,
     ) -> StoreResult<WriteOutcome> {
-        let memory_bytes = match &command {
+        self.run_command_before(group, charge, command.into(), None).await
+    }
+
+    /// Fails with `DeadlineExceeded`, and has no effect, if the leader receives `command` after `deadline`.
+    pub async fn run_command_before(
+        &self,
+        group: GroupIndex,
+        charge: Option<Charge>,
+        command: Arc<Command>,
+        deadline: Option<Deadline>,
+    ) -> StoreResult<WriteOutcome> {
+        let memory_bytes = match &*command {
             // The leader holds the body in the request, in the log's write buffer and in two messages to followers.
             Command::PutObject { body: StoredBody { content: Content::Inline(bytes), .. }, .. } => {
                 (4 << 10) + 4 * bytes.len()
             }
             _ => 64 << 10,
         };
-        let operation = Operation::Write(Arc::new(command));
+        let operation = Operation::Write(command, deadline);
         self.call_leader(IndexRequest::new(group, charge, operation), memory_bytes).await
     }
 
@@ -194,7 +208,7 @@ impl IndexClient {
                 return Err(error.clone());
             }
             state.leader.lock().take_if(|leader| *leader == route);
-            if matches!((error, &request.operation), (CallError::NoReply(_), Operation::Write(_))) {
+            if matches!((error, &request.operation), (CallError::NoReply(_), Operation::Write(..))) {
                 return Err(StoreError::OutcomeUnknown);
             }
             sleep(Duration::from_millis(5)).await;

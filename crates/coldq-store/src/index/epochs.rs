@@ -57,7 +57,7 @@ impl EpochTimer {
             let clock_error_ms = get_unix_ms().saturating_sub(quorum_time_ms);
             let max_upload_age_ms = MULTIPART_LIFETIME_IN_TIMEOUTS * upload_timeout_ms + clock_error_ms;
             // The store nodes find the blocks of the aborted uploads when they next reconcile their inventories.
-            replica.propose_command(Arc::new(Command::AdvanceEpoch { max_upload_age_ms }), None).await?;
+            replica.propose_command(Arc::new(Command::AdvanceEpoch { max_upload_age_ms }), None, None).await?;
         }
         Ok(())
     }

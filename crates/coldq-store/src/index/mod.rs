@@ -8,6 +8,7 @@ mod bucket_fences;
 pub mod client;
 mod commands;
 mod damage;
+pub mod deadline;
 mod epochs;
 mod hot_ranges;
 mod leadership;
@@ -85,7 +86,7 @@ impl Service for IndexService {
                 Ok(()) => answer_query(&replica, &self.hints, query, reply),
                 Err(error) => reply.send::<()>(Err(error)),
             },
-            Operation::Write(command) => reply.send(replica.propose_command(command, charge).await),
+            Operation::Write(command, deadline) => reply.send(replica.propose_command(command, charge, deadline).await),
             Operation::SetBucketFence { token, bucket } => reply.send(replica.set_bucket_fence(token, bucket).await),
             // Boxed, because its future is large and every request would pay for moving it.
             Operation::Raft(request) => Box::pin(replica.handle_raft_request(*request, reply)).await,

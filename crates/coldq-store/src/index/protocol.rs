@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::deadline::{Deadline, LeaderTime};
 use super::raft_network::RaftRequest;
 use crate::health::HealthReport;
 use crate::object::{
@@ -35,7 +36,7 @@ impl IndexRequest {
 pub enum Operation {
     Read(Query),
     /// Replies with [`WriteOutcome`].
-    Write(Arc<Command>),
+    Write(Arc<Command>, Option<Deadline>),
     Raft(Box<RaftRequest>),
     /// Replies with `()`. Sets the fence `token` on `bucket`, or removes it if that is `None`.
     SetBucketFence {
@@ -77,6 +78,8 @@ pub enum Query {
     GetPart { name: ObjectName, upload_id: UploadId, part_number: u16, digest: [u8; 16] },
     /// Replies with [`LocatedBlock`], which has no nodes unless the index refers to the block.
     LocateBlock(Block),
+    /// Replies with [`LeaderTime`].
+    GetLeaderTime,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -228,6 +231,7 @@ pub struct BucketState {
     pub record: BucketRecord,
     /// The epoch that the IDs of new blocks must carry.
     pub epoch: u32,
+    pub leader_time: LeaderTime,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

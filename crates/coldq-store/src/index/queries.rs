@@ -9,6 +9,7 @@ use serde::Serialize;
 use tokio::time::Instant;
 
 use super::damage::DamageSignal;
+use super::deadline::LeaderTime;
 use super::hot_ranges::ReadTracker;
 use super::protocol::{
     BlockPage, BucketRecord, BucketState, FoundObject, ListPage, ListQuery, ObjectSlice, PendingUpload, Query, UploadId,
@@ -57,7 +58,8 @@ pub fn answer_query(replica: &Replica, hints: &PlacementHints, query: Query, rep
             reply.send_result(get_object(rows, name, range).map(|object| hints.add_to_object(object, gateway)));
         }
         Query::ListObjects(query) => reply.send_result(list_objects(rows, &query, replica.get_unrecorded_groups())),
-        Query::GetBucket { bucket } => reply.send_result(get_bucket(rows, &bucket)),
+        Query::GetBucket { bucket } => reply.send_result(get_bucket(rows, &bucket, replica.read_leader_time())),
+        Query::GetLeaderTime => reply.send_result(Ok(replica.read_leader_time())),
         Query::ListBuckets => reply.send_result(list_buckets(rows)),
         Query::GetNestedGroups { bucket, directory } => {
             reply.send_result(get_nested_groups(rows, &bucket, &directory));
@@ -172,8 +174,8 @@ fn get_nested_groups(rows: &impl ReadRows, bucket: &str, directory: &str) -> Row
     Ok(rows.read_row(&encode_directory_key(bucket, directory))?.unwrap_or_default())
 }
 
-fn get_bucket(rows: &impl ReadRows, bucket: &str) -> RowResult<BucketState> {
-    Ok(BucketState { record: rows.read_bucket(bucket)?, epoch: rows.read_epochs()?.current })
+fn get_bucket(rows: &impl ReadRows, bucket: &str, leader_time: LeaderTime) -> RowResult<BucketState> {
+    Ok(BucketState { record: rows.read_bucket(bucket)?, epoch: rows.read_epochs()?.current, leader_time })
 }
 
 fn list_buckets(rows: &impl ReadRows) -> RowResult<Vec<(String, BucketRecord)>> {

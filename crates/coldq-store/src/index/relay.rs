@@ -23,6 +23,6 @@ pub async fn relay_request(replica: &Replica, index_peers: &[Peer], request: Ind
         },
         _ = waiter.metrics(has_other_leader, "the leader changes") => true,
     };
-    let is_uncertain = was_sent && matches!(request.operation, Operation::Write(_));
+    let is_uncertain = was_sent && matches!(request.operation, Operation::Write(..));
     reply.send::<()>(Err(if is_uncertain { StoreError::OutcomeUnknown } else { StoreError::NotLeader }));
 }

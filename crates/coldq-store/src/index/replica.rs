@@ -23,6 +23,7 @@ use tokio::time::Instant;
 
 use super::bucket_fences::BucketFences;
 use super::damage::DamageSignal;
+use super::deadline::{Deadline, LeaderClock, LeaderTime};
 use super::epochs::fetch_upload_creation_time_ms;
 use super::proposals::ProposalQueue;
 use super::protocol::{Charge, Command, Proposal, WriteOutcome};
@@ -64,6 +65,7 @@ pub struct Replica {
     pub suspension_end_time: tokio::sync::RwLock<Instant>,
     proposals: ProposalQueue,
     bucket_fences: BucketFences,
+    clock: LeaderClock,
     pub data_directory: Arc<DataDirectory>,
     pub is_disk_full: AtomicBool,
     /// The current leader, if this replica's pings to it fail.
@@ -90,6 +92,7 @@ impl Replica {
         Ok(Arc::new(Self {
             proposals: ProposalQueue::start(raft.clone(), &context.profile.store),
             bucket_fences: BucketFences::default(),
+            clock: LeaderClock::start(),
             raft,
             group,
             nodes,
@@ -126,7 +129,20 @@ impl Replica {
         self.rate_limiter.take_charge(charge)
     }
 
-    pub async fn propose_command(&self, command: Arc<Command>, charge: Option<&Charge>) -> StoreResult<WriteOutcome> {
+    fn get_term(&self) -> u64 {
+        self.raft.metrics().borrow_watched().current_term
+    }
+
+    pub fn read_leader_time(&self) -> LeaderTime {
+        self.clock.read_time(self.get_term())
+    }
+
+    pub async fn propose_command(
+        &self,
+        command: Arc<Command>,
+        charge: Option<&Charge>,
+        deadline: Option<Deadline>,
+    ) -> StoreResult<WriteOutcome> {
         let upload_creation_time_ms = match *command {
             // Boxed, because its future is large and every write would pay for moving it.
             Command::CreateUpload { .. } => Some(Box::pin(fetch_upload_creation_time_ms(self)).await),
@@ -136,6 +152,7 @@ impl Replica {
         // A node without a quorum refuses here, where the outcome is still certain.
         let _ = self.confirm_leadership().await?;
         self.rate_limiter.take_charge(charge)?;
+        deadline.map(|deadline| self.clock.check_deadline(deadline, self.get_term())).transpose()?;
         self.bucket_fences.check_command(&command)?;
         let adds_data = matches!(*command, Command::PutObject { .. } | Command::PutPart { .. });
         if adds_data && self.is_disk_full.load(Ordering::Relaxed) {

@@ -1,5 +1,6 @@
 //! Tests of clusters of real node processes.
 
+mod delayed_commands;
 mod durability;
 mod erasure_coding;
 mod format_upgrade;

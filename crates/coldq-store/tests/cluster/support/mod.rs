@@ -1,6 +1,6 @@
 //! Starts clusters of node processes and injects faults into them.
 
-mod network;
+pub mod network;
 pub mod samples;
 
 use std::collections::BTreeMap;

@@ -12,12 +12,13 @@ use tokio::task::JoinSet;
 use super::Node;
 
 /// The bytes of one read.
-pub struct Segment {
+pub struct Segment<'a> {
     pub sender: Node,
     pub receiver: Node,
     /// The end that accepted the connection.
     pub server: Node,
     pub size: usize,
+    pub bytes: &'a [u8],
 }
 
 /// Returns the delay of a segment, or `None` if it cannot pass.
@@ -90,8 +91,13 @@ impl Link {
         let mut buffer = vec![0; 64 << 10];
         loop {
             let byte_count = reader.read(&mut buffer).await?;
-            let segment =
-                Segment { sender: self.ends[0], receiver: self.ends[1], server: self.server, size: byte_count };
+            let segment = Segment {
+                sender: self.ends[0],
+                receiver: self.ends[1],
+                server: self.server,
+                size: byte_count,
+                bytes: &buffer[..byte_count],
+            };
             let mut delay = None;
             let is_open = |rule: &Option<LinkRule>| {
                 delay = rule.as_ref().map_or(Some(Duration::ZERO), |get_delay| get_delay(&segment));
