@@ -53,6 +53,9 @@ pub enum StoreError {
     /// The request had no effect.
     #[error("the write reached the index too late, or after a change of its leader")]
     DeadlineExceeded,
+    /// A step of a request failed after another may have taken effect.
+    #[error("{0}; the request may or may not have taken effect")]
+    Incomplete(String),
 }
 
 impl From<std::io::Error> for StoreError {

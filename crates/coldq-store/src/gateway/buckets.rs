@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use coldq_profile::REGION;
@@ -19,8 +20,10 @@ use super::routing::Route;
 use super::s3_format::convert_time;
 use super::{Gateway, RequestContext};
 use crate::error::{StoreError, StoreResult};
+use crate::index::FENCE_RETENTION;
 use crate::index::client::IndexClient;
-use crate::index::protocol::{BucketRecord, BucketState, Command, Query};
+use crate::index::deadline::Deadline;
+use crate::index::protocol::{BucketRecord, BucketState, Command, Query, WriteOutcome};
 use crate::object::Redundancy;
 use crate::topology::GroupIndex;
 
@@ -68,28 +71,43 @@ async fn list_partial_buckets(index: &IndexClient) -> StoreResult<BTreeMap<Strin
 /// Creates the bucket if it does not exist. An existing or partly created bucket keeps its redundancy, which is an
 /// error if it has none and `redundancy` asks for some.
 pub async fn create_bucket(index: &IndexClient, bucket: &str, redundancy: Redundancy) -> StoreResult<()> {
-    let deadline = Instant::now() + CREATION_RETRY_TIMEOUT;
+    let (deadline, may_have_effect) = (Instant::now() + CREATION_RETRY_TIMEOUT, AtomicBool::new(false));
+    let create_in_group = async |group, redundancy| {
+        let command = Command::CreateBucket { bucket: bucket.to_owned(), redundancy };
+        let result = index.run_command(group, None, command).await;
+        may_have_effect.fetch_or(matches!(result, Ok(_) | Err(StoreError::OutcomeUnknown)), Ordering::Relaxed);
+        result
+    };
     loop {
-        match create_bucket_records(index, bucket, redundancy).await {
+        match create_bucket_records(index, bucket, redundancy, &create_in_group).await {
             Err(StoreError::BucketIsFenced(_)) if Instant::now() < deadline => sleep(CREATION_RETRY_INTERVAL).await,
+            // These errors promise that the request had no effect, but one record suffices for a later completion.
+            Err(error @ (StoreError::BucketIsFenced(_) | StoreError::Unavailable(_)))
+                if may_have_effect.load(Ordering::Relaxed) =>
+            {
+                return Err(StoreError::Incomplete(error.to_string()));
+            }
             result => return result,
         }
     }
 }
 
 /// Fails with `BucketIsFenced` if a deletion overlaps it.
-async fn create_bucket_records(index: &IndexClient, bucket: &str, redundancy: Redundancy) -> StoreResult<()> {
+async fn create_bucket_records<F: Future<Output = StoreResult<WriteOutcome>>>(
+    index: &IndexClient,
+    bucket: &str,
+    redundancy: Redundancy,
+    create_in_group: impl Fn(GroupIndex, Redundancy) -> F,
+) -> StoreResult<()> {
     let (root_group, other_groups) = split_groups(index, bucket);
-    let create_in_group = |group, redundancy| {
-        index.run_command(group, None, Command::CreateBucket { bucket: bucket.to_owned(), redundancy })
-    };
     let mut record = find_bucket(index, root_group, bucket).await?;
     if let (None, Some(&first_group)) = (record, other_groups.first()) {
         create_in_group(first_group, redundancy).await?;
         record = find_bucket(index, first_group, bucket).await?;
     }
     let stored_redundancy = record.map_or(redundancy, |record| record.redundancy);
-    try_join_all(other_groups.into_iter().map(|group| create_in_group(group, stored_redundancy))).await?;
+    let results = join_all(other_groups.into_iter().map(|group| create_in_group(group, stored_redundancy))).await;
+    results.into_iter().try_for_each(|result| result.map(drop))?;
     create_in_group(root_group, stored_redundancy).await?;
     let records = fetch_records(index, bucket).await?;
     if records.len() < usize::from(index.topology.get_group_count()) {
@@ -114,7 +132,8 @@ impl Gateway {
         let mut previous_buckets = BTreeMap::new();
         loop {
             sleep(COMPLETION_INTERVAL).await;
-            if (0..self.blocks.node_index).any(|node| self.blocks.health.is_healthy(node)) {
+            let has_healthy_predecessor = (0..self.blocks.node_index).any(|node| self.blocks.health.is_healthy(node));
+            if has_healthy_predecessor {
                 continue;
             }
             let buckets = list_partial_buckets(&self.index).await.unwrap_or_default();
@@ -129,10 +148,19 @@ impl Gateway {
         }
     }
 
-    /// Makes one attempt, which the fences of a deletion refuse. A retry would undo that deletion.
+    /// Makes one attempt, which the fences of a deletion refuse, also if they have ended since the attempt's start.
+    /// A retry would undo that deletion.
     async fn complete_bucket(&self, bucket: &str) -> StoreResult<()> {
+        let groups = 0..self.index.topology.get_group_count();
+        let start_times =
+            try_join_all(groups.map(|group| self.index.run_query(group, None, Query::GetLeaderTime))).await?;
         let Some(record) = fetch_records(&self.index, bucket).await?.pop() else { return Ok(()) };
-        create_bucket_records(&self.index, bucket, record.redundancy).await
+        let create_in_group = |group, redundancy| {
+            let command = Command::CreateBucket { bucket: bucket.to_owned(), redundancy };
+            let deadline = Deadline { start_time: start_times[usize::from(group)], timeout: FENCE_RETENTION };
+            self.index.run_command_before(group, None, command.into(), Some(deadline))
+        };
+        create_bucket_records(&self.index, bucket, record.redundancy, create_in_group).await
     }
 
     async fn get_bucket(&self, bucket: &str) -> StoreResult<BucketRecord> {
@@ -168,7 +196,7 @@ impl Gateway {
     }
 
     async fn delete_empty_bucket(&self, bucket: &str) -> StoreResult<()> {
-        let record = self.get_bucket(bucket).await?;
+        self.get_bucket(bucket).await?;
         // The first check spares a bucket that is in use the fences.
         self.check_bucket_is_empty(bucket).await?;
         let token = rand::random();
@@ -184,9 +212,9 @@ impl Gateway {
         let result = delete_fenced_bucket.await;
         set_fences(None).await;
         let deletion_result = result?;
-        if deletion_result.is_err() && self.get_bucket(bucket).await.is_ok() {
+        if deletion_result.is_err() {
             // Restores the records that were deleted. Repeating either request also repairs the bucket.
-            let _ = create_bucket(&self.index, bucket, record.redundancy).await;
+            let _ = self.complete_bucket(bucket).await;
         }
         // Some groups may have aborted their multipart uploads.
         deletion_result.map_err(|_| StoreError::OutcomeUnknown)

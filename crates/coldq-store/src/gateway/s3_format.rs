@@ -40,6 +40,7 @@ impl From<StoreError> for S3Error {
             StoreError::MissingBlock(_)
             | StoreError::CorruptBlock(_)
             | StoreError::OutcomeUnknown
+            | StoreError::Incomplete(_)
             | StoreError::Storage(_) => S3ErrorCode::InternalError,
         };
         Self::with_message(code, error.to_string())

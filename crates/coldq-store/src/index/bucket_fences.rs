@@ -16,6 +16,8 @@ use crate::object::ObjectName;
 
 /// Ends the fence of a gateway that has crashed.
 const FENCE_LIFETIME: Duration = Duration::from_secs(10);
+/// How long a fence is remembered after its end. No deadline of a `CreateBucket` may have a longer timeout.
+pub const FENCE_RETENTION: Duration = Duration::from_secs(10);
 
 /// The bucket and the expiry time of each token.
 #[derive(Default)]
@@ -24,25 +26,30 @@ pub struct BucketFences(Mutex<HashMap<u64, (String, Instant)>>);
 impl BucketFences {
     pub fn set_fence(&self, token: u64, bucket: Option<String>) {
         let (mut fences, now) = (self.0.lock(), Instant::now());
-        fences.retain(|&other_token, (_, expiry_time)| other_token != token && *expiry_time > now);
+        fences.retain(|_, (_, expiry_time)| *expiry_time + FENCE_RETENTION >= now);
+        fences.entry(token).and_modify(|(_, expiry_time)| *expiry_time = now);
         fences.extend(bucket.map(|bucket| (token, (bucket, now + FENCE_LIFETIME))));
     }
 
-    fn has_fence(&self, target_bucket: &str) -> bool {
-        self.0.lock().values().any(|(bucket, expiry_time)| bucket == target_bucket && *expiry_time > Instant::now())
+    fn has_fence_since(&self, target_bucket: &str, start_time: Instant) -> bool {
+        self.0.lock().values().any(|(bucket, expiry_time)| bucket == target_bucket && *expiry_time > start_time)
     }
 
     /// Fails if `command` would create a fenced bucket, add an object to it, or delete a bucket without a fence.
-    pub fn check_command(&self, command: &Command) -> StoreResult<()> {
+    /// A creation with the `start_time` of a deadline also fails if a fence has ended since then.
+    pub fn check_command(&self, command: &Command, start_time: Option<Instant>) -> StoreResult<()> {
+        let now = Instant::now();
         match command {
             Command::PutObject { name: ObjectName { bucket, .. }, .. }
             | Command::CompleteUpload { name: ObjectName { bucket, .. }, .. }
-            | Command::CreateBucket { bucket, .. }
-                if self.has_fence(bucket) =>
+                if self.has_fence_since(bucket, now) =>
             {
                 Err(StoreError::BucketIsFenced(bucket.clone()))
             }
-            Command::DeleteBucket { bucket } if !self.has_fence(bucket) => {
+            Command::CreateBucket { bucket, .. } if self.has_fence_since(bucket, start_time.unwrap_or(now)) => {
+                Err(StoreError::BucketIsFenced(bucket.clone()))
+            }
+            Command::DeleteBucket { bucket } if !self.has_fence_since(bucket, now) => {
                 Err(StoreError::Unavailable(format!("the deletion of bucket `{bucket}` has lost its fence")))
             }
             _ => Ok(()),
@@ -62,7 +69,7 @@ mod tests {
             Command::CreateBucket { bucket: bucket.clone(), redundancy: Redundancy::default() },
             Command::DeleteBucket { bucket: bucket.clone() },
         ];
-        let check_commands = || commands.each_ref().map(|command| fences.check_command(command).is_ok());
+        let check_commands = || commands.each_ref().map(|command| fences.check_command(command, None).is_ok());
         assert_eq!(check_commands(), [true, false]);
 
         fences.set_fence(1, Some(bucket));
@@ -70,5 +77,23 @@ mod tests {
 
         tokio::time::advance(FENCE_LIFETIME).await;
         assert_eq!(check_commands(), [true, false]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn removed_fence_refuses_only_a_creation_that_started_before_its_removal() {
+        let (fences, start_time) = (BucketFences::default(), Instant::now());
+        let check_creation = |bucket: &str, start_time| {
+            let command = Command::CreateBucket { bucket: bucket.to_owned(), redundancy: Redundancy::default() };
+            fences.check_command(&command, start_time).is_ok()
+        };
+        fences.set_fence(1, Some("deleted".to_owned()));
+        tokio::time::advance(Duration::from_millis(1)).await;
+        fences.set_fence(1, None);
+        assert!(check_creation("deleted", None) && check_creation("deleted", Some(Instant::now())));
+
+        tokio::time::advance(FENCE_RETENTION).await;
+        fences.set_fence(2, None);
+
+        assert!(!check_creation("deleted", Some(start_time)) && check_creation("other", Some(start_time)));
     }
 }

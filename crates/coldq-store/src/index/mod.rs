@@ -39,6 +39,7 @@ use coldq_profile::accept_connection;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
+pub use self::bucket_fences::FENCE_RETENTION;
 use self::protocol::{IndexRequest, Operation, Proposal, WriteOutcome};
 use self::queries::{PlacementHints, answer_query};
 pub use self::replica::READ_LEASE;

@@ -152,8 +152,8 @@ impl Replica {
         // A node without a quorum refuses here, where the outcome is still certain.
         let _ = self.confirm_leadership().await?;
         self.rate_limiter.take_charge(charge)?;
-        deadline.map(|deadline| self.clock.check_deadline(deadline, self.get_term())).transpose()?;
-        self.bucket_fences.check_command(&command)?;
+        let start_time = deadline.map(|deadline| self.clock.check_deadline(deadline, self.get_term())).transpose()?;
+        self.bucket_fences.check_command(&command, start_time)?;
         let adds_data = matches!(*command, Command::PutObject { .. } | Command::PutPart { .. });
         if adds_data && self.is_disk_full.load(Ordering::Relaxed) {
             return Err(StoreError::DiskFull);

@@ -15,7 +15,10 @@ use crate::support::*;
 
 const BLOCK_SIZE: usize = 4 << 20;
 /// The encodings of commands start with the variants of `Operation` and `Command`, and the length of the bucket's name.
+const CREATE_BUCKET_PREFIX: &[u8] = b"\x01\x00\x05other";
+const DELETE_BUCKET_PREFIX: &[u8] = b"\x01\x01\x05other";
 const PUT_OBJECT_PREFIX: &[u8] = b"\x01\x03\x04test";
+const FENCE_LIFETIME: Duration = Duration::from_secs(10);
 
 async fn start_cluster(store_count: usize) -> Result<Cluster> {
     let cluster =
@@ -49,6 +52,21 @@ async fn read_status(stream: TcpStream) -> Result<u16> {
     let mut status_line = String::new();
     BufReader::new(stream).read_line(&mut status_line).await?;
     Ok(status_line.split(' ').nth(1).unwrap_or_default().parse()?)
+}
+
+async fn send_bucket_request(cluster: &Cluster, store_index: usize, method: &str) -> Result<TcpStream> {
+    send_request(cluster, store_index, method, &ObjectLocation::new("other", ""), b"").await
+}
+
+/// Repeats a request to the bucket `other` while it fails, as it may while a group changes its leader.
+async fn run_bucket_request(cluster: &Cluster, store_index: usize, method: &str) -> Result<u16> {
+    let mut status = 0;
+    wait_until("the bucket request gets no server error", async || {
+        status = read_status(send_bucket_request(cluster, store_index, method).await?).await?;
+        Ok(status < 500)
+    })
+    .await?;
+    Ok(status)
 }
 
 /// Sends a PUT of one block to store node 0, and returns once the network withholds its commit.
@@ -98,4 +116,50 @@ async fn delayed_commit_of_an_intact_block_succeeds() -> Result<()> {
 
     assert_eq!(read_status(stream).await?, 200);
     verify_object(&client, &locate_key("key"), BLOCK_SIZE).await
+}
+
+#[tokio::test]
+async fn delayed_completion_does_not_recreate_a_deleted_bucket() -> Result<()> {
+    let mut cluster = start_cluster(3).await?;
+    assert_eq!(run_bucket_request(&cluster, 2, "PUT").await?, 200);
+    // Store node 1 deletes the record of one group. Store node 0 then tries to restore it.
+    let (deletion_count, creation_count) = (AtomicUsize::new(0), Arc::new(AtomicUsize::new(0)));
+    let counter = creation_count.clone();
+    cluster.network.block_segments(move |segment| {
+        let is_creation = has_command(segment, 0, CREATE_BUCKET_PREFIX);
+        counter.fetch_add(is_creation.into(), Ordering::SeqCst);
+        is_creation
+            || (has_command(segment, 1, DELETE_BUCKET_PREFIX) && deletion_count.fetch_add(1, Ordering::SeqCst) > 0)
+    });
+    let _interrupted_deletion = send_bucket_request(&cluster, 1, "DELETE").await?;
+    wait_until("the completion starts", async || Ok(creation_count.load(Ordering::SeqCst) > 0)).await?;
+    cluster.kill_node(Node::Store(1))?;
+    // The completion starts at least 2 s after the deletion, whose fences must expire.
+    sleep(FENCE_LIFETIME - Duration::from_secs(2)).await;
+
+    assert!(matches!(run_bucket_request(&cluster, 2, "DELETE").await?, 204 | 404));
+    cluster.network.block_segments(|segment| segment.sender == Node::Store(1));
+    // Suffices for another completion.
+    sleep(Duration::from_secs(6)).await;
+
+    assert_eq!(run_bucket_request(&cluster, 2, "HEAD").await?, 404);
+    Ok(())
+}
+
+#[tokio::test]
+async fn bucket_creation_that_fails_after_a_command_gets_status_500() -> Result<()> {
+    let cluster = start_cluster(3).await?;
+    let creation_count = AtomicUsize::new(0);
+    cluster.network.block_segments(move |segment| {
+        let previous_count =
+            creation_count.fetch_add(has_command(segment, 1, CREATE_BUCKET_PREFIX).into(), Ordering::SeqCst);
+        segment.sender == Node::Store(1) && previous_count > 0
+    });
+
+    assert_eq!(read_status(send_bucket_request(&cluster, 1, "PUT").await?).await?, 500);
+
+    wait_until("the bucket is completed", async || Ok(run_bucket_request(&cluster, 2, "HEAD").await? == 200)).await?;
+    // Store node 1 is now cut off before it can send a command.
+    assert_eq!(read_status(send_bucket_request(&cluster, 1, "PUT").await?).await?, 503);
+    Ok(())
 }
