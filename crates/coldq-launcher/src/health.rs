@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use coldq_profile::{Impairment, NodeHealth, NodeState, probe_node, spawn_essential_task};
+use coldq_profile::{Impairment, NodeHealth, NodeState, probe_node_with_padding, spawn_essential_task};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -23,7 +23,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) struct HealthMonitor {
     node_index: u16,
     peers: Arc<[Arc<Peer>]>,
-    /// From the first store endpoint that serves requests.
+    /// From the first store endpoint that serves requests, over a link that passes the large packets of workers.
     store_health: Mutex<NodeHealth>,
     started_process_count: AtomicUsize,
     stalled_start_count: AtomicUsize,
@@ -98,7 +98,7 @@ impl HealthMonitor {
         loop {
             let mut health = NodeHealth::default();
             for endpoint in &endpoints {
-                health = probe_node(endpoint.trim_start_matches("http://")).await;
+                health = probe_node_with_padding(endpoint.trim_start_matches("http://")).await;
                 if health.state.is_serving() {
                     break;
                 }

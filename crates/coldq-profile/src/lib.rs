@@ -22,7 +22,9 @@ pub use latency::{LatencyQuantiles, LogNormalLatency};
 pub use listener::{accept_connection, bind_listener, configure_transport, format_local_endpoint};
 pub use logging::{LogGuard, start_logging};
 pub use node_args::{CommonNodeArgs, PeerCycle};
-pub use node_health::{ImpairedNodes, Impairment, NodeHealth, NodeState, is_probe_request, probe_node};
+pub use node_health::{
+    ImpairedNodes, Impairment, NodeHealth, NodeState, is_probe_request, probe_node, probe_node_with_padding,
+};
 pub use peer_authentication::{authenticate_incoming_peer, authenticate_outgoing_peer};
 pub use profile::{
     BandwidthLimits, InvokeRateLimits, LauncherProfile, MAX_UNQUEUED_BYTES, MIB, PROFILE_NAMES, Prices, Profile,

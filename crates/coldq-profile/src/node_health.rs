@@ -3,13 +3,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use http::{Method, Request, Response, StatusCode};
+use http::{HeaderMap, Method, Request, Response, StatusCode};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_RESPONSE_BYTES: u64 = 2 << 20;
+/// A node returns this header of a probe in its response.
+const PADDING_HEADER: &str = "x-coldq-padding";
+/// Fills a packet of any usual MTU.
+const PADDING_SIZE: usize = 9000;
 
 /// What the peers of a store node have observed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,9 +65,12 @@ pub struct NodeHealth {
 }
 
 impl NodeHealth {
-    pub fn create_response<B: From<String>>(&self) -> Response<B> {
+    pub fn create_response<B: From<String>>(&self, request_headers: &HeaderMap) -> Response<B> {
         let mut response = Response::new(serde_json::json!(self).to_string().into());
         *response.status_mut() = if self.state.is_serving() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+        if let Some(padding) = request_headers.get(PADDING_HEADER) {
+            response.headers_mut().insert(PADDING_HEADER, padding.clone());
+        }
         response
     }
 }
@@ -74,9 +81,19 @@ pub fn is_probe_request<B>(request: &Request<B>) -> bool {
 
 /// Asks a node for its health. Connecting would not do, because a paused node still accepts connections.
 pub async fn probe_node(address: &str) -> NodeHealth {
+    send_probe(address, "").await
+}
+
+/// Like `probe_node`, but the node is also `Silent` if the link loses large packets in either direction.
+pub async fn probe_node_with_padding(address: &str) -> NodeHealth {
+    send_probe(address, &format!("{PADDING_HEADER}: {}\r\n", "0".repeat(PADDING_SIZE))).await
+}
+
+async fn send_probe(address: &str, header_lines: &str) -> NodeHealth {
+    let request = format!("OPTIONS / HTTP/1.0\r\nHost: probe\r\n{header_lines}\r\n");
     let probe = async {
         let (mut stream, mut response) = (TcpStream::connect(address).await.ok()?, String::new());
-        stream.write_all(b"OPTIONS / HTTP/1.0\r\nHost: probe\r\n\r\n").await.ok()?;
+        stream.write_all(request.as_bytes()).await.ok()?;
         stream.take(MAX_RESPONSE_BYTES).read_to_string(&mut response).await.ok()?;
         serde_json::from_str(response.split_once("\r\n\r\n")?.1).ok()
     };

@@ -51,7 +51,8 @@ impl InvokeApi {
 
     pub async fn handle_request(&self, request: Request<Incoming>) -> HttpResponse {
         if is_probe_request(&request) {
-            return NodeHealth { state: self.context.health.get_state(), ..Default::default() }.create_response();
+            let health = NodeHealth { state: self.context.health.get_state(), ..Default::default() };
+            return health.create_response(request.headers());
         }
         let request_id = RequestId(rand::random());
         let mut response = self.route_request(request, request_id).await.unwrap_or_else(|error| error.build_response());

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldq_profile::probe_node;
+use coldq_profile::probe_node_with_padding;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
@@ -45,7 +45,7 @@ impl StoreEndpointSelector {
     async fn search_endpoints(self: Arc<Self>) {
         let mut endpoint_index = 0;
         for (index, endpoint) in self.endpoints.iter().enumerate() {
-            if probe_node(endpoint.trim_start_matches("http://")).await.state.is_serving() {
+            if probe_node_with_padding(endpoint.trim_start_matches("http://")).await.state.is_serving() {
                 endpoint_index = index;
                 break;
             }
@@ -73,7 +73,8 @@ mod tests {
 
     async fn answer_probes(listener: TcpListener) {
         while let Ok((mut stream, _)) = listener.accept().await {
-            let _ = stream.read(&mut [0; 256]).await;
+            let mut request = Vec::new();
+            while !request.ends_with(b"\r\n\r\n") && stream.read_buf(&mut request).await.is_ok_and(|size| size > 0) {}
             let _ = stream.write_all(b"HTTP/1.0 200 OK\r\n\r\n{\"state\":\"ready\",\"impaired_nodes\":{}}").await;
         }
     }

@@ -133,7 +133,8 @@ impl Gateway {
         loop {
             sleep(COMPLETION_INTERVAL).await;
             let has_healthy_predecessor = (0..self.blocks.node_index).any(|node| self.blocks.health.is_healthy(node));
-            if has_healthy_predecessor {
+            // On a link that loses large packets, a listing would block this node's health reports.
+            if has_healthy_predecessor || !self.get_health().state.is_serving() {
                 continue;
             }
             let buckets = list_partial_buckets(&self.index).await.unwrap_or_default();

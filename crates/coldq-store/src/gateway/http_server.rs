@@ -77,7 +77,7 @@ impl HttpServer {
 
     async fn serve_request(&self, request: Request<Incoming>) -> io::Result<HttpResponse> {
         if is_probe_request(&request) {
-            return Ok(self.gateway.get_health().create_response());
+            return Ok(self.gateway.get_health().create_response(request.headers()));
         }
         let min_size = request.body().size_hint().lower();
         if request.method() == Method::POST && min_size > MAX_XML_BYTES as u64 {
