@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
+use tokio::time::sleep;
 
 use super::deletion::MIN_DELETION_GRACE;
 use super::disk::WriteMode;
@@ -84,15 +85,36 @@ impl BlockNode {
     }
 
     /// Stores all files of the block durably, each on another node. Consecutive blocks of a body should have
-    /// consecutive values of `stripe_position`.
+    /// consecutive values of `stripe_position`. If too few nodes remain healthy for the block's shards, the write
+    /// starts again with fewer, under a new ID.
     pub async fn write_block(
         self: Arc<Self>,
-        id: BlockId,
+        mut id: BlockId,
         data: Bytes,
         redundancy: Redundancy,
         stripe_position: usize,
     ) -> StoreResult<UncommittedBlock> {
-        let (mut nodes, file_count) = self.place_block(data.len(), redundancy, stripe_position);
+        let place_block = || self.place_block(data.len(), redundancy, stripe_position);
+        loop {
+            let (nodes, file_count) = place_block();
+            let has_too_many_files = || place_block().1 < file_count;
+            match self.clone().write_files(id, data.clone(), nodes, file_count, has_too_many_files).await {
+                Err(_) if has_too_many_files() => id = BlockId::generate(id.group, id.epoch),
+                result => return result,
+            }
+        }
+    }
+
+    /// Writes to the first `file_count` of `nodes`, and to the others if one fails or is late. A late write fails once
+    /// `has_too_many_files` holds.
+    async fn write_files(
+        self: Arc<Self>,
+        id: BlockId,
+        data: Bytes,
+        mut nodes: Vec<NodeIndex>,
+        file_count: usize,
+        has_too_many_files: impl Fn() -> bool,
+    ) -> StoreResult<UncommittedBlock> {
         let spare_nodes = Mutex::new(VecDeque::from(nodes.split_off(file_count)));
         let planned = LocatedBlock { block: Block { id, size: data.len() as u32 }, nodes };
         let shards = if planned.get_data_shard_count() == 1 {
@@ -115,7 +137,19 @@ impl BlockNode {
             spare_nodes.lock().extend(abandoned_attempts.map(|&(_, node)| node));
             Ok::<_, StoreError>(holder)
         };
-        let result = try_join_all((0..file_count).map(&write_shard)).await;
+        let wait_for_node_shortage = async {
+            loop {
+                sleep(self.write_policy.latency.get_late_threshold()).await;
+                if has_too_many_files() {
+                    return StoreError::Unavailable(format!("fewer than {file_count} store nodes are healthy"));
+                }
+            }
+        };
+        let result = tokio::select! {
+            biased;
+            result = try_join_all((0..file_count).map(&write_shard)) => result,
+            error = wait_for_node_shortage => Err(error),
+        };
         let (attempts, get_file_id) = (attempts.into_inner(), |position| planned.get_shard(position).id);
         let holders = result.inspect_err(|_| {
             let locate_file =

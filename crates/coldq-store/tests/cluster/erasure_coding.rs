@@ -15,6 +15,7 @@ use crate::support::*;
 
 const SIZE: usize = 40_000_003;
 const TWO_BLOCK_SIZE: usize = 32 << 20;
+const COPIED_BLOCK_SIZE: usize = 4 << 20;
 
 #[tokio::test]
 async fn objects_survive_three_lost_nodes_and_a_fourth_gives_an_error() -> Result<()> {
@@ -141,4 +142,25 @@ async fn files_that_are_lost_during_an_upload_are_rebuilt_after_it() -> Result<(
     })
     .await?;
     verify_object(&cluster.create_client(0), &locate_key("key"), TWO_BLOCK_SIZE).await
+}
+
+#[tokio::test]
+async fn upload_succeeds_if_three_of_twelve_nodes_pause_before_its_block_is_placed() -> Result<()> {
+    let mut cluster = Cluster::start(ClusterOptions { store_count: 12, ..Default::default() }).await?;
+    cluster.wait_until_none_is_avoided().await?;
+    let (body, location) = (create_body(COPIED_BLOCK_SIZE), locate_key("key"));
+    write_object(&cluster.create_client(0), &location, 10).await?;
+    let mut stream = BufReader::new(TcpStream::connect(cluster.get_address(Node::Store(0))).await?);
+    stream.write_all(cluster.create_request_head(LOADER_KEY, "PUT", &location, body.len())?.as_bytes()).await?;
+    stream.write_all(&body[..body.len() - 1]).await?;
+
+    (1..4).try_for_each(|store_index| cluster.signal_node(Node::Store(store_index), Signal::SIGSTOP))?;
+    stream.write_all(&body[body.len() - 1..]).await?;
+
+    let mut status_line = String::new();
+    stream.read_line(&mut status_line).await?;
+    assert!(status_line.contains(" 200 "), "{status_line}");
+    // The block still survives three further losses.
+    (4..7).try_for_each(|store_index| cluster.destroy_node(Node::Store(store_index)))?;
+    verify_object(&cluster.create_client(0), &location, body.len()).await
 }
