@@ -12,9 +12,8 @@ byte of every file in the background, which makes a holder that lacks one reconc
 
 **Cost.** Such an upload takes one more round trip for every eight blocks, and 19 small reads for each coded block. Faster ones are unchanged.
 
-**Limit** (`tests/known_issues/test_store_issues.py`). If the commit is delayed after the check, while more disks are replaced than a block survives, the key gets
-an unreadable object, and the client a 500. Registering each block in the index before its write would close that, at the cost of a commit for each.
+A commit that was delayed after the check had [the same effect](bug-delayed-commit-destroys-the-previous-object.md).
 
-**Test.** `upload_fails_if_its_first_block_is_lost_before_its_end` and `files_that_are_lost_during_an_upload_are_rebuilt_after_it` in
-`crates/coldq-store/tests/cluster/erasure_coding.rs`. Only the first fails without the fix: on so small a store, the next scrub
-also finds the missing files.
+**Test.** `upload_fails_if_its_first_block_is_lost_before_its_end` and `copy_that_is_lost_during_an_upload_is_restored_without_a_scrub` in
+`crates/coldq-store/tests/cluster/erasure_coding.rs`. `files_that_are_lost_during_an_upload_are_rebuilt_after_it` also passes without the fix: on so
+small a store, the next scrub finds the missing files.

@@ -144,6 +144,35 @@ async fn files_that_are_lost_during_an_upload_are_rebuilt_after_it() -> Result<(
     verify_object(&cluster.create_client(0), &locate_key("key"), TWO_BLOCK_SIZE).await
 }
 
+/// The replaced disk gets no other file, so its scrub does not ask the index for its inventory.
+#[tokio::test]
+async fn copy_that_is_lost_during_an_upload_is_restored_without_a_scrub() -> Result<()> {
+    let mut cluster = Cluster::start(ClusterOptions::default()).await?;
+    cluster.wait_until_none_is_avoided().await?;
+    let (body, location) = (create_body(2 * COPIED_BLOCK_SIZE), locate_key("key"));
+    let mut stream = BufReader::new(TcpStream::connect(cluster.get_address(Node::Store(0))).await?);
+    stream.write_all(cluster.create_request_head(LOADER_KEY, "PUT", &location, body.len())?.as_bytes()).await?;
+    stream.write_all(&body[..COPIED_BLOCK_SIZE]).await?;
+    wait_until("the first block is stored", async || Ok(cluster.count_block_files(0..3) >= 2)).await?;
+    let holder = Node::Store(if cluster.count_block_files([1]) > 0 { 1 } else { 2 });
+    // Outlasts the write's reply.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    cluster.destroy_node(holder)?;
+    cluster.start_node(holder)?;
+    cluster.wait_until_healthy().await?;
+    cluster.wait_until_none_is_avoided().await?;
+    // Outlasts the holder's first reconciliation.
+    tokio::time::sleep(Duration::from_secs(6)).await;
+
+    stream.write_all(&body[COPIED_BLOCK_SIZE..]).await?;
+
+    let mut status_line = String::new();
+    stream.read_line(&mut status_line).await?;
+    assert!(status_line.contains(" 200 "), "{status_line}");
+    wait_until("both blocks have two copies", async || Ok(cluster.count_block_files(0..3) >= 4)).await?;
+    verify_object(&cluster.create_client(0), &location, body.len()).await
+}
+
 #[tokio::test]
 async fn upload_succeeds_if_three_of_twelve_nodes_pause_before_its_block_is_placed() -> Result<()> {
     let mut cluster = Cluster::start(ClusterOptions { store_count: 12, ..Default::default() }).await?;
