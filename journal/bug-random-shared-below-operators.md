@@ -29,7 +29,7 @@ Two independent model testers found that a view with `random()` was drawn once f
 before the subquery, so its calls did not count as the subquery's.
 A reference in a subquery now inlines the view, with new random columns. Test: the same file.
 
-Still shared, with expected failures in `tests/known_issues/test_sql_issues.py`:
+These stayed shared until [a later fix](bug-random-view-shared-between-evaluations.md), which also lets a recursive term read random rows twice:
 
 - A view with an operator that stops a correlated filter, such as a limit or an aggregate. Redrawing those too made an `EXISTS` on a view
   with `USING SAMPLE 1000 ROWS` exceed a timeout of 4 s, where it took under 0.1 s, so that was undone.

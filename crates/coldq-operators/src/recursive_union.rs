@@ -1,7 +1,8 @@
 //! Runs `WITH RECURSIVE` in one task.
 //!
 //! The first child is the recursive term, whose leaves are [`RecursionInput`]. The second gives the initial rows. The
-//! others are the parts of the recursive term that do not depend on the previous iteration; they are read only once.
+//! others are parts of the recursive term. Those that do not depend on the iteration are read only once. Those whose
+//! leaves are [`RecursionInput`] too are read before each iteration, in order, so that their readers see the same random rows.
 
 use std::sync::Arc;
 
@@ -39,6 +40,12 @@ pub struct RecursionInput {
     pub schema: SchemaRef,
 }
 
+/// Whether `plan` has a [`RecursionInput`] of an enclosing union.
+pub fn reads_recursion_input(plan: &Plan) -> bool {
+    RecursionInput::find_in(plan).is_some()
+        || (RecursiveUnion::find_in(plan).is_none() && plan.children().into_iter().any(reads_recursion_input))
+}
+
 impl Operator for RecursiveUnion {
     const NAME: &'static str = "RecursiveUnionExec";
 
@@ -54,9 +61,12 @@ impl Operator for RecursiveUnion {
 
     fn execute(&self, children: &[Plan], schema: SchemaRef, context: Arc<TaskContext>) -> Result<BatchStream> {
         let data_types: Vec<_> = schema.fields().iter().map(|field| field.data_type().clone()).collect();
-        let (children, batch_size) = (children.to_vec(), context.session_config().batch_size());
+        let batch_size = context.session_config().batch_size();
+        let (mut iterated_inputs, fixed_inputs): (Vec<_>, Vec<_>) =
+            children[1..].iter().cloned().enumerate().partition(|(_, input)| reads_recursion_input(input));
+        iterated_inputs.push((0, Arc::clone(&children[0])));
         let mut recursion = Recursion {
-            recursive_term: Arc::clone(&children[0]),
+            iterated_inputs,
             schema: Arc::clone(&schema),
             inputs: vec![Vec::new(); children.len() - 1],
             input_byte_counts: vec![0; children.len() - 1],
@@ -66,8 +76,8 @@ impl Operator for RecursiveUnion {
             context,
         };
         let batches = async move {
-            for (index, child) in children[1..].iter().enumerate() {
-                recursion.read_input(index, child).await?;
+            for (index, input) in fixed_inputs {
+                recursion.read_input(index, &input).await?;
             }
             let initial_rows = recursion.replay_input(0);
             let later_rows = stream::try_unfold(recursion, async |mut recursion| {
@@ -114,7 +124,8 @@ impl Operator for RecursionInput {
 }
 
 struct Recursion {
-    recursive_term: Plan,
+    /// The index and plan of each input that an iteration replaces. The last is the recursive term.
+    iterated_inputs: Vec<(usize, Plan)>,
     schema: SchemaRef,
     /// The rows of each [`RecursionInput`].
     inputs: Vec<Vec<RecordBatch>>,
@@ -166,6 +177,17 @@ impl Recursion {
         if self.iteration_count > MAX_ITERATION_COUNT {
             return exec_err!("WITH RECURSIVE exceeds the limit of {MAX_ITERATION_COUNT} iterations");
         }
+        // No input of an iteration ever waits, so nothing else would let the task be cancelled.
+        tokio::task::coop::consume_budget().await;
+        for (index, plan) in self.iterated_inputs.clone() {
+            let plan = self.bind_inputs(plan)?;
+            self.read_input(index, &plan).await?;
+        }
+        Ok(true)
+    }
+
+    /// Replaces each [`RecursionInput`] of `plan` by its current rows.
+    fn bind_inputs(&self, plan: Plan) -> Result<Plan> {
         let bind_input = |node: Plan| {
             let Some(RecursionInput { index, schema }) = RecursionInput::find_in(&node).cloned() else {
                 return Ok(Transformed::no(node));
@@ -179,9 +201,6 @@ impl Recursion {
             let batches = self.replay_input(index).map(move |batch| relabel_batch(batch?.project(&columns)?, &schema));
             StreamSource::create_plan(batches.boxed(), node.schema()).map(Transformed::yes)
         };
-        let plan = reset_plan_states(Arc::clone(&self.recursive_term).transform_up(bind_input)?.data)?;
-        // No input of an iteration ever waits, so nothing else would let the task be cancelled.
-        tokio::task::coop::consume_budget().await;
-        self.read_input(0, &plan).await.map(|()| true)
+        reset_plan_states(plan.transform_up(bind_input)?.data)
     }
 }

@@ -1,17 +1,17 @@
 //! Plans `WITH RECURSIVE`. One task iterates; whatever does not depend on the iteration is distributed as usual.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, Operator, Plan, replace_children};
-use coldq_operators::recursive_union::{RecursionInput, RecursiveUnion};
+use coldq_operators::recursive_union::{RecursionInput, RecursiveUnion, reads_recursion_input};
 use coldq_sql::REPEATED_WORK_TABLE_SUFFIX;
 use datafusion::common::not_impl_err;
-use datafusion::common::tree_node::TreeNode;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::error::Result;
 use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_plan::ExecutionPlan;
-use datafusion::physical_plan::filter::FilterExec;
-use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::materialized_cte::{MaterializedCteExec, MaterializedCteScanExec};
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::work_table::WorkTableExec;
 
@@ -27,26 +27,42 @@ fn calls_random(expression: &Expression) -> bool {
         || expression.children().into_iter().any(calls_random)
 }
 
-/// Replaces the work table `name`, and each largest subtree that is the same in every iteration, by a leaf. Appends
-/// those subtrees to `inputs`.
-fn extract_inputs(plan: &Plan, name: &str, inputs: &mut Vec<Plan>) -> Result<Plan> {
-    let is_work_table = |node: &Plan| {
-        node.downcast_ref::<WorkTableExec>()
-            .is_some_and(|table| table.name().trim_end_matches(REPEATED_WORK_TABLE_SUFFIX) == name)
+fn has_random_expression(node: &Plan) -> Result<bool> {
+    let mut find_call = |expression: &Expression| {
+        Ok(if calls_random(expression) { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
     };
-    let is_volatile = |node: &Plan| match (node.downcast_ref::<ProjectionExec>(), node.downcast_ref::<FilterExec>()) {
-        (Some(projection), _) => projection.expr().iter().any(|output| calls_random(&output.expr)),
-        (_, filter) => filter.is_some_and(|filter| calls_random(filter.predicate())),
+    Ok(node.apply_expressions(&mut find_call)? == TreeNodeRecursion::Stop)
+}
+
+/// Replaces by a leaf the work table `name`, each largest subtree that is the same in every iteration, and each scan of a
+/// table that the term materializes. Appends those subtrees and tables to `inputs`. `table_indices` has the index of each
+/// such table, by its ID.
+fn extract_inputs(
+    plan: &Plan,
+    name: &str,
+    inputs: &mut Vec<Plan>,
+    table_indices: &mut HashMap<u64, usize>,
+) -> Result<Plan> {
+    let find_input_index = |node: &Plan| match node.downcast_ref::<WorkTableExec>() {
+        Some(table) => (table.name().trim_end_matches(REPEATED_WORK_TABLE_SUFFIX) == name).then_some(0),
+        None => table_indices.get(&node.downcast_ref::<MaterializedCteScanExec>()?.id()).copied(),
     };
-    let index = if is_work_table(plan) {
-        0
-    } else if !plan.exists(|node| Ok(is_work_table(node) || is_volatile(node)))? {
+    let index = if let Some(index) = find_input_index(plan) {
+        index
+    } else if !plan.exists(|node| Ok(find_input_index(node).is_some() || has_random_expression(node)?))? {
         inputs.push(Arc::clone(plan));
         inputs.len() - 1
     } else if plan.is::<RecursiveQueryExec>() {
-        return not_impl_err!("a recursive table that reads an enclosing recursive table");
+        return not_impl_err!(
+            "a recursive table that reads an enclosing recursive table, or calls random() inside one"
+        );
+    } else if let Some(table) = plan.downcast_ref::<MaterializedCteExec>() {
+        let body = extract_inputs(table.body(), name, inputs, table_indices)?;
+        table_indices.insert(table.buffer().id(), inputs.len());
+        inputs.push(body);
+        return extract_inputs(plan.children()[1], name, inputs, table_indices);
     } else {
-        let children = plan.children().into_iter().map(|child| extract_inputs(child, name, inputs));
+        let children = plan.children().into_iter().map(|child| extract_inputs(child, name, inputs, table_indices));
         return replace_children(plan, add_required_sorts(plan, children.collect::<Result<_>>()?)?);
     };
     RecursionInput { index, schema: plan.schema() }.into_plan(Vec::new())
@@ -55,9 +71,13 @@ fn extract_inputs(plan: &Plan, name: &str, inputs: &mut Vec<Plan>) -> Result<Pla
 impl Distributor {
     pub fn distribute_recursion(&mut self, query: &RecursiveQueryExec) -> Result<Relation> {
         let mut inputs = vec![Arc::clone(query.static_term())];
-        let recursive_term = extract_inputs(query.recursive_term(), query.name(), &mut inputs)?;
+        let recursive_term = extract_inputs(query.recursive_term(), query.name(), &mut inputs, &mut HashMap::new())?;
         let mut fragments = vec![Fragment::new(Arc::clone(&recursive_term), 1, 0.0)];
         for (index, input) in inputs.iter().enumerate() {
+            if reads_recursion_input(input) {
+                fragments.push(Fragment::new(Arc::clone(input), 1, 0.0));
+                continue;
+            }
             let required =
                 if index == 0 { RequiredProperties::SINGLE_TASK_ORDER } else { RequiredProperties::unordered(0.0) };
             let relation = self.distribute(input, required)?;

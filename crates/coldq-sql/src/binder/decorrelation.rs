@@ -17,9 +17,8 @@ use datafusion::logical_expr::{
 use itertools::Itertools;
 
 use super::asof_condition::create_null_safe_keys;
-use super::random::{RandomSubquery, convert_to_join_condition, create_random_call};
+use super::random::{RandomSubquery, create_random_call};
 use super::recursion::reads_work_table;
-use super::sharing::calls_random;
 use super::window::create_row_number;
 use super::{Binder, plan};
 use crate::overloads::Typed;
@@ -130,17 +129,6 @@ impl Binder<'_> {
                     conditions.push(filter.predicate.clone());
                     right = (*filter.input).clone();
                 }
-                // A recursive term cannot read random outer rows twice, which their domain would need.
-                LogicalPlan::Filter(filter)
-                    if matches!(join_type, JoinType::LeftSemi | JoinType::LeftAnti)
-                        && reads_work_table(decorrelator.outer)
-                        && calls_random(decorrelator.outer)
-                        && let Some((rows, condition)) = convert_to_join_condition(filter, decorrelator.outer)
-                        && !decorrelator.depends_on_outer_row(&rows) =>
-                {
-                    conditions.push(condition);
-                    right = rows;
-                }
                 _ => {
                     let columns = decorrelator.choose_key_columns(&right)?;
                     let keyed = decorrelator.add_keys(&right, &columns)?;
@@ -224,8 +212,8 @@ impl<'a, 'b> Decorrelator<'a, 'b> {
 
     /// Returns the dependencies of `plan`, and adds the row identifier to the outer rows if it is among them.
     ///
-    /// A random identifier needs the outer rows materialized, which a recursive term cannot do. There the rows are numbered
-    /// in the order of the references, which gives each copy of the plan the same set of keys.
+    /// A random identifier needs the outer rows materialized. A recursive term instead numbers its rows in the order of the
+    /// references, which gives each copy of the plan the same set of keys.
     fn choose_key_columns(&mut self, plan: &LogicalPlan) -> Result<Vec<Column>> {
         if let Some(identifier) = self.find_row_identifier(plan).filter(|column| !plan::has_column(self.outer, column))
         {
@@ -337,13 +325,8 @@ impl<'a, 'b> Decorrelator<'a, 'b> {
     ) -> Result<KeyedPlan> {
         let references = self.list_dependencies(body);
         let keyed = match self.binder.decorrelated_tables.get(&id).cloned() {
-            Some(keyed) => keyed.map_plan(|rows| self.binder.share_plan(name, rows))?,
-            None => {
-                let keyed = self.add_keys(body, &references)?;
-                // A recursive term can read random rows only once, so only a second reader must fail to share them.
-                let is_in_term = reads_work_table(&keyed.plan);
-                if is_in_term { keyed } else { keyed.map_plan(|rows| self.binder.share_plan(name, rows))? }
-            }
+            Some(keyed) => keyed,
+            None => self.add_keys(body, &references)?.map_plan(|rows| self.binder.share_plan(name, rows))?,
         };
         self.binder.decorrelated_tables.insert(id, keyed.clone());
         let (mut keyed, mut outputs) = (keyed, plan::list_columns(body));

@@ -319,10 +319,8 @@ impl Binder<'_> {
             } else if !is_asof && scope.has_subquery_on_both_inputs(&condition, [&left_plan, &right_plan]) {
                 pair_condition = Some(condition);
             } else {
-                if !scope.binder.outer_scopes.is_empty() {
-                    // The unread columns make decorrelation evaluate this join for each outer row.
-                    left_plan = define_random_columns(left_plan, &condition)?;
-                }
+                // The unread columns make decorrelation evaluate this join for each outer row.
+                left_plan = define_random_columns(left_plan, &condition)?;
                 (left_plan, right_plan) = scope.prepare_join_inputs(left_plan, right_plan, &condition)?;
                 conditions.push(inline_random_columns(condition, [&left_plan, &right_plan])?);
             }

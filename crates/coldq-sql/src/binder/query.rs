@@ -5,12 +5,11 @@ use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::{DFSchema, Result, not_impl_err, plan_err};
-use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, Values, lit};
+use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, MaterializedCteId, Values, lit};
 use datafusion::sql::sqlparser::ast;
 use itertools::Itertools;
 
 use super::function_call::split_function_name;
-use super::recursion::reads_work_table;
 use super::row_order::RowOrder;
 use super::scope::Scope;
 use super::sharing::calls_random;
@@ -110,7 +109,7 @@ impl Binder<'_> {
         with.cte_tables.iter().try_for_each(|ast::Cte { alias, query: marked_definition, .. }| {
             let inlined_definition = unwrap_not_materialized(marked_definition);
             let definition = inlined_definition.unwrap_or(marked_definition);
-            let (name, materialized_count) = (&alias.name.value, self.materialized_tables.len());
+            let (name, previous_id) = (&alias.name.value, MaterializedCteId::next());
             let own_reference_count = if with.recursive { count_references(definition, name) } else { 0 };
             let relation = match own_reference_count {
                 0 => self.bind_query(definition)?.apply_alias(Some(alias))?,
@@ -126,11 +125,11 @@ impl Binder<'_> {
                     .map(|table| &*table.query.body)
                     .chain([body])
                     .any(|reader| reads_table_directly(reader, name));
-            let is_shared = !is_derived_table && calls_random(&relation.plan) && !reads_work_table(&relation.plan);
+            let is_shared = !is_derived_table && calls_random(&relation.plan);
             let read_count = if is_shared { 2 } else { 1 };
             self.define_table(name, relation, read_count * (count_references(query, name) - own_reference_count))?;
             if inlined_definition.is_some() {
-                self.mark_per_reference_tables(materialized_count);
+                self.mark_per_reference_tables(previous_id);
             }
             Ok(())
         })

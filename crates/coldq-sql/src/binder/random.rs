@@ -6,12 +6,13 @@
 use std::collections::HashSet;
 
 use coldq_functions::types::DOUBLE;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result, not_impl_err};
-use datafusion::logical_expr::{Expr, Filter, LogicalPlan, MaterializedCtePlan};
+use datafusion::logical_expr::{Expr, LogicalPlan, MaterializedCtePlan};
 use itertools::Itertools;
 
 use super::scope::Scope;
+use super::sharing::{get_correlated_table, has_unshared_node};
 use super::{Binder, plan};
 use crate::overloads::Typed;
 
@@ -72,23 +73,6 @@ pub(super) fn inline_random_columns(condition: Expr, inputs: [&LogicalPlan; 2]) 
     })
 }
 
-/// Returns the rows of `filter` without the random columns of its predicate, and a condition of a join with `left` that draws
-/// those for each pair of rows. Returns `None` unless the columns are defined just below `filter` and are read once.
-pub(super) fn convert_to_join_condition(filter: &Filter, left: &LogicalPlan) -> Option<(LogicalPlan, Expr)> {
-    let LogicalPlan::Projection(projection) = &*filter.input else { return None };
-    let rows = &*projection.input;
-    if define_random_columns(rows.clone(), &filter.predicate).ok()? != *filter.input
-        || filter
-            .predicate
-            .column_refs()
-            .into_iter()
-            .any(|column| is_random_column(column) && plan::has_column(rows, column))
-    {
-        return None;
-    }
-    Some((rows.clone(), inline_random_columns(filter.predicate.clone(), [left, rows]).ok()?))
-}
-
 pub(super) fn reads_random_column(expr: &Expr) -> bool {
     expr.column_refs().into_iter().any(is_random_column)
 }
@@ -118,16 +102,20 @@ impl Binder<'_> {
     }
 
     /// Makes the calls in `plan`, which was bound earlier, count as calls of the enclosing subqueries. Other copies of `plan`
-    /// have the same random columns, so a new, unread one is defined below each call.
+    /// have the same random columns, so a new, unread one is defined below the lowest calls.
     pub(super) fn register_random_calls(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
         let add_column = |node: LogicalPlan| {
-            if !defines_random_column(&node) {
+            if get_correlated_table(&node).is_some() {
+                return Ok(Transformed::new(node, false, TreeNodeRecursion::Jump));
+            }
+            if !defines_random_column(&node) || has_unshared_node(node.inputs()[0], defines_random_column) {
                 return Ok(Transformed::no(node));
             }
             let column = Expr::Column(self.register_random_column());
-            node.map_children(|input| define_random_columns(input, &column).map(Transformed::yes))
+            let node = node.map_children(|input| define_random_columns(input, &column).map(Transformed::yes))?.data;
+            Ok(Transformed::new(node, true, TreeNodeRecursion::Jump))
         };
-        plan.transform_up(add_column).data()
+        plan.transform_down(add_column).data()
     }
 
     /// Records the subquery `plan` if it is correlated and `random_columns` has entries from `first_index` on.

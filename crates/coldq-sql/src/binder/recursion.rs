@@ -69,6 +69,7 @@ impl Binder<'_> {
         let work_table_name = self.create_column("recursion").name;
         let work_table = self.number_rows(scan_work_table(&work_table_name, &columns)?)?;
         self.common_tables.push((name.clone(), work_table));
+        let (table_count, random_column_count) = (self.materialized_tables.len(), self.random_columns.len());
         let step = self.bind_query_body(right)?.apply_alias(None)?;
         self.common_tables.truncate(common_table_count);
         if step.columns.len() != columns.len() {
@@ -84,8 +85,10 @@ impl Binder<'_> {
             let rows = if is_sorted { term.plan } else { self.sort_plan(term.plan, &term.order)? };
             plan::project(rows, outputs)
         };
-        let step = Arc::new(rename_repeated_scans(project_term(step)?, &work_table_name)?);
-        let query = RecursiveQuery::try_new(work_table_name, Arc::new(project_term(initial)?), step, is_distinct)?;
+        let (step, initial) = (project_term(step)?, project_term(initial)?);
+        let step = self.attach_iteration_tables(step, table_count, random_column_count)?;
+        let step = Arc::new(rename_repeated_scans(step, &work_table_name)?);
+        let query = RecursiveQuery::try_new(work_table_name, Arc::new(initial), step, is_distinct)?;
         // A column of the initial rows may be NULL in later ones.
         let schema = Arc::new(create_schema(&columns).try_into()?);
         let plan = LogicalPlan::RecursiveQuery(RecursiveQuery { schema, ..query });

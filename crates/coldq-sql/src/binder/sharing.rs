@@ -6,21 +6,28 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
+use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{JoinType, Result, not_impl_err};
 use datafusion::logical_expr::{
     Expr, LogicalPlan, MaterializedCte, MaterializedCteId, MaterializedCtePlan, MaterializedCteScan,
 };
 use itertools::Itertools;
 
+use super::random::defines_random_column;
 use super::recursion::reads_work_table;
 use super::{Binder, plan};
 
+/// Returns the table if `node` is a shared plan with outer references.
+pub(super) fn get_correlated_table(node: &LogicalPlan) -> Option<&MaterializedCte> {
+    let LogicalPlan::MaterializedCte(MaterializedCtePlan::Cte(table)) = node else { return None };
+    get_scanned_id(table.continuation()).map(|_| table)
+}
+
 /// Whether `test` holds for a node of `plan` that is not shared already.
-fn has_unshared_node(plan: &LogicalPlan, test: impl Fn(&LogicalPlan) -> bool) -> bool {
+pub(super) fn has_unshared_node(plan: &LogicalPlan, test: impl Fn(&LogicalPlan) -> bool) -> bool {
     let visit = |node: &LogicalPlan| {
         Ok(match node {
-            LogicalPlan::MaterializedCte(_) => TreeNodeRecursion::Jump,
+            _ if get_correlated_table(node).is_some() => TreeNodeRecursion::Jump,
             _ if test(node) => TreeNodeRecursion::Stop,
             _ => TreeNodeRecursion::Continue,
         })
@@ -75,75 +82,100 @@ fn list_scanned_ids(plan: &LogicalPlan) -> impl Iterator<Item = MaterializedCteI
 }
 
 impl Binder<'_> {
-    /// Makes each reference to a view draw its own random values. The view's definition has added the entries of
-    /// `materialized_tables` from `first_index` on. Those of variables stay shared.
-    pub(super) fn mark_per_reference_tables(&mut self, first_index: usize) {
+    /// Makes each reference to the last of `common_tables` draw its own random values. Its definition has shared the tables
+    /// with IDs above `previous_id`. Those of variables stay shared.
+    pub(super) fn mark_per_reference_tables(&mut self, previous_id: MaterializedCteId) {
         let variable_ids: HashSet<_> = self.variables.values().flat_map(|row| list_scanned_ids(&row.plan)).collect();
-        for (id, _, body) in &self.materialized_tables[first_index..] {
+        let (_, relation) = self.common_tables.last().expect("the caller has defined a table");
+        let correlated_tables = plan::list_nodes(&relation.plan).into_iter().filter_map(get_correlated_table);
+        let tables = (self.materialized_tables.iter().map(|(id, _, body)| (*id, body)))
+            .chain(correlated_tables.map(|table| (table.id(), &**table.body())));
+        for (id, body) in tables.filter(|(id, _)| *id > previous_id).sorted_by_key(|(id, _)| *id) {
             let is_random = calls_random(body) || list_scanned_ids(body).any(|id| self.per_reference_ids.contains(&id));
-            if is_random && !variable_ids.contains(id) {
-                self.per_reference_ids.insert(*id);
+            if is_random && !variable_ids.contains(&id) {
+                self.per_reference_ids.insert(id);
             }
         }
     }
 
-    /// Replaces the scans of the tables in `per_reference_ids` by their bodies, which a correlated subquery then draws for each
-    /// outer row. Returns `None` if none calls `random()`, a table is scanned twice, or an operator would keep correlated filters from being join
-    /// keys: each outer row would then evaluate the whole table.
-    pub(super) fn inline_per_reference_tables(&mut self, plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
-        use LogicalPlan::{Aggregate, AsOfJoin, Join, Limit, RecursiveQuery, Window};
-        let (mut nodes, mut bodies) = (plan::list_nodes(plan), HashMap::new());
-        while let Some(node) = nodes.pop() {
-            if matches!(node, Aggregate(_) | AsOfJoin(_) | Limit(_) | RecursiveQuery(_) | Window(_))
-                || matches!(node, Join(join) if join.join_type == JoinType::Full)
-            {
-                return Ok(None);
+    /// Returns the ID, name and body of the table in `per_reference_ids` that `node` reads.
+    fn find_per_reference_table<'p>(
+        &'p self,
+        node: &'p LogicalPlan,
+    ) -> Option<(MaterializedCteId, &'p str, &'p LogicalPlan)> {
+        let table = match node {
+            LogicalPlan::MaterializedCte(MaterializedCtePlan::Scan(scan)) => {
+                (scan.id(), scan.name(), self.find_shared_body(scan.id())?)
             }
-            if let Some(id) = get_scanned_id(node).filter(|id| self.per_reference_ids.contains(id)) {
-                let body =
-                    self.find_shared_body(id).expect("`per_reference_ids` has only IDs of `materialized_tables`");
-                if bodies.insert(id, body.clone()).is_some() {
-                    return Ok(None);
-                }
-                nodes.extend(plan::list_nodes(body));
-            }
-        }
-        if !bodies.values().flat_map(plan::list_nodes).any(super::random::defines_random_column) {
-            return Ok(None);
-        }
-        let replace_scan = |node: LogicalPlan| {
-            let Some(body) = get_scanned_id(&node).and_then(|id| bodies.remove(&id)) else {
-                return Ok(Transformed::no(node));
-            };
-            self.charge_expansion(&body)?;
-            self.register_random_calls(body).map(Transformed::yes)
+            _ => get_correlated_table(node).map(|table| (table.id(), table.name(), &**table.body()))?,
         };
-        plan.clone().transform_down(replace_scan).data().map(Some)
+        self.per_reference_ids.contains(&table.0).then_some(table)
     }
 
-    /// Makes `plan` scan new copies of the tables in `per_reference_ids`. `copy_ids` has the copies so far, by original.
+    /// Returns the tables in `per_reference_ids` that `plan` reads once, if any that it reads calls `random()`. A copy of such
+    /// a table need not be shared, which would keep the correlated filters above it from being join keys.
+    fn list_inlined_tables(&self, plan: &LogicalPlan) -> HashSet<MaterializedCteId> {
+        let (mut nodes, mut read_counts, mut has_random_column) = (vec![(plan, false)], HashMap::new(), false);
+        while let Some((node, is_iterated)) = nodes.pop() {
+            has_random_column |= defines_random_column(node);
+            if let Some((id, _, body)) = self.find_per_reference_table(node) {
+                nodes.extend((!read_counts.contains_key(&id)).then_some((body, false)));
+                *read_counts.entry(id).or_insert(0) += if is_iterated { 2 } else { 1 };
+            } else {
+                let is_iterated = is_iterated || matches!(node, LogicalPlan::RecursiveQuery(_));
+                nodes.extend(node.inputs().into_iter().map(|input| (input, is_iterated)));
+            }
+        }
+        read_counts.into_iter().filter(|(_, count)| has_random_column && *count == 1).map(|(id, _)| id).collect()
+    }
+
+    /// Makes `plan` read new copies of the tables in `per_reference_ids`. Their calls of `random()` count as calls of the
+    /// enclosing subqueries and recursive terms.
+    pub(super) fn copy_per_reference_tables(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let inlined_ids = self.list_inlined_tables(&plan);
+        self.replace_per_reference_tables(plan, &inlined_ids, &mut HashMap::new())
+    }
+
+    /// `copies` has the replacements so far, by the ID of the original.
     #[recursive::recursive]
-    pub(super) fn copy_per_reference_tables(
+    fn replace_per_reference_tables(
         &mut self,
         plan: LogicalPlan,
-        copy_ids: &mut HashMap<MaterializedCteId, MaterializedCteId>,
+        inlined_ids: &HashSet<MaterializedCteId>,
+        copies: &mut HashMap<MaterializedCteId, LogicalPlan>,
     ) -> Result<LogicalPlan> {
-        let replace_scan = |node: LogicalPlan| {
-            let Some(id) = get_scanned_id(&node).filter(|id| self.per_reference_ids.contains(id)) else {
-                return Ok(Transformed::no(node));
-            };
-            let original = self.materialized_tables.iter().find(|(other_id, ..)| *other_id == id);
-            let (_, name, body) = original.cloned().expect("`per_reference_ids` has only IDs of `materialized_tables`");
-            if !copy_ids.contains_key(&id) {
+        let replace_table = |node: LogicalPlan| {
+            let Some((id, name, body)) = self.find_per_reference_table(&node) else { return Ok(Transformed::no(node)) };
+            if !copies.contains_key(&id) {
+                let (name, body) = (name.to_owned(), body.clone());
                 self.charge_expansion(&body)?;
-                let body = self.copy_per_reference_tables(body, copy_ids)?;
-                copy_ids.insert(id, MaterializedCteId::next());
-                self.materialized_tables.push((copy_ids[&id], name.clone(), body));
+                let body = self.register_random_calls(body)?;
+                let body = self.replace_per_reference_tables(body, inlined_ids, copies)?;
+                copies.insert(id, if inlined_ids.contains(&id) { body } else { self.add_shared_table(&name, body)? });
             }
-            let scan = MaterializedCteScan::new(copy_ids[&id], name, Arc::clone(node.schema()));
-            Ok(Transformed::yes(LogicalPlan::MaterializedCte(MaterializedCtePlan::Scan(scan))))
+            Ok(Transformed::new(copies[&id].clone(), true, TreeNodeRecursion::Jump))
         };
-        plan.transform_up(replace_scan).data()
+        plan.transform_down(replace_table).data()
+    }
+
+    /// Moves the shared tables that differ between iterations into the recursive `term`. Binding it has added the entries of
+    /// `materialized_tables` from `first_table_index` on, and those of `random_columns` from `first_random_index` on.
+    pub(super) fn attach_iteration_tables(
+        &mut self,
+        term: LogicalPlan,
+        first_table_index: usize,
+        first_random_index: usize,
+    ) -> Result<LogicalPlan> {
+        let (random_columns, mut ids) = (&self.random_columns[first_random_index..], HashSet::new());
+        let has_random_column = |node: &LogicalPlan| random_columns.iter().any(|column| plan::has_column(node, column));
+        let tables = self.materialized_tables.extract_if(first_table_index.., |(id, _, body)| {
+            let differs = reads_work_table(body)
+                || plan::list_nodes(body).into_iter().any(has_random_column)
+                || list_scanned_ids(body).any(|id| ids.contains(&id));
+            differs && ids.insert(*id)
+        });
+        let mut tables = tables.collect_vec().into_iter().rev();
+        tables.try_fold(term, |term, (id, name, body)| attach_shared_body(term, id, name, body))
     }
 
     /// Returns the body of the table `id`, unless it has outer references.
@@ -156,32 +188,31 @@ impl Binder<'_> {
     /// A plan with outer references stays in place, as the body of a `MaterializedCte` node. Decorrelation rewrites that
     /// body once for all copies, and shares the result.
     pub(super) fn share_plan(&mut self, name: &str, plan: LogicalPlan) -> Result<LogicalPlan> {
-        if !is_worth_materializing(&plan) {
-            return Ok(plan);
-        }
         // One task evaluates every copy in a recursive term, on the same batches.
-        if reads_work_table(&plan) {
-            return match calls_random(&plan) {
-                true => not_impl_err!("random() in rows that the recursive term of a table reads twice"),
-                false => Ok(plan),
-            };
+        if !is_worth_materializing(&plan) || (reads_work_table(&plan) && !calls_random(&plan)) {
+            return Ok(plan);
         }
         let columns = plan.schema().columns().into_iter();
         let columns = columns.map(|column| (self.create_column(&column.name), column)).collect_vec();
         let outputs = columns.iter().map(|(stored, original)| Expr::Column(original.clone()).alias(&stored.name));
-        let (id, body) = (MaterializedCteId::next(), plan::project(plan, outputs)?);
-        let scan = MaterializedCteScan::new(id, name, Arc::clone(body.schema()));
-        let mut rows = LogicalPlan::MaterializedCte(MaterializedCtePlan::Scan(scan));
-        if plan::list_outer_references(&body).is_empty() {
-            self.materialized_tables.push((id, name.to_owned(), body));
-        } else {
-            let table = MaterializedCte::try_new(id, name.to_owned(), Arc::new(body), Arc::new(rows))?;
-            rows = LogicalPlan::MaterializedCte(MaterializedCtePlan::Cte(table));
-        }
+        let rows = self.add_shared_table(name, plan::project(plan, outputs)?)?;
         let columns = columns.into_iter();
         plan::project(
             rows,
             columns.map(|(stored, original)| Expr::Column(stored).alias_qualified(original.relation, original.name)),
         )
+    }
+
+    /// Returns a plan that reads a new table with the rows of `body`.
+    fn add_shared_table(&mut self, name: &str, body: LogicalPlan) -> Result<LogicalPlan> {
+        let id = MaterializedCteId::next();
+        let scan = MaterializedCteScan::new(id, name, Arc::clone(body.schema()));
+        let rows = LogicalPlan::MaterializedCte(MaterializedCtePlan::Scan(scan));
+        if plan::list_outer_references(&body).is_empty() {
+            self.materialized_tables.push((id, name.to_owned(), body));
+            return Ok(rows);
+        }
+        let table = MaterializedCte::try_new(id, name.to_owned(), Arc::new(body), Arc::new(rows))?;
+        Ok(LogicalPlan::MaterializedCte(MaterializedCtePlan::Cte(table)))
     }
 }

@@ -1,10 +1,10 @@
 //! Binds the views and temporary tables around a query, and finds the table that a name refers to.
 
-use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use coldq_functions::row_order::VirtualColumn;
 use datafusion::common::{Result, plan_err};
+use datafusion::logical_expr::MaterializedCteId;
 use datafusion::sql::sqlparser::ast;
 
 use super::query::count_references;
@@ -46,16 +46,16 @@ impl Binder<'_> {
         let reference_count: usize = (readers.clone().map(|reader| count_references(reader, name)))
             .chain(scalar_macros.clone().map(|body| 2 * count_references(body, name)))
             .sum();
-        let materialized_count = self.materialized_tables.len();
+        let previous_id = MaterializedCteId::next();
         let mut relation = self.bind_query(&table.query)?;
         if !table.is_view && (readers.into_iter().any(reads_row_id) || scalar_macros.into_iter().any(reads_row_id)) {
             relation = self.append_row_id(relation)?;
         }
         let relation = relation.apply_alias(Some(&table.alias))?;
-        let read_count = if calls_random(&relation.plan) { 2 } else { 1 };
-        self.define_table(name, relation, read_count * reference_count)?;
+        let read_count = if calls_random(&relation.plan) { 2 } else { reference_count };
+        self.define_table(name, relation, read_count)?;
         if table.is_view {
-            self.mark_per_reference_tables(materialized_count);
+            self.mark_per_reference_tables(previous_id);
         }
         let prefix = if definitions.is_shared { SHARED_PREFIX } else { TEMPORARY_PREFIX };
         self.common_tables.last_mut().expect("the table was just added").0.insert_str(0, prefix);
@@ -79,13 +79,7 @@ impl Binder<'_> {
             return Ok(None);
         };
         self.charge_expansion(&relation.plan)?;
-        relation.plan = if !self.outer_scopes.is_empty()
-            && let Some(plan) = self.inline_per_reference_tables(&relation.plan)?
-        {
-            plan
-        } else {
-            self.copy_per_reference_tables(relation.plan, &mut HashMap::new())?
-        };
+        relation.plan = self.copy_per_reference_tables(relation.plan)?;
         let mut relation = self.rename_columns(relation)?;
         if key.starts_with(TEMPORARY_PREFIX)
             && let Some(row_id) = relation.columns.pop_if(|column| column.name == ROW_ID_COLUMN)
