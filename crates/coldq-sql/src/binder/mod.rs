@@ -142,7 +142,7 @@ pub(crate) struct Binder<'a> {
     /// The name and error of each shared view that cannot be bound. Only a statement that reads it fails.
     view_errors: Vec<(String, String)>,
     materialized_tables: Vec<(MaterializedCteId, String, LogicalPlan)>,
-    /// The `materialized_tables` with random values that belong to a view or a `NOT MATERIALIZED` table.
+    /// The shared plans with random values that belong to a view or a `NOT MATERIALIZED` table.
     per_reference_ids: HashSet<MaterializedCteId>,
     /// The rewritten body of each shared plan that had outer references.
     decorrelated_tables: HashMap<MaterializedCteId, decorrelation::KeyedPlan>,
@@ -162,6 +162,8 @@ pub(crate) struct Binder<'a> {
 /// A query, as its subqueries see it.
 struct OuterScope {
     columns: Vec<ScopeColumn>,
+    /// The earlier select items that `AS` names. `columns` hide them.
+    aliases: Vec<ScopeColumn>,
     /// The aggregates of `columns` that the subquery calls. It is `None` where they are not allowed, as in a lateral join.
     aggregates: Option<Vec<outer_aggregates::OuterAggregate>>,
 }
@@ -254,7 +256,7 @@ impl<'a> Binder<'a> {
         columns: &[ScopeColumn],
         bind: impl FnOnce(&mut Self) -> Result<Relation>,
     ) -> Result<Relation> {
-        self.bind_in_scope(OuterScope { columns: columns.to_vec(), aggregates: None }, bind)
+        self.bind_in_scope(OuterScope { columns: columns.to_vec(), aliases: Vec::new(), aggregates: None }, bind)
             .map(|(relation, _)| relation)
     }
 

@@ -57,6 +57,12 @@ impl Scope<'_, '_> {
                 Ok(TreeNodeRecursion::Continue)
             })?;
         }
+        let mut aliases = self.binder.outer_scopes.iter().flat_map(|scope| &scope.aliases);
+        if let Some(alias) =
+            aliases.find(|alias| references.iter().any(|column| alias.value.expr.try_as_col() == Some(column)))
+        {
+            return not_impl_err!("the alias `{}` inside an aggregate that reads only the outer query", alias.name);
+        }
         let column = self.binder.create_column(&call.name);
         let result = self.resolver.call_aggregate(call.as_aggregate(&[]), &mut |primitive| {
             Ok(Typed::from_column(column.clone(), primitive.return_type))

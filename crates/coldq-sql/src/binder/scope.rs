@@ -34,6 +34,8 @@ pub(super) struct Scope<'a, 'b> {
     pub named_windows: &'b [ast::NamedWindowDefinition],
     /// Set while a select item hides an input column of the same name, unless that column is one of these keys.
     pub keys_before_items: Option<Vec<Expr>>,
+    /// Set in `WHERE` and `GROUP BY`, whose subqueries do not see the aliases of aggregates, windows and `unnest`.
+    pub is_before_aggregation: bool,
     /// The keys of several grouping sets that are no input columns. It is empty inside an aggregate.
     pub computed_keys: Vec<ComputedKey>,
     /// The columns of all keys of those grouping sets.
@@ -67,6 +69,7 @@ impl<'a, 'b> Scope<'a, 'b> {
             input_order: RowOrder::default(),
             named_windows: &[],
             keys_before_items: None,
+            is_before_aggregation: false,
             computed_keys: Vec::new(),
             key_columns: Vec::new(),
             key_items: Vec::new(),
@@ -148,8 +151,12 @@ impl<'a, 'b> Scope<'a, 'b> {
             (None, Some(item), _) => return Ok(Some(Typed { is_adaptable: false, ..item })),
             (None, None, _) => {}
         }
+        // The row of a table hides an alias of an enclosing query.
+        let may_be_alias = table_name.is_none() && !self.columns.iter().any(|column| column.belongs_to(name));
         for scope in self.binder.outer_scopes.iter().rev() {
-            if let Some(value) = find_value(&scope.columns, table_name, name)? {
+            let alias = scope.aliases.iter().find(|alias| may_be_alias && is_same_name(&alias.name, name));
+            let alias = alias.map(|alias| Typed { is_adaptable: false, ..alias.value.clone() });
+            if let Some(value) = find_value(&scope.columns, table_name, name)?.or(alias) {
                 return convert_to_outer_reference(&value).map(Some);
             }
         }

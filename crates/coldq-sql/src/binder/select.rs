@@ -54,11 +54,13 @@ impl Binder<'_> {
         (scope.input_order, scope.named_windows) = (input.order, &select.named_window);
         scope.bind_select_list(&select.projection)?;
         let mut plan = input.plan;
+        scope.is_before_aggregation = true;
         if let Some(condition) = &select.selection {
             let condition = scope.bind_expanded_condition(condition)?;
             plan = scope.plan_filter(plan, condition, "WHERE")?;
         }
         let mut grouping = scope.bind_group_by(&select.group_by)?;
+        scope.is_before_aggregation = false;
         let mut keys: Vec<Expr> =
             grouping.iter().flat_map(|grouping| &grouping.keys).map(|key| key.expr.clone()).collect();
         if let Some(grouping) = grouping.as_mut().filter(|grouping| grouping.has_several_sets()) {

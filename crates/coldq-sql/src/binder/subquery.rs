@@ -4,6 +4,8 @@
 //! aggregate that is joined to the outer rows. No join needs to know about NULLs beyond its keys, so all of them can
 //! be partitioned.
 
+use std::ops::ControlFlow;
+
 use coldq_functions::types::BOOLEAN;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Column, JoinType, Result, not_impl_err, plan_err};
@@ -18,7 +20,7 @@ use super::function_call::BoundCall;
 use super::random::{define_random_columns, reads_random_column, restore_random_calls};
 use super::row_order::RowOrder;
 use super::scope::{Scope, convert_to_outer_reference, reads_any};
-use super::{OuterScope, Relation, ScopeColumn, check_count, plan};
+use super::{OuterScope, Relation, ScopeColumn, check_count, is_same_name, plan};
 use crate::overloads::Typed;
 
 const MAX_SUBQUERY_COUNT: usize = 200;
@@ -37,7 +39,7 @@ pub(super) struct Subquery {
     relation: Relation,
     /// The values of the outer query that are compared with the subquery's rows.
     operands: Vec<Typed>,
-    /// The outer aggregates and macro arguments that the subquery reads, and the outer columns that stand for them.
+    /// The outer aggregates, select items and macro arguments that the subquery reads, and the outer columns that stand for them.
     arguments: Vec<(Column, Typed)>,
 }
 
@@ -61,6 +63,15 @@ impl Subquery {
     fn list_values(&self) -> Vec<Typed> {
         self.relation.columns.iter().map(|column| column.value.clone()).collect()
     }
+}
+
+/// Whether `query` has `name` as an unqualified identifier.
+fn has_identifier(query: &ast::Query, name: &str) -> bool {
+    let find_name = |expr: &ast::Expr| match expr {
+        ast::Expr::Identifier(identifier) if is_same_name(&identifier.value, name) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    ast::visit_expressions(query, find_name).is_break()
 }
 
 fn test_any_null(fields: &[Typed]) -> Expr {
@@ -138,19 +149,33 @@ impl Scope<'_, '_> {
         Ok(())
     }
 
+    fn has_aggregate_window_or_unnest(&self, expr: &Expr) -> bool {
+        self.has_aggregate(expr) || self.has_window(expr) || reads_any(expr, &self.unnested_lists)
+    }
+
+    /// Returns the select items whose aliases the subquery `query` may read. The row of a table hides an alias.
+    fn list_visible_aliases(&self, query: &ast::Query) -> Vec<ScopeColumn> {
+        let is_hidden = |item: &ScopeColumn| {
+            self.columns.iter().any(|column| column.belongs_to(&item.name))
+                || (self.is_before_aggregation && self.has_aggregate_window_or_unnest(&item.value.expr))
+        };
+        let items = self.items.iter().rev().filter(|item| item.is_alias && has_identifier(query, &item.name));
+        items.unique_by(|item| item.name.to_ascii_lowercase()).filter(|item| !is_hidden(item)).cloned().collect()
+    }
+
     /// The parameters of enclosing macros hide this scope's columns.
     fn bind_subquery(&mut self, kind: Kind, query: &ast::Query, operands: Vec<Typed>) -> Result<Subquery> {
         let parameters = self.parameters.iter().rev().unique_by(|parameter| parameter.name.to_ascii_lowercase());
-        let (mut parameters, mut arguments) = (
-            parameters.map(|parameter| ScopeColumn { is_parameter: true, ..parameter.clone() }).collect_vec(),
-            Vec::new(),
-        );
-        for parameter in parameters.iter_mut().filter(|parameter| parameter.value.expr.any_column_refs()) {
-            let column = self.binder.create_column(&parameter.name);
-            let value = Typed::from_column(column.clone(), parameter.value.data_type.clone());
-            arguments.push((column, std::mem::replace(&mut parameter.value, value)));
+        let mut parameters =
+            parameters.map(|parameter| ScopeColumn { is_parameter: true, ..parameter.clone() }).collect_vec();
+        let (mut aliases, mut arguments) = (self.list_visible_aliases(query), Vec::new());
+        let column_parameters = parameters.iter_mut().filter(|parameter| parameter.value.expr.any_column_refs());
+        for input in column_parameters.chain(&mut aliases) {
+            let column = self.binder.create_column(&input.name);
+            let value = Typed::from_column(column.clone(), input.value.data_type.clone());
+            arguments.push((column, std::mem::replace(&mut input.value, value)));
         }
-        let scope = OuterScope { columns: self.columns.clone(), aggregates: Some(Vec::new()) };
+        let scope = OuterScope { columns: self.columns.clone(), aliases, aggregates: Some(Vec::new()) };
         let (relation, scope) = self
             .binder
             .bind_in_scope(scope, |binder| binder.bind_correlated(&parameters, |binder| binder.bind_query(query)))?;
@@ -205,7 +230,7 @@ impl Scope<'_, '_> {
                 [_, true] => right = self.join_subquery(right, &column, subquery, "ON")?,
             }
         }
-        if self.has_aggregate(condition) || self.has_window(condition) || reads_any(condition, &self.unnested_lists) {
+        if self.has_aggregate_window_or_unnest(condition) {
             return plan_err!("ON cannot contain an aggregate, a window function or unnest");
         }
         Ok((left, right))
@@ -236,7 +261,7 @@ impl Scope<'_, '_> {
             });
         early_conjuncts.iter().try_for_each(|conjunct| self.check_columns(&input, conjunct, clause))?;
         let mut plan = plan::filter(input, early_conjuncts)?;
-        // Decorrelation copies `plan`, which a recursive term cannot do once it has a random column.
+        // Decorrelation copies `plan`, which must be materialized once it has a random column.
         late_conjuncts.sort_by_key(|conjunct| reads_random_column(conjunct) && !reads_any(conjunct, &self.subqueries));
         let mut remaining_conjuncts = Vec::new();
         for conjunct in late_conjuncts {
