@@ -301,7 +301,13 @@ impl Scope<'_, '_> {
                     (Some(Operator::Eq), list) => {
                         resolver.test_list_membership(&self.bind_expr(left)?, &self.bind_expr(list)?)?
                     }
-                    _ => return not_impl_err!("{expr}"),
+                    (Some(operator), list) => {
+                        let sql = format!("list_transform(a, e -> x {operator} e)");
+                        let operands = self.bind_all([&**left, list])?;
+                        let results = self.bind_built_in(&sql, &["x", "a"], &operands)?;
+                        resolver.test_list_membership(&Typed::from_value(true), &results)?
+                    }
+                    (None, _) => return not_impl_err!("{expr}"),
                 };
                 negate_if(is_all, matches_any)
             }
