@@ -59,14 +59,16 @@ fn create_duplicate_count_query(subtracted_tables: &[&str], min_count: u64) -> S
 /// too. Of equal rows the last ones stay, so each run of ties keeps its last row.
 fn create_merged_rows_query(columns: &[TableColumn], has_inserted_rows: bool) -> String {
     let names = columns.iter().map(quote_column_name).join(", ");
+    let [index, original_count, deleted_count] =
+        ["#index", "#original_count", "#deleted_count"].map(|name| TableColumn::create_unused_name(columns, name));
     let inserted_rows = if has_inserted_rows { "UNION ALL SELECT *, NULL, 0, -1 FROM inserted" } else { "" };
     format!(
-        r##"SELECT {names} FROM (
-            SELECT *, row_number() OVER () AS "#index", 0 AS "#original_count", 1 AS "#deleted_count" FROM copied
+        r#"SELECT {names} FROM (
+            SELECT *, row_number() OVER () AS "{index}", 0 AS "{original_count}", 1 AS "{deleted_count}" FROM copied
             UNION ALL SELECT *, NULL, 1, -1 FROM originals {inserted_rows}
-        ) QUALIFY "#index" IS NOT NULL AND row_number() OVER (PARTITION BY {names} ORDER BY "#index" NULLS LAST)
-            > least(sum("#original_count") OVER (PARTITION BY {names}), sum("#deleted_count") OVER (PARTITION BY {names}))
-        ORDER BY "#index""##
+        ) QUALIFY "{index}" IS NOT NULL AND row_number() OVER (PARTITION BY {names} ORDER BY "{index}" NULLS LAST)
+            > least(sum("{original_count}") OVER (PARTITION BY {names}), sum("{deleted_count}") OVER (PARTITION BY {names}))
+        ORDER BY "{index}""#
     )
 }
 

@@ -34,6 +34,15 @@ impl TableColumn {
     pub fn new(name: impl Into<String>, data_type: DataType) -> Self {
         Self { name: name.into(), data_type, is_partition: false, distinct_count_hint: None, is_declared: false }
     }
+
+    /// Returns `prefix`, with as many `#` appended as make it differ from the names of `columns` in any letter case.
+    pub fn create_unused_name(columns: &[Self], prefix: &str) -> String {
+        let mut name = prefix.to_owned();
+        while columns.iter().any(|column| column.name.eq_ignore_ascii_case(&name)) {
+            name.push('#');
+        }
+        name
+    }
 }
 
 /// Arrow IPC is the stable encoding of a type.

@@ -89,7 +89,7 @@ impl Connection {
         for name in &order.partition_columns {
             let mut key_name = name.clone();
             if matches!(table.columns[find_column(table, name)?].data_type, DataType::Timestamp(..)) {
-                key_name = format!("{name}#date");
+                key_name = coldq_catalog::TableColumn::create_unused_name(&table.columns, &format!("{name}#date"));
                 select_list += &format!(", {}::DATE AS {}", quote_name(name), quote_name(&key_name));
                 sink.omitted_columns.push(key_name.clone());
             }
