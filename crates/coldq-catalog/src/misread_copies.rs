@@ -16,6 +16,9 @@ use crate::{
     CatalogError, CopyQueryRunner, DatasetVersion, FileColumn, FileLayout, IndexedFile, TableFiles, WriteRecord,
 };
 
+/// The join has a condition for each column, and an expression may chain at most 1,000 operators.
+const MAX_COMPARED_COLUMN_COUNT: usize = 300;
+
 /// Format 2 decoded a nested `INT96` to nanoseconds, which wrapped around for dates such as 9999-12-31.
 pub(crate) fn has_nested_int96(layout: &FileLayout) -> bool {
     let leaves = list_nested_columns(layout).flat_map(|column| &layout.schema.columns()[column.leaf_indices.clone()]);
@@ -76,6 +79,7 @@ impl SortedCopy {
         let (store, record) = (table.catalog.store.as_ref(), table.table.record);
         let mut columns = self.list_original_columns(record);
         columns.retain(|column| !column.data_type.is_nested());
+        columns.truncate(MAX_COMPARED_COLUMN_COUNT);
         if columns.is_empty() {
             return Ok(None);
         }
