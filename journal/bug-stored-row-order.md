@@ -28,10 +28,34 @@
 - Cause: the sort's width came from estimates, which cannot bound the rows of a join or the size of a computed value. A `random()` column
   also hid the series below it from the estimate.
 - Fix: the estimate looks below such columns. For every other underestimate, `stored_order.rs` runs the failed query again with a sort that
-  the scheduler sizes from the measured rows. Measuring at once would add two stages to every small write. If the second run fails too, a
-  third omits the sort and the statement warns, so that the sort alone never exhausts a write.
+  the scheduler sizes from the measured rows. Measuring at once would add two stages to every small write.
 - Cost: the failed runs' time and money, within the statement's limits. A write that exhausts a worker for another reason fails after
-  three runs. Writes that succeed at once are unchanged, apart from the estimate.
+  two runs. Writes that succeed at once are unchanged, apart from the estimate.
   A grid of 30 million rows (2.2 GB) took 53 s with a failed first run, and 32 s with the corrected estimate: one run each, on a shared machine.
-- Open: the third run's rows have no defined order (`test_stored_order_issues.py`).
 - Test: `test_underestimated_writes.py`.
+
+## A write that could not be sorted was stored in an unspecified order
+
+- Found by: the model that wrote the rerun, as a known issue; an independent model tester saw that Python shows no warning.
+- Symptom: if the second run exhausted a worker too, or its estimate exceeded `--max-cost`, a third omitted the sort and only warned.
+  The table's `rowid`, `first`, `last`, `list`, `LIMIT` and the ties of windows and ASOF joins then differed from its query's, and between widths.
+- Cause: the third run kept such writes possible, and nothing else could omit the sort.
+- Fix: the third run is removed. The statement fails, stores nothing, and names `SET preserve_insertion_order = false`, which was
+  accepted and ignored before. As in DuckDB, it gives up the order, so the write gets the plan that it had before the sort was added.
+  A sort that spills to the store would keep the order at any size, but is a new operator.
+- Cost: such a write needs the setting or more workers. A script that already has the setting stores its rows unsorted.
+- Test: `test_rerun_writes.py`.
+
+## The second run had its own snapshot, outcome and cost
+
+- Found by: an independent model tester of the clients' records; the cost was a documented limit.
+- Symptoms: a `COPY` exported 1.8 million rows that were inserted after its start. For the ID that an `INSERT` printed first, `result`, `cancel`
+  and `history` said "failed" while the statement went on and was committed. The reported cost was that of the last run.
+- Cause: the rerun repeated the whole preparation, and nothing linked the failed query to its statement.
+- Fix: the statement is planned again from the first run's input, which has the version, the listed files, `now()` and the columns of a `PIVOT`.
+  A write that exhausted its resources is "running" until its client reports the outcome, as one whose query succeeded is. That report
+  names the query that wrote the files. Each query's report and cost limit include the statement's earlier queries.
+  Measuring every sort would need no rerun, but raises the estimate and the latency of every small write.
+- Cost: one more PUT for each exhausted run, and an optional attribute in the report. Such a run shows as "unknown" if its client stored no report.
+  `cancel` of the first ID does not stop the second run; it fails and says so.
+- Test: `test_rerun_writes.py`.

@@ -40,15 +40,6 @@ def test_underestimated_write_keeps_its_order(small_cloud, statement, source):
     assert [column[0].as_py() for column in table.columns] == [ROW_COUNT, 0]
 
 
-def test_write_that_cannot_be_sorted_is_stored_with_a_warning(small_cloud):
-    process = small_cloud.run_command(
-        "query", "--timeout", "300s", "--workers", "1", f"CREATE TABLE unsorted AS {QUERY}"
-    )
-    assert "unspecified order" in process.stdout + process.stderr
-    table = small_cloud.run_query("SELECT count(*), count(DISTINCT id) FROM unsorted").table
-    assert [column[0].as_py() for column in table.columns] == [ROW_COUNT, ROW_COUNT]
-
-
 @pytest.mark.parametrize(("row_count", "has_exchange"), [(10, False), (5000, True)])
 def test_estimate_counts_series_below_a_random_column(small_cloud, row_count, has_exchange):
     sql = f"CREATE TABLE estimated AS SELECT i, j, random() FROM range({row_count}) a(i), range(5000) b(j)"

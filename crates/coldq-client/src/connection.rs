@@ -7,7 +7,9 @@ use arrow::array::RecordBatch;
 use coldq_aws::{Cloud, CloudConfig, ConfigError, ObjectLocation, ObjectSummary, S3Client};
 use coldq_catalog::{AddedTables, Catalog, TableSelection, add_tables};
 use coldq_planner::CostModel;
-use coldq_protocol::{Deployment, FailureKind, Outcome, QueryId, SCRATCH_BUCKET_COUNT, StageGraph, WriteOutcome};
+use coldq_protocol::{
+    Deployment, FailureKind, Outcome, QueryFailure, QueryId, SCRATCH_BUCKET_COUNT, StageGraph, WriteOutcome,
+};
 use coldq_runtime::{GarbageReport, Platform, Policy, QueryClient, QueryRequest};
 use futures::TryStreamExt;
 use itertools::Itertools;
@@ -95,18 +97,25 @@ impl Connection {
     /// includes its commit, and is [`ClientError::WriteUnknown`] until its client has reported on that.
     pub async fn cancel_query(&self, query_id: QueryId) -> Result<Outcome> {
         let mut outcome = self.queries.cancel_query(query_id).await?;
-        if outcome.result.as_ref().is_err_and(|failure| failure.kind != FailureKind::Deleted) {
+        let is_exhausted = outcome.result.as_ref().is_err_and(QueryFailure::is_resource_exhaustion);
+        if !is_exhausted && outcome.result.as_ref().is_err_and(|failure| failure.kind != FailureKind::Deleted) {
             return Ok(outcome);
         }
         let handle = self.queries.open_query(query_id).await?;
         if handle.get_record().is_write {
             let cause = match self.queries.read_write_outcome(handle.get_record()).await? {
+                Some(WriteOutcome::Committed { query_id: Some(rerun_id), .. }) if is_exhausted => {
+                    return Ok(self.queries.cancel_query(rerun_id).await?);
+                }
                 Some(WriteOutcome::Committed { .. }) => return Ok(outcome),
                 Some(WriteOutcome::Failed(failure)) => {
                     outcome.result = Err(failure);
                     return Ok(outcome);
                 }
                 Some(WriteOutcome::Unknown(cause)) => cause,
+                None if is_exhausted => {
+                    "its client may be running it again, under the ID that `coldq history` lists".into()
+                }
                 None => "its client has not yet reported whether it committed the write".into(),
             };
             return Err(ClientError::WriteUnknown(format!("query {query_id} can no longer be cancelled: {cause}")));

@@ -49,6 +49,11 @@ fn get_status(entry: &HistoryEntry) -> &'static str {
         (Some(WriteOutcome::Failed(failure)), _) => Some(Err(failure.kind)),
         (Some(WriteOutcome::Unknown(_)), _) => return "unknown",
         (None, Some(Ok(_))) if entry.record.is_write => None,
+        (None, Some(Err(FailureKind::Error)))
+            if entry.outcome.iter().any(|outcome| entry.record.needs_write_outcome(outcome)) =>
+        {
+            None
+        }
         (None, status) => status.map(|result| result.map(drop)),
     };
     match status {

@@ -29,7 +29,7 @@ pub use error::{ClientError, Result};
 pub use explain::describe_progress;
 pub use extra_tables::{LocalTable, MAX_LOCAL_TABLE_BYTES};
 pub use query::{QueryResult, QueryWatcher, RunningQuery};
-pub use report::QueryReport;
+pub use report::{QueryCost, QueryReport};
 pub use session::Session;
 pub use session::text::{is_complete_sql, split_statements, trim_leading_comments};
 pub use statement::{DEFAULT_MAX_COST_DOLLARS, DEFAULT_TIMEOUT, PreparedStatement, QueryOptions, StatementOutput};

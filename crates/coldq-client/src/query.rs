@@ -7,13 +7,15 @@ use std::time::Duration;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use coldq_aws::ObjectLocation;
-use coldq_protocol::{QueryFailure, QueryId, ResultManifest, WriteOutcome};
+use coldq_protocol::{FailureKind, QueryFailure, QueryId, ResultManifest, WriteOutcome};
 use coldq_runtime::{QueryHandle, QueryProgress, ResultStream};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use tokio_util::sync::CancellationToken;
 
 use crate::extra_tables::{RESULT_TABLE_PREFIX, Uploads};
+use crate::report::QueryCost;
+use crate::units::format_dollars;
 use crate::{Change, ClientError, Connection, QueryReport, Result};
 
 /// Reading progress costs store requests, so short queries never do it.
@@ -39,13 +41,14 @@ pub struct RunningQuery {
     connection: Connection,
     handle: QueryHandle,
     uploads: Uploads,
+    earlier_cost: QueryCost,
     /// True if this client has not submitted the query, and so does not commit its files.
     is_opened: bool,
 }
 
 impl RunningQuery {
     pub(crate) fn new(connection: Connection, handle: QueryHandle) -> Self {
-        Self { connection, handle, uploads: Uploads::default(), is_opened: false }
+        Self { connection, handle, uploads: Uploads::default(), earlier_cost: QueryCost::default(), is_opened: false }
     }
 
     pub(crate) fn from_opened_query(connection: Connection, handle: QueryHandle) -> Self {
@@ -56,42 +59,65 @@ impl RunningQuery {
         Self { uploads, ..self }
     }
 
+    /// The query's report includes `earlier_cost`.
+    pub(crate) fn with_earlier_cost(self, earlier_cost: QueryCost) -> Self {
+        Self { earlier_cost, ..self }
+    }
+
     pub fn get_query_id(&self) -> QueryId {
         self.handle.get_record().query_id
     }
 
     /// Returns the stored outcome. That is a result even after an interruption, if the query finished first.
     pub async fn wait_for_result(self, watcher: &QueryWatcher) -> Result<QueryResult> {
-        let query_id = self.get_query_id();
         if let Some(on_launch) = &watcher.on_launch {
-            on_launch(&query_id);
+            on_launch(&self.get_query_id());
         }
+        self.wait_without_announcement(watcher).await
+    }
+
+    /// Like [`Self::wait_for_result`], but does not call `on_launch`.
+    pub(crate) async fn wait_without_announcement(self, watcher: &QueryWatcher) -> Result<QueryResult> {
         let mut outcome = tokio::select! {
             outcome = self.handle.wait_for_outcome() => outcome?,
             () = watcher.interrupt.cancelled() => self.handle.cancel_query().await?,
             never = self.report_progress(watcher) => match never {},
         };
         self.uploads.delete_objects(&self.connection).await;
+        let mut record = self.handle.get_record().clone();
         if self.is_opened
-            && self.handle.get_record().is_write
-            && outcome.result.is_ok()
-            && let Some(failure) = self.wait_for_commit().await?
+            && record.needs_write_outcome(&outcome)
+            && !outcome.result.as_ref().is_err_and(|failure| failure.kind == FailureKind::Deleted)
         {
-            outcome.result = Err(failure);
+            match self.wait_for_commit().await? {
+                Err(failure) => outcome.result = Err(failure),
+                Ok(Some(rerun_id)) if outcome.result.is_err() => {
+                    let rerun = self.connection.queries.open_query(rerun_id).await?;
+                    (outcome, record) = (rerun.wait_for_outcome().await?, rerun.get_record().clone());
+                }
+                Ok(_) => {}
+            }
         }
-        let report = QueryReport::new(self.handle.get_record().clone(), &outcome);
+        let mut report = QueryReport::new(record, &outcome);
+        report.add_cost(self.earlier_cost);
+        if let Err(QueryFailure { kind: FailureKind::CostLimit, message, .. }) = &mut outcome.result
+            && self.earlier_cost.dollars > 0.0
+        {
+            let earlier_dollars = format_dollars(self.earlier_cost.dollars);
+            *message += &format!(", which was left after {earlier_dollars} for the statement's earlier queries");
+        }
         match outcome.result {
             Ok(manifest) => Ok(QueryResult { report, manifest, connection: self.connection }),
             Err(failure) => Err(ClientError::Failed { report: Box::new(report), failure }),
         }
     }
 
-    /// Returns the failure of a write whose query has succeeded, if its client has reported one.
-    async fn wait_for_commit(&self) -> Result<Option<QueryFailure>> {
+    /// Returns what the client of a write reports: the query that wrote the committed files, or the failure.
+    async fn wait_for_commit(&self) -> Result<std::result::Result<Option<QueryId>, QueryFailure>> {
         loop {
             match self.connection.queries.read_write_outcome(self.handle.get_record()).await? {
-                Some(WriteOutcome::Committed { .. }) => return Ok(None),
-                Some(WriteOutcome::Failed(failure)) => return Ok(Some(failure)),
+                Some(WriteOutcome::Committed { query_id, .. }) => return Ok(Ok(query_id)),
+                Some(WriteOutcome::Failed(failure)) => return Ok(Err(failure)),
                 Some(WriteOutcome::Unknown(cause)) => return Err(ClientError::WriteUnknown(cause)),
                 None => tokio::time::sleep(PROGRESS_INTERVAL).await,
             }

@@ -2,14 +2,22 @@
 
 use std::time::Duration;
 
-use coldq_protocol::{Outcome, QueryRecord, QueryStatistics, ResultManifest};
+use coldq_protocol::{Outcome, QueryRecord, QueryStatistics, ResultManifest, Usage};
 use serde_json::{Value, json};
 
 use crate::units::{format_bytes, format_count, format_dollars};
 
+/// What some queries of one statement cost together.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct QueryCost {
+    pub(crate) dollars: f64,
+    usage: Usage,
+}
+
 #[derive(Debug, Clone)]
 pub struct QueryReport {
     pub record: QueryRecord,
+    /// Its cost and usage include the earlier queries of the statement.
     pub statistics: QueryStatistics,
     /// From the start of planning to the commit of the outcome.
     pub elapsed: Duration,
@@ -24,14 +32,21 @@ impl QueryReport {
         Self { record, statistics: outcome.statistics.clone(), elapsed, row_count }
     }
 
+    pub(crate) fn get_cost(&self) -> QueryCost {
+        QueryCost { dollars: self.statistics.cost_dollars, usage: self.statistics.usage }
+    }
+
+    pub(crate) fn add_cost(&mut self, cost: QueryCost) {
+        self.statistics.cost_dollars += cost.dollars;
+        self.statistics.usage = self.statistics.usage.add_scaled(&cost.usage, 1.0);
+    }
+
     /// Includes a later query of the same statement.
     pub(crate) fn append_query(&mut self, later: &Self) {
         let delay_ms = later.record.started_unix_ms.saturating_sub(self.record.started_unix_ms);
         self.elapsed = Duration::from_millis(delay_ms) + later.elapsed;
-        let (statistics, later) = (&mut self.statistics, &later.statistics);
-        statistics.worker_count = statistics.worker_count.max(later.worker_count);
-        statistics.cost_dollars += later.cost_dollars;
-        statistics.usage = statistics.usage.add_scaled(&later.usage, 1.0);
+        self.statistics.worker_count = self.statistics.worker_count.max(later.statistics.worker_count);
+        self.add_cost(later.get_cost());
     }
 
     /// Returns the document of `--stats`.

@@ -19,12 +19,16 @@ use serde_json::{Value, json};
 use crate::explain::{describe_estimate, describe_run};
 use crate::extra_tables::{Snapshot, Uploads};
 use crate::planning_thread::run_on_planning_thread;
+use crate::report::QueryCost;
+use crate::units::format_dollars;
 use crate::{Change, ClientError, Connection, LocalTable, QueryResult, QueryWatcher, Result, RunningQuery};
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);
 /// Five times the cost of an ASOF join over 10 billion rows.
 pub const DEFAULT_MAX_COST_DOLLARS: f64 = 5.0;
 const PLANNING_TIMEOUT_FRACTION: f64 = 0.95;
+/// Keeps the history from showing that query's outcome as the statement's.
+const PIVOT_QUERY_LABEL: &str = "-- only finds the PIVOT columns of:\n";
 
 #[derive(Debug, Clone)]
 pub struct QueryOptions {
@@ -36,7 +40,12 @@ pub struct QueryOptions {
     pub timeout: Duration,
     /// When the statement began. The default is the start of planning.
     pub start_time: Option<Instant>,
+    /// Covers all queries of a statement.
     pub max_cost_dollars: f64,
+    /// What the statement's earlier queries cost, such as a failed run or the search for a `PIVOT`'s columns.
+    pub earlier_cost: QueryCost,
+    /// False if a statement may store its rows in any order, unless its query has `ORDER BY`.
+    pub preserves_insertion_order: bool,
     /// Tables that take precedence over the catalog's.
     pub local_tables: Vec<LocalTable>,
     /// The client will not wait for the outcome.
@@ -56,6 +65,8 @@ impl Default for QueryOptions {
             timeout: DEFAULT_TIMEOUT,
             start_time: None,
             max_cost_dollars: DEFAULT_MAX_COST_DOLLARS,
+            earlier_cost: QueryCost::default(),
+            preserves_insertion_order: true,
             local_tables: Vec::new(),
             is_detached: false,
             records_timeline: false,
@@ -88,11 +99,11 @@ pub enum StatementOutput {
     },
 }
 
-/// What planning reads. A statement with a `PIVOT` is planned from it once more for each key.
+/// What planning reads. A statement with a `PIVOT` is planned from it once more for each key, and so is a rerun.
 #[derive(Clone)]
-struct PlanningInput {
+pub(crate) struct PlanningInput {
     sql: String,
-    options: QueryOptions,
+    pub options: QueryOptions,
     snapshot: Arc<Snapshot>,
     sink: Option<FileSink>,
     deadline: Deadline,
@@ -101,15 +112,16 @@ struct PlanningInput {
 /// End it with `run_statement`, `launch_query` or `discard_statement`, which delete its uploaded tables in time.
 pub struct PreparedStatement {
     kind: StatementKind,
-    /// Set if `plan` only finds the columns of a `PIVOT`.
-    pending_pivot: Option<PlanningInput>,
+    pub(crate) input: PlanningInput,
+    /// True if `plan` only finds the columns of a `PIVOT`.
+    is_for_pivot: bool,
     /// The time zone after any leading `SET TimeZone`.
     pub time_zone: String,
     pub(crate) deadline: Deadline,
-    connection: Connection,
+    pub(crate) connection: Connection,
     plan: DistributedPlan,
     request: QueryRequest,
-    uploads: Uploads,
+    pub(crate) uploads: Uploads,
 }
 
 /// Drops `planning` at an interruption, or once too little of the timeout is left for a launch.
@@ -185,18 +197,21 @@ impl Connection {
             };
             let plan = plan_query_into(&query, &options.plan, input.sink.clone().filter(|_| !is_for_pivot)).await?;
             let (mut request, deadline) = (self.create_statement_request(sql, &input.deadline), input.deadline.clone());
+            if is_for_pivot {
+                request.sql.insert_str(0, PIVOT_QUERY_LABEL);
+            }
             request.dataset_version = Some(snapshot.dataset_version);
             request.input_query_ids = snapshot.input_query_ids.clone();
             request.is_write = input.sink.is_some() && !is_for_pivot;
-            request.cost_limit_dollars = Some(options.max_cost_dollars);
+            request.cost_limit_dollars = Some((options.max_cost_dollars - options.earlier_cost.dollars).max(0.0));
             request.is_detached = options.is_detached && !is_for_pivot;
             request.records_timeline = options.records_timeline || kind == StatementKind::ExplainAnalyze;
             request.planning_usage = self.get_usage().add_scaled(&initial_usage, -1.0);
-            let (pending_pivot, time_zone) = (is_for_pivot.then_some(input), query.time_zone);
             Ok(PreparedStatement {
                 kind,
-                pending_pivot,
-                time_zone,
+                input,
+                is_for_pivot,
+                time_zone: query.time_zone,
                 deadline,
                 connection: self,
                 plan,
@@ -205,6 +220,12 @@ impl Connection {
             })
         })
         .await
+    }
+
+    /// Plans a later query of the statement that this connection has planned. The result owns no uploaded tables.
+    pub(crate) async fn plan_again(&self, input: PlanningInput) -> Result<PreparedStatement> {
+        let deadline = input.deadline.clone();
+        limit_planning(self.clone().plan_statement(input, self.get_usage()), &deadline).await
     }
 
     pub(crate) fn create_statement_request(&self, sql: &str, deadline: &Deadline) -> QueryRequest {
@@ -258,12 +279,16 @@ impl PreparedStatement {
     }
 
     pub fn check_cost_limit(&self) -> Result<()> {
-        match self.request.cost_limit_dollars {
-            Some(limit_dollars) if self.plan.estimate.min_cost_dollars > limit_dollars => {
-                Err(ClientError::CostLimit { estimate: self.describe_estimate(), limit_dollars })
-            }
-            _ => Ok(()),
+        let QueryOptions { max_cost_dollars, earlier_cost, .. } = self.input.options;
+        if earlier_cost.dollars + self.plan.estimate.min_cost_dollars <= max_cost_dollars {
+            return Ok(());
         }
+        let mut estimate = self.describe_estimate();
+        if earlier_cost.dollars > 0.0 {
+            estimate +=
+                &format!(", after {} for the statement's earlier queries", format_dollars(earlier_cost.dollars));
+        }
+        Err(ClientError::CostLimit { estimate, limit_dollars: max_cost_dollars })
     }
 
     pub async fn discard_statement(self) {
@@ -278,10 +303,12 @@ impl PreparedStatement {
 
     /// Runs the queries for the values of `PIVOT` keys, and returns the statement planned with them.
     pub(crate) async fn resolve_pivots(mut self, watcher: &QueryWatcher) -> Result<Self> {
-        while let Some(mut input) = self.pending_pivot.take() {
+        while self.is_for_pivot {
+            let mut input = self.input.clone();
             let (connection, uploads) = (self.connection.clone(), std::mem::take(&mut self.uploads));
             let plan_with_values = async {
-                let result = self.launch_plan().await?.wait_for_result(watcher).await?;
+                // Its result is not the statement's, so its ID is not shown.
+                let result = self.launch_plan().await?.wait_without_announcement(watcher).await?;
                 let (mut values, mut batches) = (Vec::new(), result.read_batches()?.1);
                 while let Some(batch) = input.deadline.run_step(batches.try_next().err_into::<ClientError>()).await? {
                     let cast_options = CastOptions { safe: false, ..CastOptions::default() };
@@ -290,10 +317,8 @@ impl PreparedStatement {
                     values.extend(texts.as_string::<i32>().iter().flatten().map(str::to_owned));
                 }
                 input.options.sql.pivot_values.push(values);
-                input.options.max_cost_dollars =
-                    (input.options.max_cost_dollars - result.report.statistics.cost_dollars).max(0.0);
-                let deadline = input.deadline.clone();
-                limit_planning(connection.clone().plan_statement(input, connection.get_usage()), &deadline).await
+                input.options.earlier_cost = result.report.get_cost();
+                connection.plan_again(input).await
             };
             self = connection.attach_uploads(plan_with_values.await, uploads).await?;
         }
@@ -312,7 +337,9 @@ impl PreparedStatement {
             Ok(self.connection.queries.submit_query(self.request.clone(), self.plan.get_graph()).await?)
         };
         match submit_query.await {
-            Ok(handle) => Ok(RunningQuery::new(self.connection, handle).with_uploads(self.uploads)),
+            Ok(handle) => Ok(RunningQuery::new(self.connection, handle)
+                .with_uploads(self.uploads)
+                .with_earlier_cost(self.input.options.earlier_cost)),
             Err(error) => {
                 self.discard_statement().await;
                 Err(error)

@@ -1,57 +1,63 @@
 //! Runs a query whose rows are stored. Later queries observe their order, as in `first` or `rowid`.
 //!
 //! The sort that gives this order is sized from estimates, so that small writes stay in one task. If the estimates were
-//! too low and a worker's resources are exhausted, the query runs again with the next [`SortStrategy`].
+//! too low and a worker's resources are exhausted, the query runs again with a sort that is sized from its input.
 
-use std::time::Instant;
+use coldq_protocol::{FailureKind, QueryId};
 
-use crate::{ClientError, QueryOptions, Result};
+use crate::{ClientError, PreparedStatement, QueryOptions, QueryResult, QueryWatcher, Result};
 
-const UNSORTED_WARNING: &str =
-    " (warning: the rows are stored in an unspecified order, because sorting them exceeded the workers' resources)";
+const SORT_HINT: &str = "; nothing was stored. If the cause is the sort that keeps the order of the query's rows, \
+                         `SET preserve_insertion_order = false;` before the statement omits it, but not an ORDER BY";
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum SortStrategy {
-    Estimated,
-    /// The scheduler chooses the sort's width from the measured size of its input.
-    Measured,
-    /// Only an `ORDER BY` sorts.
-    Omitted,
+/// Returns `options` for a query whose rows are stored.
+pub(crate) fn preserve_row_order(options: &QueryOptions) -> QueryOptions {
+    let mut options = options.clone();
+    options.sql.preserves_row_order = options.preserves_insertion_order;
+    options
 }
 
-pub(crate) struct StoredRows<T> {
-    pub output: T,
-    /// The cost of the runs that failed.
-    pub failed_run_dollars: f64,
-    /// A suffix for the statement's description. Empty if the rows have the order of their query.
-    pub warning: &'static str,
+/// Returns the query of `outcome` if it leaves open whether a write takes effect, so that the client must report that.
+pub(crate) fn find_pending_query(outcome: &Result<QueryResult>) -> Option<QueryId> {
+    match outcome {
+        Ok(result) => Some(result.report.record.query_id),
+        Err(ClientError::Failed { report, failure }) if failure.is_resource_exhaustion() => {
+            Some(report.record.query_id)
+        }
+        Err(_) => None,
+    }
 }
 
-/// `run_query` must have no effect if it fails. All its calls share the timeout and the cost limit of `options`.
-pub(crate) async fn store_rows_in_order<T, F: Future<Output = Result<T>>>(
-    options: &QueryOptions,
-    run_query: impl Fn(QueryOptions) -> F,
-) -> Result<StoredRows<T>> {
-    let start_time = options.start_time.or_else(|| Some(Instant::now()));
-    let (mut strategy, mut failed_run_dollars) = (SortStrategy::Estimated, 0.0);
-    loop {
-        let max_cost_dollars = (options.max_cost_dollars - failed_run_dollars).max(0.0);
-        let mut options = QueryOptions { start_time, max_cost_dollars, ..options.clone() };
-        options.sql.preserves_row_order = strategy != SortStrategy::Omitted;
-        options.plan.measures_sort_input = strategy == SortStrategy::Measured;
-        strategy = match run_query(options).await {
-            Ok(output) => {
-                let warning = if strategy == SortStrategy::Omitted { UNSORTED_WARNING } else { "" };
-                return Ok(StoredRows { output, failed_run_dollars, warning });
+impl PreparedStatement {
+    /// Both runs read the same snapshot, and share the timeout and the cost limit. Appends the result of
+    /// [`find_pending_query`] for each to `query_ids`.
+    pub(crate) async fn run_stored_query(
+        self,
+        watcher: &QueryWatcher,
+        query_ids: &mut Vec<QueryId>,
+    ) -> Result<QueryResult> {
+        let mut statement = self.resolve_pivots(watcher).await?;
+        let (connection, mut input) = (statement.connection.clone(), statement.input.clone());
+        let uploads = std::mem::take(&mut statement.uploads);
+        let mut outcome = statement.run_query(watcher).await;
+        query_ids.extend(find_pending_query(&outcome));
+        if let Err(ClientError::Failed { report, failure }) = &outcome
+            && failure.is_resource_exhaustion()
+            && input.options.sql.preserves_row_order
+        {
+            (input.options.earlier_cost, input.options.plan.measures_sort_input) = (report.get_cost(), true);
+            let second_outcome = async { connection.plan_again(input).await?.run_query(watcher).await }.await;
+            query_ids.extend(find_pending_query(&second_outcome));
+            if !matches!(second_outcome, Err(ClientError::PlanningTimeout(_))) {
+                outcome = second_outcome;
             }
-            Err(ClientError::Failed { report, failure })
-                if strategy != SortStrategy::Omitted && failure.message.contains("Resources exhausted") =>
+            if let Err(ClientError::Failed { failure, .. }) = &mut outcome
+                && failure.kind != FailureKind::Cancelled
             {
-                failed_run_dollars += report.statistics.cost_dollars;
-                if strategy == SortStrategy::Estimated { SortStrategy::Measured } else { SortStrategy::Omitted }
+                failure.message += SORT_HINT;
             }
-            Err(ClientError::CostLimit { .. }) if strategy == SortStrategy::Measured => SortStrategy::Omitted,
-            Err(error) => return Err(error),
-        };
+        }
+        uploads.delete_objects(&connection).await;
+        outcome
     }
 }

@@ -25,7 +25,17 @@ pub struct QueryRecord {
     pub is_write: bool,
 }
 
-/// What the client of a write has reported after the query succeeded. It is missing if that client was lost.
+impl QueryRecord {
+    /// Returns true if only the [`WriteOutcome`] tells whether the statement took effect. After exhausted resources, the
+    /// client of a write may run it again as another query.
+    pub fn needs_write_outcome(&self, outcome: &Outcome) -> bool {
+        let may_continue =
+            |failure: &QueryFailure| failure.kind == FailureKind::Deleted || failure.is_resource_exhaustion();
+        self.is_write && outcome.result.as_ref().err().is_none_or(may_continue)
+    }
+}
+
+/// What the client of a write has reported at the statement's end. It is missing if that client was lost.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum WriteOutcome {
@@ -36,6 +46,9 @@ pub enum WriteOutcome {
         /// By the clock that dated the version. A later version of the same number was committed after a restore.
         #[serde(default)]
         reported_unix_ms: Option<u64>,
+        /// The query that wrote the files.
+        #[serde(default)]
+        query_id: Option<QueryId>,
     },
     Failed(QueryFailure),
     Unknown(String),
@@ -102,6 +115,10 @@ pub struct QueryFailure {
 impl QueryFailure {
     pub fn new(kind: FailureKind, message: impl Into<String>) -> Self {
         Self { kind, message: message.into() }
+    }
+
+    pub fn is_resource_exhaustion(&self) -> bool {
+        self.kind == FailureKind::Error && self.message.contains("Resources exhausted")
     }
 }
 

@@ -10,8 +10,10 @@ use crate::parser::{VARIABLE_MARKER, parse_statements};
 use crate::table_name::TableName;
 
 /// DuckDB's settings that change no result. They have no meaning here, and are accepted so that scripts run unchanged.
-const RESOURCE_SETTINGS: &[&str] =
-    &["enable_progress_bar", "max_memory", "memory_limit", "preserve_insertion_order", "temp_directory", "threads"];
+const RESOURCE_SETTINGS: &[&str] = &["enable_progress_bar", "max_memory", "memory_limit", "temp_directory", "threads"];
+
+/// The spellings that DuckDB casts to `false`.
+const FALSE_TEXTS: &[&str] = &["0", "f", "false", "n", "no"];
 
 /// DuckDB's extensions for S3, Parquet and time zones. `INSTALL` and `LOAD` accept them, and do nothing.
 const BUILT_IN_EXTENSIONS: &[&str] = &["aws", "httpfs", "icu", "parquet"];
@@ -89,16 +91,25 @@ pub(crate) fn classify_definition(statement: &Statement) -> Option<(DefinitionKi
     })
 }
 
-/// Checks a `SET`, `INSTALL` or `LOAD` statement, and returns the time zone that it sets.
-pub fn parse_setting(sql: &str) -> Result<Option<&'static str>> {
+/// What a statement sets.
+pub struct Setting {
+    pub time_zone: Option<&'static str>,
+    pub preserves_insertion_order: Option<bool>,
+}
+
+/// Checks a `SET`, `INSTALL` or `LOAD` statement.
+pub fn parse_setting(sql: &str) -> Result<Setting> {
     let mut definitions = Definitions::default();
-    definitions.add_sql(sql).map(|()| definitions.time_zone)
+    definitions.add_sql(sql)?;
+    Ok(Setting { time_zone: definitions.time_zone, preserves_insertion_order: definitions.preserves_insertion_order })
 }
 
 /// Names are in ASCII lowercase.
 #[derive(Debug, Default)]
 pub(crate) struct Definitions {
     pub time_zone: Option<&'static str>,
+    /// The client applies it to the statements that store rows.
+    preserves_insertion_order: Option<bool>,
     pub variables: BTreeMap<String, ast::Expr>,
     pub macros: BTreeMap<String, Macro<ast::Expr>>,
     pub table_macros: BTreeMap<String, Macro<ast::Query>>,
@@ -117,6 +128,15 @@ impl Definitions {
             Statement::Set(Set::SingleAssignment { variable, .. })
                 if variable.0.len() == 1 && RESOURCE_SETTINGS.contains(&&*get_name(&variable)) =>
             {
+                Ok(())
+            }
+            Statement::Set(Set::SingleAssignment { variable, values, .. })
+                if variable.0.len() == 1 && get_name(&variable) == "preserve_insertion_order" =>
+            {
+                let is_false = |value: &ast::Expr| {
+                    FALSE_TEXTS.contains(&value.to_string().to_ascii_lowercase().trim_matches(['\'', '"']))
+                };
+                self.preserves_insertion_order = Some(!values.iter().all(is_false));
                 Ok(())
             }
             Statement::Install { extension_name: name } | Statement::Load { extension_name: name } => {

@@ -14,7 +14,7 @@ mod statement;
 mod table_name;
 
 pub use binder::REPEATED_WORK_TABLE_SUFFIX;
-pub use definitions::parse_setting;
+pub use definitions::{Setting, parse_setting};
 pub use file_tables::{FileSource, FooterView, find_time_zone};
 pub use parser::{LocatedToken, number_parameters, scan_tokens};
 pub use references::References;

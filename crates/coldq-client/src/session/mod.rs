@@ -24,7 +24,7 @@ use self::command::{Command, ConflictAction, Definition, ObjectKind};
 use self::macros::{drops_table_macro, has_macro};
 use self::temporary::{TemporaryDefinitions, TemporaryObject};
 use self::text::{quote_name, split_statements, tokenize_sql};
-use crate::stored_order::{StoredRows, store_rows_in_order};
+use crate::stored_order::preserve_row_order;
 use crate::{
     Change, ClientError, Connection, LocalTable, PreparedStatement, QueryOptions, QueryWatcher, Result, StatementOutput,
 };
@@ -37,6 +37,8 @@ pub struct Session {
     definitions: Mutex<TemporaryDefinitions>,
     /// The last `SET TimeZone`, which overrides the options' zone.
     time_zone: Mutex<Option<String>>,
+    /// The last `SET preserve_insertion_order`.
+    preserves_insertion_order: Mutex<Option<bool>>,
     /// True if the session ends with its first text, so that keeping a temporary definition would have no effect.
     has_one_text: bool,
     /// True if the options' local tables hide the temporary relations of earlier texts.
@@ -226,6 +228,7 @@ impl Session {
             connection,
             definitions: Mutex::default(),
             time_zone: Mutex::default(),
+            preserves_insertion_order: Mutex::default(),
             has_one_text: false,
             has_local_table_precedence: false,
         }
@@ -266,6 +269,8 @@ impl Session {
         if let Some(time_zone) = self.time_zone.lock().clone().filter(|_| !options.has_own_time_zone) {
             options.sql.time_zone = time_zone;
         }
+        options.preserves_insertion_order =
+            self.preserves_insertion_order.lock().unwrap_or(options.preserves_insertion_order);
         let (tables, definitions) = (std::mem::take(&mut options.local_tables), self.definitions.lock().clone());
         let mut context = StatementContext {
             connection: &self.connection,
@@ -300,7 +305,7 @@ impl Session {
         let is_stored = !matches!(command, Command::Query);
         let mut context = self.create_context(options, watcher);
         self.run_leading_statements(&mut context, commands, !is_detached).await?;
-        context.options.sql.preserves_row_order = is_stored;
+        context.options.sql.preserves_row_order = is_stored && context.options.preserves_insertion_order;
         context.options.is_detached = is_detached;
         context.prepare_query(&query).await
     }
@@ -347,6 +352,11 @@ impl Session {
             context.start_statement()?;
         }
         let last_command = commands.pop_back().expect("the text has a statement");
+        for (statement, _) in commands.iter().filter(|(_, command)| matches!(command, Command::Setting)) {
+            if let Some(value) = parse_setting(statement)?.preserves_insertion_order {
+                context.options.preserves_insertion_order = value;
+            }
+        }
         context.local_statements = commands.into_iter().map(|(statement, _)| statement).collect();
         Ok(last_command)
     }
@@ -362,7 +372,14 @@ impl Session {
         let change = match command {
             Command::Query => return context.prepare_query(statement).await?.run_statement(context.watcher).await,
             Command::Setting => {
-                if let Some(time_zone) = parse_setting(statement)? {
+                let setting = parse_setting(statement)?;
+                if let Some(value) = setting.preserves_insertion_order {
+                    context.options.preserves_insertion_order = value;
+                    if outlasts_text {
+                        *self.preserves_insertion_order.lock() = Some(value);
+                    }
+                }
+                if let Some(time_zone) = setting.time_zone {
                     context.options.sql.time_zone = time_zone.to_owned();
                     if outlasts_text {
                         *self.time_zone.lock() = Some(time_zone.to_owned());
@@ -466,13 +483,9 @@ impl Session {
             change.description += "; CREATE PERSISTENT MACRO shares one";
         }
         if kind == ObjectKind::Table {
-            let (connection, watcher) = (context.connection, context.watcher);
-            let sql = &context.prepend_definitions(&definition.sql);
-            let run_query = |options| async move {
-                connection.prepare_statement(sql, &options, watcher).await?.run_query(watcher).await
-            };
-            let StoredRows { output: result, warning, .. } = store_rows_in_order(&context.options, run_query).await?;
-            change.description += warning;
+            let (sql, options) = (context.prepend_definitions(&definition.sql), preserve_row_order(&context.options));
+            let statement = context.connection.prepare_statement(&sql, &options, context.watcher).await?;
+            let result = statement.run_stored_query(context.watcher, &mut Vec::new()).await?;
             definition.sql = format!("CREATE TEMP TABLE {} AS FROM {}", quote_name(&name), result.get_table_name());
             (change.row_count, change.result) = (Some(result.count_rows()), Some(result));
         } else if kind == ObjectKind::Variable {

@@ -11,7 +11,7 @@ use super::{Write, label_query};
 use crate::session::StatementContext;
 use crate::session::command::CopyTo;
 use crate::session::text::quote_name;
-use crate::stored_order::{StoredRows, store_rows_in_order};
+use crate::stored_order::{find_pending_query, preserve_row_order};
 use crate::units::format_dollars;
 use crate::{Change, ClientError, Result, RunningQuery, format_bytes};
 
@@ -71,31 +71,22 @@ impl StatementContext<'_> {
             keys if keys.is_empty() => copy.query.clone(),
             keys => format!("FROM ({}\n) ORDER BY {keys}", copy.query),
         };
-        let sql = &label_query(&format!("COPY TO {}", copy.url), &self.prepend_definitions(&query));
+        let sql = label_query(&format!("COPY TO {}", copy.url), &self.prepend_definitions(&query));
         let omitted_columns = if copy.writes_partition_columns { Vec::new() } else { partition_columns.clone() };
-        let run_query = |options| {
-            let sink = FileSink {
-                directory: connection.create_staging_directory(),
-                partition_columns: partition_columns.clone(),
-                omitted_columns: omitted_columns.clone(),
-                sort_columns: Vec::new(),
-                substituted_types: None,
-            };
-            async move {
-                let statement = connection.prepare_query(sql, &options, None, Some(&sink), self.watcher).await?;
-                connection.run_write(statement, sink, self.watcher).await
-            }
+        let directory = connection.create_staging_directory();
+        let sink = FileSink {
+            directory,
+            partition_columns,
+            omitted_columns,
+            sort_columns: Vec::new(),
+            substituted_types: None,
         };
-        let StoredRows { output: mut write, failed_run_dollars, warning: order_warning } =
-            store_rows_in_order(&self.options, run_query).await?;
-        let commit = self.export_files(&copy, &mut write, failed_run_dollars).await;
+        let statement =
+            connection.prepare_query(&sql, &preserve_row_order(&self.options), None, Some(&sink), self.watcher).await?;
+        let mut write = connection.run_write(statement, sink, self.watcher).await?;
+        let commit = self.export_files(&copy, &mut write).await;
         let warning = commit.as_ref().ok().and_then(|warning| Some(format!(" (warning: {})", warning.as_ref()?)));
-        write
-            .finish_write(
-                &format!("`{}`{order_warning}{}", copy.url, warning.unwrap_or_default()),
-                commit.map(|_| None),
-            )
-            .await
+        write.finish_write(&format!("`{}`{}", copy.url, warning.unwrap_or_default()), commit.map(|_| None)).await
     }
 
     /// Each file takes the PUT of its placeholder, and a worker's GET and PUT.
@@ -111,7 +102,7 @@ impl StatementContext<'_> {
     }
 
     /// Returns a warning for the user if there is one.
-    async fn export_files(&self, copy: &CopyTo, write: &mut Write, failed_run_dollars: f64) -> Result<Option<String>> {
+    async fn export_files(&self, copy: &CopyTo, write: &mut Write) -> Result<Option<String>> {
         if write.count_rows() == 0 && !copy.partition_columns.is_empty() {
             return Ok(None);
         }
@@ -119,7 +110,7 @@ impl StatementContext<'_> {
         // Names sort after those of earlier statements.
         let file_stem = format!("data_{}_{:08x}", connection.cloud.store_clock.get_unix_ms(), rand::random::<u32>());
         let (destinations, sources) = copy.assign_files(&write.files, &file_stem)?;
-        let spent_dollars = failed_run_dollars + write.result.report.statistics.cost_dollars;
+        let spent_dollars = write.result.report.statistics.cost_dollars;
         self.check_publication_cost(spent_dollars, destinations.len())?;
         let query_id = write.result.report.record.query_id;
         let mut export =
@@ -136,9 +127,12 @@ impl StatementContext<'_> {
             request.cost_limit_dollars = Some(self.options.max_cost_dollars - spent_dollars);
             deadline.check_can_continue()?;
             let query = RunningQuery::new(connection.clone(), connection.queries.submit_query(request, &graph).await?);
-            let report = query.wait_for_result(self.watcher).await?.report;
-            write.query_ids.push(report.record.query_id);
-            write.result.report.append_query(&report);
+            let mut outcome = query.wait_for_result(self.watcher).await;
+            write.query_ids.extend(find_pending_query(&outcome));
+            if let Err(ClientError::Failed { report, .. }) = &mut outcome {
+                report.add_cost(write.result.report.get_cost());
+            }
+            write.result.report.append_query(&outcome?.report);
             Ok(())
         };
         let publication = publish_files.await;

@@ -45,7 +45,7 @@ struct Write {
     /// The query's columns, including those that the files omit.
     row_schema: SchemaRef,
     result: QueryResult,
-    /// The statement's queries that have succeeded.
+    /// The statement's queries that need a [`WriteOutcome`].
     query_ids: Vec<QueryId>,
 }
 
@@ -66,8 +66,7 @@ impl Connection {
         let write_files = async {
             let statement = statement.resolve_pivots(watcher).await?;
             let row_schema = statement.get_row_schema();
-            let result = statement.run_query(watcher).await?;
-            query_ids.push(result.report.record.query_id);
+            let result = statement.run_stored_query(watcher, &mut query_ids).await?;
             let list_files = async {
                 let batches: Vec<_> = result.read_batches()?.1.try_collect().await?;
                 let mut files: Vec<WrittenFile> =
@@ -203,10 +202,12 @@ impl Write {
     /// `commit` has the number of the version that names the files, if one does. The files stay only if one may.
     async fn report_commit(&self, commit: std::result::Result<Option<u64>, &ClientError>) {
         let (row_count, reported_unix_ms) = (self.count_rows(), Some(convert_to_unix_ms(SystemTime::now())));
+        let query_id = Some(self.result.report.record.query_id);
         let (outcome, keeps_files) = match commit {
-            Ok(dataset_version) => {
-                (WriteOutcome::Committed { dataset_version, row_count, reported_unix_ms }, dataset_version.is_some())
-            }
+            Ok(dataset_version) => (
+                WriteOutcome::Committed { dataset_version, row_count, reported_unix_ms, query_id },
+                dataset_version.is_some(),
+            ),
             Err(error) => (describe_failure(error), error.is_outcome_unknown()),
         };
         let unused_directory = (!keeps_files).then_some(&self.directory);

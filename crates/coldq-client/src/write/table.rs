@@ -8,7 +8,7 @@ use coldq_write::FileSink;
 use super::{Write, check_columns, label_query};
 use crate::session::StatementContext;
 use crate::session::command::{Definition, Insert, ObjectKind};
-use crate::stored_order::{StoredRows, store_rows_in_order};
+use crate::stored_order::preserve_row_order;
 use crate::{Change, ClientError, QueryOptions, Result};
 
 impl Write {
@@ -54,16 +54,13 @@ impl StatementContext<'_> {
         options: &QueryOptions,
         base: &DatasetVersion,
         substituted_types: Option<Vec<SubstitutedTypes>>,
-    ) -> Result<StoredRows<Write>> {
-        let (connection, sql) = (self.connection, &label_query(label, &self.prepend_definitions(query)));
+    ) -> Result<Write> {
+        let (connection, sql) = (self.connection, label_query(label, &self.prepend_definitions(query)));
+        let sink = FileSink { substituted_types, ..connection.create_file_sink() };
         let version = options.dataset_version.is_none().then_some(base);
-        let substituted_types = &substituted_types;
-        let run_query = |options| async move {
-            let sink = FileSink { substituted_types: substituted_types.clone(), ..connection.create_file_sink() };
-            let statement = connection.prepare_query(sql, &options, version, Some(&sink), self.watcher).await?;
-            connection.run_write(statement, sink, self.watcher).await
-        };
-        store_rows_in_order(options, run_query).await
+        let statement =
+            connection.prepare_query(&sql, &preserve_row_order(options), version, Some(&sink), self.watcher).await?;
+        connection.run_write(statement, sink, self.watcher).await
     }
 
     pub(crate) async fn create_table(&self, definition: &Definition) -> Result<Change> {
@@ -72,10 +69,10 @@ impl StatementContext<'_> {
         if let Some(change) = definition.resolve_conflict(ObjectKind::Table.find_in(base, name)?)? {
             return Ok(change);
         }
-        let StoredRows { output: write, warning, .. } =
+        let write =
             self.write_new_rows(&format!("CREATE TABLE {name}"), &definition.sql, &self.options, base, None).await?;
         let commit = write.commit_new_table(base, name).await;
-        write.finish_write(&format!("table `{name}`{warning}"), commit.map(Some)).await
+        write.finish_write(&format!("table `{name}`"), commit.map(Some)).await
     }
 
     /// Concurrent insertions into one table all succeed, in the order of their commits.
@@ -88,7 +85,7 @@ impl StatementContext<'_> {
         let column_types = table.list_current_columns().into_iter().map(|column| (column.name, column.data_type));
         options.sql.insert_target = Some(InsertTarget { column_types: column_types.collect(), columns });
         let substituted_types = table.list_substitutions().into_iter().map(|column| column.types).collect();
-        let StoredRows { output: write, warning, .. } = self
+        let write = self
             .write_new_rows(&format!("INSERT INTO {name}"), &query, &options, &version, Some(substituted_types))
             .await?;
         let commit_rows = async {
@@ -99,7 +96,7 @@ impl StatementContext<'_> {
             write.replace_files(version.clone(), (&name, table), &[]).await.map(Some)
         };
         let commit = commit_rows.await;
-        let change = write.finish_write(&format!("table `{name}`{warning}"), commit).await?;
+        let change = write.finish_write(&format!("table `{name}`"), commit).await?;
         Ok(Change { dataset_version: change.dataset_version.or(Some(version.number)), ..change })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use coldq_protocol::{FailureKind, Outcome, QueryId, QueryRecord, WriteOutcome, decode_record, encode_record};
+use coldq_protocol::{Outcome, QueryId, QueryRecord, WriteOutcome, decode_record, encode_record};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::QueryClient;
@@ -96,18 +96,15 @@ impl QueryClient {
             (_, outcome) => outcome.ok().flatten().filter(|_| read_error.is_none()),
         };
         let record = stored.map_or_else(|_| create_blank_record(query_id), |stored| stored.record);
-        let has_succeeded = |outcome: &Outcome| {
-            outcome.result.as_ref().err().is_none_or(|failure| failure.kind == FailureKind::Deleted)
-        };
         let mut write_outcome = None;
-        if record.is_write && outcome.as_ref().is_some_and(has_succeeded) {
+        if outcome.as_ref().is_some_and(|outcome| record.needs_write_outcome(outcome)) {
             let stored = separate_read_error(self.read_write_outcome(&record).await)?;
             write_outcome = stored.unwrap_or_else(|error| Some(WriteOutcome::Unknown(error)));
         }
         Ok(HistoryEntry { record, outcome, write_outcome, read_error })
     }
 
-    /// Call it once the query has succeeded.
+    /// Call it for each query that [needs](QueryRecord::needs_write_outcome) one.
     pub async fn store_write_outcome(&self, query_id: QueryId, outcome: &WriteOutcome) -> Result<(), RuntimeError> {
         let location = self.deployment.locate_write_outcome(query_id);
         self.platform.create_object(&location, &[encode_record(outcome)], None).await?;
