@@ -14,8 +14,11 @@ aggregates that ignore the order of rows. 22 statements over 2.2 million rows, w
 **Cost.** The partition needs disk. A partition that fitted is evaluated as before, unless a function has no kernel, such as `max`
 of strings. The reverse pass then starts at about half the earlier limit.
 
-**Open.** `arg_min`, `arg_max`, `any_value` and nested extremes resolve ties by the order of rows, so the reverse pass would change
-their answers. They, `DISTINCT`, functions that collect values, `EXCLUDE` and calendar offsets still fail with `Resources exhausted`:
+**Aggregates that select a row.** An independent model tester of this fix noticed that `max` of intervals still failed. Like nested extremes, `arg_min`,
+`arg_max`, `first`, `last` and `any_value`, it is a selection that resolves ties by the order of rows. The reverse pass now uses the opposite
+selection with inverted keys, which keeps the last of equal rows instead of the first: `tests/test_reversed_selections.py`.
+
+**Open.** `DISTINCT`, functions that collect values, `EXCLUDE` and calendar offsets still fail with `Resources exhausted`:
 `tests/known_issues/test_frame_issues.py`.
 
 **Test.** `tests/test_large_partition_windows.py`.

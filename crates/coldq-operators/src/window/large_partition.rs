@@ -68,7 +68,8 @@ pub(super) async fn compute_large_partition(
     if !unbounded_indices.is_empty() {
         let max_bytes = get_memory_share(&context, 1).max(MIN_COLLECTED_BYTES);
         let unbounded_windows = || unbounded_indices.iter().map(|&index| windows[index].as_ref());
-        let reversible_windows: Option<Vec<_>> = unbounded_windows().map(reverse_window).collect();
+        let reversible_windows: Option<Vec<_>> =
+            unbounded_windows().map(|window| reverse_window(window, &schema)).collect();
         // Without the alternative of a reverse pass, a partition that might fit is tried.
         let counts_scalars = reversible_windows.is_some() && !unbounded_windows().all(has_kernel);
         let row_bytes = WORKING_BYTES_PER_ROW + usize::from(counts_scalars) * 2 * size_of::<ScalarValue>();
