@@ -69,3 +69,12 @@ def test_join_on_a_key_that_is_frequent_in_both_inputs_finishes(tmp_path):
     profile = write_profile(tmp_path, memory_mb=256, temporary_disk_mb=60)
     with start_cloud(tmp_path / "cloud", profile=profile, node_count=1, scales_plans=False) as cloud:
         assert cloud.run_query(sql, worker_count=8, timeout_seconds=60).table[0][0].as_py() == 2_000_000
+
+
+@mark_issue("a task spills both its inputs whole, and `--workers` allows too few tasks for their size")
+def test_join_with_even_keys_on_too_few_workers_finishes(tmp_path):
+    rows = "(SELECT i AS k, md5(i::VARCHAR) || md5((-i)::VARCHAR) AS payload FROM range(2000000) r(i))"
+    sql = f"SELECT count(*) FILTER (a.payload = b.payload) FROM {rows} a JOIN {rows} b USING (k)"
+    profile = write_profile(tmp_path, memory_mb=256, temporary_disk_mb=60)
+    with start_cloud(tmp_path / "cloud", profile=profile, node_count=1, scales_plans=False) as cloud:
+        assert cloud.run_query(sql, worker_count=1, timeout_seconds=60).table[0][0].as_py() == 2_000_000
