@@ -8,20 +8,20 @@ use datafusion::arrow::compute::take_arrays;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::error::Result;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
-use datafusion::execution::{DiskManager, SendableRecordBatchStream, SpillFile, TaskContext};
+use datafusion::execution::{SendableRecordBatchStream, SpillFile, TaskContext};
 use datafusion::physical_plan::SpillManager;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::batches::compact_batch;
-use crate::get_slice_memory_size;
 use crate::spill::{adapt_compression, create_spill_manager, get_memory_share};
+use crate::{SpillDisk, get_slice_memory_size};
 
 /// A task has up to three buffers beside its operators' own memory.
 const MEMORY_DIVISOR: usize = 12;
 
 pub(crate) struct BatchBuffer {
     manager: SpillManager,
-    disk: Arc<DiskManager>,
+    disk: Option<Arc<SpillDisk>>,
     /// Their rows precede those of `batches`.
     files: Vec<Arc<dyn SpillFile>>,
     batches: Vec<RecordBatch>,
@@ -33,7 +33,7 @@ impl BatchBuffer {
     pub fn new(schema: SchemaRef, context: &TaskContext) -> Self {
         Self {
             manager: create_spill_manager(schema, context),
-            disk: Arc::clone(&context.runtime_env().disk_manager),
+            disk: context.session_config().get_extension(),
             files: Vec::new(),
             batches: Vec::new(),
             reservation: MemoryConsumer::new("BatchBuffer").register(context.memory_pool()),
@@ -54,7 +54,7 @@ impl BatchBuffer {
         self.batches.extend((batch.num_rows() > 0).then(|| compact_batch(batch)).transpose()?);
         if byte_count > self.max_bytes || self.reservation.try_resize(byte_count).is_err() {
             let batches = std::mem::take(&mut self.batches);
-            let manager = adapt_compression(&self.manager, &self.disk);
+            let manager = adapt_compression(&self.manager, self.disk.as_deref());
             self.files.extend(manager.spill_record_batch_and_finish(&batches, "buffering rows")?);
             self.reservation.free();
         }

@@ -19,6 +19,7 @@ pub mod recursive_union;
 mod sort;
 mod specialize;
 mod spill;
+mod spill_files;
 mod spilled_partitions;
 mod time_encoding;
 mod time_index;
@@ -31,6 +32,7 @@ use datafusion::error::Result;
 
 pub use crate::hash_join::{NearestHint, bind_filter_operand};
 pub use crate::specialize::{SPECIALIZER, specialize_node};
+pub use crate::spill_files::{SPILL_LIMIT_MESSAGE, SpillDisk};
 pub use crate::time_encoding::fits_in_i64;
 
 /// The codecs of the scan, of the file writer and of this crate's nodes.

@@ -8,15 +8,15 @@ use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::config::SpillCompression;
 use datafusion::common::internal_datafusion_err;
 use datafusion::error::Result;
+use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryReservation};
-use datafusion::execution::{DiskManager, TaskContext};
 use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, SpillMetrics};
 use datafusion::physical_plan::{PlanProperties, SpillManager};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use crate::batches::compact_batch;
-use crate::get_slice_memory_size;
+use crate::{SpillDisk, get_slice_memory_size};
 
 /// Partitioning again cannot shrink the rows of one key.
 pub(crate) const MAX_SPILL_DEPTH: u64 = 2;
@@ -36,8 +36,8 @@ pub(crate) fn create_spill_manager(schema: SchemaRef, context: &TaskContext) -> 
 }
 
 /// Returns the manager for the next file. Once an eighth of the disk is used, space matters more than speed.
-pub(crate) fn adapt_compression(manager: &SpillManager, disk: &DiskManager) -> SpillManager {
-    match disk.used_disk_space() > disk.max_temp_directory_size() / 8 {
+pub(crate) fn adapt_compression(manager: &SpillManager, disk: Option<&SpillDisk>) -> SpillManager {
+    match disk.is_some_and(|disk| disk.get_used_bytes() > disk.get_max_bytes() / 8) {
         true => manager.clone().with_compression_type(SpillCompression::Zstd),
         false => manager.clone(),
     }

@@ -8,7 +8,7 @@ use coldq_aws::ObjectStore;
 use coldq_fragment::{
     OutputPlan, PieceCursor, Program, ScanCounters, Specializer, TaskEnvironment, classify_error, wrap_task_error,
 };
-use coldq_operators::{NODE_CODECS, SPECIALIZER};
+use coldq_operators::{NODE_CODECS, SPECIALIZER, SPILL_LIMIT_MESSAGE, SpillDisk};
 use coldq_protocol::{ProgramKind, TaskError, TaskExecutor, TaskIo, TaskMetrics, TaskProgress, TaskRequest};
 use datafusion::common::config::SpillCompression;
 use datafusion::error::{DataFusionError, Result};
@@ -22,37 +22,37 @@ use futures::TryStreamExt;
 const MAX_SPILL_BYTES: u64 = 1_800_000_000;
 /// Leaves room for the file system's blocks and metadata.
 const SPILL_DISK_FRACTION: f64 = 0.85;
-/// DataFusion reports its limit as an I/O error with this text, and with advice on settings that a worker lacks.
-const SPILL_LIMIT_MESSAGE: &str = "during the spilling process has exceeded the allowable limit";
 
 /// Computes tasks on the calling thread. Concurrent tasks share one memory limit.
 pub struct PlanExecutor {
     store: Arc<dyn ObjectStore>,
     runtime: Arc<RuntimeEnv>,
+    disk: Arc<SpillDisk>,
     specializer: Specializer,
 }
 
 impl PlanExecutor {
     /// Operators spill to disk once they hold `memory_limit_bytes` together.
     pub fn new(store: Arc<dyn ObjectStore>, memory_limit_bytes: usize) -> Result<Self> {
+        let disk = Arc::new(SpillDisk::new(MAX_SPILL_BYTES));
         let runtime = RuntimeEnvBuilder::new()
             .with_memory_pool(Arc::new(FairSpillPool::new(memory_limit_bytes)))
-            .with_max_temp_directory_size(MAX_SPILL_BYTES)
+            .with_disk_manager_builder(disk.configure_disk_manager())
             .build_arc()?;
-        Ok(Self { store, runtime, specializer: SPECIALIZER })
+        Ok(Self { store, runtime, disk, specializer: SPECIALIZER })
     }
 
     /// Lowers the limit on spilled bytes to fit a temporary disk of `disk_bytes`.
-    pub fn with_disk_size(self, disk_bytes: u64) -> Result<Self> {
+    pub fn with_disk_size(self, disk_bytes: u64) -> Self {
         let max_spill_bytes = MAX_SPILL_BYTES.min((disk_bytes as f64 * SPILL_DISK_FRACTION) as u64);
-        self.runtime.disk_manager.set_max_temp_directory_size(max_spill_bytes)?;
-        Ok(self)
+        self.disk.set_max_bytes(max_spill_bytes);
+        self
     }
 
     fn describe_error(&self, error: &DataFusionError) -> TaskError {
         match classify_error(error) {
             TaskError::Deterministic(message) if message.contains(SPILL_LIMIT_MESSAGE) => {
-                let megabytes = self.runtime.disk_manager.max_temp_directory_size() / 1_000_000;
+                let megabytes = self.disk.get_max_bytes() / 1_000_000;
                 TaskError::Deterministic(format!(
                     "Resources exhausted: a task needs more than the {megabytes} MB of temporary disk that a worker has \
                      for rows beyond its memory; more workers help unless those rows have one key"
@@ -68,7 +68,9 @@ impl PlanExecutor {
 
     async fn run_fragment(&self, request: TaskRequest, io: Arc<dyn TaskIo>) -> Result<TaskMetrics> {
         let program = Program::parse(&request.program)?;
-        let config = SessionConfig::new().with_spill_compression(SpillCompression::Lz4Frame);
+        let config = SessionConfig::new()
+            .with_spill_compression(SpillCompression::Lz4Frame)
+            .with_extension(Arc::clone(&self.disk));
         let context = coldq_functions::create_task_context(config, Arc::clone(&self.runtime), &program.time_zone);
         let environment = TaskEnvironment {
             piece: Arc::new(PieceCursor::new(request.piece)),

@@ -50,7 +50,7 @@ pub fn run_worker() -> anyhow::Result<()> {
     // The downloads of a halted task would take the memory that is left for reporting its failure.
     let halted = CancellationToken::new();
     let (task_store, store) = (create_store(halted.clone()), create_store(CancellationToken::new()));
-    let executor = PlanExecutor::new(task_store, memory_limit_bytes)?.with_disk_size(read_disk_size()?)?;
+    let executor = PlanExecutor::new(task_store, memory_limit_bytes)?.with_disk_size(read_disk_size()?);
     let executor = Arc::new(ComputeThread::start(executor, memory_megabytes, halted)?);
     let platform = Platform::new(&Cloud { store, ..cloud })
         .with_cpu_meter(|| ClockId::CLOCK_PROCESS_CPUTIME_ID.now().map_or(Duration::ZERO, Duration::from))

@@ -50,7 +50,7 @@ pub(crate) async fn sort_externally(
                 None => is_finished = true,
             }
         }
-        let manager = adapt_compression(&manager, &context.runtime_env().disk_manager);
+        let manager = adapt_compression(&manager, context.session_config().get_extension().as_deref());
         let rows = concatenate_batches(schema.clone(), batches)?;
         // The merge holds a row's key and its copy in the output too.
         batch_size = limit_batch_size(batch_size, rows.num_rows(), 4 * byte_count);
