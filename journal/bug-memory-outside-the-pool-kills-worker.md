@@ -45,4 +45,4 @@ Of 38 oversized scans, joins and aggregates on 1 to 12 workers, one had one kill
 since been made to return freed blocks after the halt too.
 All this was checked on the launcher only, not on Lambda.
 
-**Test.** `tests/test_memory_monitor.py`.
+**Tests.** `tests/test_memory_monitor.py`. The simulation's `memory.rs` covers speculative attempts and the limit of two replacements deterministically; each test fails without its rule.

@@ -96,7 +96,7 @@ def run_writer(cloud: Cloud, record: Record, writer_index: int, timeout_seconds:
         if is_interrupted and not is_killed:
             action = partial(signal_client, signal.SIGINT, maintenance_random.uniform(0, 3))
         command = record_command(cloud, *arguments, "--timeout", f"{timeout_seconds:g}s", on_launch=action)
-        write = TableWrite(kind, batch_index, command, is_killed, is_interrupted)
+        write = TableWrite(kind, batch_index, command, is_killed, is_interrupted and not is_killed)
         record.table_writes.append(write)
         run_maintenance(cloud, record, write, VERSION_RETENTIONS[writer_index], maintenance_random)
         if stop.wait(random.uniform(0, 2)) and not first_kinds:

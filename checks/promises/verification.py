@@ -282,8 +282,9 @@ class Verifier:
                 yield f"excess_seconds={probe.calculate_excess_seconds():.1f}, expected <= {max_seconds}: {probe}"
             elif probe.metered_dollars < min_fraction * probe.max_dollars:
                 yield f"metered_dollars is below {min_fraction} * max_dollars: {probe}"
-            if probe.invocation_count > 3.5 * probe.worker_count + 134:
-                yield f"invocation_count exceeds 3.5 * worker_count + 134: {probe}"
+            # One below the documented bound, which needs both twins and a watchdog, and so a lost client.
+            if probe.invocation_count > 3.5 * probe.worker_count + 133:
+                yield f"invocation_count exceeds 3.5 * worker_count + 133: {probe}"
 
     def is_store_failing_over(self, end_time: float) -> bool:
         """Whether a client that ended at `end_time` met a failover. After it, a node that is down excuses nothing."""

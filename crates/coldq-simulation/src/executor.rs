@@ -5,7 +5,7 @@
 //! consumers add to every row, so a result whose rows differ in their tokens has seen two attempts of one broadcast
 //! task.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, AsArray, BinaryArray, RecordBatch, UInt32Array, UInt64Array};
@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
+use tokio::sync::SetOnce;
 
 use crate::process::Process;
 
@@ -115,11 +116,26 @@ impl TaskProgress for ScanProgress {
 
 pub struct ToyExecutor {
     process: Process,
+    /// The memory percentage of each attempt that computes.
+    reservations: Mutex<Vec<Weak<u32>>>,
+    halted: SetOnce<()>,
 }
 
 impl ToyExecutor {
     pub fn new(process: Process) -> Self {
-        Self { process }
+        Self { process, reservations: Mutex::default(), halted: SetOnce::new() }
+    }
+
+    /// Halts the executor if the attempts exceed its memory. Dropping the result frees the reservation.
+    fn reserve_memory(&self, program: &Program, request: &TaskRequest) -> Option<Arc<u32>> {
+        let state = &mut *self.process.world.lock_state();
+        let reservation = Arc::new(state.faults.get_memory_percent?(program, request));
+        let mut reservations = self.reservations.lock();
+        reservations.push(Arc::downgrade(&reservation));
+        if reservations.iter().filter_map(Weak::upgrade).map(|percent| *percent).sum::<u32>() > 100 {
+            state.counters.halt_count += u64::from(self.halted.set(()).is_ok());
+        }
+        Some(reservation)
     }
 
     /// Returns the start and the end of the positions that it has scanned. `cpu_time` is that of the whole task.
@@ -182,6 +198,20 @@ async fn write_rows(io: &dyn TaskIo, program: &Program, rows: &[Row], rng: &mut 
 #[async_trait]
 impl TaskExecutor for ToyExecutor {
     async fn execute_task(&self, request: TaskRequest, io: Arc<dyn TaskIo>) -> Result<TaskMetrics, TaskError> {
+        tokio::select! {
+            biased;
+            _ = self.halted.wait() => Err(TaskError::Deterministic("Resources exhausted: simulated halt".into())),
+            result = self.run_program(request, io) => result,
+        }
+    }
+
+    fn is_halted(&self) -> bool {
+        self.halted.initialized()
+    }
+}
+
+impl ToyExecutor {
+    async fn run_program(&self, request: TaskRequest, io: Arc<dyn TaskIo>) -> Result<TaskMetrics, TaskError> {
         let world = &self.process.world;
         world.lock_state().counters.attempt_count += 1;
         world.lock_state().counters.piece_count += u64::from(request.piece != Piece::WHOLE_TASK);
@@ -215,6 +245,7 @@ impl TaskExecutor for ToyExecutor {
         let cpu_time = Duration::from_secs_f64(
             program.cpu_seconds * (1.0 + spread) + skew_seconds + program.seconds_per_row * row_count as f64,
         );
+        let _reservation = self.reserve_memory(&program, &request);
         let positions = self.scan_positions(request.piece, cpu_time, io.as_ref()).await;
         let ids = parameters.row_ids;
         let [start_id, end_id] =

@@ -9,6 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coldq_aws::{CloudError, CloudErrorKind, FunctionInvoker, InvocationType, InvokeOutput};
 use coldq_profile::TokenBucket;
+use coldq_protocol::Usage;
 use coldq_runtime::run_invocation;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep, timeout};
@@ -32,6 +33,7 @@ struct WorkerName {
 #[derive(Deserialize)]
 struct ReplyView {
     piece: String,
+    usage: Usage,
 }
 
 /// One request to run a function, which may run several times.
@@ -42,6 +44,8 @@ struct Call {
     payload: Bytes,
     client_seed: u64,
     is_duplicate: bool,
+    called_at: Instant,
+    refusal_count: u32,
 }
 
 #[async_trait]
@@ -74,7 +78,8 @@ impl FunctionInvoker for Process {
         {
             tokio::time::sleep_until(end_time).await;
         }
-        if let Some(kind) = world.lock_state().faults.invoke_error {
+        let event_error = world.lock_state().faults.event_error.filter(|_| is_event);
+        if let Some(kind) = world.lock_state().faults.invoke_error.or(event_error) {
             return Err(CloudError::new(kind, format!("invoke {function_name}: simulated {kind:?}")));
         }
         let call = Call {
@@ -83,6 +88,8 @@ impl FunctionInvoker for Process {
             payload,
             client_seed: self.client_seed,
             is_duplicate: false,
+            called_at: Instant::now(),
+            refusal_count: 0,
         };
         if is_event {
             call.spawn_duplicate();
@@ -90,6 +97,9 @@ impl FunctionInvoker for Process {
             let response_delay = world.lock_state().faults.client_event_response_delay;
             if self.is_client && !response_delay.is_zero() {
                 sleep(response_delay).await;
+            }
+            if world.lock_state().faults.are_event_responses_lost {
+                return Err(CloudError::new(CloudErrorKind::Transient, "the connection was closed"));
             }
             return Ok(InvokeOutput { payload: Bytes::new(), is_function_error: false });
         }
@@ -161,12 +171,13 @@ impl Call {
         }
     }
 
-    async fn deliver_event(self) {
+    async fn deliver_event(mut self) {
         let profile = &self.world.profile.launcher;
         for &retry_seconds in [0.0].iter().chain(&profile.failure_retry_seconds) {
             sleep(Duration::from_secs_f64(retry_seconds)).await;
             let mut throttle_seconds = profile.throttle_retry_initial_seconds;
             while !self.admit_worker() {
+                self.refusal_count += 1;
                 sleep(Duration::from_secs_f64(throttle_seconds)).await;
                 throttle_seconds = (throttle_seconds * 2.0).min(profile.throttle_retry_max_seconds);
             }
@@ -191,6 +202,7 @@ impl Call {
         let WorkerName { worker_index, generation, role } =
             serde_json::from_slice::<PayloadView<_>>(&self.payload).map_err(|error| error.to_string())?.content;
         let is_slow = world.draw_bool(faults.slow_probability)
+            && (generation == 0 || !world.lock_state().faults.are_replacements_fast)
             || generation == 0 && world.lock_state().faults.slow_worker_index == Some(worker_index);
         let slow_factor = if is_slow { faults.slow_factor } else { 1.0 };
         let span = tracing::info_span!("worker", worker_index, generation);
@@ -234,9 +246,10 @@ impl Call {
         state.counters.running_worker_count -= 1;
         state.counters.usage.invocation_count += 1;
         let is_helper = role.get("Helper").is_some();
+        let reply =
+            response.as_ref().ok().and_then(|reply| serde_json::from_slice::<PayloadView<ReplyView>>(reply).ok());
+        let usage = reply.as_ref().map(|reply| reply.content.usage);
         if is_helper {
-            let reply =
-                response.as_ref().ok().and_then(|reply| serde_json::from_slice::<PayloadView<ReplyView>>(reply).ok());
             state.counters.helper_count += 1;
             state.counters.returned_piece_count +=
                 u64::from(reply.is_some_and(|reply| !reply.content.piece.is_empty()));
@@ -248,6 +261,9 @@ impl Call {
         state.workers.push(WorkerRecord {
             client_seed: self.client_seed,
             worker_index,
+            called_at: self.called_at,
+            refusal_count: self.refusal_count,
+            usage,
             started_at,
             exited_at: Instant::now(),
             is_paused,

@@ -184,7 +184,7 @@ impl ObjectStore for Process {
         chunks: Vec<Bytes>,
         mode: PutMode,
     ) -> Result<String, CloudError> {
-        if self.is_read_only {
+        if self.is_read_only || self.world.lock_state().faults.stalled_write_kind == Some(classify_object(location)) {
             sleep(RESPONSE_TIMEOUT).await;
             return Err(CloudError::new(CloudErrorKind::Transient, format!("PUT {location}: no response within 8s")));
         }
@@ -219,6 +219,9 @@ impl ObjectStore for Process {
     }
 
     async fn delete_objects(&self, bucket: &str, keys: &[String]) -> Result<(), CloudError> {
+        if self.world.lock_state().faults.are_deletions_rejected {
+            return Err(CloudError::new(CloudErrorKind::Rejected, format!("DELETE in {bucket}: simulated rejection")));
+        }
         let (location, keys) = (ObjectLocation::new(bucket, keys.first().cloned().unwrap_or_default()), keys.to_vec());
         let delete = |world: Arc<World>, location: ObjectLocation| async move {
             world.objects.delete_objects(&location.bucket, &keys).await

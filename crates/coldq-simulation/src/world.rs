@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use coldq_aws::{CloudErrorKind, InMemoryStore, ObjectLocation};
 use coldq_profile::{Profile, TokenBucket};
-use coldq_protocol::{Deployment, QueryId, Usage};
+use coldq_protocol::{Deployment, QueryId, TaskRequest, Usage};
 use coldq_runtime::{QueryClient, QueryRequest};
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
@@ -16,6 +16,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::InjectedBug;
+use crate::executor::Program;
 use crate::process::{Machine, Process};
 
 const START_UNIX_MS: u64 = 1_800_000_000_000;
@@ -46,12 +47,25 @@ pub struct Faults {
     pub is_first_heartbeat_stored: bool,
     /// The launcher accepts a client's `Event` at once, and responds after this time.
     pub client_event_response_delay: Duration,
+    /// The launcher accepts every `Event`, and closes the connection instead of responding.
+    pub are_event_responses_lost: bool,
+    /// Every `Event` call fails with this error, and queues nothing.
+    pub event_error: Option<CloudErrorKind>,
+    /// Every PUT of a scratch key of this kind, such as `cleanup`, times out, and stores nothing.
+    pub stalled_write_kind: Option<&'static str>,
+    /// Every DELETE is rejected.
+    pub are_deletions_rejected: bool,
+    /// Returns the share of a worker's memory that an attempt holds while it computes. Above 100 in total, the worker's
+    /// executor halts.
+    pub get_memory_percent: Option<fn(&Program, &TaskRequest) -> u32>,
     /// Every PUT of a worker from this index on times out, and stores nothing.
     pub first_read_only_worker_index: Option<u64>,
     /// The first PUT of each scratch key of this kind, such as `claim`, takes effect and is answered after this time.
     pub late_write: Option<(&'static str, Duration)>,
     /// The first generation of this worker is as slow as the profile's slow workers.
     pub slow_worker_index: Option<u64>,
+    /// The profile's `slow_probability` applies only to the first generation of each worker.
+    pub are_replacements_fast: bool,
     /// The time of a new worker minus the true time.
     pub worker_clock_skew_ms: i64,
     /// No scan can stop early, as in an ASOF join.
@@ -86,6 +100,8 @@ pub struct Counters {
     pub crash_count: u64,
     pub pause_count: u64,
     pub duplicate_count: u64,
+    /// Executors that [`Faults::get_memory_percent`] has halted.
+    pub halt_count: u64,
     pub store_error_count: u64,
     /// See [`Faults::late_write`].
     pub late_write_count: u64,
@@ -106,6 +122,12 @@ pub struct WorkerRecord {
     /// Identifies the client whose call has led to this invocation.
     pub client_seed: u64,
     pub worker_index: u64,
+    /// When the launcher received the call.
+    pub called_at: Instant,
+    /// How often the launcher's queue found no slot for this `Event`.
+    pub refusal_count: u32,
+    /// What the response reports, if the worker sent one.
+    pub usage: Option<Usage>,
     pub started_at: Instant,
     pub exited_at: Instant,
     pub is_paused: bool,

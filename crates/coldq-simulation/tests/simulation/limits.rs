@@ -123,6 +123,24 @@ fn cost_limit_counts_killed_workers_and_their_replacements() {
 #[test]
 fn no_worker_starts_long_after_throttled_detached_queries_have_ended() {
     let workload = build_workload(Shape::Aggregate, 32, 0.3);
+    run_with_seeds("throttled", 3, async |world| {
+        let queries = (0..12).map(async |_| {
+            let request = QueryRequest { is_detached: true, ..world.create_request(TIMEOUT * 5) };
+            world.start_client().submit_query(request, &workload.graph).await?.wait_for_outcome().await
+        });
+        ensure!(futures::future::try_join_all(queries).await?.iter().all(|outcome| outcome.result.is_ok()));
+        let end_time = tokio::time::Instant::now();
+        world.wait_until_idle().await;
+        ensure!(world.get_counters().refused_invocation_count > 0);
+        // The profile's duplicates start up to 3 s and a cold start late.
+        ensure!(world.list_workers().iter().all(|worker| worker.started_at < end_time + Duration::from_secs(5)));
+        Ok(())
+    });
+}
+
+#[test]
+fn only_a_queued_watchdog_starts_after_throttled_detached_queries_have_ended() {
+    let workload = build_workload(Shape::Aggregate, 32, 0.3);
     run_with_seeds("throttled", 8, async |world| {
         let queries = (0..12).map(async |_| {
             let request = QueryRequest { is_detached: true, ..world.create_request(TIMEOUT * 5) };
@@ -137,7 +155,12 @@ fn no_worker_starts_long_after_throttled_detached_queries_have_ended() {
         late_workers.retain(|worker| worker.started_at >= end_time + Duration::from_secs(5));
         // No API removes a query's watchdog from the launcher's queue.
         let is_brief_watchdog = |worker: &WorkerRecord| {
-            worker.is_watchdog && worker.exited_at - worker.started_at < Duration::from_millis(500)
+            let request_counts = worker.usage.map(|usage| (usage.read_request_count, usage.write_request_count));
+            worker.is_watchdog
+                && worker.called_at < end_time
+                && worker.refusal_count > 0
+                && request_counts == Some((1, 0))
+                && worker.exited_at - worker.started_at < Duration::from_millis(500)
         };
         ensure!(late_workers.iter().all(is_brief_watchdog), "late_workers={late_workers:?}");
         late_workers.retain(|worker| !worker.is_duplicate);

@@ -10,6 +10,7 @@ mod known_issues;
 mod late_writes;
 mod launches;
 mod limits;
+mod memory;
 mod overload;
 mod recovery;
 mod resources;

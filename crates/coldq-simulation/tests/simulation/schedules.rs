@@ -63,13 +63,14 @@ fn assert_decision_bug_is_caught(bug: InjectedBug) {
     builder.add_elastic_exchange(10);
     builder.add_direct_exchange(1);
     let workload = builder.build_workload();
-    // Any change of the requests reshuffles which seeds catch the bug, so the test requires a rate: one seed in 24.
+    // Any change of the requests reshuffles which seeds catch the bug, so the test also requires a rate: one seed in 24.
     let messages = crate::run_with_seeds("fault-free", 240, async |world| {
         world.change_faults(|faults| faults.injected_bug = Some(bug));
         Ok(measure_query(&world, &workload, Policy::default(), false).await.err().map(|error| error.to_string()))
     });
     let caught_count = messages.iter().flatten().filter(|message| message.contains("wrong answer")).count();
-    assert!(caught_count >= 10, "caught_count={caught_count}, messages={messages:?}");
+    let is_caught_early = messages[..24].iter().flatten().any(|message| message.contains("wrong answer"));
+    assert!(is_caught_early && caught_count >= 10, "caught_count={caught_count}, messages={messages:?}");
 }
 
 #[test]
