@@ -18,5 +18,6 @@ The tester's three seeds now take 13.4, 17.2 and 17.9 s, and the backups end 4 t
 which is useless if all links are that slow. In `only_task_of_a_stage_is_backed_up_on_a_slow_link`, the query takes 10.6 s instead of 42.0 s.
 
 **Test.** The simulation's `exchange_task_on_a_slow_link_is_backed_up`. The last consumer must end within 5 s of the median one in 12 seeds, of which at least three must have a slow consumer. It took up to 12.0 s without the fix.
-Each backup that is slow too adds 2 s to that bound; one seed has two.
-It replaces an expected failure that could not tell: its slow workers were replaced during the scan, and it compared a backup with a median of 0.3 s, which no backup can meet.
+Its replacements are never slow. In `slow_backup_of_an_exchange_task_is_backed_up` they can be, and each adds 2 s to that bound. A change of other requests made one consumer reach its bound of 7.0 s, so a replacement now
+gets 1 s instead of 2 s more for each generation before it reports a stall. A healthy replacement can thus get a useless backup sooner; the maximum of two stays. The bound of 5 s with slow backups is an expected failure.
+The first test replaces an expected failure that could not tell: its slow workers were replaced during the scan, and it compared a backup with a median of 0.3 s, which no backup can meet.

@@ -27,6 +27,8 @@ const FAILURE_CLAIM_DURATION: Duration = Duration::from_millis(1500);
 const ABANDONED_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 /// From the outcome until a worker stops waiting for its PUTs. The poll's response and the deletion take the rest of 2 s.
 const MAX_EXIT_DELAY: Duration = Duration::from_millis(1450);
+/// The wait for the claim of the deletion starts at most this late. A coordinator polls that much sooner than a worker.
+const MAX_CLAIM_WAIT_DELAY: Duration = Duration::from_millis(500);
 /// A worker waits this long for its unanswered PUTs, while the query runs. It is the store client's response timeout.
 const LATE_WRITE_TIMEOUT: Duration = Duration::from_secs(8);
 /// A PUT can take effect after its writer has crashed or dropped it. The deletion waits for most of those.
@@ -127,7 +129,7 @@ impl Worker {
         match self.role {
             Role::Helper { .. } => Ok(()),
             Role::Worker if self.is_superseded() && !self.is_coordinator() => Ok(()),
-            role => self.query.enqueue_worker(self.index, self.generation + 1, role, deadline).await,
+            role => self.query.enqueue_worker(self.index, self.generation + 1, role, deadline).await.map(drop),
         }
     }
 
@@ -170,6 +172,18 @@ impl Worker {
     }
 
     async fn exit_running_query(&self) -> Result<(), RuntimeError> {
+        tokio::select! {
+            biased;
+            result = self.finish_last_writes() => result?,
+            () = self.wait_for_query_end() => return self.delete_late_writes(Instant::now()).await,
+        }
+        if self.query.scratch.has_unconfirmed_writes() && self.query.check_has_ended().await? {
+            self.query.scratch.delete_unconfirmed_writes().await?;
+        }
+        Ok(())
+    }
+
+    async fn finish_last_writes(&self) -> Result<(), CloudError> {
         let scratch = &self.query.scratch;
         timeout(ABANDONED_WRITE_TIMEOUT, scratch.finish_abandoned_writes()).await.ok();
         // A worker without any heartbeat would be taken for one that has not started.
@@ -181,14 +195,7 @@ impl Worker {
         if self.role == Role::Worker && !self.is_superseded() && needs_heartbeat {
             self.write_heartbeat(None).await?;
         }
-        tokio::select! {
-            biased;
-            _ = timeout(LATE_WRITE_TIMEOUT, scratch.finish_all_writes()) => {}
-            () = self.wait_for_query_end() => return self.delete_late_writes(Instant::now()).await,
-        }
-        if scratch.has_unconfirmed_writes() && self.query.check_has_ended().await? {
-            scratch.delete_unconfirmed_writes().await?;
-        }
+        timeout(LATE_WRITE_TIMEOUT, scratch.finish_all_writes()).await.ok();
         Ok(())
     }
 
@@ -224,7 +231,8 @@ impl Worker {
         );
         // The claim of the deletion is a write too.
         if query.scratch.count_abandoned_writes() > abandoned_count {
-            run_step("delete a late claim", self.delete_late_writes(Instant::now())).await;
+            let start_time = Instant::now().min(ended_at + MAX_CLAIM_WAIT_DELAY);
+            run_step("delete a late claim", self.delete_late_writes(start_time)).await;
         }
         Reply { outcome: own_outcome.filter(is_small), ..Reply::default() }
     }
@@ -246,8 +254,12 @@ impl Worker {
 
     async fn delete_query_garbage(&self) -> Result<(), RuntimeError> {
         let (platform, plan, started_at) = (&self.query.platform, &self.query.plan, Instant::now());
-        let claim =
-            async { Ok(plan.worker_count == 1 || self.query.scratch.acquire_key(&plan.locate_cleanup_claim()).await) };
+        // The claim only saves requests, so an unanswered one is granted.
+        let claim = async {
+            let location = plan.locate_cleanup_claim();
+            let claim = timeout(ABANDONED_WRITE_TIMEOUT, self.query.scratch.acquire_key(&location));
+            Ok(plan.worker_count == 1 || claim.await.unwrap_or(true))
+        };
         let (is_claimed, (), outcome) = futures::try_join!(
             claim,
             delete_locations(platform, plan.list_running_signals()).err_into(),

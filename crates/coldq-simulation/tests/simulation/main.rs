@@ -15,6 +15,7 @@ mod overload;
 mod recovery;
 mod resources;
 mod schedules;
+mod stalled_writes;
 mod watchdog;
 
 use std::sync::Arc;

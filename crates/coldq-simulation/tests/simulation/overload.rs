@@ -176,43 +176,61 @@ fn downloading_worker_exits_within_2_seconds_of_a_cancellation() {
     assert!(delay < Duration::from_secs(2), "a worker exited late: delay={delay:?}");
 }
 
+#[derive(Debug)]
+pub struct ConsumerDelay {
+    /// From the end of the median consumer.
+    pub tail_ms: u32,
+    /// The number of slow invocations of its worker.
+    slow_count: u32,
+}
+
+/// A consumer reads its 7.7 MB in 1.2 s, and a slow one in 12 s. The uploads are too short to show a slow link.
+pub fn measure_consumers(slow_probability: f64, are_replacements_fast: bool, seed: u64) -> Vec<ConsumerDelay> {
+    let workload = build_exchange_workload(200, 3 << 10);
+    let profile = create_profile(|profile| {
+        limit_worker_links(profile, 6.0);
+        profile.launcher.faults.slow_probability = slow_probability;
+    });
+    let policy = Policy { max_resident_count: 0, ..Policy::default() };
+    let (run, workers) = run_simulation(profile, seed, async |world| {
+        world.change_faults(|faults| faults.are_replacements_fast = are_replacements_fast);
+        (measure_query(&world, &workload, policy, false).await, world.list_workers())
+    });
+    let attempts = run.unwrap().statistics.attempts;
+    let consumers = attempts.iter().filter(|attempt| attempt.stage_index == 1 && attempt.task_index > 0);
+    let mut finish_times = Vec::from_iter(consumers.clone().map(|attempt| attempt.finish_ms));
+    finish_times.sort_unstable();
+    let median_ms = finish_times[finish_times.len() / 2];
+    Vec::from_iter(consumers.map(|attempt| {
+        // A helper runs a piece of a scan, and no attempt of the consumer.
+        let slow_workers = workers.iter().filter(|worker| {
+            worker.worker_index == u64::from(attempt.task_index) && worker.is_slow && !worker.is_helper
+        });
+        ConsumerDelay { tail_ms: attempt.finish_ms.saturating_sub(median_ms), slow_count: slow_workers.count() as u32 }
+    }))
+}
+
 #[test]
 fn exchange_task_on_a_slow_link_is_backed_up() {
-    let workload = build_exchange_workload(200, 3 << 10);
-    // A consumer reads its 7.7 MB in 1.2 s, and a slow one in 12 s. The uploads are too short to show a slow link.
-    // Returns each consumer's delay after the median one, and the number of its slow invocations.
-    let measure_consumers = |slow_probability, seed| {
-        let profile = create_profile(|profile| {
-            limit_worker_links(profile, 6.0);
-            profile.launcher.faults.slow_probability = slow_probability;
-        });
-        let policy = Policy { max_resident_count: 0, ..Policy::default() };
-        let (run, workers) = run_simulation(profile, seed, async |world| {
-            (measure_query(&world, &workload, policy, false).await, world.list_workers())
-        });
-        let attempts = run.unwrap().statistics.attempts;
-        let consumers = attempts.iter().filter(|attempt| attempt.stage_index == 1 && attempt.task_index > 0);
-        let mut finish_times = Vec::from_iter(consumers.clone().map(|attempt| attempt.finish_ms));
-        finish_times.sort_unstable();
-        let median_ms = finish_times[finish_times.len() / 2];
-        Vec::from_iter(consumers.map(|attempt| {
-            // A helper runs a piece of a scan, and no attempt of the consumer.
-            let invocations = workers
-                .iter()
-                .filter(|worker| worker.worker_index == u64::from(attempt.task_index) && !worker.is_helper);
-            (attempt.finish_ms.saturating_sub(median_ms), invocations.filter(|worker| worker.is_slow).count() as u32)
-        }))
-    };
-    assert!(measure_consumers(0.0, 0).iter().all(|&(tail_ms, _)| tail_ms < 1000), "control");
-    let runs = Vec::from_iter((0..12).map(|seed| measure_consumers(0.15, seed)));
+    assert!(measure_consumers(0.0, false, 0).iter().all(|consumer| consumer.tail_ms < 1000), "control");
+    let runs = Vec::from_iter((0..12).map(|seed| measure_consumers(0.15, true, seed)));
     // A consumer's input is ready within 1 s of its peers', so a longer tail shows that a slow worker ran it.
-    let is_slow_once = |&(tail_ms, slow_count): &(u32, u32)| slow_count == 1 && tail_ms > 1000;
-    let slow_run_count = runs.iter().filter(|consumers| consumers.iter().any(is_slow_once)).count();
+    let slow_run_count = runs.iter().filter(|run| run.iter().any(|consumer| consumer.tail_ms > 1000)).count();
     assert!(slow_run_count >= 3, "too few runs have a slow consumer: {runs:?}");
-    // A backup that is slow too gets 2 s more before its own backup.
-    let compute_max_tail_ms = |slow_count: u32| if slow_count == 0 { 1000 } else { 5000 + 2000 * (slow_count - 1) };
     assert!(
-        runs.iter().flatten().all(|&(tail_ms, slow_count)| tail_ms < compute_max_tail_ms(slow_count)),
+        runs.iter().flatten().all(|consumer| consumer.tail_ms < if consumer.slow_count > 0 { 5000 } else { 1000 }),
+        "a slow consumer was not backed up in time: {runs:?}"
+    );
+}
+
+#[test]
+fn slow_backup_of_an_exchange_task_is_backed_up() {
+    let runs = Vec::from_iter((0..12).map(|seed| measure_consumers(0.15, false, seed)));
+    // A backup that is slow too gets 2 s more before its own backup.
+    let compute_max_tail_ms =
+        |consumer: &ConsumerDelay| if consumer.slow_count > 0 { 5000 + 2000 * (consumer.slow_count - 1) } else { 1000 };
+    assert!(
+        runs.iter().flatten().all(|consumer| consumer.tail_ms < compute_max_tail_ms(consumer)),
         "a slow consumer was not backed up in time: {runs:?}"
     );
 }

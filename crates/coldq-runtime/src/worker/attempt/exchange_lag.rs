@@ -17,7 +17,7 @@ use crate::worker_census::list_commits;
 const LAG_FACTOR: f64 = 1.5;
 const MIN_LAG_DURATION: Duration = Duration::from_secs(1);
 /// A replacement gets this much longer, because its peers read much of their input before the last of it was committed.
-const REPLACEMENT_MARGIN: Duration = Duration::from_secs(2);
+const REPLACEMENT_MARGIN: Duration = Duration::from_secs(1);
 /// A shorter sample of the utilization mostly shows the latency of single requests.
 const MIN_SAMPLE_DURATION: Duration = Duration::from_millis(250);
 /// A task that gets this fraction of a CPU or of a link is larger than its peers, and a backup would be no faster.

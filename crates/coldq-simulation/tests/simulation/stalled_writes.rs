@@ -1,0 +1,38 @@
+//! Workers exit within 2 s of the outcome although the store answers neither a PUT nor its hedges.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use coldq_simulation::Shape;
+use tokio::time::sleep;
+
+use crate::{build_workload, run_with_seeds};
+
+fn check_exit_delay(kind: &'static str, is_cancelled: bool) {
+    let workload = build_workload(Shape::Aggregate, 12, if is_cancelled { 600.0 } else { 2.0 });
+    run_with_seeds("fault-free", 8, async |world| {
+        let request = world.create_request(Duration::from_secs(100));
+        let handle = world.start_client().submit_query(request, &workload.graph).await?;
+        sleep(Duration::from_millis(1500)).await;
+        world.change_faults(|faults| faults.stalled_write_kind = Some(kind));
+        let outcome = if is_cancelled { handle.cancel_query().await? } else { handle.wait_for_outcome().await? };
+        ensure!(outcome.result.is_err() == is_cancelled);
+        world.wait_until_idle().await;
+        let exit_time = world.list_workers().iter().map(|worker| worker.exited_at).max().context("no worker")?;
+        let delay = exit_time - world.get_outcome_time(handle.get_record().query_id).context("no outcome")?;
+        let locations = world.list_scratch_objects();
+        ensure!(delay < Duration::from_secs(2) && locations.is_empty(), "delay={delay:?}, locations={locations:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn stalled_last_heartbeat_delays_no_exit() {
+    check_exit_delay("heartbeat", false);
+}
+
+#[test]
+fn stalled_claim_of_the_deletion_delays_no_exit() {
+    check_exit_delay("cleanup", false);
+    check_exit_delay("cleanup", true);
+}
