@@ -18,6 +18,7 @@ Twelve of those seeds now stop at 84 to 92% of the limit. The two runs on the st
 **Left.** Each has an expected failure in `known_issues.rs`.
 
 - Workers that crash unseen are charged for up to 42 s; with 37 of 40 lost while Invoke fails, a query stopped at 39%. A worker whose PUTs fail leaves the same objects, and sparing both would let the cost pass the limit for that long.
+- On overloaded machines a query can stop below 80% of its limit, since the checks extrapolate the cost while a census is slow. Extrapolating less would let the cost pass the limit, and was not tried.
 - A helper whose call the launcher holds is charged; a query stopped at 77%. Only a heartbeat from each helper would show its start, at one PUT each and a LIST in its worker. That was not built.
 - A detached, throttled query whose workers can store nothing spent 1.67 times its limit. Their responses go to a client that has exited, and they look like refused calls.
 

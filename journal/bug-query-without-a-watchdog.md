@@ -33,6 +33,8 @@ was accepted or the query ended closed that gap, but an independent model tester
 Repeating only calls that certainly had no effect would not cover a 5xx response or a timeout, which is what an outage gives. The repetition is removed, and
 `query_survives_launcher_errors_from_its_launch_until_the_time_limit` is an expected failure again. `detaching_client_stops_invoking_its_watchdog_after_ambiguous_failures` bounds the wait and the watchdogs.
 
-`no_worker_starts_long_after_throttled_detached_queries_have_ended` forbade a late watchdog, which the launcher's queue starts in 6 of 24 seeds. It now requires that only a watchdog starts late, at most one for each query besides the platform's duplicates, and exits within 0.5 s.
+`no_worker_starts_long_after_throttled_detached_queries_have_ended` forbids any late start, with its original three seeds. In other seeds the launcher's queue starts a watchdog late, which the expected failure
+`no_watchdog_starts_long_after_a_query_that_held_every_slot` shows. `only_a_queued_watchdog_starts_after_throttled_detached_queries_have_ended` allows at most one for each query besides the platform's duplicates,
+queued before the end, which exits after one GET and within 0.5 s.
 
 **Tests.** `watchdog.rs` of the simulation.

@@ -52,6 +52,10 @@ pub struct WorkerProgress {
     pub end_age: Option<Duration>,
 }
 
+/// Identifies a watchdog's heartbeat: a worker announces this interval only with an `end_age`.
+pub const WATCHDOG_PROGRESS: WorkerProgress =
+    WorkerProgress { cpu_percent: None, is_contended: false, is_stalled: false, interval_index: 2, end_age: None };
+
 impl WorkerProgress {
     /// Returns the longest time until the next heartbeat.
     pub fn scale_interval(self, interval: Duration) -> Duration {

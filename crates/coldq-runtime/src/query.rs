@@ -4,17 +4,18 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use coldq_aws::{CloudError, InvocationType, InvokeOutput, ObjectLocation};
+use coldq_aws::{CloudError, CloudErrorKind, InvocationType, InvokeOutput, ObjectLocation};
 use coldq_protocol::{Deployment, TaskError, encode_invocation};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::Platform;
 use crate::call_log::CallLog;
 use crate::diagnosis::Diagnosis;
 use crate::error::classify_cloud_error;
-use crate::heartbeat::WorkerProgress;
+use crate::failure_detector::START_TIMEOUT;
+use crate::heartbeat::{WATCHDOG_PROGRESS, WorkerProgress, WorkerState};
 use crate::launch_limit::UsedPermits;
 use crate::plan::{Invocation, Plan, Role, SharedPayload, TaskId, decode_blob, encode_blob};
 use crate::platform::limit_duration;
@@ -22,6 +23,8 @@ use crate::scratch::{ScratchWriter, delete_locations};
 use crate::usage_ledger::UsageLedger;
 use crate::worker_census::WorkerCensus;
 
+/// For the LIST that follows a failed call of a watchdog.
+const WATCHDOG_LIST_TIMEOUT: Duration = Duration::from_secs(1);
 /// One check in this many reads the outcome key, in case no process was left to delete the running signal.
 const DIRECT_CHECK_PERIOD: u32 = 8;
 const MIN_OUTCOME_POLL_INTERVAL: Duration = Duration::from_millis(700);
@@ -203,13 +206,39 @@ impl Query {
         } else if !is_claimed {
             return Ok(());
         }
-        let send_event = || self.send_invocation(worker_index, generation, role, 0, InvocationType::Event);
         let duration = deadline.saturating_duration_since(Instant::now());
+        // A call that fails in this way may have been accepted, and a second watchdog would run until the query ends.
+        let is_ambiguous = |result: &Result<(), CloudError>| {
+            role == Role::Watchdog && result.as_ref().is_err_and(|error| error.kind == CloudErrorKind::Transient)
+        };
+        // An expiring watchdog has only a third of `duration` after `deadline`, also for the deletion of its claim.
+        let list_timeout = WATCHDOG_LIST_TIMEOUT.min(duration / 6);
+        let send_event = || async {
+            let result = self.send_invocation(worker_index, generation, role, 0, InvocationType::Event).await.map(drop);
+            if is_ambiguous(&result) {
+                sleep(START_TIMEOUT.min(duration / 2)).await;
+                if self.check_watchdog_has_started(generation, list_timeout).await {
+                    return Ok(());
+                }
+            }
+            result
+        };
         let result = limit_duration(duration, self.platform.retry_request(send_event)).await;
-        if result.is_err() {
+        if is_ambiguous(&result) && self.check_watchdog_has_started(generation, list_timeout).await {
+            return Ok(());
+        } else if result.is_err() {
             delete_locations(&self.platform, vec![claim_location]).await?;
         }
-        result.map(drop)
+        result
+    }
+
+    /// Returns true if a watchdog of at least `generation` has a heartbeat, and false if the LIST fails.
+    async fn check_watchdog_has_started(&self, generation: u32, list_timeout: Duration) -> bool {
+        let prefix = self.plan.locate_secondary_heartbeats();
+        let heartbeats = timeout(list_timeout, self.list_heartbeats_under(&prefix)).await;
+        heartbeats.into_iter().flatten().flatten().any(|heartbeat| {
+            heartbeat.generation >= generation && heartbeat.state == WorkerState::Running(WATCHDOG_PROGRESS)
+        })
     }
 
     async fn send_invocation(

@@ -75,6 +75,10 @@ impl Plan {
         self.locate_scratch(0, format_args!("client"))
     }
 
+    pub fn locate_secondary_heartbeats(&self) -> ObjectLocation {
+        self.locate_scratch(0, format_args!("heartbeat.{SECONDARY_GROUP}."))
+    }
+
     pub fn locate_secondary_heartbeat(&self, id: u32, worker_index: u32, generation: u32) -> ObjectLocation {
         self.locate_scratch(0, format_args!("heartbeat.{SECONDARY_GROUP}.{id}.{worker_index}.{generation}"))
     }

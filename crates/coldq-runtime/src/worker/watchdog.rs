@@ -9,23 +9,20 @@ use tokio::time::{Instant, sleep};
 
 use super::context::{Worker, WorkerEnd};
 use crate::failure_detector::START_TIMEOUT;
-use crate::heartbeat::{Heartbeat, WorkerProgress, WorkerState};
+use crate::heartbeat::{Heartbeat, WATCHDOG_PROGRESS, WorkerState};
 
 /// Added to the heartbeat interval, so that the coordinators replace each other first.
 const CHECK_MARGIN: Duration = Duration::from_secs(1);
-/// An index into [`crate::heartbeat::INTERVAL_FACTORS`].
-const INTERVAL_INDEX: u8 = 2;
 
 impl Worker {
     pub async fn run_watchdog(&self) -> WorkerEnd {
-        let progress = WorkerProgress { interval_index: INTERVAL_INDEX, ..WorkerProgress::default() };
         let (query, mut previous_vacancy, mut heartbeat_due_at) = (&self.query, None, Instant::now());
         self.mark_secondary();
         loop {
             let interval = query.get_heartbeat_interval() + CHECK_MARGIN;
             if Instant::now() + interval > heartbeat_due_at {
-                heartbeat_due_at = Instant::now() + progress.scale_interval(query.get_heartbeat_interval());
-                self.write_heartbeat(Some(progress)).await.ok();
+                heartbeat_due_at = Instant::now() + WATCHDOG_PROGRESS.scale_interval(query.get_heartbeat_interval());
+                self.write_heartbeat(Some(WATCHDOG_PROGRESS)).await.ok();
             }
             let heartbeats = query.list_heartbeats(None, None).await;
             let vacancy = heartbeats.ok().and_then(|heartbeats| self.find_vacancy(&heartbeats));

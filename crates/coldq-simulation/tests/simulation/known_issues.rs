@@ -13,6 +13,8 @@ use tokio::time::sleep;
 
 use crate::build_workload;
 use crate::launches::run_with_cost_limit;
+use crate::overload::measure_consumers;
+use crate::watchdog_calls::{count_watchdogs, submit_detached_query};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -178,4 +180,89 @@ fn query_survives_launcher_errors_from_its_launch_until_the_time_limit() {
     };
     assert!(check_succeeds(Duration::from_secs(5)), "control");
     assert!(check_succeeds(Duration::from_millis(200)), "the query timed out without a worker");
+}
+
+/// Known issue: a watchdog that waits in the launcher's queue has no heartbeat, so its call is repeated.
+#[test]
+#[should_panic(expected = "the query had several watchdogs")]
+fn lost_responses_start_one_watchdog_under_a_concurrency_limit() {
+    let measure_watchdog_count = |concurrency| {
+        simulate(create_profile(|profile| profile.launcher.account_concurrency = concurrency), async |world| {
+            world.change_faults(|faults| faults.are_event_responses_lost = true);
+            submit_detached_query(&world).await?;
+            Ok(count_watchdogs(&world).await)
+        })
+    };
+    assert_eq!(measure_watchdog_count(100), 1, "control");
+    assert_eq!(measure_watchdog_count(2), 1, "the query had several watchdogs");
+}
+
+/// Known issue: while a census is slow, the cost is extrapolated.
+#[test]
+#[should_panic(expected = "the query was stopped early")]
+fn cost_limit_on_overloaded_machines_stops_a_query_above_80_percent() {
+    let workload = build_workload(Shape::Aggregate, 60, 600.0);
+    let measure_ratio = |delay_ms| {
+        simulate(Profile::load("standard").unwrap(), async |world| {
+            world.limit_machines(3, 1.0);
+            world.change_faults(|faults| faults.congestion_delay = Duration::from_millis(delay_ms));
+            Ok(run_with_cost_limit(&world, &workload, 0.18, false).await?.1)
+        })
+    };
+    assert!(measure_ratio(200) >= 0.8, "control");
+    assert!(measure_ratio(800) >= 0.8, "the query was stopped early");
+}
+
+/// Known issue: no API removes an `Event` from the launcher's queue, and a throttled query needs one there to survive the
+/// loss of its workers.
+#[test]
+#[should_panic(expected = "a watchdog started late")]
+fn no_watchdog_starts_long_after_a_query_that_held_every_slot() {
+    let workload = build_workload(Shape::Aggregate, 2, 10.0);
+    let measure_start_delay = |concurrency| {
+        simulate(create_profile(|profile| profile.launcher.account_concurrency = concurrency), async |world| {
+            let request = QueryRequest { is_detached: true, ..world.create_request(TIMEOUT * 10) };
+            world.start_client().submit_query(request, &workload.graph).await?.wait_for_outcome().await?.result?;
+            let end_time = tokio::time::Instant::now();
+            world.wait_until_idle().await;
+            Ok(world.list_workers().iter().map(|worker| worker.started_at - end_time).max())
+        })
+    };
+    assert_eq!(measure_start_delay(100), Some(Duration::ZERO), "control");
+    assert!(measure_start_delay(1) < Some(Duration::from_secs(5)), "a watchdog started late");
+}
+
+/// Known issue: a claim does not show whether its holder has made the call.
+#[test]
+#[should_panic(expected = "the query had no watchdog")]
+fn client_that_is_killed_after_its_claim_is_followed_by_a_watchdog() {
+    let measure_watchdog_count = |is_killed: bool| {
+        simulate(create_profile(|_| {}), async |world| {
+            let wait_for_claim = async {
+                while !world.list_scratch_objects().iter().any(|location| location.key.contains(".watchdog.")) {
+                    sleep(Duration::from_millis(1)).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = wait_for_claim, if is_killed => {}
+                result = submit_detached_query(&world) => result?,
+            }
+            Ok(count_watchdogs(&world).await)
+        })
+    };
+    assert_eq!(measure_watchdog_count(false), 1, "control");
+    assert_eq!(measure_watchdog_count(true), 1, "the query had no watchdog");
+}
+
+/// Known issue: a backup that is slow too gets 2 s more before its own backup.
+#[test]
+#[should_panic(expected = "a slow consumer was not backed up in time")]
+fn exchange_task_with_slow_backups_ends_within_5_seconds_of_its_peers() {
+    let measure_max_tail_ms = |are_replacements_fast| {
+        let consumers = (0..12).flat_map(|seed| measure_consumers(0.15, are_replacements_fast, seed));
+        consumers.map(|consumer| consumer.tail_ms).max().unwrap()
+    };
+    assert!(measure_max_tail_ms(true) < 5000, "control");
+    assert!(measure_max_tail_ms(false) < 5000, "a slow consumer was not backed up in time");
 }

@@ -17,6 +17,7 @@ mod resources;
 mod schedules;
 mod stalled_writes;
 mod watchdog;
+mod watchdog_calls;
 
 use std::sync::Arc;
 

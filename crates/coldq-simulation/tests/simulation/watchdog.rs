@@ -188,9 +188,8 @@ fn detaching_client_stops_invoking_its_watchdog_after_ambiguous_failures() {
         ensure!(launch_duration < Duration::from_secs(6), "launch_duration={launch_duration:?}");
         handle.wait_for_outcome().await?.result?;
         world.wait_until_idle().await;
-        // The client deletes its claim after the timeout, so a coordinator invokes a second one.
         let watchdog_count = world.list_workers().iter().filter(|worker| worker.is_watchdog).count();
-        ensure!((1..=2).contains(&watchdog_count), "watchdog_count={watchdog_count}");
+        ensure!(watchdog_count == 1, "watchdog_count={watchdog_count}");
         Ok(())
     });
 }

@@ -1,0 +1,75 @@
+//! A query gets one watchdog, although the launcher's response is lost or late.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use coldq_aws::CloudErrorKind;
+use coldq_runtime::QueryRequest;
+use coldq_simulation::{Shape, World};
+use tokio::time::sleep;
+
+use crate::{build_workload, run_with_seeds};
+
+/// Submits a query of two workers and 60 s, and then lets its client exit.
+pub async fn submit_detached_query(world: &Arc<World>) -> Result<()> {
+    let request = QueryRequest { is_detached: true, ..world.create_request(Duration::from_secs(600)) };
+    world.start_client().submit_query(request, &build_workload(Shape::Aggregate, 2, 60.0).graph).await?;
+    Ok(())
+}
+
+pub async fn count_watchdogs(world: &World) -> usize {
+    world.wait_until_idle().await;
+    world.list_workers().iter().filter(|worker| worker.is_watchdog).count()
+}
+
+#[test]
+fn lost_or_late_responses_start_one_watchdog() {
+    for (are_responses_lost, delay_ms) in [(true, 0), (true, 2000), (false, 3500)] {
+        run_with_seeds("fault-free", 8, async |world| {
+            world.change_faults(|faults| {
+                faults.are_event_responses_lost = are_responses_lost;
+                faults.client_event_response_delay = Duration::from_millis(delay_ms);
+            });
+            submit_detached_query(&world).await?;
+            let (count, locations) = (count_watchdogs(&world).await, world.list_scratch_objects());
+            ensure!(count == 1 && locations.is_empty(), "watchdog_count={count}, locations={locations:?}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn detached_query_that_ends_during_its_watchdog_call_leaves_no_scratch() {
+    for event_error in [None, Some(CloudErrorKind::Transient), Some(CloudErrorKind::Throttled)] {
+        for task_ms in (0..9000).step_by(100) {
+            let workload = build_workload(Shape::Aggregate, 4, f64::from(task_ms) / 1e3);
+            run_with_seeds("fault-free", 2, async |world| {
+                world.change_faults(|faults| faults.event_error = event_error);
+                let request = QueryRequest { is_detached: true, ..world.create_request(Duration::from_secs(600)) };
+                world.start_client().submit_query(request, &workload.graph).await?;
+                world.wait_until_idle().await;
+                let locations = world.list_scratch_objects();
+                ensure!(locations.is_empty(), "event_error={event_error:?}, task_ms={task_ms}: {locations:?}");
+                Ok(())
+            });
+        }
+    }
+}
+
+#[test]
+fn calls_that_fail_for_a_limited_time_start_one_watchdog() {
+    for outage_ms in [500, 1500, 3000, 4000, 20_000] {
+        run_with_seeds("fault-free", 8, async |world| {
+            world.change_faults(|faults| faults.event_error = Some(CloudErrorKind::Transient));
+            let end_outage = async {
+                sleep(Duration::from_millis(outage_ms)).await;
+                world.change_faults(|faults| faults.event_error = None);
+            };
+            futures::join!(submit_detached_query(&world), end_outage).0?;
+            let watchdog_count = count_watchdogs(&world).await;
+            ensure!(watchdog_count == 1, "outage_ms={outage_ms}, watchdog_count={watchdog_count}");
+            Ok(())
+        });
+    }
+}
