@@ -270,10 +270,15 @@ def test_result_without_a_record_is_not_delivered(catalog):
     assert (process.returncode, process.stdout) == (1, "")
 
 
-def test_client_that_resumes_after_its_deadline_reports_the_stored_outcome(tables, endless_sql):
+def run_with_suspended_commit(cloud, sql):
+    """Returns the process, and whether SIGSTOP was sent before the client stops waiting, 0.1 s before its deadline."""
+
     def handle_request(request, process):
+        if is_put(request, "/queries/"):
+            deadlines.append(int(re.search(rb'"deadline_unix_ms":(\d+)', request.body)[1]) / 1000)
         if is_put(request, "/outcomes/") and first_commit.acquire(blocking=False):
             process.send_signal(signal.SIGSTOP)
+            stop_times.append(time.time())
             time.sleep(3)
             process.send_signal(signal.SIGCONT)
             time.sleep(SIGNAL_SECONDS)
@@ -283,8 +288,17 @@ def test_client_that_resumes_after_its_deadline_reports_the_stored_outcome(table
         is_poll = request.method == "GET" and "/outcomes/" in request.path and "range" in request.headers
         return create_s3_error(404, "NoSuchKey") if is_poll else handle_request(request, process)
 
-    first_commit = threading.Semaphore()
-    process = run_proxied_command(tables, hide_outcome, "query", "--timeout", 4, endless_sql)
+    first_commit, deadlines, stop_times = threading.Semaphore(), [], []
+    process = run_proxied_command(cloud, hide_outcome, "query", "--timeout", 4, sql)
+    return process, bool(deadlines and stop_times) and stop_times[0] < deadlines[0] - 0.1
+
+
+def test_client_that_resumes_after_its_deadline_reports_the_stored_outcome(tables, endless_sql):
+    # A proxy that gets no CPU for 0.9 s has injected a stalled store instead of a suspension, and "unknown" is then right.
+    # The first run with the intended fault decides, whatever its result.
+    runs = (run_with_suspended_commit(tables, endless_sql) for _ in range(10))
+    process = next((process for process, is_suspended in runs if is_suspended), None)
+    assert process is not None, "no SIGSTOP was sent during the client's commit"
     assert "timeout of 4s" in process.stderr and "unknown" not in process.stderr
 
 

@@ -16,6 +16,7 @@ mod recovery;
 mod resources;
 mod schedules;
 mod stalled_writes;
+mod suspension;
 mod watchdog;
 mod watchdog_calls;
 
