@@ -2,7 +2,7 @@
 
 **Found by** an independent model tester of the runtime.
 
-**Symptom.** If the launcher accepted each `Event` but its response was lost, a detached query of 60 s had about 80 watchdogs in simulation.
+**Symptom.** If the launcher accepted each `Event` but its response was lost, a detached query of 60 s had about 80 watchdogs in simulation. On the stand-ins, the client alone started 8, and with the fix one.
 
 **Cause.** A failed call was repeated at once, and then its claim was deleted, so that the coordinators repeated it too.
 
