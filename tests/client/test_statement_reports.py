@@ -294,7 +294,7 @@ def run_with_suspended_commit(cloud, sql):
 
 
 def test_client_that_resumes_after_its_deadline_reports_the_stored_outcome(tables, endless_sql):
-    # A proxy that gets no CPU for 0.9 s has injected a stalled store instead of a suspension, and "unknown" is then right.
+    # A proxy that gets no CPU for 0.9 s injects a stalled store instead of a suspension, and "unknown" is then right.
     # The first run with the intended fault decides, whatever its result.
     runs = (run_with_suspended_commit(tables, endless_sql) for _ in range(10))
     process = next((process for process, is_suspended in runs if is_suspended), None)
