@@ -7,5 +7,7 @@
 - Fix: it also has the earlier aliases, which become columns of the outer rows like the arguments of a macro. As in DuckDB, a column or a table
   of the same name hides an alias, and a subquery in `WHERE` does not see the alias of an aggregate, a window or `unnest`. An alias inside an
   aggregate that reads only the outer query is refused.
+- Regression, found by an independent model tester of this fix: in a subquery of `GROUP BY` or `QUALIFY`, an alias hid a column of a query
+  further out, which DuckDB reads there. That column now hides the alias in those clauses.
 - Cost: binding a subquery walks its syntax tree once for each alias. That was not measured.
 - Test: `tests/test_subquery_aliases.py`.

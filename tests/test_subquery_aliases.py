@@ -29,6 +29,9 @@ def assert_rows_of_duckdb(cloud, query):
         "SELECT (SELECT max(j) AS i FROM range(9) s(j) WHERE j < (SELECT i)) AS x FROM t",
         "SELECT (SELECT row_number() OVER () AS i FROM range(9) s(j) WHERE j = (SELECT i)) AS x FROM t",
         "SELECT (SELECT max(j) FROM (SELECT unnest([9]) AS i, j FROM range(9) s(j) WHERE j = (SELECT i))) AS x FROM t",
+        """SELECT (SELECT count(*) FROM (SELECT j AS i FROM range(9) r(j)
+            QUALIFY row_number() OVER (ORDER BY j) < (SELECT i))) AS x FROM t""",
+        "SELECT (SELECT count(*) FROM (SELECT 5 AS i FROM range(9) r(j) GROUP BY j % (SELECT i + 1))) AS x FROM t",
         "SELECT i + 9 AS g, (SELECT g) AS x FROM t",
         "SELECT i + 9 AS j, (SELECT max(j) FROM range(2) s(j)) AS x FROM t",
         "SELECT i AS u, (SELECT u FROM range(1) u(j)) AS x FROM t",

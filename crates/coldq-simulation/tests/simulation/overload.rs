@@ -226,7 +226,9 @@ fn exchange_task_on_a_slow_link_is_backed_up() {
 #[test]
 fn slow_backup_of_an_exchange_task_is_backed_up() {
     let runs = Vec::from_iter((0..12).map(|seed| measure_consumers(0.15, false, seed)));
-    // A backup that is slow too gets 2 s more before its own backup.
+    let is_delayed = |consumer: &ConsumerDelay| consumer.slow_count == 1 && consumer.tail_ms > 1000;
+    assert!(runs.iter().filter(|run| run.iter().any(is_delayed)).count() >= 3, "too few slow consumers: {runs:?}");
+    // A backup that is slow too gets more time before its own backup.
     let compute_max_tail_ms =
         |consumer: &ConsumerDelay| if consumer.slow_count > 0 { 5000 + 2000 * (consumer.slow_count - 1) } else { 1000 };
     assert!(

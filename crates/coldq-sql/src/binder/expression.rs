@@ -304,6 +304,10 @@ impl Scope<'_, '_> {
                     (Some(operator), list) => {
                         let sql = format!("list_transform(a, e -> x {operator} e)");
                         let operands = self.bind_all([&**left, list])?;
+                        // A plain comparison treats a nested NULL as a value, and `ANY` as unknown.
+                        if operands[0].data_type.is_nested() {
+                            return not_impl_err!("{expr}");
+                        }
                         let results = self.bind_built_in(&sql, &["x", "a"], &operands)?;
                         resolver.test_list_membership(&Typed::from_value(true), &results)?
                     }

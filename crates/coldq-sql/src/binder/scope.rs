@@ -36,6 +36,8 @@ pub(super) struct Scope<'a, 'b> {
     pub keys_before_items: Option<Vec<Expr>>,
     /// Set in `WHERE` and `GROUP BY`, whose subqueries do not see the aliases of aggregates, windows and `unnest`.
     pub is_before_aggregation: bool,
+    /// Set in `GROUP BY` and `QUALIFY`, in whose subqueries a column of an enclosing query hides an alias.
+    pub prefers_outer_columns: bool,
     /// The keys of several grouping sets that are no input columns. It is empty inside an aggregate.
     pub computed_keys: Vec<ComputedKey>,
     /// The columns of all keys of those grouping sets.
@@ -70,6 +72,7 @@ impl<'a, 'b> Scope<'a, 'b> {
             named_windows: &[],
             keys_before_items: None,
             is_before_aggregation: false,
+            prefers_outer_columns: false,
             computed_keys: Vec::new(),
             key_columns: Vec::new(),
             key_items: Vec::new(),

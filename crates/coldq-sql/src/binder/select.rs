@@ -59,8 +59,9 @@ impl Binder<'_> {
             let condition = scope.bind_expanded_condition(condition)?;
             plan = scope.plan_filter(plan, condition, "WHERE")?;
         }
+        scope.prefers_outer_columns = true;
         let mut grouping = scope.bind_group_by(&select.group_by)?;
-        scope.is_before_aggregation = false;
+        (scope.is_before_aggregation, scope.prefers_outer_columns) = (false, false);
         let mut keys: Vec<Expr> =
             grouping.iter().flat_map(|grouping| &grouping.keys).map(|key| key.expr.clone()).collect();
         if let Some(grouping) = grouping.as_mut().filter(|grouping| grouping.has_several_sets()) {
@@ -70,14 +71,16 @@ impl Binder<'_> {
         }
         let is_grouped = grouping.is_some() || select.having.is_some() || !scope.aggregates.is_empty();
         let keys = is_grouped.then_some(keys.as_slice());
-        let mut bind_condition = |condition: &Option<ast::Expr>| {
+        let mut bind_condition = |condition: &Option<ast::Expr>, prefers_outer_columns| {
+            scope.prefers_outer_columns = prefers_outer_columns;
             let bind = |condition| scope.bind_late_expr(condition, keys);
             let condition = condition.as_ref().map(bind).transpose()?;
             condition
                 .map(|value| scope.resolver.cast(&value, &coldq_functions::types::BOOLEAN).map(|value| value.expr))
                 .transpose()
         };
-        let (having, qualify) = (bind_condition(&select.having)?, bind_condition(&select.qualify)?);
+        let (having, qualify) = (bind_condition(&select.having, false)?, bind_condition(&select.qualify, true)?);
+        scope.prefers_outer_columns = false;
         let distinct_keys = match &select.distinct {
             Some(ast::Distinct::Distinct) => Some(scope.items.iter().map(|item| item.value.clone()).collect()),
             Some(ast::Distinct::On(exprs)) => {

@@ -156,7 +156,10 @@ impl Scope<'_, '_> {
     /// Returns the select items whose aliases the subquery `query` may read. The row of a table hides an alias.
     fn list_visible_aliases(&self, query: &ast::Query) -> Vec<ScopeColumn> {
         let is_hidden = |item: &ScopeColumn| {
+            let mut outer_columns =
+                self.binder.outer_scopes.iter().flat_map(|scope| scope.columns.iter().chain(&scope.aliases));
             self.columns.iter().any(|column| column.belongs_to(&item.name))
+                || (self.prefers_outer_columns && outer_columns.any(|column| is_same_name(&column.name, &item.name)))
                 || (self.is_before_aggregation && self.has_aggregate_window_or_unnest(&item.value.expr))
         };
         let items = self.items.iter().rev().filter(|item| item.is_alias && has_identifier(query, &item.name));
