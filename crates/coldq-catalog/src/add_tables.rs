@@ -148,7 +148,7 @@ fn validate_sources<'a>(catalog: &Catalog, sources: impl IntoIterator<Item = &'a
 
 /// Replaces the tables in `selection` and keeps all others. `run_graph` runs a graph on workers and returns its rows.
 ///
-/// A table that another writer changes meanwhile is indexed again, unless `timeout` has passed.
+/// A table that another writer changes meanwhile, or whose version expires, is indexed again, unless `timeout` has passed.
 pub async fn add_tables<E: From<CatalogError>>(
     catalog: &Catalog,
     selection: &TableSelection,
@@ -160,34 +160,47 @@ pub async fn add_tables<E: From<CatalogError>>(
     let (start, mut cache, mut tables) = (Instant::now(), IndexCache::new(), Vec::new());
     let mut listed_tables = ListedTables::new(0);
     loop {
-        let base = catalog.load_latest_version().await?;
+        let base = catalog.load_version(None).await?;
         let sources = selection.list_sources(catalog, &base)?;
-        tables = rebase_tables(catalog, &base, tables).await?;
-        if !tables.is_empty() {
-            listed_tables.read_versions(catalog, &base).await?;
-            tables.retain(|table| !table.is_superseded(&base, &listed_tables));
-        }
-        listed_tables = ListedTables::new(base.number);
-        let is_missing = |source: &&TableSource| !tables.iter().any(|table| table.name == source.name);
-        let context = ListingContext::new(catalog, &base, resolve_snapshot);
-        let mut listings =
-            try_join_all(sources.iter().filter(is_missing).map(|source| context.list_source(source))).await?;
-        for listing in &mut listings {
-            listing.compare_copies(base.number, runner).await?;
-        }
-        index_new_objects(&mut listings, &mut cache, &run_graph).await?;
-        let mut has_split_copies = false;
-        for listing in &mut listings {
-            has_split_copies |= listing.split_misread_copies(&cache, base.number, runner).await?;
-        }
-        if has_split_copies {
+        let build_tables = async {
+            tables = rebase_tables(catalog, &base, std::mem::take(&mut tables)).await?;
+            if !tables.is_empty() {
+                listed_tables.read_versions(catalog, &base).await?;
+                tables.retain(|table| !table.is_superseded(&base, &listed_tables));
+            }
+            listed_tables = ListedTables::new(base.number);
+            let is_missing = |source: &&TableSource| !tables.iter().any(|table| table.name == source.name);
+            let context = ListingContext::new(catalog, &base, resolve_snapshot);
+            let mut listings =
+                try_join_all(sources.iter().filter(is_missing).map(|source| context.list_source(source))).await?;
+            for listing in &mut listings {
+                listing.compare_copies(base.number, runner).await?;
+            }
             index_new_objects(&mut listings, &mut cache, &run_graph).await?;
-        }
-        for listing in listings {
-            tables.push(listing.build_table(catalog, base.number, &cache, &run_graph).await?);
-        }
-        tables.retain(|table| sources.iter().any(|source| source.name == table.name));
-        if let Some(version_number) = commit_tables(catalog, &base, &tables, &mut listed_tables).await? {
+            let mut has_split_copies = false;
+            for listing in &mut listings {
+                has_split_copies |= listing.split_misread_copies(&cache, base.number, runner).await?;
+            }
+            if has_split_copies {
+                index_new_objects(&mut listings, &mut cache, &run_graph).await?;
+            }
+            for listing in listings {
+                tables.push(listing.build_table(catalog, base.number, &cache, &run_graph).await?);
+            }
+            tables.retain(|table| sources.iter().any(|source| source.name == table.name));
+            Ok::<_, E>(())
+        };
+        let version_number = match catalog.run_step(Box::pin(build_tables)).await {
+            Ok(()) => commit_tables(catalog, &base, &tables, &mut listed_tables).await?,
+            Err(error) => {
+                if !catalog.run_step(catalog.is_expired(base.number)).await.unwrap_or(false) {
+                    return Err(error);
+                }
+                tables.clear();
+                None
+            }
+        };
+        if let Some(version_number) = version_number {
             tables.sort_by_key(|table| sources.iter().position(|source| source.name == table.name));
             return Ok(AddedTables { version_number, tables, read_footer_count: cache.len() });
         } else if start.elapsed() > timeout {

@@ -44,6 +44,11 @@ impl Catalog {
         Ok(self.list_markers().await?.pop().expect("the list is not empty"))
     }
 
+    /// Returns true if version `number` is known to have expired, so that its objects may be missing.
+    pub(crate) async fn is_expired(&self, number: u64) -> Result<bool> {
+        Ok((1..self.find_first_retained_number().await?).contains(&number))
+    }
+
     /// Returns the version that was the latest `age` ago. A copy of the catalog only makes versions seem younger.
     async fn find_number_by_age(&self, age: Duration, clock: &StoreClock) -> Result<u64> {
         let objects = self.store.list_objects(&self.root.join("versions/")).await?;

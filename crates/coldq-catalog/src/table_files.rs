@@ -109,6 +109,23 @@ impl Catalog {
         Ok(TableFiles { catalog: self, table, statistics, writes: BTreeMap::new(), new_etags: HashMap::new() })
     }
 
+    /// Returns `record` with `new_files` instead of `old_files`, or `None` if it lacks one of those. Reads no write record.
+    pub async fn replace_table_files(
+        &self,
+        record: &TableRecord,
+        old_files: &[DataFile],
+        new_files: &[IndexedFile],
+    ) -> Result<Option<Arc<TableRecord>>> {
+        let files = self.open_files(record, &[]).await?;
+        let old_versions: HashSet<_> = old_files.iter().map(|file| (&file.key, &file.etag)).collect();
+        let found_count = files.iterate_files().filter(|file| old_versions.contains(&(&file.key, &file.etag))).count();
+        if found_count != old_files.len() {
+            return Ok(None);
+        }
+        let old_keys = old_files.iter().map(|file| file.key.clone()).collect();
+        files.replace_files(&old_keys, new_files).await.map(Some)
+    }
+
     pub async fn load_files<'a>(&'a self, record: &'a TableRecord, column_indices: &[usize]) -> Result<TableFiles<'a>> {
         let files = self.open_files(record, column_indices).await?;
         let directories = files.iterate_files().filter_map(|file| files.find_write_directory(file)).collect();

@@ -71,7 +71,7 @@ impl Catalog {
         Self { store, root: coldq_url.join("catalog/"), deadline: None }
     }
 
-    /// Returns a catalog whose `load_version` and `update_version` obey `deadline`.
+    /// Returns a catalog whose `load_version`, `update_version` and [`crate::add_tables`] obey `deadline`.
     pub fn with_deadline(self, deadline: Deadline) -> Self {
         Self { deadline: Some(deadline), ..self }
     }
@@ -99,9 +99,17 @@ impl Catalog {
 
     /// Loads version `number`, or the latest one.
     pub async fn load_version(&self, number: Option<u64>) -> Result<DatasetVersion> {
+        self.run_step(self.load_retained_version(number)).await
+    }
+
+    /// Like [`Deadline::run_step`] if the catalog has a deadline.
+    pub(crate) async fn run_step<T, E: From<CatalogError>>(
+        &self,
+        step: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
         match &self.deadline {
-            Some(deadline) => deadline.run_step(self.load_retained_version(number)).await,
-            None => self.load_retained_version(number).await,
+            Some(deadline) => deadline.run_step(step).await,
+            None => step.await,
         }
     }
 
@@ -186,8 +194,7 @@ impl Catalog {
                 }
                 Err(error) => {
                     // The objects that the edit reads may have expired with `base`.
-                    let first_number = deadline.run_step(self.find_first_retained_number()).await;
-                    if !first_number.is_ok_and(|first_number| (2..=first_number).contains(&number)) {
+                    if !deadline.run_step(self.is_expired(number - 1)).await.unwrap_or(false) {
                         return Err(error);
                     }
                 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use coldq_aws::{Cloud, CloudConfig, ConfigError, ObjectLocation, ObjectSummary, S3Client};
-use coldq_catalog::{AddedTables, Catalog, TableSelection, add_tables};
+use coldq_catalog::{AddedTables, Catalog, Deadline, TableSelection, add_tables};
 use coldq_planner::CostModel;
 use coldq_protocol::{
     Deployment, FailureKind, Outcome, QueryFailure, QueryId, SCRATCH_BUCKET_COUNT, StageGraph, WriteOutcome,
@@ -16,6 +16,8 @@ use itertools::Itertools;
 
 use crate::write::RefreshQueryRunner;
 use crate::{ClientError, QueryWatcher, Result, RunningQuery};
+
+const INDEXING_QUERY_TIMEOUT: Duration = Duration::from_mins(10);
 
 /// Holds no state of its own on any server. Use it from one Tokio runtime.
 #[derive(Clone)]
@@ -70,7 +72,10 @@ impl Connection {
     }
 
     /// Reads the new footers on workers and commits the next dataset version.
-    pub async fn add_tables(&self, selection: &TableSelection, timeout: Duration) -> Result<AddedTables> {
+    ///
+    /// `timeout` covers the whole call. Without it, each query has its own timeout, so that tables of any size can be added.
+    pub async fn add_tables(&self, selection: &TableSelection, timeout: Option<Duration>) -> Result<AddedTables> {
+        let (deadline, timeout) = (timeout.map(Deadline::from_timeout), timeout.unwrap_or(INDEXING_QUERY_TIMEOUT));
         let description = match selection {
             TableSelection::Sources(sources) => {
                 format!("-- table add {}", sources.iter().map(|source| &source.name).join(" "))
@@ -78,11 +83,17 @@ impl Connection {
             TableSelection::Refresh { names, .. } => format!("-- table refresh {}", names.join(" ")),
         };
         let run_graph = async |graph: StageGraph| -> Result<Vec<RecordBatch>> {
-            let handle = self.queries.submit_query(self.create_request(&description, timeout), &graph).await?;
+            let deadline = deadline.clone().unwrap_or_else(|| Deadline::from_timeout(timeout));
+            let handle =
+                self.queries.submit_query(self.create_statement_request(&description, &deadline), &graph).await?;
             let result = RunningQuery::new(self.clone(), handle).wait_for_result(&QueryWatcher::default()).await?;
             Ok(result.read_batches()?.1.try_collect().await?)
         };
-        let (catalog, runner) = (self.get_catalog(), RefreshQueryRunner::new(self, timeout));
+        let catalog = match &deadline {
+            Some(deadline) => self.get_catalog().with_deadline(deadline.clone()),
+            None => self.get_catalog(),
+        };
+        let runner = RefreshQueryRunner::new(self, timeout, deadline.as_ref().map(|deadline| deadline.start_time));
         let added = add_tables(&catalog, selection, timeout, coldq_lake::resolve_snapshot, run_graph, &runner).await;
         runner.finish_writes(&added).await;
         added

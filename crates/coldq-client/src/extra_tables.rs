@@ -250,6 +250,10 @@ impl Connection {
                 Err(ClientError::Runtime(RuntimeError::UnknownQuery(_))) => continue,
                 query => query?.wait_for_result(&QueryWatcher::default()).await?,
             };
+            if result.report.record.is_write {
+                let cause = "its query is a write, which returns no rows; read the table or the files that it wrote";
+                return Err(ClientError::InvalidTable { name: result.get_table_name(), cause: cause.into() });
+            }
             tables.push(
                 self.open_files(result.get_table_name(), result.materialize_files().await?, result.get_schema()?)
                     .await?,

@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::extra_tables::{RESULT_TABLE_PREFIX, Uploads};
 use crate::report::QueryCost;
-use crate::units::format_dollars;
+use crate::units::{format_count, format_dollars};
 use crate::{Change, ClientError, Connection, QueryReport, Result};
 
 /// Reading progress costs store requests, so short queries never do it.
@@ -84,18 +84,20 @@ impl RunningQuery {
             never = self.report_progress(watcher) => match never {},
         };
         self.uploads.delete_objects(&self.connection).await;
-        let mut record = self.handle.get_record().clone();
+        let (mut record, mut commit) = (self.handle.get_record().clone(), None);
         if self.is_opened
             && record.needs_write_outcome(&outcome)
             && !outcome.result.as_ref().is_err_and(|failure| failure.kind == FailureKind::Deleted)
         {
             match self.wait_for_commit().await? {
                 Err(failure) => outcome.result = Err(failure),
-                Ok(Some(rerun_id)) if outcome.result.is_err() => {
-                    let rerun = self.connection.queries.open_query(rerun_id).await?;
-                    (outcome, record) = (rerun.wait_for_outcome().await?, rerun.get_record().clone());
+                Ok(write) => {
+                    commit = Some(write);
+                    if let Some(rerun_id) = write.query_id.filter(|_| outcome.result.is_err()) {
+                        let rerun = self.connection.queries.open_query(rerun_id).await?;
+                        (outcome, record) = (rerun.wait_for_outcome().await?, rerun.get_record().clone());
+                    }
                 }
-                Ok(_) => {}
             }
         }
         let mut report = QueryReport::new(record, &outcome);
@@ -107,16 +109,18 @@ impl RunningQuery {
             *message += &format!(", which was left after {earlier_dollars} for the statement's earlier queries");
         }
         match outcome.result {
-            Ok(manifest) => Ok(QueryResult { report, manifest, connection: self.connection }),
+            Ok(manifest) => Ok(QueryResult { report, manifest, commit, connection: self.connection }),
             Err(failure) => Err(ClientError::Failed { report: Box::new(report), failure }),
         }
     }
 
-    /// Returns what the client of a write reports: the query that wrote the committed files, or the failure.
-    async fn wait_for_commit(&self) -> Result<std::result::Result<Option<QueryId>, QueryFailure>> {
+    /// Returns what the client of a write reports.
+    async fn wait_for_commit(&self) -> Result<std::result::Result<CommittedWrite, QueryFailure>> {
         loop {
             match self.connection.queries.read_write_outcome(self.handle.get_record()).await? {
-                Some(WriteOutcome::Committed { query_id, .. }) => return Ok(Ok(query_id)),
+                Some(WriteOutcome::Committed { dataset_version, row_count, query_id, .. }) => {
+                    return Ok(Ok(CommittedWrite { dataset_version, row_count, query_id }));
+                }
                 Some(WriteOutcome::Failed(failure)) => return Ok(Err(failure)),
                 Some(WriteOutcome::Unknown(cause)) => return Err(ClientError::WriteUnknown(cause)),
                 None => tokio::time::sleep(PROGRESS_INTERVAL).await,
@@ -139,15 +143,31 @@ impl RunningQuery {
     }
 }
 
+/// See [`WriteOutcome::Committed`].
+#[derive(Clone, Copy)]
+struct CommittedWrite {
+    dataset_version: Option<u64>,
+    row_count: u64,
+    query_id: Option<QueryId>,
+}
+
 /// A committed result. Its rows stay in the store, and can be read any number of times.
 #[derive(Clone)]
 pub struct QueryResult {
     pub report: QueryReport,
     manifest: ResultManifest,
+    commit: Option<CommittedWrite>,
     connection: Connection,
 }
 
 impl QueryResult {
+    /// Returns what the statement of an opened write has committed. The rows of such a result only describe its files.
+    pub fn get_change(&self) -> Option<Change> {
+        let CommittedWrite { dataset_version, row_count, .. } = self.commit?;
+        let description = format!("wrote {}", format_count(row_count, "row"));
+        Some(Change { description, dataset_version, row_count: Some(row_count), result: Some(self.clone()) })
+    }
+
     pub fn count_rows(&self) -> u64 {
         self.manifest.count_rows()
     }

@@ -108,6 +108,16 @@ pub struct Change {
     row_count: Option<u64>,
 }
 
+impl From<&coldq_client::Change> for Change {
+    fn from(change: &coldq_client::Change) -> Self {
+        Self {
+            summary: change.describe_summary(),
+            dataset_version: change.dataset_version,
+            row_count: change.row_count,
+        }
+    }
+}
+
 /// The text of an `EXPLAIN`, the result of a query that ran, the change of any other statement, and an exception note
 /// for each change that the text committed.
 type ResultArguments = (Option<String>, Option<SavedResult>, Option<Change>, Vec<String>);
@@ -147,9 +157,8 @@ impl Connection {
             StatementOutput::Rows(result) => (None, Some(result), None),
             StatementOutput::Explanation { text, result } => (Some(text), result, None),
             StatementOutput::Change(change) => {
-                let (summary, dataset_version, row_count) =
-                    (change.describe_summary(), change.dataset_version, change.row_count);
-                (None, change.result, Some(Change { summary, dataset_version, row_count }))
+                let summary = Change::from(&change);
+                (None, change.result, Some(summary))
             }
         };
         Ok((text, result.map(|result| SavedResult::new(result, &self.runtime)), change, change_notes))
@@ -185,12 +194,14 @@ impl Connection {
         Ok(estimate)
     }
 
-    fn wait_for_result(&self, py: Python, query_id: &str) -> PyResult<SavedResult> {
+    fn wait_for_result(&self, py: Python, query_id: &str) -> PyResult<(SavedResult, Option<Change>)> {
         let query_id = parse_query_id(query_id)?;
         let result = async {
             self.session.get_connection().open_query(query_id).await?.wait_for_result(&QueryWatcher::default()).await
         };
-        Ok(SavedResult::new(self.runtime.wait_for(py, result)?, &self.runtime))
+        let result = self.runtime.wait_for(py, result)?;
+        let change = result.get_change().as_ref().map(Change::from);
+        Ok((SavedResult::new(result, &self.runtime), change))
     }
 
     fn cancel_query(&self, py: Python, query_id: &str) -> PyResult<bool> {

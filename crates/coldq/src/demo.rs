@@ -84,7 +84,7 @@ async fn load_ticks(cloud: &RunningCloud, quotes_per_day: u64) -> Result<Connect
     let (row_count, byte_count) = (summary.written_row_count, summary.written_byte_count);
     eprintln!("Generated {} ({} of Parquet)", format_count(row_count, "row"), format_bytes(byte_count));
 
-    let added = connection.add_tables(&TableSelection::Sources(sources.into()), INDEXING_TIMEOUT).await?;
+    let added = connection.add_tables(&TableSelection::Sources(sources.into()), Some(INDEXING_TIMEOUT)).await?;
     eprintln!("Indexed quotes, trades and symbols as dataset version {}", added.version_number);
     Ok(connection)
 }

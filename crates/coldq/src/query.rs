@@ -301,6 +301,12 @@ pub async fn run_result_command(args: ResultArgs) -> Result<()> {
     };
     let hint = format!("; to stop the query: coldq cancel {}", args.query_id);
     let result = listener.run_interruptible(wait_for_result, hint).await?;
+    if let Some(change) = result.get_change() {
+        args.reports.write_reports(&result.report).await?;
+        print_message(&change.describe_summary());
+        change.dataset_version.filter(|_| !args.urls).into_iter().for_each(print_version);
+        return Ok(());
+    }
     if !args.urls {
         return args.reports.write_result(&result, &listener).await;
     }

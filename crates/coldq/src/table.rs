@@ -76,9 +76,9 @@ struct IndexOptions {
     /// Whether rows of deleted files count again if another file that `table optimize` copied has them too: keep or drop.
     #[arg(long, value_name = "ACTION", value_parser = parse_repeated_rows)]
     repeated_rows: Option<RepeatedRows>,
-    /// The time allowed for reading footers, and for indexing a table again that other commands change.
-    #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
-    timeout: Duration,
+    /// The time allowed for the whole command [default: 10m for each query, and for retries after conflicts].
+    #[arg(long, value_parser = humantime::parse_duration)]
+    timeout: Option<Duration>,
 }
 
 pub async fn run_table_command(args: TableArgs) -> anyhow::Result<()> {

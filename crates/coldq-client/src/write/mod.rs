@@ -13,7 +13,7 @@ mod refresh;
 mod staging;
 mod table;
 
-use std::collections::HashSet;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
@@ -26,6 +26,7 @@ use coldq_write::{FileSink, WrittenFile};
 use datafusion::error::DataFusionError;
 use futures::TryStreamExt;
 use futures::future::{join, join_all};
+use futures::lock::Mutex;
 use itertools::Itertools;
 
 pub use self::optimize::{OptimizeStep, TableOptimizer};
@@ -170,8 +171,17 @@ impl Write {
     ) -> Result<u64> {
         self.check_table_columns(planned)?;
         let (catalog, new_files) = (&self.get_catalog(), &self.indexed_files);
-        let old_versions: &HashSet<_> = &old_files.iter().map(|file| (&file.key, &file.etag)).collect();
-        let old_keys = &old_files.iter().map(|file| file.key.clone()).collect();
+        // The source and the result of the last build. An attempt that repeats it can lose to every other table's commits.
+        let last_build = &Mutex::new(None);
+        let build_table = |table: Arc<TableRecord>| async move {
+            let mut last_build = last_build.lock().await;
+            let new_table = match last_build.take() {
+                Some((source, new_table)) if source == table => new_table,
+                _ => catalog.replace_table_files(&table, old_files, new_files).await?,
+            };
+            *last_build = Some((table, Option::clone(&new_table)));
+            Ok(new_table)
+        };
         let checked_number = &AtomicU64::new(base.number);
         let edit_version = |mut version: DatasetVersion| async move {
             let skipped_numbers = checked_number.load(Ordering::Relaxed) + 1..version.number;
@@ -179,17 +189,14 @@ impl Write {
             let Some(table) = version.find_table_mut(name).filter(|table| table.is_same_table(planned)) else {
                 return Result::Ok(None);
             };
-            let (has_same_table, (), files) = futures::try_join!(
+            let (has_same_table, (), new_table) = futures::try_join!(
                 catalog.has_same_table(skipped_numbers, name, planned),
                 catalog.check_write_is_live(&self.directory),
-                catalog.load_files(table, &[]),
+                build_table(Arc::clone(table)),
             )?;
-            let old_file_count = files.iterate_files().filter(|file| old_versions.contains(&(&file.key, &file.etag)));
-            if !has_same_table || old_file_count.count() != old_files.len() {
-                return Ok(None);
-            }
+            let Some(new_table) = new_table.filter(|_| has_same_table) else { return Ok(None) };
             checked_number.store(number, Ordering::Relaxed);
-            *table = files.replace_files(old_keys, new_files).await?;
+            *table = new_table;
             Ok(Some(version))
         };
         catalog.update_version(base, edit_version).await?.ok_or_else(|| ClientError::TableChanged(name.to_owned()))

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Int64Type;
@@ -23,9 +23,9 @@ pub(crate) struct RefreshQueryRunner<'a> {
 }
 
 impl<'a> RefreshQueryRunner<'a> {
-    pub fn new(connection: &'a Connection, timeout: Duration) -> Self {
+    pub fn new(connection: &'a Connection, timeout: Duration, start_time: Option<Instant>) -> Self {
         // Indexing has no cost limit. These queries read one step of `table optimize`, which had one.
-        let options = QueryOptions { timeout, max_cost_dollars: f64::MAX, ..QueryOptions::default() };
+        let options = QueryOptions { timeout, start_time, max_cost_dollars: f64::MAX, ..QueryOptions::default() };
         Self { connection, options, watcher: QueryWatcher::default(), writes: Mutex::default() }
     }
 

@@ -126,7 +126,7 @@ class Connection:
 
     def get_result(self, query_id: str) -> Result:
         """Waits for the outcome of any client's query. KeyboardInterrupt only stops the wait."""
-        return Result(None, self._native.wait_for_result(query_id))
+        return Result(None, *self._native.wait_for_result(query_id))
 
     def cancel_query(self, query_id: str) -> bool:
         """Returns false if the query had already succeeded or failed, or is a write whose client is committing it."""
