@@ -15,6 +15,11 @@ QUERIES = {
     "subquery_in_outer_aggregate": "SELECT (SELECT sum(t.i + (SELECT 1))) FROM t",
     "random_in_correlated_recursive_table": """SELECT count(DISTINCT (WITH RECURSIVE c(n, r) AS (SELECT 1, random()
         UNION ALL SELECT n + 1, r FROM c WHERE n < 2) SELECT max(r) + g FROM c)) FROM t""",
+    "outer_alias_in_aggregate": "SELECT i + 1 AS a, (SELECT sum(a)) FROM t GROUP BY i",
+    "correlated_subquery_as_grouping_key": "SELECT (SELECT t.g + 1), count(*) FROM t GROUP BY (SELECT t.g + 1)",
+    "outer_table_as_row": "SELECT (SELECT o) FROM (SELECT i, g FROM t) o",
+    "count_of_qualified_star": "SELECT count(t.*) FROM t",
+    "rank_with_argument_order": "SELECT i, rank(ORDER BY g) OVER () FROM t",
     "type_nested_70_levels": f"SELECT len({'[' * 70}i{']' * 70}) FROM t",
 }
 
@@ -35,3 +40,16 @@ def test_random_rows_below_a_full_join_are_joined_by_key(cloud):
     plan = subprocess.check_output([cloud.binary_path, "query", sql], env=build_environment(cloud.variables), text=True)
     assert "CrossJoin" not in plan
     assert "NestedLoopJoin" not in plan
+
+
+@pytest.mark.xfail(strict=True, reason="the form is refused")
+def test_correlated_subquery_reads_view_with_random_recursive_table(cloud):
+    view_sql = """CREATE VIEW random_recursion AS WITH RECURSIVE c(n, r) AS (SELECT 1, random()
+        UNION ALL SELECT n + 1, random() FROM c WHERE n < 3) FROM c"""
+    sql = "SELECT (SELECT count(*) FROM random_recursion WHERE n > i AND r < 2) FROM range(3) o(i) ORDER BY i"
+    expected = duckdb.connect().execute(view_sql).execute(sql).fetchall()
+    cloud.run_command("query", view_sql)
+    try:
+        assert [(count,) for count in cloud.run_query(sql).table.column(0).to_pylist()] == expected
+    finally:
+        cloud.run_command("query", "DROP VIEW random_recursion")
