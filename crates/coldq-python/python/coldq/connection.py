@@ -18,7 +18,7 @@ from coldq import _native
 from coldq.conversion import convert_to_unix_ms
 from coldq.cursor import Cursor
 from coldq.errors import InterfaceError
-from coldq.inputs import convert_parameter, convert_table, copy_table, is_instance
+from coldq.inputs import convert_parameter, convert_table, copy_table, is_instance, unwrap_value
 from coldq.options import QueryOptions, Settings
 from coldq.progress import Progress, ProgressCallback, StageProgress, is_interactive, show_progress_line
 from coldq.result import Result
@@ -72,6 +72,8 @@ class Connection:
             if count > 1 and re.search(rf"\${re.escape(name)}\b", text, re.IGNORECASE):
                 raise ValueError(f"params has the name `{name}` twice, in different cases")
         positional_values = [] if params is None or isinstance(params, Mapping) else params
+        if hasattr(positional_values, "to_arrow"):
+            positional_values = unwrap_value(positional_values)
         return _native.Statement(
             text,
             replace(self._settings.apply_options(options), has_own_time_zone=bool(options.get("time_zone"))),

@@ -1,0 +1,11 @@
+"""A series as the positional parameters of a statement."""
+
+import polars as pl
+
+
+def test_polars_series_as_params_keeps_nanoseconds(connection):
+    nanoseconds = 1_772_703_000_123_456_789
+    series = pl.Series([nanoseconds, None]).cast(pl.Datetime("ns"))
+    assert connection.sql("SELECT epoch_ns(?), ? IS NULL", series).fetchall() == [(nanoseconds, True)]
+    for series in [pl.Series([1, None]), pl.Series(["a", "b"], dtype=pl.Categorical), pl.Series([["a"], []])]:
+        assert connection.sql("SELECT ?, ?", series).fetchall() == [tuple(series.to_list())]
