@@ -16,12 +16,12 @@ static DOTTED_DATE: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"[0-9]{1
 fn compile_number_pattern(group_separator: &str, decimal_separator: &str) -> Regex {
     let groups = format!(r"({group_separator}[0-9]{{3}})+|([\p{{Zs}}'’][0-9]{{3}})+");
     let fraction = format!("({decimal_separator}[0-9]+)?");
-    let ungrouped = format!("(0|[1-9][0-9]*){fraction}([eE][+-]?[0-9]{{1,3}})?");
-    compile_pattern(&format!("[+-]?({ungrouped}|[1-9][0-9]{{0,2}}({groups}){fraction})"))
+    let ungrouped = format!("((0|[1-9][0-9]*){fraction}|{decimal_separator}[0-9]+)([eE][+-]?[0-9]{{1,3}})?");
+    compile_pattern(&format!("[+-]?({ungrouped}|[1-9][0-9]{{0,2}}({groups}){fraction}|(?i:nan|inf|infinity))"))
 }
 
 fn is_separator(character: char) -> bool {
-    !character.is_ascii_digit() && !['+', '-', 'e', 'E'].contains(&character)
+    !character.is_ascii_alphanumeric() && !['+', '-'].contains(&character)
 }
 
 /// The readings that all numbers of one column allow.
