@@ -83,7 +83,11 @@ fn format_delimited(batch: &RecordBatch, delimiter: u8) -> Result<Vec<u8>> {
     for row_index in 0..batch.num_rows() {
         for (nulls, value_writer, formatter) in &mut columns {
             let is_null = nulls.as_ref().is_some_and(|nulls| nulls.is_null(row_index));
-            if !is_null && !value_writer.as_mut().is_some_and(|write_value| write_value(row_index, &mut output)) {
+            if is_null && batch.num_columns() == 1 {
+                // CSV readers skip an empty line.
+                append_field("", delimiter, &mut output);
+            } else if !is_null && !value_writer.as_mut().is_some_and(|write_value| write_value(row_index, &mut output))
+            {
                 text.clear();
                 formatter.value(row_index).write(&mut text)?;
                 append_field(&text, delimiter, &mut output);
