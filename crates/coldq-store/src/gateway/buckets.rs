@@ -205,10 +205,17 @@ impl Gateway {
             let groups = 0..self.index.topology.get_group_count();
             join_all(groups.map(move |group| self.index.set_bucket_fence(group, token, bucket)))
         };
+        let delete_and_verify_records = async {
+            self.delete_bucket_records(bucket).await?;
+            // A new leader has no fence, so a completion may have restored its record, or may be about to.
+            set_fences(Some(bucket)).await.into_iter().collect::<StoreResult<()>>()?;
+            let records = fetch_records(&self.index, bucket).await?;
+            if records.is_empty() { Ok(()) } else { Err(StoreError::OutcomeUnknown) }
+        };
         let delete_fenced_bucket = async {
             set_fences(Some(bucket)).await.into_iter().collect::<StoreResult<()>>()?;
             self.check_bucket_is_empty(bucket).await?;
-            StoreResult::Ok(self.delete_bucket_records(bucket).await)
+            StoreResult::Ok(delete_and_verify_records.await)
         };
         let result = delete_fenced_bucket.await;
         set_fences(None).await;

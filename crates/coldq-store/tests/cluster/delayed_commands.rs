@@ -1,7 +1,7 @@
 //! A command that the network or a paused gateway delays neither destroys an object nor undoes a deletion.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -27,12 +27,17 @@ async fn start_cluster(store_count: usize) -> Result<Cluster> {
     Ok(cluster)
 }
 
-fn has_command(segment: &Segment, store_index: usize, prefix: &[u8]) -> bool {
+fn count_commands(segment: &Segment, store_index: usize, prefix: &[u8]) -> usize {
+    if segment.sender != Node::Store(store_index) || !matches!(segment.receiver, Node::Index(_)) {
+        return 0;
+    }
     // After a byte with the continuation bit, the match would start inside a varint, such as a fence's random token.
     let is_command = |window: &[u8]| window[0] < 0x80 && &window[1..] == prefix;
-    segment.sender == Node::Store(store_index)
-        && matches!(segment.receiver, Node::Index(_))
-        && segment.bytes.windows(1 + prefix.len()).any(is_command)
+    segment.bytes.windows(1 + prefix.len()).filter(|window| is_command(window)).count()
+}
+
+fn has_command(segment: &Segment, store_index: usize, prefix: &[u8]) -> bool {
+    count_commands(segment, store_index, prefix) > 0
 }
 
 async fn send_request(
@@ -161,5 +166,45 @@ async fn bucket_creation_that_fails_after_a_command_gets_status_500() -> Result<
     wait_until("the bucket is completed", async || Ok(run_bucket_request(&cluster, 2, "HEAD").await? == 200)).await?;
     // Store node 1 is now cut off before it can send a command.
     assert_eq!(read_status(send_bucket_request(&cluster, 1, "PUT").await?).await?, 503);
+    Ok(())
+}
+
+#[tokio::test]
+async fn deletion_is_not_confirmed_if_a_new_leader_has_restored_a_record() -> Result<()> {
+    let mut cluster = start_cluster(3).await?;
+    assert_eq!(run_bucket_request(&cluster, 1, "PUT").await?, 200);
+    let (deletion_count, creation_count) = (AtomicUsize::new(0), Arc::new(AtomicUsize::new(0)));
+    let root_leader = Arc::new(OnceLock::new());
+    let (counter, blocked_receiver) = (creation_count.clone(), root_leader.clone());
+    cluster.network.block_segments(move |segment| {
+        counter.fetch_add(count_commands(segment, 0, CREATE_BUCKET_PREFIX), Ordering::SeqCst);
+        let count = count_commands(segment, 1, DELETE_BUCKET_PREFIX);
+        // The root group's record is the last of three to be deleted.
+        let is_root_deletion = count > 0 && deletion_count.fetch_add(count, Ordering::SeqCst) >= 2;
+        if is_root_deletion {
+            blocked_receiver.get_or_init(|| segment.receiver);
+        }
+        is_root_deletion
+    });
+    let deletion = tokio::spawn(read_status(send_bucket_request(&cluster, 1, "DELETE").await?));
+    // An unplanned leader change makes the deletion fail earlier.
+    wait_until("the root deletion is sent", async || Ok(root_leader.get().is_some() || deletion.is_finished())).await?;
+    // Each index node leads one group, whose fence is lost with the node.
+    cluster.kill_node(Node::Index(usize::from(root_leader.get() == Some(&Node::Index(0)))))?;
+    wait_until("the completion is sent to both other groups", async || {
+        Ok(creation_count.load(Ordering::SeqCst) >= 2 || deletion.is_finished())
+    })
+    .await?;
+    cluster.network.block_segments(|_| false);
+
+    let deletion_status = deletion.await??;
+    // Suffices for another completion.
+    sleep(Duration::from_secs(6)).await;
+    let head_status = run_bucket_request(&cluster, 2, "HEAD").await?;
+
+    assert!(
+        matches!((deletion_status, head_status), (204, 404) | (500, _) | (503, 200)),
+        "DELETE got status {deletion_status}, and a later HEAD got {head_status}"
+    );
     Ok(())
 }
