@@ -6,8 +6,6 @@
 - Cause: only the marker says that published files are unconfirmed. A pattern such as `day=*/*.parquet` and a partition directory do not match it.
 - Fix: a listing with exported files fails if their marker exists in a directory that can be their destination: their own, or one above
   their partition directories. The marker of an `APPEND` affects only its own files.
-- Cost: one LIST for each such directory outside the listed prefix, beside the second listing. If a policy denies it, the marker is not seen.
-- Open: a single file has no marker (`tests/known_issues/test_export_issues.py`). Two designs were examined, and neither was built. A marker beside
-  the file needs permission for a second key, and a killed client would leave the whole directory unreadable. Keeping a published file
-  would make the `COPY` succeed after `coldq cancel` has confirmed the cancellation of its publishing query.
+- Cost: one LIST for each such directory outside the listed prefix, beside the second listing.
+- Single files, exact URLs and denied listings: [bug-unconfirmed-single-file-export.md](bug-unconfirmed-single-file-export.md).
 - Test: `tests/test_unconfirmed_exports.py`.

@@ -1,13 +1,19 @@
 """Readers whose URL matches the published files of an unconfirmed export, but not its marker."""
 
+import signal
+import subprocess
 import uuid
 
 import pytest
 
+from harness.objects import list_paths
+from harness.process import build_environment, get_binary_path, wait_until
+from harness.proxied_cloud import start_proxied_cloud
 from harness.proxied_command import run_proxied_command
-from harness.proxy import forward_request
+from harness.proxy import create_s3_error, forward_request
 
 ROWS = "SELECT i AS id, i % 2 AS day FROM range(100) r(i)"
+FILE_MARKER_SUFFIX = ".coldq_incomplete_export.tmp"
 
 
 def count_rows(cloud, url):
@@ -45,3 +51,133 @@ def test_marker_of_another_export_does_not_hide_confirmed_files(cloud, directory
     cloud.run_command("query", f"COPY ({ROWS}) TO '{url}' (PARTITION_BY (day))")
     cloud.create_client().put_object(Bucket=cloud.bucket, Key=f"{key}/{marker_name}", Body=b"text")
     assert count_rows(cloud, f"{url}/day=1") == 50
+
+
+def run_before_confirmation(cloud, sql, action):
+    """Returns the result of `action`, which runs once all files of `sql` are published."""
+    results = []
+
+    def handle_request(request, _):
+        if request.method == "POST" and b"coldq_incomplete_export" in request.body and not results:
+            results.append(action())
+        return forward_request(request)
+
+    process = run_proxied_command(cloud, handle_request, "query", sql)
+    assert process.returncode == 0 and results, process.stderr
+    return results[0]
+
+
+def is_refused(process):
+    return process.returncode == 1 and "has not finished" in process.stderr
+
+
+@pytest.mark.parametrize("options", ["", "(APPEND)", "(PARTITION_BY (day))"])
+def test_exact_url_of_an_unconfirmed_file_is_refused(cloud, options):
+    prefix = f"exports/{uuid.uuid4().hex}/"
+
+    def read_last_file():
+        return cloud.run_command("query", f"FROM 's3://{cloud.bucket}/{list_paths(cloud, prefix)[-1]}'", check=False)
+
+    sql = f"COPY ({ROWS}) TO 's3://{cloud.bucket}/{prefix}' {options}"
+    assert is_refused(run_before_confirmation(cloud, sql, read_last_file))
+    assert read_last_file().returncode == 0
+
+
+@pytest.mark.parametrize("option", ["", ", APPEND"], ids=["empty_directory", "append"])
+def test_marker_that_cannot_be_listed_is_read(cloud, option):
+    url = f"s3://{cloud.bucket}/exports/{uuid.uuid4().hex}"
+
+    def deny_marker_listing(request, _):
+        response = forward_request(request)
+        needs_listing = "list-type" in request.target or response.status == 404
+        is_denied = needs_listing and "coldq_incomplete_export" in request.target
+        return create_s3_error(403, "AccessDenied") if is_denied else response
+
+    def read_partition():
+        return run_proxied_command(cloud, deny_marker_listing, "query", f"FROM '{url}/day=1'")
+
+    sql = f"COPY ({ROWS}) TO '{url}' (PARTITION_BY (day){option})"
+    assert is_refused(run_before_confirmation(cloud, sql, read_partition))
+    assert read_partition().returncode == 0
+
+
+@pytest.mark.parametrize("path", ["", "*.parquet", "new*", "new.parquet"])
+def test_single_file_is_refused_until_it_is_confirmed(cloud, path):
+    prefix = f"exports/{uuid.uuid4().hex}/"
+    url = f"s3://{cloud.bucket}/{prefix}"
+    cloud.run_command("query", f"COPY ({ROWS} LIMIT 0) TO '{url}old.parquet'")
+
+    def read_urls():
+        return [cloud.run_command("query", f"FROM '{url}{name}'", check=False) for name in [path, "*d.parquet"]]
+
+    reader, other_reader = run_before_confirmation(cloud, f"COPY ({ROWS}) TO '{url}new.parquet'", read_urls)
+
+    assert is_refused(reader) and other_reader.returncode == 0
+    assert count_rows(cloud, url + path) == 100
+    assert list_paths(cloud, prefix) == [f"{prefix}new.parquet", f"{prefix}old.parquet"]
+
+
+@pytest.mark.parametrize("denied_action", ["delete", "put_other_key"])
+def test_single_file_needs_no_permission_for_its_marker(cloud, denied_action):
+    key = f"exports/{uuid.uuid4().hex}.parquet"
+
+    def apply_policy(request, _):
+        if denied_action == "delete":
+            is_denied = request.method in {"DELETE", "POST"} and key in request.path + request.body.decode()
+        else:
+            is_denied = request.method == "PUT" and f"{key}." in request.path
+        return create_s3_error(403, "AccessDenied") if is_denied else forward_request(request)
+
+    process = run_proxied_command(cloud, apply_policy, "query", f"COPY ({ROWS}) TO 's3://{cloud.bucket}/{key}'")
+    assert process.returncode == 0 and list_paths(cloud, key) == [key]
+    assert count_rows(cloud, f"s3://{cloud.bucket}/{key}") == 100
+
+
+def test_single_file_replaces_the_marker_of_a_deleted_file(cloud):
+    key = f"exports/{uuid.uuid4().hex}.parquet"
+    cloud.create_client().put_object(Bucket=cloud.bucket, Key=key + FILE_MARKER_SUFFIX, Body=b"another statement")
+    cloud.run_command("query", f"COPY ({ROWS}) TO 's3://{cloud.bucket}/{key}'")
+    assert list_paths(cloud, key) == [key]
+
+
+@pytest.mark.parametrize("is_stored", [True, False])
+def test_single_file_warns_only_of_a_marker_that_may_still_be_created(cloud, is_stored):
+    key, late_requests = f"exports/{uuid.uuid4().hex}.parquet", []
+
+    def drop_first_response(request, _):
+        if request.method != "PUT" or not request.path.endswith(FILE_MARKER_SUFFIX) or late_requests:
+            return forward_request(request)
+        if is_stored:
+            forward_request(request)
+        return late_requests.append(request)
+
+    process = run_proxied_command(cloud, drop_first_response, "query", f"COPY ({ROWS}) TO 's3://{cloud.bucket}/{key}'")
+    assert process.returncode == 0 and ("may still create" in process.stderr) != is_stored
+    assert late_requests and list_paths(cloud, key) == [key]
+
+
+def test_table_does_not_keep_the_single_file_of_a_cancelled_export(tmp_path):
+    with start_proxied_cloud(tmp_path, None) as proxied:
+        cloud, published_paths = proxied.cloud, []
+        url = f"s3://{cloud.bucket}/exports/rows"
+        cloud.run_command("query", f"COPY (SELECT -1::BIGINT AS x) TO '{url}/old.parquet'")
+        cloud.add_tables({"numbers": url})
+
+        def withhold_publication_response(request):
+            if request.method != "PUT" or not request.path.endswith("/new.parquet"):
+                return forward_request(request)
+            if not published_paths:
+                forward_request(request)
+                published_paths.append(request.path)
+            return None
+
+        proxied.worker_proxy.handler = withhold_publication_response
+        command = [get_binary_path(), "query", f"COPY (FROM range(10) r(x)) TO '{url}/new.parquet'"]
+        with subprocess.Popen(command, env=build_environment(cloud.variables), stderr=subprocess.DEVNULL) as copy:
+            wait_until(lambda: published_paths, "a worker publishes the file")
+            cloud.run_command("table", "refresh", "numbers", check=False)
+            cloud.run_command("table", "optimize", "numbers", "--sort-by", "x", check=False)
+            copy.send_signal(signal.SIGINT)
+        cloud.run_command("table", "refresh", "numbers")
+        row_count = cloud.run_query("SELECT count(*) FROM numbers").table[0][0].as_py()
+        assert row_count == (11 if copy.returncode == 0 else 1)

@@ -1,15 +1,10 @@
 """Known issues: what a COPY leaves although its report says otherwise."""
 
-import signal
-import subprocess
-
 import pytest
 
 from harness.objects import list_paths
-from harness.process import build_environment, get_binary_path, wait_until
-from harness.proxied_cloud import start_proxied_cloud
 from harness.proxied_command import run_proxied_command
-from harness.proxy import forward_request
+from harness.proxy import create_s3_error, forward_request
 
 
 @pytest.mark.xfail(strict=True, reason="no condition of S3 prevents a late PUT from creating a deleted key")
@@ -26,29 +21,15 @@ def test_late_marker_does_not_appear_in_a_confirmed_export(cloud):
     assert f"{prefix}coldq_incomplete_export.parquet" not in list_paths(cloud, prefix)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no marker shows that a single file is not yet confirmed")
-def test_table_does_not_keep_the_single_file_of_a_cancelled_export(tmp_path):
-    with start_proxied_cloud(tmp_path, None) as proxied:
-        cloud, published_paths = proxied.cloud, []
-        url = f"s3://{cloud.bucket}/exports/rows"
-        cloud.run_command("query", f"COPY (SELECT -1::BIGINT AS x) TO '{url}/old.parquet'")
-        cloud.add_tables({"numbers": url})
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the marker shows that an export is unconfirmed")
+def test_unconfirmed_files_are_refused_if_the_marker_can_be_neither_listed_nor_read(cloud):
+    key = "exports/hidden-marker"
+    url = f"s3://{cloud.bucket}/{key}"
+    cloud.run_command("query", f"COPY (SELECT 1 AS id, 1 AS day) TO '{url}' (PARTITION_BY (day))")
+    cloud.create_client().put_object(Bucket=cloud.bucket, Key=f"{key}/coldq_incomplete_export.parquet", Body=b"text")
 
-        def withhold_publication_response(request):
-            if request.method != "PUT" or not request.path.endswith("/new.parquet"):
-                return forward_request(request)
-            if not published_paths:
-                forward_request(request)
-                published_paths.append(request.path)
-            return None
+    def deny_marker(request, _):
+        is_denied = "coldq_incomplete_export" in request.target
+        return create_s3_error(403, "AccessDenied") if is_denied else forward_request(request)
 
-        proxied.worker_proxy.handler = withhold_publication_response
-        command = [get_binary_path(), "query", f"COPY (FROM range(10) r(x)) TO '{url}/new.parquet'"]
-        with subprocess.Popen(command, env=build_environment(cloud.variables), stderr=subprocess.DEVNULL) as copy:
-            wait_until(lambda: published_paths, "a worker publishes the file")
-            cloud.run_command("table", "refresh", "numbers", check=False)
-            cloud.run_command("table", "optimize", "numbers", "--sort-by", "x", check=False)
-            copy.send_signal(signal.SIGINT)
-        cloud.run_command("table", "refresh", "numbers")
-        row_count = cloud.run_query("SELECT count(*) FROM numbers").table[0][0].as_py()
-        assert row_count == (11 if copy.returncode == 0 else 1)
+    assert run_proxied_command(cloud, deny_marker, "query", f"FROM '{url}/day=1'").returncode == 1

@@ -100,6 +100,18 @@ impl S3Client {
         }
     }
 
+    /// Returns false if the store rejects the deletion of `unused_location`, at which no object may be stored.
+    pub async fn is_deletion_allowed(&self, unused_location: &ObjectLocation) -> Result<bool, CloudError> {
+        let progress = TransferProgress::default();
+        let request =
+            self.send_request(HttpRequest::new(Method::DELETE, format_object_path(unused_location)), &progress);
+        match self.meter.record_request(|counts| &mut counts.delete_count, request).await {
+            Err(error) if error.is_retryable() => Err(error.add_context("DELETE", unused_location)),
+            Err(error) => Ok(error.kind == CloudErrorKind::NotFound),
+            Ok(_) => Ok(true),
+        }
+    }
+
     /// `objects` is a sequence of `<Object>` elements.
     async fn send_deletion(&self, bucket: &str, objects: &str) -> Result<(), CloudError> {
         let document = format!("<Delete><Quiet>true</Quiet>{objects}</Delete>");

@@ -4,15 +4,22 @@
 //! The marker and all keys exist before the first file is published, so a listing that starts after that shows them.
 
 use std::collections::{HashMap, HashSet};
+use std::fmt::Display;
 
-use coldq_aws::{CloudError, CloudErrorKind, ObjectLocation, ObjectStore, ObjectSummary, list_objects_concurrently};
+use coldq_aws::{
+    CloudError, CloudErrorKind, GetOptions, ObjectLocation, ObjectStore, ObjectSummary, list_objects_concurrently,
+};
 use futures::future::{try_join, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 
 use crate::Result;
 
 /// Starts the name of the object that makes readers fail until an export is confirmed.
 pub const EXPORT_MARKER_STEM: &str = "coldq_incomplete_export";
+/// Follows the key of a single exported file in that of its marker, so every listing of the file has the marker.
+pub const FILE_MARKER_SUFFIX: &str = ".coldq_incomplete_export.tmp";
+const CONCURRENT_MARKER_READ_COUNT: usize = 64;
 
 /// Returns `data_TIME_RANDOM` of a file named `data_TIME_RANDOM_INDEX.parquet`, which all files of one export share.
 fn parse_export_stem(key: &str) -> Option<&str> {
@@ -32,6 +39,31 @@ fn iterate_destinations(key: &str) -> impl Iterator<Item = &str> {
     })
 }
 
+/// Returns the readable markers that start with `marker_prefix`, of the exports with `keys`.
+async fn read_markers(
+    store: &dyn ObjectStore,
+    marker_prefix: &ObjectLocation,
+    keys: &[&str],
+) -> Result<Vec<ObjectSummary>> {
+    let directory = marker_prefix.key.trim_end_matches(EXPORT_MARKER_STEM);
+    let stems = keys.iter().filter(|key| key.starts_with(directory)).filter_map(|key| parse_export_stem(key)).unique();
+    let read_marker = |suffix: String| async move {
+        let location = ObjectLocation::new(&marker_prefix.bucket, format!("{}{suffix}.parquet", marker_prefix.key));
+        match store.get_object(&location, GetOptions::from_range(0..1)).await {
+            Ok(_) => Ok(vec![ObjectSummary { key: location.key, ..ObjectSummary::default() }]),
+            // Without the permission to list a missing key, S3 answers 403 instead of 404.
+            Err(error) if error.kind == CloudErrorKind::NotFound || is_access_denied(&error) => Ok(Vec::new()),
+            Err(error) => Err(error.into()),
+        }
+    };
+    let reads = stems.map(|stem| format!("_{stem}")).chain([String::new()]).map(read_marker).collect_vec();
+    stream::iter(reads).buffer_unordered(CONCURRENT_MARKER_READ_COUNT).try_concat().await
+}
+
+fn is_access_denied(error: &CloudError) -> bool {
+    error.kind == CloudErrorKind::Rejected && error.message.contains("403 AccessDenied")
+}
+
 /// Lists the markers that a listing of `prefix` omits, in the possible destinations of the exported `keys`.
 async fn list_enclosing_markers(
     store: &dyn ObjectStore,
@@ -44,10 +76,8 @@ async fn list_enclosing_markers(
     let list_markers = |location: ObjectLocation| async move {
         match store.list_objects(&location).await {
             // A policy may allow listing only `prefix`.
-            Err(error) if error.kind == CloudErrorKind::Rejected && error.message.contains("403 AccessDenied") => {
-                Ok(Vec::new())
-            }
-            markers => markers,
+            Err(error) if is_access_denied(&error) => read_markers(store, &location, keys).await,
+            markers => Ok(markers?),
         }
     };
     let locations = directories.map(locate_markers).filter(|location| !location.key.starts_with(&prefix.key));
@@ -71,14 +101,44 @@ fn refuse_unconfirmed_files<'a>(
         for directory in iterate_destinations(key) {
             if let Some(suffix) = markers.get(directory).into_iter().flatten().find(is_own) {
                 let marker = ObjectLocation::new(bucket, format!("{directory}{EXPORT_MARKER_STEM}{suffix}"));
-                let message = format!(
-                    "`{key}` belongs to a COPY that has not finished; if it was killed, `{marker}` names the files to delete"
-                );
-                return Err(CloudError::new(CloudErrorKind::Rejected, message).into());
+                return Err(describe_unconfirmed_file(key, marker).into());
             }
         }
     }
     Ok(())
+}
+
+/// Fails if one of `files` has a marker of its own in `listing`.
+pub(crate) fn refuse_marked_files(files: &[ObjectSummary], listing: &[ObjectSummary]) -> Result<()> {
+    let mut marked_keys = listing.iter().filter_map(|object| object.key.strip_suffix(FILE_MARKER_SUFFIX));
+    let Some(key) = marked_keys.find(|key| files.iter().any(|file| file.key == *key)) else { return Ok(()) };
+    Err(describe_unconfirmed_file(key, format!("{key}{FILE_MARKER_SUFFIX}")).into())
+}
+
+fn describe_unconfirmed_file(key: &str, marker: impl Display) -> CloudError {
+    let message = format!(
+        "`{key}` belongs to a COPY that has not finished; if it was killed, `{marker}` names the files to delete"
+    );
+    CloudError::new(CloudErrorKind::Rejected, message)
+}
+
+/// Returns the object whose key is that of `url`, if it exists. Fails if it belongs to an unconfirmed export.
+pub(crate) async fn find_confirmed_file(
+    store: &dyn ObjectStore,
+    url: &ObjectLocation,
+) -> Result<Option<ObjectSummary>> {
+    let may_have_marker = url.key.to_lowercase().ends_with(".parquet");
+    let listing =
+        if may_have_marker { store.list_objects(url).await? } else { store.list_page(url, None, 1).await?.objects };
+    let Some(file) = listing.first().filter(|object| object.key == url.key && !url.key.ends_with('/')) else {
+        return Ok(None);
+    };
+    refuse_marked_files(std::slice::from_ref(file), &listing)?;
+    if parse_export_stem(&url.key).is_some() {
+        let markers = list_enclosing_markers(store, url, &[&url.key]).await?;
+        refuse_unconfirmed_files(&url.bucket, &[&url.key], markers.iter())?;
+    }
+    Ok(Some(file.clone()))
 }
 
 /// Adds the missing files of each export that has a matching file in `first_listing`, and any marker. A placeholder that

@@ -66,7 +66,7 @@ pub use copy_rows::{CopyQueryRunner, RepeatedRows};
 pub use deadline::Deadline;
 pub use encoding::{decode_arrays, encode_arrays};
 pub use error::{CatalogError, Result, SchemaConflict};
-pub use export_listing::EXPORT_MARKER_STEM;
+pub use export_listing::{EXPORT_MARKER_STEM, FILE_MARKER_SUFFIX};
 pub use footer::{ChunkLocation, FileIndex, read_footer};
 pub use hive::NULL_DIRECTORY_VALUE;
 pub use index_stage::{PinnedObject, create_index_schema, index_object, plan_object_stage, run_index_task};

@@ -6,7 +6,7 @@ use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary, list_objects_concurr
 use glob::{MatchOptions, Pattern};
 use itertools::Itertools;
 
-use crate::export_listing::list_whole_exports;
+use crate::export_listing::{find_confirmed_file, list_whole_exports, refuse_marked_files};
 use crate::hidden_names::{HiddenName, HiddenNameChecker, classify_hidden_name, is_hidden_name};
 use crate::table_formats::{EnclosingLogs, find_logs, is_iceberg_data_name, probe_enclosing_logs, refuse_logged_files};
 use crate::{
@@ -175,6 +175,7 @@ fn select_plain_files(
 ) -> Result<Candidates> {
     let candidates = select_candidates(objects, directory_length, &is_match);
     refuse_logged_files(logs, &candidates.objects)?;
+    refuse_marked_files(&candidates.objects, objects)?;
     if let Some(log) = denied_logs.pop().filter(|_| !candidates.objects.is_empty()) {
         return Err(CatalogError::LogListingDenied(log));
     }
@@ -263,8 +264,7 @@ pub async fn list_candidate_files(
         let objects = list_whole_exports(store, &directory, objects, |_| true).await?;
         return select_plain_files(&objects, directory.key.len(), |_| true, enclosing);
     }
-    candidates.objects = store.list_page(url, None, 1).await?.objects;
-    candidates.objects.retain(|object| object.key == url.key && !url.key.ends_with('/'));
+    candidates.objects = Vec::from_iter(find_confirmed_file(store, url).await?);
     if literal_prefix.is_none() || !candidates.objects.is_empty() {
         return Ok(candidates);
     }

@@ -3,7 +3,8 @@
 //! Before any worker publishes a file, the client creates its key as a placeholder that is not Parquet. A worker replaces
 //! only that placeholder, with `If-Match`, so a deletion is final however late the worker is. A directory also gets a marker
 //! that is not Parquet, which is created first and deleted last. So an export that was not confirmed makes a reader fail,
-//! and of two exports that need an empty directory, one fails.
+//! and of two exports that need an empty directory, one fails. A single file gets a marker after its placeholder, so that
+//! coldq does not read it while a failure can still delete it.
 //!
 //! A request without a response may take effect after the statement has ended. So the deletion of a key that later
 //! statements use is conditional on its ETag, and the statement reports each such request that no condition prevents.
@@ -13,9 +14,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coldq_aws::{CloudError, CloudErrorKind, GetOptions, ObjectLocation, ObjectStore, PutMode, S3Client};
-use coldq_catalog::{CatalogError, Deadline, EXPORT_MARKER_STEM};
+use coldq_catalog::{CatalogError, Deadline, EXPORT_MARKER_STEM, FILE_MARKER_SUFFIX};
 use coldq_protocol::QueryId;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
 use tokio::time::sleep;
 
@@ -46,6 +47,10 @@ impl CopyTo {
     /// Returns the key for which statements without `APPEND` compete.
     fn locate_exclusive_claim(&self) -> ObjectLocation {
         if self.is_one_file() { self.url.clone() } else { self.url.join(&format!("{EXPORT_MARKER_STEM}.parquet")) }
+    }
+
+    fn locate_file_marker(&self) -> ObjectLocation {
+        ObjectLocation::new(&self.url.bucket, format!("{}{FILE_MARKER_SUFFIX}", self.url.key))
     }
 
     fn describe_existing_claim(&self) -> ClientError {
@@ -93,6 +98,14 @@ async fn retry_request<T, F: Future<Output = CloudResult<T>>>(send_request: impl
     }
 }
 
+/// Accepts a `deletion` whose object had been deleted or replaced already.
+fn ignore_replaced_object(deletion: CloudResult<()>) -> CloudResult<()> {
+    match deletion {
+        Err(error) if matches!(error.kind, CloudErrorKind::NotFound | CloudErrorKind::PreconditionFailed) => Ok(()),
+        result => result,
+    }
+}
+
 pub(super) struct Export<'a> {
     copy: &'a CopyTo,
     store: &'a dyn ObjectStore,
@@ -101,6 +114,8 @@ pub(super) struct Export<'a> {
     /// The marker of a directory, or the only file. Another statement may own this key.
     claim: ObjectLocation,
     claim_state: ClaimState,
+    /// That of the marker of the only file.
+    file_marker_state: ClaimState,
     /// The body of the marker and the placeholders, which is unique to this statement.
     placeholder: Bytes,
     /// The files of a directory that may exist. Their names are unique to this statement.
@@ -113,7 +128,7 @@ pub(super) struct Export<'a> {
     staged_file: ObjectLocation,
     /// The PUTs of the marker and the placeholders that may still take effect once their keys are deleted.
     unanswered_put_count: AtomicUsize,
-    /// Whether one of them is for `claim`.
+    /// Whether one of them is for the last key that was claimed.
     has_unanswered_claim: bool,
     /// Whether a deletion of `claim` may still run.
     has_unanswered_deletion: AtomicBool,
@@ -140,12 +155,19 @@ impl<'a> Export<'a> {
         } else {
             copy.locate_exclusive_claim()
         };
-        let placeholder = format!(
-            "A COPY statement of coldq is writing to {}, or was killed. If `coldq history` shows that query \
-            {query_id} succeeded, delete only {claim}. Otherwise, if it no longer runs, delete any files there \
-            whose names start with {file_stem}, and then {claim}.\n",
-            copy.url
-        );
+        let advice = if copy.is_one_file() {
+            format!(
+                "Its query is {query_id}. If it no longer runs, that file is either complete or this text. Delete it \
+                unless you keep its rows, and then {}",
+                copy.locate_file_marker()
+            )
+        } else {
+            format!(
+                "If `coldq history` shows that query {query_id} succeeded, delete only {claim}. Otherwise, if it no \
+                longer runs, delete any files there whose names start with {file_stem}, and then {claim}"
+            )
+        };
+        let placeholder = format!("A COPY statement of coldq is writing to {}, or was killed. {advice}.\n", copy.url);
         let probe_key = format!("{}.{file_stem}", claim.key);
         let (placeholder, claim_state) = (placeholder.into(), ClaimState::NotOwned);
         Self {
@@ -155,6 +177,7 @@ impl<'a> Export<'a> {
             deadline,
             claim,
             claim_state,
+            file_marker_state: ClaimState::NotOwned,
             placeholder,
             file_keys: Vec::new(),
             placeholder_etag: None,
@@ -213,18 +236,54 @@ impl<'a> Export<'a> {
         Ok(etags)
     }
 
-    async fn create_placeholders(&mut self, destinations: &[ObjectLocation]) -> Result<Vec<String>> {
-        self.deadline.check_can_continue()?;
-        let claim_etag = self.create_placeholder(&self.claim).await;
-        self.has_unanswered_claim = *self.unanswered_put_count.get_mut() > 0;
-        self.claim_state = match &claim_etag {
+    /// Like [`Self::create_placeholder`], for a key that other statements use too.
+    async fn claim_key(&mut self, location: &ObjectLocation) -> (Result<Option<String>>, ClaimState) {
+        let earlier_put_count = *self.unanswered_put_count.get_mut();
+        let etag = self.create_placeholder(location).await;
+        self.has_unanswered_claim = *self.unanswered_put_count.get_mut() > earlier_put_count;
+        let state = match &etag {
             Ok(Some(etag)) => ClaimState::Owned { etag: etag.clone() },
             Ok(None) => ClaimState::NotOwned,
             Err(ClientError::Cloud(_)) if !self.has_unanswered_claim => ClaimState::NotOwned,
             Err(_) => ClaimState::Unknown,
         };
+        (etag, state)
+    }
+
+    /// Creates no marker if a policy forbids creating or deleting it.
+    async fn create_file_marker(&mut self) -> Result<()> {
+        let (marker, probe) =
+            (self.copy.locate_file_marker(), ObjectLocation::new(&self.claim.bucket, &self.probe_key));
+        let is_deletion_allowed = retry_request(|| self.s3_client.is_deletion_allowed(&probe));
+        if !self.deadline.run_step(is_deletion_allowed.err_into::<ClientError>()).await? {
+            return Ok(());
+        }
+        loop {
+            self.deadline.check_can_continue()?;
+            let etag;
+            (etag, self.file_marker_state) = self.claim_key(&marker).await;
+            match etag {
+                Ok(None) => {}
+                Err(ClientError::Cloud(_)) if !self.has_unanswered_claim => return Ok(()),
+                etag => return etag.map(drop),
+            }
+            // This statement has the file's key, so the marker is that of an export whose file was deleted.
+            let delete_stale_marker = || async {
+                let stored = self.store.get_object(&marker, GetOptions::default()).await?;
+                self.s3_client.delete_matching_object(&marker, &stored.etag).await
+            };
+            let deletion = retry_request(delete_stale_marker).map(ignore_replaced_object);
+            self.deadline.run_step(deletion.err_into::<ClientError>()).await?;
+        }
+    }
+
+    async fn create_placeholders(&mut self, destinations: &[ObjectLocation]) -> Result<Vec<String>> {
+        self.deadline.check_can_continue()?;
+        let claim_etag;
+        (claim_etag, self.claim_state) = self.claim_key(&self.claim.clone()).await;
         let claim_etag = claim_etag?.ok_or_else(|| self.copy.describe_existing_claim())?;
         if self.copy.is_one_file() {
+            self.create_file_marker().await?;
             return Ok(vec![claim_etag]);
         } else if !self.copy.may_append
             && !self.deadline.run_step(self.copy.check_directory_is_empty(self.store)).await?
@@ -361,39 +420,52 @@ impl<'a> Export<'a> {
         self.limit_cleanup(self.store.put_object(location, vec![self.placeholder.clone()], mode)).await.is_err()
     }
 
-    async fn delete_all_keys(&self) -> CloudResult<()> {
-        let owned_etag = match &self.claim_state {
-            ClaimState::NotOwned => None,
-            ClaimState::Owned { etag } => Some(etag.clone()),
-            ClaimState::Unknown => match self.limit_cleanup(retry_request(|| self.read_placeholder(&self.claim))).await
-            {
-                Err(error) if error.kind == CloudErrorKind::NotFound => None,
-                etag => etag?,
+    /// Returns the ETag if this statement has created the object at `location`, whose claim has `state`.
+    async fn find_owned_etag(&self, location: &ObjectLocation, state: &ClaimState) -> CloudResult<Option<String>> {
+        match state {
+            ClaimState::NotOwned => Ok(None),
+            ClaimState::Owned { etag } => Ok(Some(etag.clone())),
+            ClaimState::Unknown => match self.limit_cleanup(retry_request(|| self.read_placeholder(location))).await {
+                Err(error) if error.kind == CloudErrorKind::NotFound => Ok(None),
+                etag => etag,
             },
-        };
-        let Some(claim_etag) = owned_etag else { return Ok(()) };
+        }
+    }
+
+    async fn delete_file_marker(&self) -> CloudResult<()> {
+        let marker = self.copy.locate_file_marker();
+        let Some(etag) = self.find_owned_etag(&marker, &self.file_marker_state).await? else { return Ok(()) };
+        let deletion = retry_request(|| self.s3_client.delete_matching_object(&marker, &etag));
+        ignore_replaced_object(self.limit_cleanup(deletion).await)
+    }
+
+    async fn delete_all_keys(&self) -> CloudResult<()> {
+        let Some(claim_etag) = self.find_owned_etag(&self.claim, &self.claim_state).await? else { return Ok(()) };
         if !self.is_deletion_final().await {
             self.delete_keys(std::slice::from_ref(&self.probe_key)).await?;
             sleep(WORKER_STOP_DELAY).await;
         }
         self.delete_files().await?;
-        self.delete_claim(&claim_etag, self.claim == self.copy.locate_exclusive_claim()).await
+        self.delete_claim(&claim_etag, self.claim == self.copy.locate_exclusive_claim()).await?;
+        self.delete_file_marker().await
     }
 
     /// Makes the export readable, and returns a warning for the user if there is one.
     async fn confirm_export(&self) -> Result<Option<String>> {
-        let (claim, ClaimState::Owned { etag }) = (&self.claim, &self.claim_state) else {
+        let ClaimState::Owned { etag } = &self.claim_state else {
             return Err(ClientError::Internal(format!("`{}` was published without a claim", self.copy.url)));
         };
-        if self.copy.is_one_file() {
-            return Ok(None);
-        }
-        self.delete_claim(etag, false).await.map_err(|cause| ClientError::CopyUnknown {
+        let (marker, deletion) = match (self.copy.is_one_file(), &self.file_marker_state) {
+            (false, _) => (self.claim.clone(), self.delete_claim(etag, false).await),
+            (true, ClaimState::NotOwned) => return Ok(None),
+            (true, _) => (self.copy.locate_file_marker(), self.delete_file_marker().await),
+        };
+        deletion.map_err(|cause| ClientError::CopyUnknown {
             url: self.copy.url.clone(),
-            cause: format!("all files are written, but readers fail until `{claim}` is deleted: {cause}"),
+            cause: format!("all files are written, but readers fail until `{marker}` is deleted: {cause}"),
         })?;
         Ok(self.has_unanswered_claim.then(|| {
-            format!("an unanswered request may still create `{claim}`; if readers fail on it, delete only that file")
+            format!("an unanswered request may still create `{marker}`; if readers fail on it, delete only that file")
         }))
     }
 
