@@ -57,5 +57,4 @@
   names the query that wrote the files. Each query's report and cost limit include the statement's earlier queries.
   Measuring every sort would need no rerun, but raises the estimate and the latency of every small write.
 - Cost: one more PUT for each exhausted run, and an optional attribute in the report. Such a run shows as "unknown" if its client stored no report.
-  `cancel` of the first ID does not stop the second run; it fails and says so.
 - Test: `test_rerun_writes.py`.

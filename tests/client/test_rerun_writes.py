@@ -10,9 +10,10 @@ import pytest
 
 from harness.cloud import start_cloud
 from harness.launcher import write_profile
-from harness.process import build_environment, get_binary_path
+from harness.objects import list_paths
+from harness.process import build_environment, get_binary_path, wait_until
 from harness.proxied_command import run_proxied_command
-from harness.proxy import forward_request
+from harness.proxy import forward_request, start_proxy
 
 ROW_COUNT = 1_800_000
 DRAWS = ", ".join(f"random() AS x{index}" for index in range(9))
@@ -110,7 +111,11 @@ def test_setting_lasts_for_a_python_connection(coldq, small_cloud):
 
 @pytest.mark.parametrize(
     ("value", "order", "has_sort"),
-    [("false", "", False), ("'FALSE'", "", False), ("0", "", False), ("true", "", True), ("false", "ORDER BY j", True)],
+    [
+        *[(value, "", False) for value in ["false", "'FALSE'", "0", "(false)", "((0.0))", "no"]],
+        *[(value, "", True) for value in ["true", "(true)", "'y'", "2", "DEFAULT"]],
+        ("false", "ORDER BY j", True),
+    ],
 )
 def test_setting_omits_only_the_implicit_sort(small_cloud, value, order, has_sort):
     query = f"SELECT i, j FROM range(5000) a(i), range(5000) b(j) {order}"
@@ -173,7 +178,6 @@ def test_first_run_reports_the_outcome_of_the_statement(small_cloud):
     def observe_first_run(query_id):
         results.append(executor.submit(small_cloud.run_command, "result", query_id))
         observations.append(read_history(small_cloud)[0]["status"])
-        observations.append(small_cloud.run_command("cancel", query_id, check=False).stderr)
 
     results, observations = [], []
     with ThreadPoolExecutor() as executor:
@@ -181,11 +185,83 @@ def test_first_run_reports_the_outcome_of_the_statement(small_cloud):
         assert results[0].result().stdout == small_cloud.run_command("result", second_id).stdout
 
     assert observations[0] == "running"
-    assert "may be running it again" in observations[1]
     assert "had already succeeded" in small_cloud.run_command("cancel", first_id, check=False).stderr
     assert [(entry["status"], entry["row_count"]) for entry in read_history(small_cloud)] == [
         ("succeeded", ROW_COUNT)
     ] * 2
+
+
+@pytest.mark.parametrize("value", ["'garbage'", "''", "off", "'2'", "false, true"])
+def test_setting_refuses_other_values(small_cloud, value):
+    process = small_cloud.run_command("query", f"SET preserve_insertion_order = {value}; SELECT 1", check=False)
+    assert process.returncode == 1 and "must be true or false" in process.stderr
+
+
+@pytest.mark.parametrize(
+    ("statement", "source"),
+    [
+        ("CREATE TABLE grid AS {query} ORDER BY id", "grid"),
+        ("COPY (SELECT *, id % 25 AS day FROM ({query})) TO '{url}' (PARTITION_BY (day))", "'{url}'"),
+    ],
+    ids=["order_by", "partition_by"],
+)
+def test_unordered_write_with_its_own_sort_runs_again(small_cloud, statement, source):
+    url = f"s3://{small_cloud.bucket}/{uuid.uuid4().hex}"
+    small_cloud.run_command("query", "--timeout", "300s", UNORDERED_SETTING + statement.format(query=QUERY, url=url))
+    assert sum("random()" in entry["sql"] for entry in read_history(small_cloud)) == 2
+    table = small_cloud.run_query(f"SELECT count(*), count(DISTINCT id) FROM {source.format(url=url)}").table
+    assert [column[0].as_py() for column in table.columns] == [ROW_COUNT, ROW_COUNT]
+
+
+def test_unordered_write_does_not_repeat_the_same_plan(small_cloud):
+    sql = f"{UNORDERED_SETTING} CREATE TABLE grid AS {QUERY} ORDER BY id"
+    process = small_cloud.run_command("query", "--timeout", "300s", "--workers", "1", sql, check=False)
+    assert "Resources exhausted" in process.stderr and UNORDERED_SETTING not in process.stderr
+    assert [entry["status"] for entry in read_history(small_cloud)] == ["failed"]
+
+
+def assert_write_is_cancelled(cloud, exit_code, query_count):
+    assert exit_code == 130
+    assert [entry["status"] for entry in read_history(cloud)] == ["cancelled"] * query_count
+    assert "grid" not in cloud.run_command("table", "list").stdout
+
+
+@pytest.mark.parametrize(("max_cost", "query_count"), [("5", 2), ("0.0005", 1)], ids=["rerun", "refused_rerun"])
+def test_first_id_cancels_a_write_before_its_client_decides_on_a_rerun(small_cloud, max_cost, query_count):
+    exit_codes = []
+
+    def cancel_before_decision(request, _):
+        if request.method == "PUT" and (match := re.search(r"([0-9a-f]{24})\.rerun", request.path)):
+            exit_codes.append(small_cloud.run_command("cancel", match[1], check=False).returncode)
+        return forward_request(request)
+
+    arguments = ["query", "--timeout", "300s", "--max-cost", max_cost, f"CREATE TABLE grid AS {QUERY}"]
+    process = run_proxied_command(small_cloud, cancel_before_decision, *arguments)
+    assert set(exit_codes) == {0}
+    assert_write_is_cancelled(small_cloud, process.returncode, query_count)
+
+
+def test_first_id_cancels_a_running_rerun(tmp_path):
+    file_paths = []
+
+    def withhold_table_files(request):
+        if request.method == "PUT" and "/catalog/data/" in request.path:
+            return file_paths.append(request.path)
+        return forward_request(request)
+
+    profile = write_profile(tmp_path, memory_mb=256, temporary_disk_mb=64)
+    with start_proxy() as proxy:
+        arguments = ["--", "/usr/bin/env", f"AWS_ENDPOINT_URL_S3={proxy.url}", get_binary_path(), "worker"]
+        settings = {"profile": profile, "node_count": 1, "scales_plans": False, "arguments": arguments}
+        with start_cloud(tmp_path / "cloud", **settings) as cloud, ThreadPoolExecutor() as executor:
+            proxy.upstream_url, proxy.handler = cloud.variables["AWS_ENDPOINT_URL_S3"], withhold_table_files
+            sql = f"CREATE TABLE grid AS {QUERY}"
+            write = executor.submit(cloud.run_command, "query", "--timeout", "100s", sql, check=False)
+            wait_until(lambda: len(read_history(cloud)) == 2, "the write runs again")
+            first_id = read_history(cloud)[0]["query_id"]
+            wait_until(lambda: file_paths or list_paths(cloud, f"outcomes/{first_id}.rerun"), "the rerun is recorded")
+            cloud.run_command("cancel", first_id)
+            assert_write_is_cancelled(cloud, write.result().returncode, 2)
 
 
 def test_query_for_pivot_columns_is_not_shown_as_the_statement(small_cloud):

@@ -8,12 +8,14 @@ use coldq_aws::{Cloud, CloudConfig, ConfigError, ObjectLocation, ObjectSummary, 
 use coldq_catalog::{AddedTables, Catalog, Deadline, TableSelection, add_tables};
 use coldq_planner::CostModel;
 use coldq_protocol::{
-    Deployment, FailureKind, Outcome, QueryFailure, QueryId, SCRATCH_BUCKET_COUNT, StageGraph, WriteOutcome,
+    Deployment, FailureKind, Outcome, QueryFailure, QueryId, RerunDecision, SCRATCH_BUCKET_COUNT, StageGraph,
+    WriteOutcome,
 };
 use coldq_runtime::{GarbageReport, Platform, Policy, QueryClient, QueryRequest};
 use futures::TryStreamExt;
 use itertools::Itertools;
 
+use crate::stored_order::create_write_cancellation;
 use crate::write::RefreshQueryRunner;
 use crate::{ClientError, QueryWatcher, Result, RunningQuery};
 
@@ -124,14 +126,30 @@ impl Connection {
                     return Ok(outcome);
                 }
                 Some(WriteOutcome::Unknown(cause)) => cause,
-                None if is_exhausted => {
-                    "its client may be running it again, under the ID that `coldq history` lists".into()
-                }
+                None if is_exhausted => match self.cancel_rerun(query_id, outcome.clone()).await? {
+                    Some(outcome) => return Ok(outcome),
+                    None => "it has failed, and its client has not yet reported that".into(),
+                },
                 None => "its client has not yet reported whether it committed the write".into(),
             };
             return Err(ClientError::WriteUnknown(format!("query {query_id} can no longer be cancelled: {cause}")));
         }
         Ok(outcome)
+    }
+
+    /// Prevents or cancels the rerun of `query_id`, which has ended with `outcome`. Returns `None` if its client has
+    /// decided that the write fails.
+    async fn cancel_rerun(&self, query_id: QueryId, outcome: Outcome) -> Result<Option<Outcome>> {
+        let outcome = match self.queries.decide_rerun(query_id, RerunDecision::Cancelled).await? {
+            RerunDecision::Rerun(rerun_id) => Box::pin(self.cancel_query(rerun_id)).await?,
+            RerunDecision::Cancelled => Outcome { result: Err(create_write_cancellation()), ..outcome },
+            RerunDecision::Failed => return Ok(None),
+        };
+        if let Err(failure @ QueryFailure { kind: FailureKind::Cancelled, .. }) = &outcome.result {
+            // The client may be lost.
+            self.queries.store_write_outcome(query_id, &WriteOutcome::Failed(failure.clone())).await?;
+        }
+        Ok(Some(outcome))
     }
 
     pub async fn collect_garbage(&self) -> Result<GarbageReport> {

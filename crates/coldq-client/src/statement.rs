@@ -347,6 +347,14 @@ impl PreparedStatement {
         }
     }
 
+    pub(crate) fn is_write(&self) -> bool {
+        self.request.is_write
+    }
+
+    pub(crate) fn list_task_counts(&self) -> Vec<u32> {
+        self.plan.get_graph().stages.iter().map(|stage| stage.task_count).collect()
+    }
+
     pub(crate) fn get_row_schema(&self) -> SchemaRef {
         self.plan.row_schema.clone()
     }

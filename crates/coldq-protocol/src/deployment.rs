@@ -62,6 +62,10 @@ impl Deployment {
         self.locate_outcome_prefix().join(&format!("{query_id}.commit"))
     }
 
+    pub fn locate_rerun_decision(&self, query_id: QueryId) -> ObjectLocation {
+        self.locate_outcome_prefix().join(&format!("{query_id}.rerun"))
+    }
+
     pub fn locate_result_prefix(&self) -> ObjectLocation {
         self.root.join("results/")
     }

@@ -15,7 +15,8 @@ pub use deployment::{Deployment, FUNCTION_COUNT, SCRATCH_BUCKET_COUNT};
 pub use query_id::QueryId;
 pub use records::{
     FORMAT_VERSION, FailureKind, FormatError, INVOCATION_FORMAT_VERSION, Outcome, QueryFailure, QueryRecord,
-    ResultManifest, ResultPart, WriteOutcome, decode_invocation, decode_record, encode_invocation, encode_record,
+    RerunDecision, ResultManifest, ResultPart, WriteOutcome, decode_invocation, decode_record, encode_invocation,
+    encode_record,
 };
 pub use stage_graph::{DataSize, Distribution, ProgramKind, SizeCondition, Stage, StageGraph, StageInput, StageOutput};
 pub use statistics::{AttemptKind, AttemptRecord, QueryStatistics, StageStatistics, Usage};

@@ -54,6 +54,17 @@ pub enum WriteOutcome {
     Unknown(String),
 }
 
+/// What follows a write's query that has exhausted its resources. Its client and `cancel` compete to create it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RerunDecision {
+    /// The client may commit the files of this query.
+    Rerun(QueryId),
+    Cancelled,
+    /// The client reports a failure.
+    Failed,
+}
+
 /// The only outcome of a query.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Outcome {

@@ -14,6 +14,7 @@ const RESOURCE_SETTINGS: &[&str] = &["enable_progress_bar", "max_memory", "memor
 
 /// The spellings that DuckDB casts to `false`.
 const FALSE_TEXTS: &[&str] = &["0", "f", "false", "n", "no"];
+const TRUE_TEXTS: &[&str] = &["1", "t", "true", "y", "yes"];
 
 /// DuckDB's extensions for S3, Parquet and time zones. `INSTALL` and `LOAD` accept them, and do nothing.
 const BUILT_IN_EXTENSIONS: &[&str] = &["aws", "httpfs", "icu", "parquet"];
@@ -91,6 +92,23 @@ pub(crate) fn classify_definition(statement: &Statement) -> Option<(DefinitionKi
     })
 }
 
+/// Returns `None` unless `value` is a Boolean literal, or one that DuckDB casts to it, or `DEFAULT`, which is true.
+fn parse_boolean_setting(value: &ast::Expr) -> Option<bool> {
+    let text = match value {
+        ast::Expr::Nested(inner) => return parse_boolean_setting(inner),
+        ast::Expr::Identifier(name) if name.to_string().eq_ignore_ascii_case("default") => return Some(true),
+        ast::Expr::Identifier(name) => name.value.clone(),
+        ast::Expr::Value(literal) => match &literal.value {
+            ast::Value::Boolean(value) => return Some(*value),
+            ast::Value::Number(number, _) => return Some(number.parse::<f64>().ok()? != 0.0),
+            other => other.clone().into_string()?,
+        },
+        _ => return None,
+    };
+    let is_listed = |texts: &[&str]| texts.contains(&text.to_ascii_lowercase().as_str());
+    (is_listed(TRUE_TEXTS) || is_listed(FALSE_TEXTS)).then(|| is_listed(TRUE_TEXTS))
+}
+
 /// What a statement sets.
 pub struct Setting {
     pub time_zone: Option<&'static str>,
@@ -133,10 +151,11 @@ impl Definitions {
             Statement::Set(Set::SingleAssignment { variable, values, .. })
                 if variable.0.len() == 1 && get_name(&variable) == "preserve_insertion_order" =>
             {
-                let is_false = |value: &ast::Expr| {
-                    FALSE_TEXTS.contains(&value.to_string().to_ascii_lowercase().trim_matches(['\'', '"']))
+                let Some(value) = values.first().filter(|_| values.len() == 1).and_then(parse_boolean_setting) else {
+                    let text = values.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ");
+                    return plan_err!("preserve_insertion_order must be true or false, not {text}");
                 };
-                self.preserves_insertion_order = Some(!values.iter().all(is_false));
+                self.preserves_insertion_order = Some(value);
                 Ok(())
             }
             Statement::Install { extension_name: name } | Statement::Load { extension_name: name } => {

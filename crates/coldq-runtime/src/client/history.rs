@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use coldq_protocol::{Outcome, QueryId, QueryRecord, WriteOutcome, decode_record, encode_record};
+use coldq_protocol::{Outcome, QueryId, QueryRecord, RerunDecision, WriteOutcome, decode_record, encode_record};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::QueryClient;
@@ -109,6 +109,21 @@ impl QueryClient {
         let location = self.deployment.locate_write_outcome(query_id);
         self.platform.create_object(&location, &[encode_record(outcome)], None).await?;
         Ok(())
+    }
+
+    /// Stores `proposal` unless `query_id` has a decision, and returns the stored one.
+    pub async fn decide_rerun(
+        &self,
+        query_id: QueryId,
+        proposal: RerunDecision,
+    ) -> Result<RerunDecision, RuntimeError> {
+        let location = self.deployment.locate_rerun_decision(query_id);
+        match self.platform.create_object(&location, &[encode_record(&proposal)], None).await? {
+            None => Ok(proposal),
+            Some(stored) => {
+                decode_record(&stored.body).map_err(|error| RuntimeError::from_unreadable(&location, error))
+            }
+        }
     }
 
     /// Returns `None` if the client of a write has not reported yet, but has time left to do so.
