@@ -15,8 +15,11 @@ latter it reads the footers of the originals of copies with nested nanosecond ti
 columns that are not nested match no row of an original. One query first checks that this leaves exactly the originals' rows. The inserted file has the
 old type `TIMESTAMP_NS`, so a time outside that range is an error until `--type` declares `TIMESTAMP`, as in a table that was never optimized.
 
-**Open.** A copy stays if an original is deleted or archived, or if an inserted row equals a row of an original in all those columns (`tests/known_issues/test_optimize_issues.py`).
-The values of a deleted original are lost, since a wrapped time is also a valid one. Its rows would also count as inserted ones, so the other originals of that copy do
-not return. Among equal rows, only repeating the old decoder's mistakes would find the inserted one, which was not built.
+For inserted rows that those columns do not identify, see bug-misread-copy-with-tied-rows.md.
+
+**Open.** A copy stays if an original is deleted, or while one is archived (`tests/known_issues/test_optimize_issues.py`).
+No fix is possible for the rows of that original: a wrapped time and an equal `B` are also valid values, and no readable object has the right ones.
+Refusing the column would make the only copy of its valid values unreadable. The other originals of that copy do not return either. The deleted
+original's rows would then be stored as inserted ones, which no refresh compares with new files, so a compaction of it would double them.
 
 **Test.** `tests/test_misread_copies.py` and `tests/test_misread_extended_copies.py`.

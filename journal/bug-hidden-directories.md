@@ -37,7 +37,7 @@ That costs a read of the table's file indexes, only if such a file has another's
 one of format 2 by each scan. The tests are in `tests/test_hidden_copies.py`.
 
 No fix is possible once the original has been rewritten or deleted: the objects are then those of a table with a symbol `_SAVED`, whose rows must be read
-(`tests/known_issues/test_table_file_issues.py`). A copy with another ETag is also missed if a column has no bounds (`tests/known_issues/test_table_upkeep_issues.py`).
+(`tests/known_issues/test_table_file_issues.py`). For columns without bounds, see bug-hidden-copy-without-bounds.md.
 
 **Fifth follow-up.** An independent model tester of that fix found that a hidden copy still counted twice once `table optimize` had copied it with its original,
 because only listed files were checked. A refresh now checks the originals too, by ETag (`tests/test_hidden_copies.py`).

@@ -5,6 +5,6 @@ and a nested `INT96`, the refresh failed with a syntax error.
 
 **Cause.** The join that finds the inserted rows had a condition for each column, which passed the limit on chained operators.
 
-**Fix.** It compares the first 300 columns that are not nested. The preceding check uses the same columns, so the copy stays if they do not tell the inserted rows from the others.
+**Fix.** The join compares one struct of the columns. A first fix compared only the first 300, which kept a wrong copy (bug-misread-copy-with-tied-rows.md).
 
 **Test.** `tests/test_wide_misread_copy.py`.

@@ -50,6 +50,30 @@ def test_symbols_whose_files_differ_only_in_a_column_without_bounds_are_read(clo
     assert table.run_sql("SELECT sum(prices[1]) FROM t") == ["3"]
 
 
+@pytest.mark.parametrize("is_optimized", [False, True])
+def test_hidden_copy_with_another_etag_and_a_column_without_bounds_is_refused(cloud, is_optimized):
+    table, columns = Table(cloud), {"id": [1], "prices": [[1]]}
+    table.put_file("AAPL/0.parquet", **columns)
+    table.put_file("_NDX/0.parquet", id=[1], prices=[[2]])
+    table.add_files()
+    if is_optimized:
+        table.optimize_files("--sort-by", "id")
+        table.add_files()
+    upload_in_parts(table, f"{table.prefix}/_SAVED/0.parquet", encode_file(columns))
+    query = table.cloud.run_command("query", f"SELECT count(*) FROM '{table.url}'", check=False)
+    for error in (query.stderr, table.assert_refresh_fails("may be data or copies")):
+        assert "_SAVED/0.parquet" in error and "AAPL/0.parquet" in error
+
+
+def test_hidden_copy_of_an_original_that_was_restored_with_another_etag_is_refused(table):
+    table.run_sql("INSERT INTO t VALUES (3)")
+    table.optimize_files("--sort-by", "id")
+    upload_in_parts(table, f"{table.prefix}/AAPL/0.parquet", encode_file({"id": [1]}))
+    table.add_files()
+    table.put_file("_SAVED/0.parquet", id=[1])
+    assert "_SAVED/0.parquet" in table.assert_refresh_fails("may be data or copies")
+
+
 def test_hidden_copy_that_was_optimized_with_its_original_is_refused(table):
     table.put_file("_SAVED/0.parquet", id=[1])
     for symbol in ("AAPL", "_NDX"):

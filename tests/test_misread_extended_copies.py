@@ -46,3 +46,4 @@ def test_refresh_replaces_a_misread_copy_by_its_originals_and_inserted_rows(
 def test_refresh_keeps_an_inserted_row_that_differs_from_an_original_only_in_a_nested_column(extended_cloud):
     extended_cloud.run_command("table", "refresh", "tied")
     assert run_sql(extended_cloud, "SELECT v.b FROM tied WHERE id = 2 ORDER BY ALL") == ["1", "3", "3"]
+    assert run_sql(extended_cloud, "SELECT count(v.B_1) FROM tied WHERE id = 2") == ["1"]

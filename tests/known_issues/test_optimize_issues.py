@@ -1,7 +1,7 @@
 """Known issues: copies of `table optimize` with rows that a refresh cannot correct."""
 
 import pytest
-from test_misread_extended_copies import extended_cloud  # noqa: F401
+from test_misread_tied_copies import PREFIX, archive_suffix, tied_cloud  # noqa: F401
 from test_optimized_tables import Table
 from test_partial_compactions import delete_files, put_files, read_ids
 from test_table_writes import run_sql
@@ -35,7 +35,8 @@ def test_compaction_in_a_second_copy_is_dropped_with_a_file_that_repeats_its_row
     assert table.add_files("--repeated-rows", "drop", check=False).returncode == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the misread column tells the inserted row")
-def test_refresh_repairs_a_format_2_copy_whose_inserted_row_ties_with_an_original(extended_cloud):  # noqa: F811
-    extended_cloud.run_command("table", "refresh", "tied")
-    assert run_sql(extended_cloud, "SELECT count(v.B_1) FROM tied WHERE id = 2") == ["1"]
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a misread row equals one that was inserted")
+def test_refresh_repairs_a_misread_format_2_copy_with_a_deleted_original(tied_cloud):  # noqa: F811
+    tied_cloud.create_client().delete_object(Bucket=tied_cloud.bucket, Key=f"{PREFIX}/fields/1.parquet")
+    tied_cloud.run_command("table", "refresh", "fields")
+    assert run_sql(tied_cloud, "SELECT count(v[1].B_1) FROM fields WHERE v[1].b = 3") == ["1"]

@@ -6,22 +6,11 @@ from dataclasses import replace
 
 import pytest
 import test_format_2_history as history
-from test_files import encode_file
 from test_misread_extended_copies import extended_cloud  # noqa: F401
-from test_optimized_tables import Table
-from test_restored_originals import upload_in_parts
 
 from harness.cloud import start_cloud
 from harness.proxied_command import run_proxied_command
 from harness.proxy import forward_request
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="files with other lists have the same size and index")
-def test_hidden_copy_with_another_etag_and_a_column_without_bounds_is_refused(cloud):
-    table, columns = Table(cloud), {"id": [1], "prices": [[1]]}
-    table.put_file("AAPL/0.parquet", **columns)
-    upload_in_parts(table, f"{table.prefix}/_SAVED/0.parquet", encode_file(columns))
-    assert table.add_files(check=False).returncode != 0 or table.run_sql("SELECT count(*) FROM t") == ["1"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="fastparquet gives a categorical the same index")

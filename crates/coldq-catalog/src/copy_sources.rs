@@ -12,7 +12,7 @@ use coldq_encoding::list_leaf_types;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::column_types::{HUGEINT, is_convertible, merge_types};
+use crate::column_types::{HUGEINT, is_convertible, merge_types, normalize_type};
 use crate::encoding::{decode_record, encode_record};
 use crate::hive::find_directory_value;
 use crate::schema_merge::ColumnSource;
@@ -66,7 +66,14 @@ impl CopySources {
     /// `copy_files`, which is not empty, has the files of `write` in a table with `table_columns`.
     pub fn from_write(write: &WriteRecord, copy_files: &[IndexedFile], table_columns: &[TableColumn]) -> Result<Self> {
         match &write.sources {
-            Some(bytes) => decode_record(bytes),
+            Some(bytes) => {
+                let mut sources: Self = decode_record(bytes)?;
+                // Until its refresh, a table of format 2 records the fields `b` and `B`, which a copy has as `b` and `B_1`.
+                for column in sources.columns.iter_mut().filter(|column| column.data_type.is_nested()) {
+                    column.data_type = normalize_type(&column.data_type);
+                }
+                Ok(sources)
+            }
             None => Self::approximate_sources(write, copy_files, table_columns),
         }
     }

@@ -4,23 +4,29 @@ use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
 use std::ops::Range;
 
-use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary, StorageClass};
+use coldq_aws::{GetOptions, ObjectLocation, ObjectStore, ObjectSummary, StorageClass};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::hidden_names::{HiddenName, classify_hidden_name};
 use crate::listing::KeyMatcher;
-use crate::table_builder::{CONCURRENT_MANIFEST_COUNT, read_indexes};
-use crate::{CatalogError, DataFile, FileIndex, Result, TableRecord};
+use crate::table_builder::{CONCURRENT_MANIFEST_COUNT, IndexSource, read_indexes};
+use crate::{CatalogError, DataFile, FileIndex, Result, TableRecord, locate_file};
+
+const HASHED_RANGE_BYTES: u64 = 8 << 20;
+const CONCURRENT_RANGE_COUNT: usize = 8;
 
 /// One of the user's files whose rows are in the table.
 pub(crate) struct ComparedFile {
     pub key: String,
     pub etag: String,
     pub size: u64,
+    pub storage_class: StorageClass,
     /// Set for an original of `table optimize`, which no manifest has, if its write recorded one.
     pub index_hash: Option<u64>,
+    /// Set for an original without `index_hash`.
+    pub unhashed_object: Option<ObjectSummary>,
     /// Set for an original that may have no rows, because catalog format 2 did not record its row count.
     pub uncounted_object: Option<ObjectSummary>,
 }
@@ -32,7 +38,9 @@ pub(crate) fn list_compared_files<'a>(files: impl IntoIterator<Item = &'a DataFi
         key: file.key.clone(),
         etag: file.etag.clone(),
         size: file.size,
+        storage_class: file.storage_class,
         index_hash: None,
+        unhashed_object: None,
         uncounted_object: None,
     };
     files.map(convert_file).collect()
@@ -76,9 +84,31 @@ fn has_all_bounds(index: &FileIndex) -> bool {
     })
 }
 
+/// Returns, by ETag, a hash of each range of the bytes of each of `files`.
+async fn compute_content_hashes(
+    store: &dyn ObjectStore,
+    bucket: &str,
+    files: Vec<&ComparedFile>,
+) -> Result<HashMap<String, Vec<u64>>> {
+    let mut reads = Vec::new();
+    for file in files {
+        for start in (0..file.size).step_by(HASHED_RANGE_BYTES as usize) {
+            let (range, if_match) = (Some(start..start + HASHED_RANGE_BYTES), Some(file.etag.clone()));
+            let options = GetOptions { range, if_match, ..GetOptions::default() };
+            reads.push(async move {
+                let output = store.get_object(&locate_file(bucket, &file.key), options).await?;
+                Result::Ok((file.etag.clone(), xxh3_64(&output.body)))
+            });
+        }
+    }
+    let hashes: Result<Vec<_>> = futures::stream::iter(reads).buffered(CONCURRENT_RANGE_COUNT).try_collect().await;
+    Ok(hashes?.into_iter().into_group_map())
+}
+
 impl TableRecord {
     /// Fails if one of the table's `files` or `originals` has the ETag, or the size and index, of a file outside a hidden
     /// symbol that one of `urls` does not name. Reads the manifests only if such a file has the size of another.
+    /// If equal indexes lack the bounds of a column, the bytes of the files decide, unless one is archived.
     pub(crate) async fn refuse_hidden_copies(
         &self,
         store: &dyn ObjectStore,
@@ -94,26 +124,52 @@ impl TableRecord {
             return Ok(());
         }
         // Encryption with KMS, or another part size, gives a copy another ETag.
-        let mut index_hashes = HashMap::new();
+        let (mut index_hashes, mut bounded_hashes) = (HashMap::new(), HashSet::new());
+        let mut add_index = |etag: String, encoded_index: &[u8]| -> Result<()> {
+            let hash = xxh3_64(encoded_index);
+            index_hashes.insert(etag, hash);
+            bounded_hashes.extend(has_all_bounds(&postcard::from_bytes(encoded_index)?).then_some(hash));
+            Ok(())
+        };
         let reads = self.manifests.iter().map(|manifest| manifest.read_file_indexes(store)).collect_vec();
         let mut reads = futures::stream::iter(reads).buffer_unordered(CONCURRENT_MANIFEST_COUNT);
         while let Some(indexes) = reads.try_next().await? {
             for (file, encoded_index) in indexes.into_iter().filter(|(file, _)| sizes.contains(&file.size)) {
-                if has_all_bounds(&postcard::from_bytes(&encoded_index)?) {
-                    index_hashes.insert(file.etag, xxh3_64(&encoded_index));
-                }
+                add_index(file.etag, &encoded_index)?;
             }
         }
-        // The index of an original may lack bounds, unless it equals one that has them.
-        let bounded_hashes: HashSet<u64> = index_hashes.values().copied().collect();
-        let original_hashes = originals.iter().filter_map(|file| Some((file.etag.clone(), file.index_hash?)));
-        index_hashes.extend(original_hashes.filter(|(_, hash)| bounded_hashes.contains(hash)));
-        let duplicates = find_duplicates(files.iter().chain(originals), |file| {
-            (file.size, index_hashes.get(&file.etag).ok_or(&file.etag))
-        });
+        let unhashed_objects = (originals.iter().filter_map(|file| file.unhashed_object.clone()))
+            .filter(|object| sizes.contains(&object.size) && object.storage_class != StorageClass::Archived)
+            .unique_by(|object| object.etag.clone())
+            .collect_vec();
+        for indexed in read_indexes(store, &self.url, unhashed_objects).await? {
+            if let IndexSource::Encoded(encoded_index) = &indexed.index {
+                add_index(indexed.file.etag, encoded_index)?;
+            }
+        }
+        index_hashes.extend(originals.iter().filter_map(|file| Some((file.etag.clone(), file.index_hash?))));
+        let get_index_identity =
+            |file: &ComparedFile| (file.size, index_hashes.get(&file.etag).copied().ok_or_else(|| file.etag.clone()));
         let is_ambiguous = |Duplicate { file, name_start, .. }: &&Duplicate<'_>| {
             urls.iter().any(|url| KeyMatcher::new(url, Some(&file.key)).matches_by_wildcard(&file.key, *name_start))
         };
+        let duplicates = find_duplicates(files.iter().chain(originals), get_index_identity);
+        let mut groups = files.iter().chain(originals).into_group_map_by(|file| get_index_identity(file));
+        let mut unbounded_files = Vec::new();
+        for duplicate in duplicates.iter().filter(is_ambiguous) {
+            let identity = get_index_identity(duplicate.file);
+            if identity.1.as_ref().is_ok_and(|hash| !bounded_hashes.contains(hash))
+                && let Some(group) = groups.remove(&identity)
+                && !group.iter().map(|file| &file.etag).all_equal()
+                && group.iter().all(|file| file.storage_class != StorageClass::Archived)
+            {
+                unbounded_files.extend(group.into_iter().unique_by(|file| &file.etag));
+            }
+        }
+        let content_hashes = compute_content_hashes(store, &self.url.bucket, unbounded_files).await?;
+        let duplicates = find_duplicates(files.iter().chain(originals), |file| {
+            (get_index_identity(file), content_hashes.get(&file.etag))
+        });
         let duplicates = duplicates.iter().filter(is_ambiguous).collect_vec();
         let uncounted_objects = (duplicates.iter().filter_map(|duplicate| duplicate.file.uncounted_object.clone()))
             .filter(|object| object.storage_class != StorageClass::Archived)

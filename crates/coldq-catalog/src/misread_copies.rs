@@ -3,21 +3,113 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, TimeUnit};
+use arrow::array::ArrayRef;
+use arrow::datatypes::{DataType, Fields, TimeUnit};
+use arrow::error::ArrowError;
+use bytes::Bytes;
 use coldq_aws::StorageClass;
 use coldq_encoding::list_leaf_types;
 use itertools::Itertools;
 use parquet::basic::Type as PhysicalType;
+use parquet::schema::types::{SchemaDescriptor, Type};
 
+use crate::column_types::find_field;
+use crate::conversion::{convert_array, convert_to_table_type};
 use crate::copy_rows::quote_column_name;
+use crate::layout::encode_schema;
 use crate::retained_writes::SortedCopy;
 use crate::table_builder::{TableBuilder, read_indexes};
 use crate::{
-    CatalogError, CopyQueryRunner, DatasetVersion, FileColumn, FileLayout, IndexedFile, TableFiles, WriteRecord,
+    CatalogError, CopyQueryRunner, DatasetVersion, FileColumn, FileLayout, IndexedFile, TableColumn, TableFiles,
+    WriteRecord,
 };
 
-/// The join has a condition for each column, and an expression may chain at most 1,000 operators.
-const MAX_COMPARED_COLUMN_COUNT: usize = 300;
+/// The name of the root of a layout whose nested values a scan misreads as format 2 did. No dataset version has one.
+const FORMAT_2_ROOT_NAME: &str = "coldq\0format 2";
+
+fn mark_format_2_layout(bytes: &Bytes) -> parquet::errors::Result<Bytes> {
+    let fields = FileLayout::decode(bytes)?.schema.root_schema().get_fields().to_vec();
+    let root = Type::group_type_builder(FORMAT_2_ROOT_NAME).with_fields(fields).build()?;
+    encode_schema(Arc::new(SchemaDescriptor::new(Arc::new(root))))
+}
+
+/// Format 2 looked for the field `B_1` under its stored name `B`, and accepted `b` in a file without one.
+fn match_format_2_fields(file_fields: &Fields, table_fields: &Fields) -> Vec<Option<usize>> {
+    let find_renamed_field = |index: usize| {
+        let (name, number) = table_fields[index].name().rsplit_once('_')?;
+        let namesake = &table_fields[find_field(&table_fields[..index], name)?];
+        find_field(file_fields, name).filter(|_| namesake.name() != name && number.parse::<usize>().is_ok())
+    };
+    let fields = table_fields.iter().enumerate();
+    fields.map(|(index, field)| find_field(file_fields, field.name()).or_else(|| find_renamed_field(index))).collect()
+}
+
+impl FileLayout {
+    pub fn is_read_as_format_2(&self) -> bool {
+        self.schema.name() == FORMAT_2_ROOT_NAME
+    }
+
+    /// Returns the function that converts a nested column with this layout to its type in the table.
+    pub fn choose_conversion(&self) -> fn(ArrayRef, &DataType) -> Result<ArrayRef, ArrowError> {
+        match self.is_read_as_format_2() {
+            true => |array, table_type| convert_array(array, table_type, match_format_2_fields),
+            false => convert_to_table_type,
+        }
+    }
+}
+
+/// Returns a query for the inserted rows of the table `copied`, in their order, or `None` if it lacks a row of `originals`.
+/// Rows are compared as structs, because an expression may chain at most 1,000 operators.
+async fn choose_inserted_rows_query<E>(
+    columns: &[TableColumn],
+    version: &DatasetVersion,
+    runner: &impl CopyQueryRunner<E>,
+) -> Result<Option<String>, E> {
+    // The aliases keep a stored column from hiding `rowid`.
+    let aliases = (0..columns.len()).map(|index| format!("c{index}")).join(", ");
+    let items = columns
+        .iter()
+        .enumerate()
+        .map(|(index, column)| format!("copied.c{index} AS {}", quote_column_name(column)))
+        .join(", ");
+    let copied_rows =
+        format!("SELECT {items} FROM (SELECT *, rowid AS row_index FROM copied AS t({aliases})) AS copied");
+    let create_key = |indices: &[usize], table: &str| {
+        format!("{{{}}}", indices.iter().map(|index| format!("c{index}: {table}.c{index}")).join(", "))
+    };
+    let create_key_queries = |indices: &[usize]| {
+        ["copied", "originals"]
+            .map(|table| format!("SELECT {} AS row_key FROM {table} AS t({aliases})", create_key(indices, "t")))
+    };
+
+    // The columns that are not nested usually suffice, and are cheaper to compare.
+    let flat_indices = columns.iter().positions(|column| !column.data_type.is_nested()).collect_vec();
+    let [copied_keys, original_keys] = create_key_queries(&flat_indices);
+    let unmatched_keys = format!(
+        "({original_keys} EXCEPT ALL {copied_keys}) UNION ALL \
+         (FROM ({copied_keys} EXCEPT ALL {original_keys}) INTERSECT {original_keys})"
+    );
+    if !flat_indices.is_empty() && !runner.has_rows(&unmatched_keys, version.clone()).await? {
+        return Ok(Some(format!(
+            "{copied_rows} ANTI JOIN ({original_keys}) AS originals ON {} IS NOT DISTINCT FROM originals.row_key \
+             ORDER BY copied.row_index",
+            create_key(&flat_indices, "copied")
+        )));
+    }
+
+    let all_indices = (0..columns.len()).collect_vec();
+    let ([copied_keys, original_keys], key) = (create_key_queries(&all_indices), create_key(&all_indices, "copied"));
+    let has_missing_rows =
+        runner.has_rows(&format!("{original_keys} EXCEPT ALL {copied_keys}"), version.clone()).await?;
+    Ok((!has_missing_rows).then(|| {
+        format!(
+            "{copied_rows} LEFT JOIN (SELECT row_key, count(*) AS row_count FROM ({original_keys}) GROUP BY row_key) AS originals \
+             ON {key} IS NOT DISTINCT FROM originals.row_key \
+             QUALIFY row_number() OVER (PARTITION BY {key} ORDER BY copied.row_index) > coalesce(originals.row_count, 0) \
+             ORDER BY copied.row_index"
+        )
+    }))
+}
 
 /// Format 2 decoded a nested `INT96` to nanoseconds, which wrapped around for dates such as 9999-12-31.
 pub(crate) fn has_nested_int96(layout: &FileLayout) -> bool {
@@ -68,8 +160,8 @@ impl SortedCopy {
         })
     }
 
-    /// Writes the rows of the copy that are in none of its originals, which all exist. Rows are compared by the columns that
-    /// are not nested. Returns `None` unless those tell each inserted row from all rows of the originals.
+    /// Writes the rows that the copy has beyond those of its originals, which all exist. Returns `None` if it lacks a row
+    /// of an original.
     pub async fn extract_inserted_rows<E: From<CatalogError>>(
         &self,
         table: &TableFiles<'_>,
@@ -77,33 +169,26 @@ impl SortedCopy {
         runner: &impl CopyQueryRunner<E>,
     ) -> Result<Option<Vec<IndexedFile>>, E> {
         let (store, record) = (table.catalog.store.as_ref(), table.table.record);
-        let mut columns = self.list_original_columns(record);
-        columns.retain(|column| !column.data_type.is_nested());
-        columns.truncate(MAX_COMPARED_COLUMN_COUNT);
-        if columns.is_empty() {
-            return Ok(None);
+        let columns = self.list_original_columns(record);
+        let mut originals = read_indexes(store, &record.url, self.originals.clone()).await?;
+        // A later format has read these correctly, into a copy that also has the rows of a format 2 copy.
+        let later_keys: HashSet<_> =
+            self.list_described_originals().into_iter().map(|indexed| indexed.file.key).collect();
+        for indexed in originals.iter_mut().filter(|indexed| !later_keys.contains(&indexed.file.key)) {
+            indexed.layout = mark_format_2_layout(&indexed.layout)
+                .map_err(|error| CatalogError::CorruptRecord(error.to_string()))?;
         }
-        let originals = read_indexes(store, &record.url, self.originals.clone()).await?;
         let originals = TableBuilder::with_directories(record.url.clone(), originals, &columns)?;
         let mut copied = TableBuilder::with_columns(record.url.clone(), self.files.clone(), &record.columns)?;
         copied.reuse_manifests(store, &table.table).await?;
-        let copied = Arc::new(copied.build_record(store).await?);
+        let (mut originals, copied) =
+            (originals.build_record(store).await?, Arc::new(copied.build_record(store).await?));
+        originals.adopt_blob_leaves(&copied);
         let mut version = DatasetVersion { number: version_number, ..DatasetVersion::default() };
-        version.insert_table("originals", Arc::new(originals.build_record(store).await?));
+        version.insert_table("originals", Arc::new(originals));
         version.insert_table("copied", Arc::clone(&copied));
 
-        let names = columns.iter().map(quote_column_name).collect_vec();
-        let copied_rows = format!("SELECT {} FROM copied", names.join(", "));
-        let unmatched_rows_query = format!(
-            "(FROM originals EXCEPT ALL {copied_rows}) UNION ALL \
-             (FROM ({copied_rows} EXCEPT ALL FROM originals) INTERSECT FROM originals)"
-        );
-        if runner.has_rows(&unmatched_rows_query, version.clone()).await? {
-            return Ok(None);
-        }
-        let condition =
-            names.iter().map(|name| format!("(copied.{name} IS NOT DISTINCT FROM originals.{name})")).join(" AND ");
-        let sql = format!("SELECT copied.* FROM copied ANTI JOIN originals ON {condition}");
+        let Some(sql) = choose_inserted_rows_query(&columns, &version, runner).await? else { return Ok(None) };
         let write = WriteRecord { has_inserted_rows: true, ..WriteRecord::default() };
         runner.write_copy(&sql, version, &copied, write).await.map(Some)
     }

@@ -42,7 +42,7 @@ pub(crate) struct SortedCopy {
     pub files: Vec<IndexedFile>,
     pub order: TableOrder,
     pub sources: CopySources,
-    has_inserted_rows: bool,
+    pub has_inserted_rows: bool,
     /// The originals that exist unchanged, or are among `restored_originals`.
     pub originals: Vec<ObjectSummary>,
     pub deleted_originals: FileVersions,
@@ -118,7 +118,9 @@ impl SortedCopy {
             key: object.key.clone(),
             etag: object.etag.clone(),
             size: object.size,
+            storage_class: object.storage_class,
             index_hash: self.index_hashes.get(&object.etag).copied(),
+            unhashed_object: (!self.index_hashes.contains_key(&object.etag)).then(|| object.clone()),
             uncounted_object: self.sources.is_approximate.then(|| object.clone()),
         };
         self.originals.iter().filter(|object| !empty_keys.contains(&object.key)).map(convert_object).collect()

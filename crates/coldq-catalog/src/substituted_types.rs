@@ -1,7 +1,9 @@
 //! Finds the leaves of a table's columns whose Parquet type the engine represents by a similar type.
 
 use arrow::datatypes::DataType;
-use coldq_encoding::{SubstitutedType, SubstitutedTypes, is_substitute, list_leaf_types, replace_leaf_types};
+use coldq_encoding::{
+    SubstitutedType, SubstitutedTypes, UUID_TEXT_FIELD_ID, is_substitute, list_leaf_types, replace_leaf_types,
+};
 use itertools::{Itertools, izip};
 use parquet::basic::{ConvertedType, LogicalType};
 use parquet::schema::types::ColumnDescPtr;
@@ -34,7 +36,12 @@ pub(crate) fn list_stored_leaves(column: &TableColumn, layouts: &[FileLayout]) -
 }
 
 pub(crate) fn is_uuid(leaf: &ColumnDescPtr) -> bool {
-    leaf.logical_type_ref() == Some(&LogicalType::Uuid) || is_uuid_blob(leaf)
+    let info = leaf.self_type().get_basic_info();
+    has_uuid_annotation(leaf) || is_uuid_blob(leaf) || info.has_id() && info.id() == UUID_TEXT_FIELD_ID
+}
+
+fn has_uuid_annotation(leaf: &ColumnDescPtr) -> bool {
+    leaf.logical_type_ref() == Some(&LogicalType::Uuid)
 }
 
 pub(crate) fn is_text(leaf: &ColumnDescPtr) -> bool {
@@ -117,6 +124,18 @@ impl TableRecord {
             false => column.clone(),
         };
         self.columns.iter().map(correct_column).collect()
+    }
+
+    /// Returns the indices, among the leaves of all columns, of those that may have text that is no UUID.
+    pub fn list_text_leaf_indices(&self) -> Vec<usize> {
+        let (layouts, mut has_text) = (self.decode_layouts(), Vec::new());
+        for column in self.list_current_columns() {
+            let leaves = izip!(list_leaf_types(&column.data_type), list_stored_leaves(&column, &layouts));
+            has_text.extend(leaves.map(|(leaf_type, stored_leaves)| {
+                leaf_type.is_string() && (column.is_partition || !stored_leaves.iter().all(has_uuid_annotation))
+            }));
+        }
+        has_text.into_iter().positions(|has_text| has_text).collect()
     }
 
     /// Returns one entry for each column. A leaf has a substituted type if some file gives it one, unless the user has

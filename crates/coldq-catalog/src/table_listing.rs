@@ -213,13 +213,16 @@ impl Listing<'_> {
         objects.map(|object| PinnedObject::new(&self.source.url.bucket, object))
     }
 
-    fn has_checked_copied_times(&self) -> bool {
-        self.previous_record.is_some_and(|record| record.attributes.has_checked_copied_times)
+    fn has_checked_copied_times(&self, copy: &SortedCopy) -> bool {
+        self.previous_record.is_some_and(|record| match copy.has_inserted_rows {
+            true => record.attributes.has_checked_extended_copies,
+            false => record.attributes.has_checked_copied_times,
+        })
     }
 
     /// Returns true if this command reads the footers of the originals of `copy` for their `INT96` leaves.
     fn has_unchecked_times(&self, copy: &SortedCopy) -> bool {
-        !self.has_checked_copied_times() && copy.may_have_misread_times() && !copy.has_archived_original()
+        !self.has_checked_copied_times(copy) && copy.may_have_misread_times() && !copy.has_archived_original()
     }
 
     /// Returns the keys of the originals that [`Self::has_unchecked_times`] selects and that have a nested `INT96`.
@@ -472,9 +475,11 @@ impl Listing<'_> {
         let is_absent =
             |column: &&TableColumn| record.snapshot.is_none() && find_column(&record.columns, &column.name).is_none();
         let timed_copies = self.writes.iterate_copies().filter(|copy| copy.may_have_misread_times()).collect_vec();
-        let is_checked = |copy: &&SortedCopy| self.has_checked_copied_times() || !copy.has_archived_original();
+        let is_checked = |copy: &&SortedCopy| self.has_checked_copied_times(copy) || !copy.has_archived_original();
+        let extended_copies = timed_copies.iter().copied().filter(|copy| copy.has_inserted_rows).collect_vec();
         record.attributes = TableAttributes {
             has_checked_copied_times: !timed_copies.is_empty() && timed_copies.iter().all(is_checked),
+            has_checked_extended_copies: !extended_copies.is_empty() && extended_copies.iter().all(is_checked),
             absent_columns: self.list_declared_columns().filter(is_absent).cloned().collect(),
             has_checked_categoricals: record.attributes.has_checked_categoricals,
             original_layouts,

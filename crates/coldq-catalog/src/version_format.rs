@@ -46,6 +46,9 @@ pub(crate) struct TableAttributes {
     /// True if the table has format 2 copies with nested nanosecond times, and none of their originals stores those as `INT96`.
     #[serde(skip_serializing_if = "is_default")]
     pub has_checked_copied_times: bool,
+    /// The same for such copies with inserted rows, some of which earlier builds kept despite an `INT96`.
+    #[serde(skip_serializing_if = "is_default")]
+    pub has_checked_extended_copies: bool,
     /// The layouts with a UUID, a zoned time or a nested `BLOB` among the originals of format 2 copies, which store
     /// neither of the first two types. `None` until a refresh has looked them up.
     #[serde(skip_serializing_if = "is_default")]

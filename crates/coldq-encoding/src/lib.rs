@@ -22,6 +22,6 @@ pub use result_file::{ResultFile, ResultFileJoiner, ResultFileReader, ResultFile
 pub use result_types::{convert_batch, get_portable_schema, get_storage_schema, get_table_schema};
 pub use slice_buffer::{EncodedSlice, SliceBuffer};
 pub use substituted_types::{
-    SubstitutedType, SubstitutedTypes, attach_substituted_types, encode_parameter, format_uuid, format_uuids,
-    get_substituted_types, is_substitute, list_leaf_substitutions, parse_uuid,
+    SubstitutedType, SubstitutedTypes, UUID_TEXT_FIELD_ID, attach_substituted_types, encode_parameter, format_uuid,
+    format_uuids, get_substituted_types, is_substitute, list_leaf_substitutions, parse_uuid,
 };

@@ -13,6 +13,9 @@ use crate::{list_leaf_types, replace_leaf_arrays};
 /// In the metadata of a top-level field. It has one character for each entry of [`SubstitutedTypes`].
 const METADATA_KEY: &str = "coldq.substituted_types";
 
+/// The Parquet field ID of a text leaf in which a copy stores a UUID column that may also have other text.
+pub const UUID_TEXT_FIELD_ID: i32 = i32::MIN + 1;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum SubstitutedType {
     /// Represented by the text of [`format_uuid`], which has the same order.

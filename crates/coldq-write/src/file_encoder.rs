@@ -100,7 +100,7 @@ fn count_slice_bytes(array: &dyn Array) -> Result<usize> {
 impl FileEncoder {
     pub fn new(sink: &FileSink, schema: &Schema) -> Result<Self> {
         let (partition_indices, stored_indices) = sink.resolve_columns(schema)?;
-        let schema = FileSchema::new(&schema.project(&stored_indices)?)?;
+        let schema = FileSchema::new(&schema.project(&stored_indices)?, &sink.text_leaf_indices)?;
         let properties = create_properties(&schema, sink);
         Ok(Self { partition_indices, stored_indices, schema, properties, open_file: None, file_count: 0 })
     }

@@ -1,13 +1,14 @@
 //! The types in which rows are stored. A substituted type becomes Parquet's own type again.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, FixedSizeBinaryArray, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use coldq_encoding::{
-    SubstitutedType, convert_batch, get_storage_schema, list_leaf_substitutions, parse_uuid, replace_leaf_arrays,
-    replace_leaf_types, replace_parquet_leaves,
+    SubstitutedType, UUID_TEXT_FIELD_ID, convert_batch, get_storage_schema, list_leaf_substitutions, parse_uuid,
+    replace_leaf_arrays, replace_leaf_types, replace_parquet_leaves,
 };
 use datafusion::common::exec_datafusion_err;
 use datafusion::error::Result;
@@ -43,6 +44,13 @@ fn annotate_leaf(leaf: &TypePtr, substituted_type: Option<SubstitutedType>) -> R
     Ok(Arc::new(builder.build()?))
 }
 
+fn mark_uuid_text(leaf: &TypePtr) -> Result<TypePtr, ParquetError> {
+    let builder = Type::primitive_type_builder(leaf.name(), leaf.get_physical_type())
+        .with_repetition(leaf.get_basic_info().repetition())
+        .with_logical_type(Some(LogicalType::String));
+    Ok(Arc::new(builder.with_id(Some(UUID_TEXT_FIELD_ID)).build()?))
+}
+
 fn parse_uuids(texts: &ArrayRef, column_name: &str) -> Result<ArrayRef> {
     let parse_text = |text: &str| {
         parse_uuid(text).ok_or_else(|| {
@@ -58,14 +66,21 @@ fn parse_uuids(texts: &ArrayRef, column_name: &str) -> Result<ArrayRef> {
 }
 
 impl FileSchema {
-    pub fn new(row_schema: &Schema) -> Result<Self> {
+    pub fn new(row_schema: &Schema, text_leaf_indices: &[usize]) -> Result<Self> {
         let storage_schema = get_storage_schema(row_schema);
         // A stored interval has several leaves.
-        let substitutions = std::iter::zip(row_schema.fields(), storage_schema.fields())
+        let mut substitutions = std::iter::zip(row_schema.fields(), storage_schema.fields())
             .map(|(field, stored)| {
                 list_leaf_substitutions(&Field::clone(field).with_data_type(stored.data_type().clone()))
             })
             .collect_vec();
+        let mut uuid_text_indices = HashSet::new();
+        for (index, leaf) in substitutions.iter_mut().flatten().enumerate() {
+            if *leaf == Some(SubstitutedType::Uuid) && text_leaf_indices.contains(&index) {
+                *leaf = None;
+                uuid_text_indices.insert(index);
+            }
+        }
         let mut leaves = substitutions.iter().flatten();
         let mut choose_leaf_type = |leaf_type: &DataType| match leaves.next() {
             Some(Some(SubstitutedType::Uuid)) => DataType::FixedSizeBinary(UUID_BYTES),
@@ -75,8 +90,11 @@ impl FileSchema {
             .map(|field| Field::new(field.name(), replace_leaf_types(field.data_type(), &mut choose_leaf_type), true));
         let arrow_schema = Arc::new(Schema::new(fields.collect_vec()));
         let root = ArrowSchemaConverter::new().convert(&arrow_schema)?.root_schema_ptr();
-        let mut leaves = substitutions.iter().flatten().copied();
-        let root = replace_parquet_leaves(&root, &mut |leaf| annotate_leaf(leaf, leaves.next().flatten()))?;
+        let mut leaves = substitutions.iter().flatten().copied().enumerate();
+        let root = replace_parquet_leaves(&root, &mut |leaf| match leaves.next() {
+            Some((index, _)) if uuid_text_indices.contains(&index) => mark_uuid_text(leaf),
+            entry => annotate_leaf(leaf, entry.and_then(|(_, substituted_type)| substituted_type)),
+        })?;
         Ok(Self { storage_schema, substitutions, arrow_schema, parquet_schema: SchemaDescriptor::new(root) })
     }
 

@@ -21,7 +21,7 @@ pub struct LocalFileWriter<W: Write + Send> {
 
 impl<W: Write + Send> LocalFileWriter<W> {
     pub fn new(output: W, row_schema: &Schema) -> Result<Self> {
-        let schema = FileSchema::new(row_schema)?;
+        let schema = FileSchema::new(row_schema, &[])?;
         let properties = WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default())).build();
         // An embedded Arrow schema would make its readers take a UUID for 16 bytes.
         let options = ArrowWriterOptions::new()

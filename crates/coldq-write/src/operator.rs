@@ -37,6 +37,8 @@ pub struct FileSink {
     pub omitted_columns: Vec<String>,
     /// Stored columns by which the rows of each file ascend. The footer declares them.
     pub sort_columns: Vec<String>,
+    /// The indices of the stored leaves that may have any text. If such a leaf has the UUID type, it is stored as text.
+    pub text_leaf_indices: Vec<usize>,
     /// For an existing table, those of each column. The planner gives the rows these instead of the query's own.
     #[serde(skip)]
     pub substituted_types: Option<Vec<coldq_encoding::SubstitutedTypes>>,

@@ -79,6 +79,7 @@ impl StatementContext<'_> {
             partition_columns,
             omitted_columns,
             sort_columns: Vec::new(),
+            text_leaf_indices: Vec::new(),
             substituted_types: None,
         };
         let statement =

@@ -57,6 +57,7 @@ impl Connection {
             partition_columns: Vec::new(),
             omitted_columns: Vec::new(),
             sort_columns: Vec::new(),
+            text_leaf_indices: Vec::new(),
             substituted_types: None,
         }
     }

@@ -77,6 +77,11 @@ impl Connection {
         connection
     }
 
+    /// Returns a sink for rows that `table` has already, which must not be refused for other text in a UUID column.
+    pub(super) fn create_copy_sink(&self, table: &TableRecord) -> FileSink {
+        FileSink { text_leaf_indices: table.list_text_leaf_indices(), ..self.create_file_sink() }
+    }
+
     /// Returns the query and the sink that write the rows of `source`, which has the columns of `table`, in `order`.
     pub(super) fn create_sorted_query(
         &self,
@@ -84,7 +89,7 @@ impl Connection {
         table: &TableRecord,
         order: &TableOrder,
     ) -> Result<(String, FileSink)> {
-        let mut sink = FileSink { sort_columns: order.sort_columns.clone(), ..self.create_file_sink() };
+        let mut sink = FileSink { sort_columns: order.sort_columns.clone(), ..self.create_copy_sink(table) };
         let mut select_list = "*".to_owned();
         for name in &order.partition_columns {
             let mut key_name = name.clone();

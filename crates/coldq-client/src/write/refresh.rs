@@ -66,7 +66,7 @@ impl CopyQueryRunner<ClientError> for RefreshQueryRunner<'_> {
     ) -> Result<Vec<IndexedFile>> {
         let (query, sink) = match &record.order {
             Some(order) => self.connection.create_sorted_query(&format!("({sql})"), table, order)?,
-            None => (sql.to_owned(), self.connection.create_file_sink()),
+            None => (sql.to_owned(), self.connection.create_copy_sink(table)),
         };
         let sql = label_query("table refresh", &query);
         let statement =

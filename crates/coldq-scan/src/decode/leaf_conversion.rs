@@ -45,10 +45,12 @@ fn format_uuid_blob(bytes: &[u8]) -> String {
 
 impl LeafConversion {
     /// `target_type` is the type of `leaf` in the table, or `Null` if the table lacks it.
-    pub fn new(leaf: &ColumnDescriptor, target_type: &DataType, allows_rounding: bool) -> Self {
+    pub fn new(leaf: &ColumnDescriptor, target_type: &DataType, allows_rounding: bool, allows_wrapping: bool) -> Self {
         match (leaf.physical_type(), leaf.converted_type(), leaf.logical_type_ref()) {
             (PhysicalType::INT96, ..) if !target_type.is_null() => {
-                Self::Int96(Int96Decoder::new(target_type, allows_rounding))
+                let mut decoder = Int96Decoder::new(target_type, allows_rounding);
+                decoder.allows_wrapping = allows_wrapping;
+                Self::Int96(decoder)
             }
             (_, ConvertedType::INTERVAL, _) => Self::Interval,
             (.., Some(LogicalType::Uuid)) if target_type.is_string() => Self::Uuid,
