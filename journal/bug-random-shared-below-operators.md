@@ -9,8 +9,7 @@
 - Fix: every call that is bound inside a correlated subquery counts, except in a variable. Decorrelation adds keys to both inputs of a full or
   ASOF join, to each grouping set, and to the subquery's shared plans. So those operators also accept references to the outer query now.
   A recursive term numbers its rows in the order of the references, which gives each copy of the plan the same keys.
-- Cost: such a subquery is evaluated for each outer row. Two forms that shared their draws are now refused, and have expected failures in
-  `tests/known_issues/test_sql_issues.py`:
+- Cost: such a subquery is evaluated for each outer row. Two forms that shared their draws were refused until later fixes:
   - `random()` in a recursive table of a correlated subquery. One recursion for all keys would continue a key's iterations after its rows
     have ended, if the term has an aggregate, and would lose the order of its rows.
   - Random rows that a recursive term must read twice, which needs an operator that stores rows within one iteration.

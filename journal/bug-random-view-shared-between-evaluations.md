@@ -22,5 +22,5 @@
 | `EXISTS` on the key of a view with `sum(random()) .. GROUP BY` | 0.09 s | 0.10 s |
 | 20,000 iterations without `random()` | 0.38 s | 0.35 s |
 
-A view whose own recursive table calls `random()` is now refused in a correlated subquery or a recursive term, like such a table that is
-written there. It was drawn once.
+A view whose own recursive table calls `random()` was then refused in a correlated subquery or a recursive term, until
+[a later fix](bug-random-recursive-table-refused.md).

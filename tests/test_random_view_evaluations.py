@@ -18,6 +18,12 @@ VIEWS = {
         LEFT JOIN range(50) t(b) ON a = b AND random() < 0.5""",
     "table_with_two_references": f"WITH c AS ({RANDOM_ROWS}) SELECT a.i, r FROM c a JOIN c b USING (r)",
     "correlated_subquery": f"SELECT i, r + (SELECT max(j) FROM range(9) t(j) WHERE j < i) AS r FROM ({RANDOM_ROWS})",
+    "recursive_table": """WITH RECURSIVE c(i, r) AS (SELECT 0, 0e0 UNION ALL
+        SELECT i + 1, random() FROM c WHERE i < 3) FROM c""",
+    "initial_rows_of_recursive_table": """WITH RECURSIVE c(i, r) AS (SELECT 0, random() UNION ALL
+        SELECT i + 1, r FROM c WHERE i < 3) FROM c""",
+    "input_of_recursive_table": f"""WITH RECURSIVE d AS ({RANDOM_ROWS}), c(i, r) AS (SELECT 0, 0e0 UNION ALL
+        SELECT i + 1, d.r FROM c JOIN d USING (i)) FROM c""",
 }
 READERS = {
     "scalar_subquery": "SELECT count(DISTINCT (SELECT r FROM v WHERE i = j)) FROM (SELECT 1 AS j FROM range(5))",

@@ -31,19 +31,24 @@ const MAX_ITERATION_COUNT: usize = 1_000_000;
 pub struct RecursiveUnion {
     /// If true, an iteration keeps only the rows that no earlier one has given.
     pub is_distinct: bool,
+    /// Is 0 unless each iteration of an enclosing union evaluates this one, and then exceeds that union's `depth`.
+    pub depth: usize,
 }
 
 /// Stands for the rows of the previous iteration if `index` is 0, and otherwise for child `1 + index` of the union.
 #[derive(Debug, Clone)]
 pub struct RecursionInput {
+    /// That of its union.
+    pub depth: usize,
     pub index: usize,
     pub schema: SchemaRef,
 }
 
-/// Whether `plan` has a [`RecursionInput`] of an enclosing union.
-pub fn reads_recursion_input(plan: &Plan) -> bool {
-    RecursionInput::find_in(plan).is_some()
-        || (RecursiveUnion::find_in(plan).is_none() && plan.children().into_iter().any(reads_recursion_input))
+/// Whether `plan` has a [`RecursionInput`] of the enclosing union at `depth`.
+pub fn reads_recursion_input(plan: &Plan, depth: usize) -> bool {
+    RecursionInput::find_in(plan).is_some_and(|input| input.depth == depth)
+        || (RecursiveUnion::find_in(plan).is_none_or(|union| union.depth > depth)
+            && plan.children().into_iter().any(|child| reads_recursion_input(child, depth)))
 }
 
 impl Operator for RecursiveUnion {
@@ -63,9 +68,10 @@ impl Operator for RecursiveUnion {
         let data_types: Vec<_> = schema.fields().iter().map(|field| field.data_type().clone()).collect();
         let batch_size = context.session_config().batch_size();
         let (mut iterated_inputs, fixed_inputs): (Vec<_>, Vec<_>) =
-            children[1..].iter().cloned().enumerate().partition(|(_, input)| reads_recursion_input(input));
+            children[1..].iter().cloned().enumerate().partition(|(_, input)| reads_recursion_input(input, self.depth));
         iterated_inputs.push((0, Arc::clone(&children[0])));
         let mut recursion = Recursion {
+            depth: self.depth,
             iterated_inputs,
             schema: Arc::clone(&schema),
             inputs: vec![Vec::new(); children.len() - 1],
@@ -90,11 +96,12 @@ impl Operator for RecursiveUnion {
     }
 
     fn encode(&self, _: &EncodeContext<'_>) -> Result<Vec<u8>> {
-        encode_record(&self.is_distinct)
+        encode_record(&(self.is_distinct, self.depth))
     }
 
     fn decode(bytes: &[u8], _: &[Plan], _: &DecodeContext<'_>) -> Result<Self> {
-        Ok(Self { is_distinct: decode_record(bytes)? })
+        let (is_distinct, depth) = decode_record(bytes)?;
+        Ok(Self { is_distinct, depth })
     }
 }
 
@@ -114,16 +121,17 @@ impl Operator for RecursionInput {
     }
 
     fn encode(&self, context: &EncodeContext<'_>) -> Result<Vec<u8>> {
-        encode_record(&(self.index, context.encode_schema(&self.schema)?))
+        encode_record(&(self.depth, self.index, context.encode_schema(&self.schema)?))
     }
 
     fn decode(bytes: &[u8], _: &[Plan], context: &DecodeContext<'_>) -> Result<Self> {
-        let (index, schema): (usize, Vec<u8>) = decode_record(bytes)?;
-        Ok(Self { index, schema: context.decode_schema(&schema)? })
+        let (depth, index, schema): (usize, usize, Vec<u8>) = decode_record(bytes)?;
+        Ok(Self { depth, index, schema: context.decode_schema(&schema)? })
     }
 }
 
 struct Recursion {
+    depth: usize,
     /// The index and plan of each input that an iteration replaces. The last is the recursive term.
     iterated_inputs: Vec<(usize, Plan)>,
     schema: SchemaRef,
@@ -186,10 +194,11 @@ impl Recursion {
         Ok(true)
     }
 
-    /// Replaces each [`RecursionInput`] of `plan` by its current rows.
+    /// Replaces each of this union's [`RecursionInput`]s in `plan` by its current rows.
     fn bind_inputs(&self, plan: Plan) -> Result<Plan> {
         let bind_input = |node: Plan| {
-            let Some(RecursionInput { index, schema }) = RecursionInput::find_in(&node).cloned() else {
+            let input = RecursionInput::find_in(&node).filter(|input| input.depth == self.depth);
+            let Some(RecursionInput { index, schema, .. }) = input.cloned() else {
                 return Ok(Transformed::no(node));
             };
             // The recursive term may read only some columns of the previous iteration.

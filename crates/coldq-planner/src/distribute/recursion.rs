@@ -3,10 +3,9 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use coldq_fragment::{Expression, Operator, Plan, replace_children};
+use coldq_fragment::{Expression, Operator, Plan, Relabel, replace_children};
 use coldq_operators::recursive_union::{RecursionInput, RecursiveUnion, reads_recursion_input};
 use coldq_sql::REPEATED_WORK_TABLE_SUFFIX;
-use datafusion::common::not_impl_err;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::error::Result;
 use datafusion::physical_expr::ScalarFunctionExpr;
@@ -40,6 +39,7 @@ fn has_random_expression(node: &Plan) -> Result<bool> {
 fn extract_inputs(
     plan: &Plan,
     name: &str,
+    depth: usize,
     inputs: &mut Vec<Plan>,
     table_indices: &mut HashMap<u64, usize>,
 ) -> Result<Plan> {
@@ -52,39 +52,56 @@ fn extract_inputs(
     } else if !plan.exists(|node| Ok(find_input_index(node).is_some() || has_random_expression(node)?))? {
         inputs.push(Arc::clone(plan));
         inputs.len() - 1
-    } else if plan.is::<RecursiveQueryExec>() {
-        return not_impl_err!(
-            "a recursive table that reads an enclosing recursive table, or calls random() inside one"
-        );
+    } else if let Some(query) = plan.downcast_ref::<RecursiveQueryExec>() {
+        let mut children = list_union_children(query, depth + 1)?;
+        for child in children.iter_mut().filter(|child| !reads_recursion_input(child, depth + 1)) {
+            *child = extract_inputs(child, name, depth, inputs, table_indices)?;
+        }
+        let union = RecursiveUnion { is_distinct: query.is_distinct(), depth: depth + 1 }.into_plan(children)?;
+        return Relabel { schema: plan.schema() }.into_plan(vec![union]);
     } else if let Some(table) = plan.downcast_ref::<MaterializedCteExec>() {
-        let body = extract_inputs(table.body(), name, inputs, table_indices)?;
+        let body = extract_inputs(table.body(), name, depth, inputs, table_indices)?;
         table_indices.insert(table.buffer().id(), inputs.len());
         inputs.push(body);
-        return extract_inputs(plan.children()[1], name, inputs, table_indices);
+        return extract_inputs(plan.children()[1], name, depth, inputs, table_indices);
     } else {
-        let children = plan.children().into_iter().map(|child| extract_inputs(child, name, inputs, table_indices));
+        let children =
+            plan.children().into_iter().map(|child| extract_inputs(child, name, depth, inputs, table_indices));
         return replace_children(plan, add_required_sorts(plan, children.collect::<Result<_>>()?)?);
     };
-    RecursionInput { index, schema: plan.schema() }.into_plan(Vec::new())
+    RecursionInput { depth, index, schema: plan.schema() }.into_plan(Vec::new())
+}
+
+/// Returns the children of the [`RecursiveUnion`] at `depth` that runs `query`.
+fn list_union_children(query: &RecursiveQueryExec, depth: usize) -> Result<Vec<Plan>> {
+    let mut inputs = vec![Arc::clone(query.static_term())];
+    let recursive_term = extract_inputs(query.recursive_term(), query.name(), depth, &mut inputs, &mut HashMap::new())?;
+    inputs.insert(0, recursive_term);
+    Ok(inputs)
 }
 
 impl Distributor {
     pub fn distribute_recursion(&mut self, query: &RecursiveQueryExec) -> Result<Relation> {
-        let mut inputs = vec![Arc::clone(query.static_term())];
-        let recursive_term = extract_inputs(query.recursive_term(), query.name(), &mut inputs, &mut HashMap::new())?;
-        let mut fragments = vec![Fragment::new(Arc::clone(&recursive_term), 1, 0.0)];
-        for (index, input) in inputs.iter().enumerate() {
-            if reads_recursion_input(input) {
+        let inputs = list_union_children(query, 0)?;
+        // Any input may then hold the initial rows of the nested union, whose order matters.
+        let has_nested_union = inputs
+            .iter()
+            .any(|input| matches!(input.exists(|node| Ok(RecursiveUnion::find_in(node).is_some())), Ok(true)));
+        let mut fragments = vec![Fragment::new(Arc::clone(&inputs[0]), 1, 0.0)];
+        for (index, input) in inputs[1..].iter().enumerate() {
+            if reads_recursion_input(input, 0) {
                 fragments.push(Fragment::new(Arc::clone(input), 1, 0.0));
                 continue;
             }
-            let required =
-                if index == 0 { RequiredProperties::SINGLE_TASK_ORDER } else { RequiredProperties::unordered(0.0) };
+            let required = if index == 0 || has_nested_union {
+                RequiredProperties::SINGLE_TASK_ORDER
+            } else {
+                RequiredProperties::unordered(0.0)
+            };
             let relation = self.distribute(input, required)?;
             fragments.push(self.gather(relation, KEEP_ROWS)?);
         }
-        inputs.insert(0, recursive_term);
-        let node = RecursiveUnion { is_distinct: query.is_distinct() }.into_plan(inputs)?;
+        let node = RecursiveUnion { is_distinct: query.is_distinct(), depth: 0 }.into_plan(inputs)?;
         let fragment = self.combine_fragments(&node, fragments, JOIN_BUILD_SECONDS_PER_ROW)?;
         Ok(relabel_fragment(fragment, query.schema())?.into())
     }

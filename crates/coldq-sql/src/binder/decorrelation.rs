@@ -6,19 +6,24 @@
 
 use std::sync::Arc;
 
+use datafusion::arrow::datatypes::Schema;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, HashMap, JoinType, Result, ScalarValue, not_impl_err};
+use datafusion::common::{Column, HashMap, JoinType, Result, ScalarValue, internal_err, not_impl_err};
 use datafusion::logical_expr::builder::unnest_with_options;
 use datafusion::logical_expr::utils::{split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
     Aggregate, AsOfJoin, AsOfMatch, BinaryExpr, Expr, ExprSchemable, FetchType, GroupingSet, Join, Limit, LogicalPlan,
-    MaterializedCteId, MaterializedCtePlan, Operator, Projection, SkipType, Union, Window, lit, when,
+    MaterializedCteId, MaterializedCtePlan, MaterializedCteScan, Operator, Projection, RecursiveQuery, SkipType, Sort,
+    Union, Window, lit, when,
 };
 use itertools::Itertools;
 
 use super::asof_condition::create_null_safe_keys;
 use super::random::{RandomSubquery, create_random_call};
-use super::recursion::reads_work_table;
+use super::recursion::{
+    create_work_table_scan, is_work_table_scan, keeps_work_table_order, reads_work_table, rename_repeated_scans,
+};
+use super::sharing::{attach_shared_body, get_scanned_id};
 use super::window::create_row_number;
 use super::{Binder, plan};
 use crate::overloads::Typed;
@@ -175,6 +180,8 @@ struct Decorrelator<'a, 'b> {
     binder: &'b mut Binder<'a>,
     outer: &'b mut LogicalPlan,
     random_subquery: Option<RandomSubquery>,
+    /// Within a recursive term: each plan that reads the stored rows of one iteration, and its replacement.
+    iteration_scans: Vec<(LogicalPlan, KeyedPlan)>,
 }
 
 /// Returns the columns of `plan`, each replaced by its entry in `defaults` if it has one.
@@ -186,13 +193,26 @@ fn fill_defaults(plan: &LogicalPlan, defaults: &Defaults) -> Vec<Expr> {
     plan::list_columns(plan).into_iter().map(fill_default).collect()
 }
 
+fn replace_window_input(window: &Window, input: LogicalPlan) -> Result<LogicalPlan> {
+    Window::try_new(window.window_expr.clone(), Arc::new(input)).map(LogicalPlan::Window)
+}
+
 impl<'a, 'b> Decorrelator<'a, 'b> {
     fn new(binder: &'b mut Binder<'a>, outer: &'b mut LogicalPlan, subquery: &LogicalPlan) -> Self {
-        Self { random_subquery: binder.find_random_subquery(subquery, outer), binder, outer }
+        Self {
+            random_subquery: binder.find_random_subquery(subquery, outer),
+            binder,
+            outer,
+            iteration_scans: Vec::new(),
+        }
     }
 
+    /// An entry of `iteration_scans` counts as a reference to each of its keys.
     fn list_references(&self, plan: &LogicalPlan) -> Vec<Column> {
-        plan::list_outer_references(plan).into_iter().filter(|column| plan::has_column(self.outer, column)).collect()
+        let scans = self.iteration_scans.iter().filter(|(scan, _)| plan::list_nodes(plan).contains(&scan));
+        let scanned_columns = scans.flat_map(|(_, keyed)| &keyed.keys).map(|(outer, _)| outer.clone());
+        let references = plan::list_outer_references(plan).into_iter();
+        references.filter(|column| plan::has_column(self.outer, column)).chain(scanned_columns).unique().collect()
     }
 
     /// Returns the identifier of the outer rows if `plan` draws random values for each of them.
@@ -203,7 +223,7 @@ impl<'a, 'b> Decorrelator<'a, 'b> {
 
     /// Returns the outer columns for whose values `plan` must be evaluated.
     fn list_dependencies(&self, plan: &LogicalPlan) -> Vec<Column> {
-        self.list_references(plan).into_iter().chain(self.find_row_identifier(plan)).collect()
+        self.list_references(plan).into_iter().chain(self.find_row_identifier(plan)).unique().collect()
     }
 
     fn depends_on_outer_row(&self, plan: &LogicalPlan) -> bool {
@@ -255,6 +275,9 @@ impl<'a, 'b> Decorrelator<'a, 'b> {
                 .create_domain(columns)?
                 .map_plan(|domain| plan::join(domain, plan.clone(), JoinType::Inner, []));
         }
+        if let Some((_, keyed)) = self.iteration_scans.iter().find(|(scan, _)| scan == plan) {
+            return self.rename_keys(keyed.clone(), plan);
+        }
         match plan {
             LogicalPlan::Filter(filter) => self.add_keys_to_filter(&filter.input, &filter.predicate, columns),
             LogicalPlan::Projection(projection) => {
@@ -263,6 +286,10 @@ impl<'a, 'b> Decorrelator<'a, 'b> {
                 input.map_plan(|input| plan::project(input, outputs))
             }
             LogicalPlan::Aggregate(aggregate) => self.add_keys_to_aggregate(aggregate, columns),
+            // These row numbers only record the order of the iterations, which a sort by the keys would lose.
+            LogicalPlan::Window(window) if let LogicalPlan::RecursiveQuery(query) = &*window.input => {
+                self.add_keys_to_recursion(query, columns)?.map_plan(|rows| replace_window_input(window, rows))
+            }
             LogicalPlan::Window(window) => {
                 let input = self.add_keys(&window.input, columns)?;
                 let partition_by_keys = |call: Expr| {
@@ -286,7 +313,6 @@ impl<'a, 'b> Decorrelator<'a, 'b> {
                 self.add_keys_to_shared_plan(scan.id(), scan.name(), &body, columns)
             }
             LogicalPlan::AsOfJoin(join) => self.add_keys_to_asof_join(join, columns),
-            LogicalPlan::RecursiveQuery(_) => not_impl_err!("random() in a recursive table of a correlated subquery"),
             LogicalPlan::Limit(limit) => self.add_keys_to_limit(limit, columns),
             LogicalPlan::Join(join) => self.add_keys_to_join(join, columns),
             LogicalPlan::Union(union) => {
@@ -316,6 +342,86 @@ impl<'a, 'b> Decorrelator<'a, 'b> {
         }
     }
 
+    /// Gives new names to the keys of `keyed`, which replaces `original`, so that two of its copies can be joined.
+    fn rename_keys(&mut self, mut keyed: KeyedPlan, original: &LogicalPlan) -> Result<KeyedPlan> {
+        let mut outputs = plan::list_columns(original);
+        for (outer, key) in &mut keyed.keys {
+            let copy = self.binder.create_column(&outer.name);
+            outputs.push(std::mem::replace(key, Expr::Column(copy.clone())).alias(copy.name));
+        }
+        keyed.map_plan(|rows| plan::project(rows, outputs))
+    }
+
+    /// One recursion iterates for all values of `columns` at once.
+    fn add_keys_to_recursion(&mut self, query: &RecursiveQuery, columns: &[Column]) -> Result<KeyedPlan> {
+        let key_names = columns.iter().map(|column| self.binder.create_column(&column.name).name).collect_vec();
+        let create_keyed_plan = |plan: LogicalPlan| {
+            let keys = plan::list_columns(&plan).split_off(query.schema.fields().len());
+            KeyedPlan { plan, keys: columns.iter().cloned().zip(keys).collect(), has_null_keys: true }
+        };
+        let initial = self.add_keys_to_term(&query.static_term, columns, &key_names, None)?;
+        let fields = initial.schema().fields().iter().map(|field| field.as_ref().clone().with_nullable(true));
+        let schema = Schema::new(fields.collect_vec());
+        let work_table = create_keyed_plan(create_work_table_scan(&query.name, schema.clone())?);
+        let scan_count = self.iteration_scans.len();
+        for node in plan::list_nodes(&query.recursive_term) {
+            if let LogicalPlan::Window(window) = node
+                && is_work_table_scan(&window.input, &query.name)
+            {
+                let keyed = work_table.clone().map_plan(|scan| replace_window_input(window, scan))?;
+                self.iteration_scans.push((node.clone(), keyed));
+            }
+        }
+        let step = self.add_keys_to_term(&query.recursive_term, columns, &key_names, Some(&work_table))?;
+        self.iteration_scans.truncate(scan_count);
+        let step = Arc::new(rename_repeated_scans(step, &query.name)?);
+        let keyed = RecursiveQuery::try_new(query.name.clone(), Arc::new(initial), step, query.is_distinct)?;
+        let schema = Arc::new(schema.try_into()?);
+        Ok(create_keyed_plan(LogicalPlan::RecursiveQuery(RecursiveQuery { schema, ..keyed })))
+    }
+
+    /// Appends the values of `columns` to an input of a recursive union, as `key_names`. The initial `term` has no `work_table`.
+    #[recursive::recursive]
+    fn add_keys_to_term(
+        &mut self,
+        term: &LogicalPlan,
+        columns: &[Column],
+        key_names: &[String],
+        work_table: Option<&KeyedPlan>,
+    ) -> Result<LogicalPlan> {
+        if let LogicalPlan::MaterializedCte(MaterializedCtePlan::Cte(table)) = term {
+            let create_scan = |id, body: &LogicalPlan| {
+                let scan = MaterializedCteScan::new(id, table.name(), Arc::clone(body.schema()));
+                LogicalPlan::MaterializedCte(MaterializedCtePlan::Scan(scan))
+            };
+            let (id, mut keyed) = (MaterializedCteId::next(), self.add_keys(table.body(), columns)?);
+            keyed = self.rename_keys(keyed, table.body())?;
+            let body = keyed.plan;
+            keyed.plan = create_scan(id, &body);
+            let scans = plan::list_nodes(term).into_iter().filter(|node| get_scanned_id(node) == Some(table.id()));
+            self.iteration_scans.extend(scans.map(|scan| (scan.clone(), keyed.clone())));
+            let term = self.add_keys_to_term(table.continuation(), columns, key_names, work_table)?;
+            return attach_shared_body(term, id, table.name().to_owned(), body);
+        }
+        let LogicalPlan::Projection(projection) = term else {
+            return internal_err!("the term of a recursive table ends with `{}`", term.display());
+        };
+        let sort = if let LogicalPlan::Sort(sort) = &*projection.input { Some(sort) } else { None };
+        let keyed = self.add_keys(sort.map_or(&projection.input, |sort| &sort.input), columns)?;
+        let get_key = |outer: &Column| keyed.get_key(outer).expect("each of `columns` has a key");
+        let mut rows = keyed.plan.clone();
+        // An aggregate, a union or an outer join also gives rows for a key whose recursion has ended.
+        if let Some(work_table) = work_table.filter(|_| !keeps_work_table_order(term)) {
+            let previous = self.rename_keys(work_table.clone(), &plan::create_single_row())?;
+            rows = plan::join(rows, previous.plan.clone(), JoinType::LeftSemi, previous.create_conditions(get_key))?;
+        }
+        if let Some(sort) = sort {
+            rows = LogicalPlan::Sort(Sort { input: Arc::new(rows), ..sort.clone() });
+        }
+        let keys = columns.iter().zip(key_names).map(|(outer, name)| get_key(outer).alias(name));
+        plan::project(rows, projection.expr.iter().cloned().chain(keys))
+    }
+
     fn add_keys_to_shared_plan(
         &mut self,
         id: MaterializedCteId,
@@ -329,12 +435,7 @@ impl<'a, 'b> Decorrelator<'a, 'b> {
             None => self.add_keys(body, &references)?.map_plan(|rows| self.binder.share_plan(name, rows))?,
         };
         self.binder.decorrelated_tables.insert(id, keyed.clone());
-        let (mut keyed, mut outputs) = (keyed, plan::list_columns(body));
-        for (outer, key) in &mut keyed.keys {
-            let copy = self.binder.create_column(&outer.name);
-            outputs.push(std::mem::replace(key, Expr::Column(copy.clone())).alias(copy.name));
-        }
-        keyed.plan = plan::project(keyed.plan, outputs)?;
+        let keyed = self.rename_keys(keyed, body)?;
         let other_columns = columns.iter().filter(|column| !references.contains(column)).cloned().collect_vec();
         if other_columns.is_empty() {
             return Ok(keyed);

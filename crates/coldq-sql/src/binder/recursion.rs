@@ -29,7 +29,7 @@ pub(super) fn reads_work_table(plan: &LogicalPlan) -> bool {
 }
 
 /// Whether `plan` only filters and projects the numbered rows of the previous iteration.
-fn keeps_work_table_order(plan: &LogicalPlan) -> bool {
+pub(super) fn keeps_work_table_order(plan: &LogicalPlan) -> bool {
     match plan {
         LogicalPlan::Projection(_) | LogicalPlan::Filter(_) => keeps_work_table_order(plan.inputs()[0]),
         LogicalPlan::Window(window) => window.input.inputs().is_empty() && reads_work_table(&window.input),
@@ -109,7 +109,7 @@ impl Binder<'_> {
 }
 
 /// DataFusion refuses a term that scans its work table twice, so the later scans get [`REPEATED_WORK_TABLE_SUFFIX`].
-fn rename_repeated_scans(term: LogicalPlan, name: &str) -> Result<LogicalPlan> {
+pub(super) fn rename_repeated_scans(term: LogicalPlan, name: &str) -> Result<LogicalPlan> {
     let (table_name, mut is_first) = (TableReference::partial(WORK_SCHEMA, name), true);
     let rename_scan = |node: LogicalPlan| match node {
         LogicalPlan::TableScan(mut scan) if scan.table_name == table_name && !std::mem::take(&mut is_first) => {
@@ -131,9 +131,17 @@ fn create_schema(columns: &[ScopeColumn]) -> Schema {
     Schema::new(columns.iter().map(create_field).collect::<Vec<_>>())
 }
 
+pub(super) fn is_work_table_scan(node: &LogicalPlan, name: &str) -> bool {
+    matches!(node, LogicalPlan::TableScan(scan) if scan.table_name == TableReference::partial(WORK_SCHEMA, name))
+}
+
+pub(super) fn create_work_table_scan(name: &str, schema: Schema) -> Result<LogicalPlan> {
+    let source = provider_as_source(Arc::new(CteWorkTable::new(name, Arc::new(schema))));
+    LogicalPlanBuilder::scan(TableReference::partial(WORK_SCHEMA, name), source, None)?.build()
+}
+
 fn scan_work_table(name: &str, columns: &[ScopeColumn]) -> Result<Relation> {
-    let source = provider_as_source(Arc::new(CteWorkTable::new(name, Arc::new(create_schema(columns)))));
-    let plan = LogicalPlanBuilder::scan(TableReference::partial(WORK_SCHEMA, name), source, None)?.build()?;
+    let plan = create_work_table_scan(name, create_schema(columns))?;
     let qualify_column = |(column, expr): (&ScopeColumn, _)| ScopeColumn {
         value: Typed::new(expr, column.value.data_type.clone()),
         ..column.clone()

@@ -73,7 +73,7 @@ pub(super) fn attach_shared_body(
     Ok(LogicalPlan::MaterializedCte(MaterializedCtePlan::Cte(table)))
 }
 
-fn get_scanned_id(node: &LogicalPlan) -> Option<MaterializedCteId> {
+pub(super) fn get_scanned_id(node: &LogicalPlan) -> Option<MaterializedCteId> {
     if let LogicalPlan::MaterializedCte(MaterializedCtePlan::Scan(scan)) = node { Some(scan.id()) } else { None }
 }
 
