@@ -5,15 +5,15 @@ use std::sync::LazyLock;
 use anyhow::{Result, bail, ensure};
 use arrow::array::{Array, ArrayRef, StringArray};
 use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DataType, TimeUnit};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, TimeUnit};
 use chrono::{Datelike, NaiveDate};
 use itertools::Itertools;
 use regex::Regex;
 
 use crate::csv_numbers::NumberFormat;
 
-/// A column gets the first type whose pattern matches all its values. A number with a leading zero, or an integer that
-/// a `DOUBLE` would round, is an identifier and stays text.
+/// A column gets the first type whose pattern matches all its values. A number with a leading zero is an identifier
+/// and stays text.
 static TYPE_PATTERNS: LazyLock<Vec<(DataType, Regex)>> = LazyLock::new(|| {
     let date = "[0-9]{4}-[0-9]{2}-[0-9]{2}";
     let create_timestamps = |unit: TimeUnit, digit_count: u8| {
@@ -28,10 +28,10 @@ static TYPE_PATTERNS: LazyLock<Vec<(DataType, Regex)>> = LazyLock::new(|| {
         (DataType::Int64, "[+-]?(0|[1-9][0-9]*)".to_owned()),
         (
             DataType::Float64,
-            r"(?i)[+-]?((0|[1-9][0-9]{0,14}|(0|[1-9][0-9]*)\.[0-9]*|\.[0-9]+)(e[+-]?[0-9]{1,3})?|nan|inf|infinity)"
-                .to_owned(),
+            r"(?i)[+-]?(((0|[1-9][0-9]*)(\.[0-9]*)?|\.[0-9]+)(e[+-]?[0-9]{1,3})?|nan|inf|infinity)".to_owned(),
         ),
         (DataType::Time64(TimeUnit::Microsecond), r"[0-9]{1,2}:[0-9]{2}(:[0-9]{2}(\.[0-9]{1,6})?)?".to_owned()),
+        (DataType::Time64(TimeUnit::Nanosecond), r"[0-9]{1,2}:[0-9]{2}(:[0-9]{2}(\.[0-9]{1,9})?)?".to_owned()),
         (DataType::Date32, date.to_owned()),
     ];
     itertools::chain!(patterns, create_timestamps(TimeUnit::Microsecond, 6), create_timestamps(TimeUnit::Nanosecond, 9))
@@ -41,6 +41,7 @@ static TYPE_PATTERNS: LazyLock<Vec<(DataType, Regex)>> = LazyLock::new(|| {
 static REGIONAL_DATE: LazyLock<Regex> =
     LazyLock::new(|| compile_pattern("([0-9]{1,2})([/.-])([0-9]{1,2})[/.-]([0-9]{4}|[0-9]{2})(?: ([0-9]{1,2})(:.*))?"));
 static WITHOUT_SECONDS: LazyLock<Regex> = LazyLock::new(|| compile_pattern("(.{16})([Z+-].*)?"));
+static NONZERO_NANOSECONDS: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r".*\.[0-9]{6}0*[1-9].*"));
 static UNPADDED_HOUR: LazyLock<Regex> = LazyLock::new(|| Regex::new("^([T ])([0-9]:)").expect("the pattern is valid"));
 /// As text, dates and times in this format sort correctly if they have the same `zone`.
 static SORTABLE_DATE: LazyLock<Regex> = LazyLock::new(|| {
@@ -103,24 +104,77 @@ pub fn is_typed_value(text: &str) -> bool {
     TYPE_PATTERNS.iter().any(|(_, pattern)| pattern.is_match(text))
 }
 
-/// Returns `None` unless all `texts` are valid values of one type.
-fn cast_texts(texts: &StringArray) -> Option<ArrayRef> {
+fn try_cast(texts: &StringArray, data_type: &DataType) -> Option<ArrayRef> {
+    cast_with_options(texts, data_type, &CastOptions { safe: false, ..CastOptions::default() }).ok()
+}
+
+/// Whether `text` is an integer that has other digits as a `DOUBLE`.
+fn is_rounded_integer(text: &str) -> bool {
+    let digits = text.trim_start_matches(['+', '-']);
+    digits.len() > f64::DIGITS as usize
+        && digits.bytes().all(|byte| byte.is_ascii_digit())
+        && digits.parse().is_ok_and(|number: f64| number.to_string() != digits)
+}
+
+/// Returns the numbers as `HUGEINT` or `DECIMAL`, or `None` if that type does not hold all of them exactly.
+fn cast_to_decimals(texts: &StringArray) -> Option<ArrayRef> {
+    let (mut integer_digit_count, mut scale) = (0, 0);
+    for text in texts.iter().flatten() {
+        let digits = Some(text.trim_start_matches(['+', '-'])).filter(|text| !text.contains(char::is_alphabetic))?;
+        let (integer, fraction) = digits.split_once('.').unwrap_or((digits, ""));
+        (integer_digit_count, scale) = (integer_digit_count.max(integer.len()), scale.max(fraction.len()));
+    }
+    let is_exact = integer_digit_count + scale <= DECIMAL128_MAX_PRECISION.into();
+    is_exact.then(|| try_cast(texts, &DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale as i8)))?
+}
+
+/// Returns `None` unless all `texts` are valid values of one kind. Fails if no type holds them all.
+fn cast_texts(texts: &StringArray) -> Result<Option<ArrayRef>> {
     // NAN and INF are also symbols.
     let has_digits = texts.value_data().iter().any(u8::is_ascii_digit);
     let mut patterns = TYPE_PATTERNS.iter().filter(|(data_type, _)| has_digits || !data_type.is_floating());
-    let (data_type, _) = patterns.find(|(_, pattern)| matches_all(pattern, texts))?;
+    let Some((data_type, _)) = patterns.find(|(_, pattern)| matches_all(pattern, texts)) else { return Ok(None) };
     let texts = match data_type {
         DataType::Timestamp(..) => &map_texts(texts, |text| WITHOUT_SECONDS.replace(text, "$1:00$2").into_owned()),
         _ => texts,
     };
-    cast_with_options(texts, data_type, &CastOptions { safe: false, ..CastOptions::default() }).ok()
+    let find_text = |predicate: fn(&str) -> bool| texts.iter().flatten().find(|text| predicate(text));
+    let long_integer = match data_type {
+        DataType::Int64 => find_text(|text| text.parse::<i64>().is_err()),
+        DataType::Float64 => find_text(is_rounded_integer),
+        _ => None,
+    };
+    if let Some(example) = long_integer {
+        let decimals = cast_to_decimals(texts);
+        ensure!(
+            decimals.is_some(),
+            "no numeric type holds the integer `{example}` and the other values exactly; append `.0` to such \
+             integers to round them, or use a Parquet file if they are identifiers"
+        );
+        return Ok(decimals);
+    }
+    let values = try_cast(texts, data_type);
+    if let (None, DataType::Timestamp(TimeUnit::Nanosecond, zone)) = (&values, data_type)
+        && let Some(values) = try_cast(texts, &DataType::Timestamp(TimeUnit::Microsecond, zone.clone()))
+    {
+        if let Some(example) = find_text(|text| NONZERO_NANOSECONDS.is_match(text)) {
+            bail!(
+                "`{example}` has nanoseconds, but a timestamp of the column is outside their range, 1677-09-22 to \
+                 2262-04-11; leave that field empty, or save at most 6 decimals"
+            );
+        }
+        return Ok(Some(values));
+    }
+    Ok(values)
 }
 
 fn find_unsortable_date(texts: &StringArray) -> Option<&str> {
     let mut first_zone = None;
     texts.iter().flatten().find(|&text| {
         SORTABLE_DATE.captures(text).is_none_or(|date| {
-            date.name("zone").is_some_and(|zone| *first_zone.get_or_insert(zone.as_str()) != zone.as_str())
+            // A placeholder such as `0000-00-00` has no zone to compare.
+            let zone = date.name("zone").map_or("", |zone| zone.as_str());
+            !text.starts_with("0000") && *first_zone.get_or_insert(zone) != zone
         })
     })
 }
@@ -128,22 +182,22 @@ fn find_unsortable_date(texts: &StringArray) -> Option<&str> {
 /// Returns `None` for a column of text.
 pub fn parse_column(texts: &StringArray, number_format: &NumberFormat) -> Result<Option<ArrayRef>> {
     if let Some(numbers) = number_format.normalize_numbers(texts)? {
-        return Ok(cast_texts(&numbers));
-    } else if let Some(values) = cast_texts(texts) {
+        return cast_texts(&numbers);
+    } else if let Some(values) = cast_texts(texts)? {
         return Ok(Some(values));
     }
     let dates = match matches_all(&REGIONAL_DATE, texts) {
         true => Some(convert_regional_dates(texts)?),
         false => UNAMBIGUOUS_DATE_FORMATS.iter().find_map(|format| convert_dates(texts, format)),
     };
-    let values = dates.as_ref().and_then(cast_texts);
+    let values = dates.as_ref().map_or(Ok(None), cast_texts)?;
     if values.is_none()
         && matches_all(&ANY_DATE_OR_CLOCK, texts)
         && let Some(example) = find_unsortable_date(texts)
     {
         bail!(
             "dates or times such as `{example}` are ambiguous, invalid or of several formats; save dates as \
-             YYYY-MM-DD, and times with 24 hours"
+             YYYY-MM-DD, and times with 24 hours, all with an offset or all without"
         );
     }
     Ok(values)

@@ -15,7 +15,7 @@ static DOTTED_DATE: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"[0-9]{1
 
 fn compile_number_pattern(group_separator: &str, decimal_separator: &str) -> Regex {
     let groups = format!(r"({group_separator}[0-9]{{3}})+|([\p{{Zs}}'’][0-9]{{3}})+");
-    let fraction = format!("({decimal_separator}[0-9]+)?");
+    let fraction = format!("({decimal_separator}[0-9]*)?");
     let ungrouped = format!("((0|[1-9][0-9]*){fraction}|{decimal_separator}[0-9]+)([eE][+-]?[0-9]{{1,3}})?");
     compile_pattern(&format!("[+-]?({ungrouped}|[1-9][0-9]{{0,2}}({groups}){fraction}|(?i:nan|inf|infinity))"))
 }
@@ -48,6 +48,13 @@ fn classify_numbers(texts: &StringArray) -> Option<Notation> {
         // `110'165` may be a price in 32nds.
         (true, true) if values().any(|text| text.contains(['\'', '’'])) => return None,
         (true, true) => Notation::Integer,
+        // `5.` may be an ordinal, so it says nothing about other columns. Such a column needs no rewriting.
+        (true, false)
+            if values().any(|text| text.ends_with('.'))
+                && values().all(|text| !text.replace('.', "").contains(is_separator)) =>
+        {
+            return None;
+        }
         (true, false) => Notation::DecimalPoint,
         (false, true) if values().all(|text| text.parse::<Ipv4Addr>().is_ok()) => return None,
         (false, true) if values().all(|text| !text.contains(',')) => Notation::DottedGroups,
@@ -57,6 +64,30 @@ fn classify_numbers(texts: &StringArray) -> Option<Notation> {
         (false, true) => Notation::DecimalComma,
         (false, false) => return None,
     })
+}
+
+fn strip_accounting_sign(text: &str) -> Option<&str> {
+    text.strip_suffix('-').or_else(|| text.strip_prefix('(')?.strip_suffix(')'))
+}
+
+/// Refuses a column of numbers that has both decimal points and decimal commas, or some such as `(5)` and `5-`.
+fn check_single_notation(texts: &StringArray) -> Result<()> {
+    let values = || texts.iter().flatten();
+    let is_number = |text: &str| DECIMAL_POINT.is_match(text) || DECIMAL_COMMA.is_match(text);
+    if !values().all(|text| is_number(strip_accounting_sign(text).unwrap_or(text))) || !values().any(is_number) {
+        return Ok(());
+    }
+    if let Some(example) = values().find(|text| strip_accounting_sign(text).is_some()) {
+        bail!(
+            "`{example}` may be a negative number or a code; save numbers as -1234.5, or use a Parquet file for codes"
+        );
+    }
+    if let Some(comma_example) = values().find(|text| text.contains(',') && !DECIMAL_POINT.is_match(text))
+        && let Some(point_example) = values().find(|text| text.contains('.') && !DECIMAL_COMMA.is_match(text))
+    {
+        bail!("`{comma_example}` and `{point_example}` have different decimal separators; save numbers as 1234.5");
+    }
+    Ok(())
 }
 
 /// What all columns of a file show about its separators.
@@ -76,7 +107,7 @@ impl NumberFormat {
     /// Returns `texts` with decimal points and without digit groups, or `None` if they are not numbers with separators.
     pub fn normalize_numbers(&self, texts: &StringArray) -> Result<Option<StringArray>> {
         let values = || texts.iter().flatten();
-        let Some(notation) = classify_numbers(texts) else { return Ok(None) };
+        let Some(notation) = classify_numbers(texts) else { return check_single_notation(texts).map(|()| None) };
         let Some(example) = values()
             .find(|text| text.contains([',', '.']))
             .or_else(|| values().find(|text| text.contains(is_separator)))
@@ -95,7 +126,10 @@ impl NumberFormat {
             Notation::DottedGroups if !has_points && (has_grouped_commas || is_semicolon) => ',',
             Notation::DottedGroups => return Ok(None),
             Notation::DecimalComma | Notation::Ambiguous if has_grouped_commas && !has_points => ',',
-            Notation::DecimalComma if self.delimiter == ',' => return Ok(None),
+            Notation::DecimalComma if self.delimiter == ',' && has_points => return Ok(None),
+            Notation::DecimalComma if self.delimiter == ',' => {
+                bail!("`{example}` may be a number or a list; save numbers as 1234.5, or use a Parquet file for lists")
+            }
             Notation::DecimalComma if !has_points => ',',
             Notation::DecimalComma => bail!(
                 "`{example}` may be a number or a list, since another column has decimal points; save numbers as \

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use arrow::array::{Array, RecordBatch, StringArray, StringBuilder};
 use itertools::Itertools;
 
 use crate::csv_columns::{is_typed_value, map_texts, parse_column};
 use crate::csv_numbers::NumberFormat;
-use crate::csv_records::{Record, RecordReader};
+use crate::csv_records::{Field, Record, RecordReader};
 use crate::csv_totals::{check_group_sums, check_totals};
 
 const DELIMITERS: [char; 4] = [',', ';', '\t', '|'];
@@ -40,6 +40,28 @@ fn detect_delimiter(text: &str) -> Result<char> {
     Ok(delimiter)
 }
 
+/// Returns `fields` as column names. A concatenated file has a byte order mark before each header,
+/// which keeps the first name's quotes in its text.
+fn list_names<'a>(fields: &'a [Field<'_>]) -> impl Iterator<Item = &'a str> + Clone {
+    let get_name = |text: &'a str| text.strip_prefix('\u{feff}').map_or(text, |text| text.trim_matches('"')).trim();
+    fields.iter().map(move |field| get_name(&field.text))
+}
+
+/// Whether `fields` are the column `names`, in any order and, if there are several, in any case.
+fn is_header(fields: &[Field<'_>], names: &[&str]) -> bool {
+    let is_equal =
+        |text: &str, name: &str| if names.len() > 1 { text.eq_ignore_ascii_case(name) } else { text == name };
+    list_names(fields).all(|text| names.iter().any(|name| is_equal(text, name)))
+        && names.iter().all(|name| list_names(fields).any(|text| is_equal(text, name)))
+}
+
+fn describe_repeated_header(line_number: usize) -> Error {
+    anyhow!(
+        "line {line_number} repeats the column names; delete it if the rows below have the same order of columns, or \
+         rename a column in the first line if it is data"
+    )
+}
+
 pub fn parse_csv(text: &str) -> Result<RecordBatch> {
     // Excel reads and writes a first line such as `sep=;`.
     let (mut records, delimiter) = match text.as_bytes() {
@@ -54,21 +76,33 @@ pub fn parse_csv(text: &str) -> Result<RecordBatch> {
         bail!("its first line has the value `{name}`, but must name the columns");
     }
     let (mut builders, mut line_numbers) = (names.iter().map(|_| StringBuilder::new()).collect_vec(), Vec::new());
+    let mut repeated_header_line = None;
     for record in records {
         let Record { line_number, fields } = record?;
         let is_complete =
             fields.len() >= names.len() && fields[names.len()..].iter().all(|field| field.text.is_empty());
         ensure!(is_complete, "line {line_number} has {} fields, but the first has {}", fields.len(), names.len());
-        for (builder, field) in builders.iter_mut().zip(&fields) {
+        let fields = &fields[..names.len()];
+        if is_header(fields, &names) {
+            ensure!(list_names(fields).eq(names.iter().copied()), describe_repeated_header(line_number));
+            repeated_header_line.get_or_insert(line_number);
+            continue;
+        }
+        for (builder, field) in builders.iter_mut().zip(fields) {
             builder.append_option(Some(&field.text).filter(|text| !text.is_empty()));
         }
         line_numbers.push(line_number);
     }
     let all_texts = builders.iter_mut().map(StringBuilder::finish).collect_vec();
-    // Spreadsheets pad and quote the numbers of accounting formats.
+    // Spreadsheets pad and quote the numbers of accounting formats, and some regions write the minus as U+2212.
     let trim_texts = |texts: &StringArray| {
         let is_trimmed = texts.iter().flatten().all(|text| text.trim().len() == text.len());
-        if is_trimmed { texts.clone() } else { map_texts(texts, |text| text.trim().to_owned()) }
+        let has_minus_sign = str::from_utf8(texts.value_data()).is_ok_and(|text| text.contains('−'));
+        if is_trimmed && !has_minus_sign {
+            texts.clone()
+        } else {
+            map_texts(texts, |text| text.trim().replace('−', "-"))
+        }
     };
     let trimmed_texts = all_texts.iter().map(trim_texts).collect_vec();
     check_totals(&trimmed_texts, &line_numbers)?;
@@ -88,6 +122,12 @@ pub fn parse_csv(text: &str) -> Result<RecordBatch> {
         }
     }
     let batch = RecordBatch::try_from_iter_with_nullable(columns)?;
+    // In a single column, or among columns of text, the names may be data.
+    if let Some(line_number) = repeated_header_line
+        && (batch.num_columns() == 1 || batch.columns().iter().all(|column| column.data_type().is_string()))
+    {
+        return Err(describe_repeated_header(line_number));
+    }
     check_group_sums(&batch, &line_numbers)?;
     Ok(batch)
 }
