@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::call_log::{CallSummary, ResponseTimes};
+use crate::failure_detector::START_TIMEOUT;
 use crate::plan::Role;
 use crate::query::Query;
 use crate::usage_ledger::project_client_usage;
@@ -116,6 +117,7 @@ impl Query {
 
     /// Invokes the query's first watchdog, unless another process does.
     pub async fn enqueue_watchdog(&self) -> Result<(), CloudError> {
-        self.enqueue_worker(0, 0, Role::Watchdog, Instant::now() + ENQUEUE_TIMEOUT).await
+        let last_call_time = Instant::now() + ENQUEUE_TIMEOUT;
+        self.enqueue_worker(0, 0, Role::Watchdog, Some(last_call_time), last_call_time + START_TIMEOUT).await
     }
 }

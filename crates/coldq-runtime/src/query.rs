@@ -7,7 +7,7 @@ use bytes::Bytes;
 use coldq_aws::{CloudError, CloudErrorKind, InvocationType, InvokeOutput, ObjectLocation};
 use coldq_protocol::{Deployment, TaskError, encode_invocation};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::Platform;
@@ -189,11 +189,13 @@ impl Query {
     /// launcher retries it for minutes after a refusal, also once the query has ended.
     ///
     /// If the launcher has not accepted the call by `deadline`, the claim is deleted, so that another process can make it.
+    /// After ambiguous failures, the last call of a watchdog follows `last_call_time`.
     pub async fn enqueue_worker(
         &self,
         worker_index: u32,
         generation: u32,
         role: Role,
+        last_call_time: Option<Instant>,
         deadline: Instant,
     ) -> Result<(), CloudError> {
         let claim_location = match role {
@@ -217,13 +219,19 @@ impl Query {
             let result = self.send_invocation(worker_index, generation, role, 0, InvocationType::Event).await.map(drop);
             if is_ambiguous(&result) {
                 sleep(START_TIMEOUT.min(duration / 2)).await;
+                // The wait after an earlier call could last until `deadline`.
+                if let Some(call_time) = last_call_time.filter(|&time| time < Instant::now() + START_TIMEOUT) {
+                    sleep_until(call_time).await;
+                }
                 if self.check_watchdog_has_started(generation, list_timeout).await {
                     return Ok(());
                 }
             }
             result
         };
-        let result = limit_duration(duration, self.platform.retry_request(send_event)).await;
+        // A client's `retry_timeout` is shorter than `duration`.
+        let platform = self.platform.with_retry_timeout(Duration::MAX);
+        let result = limit_duration(duration, platform.retry_request(send_event)).await;
         if is_ambiguous(&result) && self.check_watchdog_has_started(generation, list_timeout).await {
             return Ok(());
         } else if result.is_err() {

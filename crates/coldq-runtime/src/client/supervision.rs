@@ -17,6 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::progress::CommitCounts;
 use crate::RuntimeError;
 use crate::client_lease::SINGLE_WORKER_CLEANUP_AGE;
+use crate::failure_detector::START_TIMEOUT;
 use crate::outcome::{complete_outcome, read_outcome};
 use crate::query::Query;
 use crate::scratch::delete_scratch;
@@ -183,7 +184,7 @@ impl SupervisedQuery {
             }
             // If this fails, the coordinators invoke it once the lease has expired. It is not repeated here, since a call
             // that has failed may have started a watchdog.
-            timeout(LAUNCH_TIMEOUT * 2, query.enqueue_watchdog()).await.ok();
+            timeout(LAUNCH_TIMEOUT * 2 + START_TIMEOUT, query.enqueue_watchdog()).await.ok();
         };
         let outcome = tokio::select! {
             biased;

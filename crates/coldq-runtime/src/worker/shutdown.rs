@@ -129,7 +129,7 @@ impl Worker {
         match self.role {
             Role::Helper { .. } => Ok(()),
             Role::Worker if self.is_superseded() && !self.is_coordinator() => Ok(()),
-            role => self.query.enqueue_worker(self.index, self.generation + 1, role, deadline).await.map(drop),
+            role => self.query.enqueue_worker(self.index, self.generation + 1, role, None, deadline).await.map(drop),
         }
     }
 
@@ -160,8 +160,11 @@ impl Worker {
         if query.plan.worker_count == 1 || query.diagnosis.initialized() {
             return query.check_has_ended().await;
         }
-        let (is_claimed, has_ended) =
-            futures::join!(query.scratch.create_claim(&location, Bytes::new()), query.check_has_ended());
+        // Nothing polls for the outcome meanwhile.
+        let claim = timeout(query.get_outcome_poll_interval(), query.scratch.create_claim(&location, Bytes::new()));
+        let (claim, has_ended) = futures::join!(query.ended.run_until_cancelled(claim), query.check_has_ended());
+        // The claim only saves requests, so an unanswered one is granted.
+        let Some(Ok(is_claimed)) = claim else { return query.check_has_ended().await };
         let (mut has_ended, expiry_time) =
             (has_ended?, Instant::now() + query.platform.add_jitter(FAILURE_CLAIM_DURATION));
         while !is_claimed && !has_ended && Instant::now() < expiry_time {

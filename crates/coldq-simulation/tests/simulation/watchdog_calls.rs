@@ -25,7 +25,7 @@ pub async fn count_watchdogs(world: &World) -> usize {
 
 #[test]
 fn lost_or_late_responses_start_one_watchdog() {
-    for (are_responses_lost, delay_ms) in [(true, 0), (true, 2000), (false, 3500)] {
+    for (are_responses_lost, delay_ms) in [(true, 0), (true, 2000), (false, 3500), (false, 8000)] {
         run_with_seeds("fault-free", 8, async |world| {
             world.change_faults(|faults| {
                 faults.are_event_responses_lost = are_responses_lost;
@@ -71,5 +71,34 @@ fn calls_that_fail_for_a_limited_time_start_one_watchdog() {
             ensure!(watchdog_count == 1, "outage_ms={outage_ms}, watchdog_count={watchdog_count}");
             Ok(())
         });
+    }
+}
+
+#[test]
+fn detaching_client_starts_the_watchdog_after_an_outage_of_up_to_3_seconds() {
+    for are_responses_lost in [false, true] {
+        for outage_ms in (200..=3000).step_by(400) {
+            run_with_seeds("fault-free", 16, async |world| {
+                world.change_faults(|faults| {
+                    faults.event_error = Some(CloudErrorKind::Transient);
+                    faults.are_event_responses_lost = are_responses_lost;
+                });
+                let end_outage = async {
+                    while !world.list_scratch_objects().iter().any(|location| location.key.contains(".watchdog.")) {
+                        sleep(Duration::from_millis(1)).await;
+                    }
+                    sleep(Duration::from_millis(outage_ms)).await;
+                    world.change_faults(|faults| faults.event_error = None);
+                };
+                futures::join!(submit_detached_query(&world), end_outage).0?;
+                if !are_responses_lost {
+                    // No coordinator can start the watchdog instead of the client.
+                    world.change_faults(|faults| faults.event_error = Some(CloudErrorKind::Throttled));
+                }
+                let count = count_watchdogs(&world).await;
+                ensure!(count == 1, "outage_ms={outage_ms}, are_responses_lost={are_responses_lost}, count={count}");
+                Ok(())
+            });
+        }
     }
 }
