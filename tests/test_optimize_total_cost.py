@@ -3,6 +3,7 @@
 import json
 import re
 
+import pytest
 from test_optimized_tables import OPTIMIZE_BY_DAY, Table
 from test_partial_compactions import put_files
 
@@ -40,3 +41,12 @@ def test_queries_that_look_for_a_compaction_lower_the_cost_limit_of_the_sort(clo
     [comparison_limit] = [record["cost_limit_dollars"] for record in records if "EXCEPT ALL" in record["sql"]]
     [sort_limit] = [record["cost_limit_dollars"] for record in records if record["is_write"]]
     assert 0 < sort_limit < comparison_limit == 0.01
+
+
+@pytest.mark.parametrize("option", ["--max-cost", "--max-total-cost"])
+def test_refusal_names_only_the_exceeded_limit(cloud, option):
+    table = Table(cloud)
+    put_files(table, {"a": [2, 1]})
+    process = table.cloud.run_command("table", "optimize", "t", *OPTIMIZE_BY_DAY, option, "0.0000001", check=False)
+    assert process.returncode == 1 and "raise" in process.stderr, process.stderr
+    assert set(re.findall(r"--max[a-z-]+", process.stderr)) == {option}, process.stderr

@@ -79,6 +79,11 @@ impl ClientError {
         self.get_failure_kind() == FailureKind::CostLimit
     }
 
+    /// Returns the message without the advice to raise `--max-cost`.
+    pub fn format_without_cost_hint(&self) -> String {
+        self.to_string().replace(&format!("; {COST_LIMIT_HINT}"), "")
+    }
+
     pub fn is_cancellation(&self) -> bool {
         self.get_failure_kind() == FailureKind::Cancelled
     }

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use clap::Args;
 use coldq_catalog::{Deadline, TableOrder};
 use coldq_client::{
@@ -64,8 +64,14 @@ pub async fn run_optimize_command(connection: &Connection, args: OptimizeArgs) -
             let is_total_binding = optimizer.remaining_dollars.get() < args.max_cost_dollars;
             let change = match optimizer.run_step(step).await {
                 Err(error) if is_total_binding && error.is_over_cost_limit() => {
-                    let context = format!("{label} exceeds what is left of --max-total-cost");
-                    return Err(anyhow::Error::new(error).context(context));
+                    let cause = error.format_without_cost_hint();
+                    bail!("{label} exceeds what is left of --max-total-cost: {cause}; raise --max-total-cost");
+                }
+                // The step's own queries have lowered `remaining_dollars`, so either limit may have stopped it.
+                Err(error)
+                    if optimizer.remaining_dollars.get() < args.max_cost_dollars && error.is_over_cost_limit() =>
+                {
+                    bail!("{label}: {}; raise --max-cost and --max-total-cost", error.format_without_cost_hint());
                 }
                 result => result?,
             };
