@@ -1,7 +1,16 @@
-# The reported cost of short detached queries is too high
+# The reported cost of short detached queries was too high
 
 - Found by: an independent model tester of the request history.
 - Symptom: over 30 queries it was 1.38 times the metered cost, and 0.97 times without `--detach`.
-- Cause: not traced; the candidates are the projected usage of the client and of the watchdog.
-- Fix: open; none was tried, for lack of time.
-- Test: `tests/known_issues/test_detached_cost.py`, an expected failure.
+- Cause: the first guesses were the client and the watchdog, but the excess was in the requests of workers: 20 writes for a query that made 13.6. A detached query has three coordinators even for one task, and those without a task never report.
+  They were projected at the request rate of the worker that did, which had sent its first heartbeat and its reads within a few milliseconds.
+- Fix: a worker that has not reported is charged the others' mean requests for their mean duration. For any further time, the rate is taken over at least 0.5 s. Nothing changes once the reports cover 0.5 s each.
+- Cost: none at run time. In simulation, an attached query of 8 workers with tasks of 10 ms reports 0.82 of its cost instead of [0.85](bug-raced-cost-too-low.md).
+- Tests: `tests/test_detached_cost.py`, and `reported_cost_of_short_detached_queries_agrees_with_the_meters` of the simulation.
+
+| Reported over metered cost, under `standard` | Before | After |
+|---|---|---|
+| Stand-ins on a loaded machine, detached, runs of 20 or 30 queries | 1.33 to 1.55 (three runs) | 0.97 to 1.06 (six runs) |
+| Simulation, 40 seeds, detached, one task of 10 ms | 2.58 | 0.97 |
+| The same with 2 tasks | 1.22 | 1.00 |
+| Attached, 40 tasks of 10 ms | 1.12 | 1.04 |

@@ -1,18 +1,16 @@
-"""Known issue: the reported cost of short detached queries exceeds the metered cost."""
+"""The reported cost of short detached queries does not exceed the metered cost by more than 10%."""
 
 import json
 import time
 
-import pytest
-
 from harness.cloud import start_cloud
 
-QUERY_COUNT = 30
+# The mean error of 20 queries varies by 3%.
+QUERY_COUNT = 80
 # An invocation is metered when it ends.
 METERING_DELAY_SECONDS = 5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the projected usage of a detached query is too high")
 def test_cost_of_detached_queries_is_within_ten_percent(tmp_path):
     with start_cloud(tmp_path, profile="standard", node_count=1, scales_plans=False) as cloud:
         cloud.run_command("query", "CREATE TABLE t AS SELECT i FROM range(100) r(i)")

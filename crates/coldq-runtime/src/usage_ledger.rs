@@ -62,6 +62,8 @@ const MAX_PROBE_COUNT: u64 = 6;
 /// One second of a coordinator that waits for producers. It counts for `WAITING_PRIOR_SECONDS` beside the measured wait.
 const WAITING_USAGE: Usage = create_usage(1.0, 60, 5);
 const WAITING_PRIOR_SECONDS: f64 = 0.2;
+/// An invocation sends several requests at its start, so its request rate is taken over at least this time.
+const MIN_RATE_SECONDS: f64 = 0.5;
 /// The mean time that a poll of the client waits for an earlier one to return.
 const POLL_DELAY: Duration = Duration::from_millis(5);
 /// From the final report until the outcome is stored and the client has it.
@@ -290,7 +292,9 @@ impl Projection<'_> {
                 .unwrap_or_default();
         let usages = self.ledger.samples.values().map(|sample| sample.usage).chain([own_usage]);
         let total_usage = usages.fold(Usage::default(), |sum, usage| sum.add_scaled(&usage, 1.0));
-        let total_usage = Usage { invocation_count: 0, ..total_usage };
+        let sample_count = keys().count() as f64;
+        let mean_seconds = total_usage.worker_seconds.max(1e-3) / sample_count;
+        let total_requests = Usage { invocation_count: 0, worker_seconds: 0.0, ..total_usage };
         for worker_index in 0..self.query.plan.count_workers() {
             let is_planned = |key: &InvocationKey| key.worker_index == worker_index && key.generation == 0;
             if is_planned(&self.own_key) || self.list_samples(worker_index).any(|(key, _)| is_planned(key)) {
@@ -303,8 +307,10 @@ impl Projection<'_> {
             let time_ms = self.find_end_ms(worker_index).max(start_ms);
             let task = plan.list_tasks(worker_index).pop().unwrap_or(plan.phases.get_last_phase().get_last_task());
             let seconds = f64::from(time_ms - start_ms) / 1e3;
-            let usage = Usage { invocation_count: 1, ..Usage::default() };
-            parts.extend([(usage, 1.0), (total_usage, seconds / total_usage.worker_seconds.max(1e-3))]);
+            let usage = Usage { invocation_count: 1, worker_seconds: seconds, ..Usage::default() };
+            let later_seconds = (seconds - mean_seconds).max(0.0);
+            let factor = (seconds / mean_seconds).min(1.0) + later_seconds / mean_seconds.max(MIN_RATE_SECONDS);
+            parts.extend([(usage, 1.0), (total_requests, factor / sample_count)]);
             let key = InvocationKey { worker_index, generation: 0, start_ms };
             self.project_remainder(&key, &UsageSample { time_ms, usage, twin_usage: None, task }, parts);
         }

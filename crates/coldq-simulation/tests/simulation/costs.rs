@@ -307,3 +307,15 @@ fn cost_limit_counts_workers_without_a_heartbeat_after_a_failed_call() {
         }
     }
 }
+
+#[test]
+fn reported_cost_of_short_detached_queries_agrees_with_the_meters() {
+    for (worker_count, task_seconds) in [(1, 0.01), (1, 0.1), (2, 0.01), (8, 0.01)] {
+        let case = Case { fault: Fault::None, client_mode: ClientMode::Detached, worker_count };
+        let workload = case.build_workload(task_seconds);
+        let runs = run_with_seeds("standard", 40, async |world| case.run_query(&world, &workload, None).await);
+        let reported_dollars: f64 = runs.iter().map(|run| run.outcome.statistics.cost_dollars).sum();
+        let ratio = reported_dollars / runs.iter().map(|run| run.metered_dollars).sum::<f64>();
+        assert!((0.9..1.1).contains(&ratio), "{case:?}, task_seconds={task_seconds}, ratio={ratio}");
+    }
+}

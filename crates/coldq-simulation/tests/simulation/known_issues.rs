@@ -7,14 +7,14 @@ use std::time::Duration;
 use anyhow::Result;
 use coldq_aws::CloudErrorKind;
 use coldq_profile::Profile;
-use coldq_runtime::QueryRequest;
-use coldq_simulation::{Shape, World, run_simulation};
+use coldq_runtime::{Policy, QueryRequest};
+use coldq_simulation::{Shape, World, measure_query, run_simulation};
 use tokio::time::sleep;
 
-use crate::build_workload;
 use crate::launches::run_with_cost_limit;
 use crate::overload::measure_consumers;
 use crate::watchdog_calls::{count_watchdogs, submit_detached_query};
+use crate::{build_workload, run_with_seeds};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -265,4 +265,21 @@ fn exchange_task_with_slow_backups_ends_within_5_seconds_of_its_peers() {
     };
     assert!(measure_max_tail_ms(true) < 5000, "control");
     assert!(measure_max_tail_ms(false) < 5000, "a slow consumer was not backed up in time");
+}
+
+/// Known issue: the projection omits part of the workers' time in a raced query whose tasks take a few milliseconds.
+#[test]
+#[should_panic(expected = "the reported cost is too low")]
+fn raced_query_with_short_tasks_reports_90_percent_of_its_cost() {
+    let measure_ratio = |task_seconds| {
+        let workload = build_workload(Shape::Aggregate, 8, task_seconds);
+        let runs = run_with_seeds("standard", 40, async |world| {
+            measure_query(&world, &workload, Policy::default(), false).await
+        });
+        let reported_dollars: f64 = runs.iter().map(|run| run.statistics.cost_dollars).sum();
+        reported_dollars / runs.iter().map(|run| run.counters.usage.compute_cost_dollars()).sum::<f64>()
+    };
+    assert!(measure_ratio(0.1) >= 0.9, "control");
+    let ratio = measure_ratio(0.01);
+    assert!(ratio >= 0.9, "the reported cost is too low: ratio={ratio}");
 }
