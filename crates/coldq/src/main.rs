@@ -20,7 +20,9 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 
-use crate::terminal::{INTERRUPTED_EXIT_CODE, is_broken_pipe, is_interruption, print_message, run_client_command};
+use crate::terminal::{
+    INTERRUPTED_EXIT_CODE, exit_if_terminated, is_broken_pipe, is_interruption, print_message, run_client_command,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -89,7 +91,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
 
 fn main() -> ExitCode {
     let command_line = CommandLine::parse_from(std::env::args_os().map(query::indent_sql_comment));
-    match run_command(command_line.command) {
+    let exit_code = match run_command(command_line.command) {
         Ok(()) => ExitCode::SUCCESS,
         // The reader of stdout, such as `head`, has all that it needs.
         Err(error) if is_broken_pipe(&error) => ExitCode::SUCCESS,
@@ -97,5 +99,7 @@ fn main() -> ExitCode {
             print_message(&format!("error: {error:#}"));
             if is_interruption(&error) { INTERRUPTED_EXIT_CODE.into() } else { ExitCode::FAILURE }
         }
-    }
+    };
+    exit_if_terminated();
+    exit_code
 }

@@ -48,13 +48,20 @@ static TERMINATION: LazyLock<watch::Sender<Option<i32>>> = LazyLock::new(|| watc
 /// The longest time that a terminated process waits for its cancellation to be stored.
 const TERMINATION_TIMEOUT: Duration = Duration::from_secs(5);
 
-fn exit_after_signal(signal_number: i32) -> ! {
+fn exit_after_signal(signal_number: i32, detail: &str) -> ! {
     // After SIGHUP the terminal may be closed.
-    writeln!(std::io::stderr(), "error: terminated by signal {signal_number}").ok();
+    writeln!(std::io::stderr(), "error: terminated by signal {signal_number}{detail}").ok();
     std::process::exit(128 + signal_number)
 }
 
-/// SIGTERM and SIGHUP end the process once no [`InterruptListener`] exists.
+/// Ends the process after SIGTERM or SIGHUP. Call it once the outcome of the interrupted command is printed.
+pub fn exit_if_terminated() {
+    if let Some(signal_number) = *TERMINATION.borrow() {
+        exit_after_signal(signal_number, "");
+    }
+}
+
+/// SIGTERM and SIGHUP end the process at once if no [`InterruptListener`] exists.
 fn listen_for_termination() -> Result<()> {
     for kind in [SignalKind::terminate(), SignalKind::hangup()] {
         if is_signal_ignored(kind.as_raw_value()) {
@@ -65,7 +72,7 @@ fn listen_for_termination() -> Result<()> {
             signals.recv().await;
             TERMINATION.send_replace(Some(kind.as_raw_value()));
             tokio::time::timeout(TERMINATION_TIMEOUT, TERMINATION.closed()).await.ok();
-            exit_after_signal(kind.as_raw_value())
+            exit_after_signal(kind.as_raw_value(), "; if a change was in progress, its outcome is unknown")
         });
     }
     Ok(())
@@ -80,7 +87,7 @@ fn is_signal_ignored(signal_number: i32) -> bool {
     }
 }
 
-/// Turns SIGINT, SIGTERM and SIGHUP into notifications while it exists. After the last two, dropping it ends the process.
+/// Turns SIGINT, SIGTERM and SIGHUP into notifications while it exists. Call [`exit_if_terminated`] after dropping it.
 pub struct InterruptListener {
     /// Stays cancelled after the first signal.
     interrupt: CancellationToken,
@@ -91,8 +98,9 @@ pub struct InterruptListener {
 
 impl Drop for InterruptListener {
     fn drop(&mut self) {
-        if let Some(signal_number) = *self.termination.borrow() {
-            exit_after_signal(signal_number);
+        if self.termination.borrow().is_some() {
+            // The command has yet to print its error, which may say that a commit's outcome is unknown.
+            std::mem::forget(self.termination.clone());
         }
     }
 }

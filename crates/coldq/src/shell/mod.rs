@@ -17,7 +17,9 @@ use self::editing::{SqlHelper, find_command};
 use crate::maintenance::DEFAULT_HISTORY_LENGTH;
 use crate::output::{OutputArgs, OutputFormat};
 use crate::query::{QuerySettings, ReportArgs, run_statement};
-use crate::terminal::{InterruptListener, Interrupted, is_broken_pipe, is_interruption, print_line, print_message};
+use crate::terminal::{
+    InterruptListener, Interrupted, exit_if_terminated, is_broken_pipe, is_interruption, print_line, print_message,
+};
 use crate::text_file::{read_sql_file, read_sql_from_stdin};
 
 const MAX_HISTORY_LENGTH: usize = 10_000;
@@ -277,6 +279,7 @@ impl Shell {
                     }
                 }
             }
+            exit_if_terminated();
         }
     }
 }
