@@ -213,6 +213,16 @@ def test_unordered_write_with_its_own_sort_runs_again(small_cloud, statement, so
     assert [column[0].as_py() for column in table.columns] == [ROW_COUNT, ROW_COUNT]
 
 
+@pytest.mark.parametrize("setting", ["", UNORDERED_SETTING], ids=["ordered", "unordered"])
+@pytest.mark.parametrize("period", [2, 8, 16])
+def test_sort_divides_a_periodic_key_among_its_workers(small_cloud, setting, period):
+    url = f"s3://{small_cloud.bucket}/{uuid.uuid4().hex}"
+    sql = f"{setting} COPY (SELECT *, id % {period} AS side FROM ({QUERY})) TO '{url}' (PARTITION_BY (side))"
+    small_cloud.run_command("query", "--timeout", "300s", sql)
+    table = small_cloud.run_query(f"SELECT count(*) FROM '{url}' GROUP BY side").table
+    assert table[0].to_pylist() == [ROW_COUNT // period] * period
+
+
 def test_unordered_write_does_not_repeat_the_same_plan(small_cloud):
     sql = f"{UNORDERED_SETTING} CREATE TABLE grid AS {QUERY} ORDER BY id"
     process = small_cloud.run_command("query", "--timeout", "300s", "--workers", "1", sql, check=False)

@@ -72,7 +72,7 @@ fn create_sample_schema(keys: &[PhysicalSortExpr], input_schema: &Schema) -> Res
     Ok(Arc::new(Schema::new(fields.collect::<Result<Vec<_>>>()?)))
 }
 
-/// Passes its input through, and keeps the keys of `sample_count` to `2 * sample_count` evenly spaced rows.
+/// Passes its input through, and keeps the keys of about `sample_count` to `2 * sample_count` rows from all its parts.
 #[derive(Debug, Clone)]
 pub struct SampleKeys {
     keys: Vec<PhysicalSortExpr>,
@@ -84,14 +84,26 @@ pub struct SampleKeys {
 struct Sample {
     rows: Vec<OwnedRow>,
     converter: Option<RowConverter>,
+    /// The mean distance between sampled rows, a power of two.
     stride: usize,
     /// The number of rows to skip before the next sample.
     skip_count: usize,
+    random_state: u64,
+}
+
+impl Sample {
+    /// Returns the distance to the next sampled row. A constant one would find only one value of a key such as `i % 16`.
+    fn draw_distance(&mut self) -> usize {
+        // A linear congruential generator, so that all attempts draw the same sequence.
+        self.random_state = self.random_state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        let max_deviation = self.stride / 2;
+        self.stride - max_deviation + (self.random_state >> 32) as usize % (2 * max_deviation + 1)
+    }
 }
 
 impl SampleKeys {
     pub fn new(keys: Vec<PhysicalSortExpr>, sample_count: usize) -> Self {
-        let sample = Sample { rows: Vec::new(), converter: None, stride: 1, skip_count: 0 };
+        let sample = Sample { rows: Vec::new(), converter: None, stride: 1, skip_count: 0, random_state: 1 };
         Self { keys, sample_count, sample: Arc::new(Mutex::new(sample)) }
     }
 
@@ -101,9 +113,13 @@ impl SampleKeys {
             sample.rows = std::mem::take(&mut sample.rows).into_iter().step_by(2).collect();
             sample.stride *= 2;
         }
-        let row_indices = (sample.skip_count..batch.num_rows()).step_by(sample.stride).map(|index| index as u32);
-        let row_indices = UInt32Array::from_iter_values(row_indices);
-        sample.skip_count = sample.skip_count + row_indices.len() * sample.stride - batch.num_rows();
+        let mut row_indices = Vec::new();
+        while sample.skip_count < batch.num_rows() {
+            row_indices.push(sample.skip_count as u32);
+            sample.skip_count += sample.draw_distance();
+        }
+        sample.skip_count -= batch.num_rows();
+        let row_indices = UInt32Array::from(row_indices);
         if row_indices.is_empty() {
             return Ok(());
         }
