@@ -12,5 +12,7 @@
 - Originals that are deleted or archived before that refresh were first taken for lost evidence. But version records are never deleted, and each has
   its table's layouts. So the refresh searches the earlier versions, newest first, for a manifest with the original's key and ETag.
 - Cost: one footer for each original, once, if the table has a text or time column. With an unreadable original, up to one GET for each dataset version, once. Commit cfa6fdb refuses a version with the attribute.
+- Before that refresh, the record of an optimized table is that of text too. Only the footers or the earlier versions show the type, and a query cannot store what it
+  finds, so each query of each such table with a text column would read them. That was not built. It has an expected failure.
 - Upgrade: refresh an optimized table. Create a created table again from its source.
 - Tests: `tests/test_optimized_uuid_upgrade.py`, `tests/test_format_2_repairs.py`, and for a created table, expected to fail, `tests/known_issues/test_type_issues.py`.

@@ -2,6 +2,7 @@
 
 from threading import Lock
 
+import pyarrow as pa
 import pytest
 from test_optimized_tables import Table
 
@@ -9,7 +10,7 @@ from harness.proxied_command import run_proxied_command
 from harness.proxy import forward_request
 
 
-def run_with_delayed_commit(table, arguments, run_concurrent_commands):
+def run_with_delayed_commit(table, arguments, run_concurrent_commands, expected_status=0):
     """Calls `run_concurrent_commands` before the first PUT of a version. Returns the count of later LISTs."""
     is_delayed, list_count, lock = False, 0, Lock()
 
@@ -25,7 +26,7 @@ def run_with_delayed_commit(table, arguments, run_concurrent_commands):
         return forward_request(request)
 
     process = run_proxied_command(table.cloud, delay_commit, "table", *arguments)
-    assert process.returncode == 0 and is_delayed, process.stderr
+    assert process.returncode == expected_status and is_delayed, process.stderr
     return list_count
 
 
@@ -79,3 +80,30 @@ def test_insertion_and_listing_of_another_table_do_not_repeat_the_listing(table)
 
     assert run_with_delayed_commit(table, ["refresh", "t"], add_other_table_and_insert) == 0
     assert table.read_rows() == ["1", "2", "3", "9"]
+
+
+def test_listing_of_many_other_tables_does_not_repeat_the_listing(table):
+    other = Table(table.cloud)
+    other.put_file("a.parquet", id=[1])
+    table.put_file("c.parquet", id=[3])
+    urls = {f"other_{index}": other.url for index in range(150)}
+    assert run_with_delayed_commit(table, ["refresh", "t"], lambda: table.cloud.add_tables(urls)) == 0
+    assert table.read_rows() == ["1", "2", "3"]
+
+
+@pytest.mark.parametrize("change", ["partition", "declaration"])
+def test_optimize_does_not_commit_values_that_a_concurrent_refresh_reads_differently(cloud, change):
+    table, text = Table(cloud), "A0EEBC999C0B4EF8BB6D6BB9BD380A11"
+    table.put_file("b.parquet", id=[2], u=pa.array([bytes(16)], pa.uuid()))
+    table.put_file("day=3/c.parquet", id=[3], u=[text], day=[30])
+    table.add_files()
+
+    def change_column():
+        if change == "partition":
+            table.put_file("day=4/d.parquet", id=[4], day=[40])
+        table.add_files(*(["--type", "u=VARCHAR"] if change == "declaration" else []))
+
+    run_with_delayed_commit(table, ["optimize", "t", "--sort-by", "id"], change_column, expected_status=1)
+    table.optimize_files("--sort-by", "id")
+    column, expected = ("day", "3") if change == "partition" else ("u", text)
+    assert table.run_sql(f"SELECT {column} FROM t WHERE id = 3") == [expected]

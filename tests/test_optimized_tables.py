@@ -102,6 +102,37 @@ def test_single_directory_value_fills_a_column_that_only_some_other_files_store(
         assert table.run_sql("SELECT coalesce(day, 0) FROM t ORDER BY id") == ["1", "0", "3"]
 
 
+def test_original_that_is_overwritten_with_a_deleted_original_of_its_own_copy_is_refused(table):
+    table.put_file("part-0.parquet", id=[1])
+    table.add_files()
+    table.optimize_files("--partition-by", "id", "--sort-by", "id")
+    table.delete_file("part-0.parquet")
+    table.add_files()
+    table.put_file("part-0.parquet", id=[2])
+    table.add_files()
+    table.optimize_files("--sort-by", "id")
+    table.put_file("part-0.parquet", id=[1])
+    table.assert_refresh_fails("part-0.parquet")
+    table.delete_file("part-0.parquet")
+    table.add_files()
+    assert table.read_rows() == ["1", "2"]
+
+
+def test_original_that_is_restored_after_its_rows_were_dropped_is_a_new_file(table):
+    table.put_file("a.parquet", id=[1, 2])
+    table.put_file("b.parquet", id=[2, 3, 4])
+    table.add_files()
+    table.optimize_files("--sort-by", "id")
+    table.delete_file("a.parquet")
+    table.add_files("--repeated-rows", "drop")
+    table.add_files()
+    table.put_file("a.parquet", id=[1, 2])
+    table.assert_refresh_fails("a.parquet")
+    table.delete_file("a.parquet")
+    table.add_files()
+    assert table.read_rows() == ["1", "2", "3", "4"]
+
+
 @pytest.mark.parametrize("is_indexed_file_rewritten", [False, True])
 def test_compaction_that_two_refreshes_see_is_refused_and_the_remedy_loses_no_row(table, is_indexed_file_rewritten):
     table.put_file("day=1/a.parquet", id=[1, 2])

@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import pytest
+from test_stale_format_2_copies import stale_cloud  # noqa: F401
 
 from harness.cloud import start_cloud
 
@@ -22,3 +23,15 @@ def count_rows(cloud, source):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="format 2 wrote UUIDs as text, and recorded no type")
 def test_a_uuid_column_of_a_table_created_in_format_2_matches_any_spelling(upgraded_cloud):
     assert count_rows(upgraded_cloud, "copied WHERE u = 'A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11'") == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the record and the files are those of a BLOB")
+@pytest.mark.parametrize("name", ["created", "texts"])
+def test_a_nested_uuid_that_format_2_wrote_matches_its_text_without_a_refresh(stale_cloud, name):  # noqa: F811
+    assert count_rows(stale_cloud, f"{name} WHERE v.x = '00000000-0000-0000-0000-00000000000a'") == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="format 2 stored an inserted UUID like inserted text")
+def test_a_uuid_that_format_2_inserted_has_16_bytes_once_its_column_is_a_blob(stale_cloud):  # noqa: F811
+    stale_cloud.run_command("table", "refresh", "inserted_blobs")
+    assert count_rows(stale_cloud, "inserted_blobs WHERE octet_length(u) = 16") == 3

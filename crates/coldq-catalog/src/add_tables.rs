@@ -17,7 +17,7 @@ use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 
 use crate::index_stage::{list_index_outputs, plan_index_stage};
-use crate::listed_tables::{ListedTables, compute_filter};
+use crate::listed_tables::ListedTables;
 use crate::manifest::ManifestStorage;
 use crate::table_builder::CONCURRENT_MANIFEST_COUNT;
 use crate::table_listing::{IndexCache, Listing, ListingContext};
@@ -301,6 +301,6 @@ async fn commit_tables(
         }
         Ok(Some(version))
     };
-    let listing_filter = compute_filter(tables.iter().map(|table| table.name.as_str()));
-    catalog.update_listed_version(base.clone(), listing_filter, edit_version).await
+    let listed_names = tables.iter().map(|table| table.name.to_ascii_lowercase()).collect();
+    catalog.update_listed_version(base.clone(), listed_names, edit_version).await
 }

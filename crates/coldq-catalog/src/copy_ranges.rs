@@ -10,8 +10,9 @@ use arrow::compute::SortOptions;
 use coldq_aws::ObjectLocation;
 use itertools::Itertools;
 
+use crate::hive::find_directory_value;
 use crate::retained_writes::{RetainedWrites, SortedCopy};
-use crate::{Catalog, CatalogError, ColumnStatistics, DataFile, Result, TableRecord};
+use crate::{Catalog, CatalogError, ColumnStatistics, DataFile, Result, TableColumn, TableRecord};
 
 /// A table's files, with the statistics of one column if the table has it.
 struct FileRanges {
@@ -36,6 +37,30 @@ impl FileRanges {
         let null_count = null_counts.filter(|counts| counts.is_valid(index)).map(|counts| counts.value(index));
         let row_count = self.files[index].row_count;
         (row_count > 0 && null_count != Some(0), row_count > 0 && null_count != Some(row_count))
+    }
+
+    /// Returns true if `copy`, whose files are in `self`, may have NULL or a stored value in `column` where an original has
+    /// that of its directory.
+    fn may_lack_directory_values(&self, copy: &SortedCopy, column: &TableColumn) -> Result<bool> {
+        let Some(ColumnStatistics { minimums, maximums, .. }) = &self.statistics else { return Ok(false) };
+        let indices = copy.files.iter().map(|indexed| self.indices_by_key[&indexed.file.key]).collect_vec();
+        let has_nulls = indices.iter().any(|&index| self.classify_file(index).0);
+        let column = TableColumn { is_partition: true, ..column.clone() };
+        let later_keys = copy.list_later_keys();
+        let keys = copy.originals.iter().map(|object| &object.key).filter(|&key| !later_keys.contains(key));
+        let keys = keys.unique_by(|key| find_directory_value(key, &column.name));
+        for value in keys.flat_map(|key| column.parse_constant(key)).filter(|value| value.logical_null_count() == 0) {
+            let create_comparator = |bounds| make_comparator(bounds, &value, SortOptions::default());
+            let (compare_minimum, compare_maximum) = (create_comparator(minimums)?, create_comparator(maximums)?);
+            // An unknown minimum sorts first.
+            let lacks_value = |&index: &usize| {
+                compare_minimum(index, 0).is_gt() || maximums.is_valid(index) && compare_maximum(index, 0).is_lt()
+            };
+            if has_nulls || indices.iter().all(lacks_value) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns a test of whether all values of a file of `self` are less than those of a file of `other`.
@@ -68,6 +93,25 @@ impl FileRanges {
 }
 
 impl RetainedWrites {
+    /// Sets [`SortedCopy::unconfirmed_directory_columns`] for the format 2 copies of `record` whose originals can all return.
+    pub async fn find_unconfirmed_directories(&mut self, catalog: &Catalog, record: &TableRecord) -> Result<()> {
+        let mut copies = self.iterate_copies_mut().filter(|copy| copy.is_replaceable_format_2_copy()).collect_vec();
+        for column in &record.columns {
+            let has_directory = |copy: &SortedCopy| {
+                copy.originals.iter().any(|object| find_directory_value(&object.key, &column.name).is_some())
+            };
+            if copies.iter().any(|copy| has_directory(copy)) {
+                let ranges = FileRanges::load(catalog, record, Some(&column.name)).await?;
+                for copy in &mut copies {
+                    if ranges.may_lack_directory_values(copy, column)? {
+                        copy.unconfirmed_directory_columns.push(column.name.clone());
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Fails if a listed file of `record` may repeat rows of a deleted original. `new_keys` were added or changed.
     pub async fn refuse_repeated_rows(
         &self,

@@ -86,7 +86,7 @@ impl TableFiles<'_> {
         if files.len() < write.inserted_file_urls.len() {
             return Ok(None);
         }
-        mark_uuid_blobs(files.iter_mut(), &record.columns, &record.decode_layouts())?;
+        mark_uuid_blobs(files.iter_mut().map(|indexed| (indexed, true)), &record.columns, &record.decode_layouts())?;
         TableBuilder::with_columns(record.url.clone(), files, &record.columns)?.build_record(store).await.map(Some)
     }
 }
@@ -222,6 +222,9 @@ impl SortedCopy {
         if let Some((first_key, second_key)) = overlapping_pair.filter(|_| self.has_kept_rows) {
             return Err(CatalogError::DeletedRowsRepeated(first_key, second_key).into());
         }
+        let newly_deleted_keys: HashSet<&String> = self.newly_deleted_keys.iter().collect();
+        self.reduced_originals
+            .extend(self.deleted_originals.iter().filter(|(key, _)| newly_deleted_keys.contains(key)).cloned());
         self.sources = CopySources::from_write(&write, &self.files, &record.columns)?;
         let sql = create_merged_rows_query(&record.columns, write.has_inserted_rows);
         self.files = runner.write_copy(&sql, version, record, write).await?;
@@ -245,6 +248,9 @@ impl SortedCopy {
         let has_same_footer = |copied: &IndexedFile| {
             let Some(actual) = originals.get(&copied.file.key) else { return false };
             let etag = &copied.file.etag;
+            if self.deleted_originals.contains(&(copied.file.key.clone(), etag.clone())) {
+                return false;
+            }
             match (self.index_hashes.get(etag).or(self.recorded_index_hashes.get(etag)), &actual.index) {
                 (Some(&hash), IndexSource::Encoded(index)) => hash == xxh3_64(index),
                 _ => {

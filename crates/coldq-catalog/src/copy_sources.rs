@@ -16,7 +16,7 @@ use crate::column_types::{HUGEINT, is_convertible, merge_types, normalize_type};
 use crate::encoding::{decode_record, encode_record};
 use crate::hive::find_directory_value;
 use crate::schema_merge::ColumnSource;
-use crate::substituted_types::{has_formatted_uuids, has_stale_uuids};
+use crate::substituted_types::{has_formatted_uuids, has_stale_uuids, has_text_in_uuid_blobs};
 use crate::table_builder::{IndexSource, decode_layouts, separate_layouts};
 use crate::value_traits::ValueTrait;
 use crate::{DataFile, FileLayout, IndexedFile, Result, TableColumn, WriteRecord, convert_to_table_type};
@@ -146,6 +146,8 @@ impl CopySources {
         let is_stale = |column: &&TableColumn| {
             if has_stale_uuids(column, &copy_layouts, &layouts)
                 || self.is_approximate && has_formatted_uuids(column, &copy_layouts, original_layouts)
+                || has_text_in_uuid_blobs(column, &copy_layouts, &layouts)
+                || self.is_approximate && has_text_in_uuid_blobs(column, &copy_layouts, original_layouts)
             {
                 return true;
             }

@@ -84,7 +84,7 @@ pub use table_builder::{IndexedFile, index_objects};
 pub use table_files::TableFiles;
 pub use table_formats::{TableFormat, TableLog, find_enclosing_logs, is_iceberg_metadata, starts_with_uuid};
 pub use url_tables::{FileFooter, index_urls, map_footers};
-pub use uuid_blobs::is_uuid_blob;
+pub use uuid_blobs::{is_inserted_uuid_blob, is_uuid_blob};
 pub use value_traits::has_nanoseconds;
 pub use version::{Catalog, DatasetVersion};
 pub use write_record::{TableOrder, WriteRecord};

@@ -1,8 +1,10 @@
 //! Detects that a concurrent `table add` or `table refresh` has committed a listing of a table.
 //!
 //! The table's record does not show that: a newer listing may equal the one in the base version, while an older one differs.
-//! So the upper half of a version's `writer_id` is a Bloom filter of the names of the tables that its writer listed.
-//! Earlier releases stored random bits there. A false positive only repeats a listing.
+//! So a version has the names of the tables that its writer listed. Earlier builds read and write only a Bloom filter of them,
+//! in the upper half of `writer_id`, and earlier releases stored random bits there. A false positive repeats a listing.
+
+use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt};
 
@@ -28,12 +30,14 @@ pub(crate) fn compute_filter<'a>(names: impl Iterator<Item = &'a str>) -> u128 {
 /// The tables that were listed for the versions after a base version, up to `last_number`.
 pub(crate) struct ListedTables {
     last_number: u64,
+    names: BTreeSet<String>,
+    /// The union of the filters of the versions without names.
     filter: u128,
 }
 
 impl ListedTables {
     pub fn new(base_number: u64) -> Self {
-        Self { last_number: base_number, filter: 0 }
+        Self { last_number: base_number, names: BTreeSet::new(), filter: 0 }
     }
 
     /// Adds the versions up to `latest`. Each is read once, so that retries of a commit do not get slower.
@@ -41,16 +45,25 @@ impl ListedTables {
         if latest.number > self.last_number {
             let numbers = futures::stream::iter(self.last_number + 1..latest.number);
             let versions = numbers.map(|number| catalog.load_numbered_version(number));
-            let writer_ids = versions.buffer_unordered(CONCURRENT_VERSION_COUNT).map_ok(|version| version.writer_id);
-            let writer_ids: Vec<u128> = writer_ids.try_collect().await?;
-            self.filter |= writer_ids.into_iter().fold(latest.writer_id, |filter, writer_id| filter | writer_id);
+            let mut versions = versions.buffer_unordered(CONCURRENT_VERSION_COUNT);
+            while let Some(version) = versions.try_next().await? {
+                self.add_version(&version);
+            }
+            self.add_version(latest);
             self.last_number = latest.number;
         }
         Ok(())
     }
 
+    fn add_version(&mut self, version: &DatasetVersion) {
+        if version.listed_names.is_empty() {
+            self.filter |= version.writer_id;
+        }
+        self.names.extend(version.listed_names.iter().cloned());
+    }
+
     pub fn may_contain(&self, name: &str) -> bool {
         let mask = compute_name_mask(name);
-        self.filter & mask == mask
+        self.names.contains(&name.to_ascii_lowercase()) || self.filter & mask == mask
     }
 }

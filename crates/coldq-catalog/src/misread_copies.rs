@@ -62,6 +62,7 @@ impl FileLayout {
 /// Rows are compared as structs, because an expression may chain at most 1,000 operators.
 async fn choose_inserted_rows_query<E>(
     columns: &[TableColumn],
+    misread_names: &[String],
     version: &DatasetVersion,
     runner: &impl CopyQueryRunner<E>,
 ) -> Result<Option<String>, E> {
@@ -82,8 +83,11 @@ async fn choose_inserted_rows_query<E>(
             .map(|table| format!("SELECT {} AS row_key FROM {table} AS t({aliases})", create_key(indices, "t")))
     };
 
-    // The columns that are not nested usually suffice, and are cheaper to compare.
-    let flat_indices = columns.iter().positions(|column| !column.data_type.is_nested()).collect_vec();
+    // The columns that cannot be misread usually suffice, and are cheaper to compare.
+    let flat_indices = columns
+        .iter()
+        .positions(|column| !column.data_type.is_nested() && !misread_names.contains(&column.name))
+        .collect_vec();
     let [copied_keys, original_keys] = create_key_queries(&flat_indices);
     let unmatched_keys = format!(
         "({original_keys} EXCEPT ALL {copied_keys}) UNION ALL \
@@ -134,18 +138,31 @@ fn has_fields_differing_in_case(data_type: &DataType) -> bool {
 }
 
 impl SortedCopy {
+    /// Returns true if the copy is of format 2, it has originals, and none is deleted or archived.
+    pub fn is_replaceable_format_2_copy(&self) -> bool {
+        self.has_all_format_2_originals() && !self.has_archived_original()
+    }
+
+    fn has_all_format_2_originals(&self) -> bool {
+        self.sources.is_approximate && !self.originals.is_empty() && self.deleted_originals.is_empty()
+    }
+
+    /// Returns the keys of the originals that a later format has copied, possibly together with a format 2 copy.
+    pub fn list_later_keys(&self) -> HashSet<String> {
+        self.list_described_originals().into_iter().map(|indexed| indexed.file.key).collect()
+    }
+
     /// Returns true if the copy is of format 2, it has originals and none is deleted, and `is_match` accepts a nested column's type.
     fn is_replaceable_with_type(&self, is_match: fn(&DataType) -> bool) -> bool {
         let has_match = |layout: FileLayout| list_nested_columns(&layout).any(|column| is_match(&column.stored_type));
-        self.sources.is_approximate
-            && !self.originals.is_empty()
-            && self.deleted_originals.is_empty()
+        self.has_all_format_2_originals()
             && self.sources.layouts.iter().flat_map(|bytes| FileLayout::decode(bytes)).any(has_match)
     }
 
     /// `int96_keys` are those of the originals with a nested `INT96`.
     pub fn is_misread(&self, int96_keys: &HashSet<String>) -> bool {
         self.may_have_misread_fields() && !self.has_archived_original()
+            || !self.misread_column_names.is_empty()
             || self.originals.iter().any(|object| int96_keys.contains(&object.key))
     }
 
@@ -171,26 +188,35 @@ impl SortedCopy {
         let (store, record) = (table.catalog.store.as_ref(), table.table.record);
         let columns = self.list_original_columns(record);
         let mut originals = read_indexes(store, &record.url, self.originals.clone()).await?;
-        // A later format has read these correctly, into a copy that also has the rows of a format 2 copy.
-        let later_keys: HashSet<_> =
-            self.list_described_originals().into_iter().map(|indexed| indexed.file.key).collect();
+        let later_keys = self.list_later_keys();
         for indexed in originals.iter_mut().filter(|indexed| !later_keys.contains(&indexed.file.key)) {
             indexed.layout = mark_format_2_layout(&indexed.layout)
                 .map_err(|error| CatalogError::CorruptRecord(error.to_string()))?;
         }
-        let originals = TableBuilder::with_directories(record.url.clone(), originals, &columns)?;
         let mut copied = TableBuilder::with_columns(record.url.clone(), self.files.clone(), &record.columns)?;
         copied.reuse_manifests(store, &table.table).await?;
-        let (mut originals, copied) =
-            (originals.build_record(store).await?, Arc::new(copied.build_record(store).await?));
-        originals.adopt_blob_leaves(&copied);
+        let copied = Arc::new(copied.build_record(store).await?);
         let mut version = DatasetVersion { number: version_number, ..DatasetVersion::default() };
-        version.insert_table("originals", Arc::new(originals));
         version.insert_table("copied", Arc::clone(&copied));
 
-        let Some(sql) = choose_inserted_rows_query(&columns, &version, runner).await? else { return Ok(None) };
-        let write = WriteRecord { has_inserted_rows: true, ..WriteRecord::default() };
-        runner.write_copy(&sql, version, &copied, write).await.map(Some)
+        // The record does not show whether format 2 read the directories of these columns.
+        let misread_names = &self.misread_column_names;
+        let ignore_directories = |column: &TableColumn| TableColumn {
+            is_partition: column.is_partition && !misread_names.contains(&column.name),
+            ..column.clone()
+        };
+        let misread_columns = columns.iter().map(ignore_directories).collect_vec();
+        for columns in [columns, misread_columns].into_iter().dedup() {
+            let builder = TableBuilder::with_directories(record.url.clone(), originals.clone(), &columns)?;
+            let mut originals = builder.build_record(store).await?;
+            originals.adopt_blob_leaves(&copied);
+            version.insert_table("originals", Arc::new(originals));
+            if let Some(sql) = choose_inserted_rows_query(&columns, misread_names, &version, runner).await? {
+                let write = WriteRecord { has_inserted_rows: true, ..WriteRecord::default() };
+                return runner.write_copy(&sql, version, &copied, write).await.map(Some);
+            }
+        }
+        Ok(None)
     }
 
     pub fn has_archived_original(&self) -> bool {

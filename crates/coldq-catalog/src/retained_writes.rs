@@ -37,6 +37,11 @@ fn create_disjoint_marker((key, etag): &(String, String)) -> (String, String) {
     (key.clone(), format!("{etag}\0disjoint"))
 }
 
+/// Returns the entry of the same set for one of [`SortedCopy::reduced_originals`].
+fn create_reduced_marker((key, etag): &(String, String)) -> (String, String) {
+    (key.clone(), format!("{etag}\0reduced"))
+}
+
 /// One write of `table optimize`.
 pub(crate) struct SortedCopy {
     pub files: Vec<IndexedFile>,
@@ -66,6 +71,12 @@ pub(crate) struct SortedCopy {
     pub index_hashes: BTreeMap<String, u64>,
     /// The same for the originals with another ETag whose hashes only earlier versions have.
     pub recorded_index_hashes: BTreeMap<String, u64>,
+    /// The deleted originals of which `--repeated-rows drop` may have removed rows from the copy.
+    pub reduced_originals: FileVersions,
+    /// The columns in which a format 2 copy may lack the values of its originals' directories.
+    pub unconfirmed_directory_columns: Vec<String>,
+    /// Those of them that are partition columns of the refreshed table, and those that an earlier release changed after the copy.
+    pub misread_column_names: Vec<String>,
 }
 
 impl SortedCopy {
@@ -138,6 +149,15 @@ impl SortedCopy {
         let sources = CopySources::from_write(write, &files, &table.columns)?;
         let (mut originals, mut deleted_originals, mut changed_keys) = (Vec::new(), FileVersions::new(), Vec::new());
         let (mut restored_originals, mut recorded_index_hashes) = (RestoredVersions::new(), BTreeMap::new());
+        let get_version = |file: &DataFile| (file.key.clone(), file.etag.clone());
+        let reduced_originals: FileVersions =
+            (sources.iterate_originals().filter(|file| file.row_count > 0).map(get_version))
+                .filter(|version| seen_deletions.contains(&create_reduced_marker(version)))
+                .collect();
+        let undeleted_keys: HashSet<String> = (sources.iterate_originals().map(get_version))
+            .filter(|version| !seen_deletions.contains(version))
+            .map(|(key, _)| key)
+            .collect();
         for file in sources.iterate_originals() {
             let version = (file.key.clone(), file.etag.clone());
             let recorded = recorded_files.get(&version);
@@ -147,8 +167,11 @@ impl SortedCopy {
                 object.size == recorded.map_or(file.size, |recorded| recorded.file.size)
                     || seen_restorations.contains(&(file.key.clone(), file.etag.clone(), object.etag.clone()))
             };
+            // A deleted original cannot return if the copy lacks some of its rows, or if it overwrites a later original.
+            let stays_deleted = reduced_originals.contains(&version)
+                || seen_deletions.contains(&version) && undeleted_keys.contains(&file.key);
             match objects.get(&file.key) {
-                Some(&object) if object.etag == file.etag => originals.push(object.clone()),
+                Some(&object) if object.etag == file.etag && !stays_deleted => originals.push(object.clone()),
                 Some(&object) if !seen_deletions.contains(&version) && may_be_restored(object) => {
                     originals.push(object.clone());
                     restored_originals.insert((version.0, version.1, object.etag.clone()));
@@ -176,6 +199,9 @@ impl SortedCopy {
             last_key_ranges: write.last_key_ranges.clone(),
             index_hashes: write.index_hashes.clone(),
             recorded_index_hashes,
+            reduced_originals,
+            unconfirmed_directory_columns: Vec::new(),
+            misread_column_names: Vec::new(),
         };
         // Dropping the copy is right whether or not their rows have changed.
         if !copy.has_exclusive_rows() {
@@ -284,6 +310,7 @@ impl RetainedWrites {
         let replaced_keys: HashSet<&String> =
             retained.iterate_copies().flat_map(|copy| &copy.originals).map(|object| &object.key).collect();
         objects.retain(|object| !replaced_keys.contains(&object.key));
+        retained.find_unconfirmed_directories(catalog, table).await?;
         Ok(retained)
     }
 
@@ -301,10 +328,11 @@ impl RetainedWrites {
         })
     }
 
-    pub fn iterate_files_mut(&mut self) -> impl Iterator<Item = &mut IndexedFile> {
+    /// Returns each written file, and whether its write has inserted rows.
+    pub fn iterate_files_mut(&mut self) -> impl Iterator<Item = (&mut IndexedFile, bool)> {
         self.writes.iter_mut().flat_map(|write| match write {
-            RetainedWrite::Copy(copy) => &mut copy.files,
-            RetainedWrite::Insertion(files) => files,
+            RetainedWrite::Copy(copy) => copy.files.iter_mut().zip(std::iter::repeat(copy.has_inserted_rows)),
+            RetainedWrite::Insertion(files) => files.iter_mut().zip(std::iter::repeat(true)),
         })
     }
 
@@ -348,8 +376,11 @@ impl RetainedWrites {
         is_misread: impl Fn(&SortedCopy) -> bool,
     ) -> Result<Vec<ObjectSummary>> {
         let mut originals = Vec::new();
-        for write in std::mem::take(&mut self.writes) {
-            if let RetainedWrite::Copy(copy) = &write {
+        let is_partition = |name: &&String| find_column(columns, name).is_some_and(|column| column.is_partition);
+        for mut write in std::mem::take(&mut self.writes) {
+            if let RetainedWrite::Copy(copy) = &mut write {
+                copy.misread_column_names =
+                    copy.unconfirmed_directory_columns.iter().filter(is_partition).cloned().collect();
                 let stale_columns = copy.sources.find_stale_columns(&copy.files, columns, original_layouts)?;
                 if (!stale_columns.is_empty() || is_misread(copy)) && !copy.has_exclusive_rows() {
                     originals.extend_from_slice(&copy.originals);
@@ -363,6 +394,9 @@ impl RetainedWrites {
                     stale_columns.iter().find(|column| !(copy.sources.is_approximate && is_unchanged(column)))
                 {
                     return Err(CatalogError::CopiedColumnChanged(column.name.clone()));
+                }
+                if copy.is_replaceable_format_2_copy() {
+                    copy.misread_column_names.extend(stale_columns.iter().map(|column| column.name.clone()));
                 }
             }
             self.writes.push(write);
@@ -396,6 +430,8 @@ impl RetainedWrites {
         let disjoint_copies = self.iterate_copies().filter(|copy| !copy.has_kept_rows);
         let markers = disjoint_copies.flat_map(|copy| &copy.deleted_originals).map(create_disjoint_marker);
         let markers = markers.chain(self.iterate_copies().flat_map(SortedCopy::iterate_unshared_markers));
+        let reduced_originals = self.iterate_copies().flat_map(|copy| &copy.reduced_originals);
+        let markers = markers.chain(reduced_originals.map(create_reduced_marker));
         let deletions = self.iterate_copies().flat_map(|copy| copy.deleted_originals.clone()).chain(markers).collect();
         let restorations = self.iterate_copies().flat_map(|copy| &copy.restored_originals).collect();
         let (deleted_originals, restored_originals) = futures::try_join!(

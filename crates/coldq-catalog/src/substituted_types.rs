@@ -1,6 +1,9 @@
 //! Finds the leaves of a table's columns whose Parquet type the engine represents by a similar type.
 
+use std::collections::BTreeSet;
+
 use arrow::datatypes::DataType;
+use bytes::Bytes;
 use coldq_encoding::{
     SubstitutedType, SubstitutedTypes, UUID_TEXT_FIELD_ID, is_substitute, list_leaf_types, replace_leaf_types,
 };
@@ -9,7 +12,7 @@ use parquet::basic::{ConvertedType, LogicalType};
 use parquet::schema::types::ColumnDescPtr;
 
 use crate::column_types::{HUGEINT, match_leaves, normalize_type};
-use crate::uuid_blobs::{is_plain_blob, is_uuid_blob};
+use crate::uuid_blobs::{is_inserted_uuid_blob, is_plain_blob, is_uuid_blob};
 use crate::{FileLayout, TableColumn, TableRecord};
 
 #[derive(Debug, Clone, Default)]
@@ -76,6 +79,19 @@ pub(crate) fn has_formatted_uuids(column: &TableColumn, copy_layouts: &[FileLayo
     })
 }
 
+/// Returns true if `column` reads as UUIDs the bytes that a copy has from the text of `layouts`.
+pub(crate) fn has_text_in_uuid_blobs(
+    column: &TableColumn,
+    copy_layouts: &[FileLayout],
+    layouts: &[FileLayout],
+) -> bool {
+    let (copy_leaves, source_leaves) = (list_stored_leaves(column, copy_layouts), list_stored_leaves(column, layouts));
+    izip!(list_leaf_types(&column.data_type), copy_leaves, source_leaves).any(|(leaf_type, copied, sources)| {
+        let is_unchecked = |leaf: &ColumnDescPtr| is_uuid_blob(leaf) && !is_inserted_uuid_blob(leaf);
+        leaf_type.is_string() && copied.iter().any(is_unchecked) && sources.iter().any(is_text)
+    })
+}
+
 /// Formats 1 and 2 gave a nested UUID or enum the type `BLOB`, and did not rename the second of the fields `b` and `B`.
 fn correct_nested_type(column: &TableColumn, layouts: &[FileLayout]) -> DataType {
     let column = TableColumn { data_type: normalize_type(&column.data_type), ..column.clone() };
@@ -92,7 +108,7 @@ fn is_nested_blob(data_type: &DataType) -> bool {
     data_type.is_nested() && list_leaf_types(data_type).contains(&DataType::BinaryView)
 }
 
-pub(crate) fn has_nested_blob(column: &TableColumn) -> bool {
+fn has_nested_blob(column: &TableColumn) -> bool {
     is_nested_blob(&column.data_type)
 }
 
@@ -101,6 +117,21 @@ pub(crate) fn has_substitution_evidence(layout: &[u8]) -> bool {
     FileLayout::decode(layout).is_ok_and(|layout| {
         has_substituted_leaf(&layout) || layout.columns.iter().any(|column| is_nested_blob(&column.sql_type))
     })
+}
+
+/// Keeps those of `layouts` that [`has_substitution_evidence`] accepts and, if there are any, those with nested text.
+pub(crate) fn retain_substitution_evidence(layouts: &mut BTreeSet<Bytes>) {
+    let has_nested_text = |layout: FileLayout| {
+        layout
+            .schema
+            .columns()
+            .iter()
+            .any(|leaf| is_text(leaf) && (leaf.path().parts().len() > 1 || leaf.max_rep_level() > 0))
+    };
+    let has_evidence = layouts.iter().any(|layout| has_substitution_evidence(layout));
+    layouts.retain(|layout| {
+        has_substitution_evidence(layout) || has_evidence && FileLayout::decode(layout).is_ok_and(has_nested_text)
+    });
 }
 
 impl TableRecord {
@@ -116,11 +147,20 @@ impl TableRecord {
         }
     }
 
+    /// A snapshot and format 1 mark every column as declared, and a write those with a `HUGEINT`.
+    fn is_declared_implicitly(&self, column: &TableColumn) -> bool {
+        self.snapshot.is_some() || self.has_format_1() || list_leaf_types(&column.data_type).contains(&HUGEINT)
+    }
+
     /// Returns the columns with the types that queries see.
     pub fn list_current_columns(&self) -> Vec<TableColumn> {
         let layouts = if self.columns.iter().any(has_nested_blob) { self.decode_layouts() } else { Vec::new() };
         let correct_column = |column: &TableColumn| match column.data_type.is_nested() {
-            true => TableColumn { data_type: correct_nested_type(column, &layouts), ..column.clone() },
+            true => {
+                let keeps_blobs = column.is_declared && !self.is_declared_implicitly(column);
+                let layouts = if keeps_blobs { &[] } else { &layouts[..] };
+                TableColumn { data_type: correct_nested_type(column, layouts), ..column.clone() }
+            }
             false => column.clone(),
         };
         self.columns.iter().map(correct_column).collect()
@@ -148,9 +188,7 @@ impl TableRecord {
         }
         let describe_column = |column: TableColumn| {
             let mut substitution = ColumnSubstitution::default();
-            // A snapshot and format 1 mark every column as declared, and a write those with a `HUGEINT`.
-            let is_declared_implicitly =
-                self.snapshot.is_some() || self.has_format_1() || list_leaf_types(&column.data_type).contains(&HUGEINT);
+            let is_declared_implicitly = self.is_declared_implicitly(&column);
             let leaves = list_leaf_types(&column.data_type).into_iter().zip(list_stored_leaves(&column, &layouts));
             for (leaf_type, leaves) in leaves.filter(|(leaf_type, _)| is_substitute(leaf_type)) {
                 let has_text = !leaves.iter().all(is_uuid) || column.is_partition && self.snapshot.is_none();

@@ -49,11 +49,9 @@ impl Catalog {
         current: &TableRecord,
         table: &TableRecord,
     ) -> Result<Option<Arc<TableRecord>>> {
-        let list_definitions = |record: &TableRecord| {
-            record.columns.iter().map(|column| (column.is_partition, column.is_declared)).collect_vec()
-        };
         if !(current.is_same_table(previous) && table.is_same_table(previous))
-            || (list_definitions(current), &current.attributes) != (list_definitions(previous), &previous.attributes)
+            || !current.has_same_definitions(previous)
+            || current.attributes != previous.attributes
             || previous.check_is_writable().and(table.check_is_writable()).is_err()
         {
             return Ok(None);
@@ -338,6 +336,12 @@ impl TableRecord {
     /// Returns true if only the files differ. Each `CREATE TABLE` gives its table a new URL.
     pub fn is_same_table(&self, other: &Self) -> bool {
         self.url.join("") == other.url.join("") && self.list_column_types() == other.list_column_types()
+    }
+
+    /// Returns true if the same columns are partitions and are declared, which affects the values that a file gives them.
+    pub fn has_same_definitions(&self, other: &Self) -> bool {
+        let get_definition = |column: &crate::TableColumn| (column.is_partition, column.is_declared);
+        self.columns.iter().map(get_definition).eq(other.columns.iter().map(get_definition))
     }
 
     /// A manifest of format 1 lacks what a new manifest needs to know about the same files.

@@ -22,7 +22,7 @@ use crate::listing::{Candidates, KeyMatcher, list_candidate_files};
 use crate::misread_copies::has_nested_int96;
 use crate::restored_files::WrittenObjects;
 use crate::retained_writes::{FileVersions, RetainedWrites, SortedCopy};
-use crate::substituted_types::{has_nested_blob, has_substitution_evidence};
+use crate::substituted_types::{has_substitution_evidence, retain_substitution_evidence};
 use crate::table_builder::{IndexSource, IndexedFile, PreviousTable, TableBuilder, decode_layouts, infer_columns};
 use crate::table_history::TableHistory;
 use crate::uuid_blobs::{mark_uuid_blobs, may_have_uuid_blobs, restore_nested_uuids};
@@ -242,8 +242,8 @@ impl Listing<'_> {
     fn iterate_untyped_copies(&self) -> impl Iterator<Item = &SortedCopy> {
         let record = self.previous_record.filter(|record| record.attributes.original_layouts.is_none());
         let mut columns = record.into_iter().flat_map(|record| &record.columns);
-        let has_substitute = columns
-            .any(|column| has_nested_blob(column) || list_leaf_types(&column.data_type).iter().any(is_substitute));
+        let may_be_substituted = |leaf_type: &DataType| is_substitute(leaf_type) || *leaf_type == DataType::BinaryView;
+        let has_substitute = columns.any(|column| list_leaf_types(&column.data_type).iter().any(may_be_substituted));
         self.writes.iterate_copies().filter(move |copy| has_substitute && copy.sources.is_approximate)
     }
 
@@ -279,7 +279,7 @@ impl Listing<'_> {
                 layouts.insert(IndexedFile::new(object.clone(), description)?.layout);
             }
         }
-        layouts.retain(|layout| has_substitution_evidence(layout));
+        retain_substitution_evidence(&mut layouts);
         Ok(Some(layouts.into_iter().collect()))
     }
 

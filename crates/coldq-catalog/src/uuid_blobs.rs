@@ -18,10 +18,17 @@ use crate::{CatalogError, FileLayout, IndexedFile, Result, TableColumn};
 
 /// The mark. Parquet allows the logical type `UUID` only for arrays of a fixed length.
 const UUID_BLOB_FIELD_ID: i32 = i32::MIN;
+/// The mark in a file with inserted rows, where 16 bytes may also be text.
+const INSERTED_UUID_BLOB_FIELD_ID: i32 = i32::MIN + 2;
+
+pub fn is_inserted_uuid_blob(leaf: &ColumnDescriptor) -> bool {
+    let info = leaf.self_type().get_basic_info();
+    info.has_id() && info.id() == INSERTED_UUID_BLOB_FIELD_ID
+}
 
 pub fn is_uuid_blob(leaf: &ColumnDescriptor) -> bool {
     let info = leaf.self_type().get_basic_info();
-    info.has_id() && info.id() == UUID_BLOB_FIELD_ID
+    info.has_id() && info.id() == UUID_BLOB_FIELD_ID || is_inserted_uuid_blob(leaf)
 }
 
 pub(crate) fn is_plain_blob(leaf: &ColumnDescPtr) -> bool {
@@ -50,7 +57,7 @@ pub(crate) fn restore_nested_uuids(column: &mut TableColumn, user_layouts: &[Fil
     });
 }
 
-fn mark_layout(bytes: &Bytes, columns: &[(&TableColumn, Vec<bool>)]) -> parquet::errors::Result<Bytes> {
+fn mark_layout(bytes: &Bytes, columns: &[(&TableColumn, Vec<bool>)], field_id: i32) -> parquet::errors::Result<Bytes> {
     let (layout, mut marked_indices) = (FileLayout::decode(bytes)?, HashSet::new());
     for (column, uuid_leaves) in columns {
         let Some(stored) = layout.find_column(&column.name).map(|index| &layout.columns[index]) else { continue };
@@ -59,8 +66,8 @@ fn mark_layout(bytes: &Bytes, columns: &[(&TableColumn, Vec<bool>)]) -> parquet:
             stored.leaf_indices.clone().zip(match_leaves(&stored.sql_type, &column.data_type))
         {
             let has_uuids = table_leaf.is_some_and(|index| uuid_leaves[index] && leaf_types[index].is_string());
-            marked_indices
-                .extend((has_uuids && is_plain_blob(&layout.schema.column(leaf_index))).then_some(leaf_index));
+            let leaf = layout.schema.column(leaf_index);
+            marked_indices.extend((has_uuids && (is_plain_blob(&leaf) || is_uuid_blob(&leaf))).then_some(leaf_index));
         }
     }
     if marked_indices.is_empty() {
@@ -72,7 +79,7 @@ fn mark_layout(bytes: &Bytes, columns: &[(&TableColumn, Vec<bool>)]) -> parquet:
             return Ok(Arc::clone(leaf));
         }
         let builder = Type::primitive_type_builder(leaf.name(), PhysicalType::BYTE_ARRAY);
-        let builder = builder.with_repetition(leaf.get_basic_info().repetition()).with_id(Some(UUID_BLOB_FIELD_ID));
+        let builder = builder.with_repetition(leaf.get_basic_info().repetition()).with_id(Some(field_id));
         builder.build().map(Arc::new)
     })?;
     encode_schema(Arc::new(SchemaDescriptor::new(root)))
@@ -80,16 +87,17 @@ fn mark_layout(bytes: &Bytes, columns: &[(&TableColumn, Vec<bool>)]) -> parquet:
 
 /// Marks each nested `BLOB` leaf of the written `files` that is text in `columns` and a UUID in `user_layouts`.
 pub(crate) fn mark_uuid_blobs<'a>(
-    files: impl Iterator<Item = &'a mut IndexedFile>,
+    files: impl Iterator<Item = (&'a mut IndexedFile, bool)>,
     columns: &[TableColumn],
     user_layouts: &[FileLayout],
 ) -> Result<()> {
     let columns = columns.iter().filter(|column| may_have_uuid_blobs(column));
     let mut columns: Vec<_> = columns.map(|column| (column, find_uuid_leaves(column, user_layouts))).collect();
     columns.retain(|(_, uuid_leaves)| uuid_leaves.contains(&true));
-    for indexed in files.filter(|_| !columns.is_empty()) {
-        indexed.layout =
-            mark_layout(&indexed.layout, &columns).map_err(|error| CatalogError::CorruptRecord(error.to_string()))?;
+    for (indexed, has_inserted_rows) in files.filter(|_| !columns.is_empty()) {
+        let field_id = if has_inserted_rows { INSERTED_UUID_BLOB_FIELD_ID } else { UUID_BLOB_FIELD_ID };
+        indexed.layout = mark_layout(&indexed.layout, &columns, field_id)
+            .map_err(|error| CatalogError::CorruptRecord(error.to_string()))?;
     }
     Ok(())
 }

@@ -7,7 +7,7 @@
 //! same time, which makes loading one round trip. The copy may be stale, and is used only if it has the listed ETag,
 //! which under SSE-KMS it never does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,6 +33,9 @@ pub struct DatasetVersion {
     pub created_unix_ms: i64,
     /// The lower half is random, so that a writer recognizes its own record. [`crate::listed_tables`] uses the upper half.
     pub(crate) writer_id: u128,
+    /// The lowercase names of the tables that the writer listed. Empty in the versions of earlier builds.
+    #[serde(skip)]
+    pub(crate) listed_names: BTreeSet<String>,
     pub tables: BTreeMap<String, Arc<TableRecord>>,
     /// The defining statements, by name in lowercase.
     pub views: BTreeMap<String, String>,
@@ -166,27 +169,31 @@ impl Catalog {
         base: DatasetVersion,
         edit_version: impl Fn(DatasetVersion) -> F,
     ) -> Result<Option<u64>, E> {
-        self.update_listed_version(base, 0, edit_version).await
+        self.update_listed_version(base, BTreeSet::new(), edit_version).await
     }
 
-    /// Like [`Self::update_version`], but stores `listing_filter`, a result of [`crate::listed_tables::compute_filter`].
+    /// Like [`Self::update_version`], but stores [`DatasetVersion::listed_names`].
     pub(crate) async fn update_listed_version<
         E: From<CatalogError>,
         F: Future<Output = Result<Option<DatasetVersion>, E>>,
     >(
         &self,
         mut base: DatasetVersion,
-        listing_filter: u128,
+        listed_names: BTreeSet<String>,
         edit_version: impl Fn(DatasetVersion) -> F,
     ) -> Result<Option<u64>, E> {
         let deadline = self.deadline.clone().unwrap_or_else(|| Deadline::from_timeout(DEFAULT_UPDATE_TIMEOUT));
+        let writer_id = crate::listed_tables::compute_filter(listed_names.iter().map(String::as_str));
         loop {
             let number = base.number + 1;
             match deadline.run_step(edit_version(base)).await {
                 Ok(None) => return Ok(None),
                 Ok(Some(version)) => {
                     if self
-                        .commit_version(DatasetVersion { number, writer_id: listing_filter, ..version }, &deadline)
+                        .commit_version(
+                            DatasetVersion { number, writer_id, listed_names: listed_names.clone(), ..version },
+                            &deadline,
+                        )
                         .await?
                     {
                         return Ok(Some(number));

@@ -17,6 +17,9 @@ use crate::{Catalog, CatalogError, DatasetVersion, Result, TableColumn, format_1
 /// Covers version records and the manifests that they name.
 const FORMAT_VERSION: u32 = 3;
 
+/// Precedes each of [`DatasetVersion::listed_names`] among the keys of the attributes. Earlier builds ignore a key without a table.
+const LISTED_NAME_PREFIX: char = '\0';
+
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }
@@ -63,7 +66,9 @@ struct VersionAttributes {
 
 pub(crate) fn encode_version(version: &DatasetVersion) -> Result<Bytes> {
     let tables = version.tables.iter().filter(|(_, table)| !is_default(&table.attributes));
-    let tables = tables.map(|(name, table)| (name.clone(), table.attributes.clone())).collect();
+    let tables = tables.map(|(name, table)| (name.clone(), table.attributes.clone()));
+    let listed_keys = version.listed_names.iter().map(|name| format!("{LISTED_NAME_PREFIX}{name}"));
+    let tables = listed_keys.map(|key| (key, TableAttributes::default())).chain(tables).collect();
     let json = coldq_protocol::encode_record(&VersionAttributes { tables });
     Ok([&FORMAT_VERSION.to_le_bytes()[..], &encode_record(&(version, json))?].concat().into())
 }
@@ -76,6 +81,8 @@ fn decode_format_3(record: &[u8]) -> Result<DatasetVersion> {
     for (name, table) in &mut version.tables {
         Arc::make_mut(table).attributes = attributes.tables.remove(name).unwrap_or_default();
     }
+    let listed_names = attributes.tables.keys().filter_map(|key| key.strip_prefix(LISTED_NAME_PREFIX));
+    version.listed_names = listed_names.map(str::to_owned).collect();
     Ok(version)
 }
 

@@ -190,6 +190,10 @@ impl Write {
             let Some(table) = version.find_table_mut(name).filter(|table| table.is_same_table(planned)) else {
                 return Result::Ok(None);
             };
+            // A copy has the values that `old_files` had in `planned`.
+            if !old_files.is_empty() && !table.has_same_definitions(planned) {
+                return Ok(None);
+            }
             let (has_same_table, (), new_table) = futures::try_join!(
                 catalog.has_same_table(skipped_numbers, name, planned),
                 catalog.check_write_is_live(&self.directory),

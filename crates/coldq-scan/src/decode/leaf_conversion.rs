@@ -5,10 +5,10 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Int64Array, IntervalMonthDayNanoArray, StringViewArray};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, IntervalMonthDayNano};
-use coldq_catalog::is_uuid_blob;
+use coldq_catalog::{is_inserted_uuid_blob, is_uuid_blob};
 use coldq_encoding::{format_uuid, format_uuids, parse_uuid};
 use parquet::basic::{ConvertedType, LogicalType, Type as PhysicalType};
-use parquet::errors::Result;
+use parquet::errors::{ParquetError, Result};
 use parquet::schema::types::{ColumnDescriptor, Type, TypePtr};
 
 use super::physical::Int96Decoder;
@@ -17,7 +17,7 @@ pub(super) enum LeafConversion {
     Int96(Int96Decoder),
     Interval,
     Uuid,
-    UuidBlob,
+    UuidBlob { may_be_text: bool },
     Unchanged,
 }
 
@@ -38,9 +38,17 @@ fn decode_interval(bytes: &[u8]) -> IntervalMonthDayNano {
 }
 
 /// An `INSERT` may have stored a UUID's text, or any other bytes.
-fn format_uuid_blob(bytes: &[u8]) -> String {
-    let uuid = <[u8; 16]>::try_from(bytes).ok().or_else(|| parse_uuid(str::from_utf8(bytes).ok()?));
-    uuid.map_or_else(|| bytes.escape_ascii().to_string(), |uuid| format_uuid(&uuid))
+fn format_uuid_blob(bytes: &[u8], may_be_text: bool) -> Result<String> {
+    let text = str::from_utf8(bytes).ok();
+    if let Some(text) = text.filter(|text| may_be_text && text.len() == 16 && !text.contains(char::is_control)) {
+        return Err(ParquetError::General(format!(
+            "'{text}' was written as a BLOB, and may be text or the 16 bytes of a UUID; declare that field a BLOB with \
+             `coldq table refresh --type`"
+        )));
+    }
+    let uuid = <[u8; 16]>::try_from(bytes).ok().or_else(|| parse_uuid(text?));
+    let text = uuid.map(|uuid| format_uuid(&uuid)).or_else(|| text.map(str::to_owned));
+    Ok(text.unwrap_or_else(|| bytes.escape_ascii().to_string()))
 }
 
 impl LeafConversion {
@@ -54,7 +62,9 @@ impl LeafConversion {
             }
             (_, ConvertedType::INTERVAL, _) => Self::Interval,
             (.., Some(LogicalType::Uuid)) if target_type.is_string() => Self::Uuid,
-            _ if is_uuid_blob(leaf) && target_type.is_string() => Self::UuidBlob,
+            _ if is_uuid_blob(leaf) && target_type.is_string() => {
+                Self::UuidBlob { may_be_text: is_inserted_uuid_blob(leaf) }
+            }
             _ => Self::Unchanged,
         }
     }
@@ -72,10 +82,13 @@ impl LeafConversion {
                 Arc::new(intervals.collect::<IntervalMonthDayNanoArray>())
             }
             Self::Uuid => format_uuids(array),
-            Self::UuidBlob => {
+            Self::UuidBlob { may_be_text } => {
                 let blobs = cast(array, &DataType::Binary)?;
-                let texts = blobs.as_binary::<i32>().iter().map(|bytes| bytes.map(format_uuid_blob));
-                Arc::new(texts.collect::<StringViewArray>())
+                let texts = blobs
+                    .as_binary::<i32>()
+                    .iter()
+                    .map(|bytes| bytes.map(|bytes| format_uuid_blob(bytes, *may_be_text)).transpose());
+                Arc::new(texts.collect::<Result<StringViewArray>>()?)
             }
             Self::Unchanged => Arc::clone(array),
         })
