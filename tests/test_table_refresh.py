@@ -1,5 +1,7 @@
 """Which files `table add` and `table refresh` take, and what they commit beside other commands."""
 
+import re
+import time
 from dataclasses import replace
 from functools import partial
 from itertools import cycle, islice
@@ -40,7 +42,10 @@ def refresh_with_conflicts(table, commands, *arguments):
 
     with start_proxy(table.cloud.variables["AWS_ENDPOINT_URL_S3"], handle_request) as proxy:
         cloud = replace(table.cloud, variables={**table.cloud.variables, "AWS_ENDPOINT_URL_S3": proxy.url})
-        return cloud.run_command("table", "refresh", *arguments, check=False), len(listings)
+        process = cloud.run_command("table", "refresh", *arguments, check=False)
+    # Waits for a command that outlasts the refresh.
+    with lock:
+        return process, len(listings)
 
 
 def test_refresh_keeps_a_concurrent_change_of_the_url(table):
@@ -76,10 +81,25 @@ def test_refresh_does_not_take_a_concurrent_copy_for_an_insertion(cloud):
 
 
 def test_refresh_ends_at_its_timeout_while_its_table_keeps_changing(table):
-    declarations = [partial(table.add_files, "--type", f"id={name}") for name in ("INTEGER", "DOUBLE")]
-    process, _ = refresh_with_conflicts(table, islice(cycle(declarations), 200), "--timeout", "1s")
+    commit_times = []
+
+    def declare_type(name):
+        commit_times.append(time.monotonic())
+        table.add_files("--type", f"id={name}")
+
+    declarations = [partial(declare_type, name) for name in ("INTEGER", "DOUBLE")]
+    start_time = time.monotonic()
+    process, _ = refresh_with_conflicts(table, islice(cycle(declarations), 600), "--timeout", "3s")
     # The deadline may pass in a query, between attempts, or while the proxy holds a commit.
-    assert process.returncode == 1 and any(text in process.stderr for text in ("timeout", "timed out", "unknown"))
+    expected_pattern = (
+        "kept changing the tables for timeout=3s|did not finish within its timeout of 3s"
+        "|did not confirm the commit of dataset version"
+    )
+    assert process.returncode == 1 and re.search(expected_pattern, process.stderr), process.stderr
+    assert time.monotonic() - start_time >= 1.5
+    assert commit_times and commit_times[-1] - commit_times[0] < 3.25
+    # Version 1 is the fixture's, and each conflict adds one, so the failed refresh has added none.
+    assert table.add_files("--type", "id=VARCHAR").stdout == f"{len(commit_times) + 2}\n"
 
 
 def test_declaration_outlives_the_last_file_of_its_column(table):

@@ -68,8 +68,10 @@ async fn run_until_timeout(world: &Arc<World>, task_count: u32) -> Result<(Strin
         (QueryRequest { records_timeline: true, ..world.create_request(TIMEOUT) }, builder.build_workload().graph);
     let handle = world.start_client().submit_query(request, &graph).await?;
     let query_id = handle.get_record().query_id;
-    // The client stays until it has invoked all roots. The workers then commit the timeout.
-    sleep(Duration::from_millis(task_count.into()) * 4).await;
+    if task_count > 20 {
+        // The client stays until it has invoked all roots. The workers then commit the timeout.
+        sleep(Duration::from_millis(task_count.into()) * 4).await;
+    }
     drop(handle);
     sleep(TIMEOUT * 2).await;
     let outcome = world.start_client().open_query(query_id).await?.wait_for_outcome().await?;
