@@ -15,7 +15,7 @@ A repair by the request that meets a missing record was rejected: it would also 
 
 **A flaw of the fix,** which an independent model tester of the runtime found by reading. If the attempt was delayed across a whole deletion, the
 bucket existed again. The attempt now reads each leader's clock before the records, and its commands carry that
-[deadline](bug-delayed-commit-destroys-the-previous-object.md). A leader remembers a fence for 10 s after its end, and refuses a command that started
+[deadline](bug-delayed-commit-destroys-the-previous-object.md). A leader remembers a fence for 32 s after its end, and refuses a command that started
 before that end. A failed deletion restores its records in the same way. The listing also [disturbed health reports](bug-workers-on-a-host-that-loses-large-packets.md).
 
 **Test.** `tests/stand_ins/test_partial_buckets.py`. The kill's timing is not controlled, so it interrupts 200 requests.

@@ -12,7 +12,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use coldq_profile::{AccessKey, NodeState, accept_connection, bind_listener, configure_transport, probe_node};
+use coldq_profile::{
+    AccessKey, NodeState, accept_connection, bind_listener, configure_transport, probe_node, probe_node_with_padding,
+};
 use tokio::io::copy_bidirectional_with_sizes;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, watch};
@@ -163,8 +165,49 @@ impl Backend {
     }
 
     async fn update_state(&self) -> NodeState {
-        let new_state = probe_node(&self.address).await.state;
+        let new_state = probe_node_with_padding(&self.address).await.state;
         self.state.send_if_modified(|state| std::mem::replace(state, new_state) != new_state);
         new_state
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    /// Starts a ready node that answers with its `name`, but closes the connection of a request above `max_size`.
+    async fn start_node(name: &'static str, max_size: usize) -> io::Result<String> {
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let address = listener.local_addr()?.to_string();
+        let response = format!("HTTP/1.0 200 {name}\r\n\r\n{{\"state\":\"ready\",\"impaired_nodes\":{{}}}}");
+        tokio::spawn(async move {
+            while let Ok((mut stream, _)) = listener.accept().await {
+                let mut request = Vec::new();
+                while !request.ends_with(b"\r\n\r\n") && stream.read_buf(&mut request).await.is_ok_and(|size| size > 0)
+                {
+                }
+                if request.len() <= max_size {
+                    let _ = stream.write_all(response.as_bytes()).await;
+                }
+            }
+        });
+        Ok(address)
+    }
+
+    #[tokio::test]
+    async fn endpoint_avoids_a_node_that_answers_only_small_requests() -> io::Result<()> {
+        let addresses = vec![start_node("faulty", 1400).await?, start_node("intact", usize::MAX).await?];
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let address = listener.local_addr()?;
+        tokio::spawn(FailoverProxy::new(addresses, 0, Duration::from_secs(60)).serve_endpoint(listener, address));
+
+        let (mut client, mut response) = (TcpStream::connect(address).await?, String::new());
+        client.write_all(b"GET / HTTP/1.0\r\n\r\n").await?;
+        client.read_to_string(&mut response).await?;
+
+        assert!(response.starts_with("HTTP/1.0 200 intact"), "response={response}");
+        Ok(())
     }
 }

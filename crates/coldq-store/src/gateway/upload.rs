@@ -17,7 +17,8 @@ use super::routing::Route;
 use super::{Gateway, RequestContext};
 use crate::blocks::UncommittedBlock;
 use crate::error::{StoreError, StoreResult};
-use crate::index::deadline::{Deadline, LeaderTime};
+use crate::index::FENCE_RETENTION;
+use crate::index::deadline::Deadline;
 use crate::index::protocol::{BucketState, Command, Query, StoredBody};
 use crate::object::{BlockId, Content, EntityTag, INLINE_SIZE_LIMIT, LocatedBlock, ObjectName};
 use crate::topology::GroupIndex;
@@ -29,7 +30,7 @@ const MAX_BLOCK_FILL_TIME: Duration = Duration::from_secs(20);
 const MAX_UNVERIFIED_TIME: Duration = Duration::from_secs(2);
 /// The time from a verification to its commit. It doubles after each refusal, so that a slow cluster can still commit.
 const MIN_COMMIT_TIMEOUT: Duration = Duration::from_secs(4);
-const MAX_COMMIT_TIMEOUT: Duration = Duration::from_secs(32);
+const MAX_COMMIT_TIMEOUT: Duration = FENCE_RETENTION;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum UploadKind {
@@ -63,25 +64,25 @@ impl Gateway {
         let is_inline = size < INLINE_SIZE_LIMIT && matches!(kind, UploadKind::Object | UploadKind::CopiedObject);
         let (mut inline_bytes, mut blocks, mut _inline_permit) = (Vec::new(), Vec::new(), None);
         let write_time = Instant::now();
-        let (end_time, leader_time) = if is_inline {
+        let (end_time, bucket) = if is_inline {
             _inline_permit = self.receive_inline_body(&mut body, &mut inline_bytes).await?;
             (pacer.reserve_bytes(size as usize), None)
         } else {
             let query = Query::GetBucket { bucket: name.bucket.clone() };
             let bucket: BucketState = Box::pin(self.index.run_query(route.group, route.charge.take(), query)).await?;
             let end_time = Box::pin(self.store_blocks(route.group, &bucket, &mut body, pacer, &mut blocks)).await?;
-            (end_time, Some(bucket.leader_time))
+            (end_time, Some(bucket))
         };
         let (digest, checksums) = body.verify_end().await?;
         let create_command = |content| Arc::new(create_command(name.clone(), StoredBody { size, digest, content }));
-        let result = match leader_time {
+        let result = match bucket {
             None => {
                 let command = create_command(Content::Inline(inline_bytes.into()));
                 self.commit_new_key(route, &name, command, None).await.map(drop)
             }
-            Some(leader_time) => {
+            Some(bucket) => {
                 let command = create_command(Content::Blocks(list_locations(&blocks)));
-                Box::pin(self.commit_blocks(route.group, &name, command, blocks, write_time, leader_time)).await
+                Box::pin(self.commit_blocks(route.group, &name, command, blocks, write_time, bucket)).await
             }
         };
         drop(_inline_permit);
@@ -90,7 +91,7 @@ impl Gateway {
         Ok((EntityTag { digest, part_count: 0 }, checksums))
     }
 
-    /// Commits `command`, which refers to `blocks`. `write_time` and `leader_time` precede the write of the first block.
+    /// Commits `command`, which refers to `blocks`. `write_time` and `bucket` precede the write of the first block.
     ///
     /// No node repairs the blocks before the commit. So the leader refuses a command that arrives long after they were
     /// written or verified, which could replace an intact object by an unreadable one.
@@ -101,17 +102,21 @@ impl Gateway {
         command: Arc<Command>,
         blocks: Vec<UncommittedBlock>,
         write_time: Instant,
-        leader_time: LeaderTime,
+        bucket: BucketState,
     ) -> StoreResult<()> {
         let locations = list_locations(&blocks);
         let verify_blocks = async || {
-            let (local_time, query) = (Instant::now(), Query::GetLeaderTime);
-            let leader_time: LeaderTime = self.index.run_query(group, None, query).await?;
+            let (local_time, query) = (Instant::now(), Query::GetBucket { bucket: name.bucket.clone() });
+            let BucketState { record, leader_time, .. } = self.index.run_query(group, None, query).await?;
+            if record.redundancy != bucket.record.redundancy {
+                let message = format!("bucket `{}` got another redundancy during the upload", name.bucket);
+                return Err(StoreError::Unavailable(message));
+            }
             self.blocks.verify_blocks(&locations).await.map(|()| (local_time, leader_time))
         };
         let is_slow = write_time.elapsed() > MAX_UNVERIFIED_TIME;
         let (mut verification_time, mut start_time) =
-            if is_slow { verify_blocks().await? } else { (write_time, leader_time) };
+            if is_slow { verify_blocks().await? } else { (write_time, bucket.leader_time) };
         // From here on the index may refer to the blocks, so only its refusal allows deleting them.
         blocks.into_iter().map(UncommittedBlock::release_block).for_each(drop);
         let commit_with_retries = async {

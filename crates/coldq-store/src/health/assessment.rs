@@ -15,8 +15,10 @@ use crate::topology::NodeIndex;
 const ASSESSMENT_INTERVAL: Duration = Duration::from_millis(100);
 /// One broken link names neither end. Reads go through a relay.
 const MIN_BROKEN_LINK_COUNT: usize = 2;
-/// Of the nodes that still report, one in this many can be named for its links.
+/// One node in this many can be named for its links to peers, and as many for their links to the index.
 const NODES_PER_CUT_OFF_NODE: usize = 4;
+/// A node that its peers reach is named after this many missing reports, since it cannot repair without the index.
+const MAX_MISSING_REPORT_COUNT: u32 = 16;
 /// Reconstructing all reads from one in 32 nodes adds 22% to the traffic.
 const NODES_PER_SLOW_NODE: usize = 32;
 /// A node that has recovered stays excluded for a while, and must not keep the next slow one from being named.
@@ -71,6 +73,7 @@ impl HealthAssessment {
         }
         if now - self.assessment_time >= ASSESSMENT_INTERVAL {
             let mut impaired_nodes = self.find_disconnected_nodes(now);
+            self.add_nodes_without_index(&mut impaired_nodes, now);
             self.add_slow_nodes(&mut impaired_nodes, now);
             for (_, node) in self.records.iter().zip(0..).filter(|(record, _)| record.has_disk_failed) {
                 // The last report of an unreachable node is outdated.
@@ -114,6 +117,16 @@ impl HealthAssessment {
             }
         }
         impaired_nodes
+    }
+
+    fn add_nodes_without_index(&self, impaired_nodes: &mut ImpairedNodes, now: Instant) {
+        let report_timeout = MAX_MISSING_REPORT_COUNT * get_report_interval(self.records.len());
+        let silent_nodes: Vec<_> = (self.records.iter().zip(0..))
+            .filter(|(record, node)| now - record.report_time > report_timeout && !impaired_nodes.contains_key(node))
+            .map(|(_, node)| (node, Impairment::PartlyCutOff))
+            .take(self.records.len().div_ceil(NODES_PER_CUT_OFF_NODE))
+            .collect();
+        impaired_nodes.extend(silent_nodes);
     }
 
     fn add_slow_nodes(&mut self, impaired_nodes: &mut ImpairedNodes, now: Instant) {

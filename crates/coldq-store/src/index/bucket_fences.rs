@@ -16,8 +16,8 @@ use crate::object::ObjectName;
 
 /// Ends the fence of a gateway that has crashed.
 const FENCE_LIFETIME: Duration = Duration::from_secs(10);
-/// How long a fence is remembered after its end. No deadline of a `CreateBucket` may have a longer timeout.
-pub const FENCE_RETENTION: Duration = Duration::from_secs(10);
+/// How long a fence is remembered after its end. No deadline of a command may have a longer timeout.
+pub const FENCE_RETENTION: Duration = Duration::from_secs(32);
 
 /// The bucket and the expiry time of each token.
 #[derive(Default)]
@@ -36,7 +36,7 @@ impl BucketFences {
     }
 
     /// Fails if `command` would create a fenced bucket, add an object to it, or delete a bucket without a fence.
-    /// A creation with the `start_time` of a deadline also fails if a fence has ended since then.
+    /// A creation or `PutObject` with the `start_time` of a deadline also fails if a fence has ended since then.
     pub fn check_command(&self, command: &Command, start_time: Option<Instant>) -> StoreResult<()> {
         let now = Instant::now();
         match command {
@@ -45,6 +45,12 @@ impl BucketFences {
                 if self.has_fence_since(bucket, now) =>
             {
                 Err(StoreError::BucketIsFenced(bucket.clone()))
+            }
+            // The bucket may have been created again with another redundancy, which the gateway must check.
+            Command::PutObject { name, .. }
+                if start_time.is_some_and(|time| self.has_fence_since(&name.bucket, time)) =>
+            {
+                Err(StoreError::DeadlineExceeded)
             }
             Command::CreateBucket { bucket, .. } if self.has_fence_since(bucket, start_time.unwrap_or(now)) => {
                 Err(StoreError::BucketIsFenced(bucket.clone()))

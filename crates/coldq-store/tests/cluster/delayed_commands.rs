@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use coldq_aws::ObjectLocation;
+use coldq_store::Redundancy;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
@@ -206,5 +207,46 @@ async fn deletion_is_not_confirmed_if_a_new_leader_has_restored_a_record() -> Re
         matches!((deletion_status, head_status), (204, 404) | (500, _) | (503, 200)),
         "DELETE got status {deletion_status}, and a later HEAD got {head_status}"
     );
+    Ok(())
+}
+
+#[tokio::test]
+async fn partial_bucket_is_completed_while_the_first_store_node_has_no_index() -> Result<()> {
+    let cluster = start_cluster(3).await?;
+    let creation_count = AtomicUsize::new(0);
+    cluster.network.block_segments(move |segment| {
+        let previous_count =
+            creation_count.fetch_add(has_command(segment, 2, CREATE_BUCKET_PREFIX).into(), Ordering::SeqCst);
+        let is_cut_off = segment.sender == Node::Store(0) || (segment.sender == Node::Store(2) && previous_count > 0);
+        is_cut_off && matches!(segment.receiver, Node::Index(_))
+    });
+
+    assert_eq!(read_status(send_bucket_request(&cluster, 2, "PUT").await?).await?, 500);
+
+    wait_until("the bucket is completed", async || Ok(run_bucket_request(&cluster, 1, "HEAD").await? == 200)).await
+}
+
+#[tokio::test]
+async fn single_copy_upload_is_not_committed_to_a_recreated_bucket_with_two_copies() -> Result<()> {
+    let cluster = start_cluster(3).await?;
+    let (location, body, buckets) =
+        (ObjectLocation::new("other", "key"), create_body(BLOCK_SIZE + 1), ["other".into()]);
+    // Only an upload above 2 s reads its bucket again before its first commit.
+    for delay in [Duration::ZERO, Duration::from_secs(3)] {
+        retry_request(|| cluster.admin.create_buckets(&buckets, Redundancy::SingleCopy)).await?;
+        let mut stream = TcpStream::connect(cluster.get_address(Node::Store(0))).await?;
+        stream.write_all(cluster.create_request_head(LOADER_KEY, "PUT", &location, body.len())?.as_bytes()).await?;
+        stream.write_all(&body[..BLOCK_SIZE]).await?;
+        wait_until("the first block is stored", async || Ok(cluster.count_block_files(0..3) > 0)).await?;
+        assert!(matches!(run_bucket_request(&cluster, 1, "DELETE").await?, 204 | 404));
+        assert_eq!(run_bucket_request(&cluster, 1, "PUT").await?, 200);
+        sleep(delay).await;
+
+        stream.write_all(&body[BLOCK_SIZE..]).await?;
+
+        assert_eq!(read_status(stream).await?, 503, "delay={delay:?}");
+        wait_until("the blocks are deleted", async || Ok(cluster.count_block_files(0..3) == 0)).await?;
+        assert!(matches!(run_bucket_request(&cluster, 1, "DELETE").await?, 204 | 404));
+    }
     Ok(())
 }

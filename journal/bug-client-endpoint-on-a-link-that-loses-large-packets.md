@@ -1,0 +1,12 @@
+# A client stayed on a host whose link lost large packets
+
+**Found by** an independent model tester of the store. Packets above 1,400 bytes were dropped between a client's machine and its preferred host.
+Three of three queries timed out, although two other hosts were reachable.
+
+**Cause.** The endpoint's forwarder sent small probes, as the [launcher](bug-workers-on-a-host-that-loses-large-packets.md) once did.
+
+**Fix.** It sends the launcher's padded probe.
+
+**Cost.** 9 kB in each direction per probe, every 400 ms while a node has connections or is not ready.
+
+**Test.** `endpoint_avoids_a_node_that_answers_only_small_requests` in `crates/coldq-cloud/src/failover.rs`.

@@ -1,0 +1,16 @@
+# No node repaired blocks or buckets while the responsible one had no index
+
+**Found by** an independent model tester of the store. Store node 0 reached its peers but no index node, and node 1 lost its disk. After 150 s,
+60 of 120 blocks still had one copy, and the loss of a second disk destroyed 21 and 19 confirmed objects in two runs. e11a78a lost 24.
+Partial buckets were not completed either, and `cloud status` did not name node 0.
+
+**Cause.** The nearest predecessor that is not impaired moves a node's blocks, and the first such node completes buckets. A node whose health
+reports had stopped was named only if a peer could not reach it either. So node 0 kept both duties.
+
+**Fix.** A node is `partly_cut_off` after 16 missing reports, which is 8 s in clusters of up to 166 nodes. At most a quarter of the nodes, rounded up, are named
+for that, so that an overloaded index does not stop the placement of blocks.
+
+**Cost.** After the repair delay, the blocks of the named node are moved too.
+
+**Test.** `partial_bucket_is_completed_while_the_first_store_node_has_no_index` in `crates/coldq-store/tests/cluster/delayed_commands.rs`.
+In the tester's case, every block now has two copies after 60 s, and all 120 objects survive the second loss.
