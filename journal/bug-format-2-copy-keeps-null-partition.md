@@ -7,13 +7,12 @@ A refresh kept the NULL, although all originals existed. Copies with inserted ro
 
 **Fix.** A copy is replaced if its statistics show a NULL in a partition column of its originals, or exclude the value of one of their directories.
 Its inserted rows are found as in bug-misread-copy-with-tied-rows.md: without that column, or else with each of its two readings. A copy with another
-stale column and inserted rows is split in the same way.
+stale column and inserted rows is split in the same way; the second reading of a rounded one has the copy's type.
 
 **Cost.** While a table has such copies, each refresh reads the file statistics of each directory column. A correct copy with a NULL there is replaced too, once.
 Comparing its rows instead would take a query for each copy. No time was measured.
 
-**Open.** A copy stays if an original is deleted or archived (bug-format-2-copy-keeps-misread-values.md). It also stays if only a rounded column tells an
-inserted row from an original's. That would need the originals read with the earlier type, which was not built.
+**Open.** A copy stays if an original is deleted or archived (bug-format-2-copy-keeps-misread-values.md).
 
 The same tester found a refresh that is always refused: the copies lack a directory column `run`, and their originals are deleted. That refusal stays, because
 accepting the copies would give their rows NULL for `run`. The error's last remedy, `CREATE TABLE AS`, works, and now has a test.

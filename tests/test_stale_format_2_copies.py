@@ -12,6 +12,7 @@
 | `blobs`, `inserted_blobs` | The UUID `u` was copied or inserted as text, before a file with a BLOB was uploaded |
 | `runs` | Each day was copied without the column `run` of its directory, and then deleted |
 | `rounded` | 0.1 was copied as a declared FLOAT, with an inserted row. The column was then declared a DOUBLE |
+| `rounded_tied` | The same, and the inserted row has the ID of the original's |
 """
 
 import tarfile
@@ -49,6 +50,7 @@ def stale_cloud(tmp_path_factory):
         ("stored", "day", ["2,", "3,3", "4,4"]),
         ("texts", "v.x", [f"0,{UUID(int=10)}", "1,ORD-202601150001", "2,Zürich", "3,O'Neil"]),
         ("rounded", "x", ["1,0.1", "2,2.0"]),
+        ("rounded_tied", "x", ["1,0.1", "1,2.0"]),
         ("blobs", "octet_length(u)", ["0,16", "1,16"]),
     ],
 )

@@ -88,6 +88,7 @@ pub(crate) fn cast_or_null(array: &ArrayRef, table_type: &DataType) -> Result<Ar
     match (array.data_type(), table_type) {
         (file_type, _) if file_type == table_type => Ok(Arc::clone(array)),
         (DataType::Date32 | DataType::Timestamp(..), DataType::Timestamp(..)) => cast_times(array, table_type),
+        (DataType::FixedSizeBinary(_), DataType::Utf8View) => cast(&cast(array, &DataType::BinaryView)?, table_type),
         (DataType::Float64, DataType::Float32) => {
             let narrow_float =
                 |value: f64| Some(value as f32).filter(|narrowed| narrowed.is_finite() || !value.is_finite());

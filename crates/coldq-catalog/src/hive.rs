@@ -1,6 +1,6 @@
 //! Partition columns from `name=value` directories, typed as DuckDB types them.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::array::{
@@ -15,6 +15,8 @@ use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use crate::{CatalogError, DataFile, FileLayout, Result, TableColumn, convert_to_table_type};
 
 pub const NULL_DIRECTORY_VALUE: &str = "__HIVE_DEFAULT_PARTITION__";
+/// Holds every value of every `Decimal128` type.
+const WIDEST_DECIMAL: DataType = DataType::Decimal256(76, 38);
 
 /// Returns the raw value of each partition directory in `key`, ordered by name. The outermost of a name wins.
 fn split_partitions(key: &str) -> BTreeMap<&str, &str> {
@@ -152,7 +154,17 @@ pub fn infer_partitions<'a>(keys: impl Iterator<Item = &'a str>) -> Vec<Partitio
         let data_type = data_type.unwrap_or(DataType::Utf8View);
         Partition { name, data_type, distinct_count: values.len() }
     };
-    values_by_name.into_iter().map(describe_partition).collect()
+    // Names that differ in case are one column.
+    let mut partitions: Vec<(&str, HashSet<&str>)> = Vec::new();
+    let mut indices_by_name = HashMap::new();
+    for (name, values) in values_by_name {
+        let index = *indices_by_name.entry(name.to_ascii_lowercase()).or_insert(partitions.len());
+        match partitions.get_mut(index) {
+            Some((_, merged_values)) => merged_values.extend(values),
+            None => partitions.push((name, values)),
+        }
+    }
+    partitions.into_iter().map(describe_partition).collect()
 }
 
 fn parse_value(text: &str, data_type: &DataType) -> Option<ArrayRef> {
@@ -180,8 +192,14 @@ fn parse_value(text: &str, data_type: &DataType) -> Option<ArrayRef> {
             _ => return None,
         })
     };
-    parse_inferred_type()
-        .or_else(|| convert_to_table_type(Arc::new(StringViewArray::from_iter_values([&text])), data_type).ok())
+    parse_inferred_type().or_else(|| {
+        let mut value: ArrayRef = Arc::new(StringViewArray::from_iter_values([&text]));
+        // A cast from text rounds, while one from a wider decimal fails.
+        if matches!(data_type, DataType::Decimal128(..)) {
+            value = convert_to_table_type(value, &WIDEST_DECIMAL).ok()?;
+        }
+        convert_to_table_type(value, data_type).ok()
+    })
 }
 
 impl TableColumn {

@@ -199,13 +199,9 @@ impl SortedCopy {
         let mut version = DatasetVersion { number: version_number, ..DatasetVersion::default() };
         version.insert_table("copied", Arc::clone(&copied));
 
-        // The record does not show whether format 2 read the directories of these columns.
+        // The record does not show whether format 2 did misread these columns.
         let misread_names = &self.misread_column_names;
-        let ignore_directories = |column: &TableColumn| TableColumn {
-            is_partition: column.is_partition && !misread_names.contains(&column.name),
-            ..column.clone()
-        };
-        let misread_columns = columns.iter().map(ignore_directories).collect_vec();
+        let misread_columns = columns.iter().map(|column| self.describe_misread_column(column)).collect_vec();
         for columns in [columns, misread_columns].into_iter().dedup() {
             let builder = TableBuilder::with_directories(record.url.clone(), originals.clone(), &columns)?;
             let mut originals = builder.build_record(store).await?;
@@ -217,6 +213,23 @@ impl SortedCopy {
             }
         }
         Ok(None)
+    }
+
+    /// Returns `column` as format 2 may have read it: without its directories, and rounded to the copy's narrower type.
+    fn describe_misread_column(&self, column: &TableColumn) -> TableColumn {
+        if !self.misread_column_names.contains(&column.name) {
+            return column.clone();
+        }
+        let is_narrower = |copy_type: &&DataType| match (copy_type, &column.data_type) {
+            (DataType::Timestamp(copy_unit, copy_zone), DataType::Timestamp(unit, zone)) => {
+                copy_unit < unit && copy_zone == zone
+            }
+            types => matches!(types, (DataType::Float32, DataType::Float64)),
+        };
+        match self.sources.find_column(&column.name).map(|copied| &copied.data_type).filter(is_narrower) {
+            Some(copy_type) => TableColumn { data_type: copy_type.clone(), ..column.clone() },
+            None => TableColumn { is_partition: false, ..column.clone() },
+        }
     }
 
     pub fn has_archived_original(&self) -> bool {

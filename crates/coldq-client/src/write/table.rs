@@ -72,6 +72,13 @@ impl StatementContext<'_> {
         let write =
             self.write_new_rows(&format!("CREATE TABLE {name}"), &definition.sql, &self.options, base, None).await?;
         let commit = write.commit_new_table(base, name).await;
+        if let Err(ClientError::TableChanged(_)) = commit
+            && let Ok(Some(change)) = definition.resolve_conflict(true)
+            && catalog.load_version(None).await.is_ok_and(|version| version.find_table(name).is_some())
+        {
+            write.report_commit(Ok(None)).await;
+            return Ok(change);
+        }
         write.finish_write(&format!("table `{name}`"), commit.map(Some)).await
     }
 

@@ -1,0 +1,30 @@
+"""The types of partition directories and of `--type` keep their values."""
+
+import pyarrow as pa
+from test_optimized_tables import Table
+
+
+def test_declared_decimal_does_not_round_a_directory_value(cloud):
+    table = Table(cloud)
+    table.put_file("strike=2.20/0.parquet", id=[1])
+    table.add_files("--type", "strike=DECIMAL(5,1)")
+    assert table.read_rows() == ["1,2.2"]
+    table.put_file("strike=2.25/0.parquet", id=[2])
+    table.assert_refresh_fails("strike=2.25")
+
+
+def test_directory_names_that_differ_in_case_have_one_type(cloud):
+    table = Table(cloud)
+    table.put_file("Date=2024-01-02 10:00:00/0.parquet", id=[1])
+    table.put_file("date=2024-01-03/0.parquet", id=[2])
+    table.add_files()
+    assert table.read_rows() == ["1,2024-01-02 10:00:00", "2,2024-01-03"]
+
+
+def test_bytes_of_a_fixed_length_can_be_declared_text(cloud):
+    table = Table(cloud)
+    for symbol in ("AAPL", "MSFT"):
+        values = pa.array([symbol.encode(), None], pa.binary(4))
+        table.put_file(f"{symbol}.parquet", s=values, v=pa.ListArray.from_arrays([0, 1, 2], values))
+    table.add_files("--type", "s=VARCHAR", "--type", "v=VARCHAR[]")
+    assert table.run_sql("SELECT s, v[1] FROM t WHERE s = 'MSFT'") == ["MSFT,MSFT"]
