@@ -1,12 +1,16 @@
 """Writes and refreshes whose base version is superseded, or whose store stalls."""
 
+import json
 import time
-from threading import Lock
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event, Lock
 from urllib.parse import unquote
 
 import pytest
 from test_optimized_tables import Table
 
+from harness.process import wait_until
+from harness.proxied_cloud import start_proxied_cloud
 from harness.proxied_command import run_proxied_command
 from harness.proxy import forward_request
 
@@ -62,3 +66,50 @@ def test_refresh_ends_at_its_timeout_while_the_store_stalls(table):
 
     process = run_proxied_command(table.cloud, stall_until_exit, "table", "refresh", "--timeout", "1s")
     assert "did not finish within" in process.stderr
+
+
+def test_refresh_reads_only_the_new_write_records_after_an_insertion(table):
+    version_paths, record_paths, lock = set(), set(), Lock()
+
+    def insert_first(request, _):
+        with lock:
+            if version_paths and request.path.endswith("write.json"):
+                record_paths.add(request.path)
+            if request.method == "PUT" and "/catalog/versions/" in request.path and not version_paths:
+                version_paths.add(request.path)
+                table.run_sql("INSERT INTO t SELECT 2")
+        return forward_request(request)
+
+    assert run_proxied_command(table.cloud, insert_first, "table", "refresh").returncode == 0
+    assert len(record_paths) == 1
+    assert table.run_sql("FROM t") == ["1", "0", "2"]
+
+
+@pytest.mark.parametrize(("action", "is_expired"), [("drop", True), ("keep", False)])
+def test_refresh_commits_nothing_after_its_query_is_cancelled(tmp_path, action, is_expired):
+    with start_proxied_cloud(tmp_path) as proxied, ThreadPoolExecutor() as executor:
+        table, may_workers_run = Table(proxied.cloud), Event()
+        cloud = table.cloud
+        for name, values in {"a": [1, 2], "b": [1, 3], "c": [2, 4]}.items():
+            table.put_file(f"{name}.parquet", i=values)
+        table.add_files()
+        table.optimize_files("--sort-by", "i")
+        table.delete_file("a.parquet")
+
+        def read_last_query():
+            return json.loads(cloud.run_command("history", "--format", "json").stdout)[0]
+
+        proxied.worker_proxy.handler = lambda request: may_workers_run.wait() and forward_request(request)
+        try:
+            refresh = executor.submit(cloud.run_command, "table", "refresh", "--repeated-rows", action, check=False)
+            wait_until(lambda: read_last_query()["status"] == "running", "the refresh starts a query")
+            if is_expired:
+                table.run_sql("CREATE VIEW v AS SELECT 1")
+                cloud.run_command("gc", "--version-retention", "0s")
+            versions = cloud.run_command("table", "versions").stdout
+            cloud.run_command("cancel", read_last_query()["query_id"])
+        finally:
+            may_workers_run.set()
+
+        assert refresh.result().returncode == 130
+        assert cloud.run_command("table", "versions").stdout == versions

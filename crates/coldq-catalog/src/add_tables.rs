@@ -192,6 +192,7 @@ pub async fn add_tables<E: From<CatalogError>>(
         };
         let version_number = match catalog.run_step(Box::pin(build_tables)).await {
             Ok(()) => commit_tables(catalog, &base, &tables, &mut listed_tables).await?,
+            Err(error) if runner.is_cancellation(&error) => return Err(error),
             Err(error) => {
                 if !catalog.run_step(catalog.is_expired(base.number)).await.unwrap_or(false) {
                     return Err(error);

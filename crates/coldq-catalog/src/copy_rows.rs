@@ -100,6 +100,11 @@ pub enum RepeatedRows {
 
 /// Runs queries that read only the tables of `version`.
 pub trait CopyQueryRunner<E> {
+    /// Returns true if the error is that of a cancelled query, which must end the command.
+    fn is_cancellation(&self, _error: &E) -> bool {
+        false
+    }
+
     fn has_rows(&self, sql: &str, version: DatasetVersion) -> impl Future<Output = Result<bool, E>>;
 
     /// Returns the position in `table` of the first row of each file that may have a row in common with another file.

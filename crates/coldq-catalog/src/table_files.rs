@@ -49,8 +49,7 @@ impl Catalog {
         current: &TableRecord,
         table: &TableRecord,
     ) -> Result<Option<Arc<TableRecord>>> {
-        if !(current.is_same_table(previous) && table.is_same_table(previous))
-            || !current.has_same_definitions(previous)
+        if !(current.is_same_table(previous) && table.is_same_table(previous) && current.has_same_definitions(previous))
             || current.attributes != previous.attributes
             || previous.check_is_writable().and(table.check_is_writable()).is_err()
         {
@@ -58,16 +57,18 @@ impl Catalog {
         }
         let (previous_files, current_files, files) = futures::try_join!(
             self.open_files(previous, &[]),
-            self.load_files(current, &[]),
+            self.open_files(current, &[]),
             self.open_files(table, &[])
         )?;
         let mut remaining_files = current_files.iterate_files();
         let is_prefix = (previous_files.iterate_files())
             .all(|old| remaining_files.next().is_some_and(|file| (&file.key, &file.etag) == (&old.key, &old.etag)));
         let inserted_keys: HashSet<&String> = remaining_files.clone().map(|file| &file.key).collect();
+        let directories: Option<BTreeSet<_>> =
+            remaining_files.map(|file| current_files.find_write_directory(file)).collect();
+        let Some(directories) = directories.filter(|_| is_prefix && !inserted_keys.is_empty()) else { return Ok(None) };
         // An appended copy may hold an original that `table` lists.
-        let is_inserted = |file| current_files.find_write(file).is_some_and(|write| write.order.is_none());
-        if !is_prefix || inserted_keys.is_empty() || !remaining_files.all(is_inserted) {
+        if self.read_write_records(directories).await?.values().any(|write| write.order.is_some()) {
             return Ok(None);
         }
         let mut inserted_files = Vec::new();

@@ -381,7 +381,10 @@ impl Listing<'_> {
             copy.compare_rows(files, &history, repeated_rows, runner).await?;
             let result = copy.find_unshared_originals(files, version_number, runner).await;
             // That query only prevents later refusals, and `keep` must succeed with unreadable originals.
-            if repeated_rows == Some(RepeatedRows::Keep) { Ok(()) } else { result }
+            match result {
+                Err(error) if repeated_rows == Some(RepeatedRows::Keep) && !runner.is_cancellation(&error) => Ok(()),
+                result => result,
+            }
         };
         let comparisons = self.writes.iterate_copies_mut().map(compare_copy);
         futures::stream::iter(comparisons.collect_vec()).buffered(CONCURRENT_COMPARISON_COUNT).try_collect().await

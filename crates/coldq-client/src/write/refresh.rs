@@ -43,6 +43,10 @@ impl<'a> RefreshQueryRunner<'a> {
 }
 
 impl CopyQueryRunner<ClientError> for RefreshQueryRunner<'_> {
+    fn is_cancellation(&self, error: &ClientError) -> bool {
+        error.is_cancellation()
+    }
+
     async fn has_rows(&self, sql: &str, version: DatasetVersion) -> Result<bool> {
         let batches = self.run_query(&format!("SELECT 1 FROM ({sql}) LIMIT 1"), &version).await?;
         Ok(batches.iter().any(|batch| batch.num_rows() > 0))
