@@ -1,12 +1,17 @@
 """The shell, on a terminal and with a script on stdin."""
 
+import os
+import signal
 import subprocess
+import termios
 
 import pexpect
 import pytest
 from pyarrow import parquet
 
 from harness.process import build_environment, get_binary_path
+
+PASTE_ON, PASTE_OFF = "\x1b[?2004h", "\x1b[?2004l"
 
 
 @pytest.fixture
@@ -150,3 +155,37 @@ def test_terminal_shows_progress_and_survives_an_interrupt_and_an_error(open_she
         shell.expect_exact("coldq> ")
         shell.send(f"{line}\r")
         shell.expect_exact(expected_text)
+
+
+def test_statement_that_is_pasted_after_a_command_waits_for_its_semicolon(open_shell):
+    shell = open_shell()
+    shell.send("\x1b[200~.mode jsonl\rSELECT count(*) AS n FROM range(1000)\x1b[201~\rWHERE range < 10;\r")
+    shell.expect(r'\{"n":(\d+)\}')
+    assert shell.match[1] == "10"
+
+
+@pytest.mark.parametrize("text", ["AAPL\tMSFT\tIBM", "x" * 6000], ids=["tabs", "long_line"])
+def test_text_that_is_pasted_during_a_statement_is_unchanged(open_shell, tmp_path, text):
+    os.mkfifo(tmp_path / "script.sql")
+    shell = open_shell()
+    shell.send(f".read {tmp_path}/script.sql\r")
+    # The command runs until the pipe is closed.
+    with (tmp_path / "script.sql").open("w") as script:
+        shell.expect(pexpect.TIMEOUT, timeout=1)
+        is_bracketed = shell.before.rfind(PASTE_ON) > shell.before.rfind(PASTE_OFF)
+        sql = f"SELECT length('{text}\r') AS n;"
+        shell.send(f"\x1b[200~{sql}\x1b[201~\r" if is_bracketed else f"{sql}\r")
+        shell.expect(pexpect.TIMEOUT, timeout=0.2)
+        script.write(".mode jsonl\n")
+    shell.expect(r'\{"n":(\d+)\}')
+    assert int(shell.match[1]) == len(text) + 1
+
+
+def test_termination_during_a_statement_restores_the_terminal(open_shell, endless_sql):
+    shell = open_shell()
+    shell.send(f"{endless_sql};\r")
+    shell.expect(r"stage \d of \d")
+    shell.kill(signal.SIGTERM)
+    shell.expect(pexpect.EOF)
+    local_flags = termios.tcgetattr(shell.child_fd)[3]
+    assert PASTE_OFF in shell.before and local_flags & termios.ICANON and local_flags & termios.ECHO

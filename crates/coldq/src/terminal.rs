@@ -1,7 +1,9 @@
-//! The progress line on stderr, and signals.
+//! The progress line on stderr, the input mode, and signals.
 
+use std::fs::File;
 use std::io::{IsTerminal, Write};
-use std::sync::LazyLock;
+use std::os::fd::AsRawFd;
+use std::sync::{LazyLock, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -49,6 +51,7 @@ static TERMINATION: LazyLock<watch::Sender<Option<i32>>> = LazyLock::new(|| watc
 const TERMINATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 fn exit_after_signal(signal_number: i32, detail: &str) -> ! {
+    restore_input_mode();
     // After SIGHUP the terminal may be closed.
     writeln!(std::io::stderr(), "error: terminated by signal {signal_number}{detail}").ok();
     std::process::exit(128 + signal_number)
@@ -121,6 +124,7 @@ impl InterruptListener {
                 token.cancel();
             }
             signals.recv().await;
+            restore_input_mode();
             std::process::exit(INTERRUPTED_EXIT_CODE.into());
         });
         Ok(Self {
@@ -145,6 +149,61 @@ impl InterruptListener {
             result = operation => result,
             _ = signals.changed() => Err(Interrupted(hint).into()),
         }
+    }
+}
+
+/// rustyline reads plain lines if `TERM` is one of these.
+const UNSUPPORTED_TERMINALS: [&str; 3] = ["dumb", "cons25", "emacs"];
+const BRACKETED_PASTE_ON: &[u8] = b"\x1b[?2004h";
+const BRACKETED_PASTE_OFF: &[u8] = b"\x1b[?2004l";
+/// The terminal and its attributes before [`QueuedInputMode`].
+static ORIGINAL_INPUT_MODE: Mutex<Option<(File, libc::termios)>> = Mutex::new(None);
+
+/// While it exists, the terminal queues input unchanged for the line editor. Otherwise the kernel truncates long lines,
+/// and the editor takes a pasted tab for a request to complete a name.
+pub struct QueuedInputMode(());
+
+impl QueuedInputMode {
+    /// Returns `None` without a terminal that the line editor supports.
+    pub fn enable() -> Option<Self> {
+        if UNSUPPORTED_TERMINALS.contains(&std::env::var("TERM").unwrap_or_default().to_lowercase().as_str()) {
+            return None;
+        }
+        let mut terminal = File::options().read(true).write(true).open("/dev/tty").ok()?;
+        let mut original_mode = ORIGINAL_INPUT_MODE.lock().ok()?;
+        // SAFETY: zero bytes are a valid `termios`, and the descriptor and both pointers are valid during the calls.
+        let original = unsafe {
+            let mut original: libc::termios = std::mem::zeroed();
+            if libc::tcgetattr(terminal.as_raw_fd(), &mut original) != 0 {
+                return None;
+            }
+            let attributes = libc::termios { c_lflag: original.c_lflag & !(libc::ICANON | libc::ECHO), ..original };
+            libc::tcsetattr(terminal.as_raw_fd(), libc::TCSANOW, &attributes);
+            original
+        };
+        terminal.write_all(BRACKETED_PASTE_ON).ok();
+        *original_mode = Some((terminal, original));
+        Some(Self(()))
+    }
+}
+
+impl Drop for QueuedInputMode {
+    fn drop(&mut self) {
+        restore_input_mode();
+    }
+}
+
+fn restore_input_mode() {
+    let Ok(mut original_mode) = ORIGINAL_INPUT_MODE.lock() else { return };
+    let Some((mut terminal, original)) = original_mode.take() else { return };
+    // A background job leaves the terminal to its new owner, since a change would stop it with SIGTTOU.
+    // SAFETY: the descriptor and the pointer are valid during the calls.
+    let is_restored = unsafe {
+        libc::tcgetpgrp(terminal.as_raw_fd()) == libc::getpgrp()
+            && libc::tcsetattr(terminal.as_raw_fd(), libc::TCSANOW, &original) == 0
+    };
+    if is_restored {
+        terminal.write_all(BRACKETED_PASTE_OFF).ok();
     }
 }
 

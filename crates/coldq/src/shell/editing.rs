@@ -8,6 +8,8 @@ use rustyline::hint::Hinter;
 use rustyline::validate::{ValidationContext, ValidationResult, Validator};
 use rustyline::{Context, Helper};
 
+use super::split_leading_steps;
+
 const KEYWORDS: &str = "ANALYZE ASOF BETWEEN DESCRIBE DISTINCT EXPLAIN FILTER FROM GROUP HAVING INTERVAL JOIN LEFT LIMIT \
                         ORDER OVER PARTITION QUALIFY SELECT TIMESTAMP UNION USING WHERE WINDOW WITH";
 
@@ -20,9 +22,9 @@ pub fn find_command(input: &str) -> Option<String> {
     line.starts_with('.').then(|| line.to_owned())
 }
 
-/// Returns true for a command, for statements that end with `;`, and for nothing but comments.
+/// Returns true if `input` has only commands, statements that end with `;`, and comments.
 pub fn is_complete_input(input: &str) -> bool {
-    find_command(input).is_some() || is_complete_sql(input)
+    is_complete_sql(split_leading_steps(input).1)
 }
 
 pub struct SqlHelper {

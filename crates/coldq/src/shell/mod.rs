@@ -18,7 +18,8 @@ use crate::maintenance::DEFAULT_HISTORY_LENGTH;
 use crate::output::{OutputArgs, OutputFormat};
 use crate::query::{QuerySettings, ReportArgs, run_statement};
 use crate::terminal::{
-    InterruptListener, Interrupted, exit_if_terminated, is_broken_pipe, is_interruption, print_line, print_message,
+    InterruptListener, Interrupted, QueuedInputMode, exit_if_terminated, is_broken_pipe, is_interruption, print_line,
+    print_message,
 };
 use crate::text_file::{read_sql_file, read_sql_from_stdin};
 
@@ -97,8 +98,12 @@ enum ScriptStep<'a> {
     Command(String),
 }
 
-fn split_script(script: &str) -> Vec<ScriptStep<'_>> {
-    let split_sql = |sql| split_statements(sql).into_iter().map(trim_leading_comments).map(ScriptStep::Statement);
+fn split_sql(sql: &str) -> impl Iterator<Item = ScriptStep<'_>> {
+    split_statements(sql).into_iter().map(trim_leading_comments).map(ScriptStep::Statement)
+}
+
+/// Returns steps that include all commands of `script`, and the SQL after them, which may be incomplete.
+fn split_leading_steps(script: &str) -> (Vec<ScriptStep<'_>>, &str) {
     let (mut steps, mut sql_start, mut line_start) = (Vec::new(), 0, 0);
     for line in script.split_inclusive('\n') {
         let (preceding_sql, sql_end) = (&script[sql_start..line_start], line_start);
@@ -114,7 +119,12 @@ fn split_script(script: &str) -> Vec<ScriptStep<'_>> {
             sql_start = statement_start;
         }
     }
-    steps.extend(split_sql(&script[sql_start..]));
+    (steps, &script[sql_start..])
+}
+
+fn split_script(script: &str) -> Vec<ScriptStep<'_>> {
+    let (mut steps, remaining_sql) = split_leading_steps(script);
+    steps.extend(split_sql(remaining_sql));
     steps
 }
 
@@ -263,6 +273,7 @@ impl Shell {
                 Err(ReadlineError::Eof) => return Ok(()),
                 Err(error) => return Err(error.into()),
             };
+            let _input_mode = QueuedInputMode::enable();
             editor.add_history_entry(input.trim())?;
             editor.append_history(&history_path).ok();
             let result = self.run_script(&input, &InterruptListener::start()?).await;
