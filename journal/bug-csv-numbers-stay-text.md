@@ -16,6 +16,7 @@ identifiers were not rounded. A repeated header was a row.
 | `5.` beside `1,100.25`; the minus sign U+2212 | Numbers. `5.` alone may be an ordinal, so it does not decide another column's separator |
 | `9,5` beside `100.25`; `(5)` or `5-` beside `9` | Refused |
 | `"9,5"` between commas | Refused, unless another column shows whether it is a number or a list |
+| A timestamp that ends in ` UTC` or ` -0500`, which another model tester found | `TIMESTAMPTZ`. Other zone names, such as `CST`, are ambiguous and refused |
 | A time with nanoseconds | `TIME_NS` |
 | `9999-12-31` beside 7 to 9 decimals | `TIMESTAMP` if the digits after the sixth are 0, otherwise refused |
 | `9999-12-31` beside timestamps with an offset | Refused |

@@ -20,7 +20,10 @@ static TYPE_PATTERNS: LazyLock<Vec<(DataType, Regex)>> = LazyLock::new(|| {
         let time = format!(r"[T ][0-9]{{2}}:[0-9]{{2}}(:[0-9]{{2}}(\.[0-9]{{1,{digit_count}}})?)?");
         [
             (DataType::Timestamp(unit, None), format!("{date}({time})?")),
-            (DataType::Timestamp(unit, Some("UTC".into())), format!("{date}{time}(Z|[+-][0-9]{{2}}(:?[0-9]{{2}})?)")),
+            (
+                DataType::Timestamp(unit, Some("UTC".into())),
+                format!("{date}{time} ?(Z|UTC|[+-][0-9]{{2}}(:?[0-9]{{2}})?)"),
+            ),
         ]
     };
     let patterns = [
@@ -40,12 +43,14 @@ static TYPE_PATTERNS: LazyLock<Vec<(DataType, Regex)>> = LazyLock::new(|| {
 });
 static REGIONAL_DATE: LazyLock<Regex> =
     LazyLock::new(|| compile_pattern("([0-9]{1,2})([/.-])([0-9]{1,2})[/.-]([0-9]{4}|[0-9]{2})(?: ([0-9]{1,2})(:.*))?"));
-static WITHOUT_SECONDS: LazyLock<Regex> = LazyLock::new(|| compile_pattern("(.{16})([Z+-].*)?"));
+static WITHOUT_SECONDS: LazyLock<Regex> = LazyLock::new(|| compile_pattern("(.{16})( ?[Z+-].*)?"));
 static NONZERO_NANOSECONDS: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r".*\.[0-9]{6}0*[1-9].*"));
 static UNPADDED_HOUR: LazyLock<Regex> = LazyLock::new(|| Regex::new("^([T ])([0-9]:)").expect("the pattern is valid"));
 /// As text, dates and times in this format sort correctly if they have the same `zone`.
 static SORTABLE_DATE: LazyLock<Regex> = LazyLock::new(|| {
-    compile_pattern("[0-9]{4}-[0-9]{2}-[0-9]{2}([T ][0-9]{2}:[0-9:.,]*(?<zone>[^AaPp]+)?)?|[0-9]{2}:[0-9:.]+")
+    compile_pattern(
+        "[0-9]{4}-[0-9]{2}-[0-9]{2}([T ][0-9]{2}:[0-9:.,]*(?<zone> ?(Z|UTC|[+-][0-9:]+))?)?|[0-9]{2}:[0-9:.]+",
+    )
 });
 static ANY_DATE_OR_CLOCK: LazyLock<Regex> = LazyLock::new(|| {
     let month = r"(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\.?";
@@ -104,6 +109,14 @@ pub fn is_typed_value(text: &str) -> bool {
     TYPE_PATTERNS.iter().any(|(_, pattern)| pattern.is_match(text))
 }
 
+/// Arrow needs the seconds, and an offset or `Z` instead of a zone's name.
+fn normalize_timestamp(text: &str) -> String {
+    match text.strip_suffix("UTC").or_else(|| text.strip_suffix(" Z")) {
+        Some(local_time) => normalize_timestamp(&format!("{}Z", local_time.trim_end())),
+        None => WITHOUT_SECONDS.replace(text, "$1:00$2").into_owned(),
+    }
+}
+
 fn try_cast(texts: &StringArray, data_type: &DataType) -> Option<ArrayRef> {
     cast_with_options(texts, data_type, &CastOptions { safe: false, ..CastOptions::default() }).ok()
 }
@@ -135,7 +148,7 @@ fn cast_texts(texts: &StringArray) -> Result<Option<ArrayRef>> {
     let mut patterns = TYPE_PATTERNS.iter().filter(|(data_type, _)| has_digits || !data_type.is_floating());
     let Some((data_type, _)) = patterns.find(|(_, pattern)| matches_all(pattern, texts)) else { return Ok(None) };
     let texts = match data_type {
-        DataType::Timestamp(..) => &map_texts(texts, |text| WITHOUT_SECONDS.replace(text, "$1:00$2").into_owned()),
+        DataType::Timestamp(..) => &map_texts(texts, normalize_timestamp),
         _ => texts,
     };
     let find_text = |predicate: fn(&str) -> bool| texts.iter().flatten().find(|text| predicate(text));
