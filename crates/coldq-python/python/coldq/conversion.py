@@ -112,6 +112,20 @@ def convert_to_rows(table: pa.Table | pa.RecordBatch) -> list[tuple[Any, ...]]:
     return list(zip(*map(convert_column, table.columns), strict=True))
 
 
+def unify_duration_units(rows: list[tuple[Any, ...]], column_index: int) -> list[tuple[Any, ...]]:
+    """If one duration of a column has nanoseconds, gives all that unit. Polars takes the unit of the first rows."""
+
+    def convert_value(value: Any) -> Any:
+        if type(value) is timedelta and abs(value) // timedelta(microseconds=1) * 1000 < 2**63:
+            return pa.scalar(value, pa.duration("ns")).as_py()
+        return value
+
+    durations = (row[column_index] for row in rows if isinstance(row[column_index], timedelta))
+    if not any(getattr(duration, "nanoseconds", 0) for duration in durations):
+        return rows
+    return [(*row[:column_index], convert_value(row[column_index]), *row[column_index + 1 :]) for row in rows]
+
+
 def convert_to_pandas(table: pa.Table, decimals_as_floats: bool) -> "pandas.DataFrame":
     """Keeps a column in Arrow if NumPy would round it or hold it as Python objects."""
     import pandas

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Any, Self
 
 import pyarrow as pa
 
-from coldq.conversion import convert_to_rows
+from coldq.conversion import convert_to_rows, unify_duration_units
 from coldq.errors import InterfaceError, ProgrammingError
 from coldq.iteration import require_complete_iteration
 from coldq.result import Result
@@ -95,10 +95,17 @@ class Cursor:
         return next(iter(self), None)
 
     def fetchmany(self, size: int | None = None) -> list[Row]:
-        return list(islice(self, self.arraysize if size is None else size))
+        return self._fetch_rows(self.arraysize if size is None else size)
 
     def fetchall(self) -> list[Row]:
-        return list(self)
+        return self._fetch_rows(None)
+
+    def _fetch_rows(self, max_row_count: int | None) -> list[Row]:
+        rows = list(islice(self, max_row_count))
+        for index, (_, type_code, *_) in enumerate(self.description or []):
+            if type_code == pa.month_day_nano_interval():
+                rows = unify_duration_units(rows, index)
+        return rows
 
     def setinputsizes(self, sizes: object) -> None:
         """Has no effect, as DB-API allows."""

@@ -101,7 +101,7 @@ def transpose_rows(rows: Collection[Mapping[Any, Any]]) -> dict[Any, list[Any]]:
 def unwrap_value(value: Any) -> Any:
     """Replaces the wrappers of pandas, Polars, NumPy and PyArrow that `pyarrow.array` rejects as elements."""
     type_name = type(value).__name__
-    if type_name in ("NaTType", "NAType"):
+    if type_name in ("NaTType", "NAType") or (isinstance(value, pa.StructScalar) and not value.is_valid):
         return None
     if type_name in ("datetime64", "timedelta64"):
         value = remove_unit_multiple(value)

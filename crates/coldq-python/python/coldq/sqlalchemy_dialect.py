@@ -178,6 +178,10 @@ class TypeCompiler(compiler.GenericTypeCompiler):
         """A Python float has 8 bytes, and `FLOAT` has 4."""
         return "DOUBLE"
 
+    def visit_FLOAT(self, type_: types.Float[Any], **options: Any) -> str:
+        """`precision` counts the bits of the mantissa, of which `FLOAT` has 24."""
+        return "DOUBLE" if (type_.precision or 0) > 24 else "FLOAT"
+
     def visit_datetime(self, type_: types.DateTime, **options: Any) -> str:
         name = "TIMESTAMPTZ" if type_.timezone else "TIMESTAMP"
         return f"{name}_NS" if isinstance(type_, NanosecondTimestamp) else name
