@@ -49,3 +49,27 @@ def test_frame_to_unbounded_following_beyond_memory_finishes(small_cloud, call):
     window = "ORDER BY i ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING"
     sql = f"SELECT count(x) FROM (SELECT {call} OVER ({window}) AS x FROM range(3000000) r(i))"
     assert small_cloud.run_query(sql, worker_count=1).table[0][0].as_py() == 3_000_000
+
+
+@pytest.mark.parametrize("row_count", [1000, 3_000_000], ids=["in_memory", "beyond_memory"])
+@pytest.mark.parametrize("type_name", ["DOUBLE", "FLOAT"])
+def test_negative_zero_is_the_minimum_and_positive_zero_the_maximum(small_cloud, row_count, type_name):
+    rows = f"SELECT i, if(i % 2 = 0, '0.0', '-0.0')::{type_name} AS f FROM range({row_count}) r(i)"
+    sql = f"""SELECT DISTINCT (min(f) OVER w)::VARCHAR AS minimum, (max(f) OVER w)::VARCHAR AS maximum FROM ({rows})
+              WINDOW w AS (ORDER BY i ROWS BETWEEN 1 PRECEDING AND UNBOUNDED FOLLOWING)"""
+    assert small_cloud.run_query(sql, worker_count=1).table.to_pylist() == [{"minimum": "-0.0", "maximum": "0.0"}]
+
+
+def test_nth_value_of_a_whole_partition_beyond_memory(small_cloud):
+    expected_values = {
+        "1": None,
+        "2": 1,
+        "100000": 99_999,
+        "100000 IGNORE NULLS": 199_999,
+        "3000000": 2_999_999,
+        "1500001 IGNORE NULLS": None,
+    }
+    calls = ", ".join(f'nth_value(v, {position}) OVER w AS "{position}"' for position in expected_values)
+    sql = f"""SELECT DISTINCT {calls} FROM (SELECT i, if(i % 2 = 0, NULL, i) AS v FROM range(3000000) r(i))
+              WINDOW w AS (ORDER BY i ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)"""
+    assert small_cloud.run_query(sql, worker_count=1).table.to_pylist() == [expected_values]

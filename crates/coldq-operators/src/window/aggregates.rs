@@ -110,7 +110,7 @@ fn reduce_incrementally(
             ))
         }
         (extreme @ (AggregateId::Min | AggregateId::Max), _) if fits_in_i64(values.data_type()) => {
-            let keys = i64::encode_array(values, extreme == AggregateId::Max)?;
+            let keys = encode_extreme_keys(values, extreme == AggregateId::Max)?;
             let identity = (i64::MAX, NO_ROW);
             let read_key = |row_index| if is_valid(row_index) { (keys[row_index], row_index as u32) } else { identity };
             let row_indices =
@@ -119,6 +119,18 @@ fn reduce_incrementally(
         }
         _ => return Ok(None),
     }))
+}
+
+/// Returns keys of which the extreme value has the least. As in the accumulators, `-0.0` is less than `0.0`.
+fn encode_extreme_keys(values: &ArrayRef, is_max: bool) -> Result<Vec<i64>> {
+    let mut keys = i64::encode_array(values, is_max)?;
+    if values.data_type().is_floating() {
+        let floats = cast(values, &DataType::Float64)?;
+        for (key, value) in std::iter::zip(&mut keys, floats.as_primitive::<Float64Type>().values()) {
+            *key += i64::from(value.is_sign_negative() && !value.is_nan()) * if is_max { 1 } else { -1 };
+        }
+    }
+    Ok(keys)
 }
 
 /// Aggregates a copy of each frame's rows as one group. Returns `None` if the frames are too long for that.

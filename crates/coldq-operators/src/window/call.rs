@@ -1,5 +1,6 @@
 //! Reads the function and the arguments out of DataFusion's window expressions.
 
+use std::any::Any;
 use std::sync::Arc;
 
 use coldq_fragment::{Expression, Plan};
@@ -17,6 +18,19 @@ use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec, Wi
 pub fn get_window_expressions(node: &Plan) -> Option<&[Arc<dyn WindowExpr>]> {
     let bounded = node.downcast_ref::<BoundedWindowAggExec>().map(BoundedWindowAggExec::window_expr);
     bounded.or_else(|| node.downcast_ref::<WindowAggExec>().map(WindowAggExec::window_expr))
+}
+
+fn find_function(window: &dyn Any) -> Option<&WindowUDFExpr> {
+    let function = window.downcast_ref::<StandardWindowExpr>()?.get_standard_func_expr().as_any();
+    function.downcast_ref::<WindowUDFExpr>().filter(|function| !function.is_reversed())
+}
+
+/// For `nth_value` with a constant position, returns its value, the 0-based index and whether it ignores NULLs.
+pub(super) fn parse_nth_value(window: &dyn WindowExpr) -> Option<(&Expression, usize, bool)> {
+    let function = find_function(window.as_any())?;
+    let ("nth_value", [value, position]) = (function.fun().name(), function.args()) else { return None };
+    let &ScalarValue::Int64(Some(position @ 1..)) = position.downcast_ref::<Literal>()?.value() else { return None };
+    Some((value, position as usize - 1, function.ignore_nulls()))
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -53,8 +67,7 @@ impl<'a> WindowCall<'a> {
         if let Some(sliding) = window.downcast_ref::<SlidingAggregateWindowExpr>() {
             return Self::parse_aggregate(sliding.get_aggregate_expr(), sliding.filter_expr());
         }
-        let function = window.downcast_ref::<StandardWindowExpr>()?.get_standard_func_expr().as_any();
-        let function = function.downcast_ref::<WindowUDFExpr>().filter(|function| !function.is_reversed())?;
+        let function = find_function(window)?;
         let get_literal = |argument: &'a Expression| argument.downcast_ref::<Literal>().map(Literal::value);
         let ignores_nulls = function.ignore_nulls();
         Some(match (function.fun().name(), function.args()) {

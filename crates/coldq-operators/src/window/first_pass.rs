@@ -8,13 +8,14 @@ use datafusion::error::Result;
 use datafusion::physical_plan::{Accumulator, WindowExpr};
 
 use super::WindowCall;
+use super::call::parse_nth_value;
 use super::row_copies::copy_strings;
 
 pub(super) enum FirstPass<'a> {
     /// An aggregate whose frame is the whole partition.
     Total { accumulator: Box<dyn Accumulator>, arguments: Vec<Expression>, filter: Option<&'a Expression> },
-    /// `first_value` or `last_value` of the whole partition.
-    Edge { value: &'a Expression, is_last: bool, ignores_nulls: bool, result: Option<ScalarValue> },
+    /// `first_value`, `last_value` or `nth_value` of the whole partition. `skip_count` more values precede the result.
+    Edge { value: &'a Expression, is_last: bool, ignores_nulls: bool, skip_count: usize, result: Option<ScalarValue> },
 }
 
 /// Returns a copy of the first or last `count` of `values`.
@@ -38,7 +39,10 @@ impl<'a> FirstPass<'a> {
                 filter,
             }),
             Some(WindowCall::FrameEdge { value, is_last, ignores_nulls }) if is_whole_partition => {
-                Some(Self::Edge { value, is_last, ignores_nulls, result: None })
+                Some(Self::Edge { value, is_last, ignores_nulls, skip_count: 0, result: None })
+            }
+            None if is_whole_partition && let Some((value, skip_count, ignores_nulls)) = parse_nth_value(window) => {
+                Some(Self::Edge { value, is_last: false, ignores_nulls, skip_count, result: None })
             }
             _ => None,
         })
@@ -56,11 +60,12 @@ impl<'a> FirstPass<'a> {
                 }
                 accumulator.update_batch(&arguments)?;
             }
-            Self::Edge { value, is_last, ignores_nulls, result } => {
-                let edge = take_edge(&evaluate_to_array(value, batch)?, 1, *is_last, *ignores_nulls)?;
-                if !edge.is_empty() && (*is_last || result.is_none()) {
-                    *result = Some(ScalarValue::try_from_array(&edge, 0)?);
+            Self::Edge { value, is_last, ignores_nulls, skip_count, result } => {
+                let edge = take_edge(&evaluate_to_array(value, batch)?, *skip_count + 1, *is_last, *ignores_nulls)?;
+                if edge.len() > *skip_count && (*is_last || result.is_none()) {
+                    *result = Some(ScalarValue::try_from_array(&edge, *skip_count)?);
                 }
+                *skip_count = skip_count.saturating_sub(edge.len());
             }
         }
         Ok(())
