@@ -9,7 +9,8 @@ the layouts of the originals for a flat `BLOB`.
 **Fix.** Valid UTF-8 is read as it is. A copy without inserted rows is replaced if an original has text in that leaf. In a file with inserted rows, 16 bytes of printable
 text have two readings, so the scan fails and names `--type`. The layouts are looked up for every `BLOB`.
 
-**Cost.** One footer for each original of a format 2 copy with a `BLOB`, once. A UUID whose 16 bytes are printable text fails such a scan too.
+**Cost.** One footer for each original of a format 2 copy with a `BLOB`, once. A UUID whose 16 bytes are printable text fails such a scan too,
+unless it is a standard one (bug-random-uuid-taken-for-text.md).
 
 **Open.** No fix is possible for a UUID that format 2 inserted into a column that later became a `BLOB`. Its file equals that of inserted text, which has 36 bytes
 (`tests/known_issues/test_type_issues.py`). If an unreleased build has looked up the layouts already, they lack those with text, so its copy stays.

@@ -12,7 +12,6 @@ The index of an original without a recorded hash comes from its footer, unless i
 **Cost.** Nothing unless a file under a hidden symbol has the size of another file. Then a refresh reads the footer of each unhashed original of that size. Files
 with equal indexes without bounds are read whole, by each refresh and each query of their URL or format 2 table. No time was measured.
 
-**Open.** An archived original without a recorded hash is compared only by its ETag (`tests/known_issues/test_table_upkeep_issues.py`). Refusing every file of its size would
-refuse real symbols. Looking up its index under its earlier ETag was not built.
+For an archived original without a recorded hash, see bug-hidden-copy-of-archived-original.md.
 
 **Test.** `test_hidden_copy_with_another_etag_and_a_column_without_bounds_is_refused` and the next test in `tests/test_hidden_copies.py`.

@@ -1,10 +1,16 @@
 """A hidden name that looks like a symbol is refused if one of its files equals another file of the table."""
 
+import re
+from dataclasses import replace
+
 import pyarrow as pa
 import pytest
 from test_files import encode_file
 from test_optimized_tables import Table
 from test_restored_originals import upload_in_parts
+
+from harness.proxied_command import run_proxied_command
+from harness.proxy import forward_request
 
 
 @pytest.fixture
@@ -113,3 +119,28 @@ def test_optimized_empty_files_may_be_restored_with_other_etags(table):
         upload_in_parts(table, key, empty_file)
     table.add_files()
     assert table.read_rows() == ["1", "2", "3"]
+
+
+def check_hidden_copy_of_archived_original(cloud, name, put_hidden_copy):
+    """The table has the original `AAPL/0.parquet`, and the symbol `_NDX` with a file of the same size."""
+
+    def archive_original(request, _):
+        response = forward_request(request)
+        if "list-type" not in request.target:
+            return response
+        body = re.sub(rb"(AAPL/0.parquet</Key>.*?<StorageClass>)\w*", rb"\1GLACIER", response.body)
+        return replace(response, body=body)
+
+    run_proxied_command(cloud, archive_original, "table", "refresh", name).check_returncode()
+    put_hidden_copy()
+    process = run_proxied_command(cloud, archive_original, "table", "refresh", name)
+    assert process.returncode != 0
+    assert "_SAVED/0.parquet" in process.stderr and "may be data or copies" in process.stderr
+
+
+def test_hidden_copy_of_a_restored_and_archived_original_is_refused(table):
+    table.run_sql("INSERT INTO t VALUES (3)")
+    table.optimize_files("--sort-by", "id")
+    upload_in_parts(table, f"{table.prefix}/AAPL/0.parquet", encode_file({"id": [1]}))
+    table.add_files()
+    check_hidden_copy_of_archived_original(table.cloud, "t", lambda: table.put_file("_SAVED/0.parquet", id=[1]))

@@ -133,6 +133,26 @@ def test_original_that_is_restored_after_its_rows_were_dropped_is_a_new_file(tab
     assert table.read_rows() == ["1", "2", "3", "4"]
 
 
+@pytest.mark.parametrize(("unrelated_ids", "is_copied_twice"), [([0, 100], False), ([100, 101], True)])
+def test_unrelated_original_that_was_deleted_with_dropped_rows_can_be_restored(table, unrelated_ids, is_copied_twice):
+    table.put_file("a.parquet", id=[1, 2])
+    table.put_file("unrelated.parquet", id=unrelated_ids)
+    if is_copied_twice:
+        table.add_files()
+        table.optimize_files("--sort-by", "id")
+    table.put_file("b.parquet", id=[1, 2, 3])
+    table.add_files()
+    table.optimize_files("--sort-by", "id")
+    table.delete_file("a.parquet")
+    table.delete_file("unrelated.parquet")
+    table.add_files("--repeated-rows", "drop")
+    table.put_file("unrelated.parquet", id=unrelated_ids)
+    table.add_files()
+    assert sorted(map(int, table.read_rows())) == sorted([1, 2, 3, *unrelated_ids])
+    table.put_file("a.parquet", id=[1, 2])
+    table.assert_refresh_fails("a.parquet")
+
+
 @pytest.mark.parametrize("is_indexed_file_rewritten", [False, True])
 def test_compaction_that_two_refreshes_see_is_refused_and_the_remedy_loses_no_row(table, is_indexed_file_rewritten):
     table.put_file("day=1/a.parquet", id=[1, 2])

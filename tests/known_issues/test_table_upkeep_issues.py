@@ -6,10 +6,7 @@ from dataclasses import replace
 
 import pytest
 import test_format_2_history as history
-from test_files import encode_file
 from test_misread_extended_copies import extended_cloud  # noqa: F401
-from test_optimized_tables import Table
-from test_restored_originals import upload_in_parts
 
 from harness.cloud import start_cloud
 from harness.proxied_command import run_proxied_command
@@ -46,24 +43,3 @@ def test_format_2_uniform_table_stays_readable_after_a_commit_with_an_unsupporte
         history.upload_in_parts(cloud, f"delta/_delta_log/{1:020}.json", second_commit)
         process = cloud.run_command("query", "FROM delta", check=False)
     assert process.stdout.split()[1:] == ["1"], process.stderr
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the footer of an archived file cannot be read")
-def test_hidden_copy_of_a_restored_and_archived_original_is_refused(cloud):
-    def archive_original(request, _):
-        response = forward_request(request)
-        if "list-type" not in request.target:
-            return response
-        body = re.sub(rb"(AAPL/0.parquet</Key>.*?<StorageClass>)\w*", rb"\1GLACIER", response.body)
-        return replace(response, body=body)
-
-    table = Table(cloud)
-    table.put_file("AAPL/0.parquet", id=[1])
-    table.add_files()
-    table.run_sql("INSERT INTO t VALUES (3)")
-    table.optimize_files("--sort-by", "id")
-    upload_in_parts(table, f"{table.prefix}/AAPL/0.parquet", encode_file({"id": [1]}))
-    table.add_files()
-    table.put_file("_SAVED/0.parquet", id=[1])
-    process = run_proxied_command(table.cloud, archive_original, "table", "refresh")
-    assert process.returncode != 0 or table.read_rows() == ["1", "3"]

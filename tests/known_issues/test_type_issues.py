@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import pytest
+from test_ambiguous_format_2_copies import ambiguous_cloud  # noqa: F401
 from test_stale_format_2_copies import stale_cloud  # noqa: F401
 
 from harness.cloud import start_cloud
@@ -35,3 +36,9 @@ def test_a_nested_uuid_that_format_2_wrote_matches_its_text_without_a_refresh(st
 def test_a_uuid_that_format_2_inserted_has_16_bytes_once_its_column_is_a_blob(stale_cloud):  # noqa: F811
     stale_cloud.run_command("table", "refresh", "inserted_blobs")
     assert count_rows(stale_cloud, "inserted_blobs WHERE octet_length(u) = 16") == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy has the same bytes for a version 7 UUID")
+def test_nested_text_with_the_bytes_of_a_standard_uuid_stays_text_in_a_format_2_copy(ambiguous_cloud):  # noqa: F811
+    ambiguous_cloud.run_command("table", "refresh", "uuid_like_text")
+    assert count_rows(ambiguous_cloud, "uuid_like_text WHERE v.x::VARCHAR LIKE 'Bad%'") == 1

@@ -131,6 +131,30 @@ impl SortedCopy {
         files.unique_by(|file| (&file.key, &file.etag)).cloned().collect()
     }
 
+    /// Returns the newly deleted originals that may have a row in common with any other original under `columns`.
+    pub async fn find_overlapping_deletions(
+        &self,
+        history: &TableHistory<'_>,
+        columns: &[TableColumn],
+    ) -> Result<FileVersions> {
+        // A conversion after the write may have made distinct rows equal.
+        let has_converted_column = columns.iter().any(|column| {
+            self.sources.find_column(&column.name).is_some_and(|copied| copied.data_type != column.data_type)
+        });
+        // `unshared_keys` ignores the originals that have returned since.
+        let is_candidate =
+            |key| self.overlap_candidates.iter().chain([&self.unshared_keys]).any(|keys| keys.contains(key));
+        let files = self.sources.iterate_originals().filter(|file| has_converted_column || is_candidate(&file.key));
+        let files = history.select_overlapping_files(files.cloned().collect(), columns).await?;
+        let overlapping_keys: HashSet<&String> = files.iter().map(|file| &file.key).collect();
+        let mut keys: HashSet<&String> = self.newly_deleted_keys.iter().collect();
+        // The caller has found repeated rows. If no record explains them, they may be those of any deleted original.
+        if !keys.is_disjoint(&overlapping_keys) {
+            keys.retain(|key| overlapping_keys.contains(key));
+        }
+        Ok(self.deleted_originals.iter().filter(|(key, _)| keys.contains(key)).cloned().collect())
+    }
+
     /// If an original that may have a row in common with another is newly deleted, compares the remaining such originals,
     /// so that a later refresh does not take the rows that one of them repeats for those of a compaction.
     pub async fn find_unshared_originals<E: From<CatalogError>>(

@@ -227,9 +227,8 @@ impl SortedCopy {
         if let Some((first_key, second_key)) = overlapping_pair.filter(|_| self.has_kept_rows) {
             return Err(CatalogError::DeletedRowsRepeated(first_key, second_key).into());
         }
-        let newly_deleted_keys: HashSet<&String> = self.newly_deleted_keys.iter().collect();
-        self.reduced_originals
-            .extend(self.deleted_originals.iter().filter(|(key, _)| newly_deleted_keys.contains(key)).cloned());
+        let reduced_originals = self.find_overlapping_deletions(history, &columns).await?;
+        self.reduced_originals.extend(reduced_originals);
         self.sources = CopySources::from_write(&write, &self.files, &record.columns)?;
         let sql = create_merged_rows_query(&record.columns, write.has_inserted_rows);
         self.files = runner.write_copy(&sql, version, record, write).await?;

@@ -29,6 +29,8 @@ pub(crate) struct ComparedFile {
     pub unhashed_object: Option<ObjectSummary>,
     /// Set for an original that may have no rows, because catalog format 2 did not record its row count.
     pub uncounted_object: Option<ObjectSummary>,
+    /// The key and the copied ETag of an archived original without `index_hash`, under which earlier versions have its index.
+    pub archived_version: Option<(String, String)>,
 }
 
 /// Skips written files, and those without rows, which are equal for all symbols.
@@ -42,6 +44,7 @@ pub(crate) fn list_compared_files<'a>(files: impl IntoIterator<Item = &'a DataFi
         index_hash: None,
         unhashed_object: None,
         uncounted_object: None,
+        archived_version: None,
     };
     files.map(convert_file).collect()
 }
@@ -75,6 +78,12 @@ fn find_duplicates<'a, Identity: Hash + Eq>(
         }
     }
     duplicates
+}
+
+/// Returns the sizes that a file under a hidden symbol has in common with a file outside it.
+pub(crate) fn find_duplicate_sizes(files: &[ComparedFile], originals: &[ComparedFile]) -> HashSet<u64> {
+    let duplicates = find_duplicates(files.iter().chain(originals), |file| file.size);
+    duplicates.iter().map(|duplicate| duplicate.file.size).collect()
 }
 
 /// Without the bounds of every column, files with different rows may have equal indexes.
@@ -116,10 +125,7 @@ impl TableRecord {
         files: &[ComparedFile],
         originals: &[ComparedFile],
     ) -> Result<()> {
-        let sizes: HashSet<u64> = find_duplicates(files.iter().chain(originals), |file| file.size)
-            .iter()
-            .map(|duplicate| duplicate.file.size)
-            .collect();
+        let sizes = find_duplicate_sizes(files, originals);
         if sizes.is_empty() {
             return Ok(());
         }

@@ -16,9 +16,11 @@ use parquet::schema::types::{SchemaDescriptor, Type};
 use crate::column_types::find_field;
 use crate::conversion::{convert_array, convert_to_table_type};
 use crate::copy_rows::quote_column_name;
+use crate::hive::find_directory_value;
 use crate::layout::encode_schema;
 use crate::retained_writes::SortedCopy;
 use crate::table_builder::{TableBuilder, read_indexes};
+use crate::table_history::TableHistory;
 use crate::{
     CatalogError, CopyQueryRunner, DatasetVersion, FileColumn, FileLayout, IndexedFile, TableColumn, TableFiles,
     WriteRecord,
@@ -182,7 +184,7 @@ impl SortedCopy {
     pub async fn extract_inserted_rows<E: From<CatalogError>>(
         &self,
         table: &TableFiles<'_>,
-        version_number: u64,
+        history: &TableHistory<'_>,
         runner: &impl CopyQueryRunner<E>,
     ) -> Result<Option<Vec<IndexedFile>>, E> {
         let (store, record) = (table.catalog.store.as_ref(), table.table.record);
@@ -196,13 +198,18 @@ impl SortedCopy {
         let mut copied = TableBuilder::with_columns(record.url.clone(), self.files.clone(), &record.columns)?;
         copied.reuse_manifests(store, &table.table).await?;
         let copied = Arc::new(copied.build_record(store).await?);
-        let mut version = DatasetVersion { number: version_number, ..DatasetVersion::default() };
+        let mut version = DatasetVersion { number: history.last_version_number, ..DatasetVersion::default() };
         version.insert_table("copied", Arc::clone(&copied));
 
         // The record does not show whether format 2 did misread these columns.
         let misread_names = &self.misread_column_names;
         let misread_columns = columns.iter().map(|column| self.describe_misread_column(column)).collect_vec();
-        for columns in [columns, misread_columns].into_iter().dedup() {
+        let mut column_lists = [columns, misread_columns];
+        // Both match the copy if an inserted row equals the other reading of an original's row.
+        if self.has_ignored_directories(history).await? {
+            column_lists.reverse();
+        }
+        for columns in column_lists.into_iter().dedup() {
             let builder = TableBuilder::with_directories(record.url.clone(), originals.clone(), &columns)?;
             let mut originals = builder.build_record(store).await?;
             originals.adopt_blob_leaves(&copied);
@@ -213,6 +220,20 @@ impl SortedCopy {
             }
         }
         Ok(None)
+    }
+
+    /// Returns true if `history` has originals in a directory of a misread column, and that was a partition for none of them.
+    async fn has_ignored_directories(&self, history: &TableHistory<'_>) -> Result<bool, CatalogError> {
+        let has_directory = |key: &str, name: &String| find_directory_value(key, name).is_some();
+        let names = &self.misread_column_names;
+        let files =
+            self.sources.iterate_originals().filter(|file| names.iter().any(|name| has_directory(&file.key, name)));
+        let versions = files.map(|file| (file.key.clone(), file.etag.clone())).collect();
+        let recorded_files = history.find_files(versions, |_| true).await?;
+        let has_partition = recorded_files.values().any(|recorded| {
+            names.iter().any(|name| recorded.partition_names.iter().any(|other| other.eq_ignore_ascii_case(name)))
+        });
+        Ok(!recorded_files.is_empty() && !has_partition)
     }
 
     /// Returns `column` as format 2 may have read it: without its directories, and rounded to the copy's narrower type.

@@ -18,6 +18,7 @@ use crate::copy_sources::{CopySources, describe_written_file, find_column};
 use crate::encoding::{decode_record, encode_record};
 use crate::hidden_copies::ComparedFile;
 use crate::manifest::{compute_object_name, store_named_object};
+use crate::substituted_types::is_blob_with_uuids;
 use crate::table_history::{RecordedFiles, TableHistory};
 use crate::version_format::TableAttributes;
 use crate::{
@@ -75,7 +76,8 @@ pub(crate) struct SortedCopy {
     pub reduced_originals: FileVersions,
     /// The columns in which a format 2 copy may lack the values of its originals' directories.
     pub unconfirmed_directory_columns: Vec<String>,
-    /// Those of them that are partition columns of the refreshed table, and those that an earlier release changed after the copy.
+    /// Those of them that are partition columns of the refreshed table, the `BLOB` columns with UUIDs, and those that an
+    /// earlier release changed after the copy.
     pub misread_column_names: Vec<String>,
 }
 
@@ -125,14 +127,21 @@ impl SortedCopy {
         let is_deleted = |file: &&DataFile| self.deleted_originals.contains(&(file.key.clone(), file.etag.clone()));
         let empty_keys: HashSet<&String> =
             empty_originals.filter(|file| !is_deleted(file)).map(|file| &file.key).collect();
-        let convert_object = |object: &ObjectSummary| ComparedFile {
-            key: object.key.clone(),
-            etag: object.etag.clone(),
-            size: object.size,
-            storage_class: object.storage_class,
-            index_hash: self.index_hashes.get(&object.etag).copied(),
-            unhashed_object: (!self.index_hashes.contains_key(&object.etag)).then(|| object.clone()),
-            uncounted_object: self.sources.is_approximate.then(|| object.clone()),
+        let copied_etags: HashMap<_, _> = self.restored_originals.iter().map(|(key, etag, _)| (key, etag)).collect();
+        let convert_object = |object: &ObjectSummary| {
+            let is_archived = object.storage_class == StorageClass::Archived;
+            let etag = copied_etags.get(&object.key).copied().filter(|_| is_archived).unwrap_or(&object.etag);
+            let index_hash = self.index_hashes.get(&object.etag).or(self.index_hashes.get(etag)).copied();
+            ComparedFile {
+                key: object.key.clone(),
+                etag: object.etag.clone(),
+                size: object.size,
+                storage_class: object.storage_class,
+                index_hash,
+                unhashed_object: index_hash.is_none().then(|| object.clone()),
+                uncounted_object: self.sources.is_approximate.then(|| object.clone()),
+                archived_version: (is_archived && index_hash.is_none()).then(|| (object.key.clone(), etag.clone())),
+            }
         };
         self.originals.iter().filter(|object| !empty_keys.contains(&object.key)).map(convert_object).collect()
     }
@@ -381,6 +390,10 @@ impl RetainedWrites {
             if let RetainedWrite::Copy(copy) = &mut write {
                 copy.misread_column_names =
                     copy.unconfirmed_directory_columns.iter().filter(is_partition).cloned().collect();
+                if copy.is_replaceable_format_2_copy() {
+                    let blob_columns = columns.iter().filter(|column| is_blob_with_uuids(column, original_layouts));
+                    copy.misread_column_names.extend(blob_columns.map(|column| column.name.clone()));
+                }
                 let stale_columns = copy.sources.find_stale_columns(&copy.files, columns, original_layouts)?;
                 if (!stale_columns.is_empty() || is_misread(copy)) && !copy.has_exclusive_rows() {
                     originals.extend_from_slice(&copy.originals);
@@ -409,14 +422,14 @@ impl RetainedWrites {
         &mut self,
         is_misread: impl Fn(&SortedCopy) -> bool,
         table: &TableFiles<'_>,
-        version_number: u64,
+        history: &TableHistory<'_>,
         runner: &impl CopyQueryRunner<E>,
     ) -> Result<Vec<ObjectSummary>, E> {
         let mut originals = Vec::new();
         for write in &mut self.writes {
             if let RetainedWrite::Copy(copy) = write
                 && is_misread(copy)
-                && let Some(inserted_files) = copy.extract_inserted_rows(table, version_number, runner).await?
+                && let Some(inserted_files) = copy.extract_inserted_rows(table, history, runner).await?
             {
                 originals.append(&mut copy.originals);
                 *write = RetainedWrite::Insertion(inserted_files);

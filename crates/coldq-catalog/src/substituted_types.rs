@@ -79,6 +79,11 @@ pub(crate) fn has_formatted_uuids(column: &TableColumn, copy_layouts: &[FileLayo
     })
 }
 
+/// Returns true if `column` is a flat `BLOB` with UUIDs in `layouts`. Format 2 read the text of those.
+pub(crate) fn is_blob_with_uuids(column: &TableColumn, layouts: &[FileLayout]) -> bool {
+    column.data_type == DataType::BinaryView && list_stored_leaves(column, layouts).iter().flatten().any(is_uuid)
+}
+
 /// Returns true if `column` reads as UUIDs the bytes that a copy has from the text of `layouts`.
 pub(crate) fn has_text_in_uuid_blobs(
     column: &TableColumn,

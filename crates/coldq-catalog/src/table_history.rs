@@ -1,6 +1,7 @@
 //! Finds what earlier dataset versions recorded of a table's files. A copy of catalog format 2 has only their ETags.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use coldq_aws::CloudErrorKind;
@@ -14,6 +15,8 @@ pub(crate) struct RecordedFile {
     pub file: DataFile,
     pub layout: Bytes,
     pub encoded_index: Bytes,
+    /// The names of the partition columns of the record that has the file.
+    pub partition_names: Arc<[String]>,
 }
 
 /// The files by key and ETag.
@@ -48,6 +51,8 @@ impl TableHistory<'_> {
             if !is_relevant(record) {
                 continue;
             }
+            let partition_columns = record.columns.iter().filter(|column| column.is_partition);
+            let partition_names: Arc<[String]> = partition_columns.map(|column| column.name.clone()).collect();
             for manifest in &record.manifests {
                 if missing_files.is_empty() || !visited_manifests.insert(manifest.clone()) {
                     continue;
@@ -60,7 +65,8 @@ impl TableHistory<'_> {
                 for (file, encoded_index) in indexes {
                     if let Some(file_version) = missing_files.take(&(file.key.clone(), file.etag.clone())) {
                         let layout = record.layouts[file.layout_index as usize].clone();
-                        files.insert(file_version, RecordedFile { file, layout, encoded_index });
+                        let partition_names = Arc::clone(&partition_names);
+                        files.insert(file_version, RecordedFile { file, layout, encoded_index, partition_names });
                     }
                 }
             }

@@ -13,10 +13,11 @@ use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use tokio::sync::OnceCell;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::add_tables::{TableChanges, check_not_archived, store_manifests};
 use crate::copy_sources::find_column;
-use crate::hidden_copies::{ComparedFile, list_compared_files};
+use crate::hidden_copies::{ComparedFile, find_duplicate_sizes, list_compared_files};
 use crate::index_stage::PinnedObject;
 use crate::listing::{Candidates, KeyMatcher, list_candidate_files};
 use crate::misread_copies::has_nested_int96;
@@ -363,7 +364,9 @@ impl Listing<'_> {
         let Some(files) = &self.previous_files else { return Ok(false) };
         let int96_keys = self.find_int96_originals(cache)?;
         let is_misread = |copy: &SortedCopy| copy.is_misread(&int96_keys);
-        let originals = self.writes.split_misread_copies(is_misread, files, version_number, runner).await?;
+        let history =
+            TableHistory { catalog: files.catalog, table_name: &self.source.name, last_version_number: version_number };
+        let originals = self.writes.split_misread_copies(is_misread, files, &history, runner).await?;
         let has_originals = !originals.is_empty();
         Ok(self.add_objects(originals).map(|()| has_originals)?)
     }
@@ -414,7 +417,8 @@ impl Listing<'_> {
         changes
     }
 
-    /// Only earlier versions show that an archived original of a format 2 copy is empty. Reads them only before a refusal.
+    /// Only earlier versions have the index and the row count of an archived original of a format 2 copy. Reads them only
+    /// if a file under a hidden symbol has its size.
     async fn refuse_hidden_copies(
         &self,
         catalog: &Catalog,
@@ -424,17 +428,17 @@ impl Listing<'_> {
     ) -> Result<()> {
         let (store, urls) = (catalog.store.as_ref(), std::slice::from_ref(&record.url));
         let mut originals = self.writes.iterate_copies().flat_map(SortedCopy::list_compared_originals).collect_vec();
-        let result = record.refuse_hidden_copies(store, urls, files, &originals).await;
-        let Err(CatalogError::HiddenCopy { .. }) = result else { return result };
-        let uncounted_objects = originals.iter().filter_map(|file| file.uncounted_object.as_ref());
-        let archived_objects = uncounted_objects.filter(|object| object.storage_class == StorageClass::Archived);
-        let archived_files = archived_objects.map(|object| (object.key.clone(), object.etag.clone())).collect();
+        let sizes = find_duplicate_sizes(files, &originals);
+        let candidates = originals.iter().filter(|file| sizes.contains(&file.size));
+        let archived_files = candidates.filter_map(|file| file.archived_version.clone()).collect();
         let history = TableHistory { catalog, table_name: &self.source.name, last_version_number: version_number };
         let recorded_files = history.find_files(archived_files, |_| true).await?;
-        let empty_files = recorded_files.into_values().filter(|recorded| recorded.file.row_count == 0);
-        let empty_etags: HashSet<String> = empty_files.map(|recorded| recorded.file.etag).collect();
-        if empty_etags.is_empty() {
-            return result;
+        let mut empty_etags = HashSet::new();
+        for file in &mut originals {
+            if let Some(recorded) = file.archived_version.as_ref().and_then(|version| recorded_files.get(version)) {
+                file.index_hash = Some(xxh3_64(&recorded.encoded_index));
+                empty_etags.extend((recorded.file.row_count == 0).then(|| file.etag.clone()));
+            }
         }
         originals.retain(|file| !empty_etags.contains(&file.etag));
         record.refuse_hidden_copies(store, urls, files, &originals).await

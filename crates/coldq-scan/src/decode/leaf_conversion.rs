@@ -37,9 +37,15 @@ fn decode_interval(bytes: &[u8]) -> IntervalMonthDayNano {
     IntervalMonthDayNano::new(get_field(0) as i32, get_field(1) as i32, i64::from(get_field(2)) * 1_000_000)
 }
 
+/// Returns true if `bytes` has the variant and one of the versions of a standard UUID, which no ASCII text has.
+fn is_standard_uuid(bytes: &[u8]) -> bool {
+    bytes.len() == 16 && bytes[8] >> 6 == 0b10 && (1..=8).contains(&(bytes[6] >> 4))
+}
+
 /// An `INSERT` may have stored a UUID's text, or any other bytes.
 fn format_uuid_blob(bytes: &[u8], may_be_text: bool) -> Result<String> {
-    let text = str::from_utf8(bytes).ok();
+    // A few in a million random UUIDs are printable UTF-8.
+    let text = str::from_utf8(bytes).ok().filter(|_| !is_standard_uuid(bytes));
     if let Some(text) = text.filter(|text| may_be_text && text.len() == 16 && !text.contains(char::is_control)) {
         return Err(ParquetError::General(format!(
             "'{text}' was written as a BLOB, and may be text or the 16 bytes of a UUID; declare that field a BLOB with \

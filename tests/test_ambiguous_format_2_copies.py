@@ -1,0 +1,65 @@
+"""Commit e11a78a wrote `catalog-version-2-ambiguous.tar.xz`, and optimized each table.
+
+| Table | Originals | Inserted |
+|---|---|---|
+| `printable` | `v.x` is a version 4 UUID whose bytes are printable UTF-8 | ID 2 |
+| `uuid_like_text` | `v.x` is a UUID in one file, and `Bad Nauñeim 123` in the other | ID 3 |
+| `mixed`, `mixed_inserted` | `v` is a BLOB on day 1, and a UUID on day 2 | Nothing, or 3 bytes on day 2 |
+| `misread` | ID 1 stores `day`, ID 2 lacks it, and ID 3 is in `day=3/`, which was read as NULL | ID 3 on day 3 |
+| `correct` | IDs 1 and 3 are in `day=1/` and `day=3/` | The same IDs without a day |
+| `symbols` | `AAPL/0.parquet` | Nothing |
+"""
+
+import tarfile
+from pathlib import Path
+
+import pytest
+from test_files import encode_file
+from test_hidden_copies import check_hidden_copy_of_archived_original
+from test_optimized_tables import Table
+from test_restored_originals import upload_in_parts
+from test_table_writes import run_sql
+
+from harness.cloud import start_cloud
+
+PREFIX = "version-2-ambiguous"
+
+
+@pytest.fixture(scope="module")
+def ambiguous_cloud(tmp_path_factory):
+    """The records name the keys of the files, so no other test may share the bucket. Each changes only its table."""
+    directory = tmp_path_factory.mktemp("objects")
+    with tarfile.open(Path(__file__).parent / f"data/catalog-{PREFIX}.tar.xz") as archive:
+        archive.extractall(directory, filter="data")
+    with start_cloud(tmp_path_factory.mktemp("cloud"), node_count=1) as cloud:
+        cloud.upload_directory(directory, PREFIX)
+        yield cloud.with_catalog(f"{PREFIX}/coldq")
+
+
+@pytest.mark.parametrize(
+    ("name", "expression", "expected"),
+    [
+        ("printable", "v.x", ["1,6f4d6a7e-2d34-45c7-a45d-32d99d56682a", "2,"]),
+        ("mixed", "octet_length(v)", ["1,2", "2,16"]),
+        ("mixed_inserted", "octet_length(v)", ["1,2", "2,16", "3,3"]),
+        ("misread", "day", ["1,1", "2,", "3,3", "3,3"]),
+        ("correct", "day", ["1,1", "1,", "3,3", "3,"]),
+    ],
+)
+def test_refresh_restores_the_original_and_inserted_values(ambiguous_cloud, name, expression, expected):
+    for arguments in (["refresh", name], ["optimize", name, "--sort-by", "id"], ["refresh", name]):
+        ambiguous_cloud.run_command("table", *arguments)
+        assert run_sql(ambiguous_cloud, f"SELECT id, {expression} FROM {name} ORDER BY ALL") == expected
+    assert run_sql(ambiguous_cloud, f"SELECT bool_and(filename LIKE '%/catalog/data/%') FROM {name}") == ["true"]
+
+
+def test_hidden_copy_of_an_archived_original_is_refused(ambiguous_cloud):
+    client, bucket, prefix = ambiguous_cloud.create_client(), ambiguous_cloud.bucket, f"{PREFIX}/symbols"
+    body = client.get_object(Bucket=bucket, Key=f"{prefix}/AAPL/0.parquet")["Body"].read()
+    client.put_object(Bucket=bucket, Key=f"{prefix}/_NDX/0.parquet", Body=encode_file({"id": [2]}))
+
+    def put_hidden_copy():
+        upload_in_parts(Table(ambiguous_cloud), f"{prefix}/_SAVED/0.parquet", body)
+
+    check_hidden_copy_of_archived_original(ambiguous_cloud, "symbols", put_hidden_copy)
+    assert run_sql(ambiguous_cloud, "FROM symbols ORDER BY id") == ["1", "2"]
