@@ -4,8 +4,8 @@
 
 **Cause.** Arrow's cast from text to a decimal rounds.
 
-**Fix.** The text is parsed with 38 decimal places, and then converted like a stored value, which fails if it would round.
+**Fix.** For a new file or declaration, the text is parsed with 38 decimal places, and then converted like a stored value, which fails if it would round.
 
-**Cost.** A second cast for each such value. `hive_types` follows the same rule. A table with such a directory needs a wider `--type`.
+**Cost.** A second cast for each such value. Stored tables and `hive_types` still round (bug-stored-rounded-directory-refused.md).
 
 **Test.** `tests/test_declared_and_directory_types.py`.

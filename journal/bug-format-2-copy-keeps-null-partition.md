@@ -10,7 +10,8 @@ Its inserted rows are found as in bug-misread-copy-with-tied-rows.md: without th
 stale column and inserted rows is split in the same way; the second reading of a rounded one has the copy's type.
 
 **Cost.** While a table has such copies, each refresh reads the file statistics of each directory column. A correct copy with a NULL there is replaced too, once.
-Comparing its rows instead would take a query for each copy. No time was measured.
+Comparing its rows instead would take a query for each copy. If that NULL was inserted, all rows of the copy are compared to find it. An independent model tester of the catalog
+measured 12 s for 2 million rows and 129 s ($0.45) for 16 million, on 5 cores, against under 0.1 s for the latter before. A query above 10 minutes needs `--timeout`.
 
 **Open.** A copy stays if an original is deleted or archived (bug-format-2-copy-keeps-misread-values.md).
 

@@ -1,4 +1,4 @@
-"""Commit e11a78a wrote `catalog-version-2-ambiguous.tar.xz`, and optimized each table.
+"""Commit e11a78a wrote `catalog-version-2-ambiguous.tar.xz`, and optimized each table but `decimals`.
 
 | Table | Originals | Inserted |
 |---|---|---|
@@ -7,6 +7,12 @@
 | `mixed`, `mixed_inserted` | `v` is a BLOB on day 1, and a UUID on day 2 | Nothing, or 3 bytes on day 2 |
 | `misread` | ID 1 stores `day`, ID 2 lacks it, and ID 3 is in `day=3/`, which was read as NULL | ID 3 on day 3 |
 | `correct` | IDs 1 and 3 are in `day=1/` and `day=3/` | The same IDs without a day |
+| `decimals`, `copied_decimals` | `k=0.30000000000000004/`, declared a `DECIMAL(10,2)` | Nothing, or ID 3 |
+| `integers` | 2^53 + 1 was copied as a DOUBLE, and then declared a BIGINT | The original's ID |
+| `times` | Directory times were copied as a DATE, and then declared a TIMESTAMP | An original's ID |
+| `stored`, `stored_inserted` | ID 1 lacks `day`, ID 2 stores 7 in `day=1/`, and ID 3 stores 1 | Nothing, or ID 1 |
+| `widened` | Like `misread`, with the FLOAT `v`, which was then declared a DOUBLE | ID 3 with 9 |
+| `structs` | `v.x` is a UUID on days 1 and 2 | Nothing |
 | `symbols` | `AAPL/0.parquet` | Nothing |
 """
 
@@ -44,6 +50,13 @@ def ambiguous_cloud(tmp_path_factory):
         ("mixed_inserted", "octet_length(v)", ["1,2", "2,16", "3,3"]),
         ("misread", "day", ["1,1", "2,", "3,3", "3,3"]),
         ("correct", "day", ["1,1", "1,", "3,3", "3,"]),
+        ("decimals", "k", ["1,0.20", "2,0.30"]),
+        ("copied_decimals", "k", ["1,0.20", "2,0.30", "3,"]),
+        ("integers", "v", ["1,2", f"1,{2**53 + 1}"]),
+        ("times", "hour(v)", ["1,0", "1,10", "2,10"]),
+        ("stored", "day", ["1,", "2,7", "3,1"]),
+        ("stored_inserted", "day", ["1,", "1,", "2,7", "3,1"]),
+        ("widened", "v", ["1,1.5", "2,", "3,3.0", "3,9.0"]),
     ],
 )
 def test_refresh_restores_the_original_and_inserted_values(ambiguous_cloud, name, expression, expected):

@@ -1,6 +1,7 @@
 """The types of partition directories and of `--type` keep their values."""
 
 import pyarrow as pa
+import pytest
 from test_optimized_tables import Table
 
 
@@ -10,7 +11,18 @@ def test_declared_decimal_does_not_round_a_directory_value(cloud):
     table.add_files("--type", "strike=DECIMAL(5,1)")
     assert table.read_rows() == ["1,2.2"]
     table.put_file("strike=2.25/0.parquet", id=[2])
-    table.assert_refresh_fails("strike=2.25")
+    assert "--type" in table.assert_refresh_fails("strike=2.25")
+
+
+@pytest.mark.parametrize("is_optimized", [False, True])
+def test_narrower_decimal_does_not_round_an_indexed_directory_value(cloud, is_optimized):
+    table = Table(cloud)
+    table.put_file("strike=2.25/0.parquet", id=[1])
+    table.add_files("--type", "strike=DECIMAL(5,2)")
+    if is_optimized:
+        table.optimize_files("--sort-by", "id")
+    assert "would round" in table.add_files("--type", "strike=DECIMAL(5,1)", check=False).stderr
+    assert table.read_rows() == ["1,2.25"]
 
 
 def test_directory_names_that_differ_in_case_have_one_type(cloud):

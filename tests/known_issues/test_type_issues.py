@@ -2,8 +2,10 @@
 
 from pathlib import Path
 
+import pyarrow as pa
 import pytest
-from test_ambiguous_format_2_copies import ambiguous_cloud  # noqa: F401
+from test_ambiguous_format_2_copies import PREFIX, ambiguous_cloud  # noqa: F401
+from test_files import encode_file
 from test_stale_format_2_copies import stale_cloud  # noqa: F401
 
 from harness.cloud import start_cloud
@@ -42,3 +44,16 @@ def test_a_uuid_that_format_2_inserted_has_16_bytes_once_its_column_is_a_blob(st
 def test_nested_text_with_the_bytes_of_a_standard_uuid_stays_text_in_a_format_2_copy(ambiguous_cloud):  # noqa: F811
     ambiguous_cloud.run_command("table", "refresh", "uuid_like_text")
     assert count_rows(ambiguous_cloud, "uuid_like_text WHERE v.x::VARCHAR LIKE 'Bad%'") == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sources of the second copy have a BLOB for its UUID")
+def test_a_new_file_adds_a_field_to_a_struct_with_a_uuid_that_format_2_copied(ambiguous_cloud):  # noqa: F811
+    client, bucket, prefix = ambiguous_cloud.create_client(), ambiguous_cloud.bucket, f"{PREFIX}/structs"
+    ambiguous_cloud.run_command("table", "refresh", "structs")
+    ambiguous_cloud.run_command("table", "optimize", "structs", "--partition-by", "day", "--sort-by", "id,day")
+    client.delete_object(Bucket=bucket, Key=f"{prefix}/day=1/a.parquet")
+    ambiguous_cloud.run_command("table", "refresh", "structs")
+    fields = [pa.array([bytes(16)], pa.binary(16)).cast(pa.uuid()), pa.array([1])]
+    body = encode_file({"id": [3], "v": pa.StructArray.from_arrays(fields, ["x", "z"])})
+    client.put_object(Bucket=bucket, Key=f"{prefix}/day=3/a.parquet", Body=body)
+    assert ambiguous_cloud.run_command("table", "refresh", "structs", check=False).returncode == 0

@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet};
 
 use arrow::array::{Array, DynComparator, make_comparator};
 use arrow::compute::SortOptions;
-use coldq_aws::ObjectLocation;
+use coldq_aws::{ObjectLocation, ObjectSummary};
 use itertools::Itertools;
 
 use crate::hive::find_directory_value;
@@ -40,14 +40,27 @@ impl FileRanges {
     }
 
     /// Returns true if `copy`, whose files are in `self`, may have NULL or a stored value in `column` where an original has
-    /// that of its directory.
-    fn may_lack_directory_values(&self, copy: &SortedCopy, column: &TableColumn) -> Result<bool> {
+    /// that of its directory, or may hide that an original lacks the column. If `has_single_directory_value`, that decides
+    /// whether the column is a partition.
+    fn may_lack_directory_values(
+        &self,
+        copy: &SortedCopy,
+        column: &TableColumn,
+        has_single_directory_value: bool,
+    ) -> Result<bool> {
         let Some(ColumnStatistics { minimums, maximums, .. }) = &self.statistics else { return Ok(false) };
         let indices = copy.files.iter().map(|indexed| self.indices_by_key[&indexed.file.key]).collect_vec();
         let has_nulls = indices.iter().any(|&index| self.classify_file(index).0);
         let column = TableColumn { is_partition: true, ..column.clone() };
         let later_keys = copy.list_later_keys();
         let keys = copy.originals.iter().map(|object| &object.key).filter(|&key| !later_keys.contains(key));
+        let stores_nulls = has_nulls && copy.sources.find_column(&column.name).is_some();
+        if has_single_directory_value
+            && stores_nulls
+            && keys.clone().any(|key| find_directory_value(key, &column.name).is_none())
+        {
+            return Ok(true);
+        }
         let keys = keys.unique_by(|key| find_directory_value(key, &column.name));
         for value in keys.flat_map(|key| column.parse_constant(key)).filter(|value| value.logical_null_count() == 0) {
             let create_comparator = |bounds| make_comparator(bounds, &value, SortOptions::default());
@@ -94,16 +107,24 @@ impl FileRanges {
 
 impl RetainedWrites {
     /// Sets [`SortedCopy::unconfirmed_directory_columns`] for the format 2 copies of `record` whose originals can all return.
-    pub async fn find_unconfirmed_directories(&mut self, catalog: &Catalog, record: &TableRecord) -> Result<()> {
+    /// `objects` is the whole listing of the table's URL.
+    pub async fn find_unconfirmed_directories(
+        &mut self,
+        catalog: &Catalog,
+        record: &TableRecord,
+        objects: &[ObjectSummary],
+    ) -> Result<()> {
         let mut copies = self.iterate_copies_mut().filter(|copy| copy.is_replaceable_format_2_copy()).collect_vec();
+        if copies.is_empty() {
+            return Ok(());
+        }
         for column in &record.columns {
-            let has_directory = |copy: &SortedCopy| {
-                copy.originals.iter().any(|object| find_directory_value(&object.key, &column.name).is_some())
-            };
-            if copies.iter().any(|copy| has_directory(copy)) {
+            let values = objects.iter().filter_map(|object| find_directory_value(&object.key, &column.name));
+            let value_count = values.unique().take(2).count();
+            if value_count > 0 {
                 let ranges = FileRanges::load(catalog, record, Some(&column.name)).await?;
                 for copy in &mut copies {
-                    if ranges.may_lack_directory_values(copy, column)? {
+                    if ranges.may_lack_directory_values(copy, column, value_count == 1)? {
                         copy.unconfirmed_directory_columns.push(column.name.clone());
                     }
                 }

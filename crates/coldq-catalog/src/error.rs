@@ -159,6 +159,11 @@ pub enum CatalogError {
     InvalidPartitionValue { column: String, key: String },
 
     #[error(
+        "the `DECIMAL` type of column `{column}` would round its value in `{key}`; declare a larger scale with `--type`"
+    )]
+    RoundedPartitionValue { column: String, key: String },
+
+    #[error(
         "archived files cannot be read: file_count={file_count}, byte_count={byte_count}, the first is `{first}`; \
          restore them and run `coldq table add`, or exclude them"
     )]

@@ -192,20 +192,30 @@ fn parse_value(text: &str, data_type: &DataType) -> Option<ArrayRef> {
             _ => return None,
         })
     };
-    parse_inferred_type().or_else(|| {
-        let mut value: ArrayRef = Arc::new(StringViewArray::from_iter_values([&text]));
-        // A cast from text rounds, while one from a wider decimal fails.
-        if matches!(data_type, DataType::Decimal128(..)) {
-            value = convert_to_table_type(value, &WIDEST_DECIMAL).ok()?;
-        }
-        convert_to_table_type(value, data_type).ok()
-    })
+    parse_inferred_type()
+        .or_else(|| convert_to_table_type(Arc::new(StringViewArray::from_iter_values([&text])), data_type).ok())
 }
 
 impl TableColumn {
     /// Returns true if a directory in `key` gives the column's value, whether or not the file stores the column.
     pub fn is_in_directory(&self, key: &str) -> bool {
         self.is_partition && find_directory_value(key, &self.name).is_some()
+    }
+
+    /// Fails if the column is a decimal that [`Self::parse_constant`] rounds for one of `keys`.
+    pub(crate) fn refuse_rounded_directories<'a>(&self, keys: impl Iterator<Item = &'a String>) -> Result<()> {
+        if !self.is_partition || !matches!(self.data_type, DataType::Decimal128(..)) {
+            return Ok(());
+        }
+        // A cast from text rounds, while one from a wider decimal fails.
+        let is_rounded = |key: &&String| {
+            let value = find_directory_value(key, &self.name).and_then(|text| parse_value(text, &WIDEST_DECIMAL));
+            value.is_some_and(|value| convert_to_table_type(value, &self.data_type).is_err())
+        };
+        match keys.unique_by(|&key| find_directory_value(key, &self.name)).find(is_rounded) {
+            Some(key) => Err(CatalogError::RoundedPartitionValue { column: self.name.clone(), key: key.clone() }),
+            None => Ok(()),
+        }
     }
 
     /// Returns an array with the one value of a column that is not read from the file: its directory's, or else null.

@@ -203,11 +203,13 @@ impl SortedCopy {
 
         // The record does not show whether format 2 did misread these columns.
         let misread_names = &self.misread_column_names;
-        let misread_columns = columns.iter().map(|column| self.describe_misread_column(column)).collect_vec();
-        let mut column_lists = [columns, misread_columns];
+        let [rounded_columns, stored_columns] = [true, false].map(|may_be_rounded| {
+            columns.iter().map(|column| self.describe_misread_column(column, may_be_rounded)).collect_vec()
+        });
+        let mut column_lists = [columns, rounded_columns, stored_columns];
         // Both match the copy if an inserted row equals the other reading of an original's row.
         if self.has_ignored_directories(history).await? {
-            column_lists.reverse();
+            column_lists.rotate_left(1);
         }
         for columns in column_lists.into_iter().dedup() {
             let builder = TableBuilder::with_directories(record.url.clone(), originals.clone(), &columns)?;
@@ -236,8 +238,8 @@ impl SortedCopy {
         Ok(!recorded_files.is_empty() && !has_partition)
     }
 
-    /// Returns `column` as format 2 may have read it: without its directories, and rounded to the copy's narrower type.
-    fn describe_misread_column(&self, column: &TableColumn) -> TableColumn {
+    /// Returns `column` as format 2 may have read it: rounded to the copy's narrower type, or else without its directories.
+    fn describe_misread_column(&self, column: &TableColumn, may_be_rounded: bool) -> TableColumn {
         if !self.misread_column_names.contains(&column.name) {
             return column.clone();
         }
@@ -245,11 +247,14 @@ impl SortedCopy {
             (DataType::Timestamp(copy_unit, copy_zone), DataType::Timestamp(unit, zone)) => {
                 copy_unit < unit && copy_zone == zone
             }
-            types => matches!(types, (DataType::Float32, DataType::Float64)),
+            (DataType::Float32 | DataType::Float64 | DataType::Decimal128(..), table_type) => {
+                table_type.is_numeric() && table_type != *copy_type
+            }
+            types => matches!(types, (DataType::Date32, DataType::Timestamp(..))),
         };
         match self.sources.find_column(&column.name).map(|copied| &copied.data_type).filter(is_narrower) {
-            Some(copy_type) => TableColumn { data_type: copy_type.clone(), ..column.clone() },
-            None => TableColumn { is_partition: false, ..column.clone() },
+            Some(copy_type) if may_be_rounded => TableColumn { data_type: copy_type.clone(), ..column.clone() },
+            _ => TableColumn { is_partition: false, ..column.clone() },
         }
     }
 

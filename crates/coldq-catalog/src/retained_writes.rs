@@ -316,10 +316,10 @@ impl RetainedWrites {
                 Some(key) => return Err(CatalogError::OriginalChanged(ObjectLocation::new(&table.url.bucket, key))),
             }
         }
+        retained.find_unconfirmed_directories(catalog, table, objects).await?;
         let replaced_keys: HashSet<&String> =
             retained.iterate_copies().flat_map(|copy| &copy.originals).map(|object| &object.key).collect();
         objects.retain(|object| !replaced_keys.contains(&object.key));
-        retained.find_unconfirmed_directories(catalog, table).await?;
         Ok(retained)
     }
 

@@ -444,6 +444,25 @@ impl Listing<'_> {
         record.refuse_hidden_copies(store, urls, files, &originals).await
     }
 
+    /// Fails if one of `columns` rounds a directory value, unless the previous record has that file and that column.
+    fn refuse_rounded_directories(&self, columns: &[TableColumn], listed_files: &[IndexedFile]) -> Result<()> {
+        for column in columns.iter().filter(|column| column.is_partition && column.is_declared) {
+            let previous_files = self.previous_files.iter().filter(|files| {
+                find_column(&files.table.record.columns, &column.name)
+                    .is_some_and(|old| old.data_type == column.data_type)
+            });
+            let copied_keys = previous_files
+                .clone()
+                .flat_map(TableFiles::iterate_writes)
+                .flat_map(|write| write.replaced_files.keys());
+            let known_keys: HashSet<&String> =
+                previous_files.flat_map(TableFiles::iterate_files).map(|file| &file.key).chain(copied_keys).collect();
+            let keys = listed_files.iter().map(|indexed| &indexed.file.key);
+            column.refuse_rounded_directories(keys.filter(|key| !known_keys.contains(key)))?;
+        }
+        Ok(())
+    }
+
     pub async fn build_table<E: From<CatalogError>>(
         mut self,
         catalog: &Catalog,
@@ -455,6 +474,7 @@ impl Listing<'_> {
         let (listed_files, skipped_keys) = self.describe_objects(cache)?;
         let has_inferred_columns = self.snapshot.is_none() && !self.is_created();
         let columns = has_inferred_columns.then(|| self.infer_columns(listed_files.clone(), cache)).transpose()?;
+        self.refuse_rounded_directories(columns.as_deref().unwrap_or_default(), &listed_files)?;
         let files = self.writes.merge_files(listed_files.clone());
         let changes = self.compare_files(&files);
         let original_layouts = self.list_original_layouts(cache)?;
