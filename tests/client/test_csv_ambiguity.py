@@ -62,6 +62,19 @@ def run_on_csv(cloud, tmp_path, contents):
         ("k,v\n1,12.345.678\n", ["12.345.678"]),
         ("k,v\n1,110'165\n", ["110'165"]),
         ('k,v\n1,"101\n234"\n2,"101\t234"\n', ["101\n234", "101\t234"]),
+        ('k,v\n5.,"12,37"\n5.25,14\n', ["12,37", "14"]),
+        ('v,k\n5.,"12,37"\n5.25,14\n', [5, 5.25]),
+        ("k;v\n1.;1,5\n1.1;2,5\n", [1.5, 2.5]),
+        ("k;v\nA;12,\nB;14,\n", ["12,", "14,"]),
+        ("k;v\nA;12,\nB;14,5\n", [12, 14.5]),
+        *(
+            (f"k,v\n1,2026-01-15 09:30{suffix}\n", [f"2026-01-15 09:30{suffix}"])
+            for suffix in (":00Z.csv", ":00_eod", " - 16:00", " limit hit")
+        ),
+        *(
+            (f"k,v\n1,2026-01-15 09:30{zone}\n2,2026-01-15T09:30:00{zone}\n", ["2026-01-15T09:30:00Z"] * 2)
+            for zone in (" GMT", " +0000 UTC", "Z[UTC]", "z", " Z")
+        ),
         ("k,v\n1,09:30\n2,24:00\n", ["09:30", "24:00"]),
         ("k,v\n1,2026-01-05 09:30 UTC\n2,2026-01-05 10:30 UTC\n", ["2026-01-05T09:30:00Z", "2026-01-05T10:30:00Z"]),
         ("k,v\n1,2026-01-05 09:30:00.123456789 UTC\n", ["2026-01-05T09:30:00.123456789Z"]),
@@ -87,6 +100,7 @@ def test_csv_column_has_its_values(tables, tmp_path, contents, expected):
         (f"{'9' * 38} -{'9' * 38}", "HUGEINT", f"-{'9' * 38} {'9' * 38}"),
         ("9 18,446,744,073,709,551,615", "HUGEINT", "9 18446744073709551615"),
         ("9. 9007199254740993 -.5 100.25", "DECIMAL(38,2)", "-0.50 9.00 100.25 9007199254740993.00"),
+        ("0.5 1767623400123000000", "DECIMAL(38,1)", "0.5 1767623400123000000.0"),
         ("9,5 9007199254740993", "DECIMAL(38,1)", "9.5 9007199254740993.0"),
         ("1,100.25 5. 2,000.", "DOUBLE", "5.0 1100.25 2000.0"),
         ("9,5 \u2212100 \u22122", "DOUBLE", "-100.0 -2.0 9.5"),
@@ -144,6 +158,10 @@ def test_csv_column_has_an_exact_type_and_sorts_by_value(tables, tmp_path, value
         ("k,v\n1,9\nK,V\n2,100\n", "line 3 repeats the column names"),
         ("k,v\n1,2026-01-05 09:30:00 -0500\n2,2026-01-05 10:30:00\n", "of several formats"),
         ("k,v\n1,2026-01-05 09:30:00 CST\n", "`2026-01-05 09:30:00 CST` are ambiguous"),
+        ("k,v\n1,2026-01-05 09:30:00 -0500 EST\n", "-0500 EST` are ambiguous"),
+        ("k,v\n1,1767623400123000000\n2,NaN\n", "no numeric type holds the integer `1767623400123000000`"),
+        ("k;v\n12,;1,500\n14,;2,500\n", "`1,500` may mean thousands or decimals"),
+        ("k;v\nA;12,\nB;2,500\n", "may mean thousands or decimals"),
         ("Orders\nk;v\nA;100\n", "delete any title"),
         ("Orders\nJanuary\nk\tv\nA\t100\n", "delete any title"),
         ("price, EUR;size\n1,5;2\n", "both ',' and ';' split its lines"),

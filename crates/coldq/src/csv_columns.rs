@@ -12,6 +12,8 @@ use regex::Regex;
 
 use crate::csv_numbers::NumberFormat;
 
+const UTC_NAMES: &str = r"[Zz]|UTC|GMT|\+0000 UTC|Z\[UTC\]";
+
 /// A column gets the first type whose pattern matches all its values. A number with a leading zero is an identifier
 /// and stays text.
 static TYPE_PATTERNS: LazyLock<Vec<(DataType, Regex)>> = LazyLock::new(|| {
@@ -22,7 +24,7 @@ static TYPE_PATTERNS: LazyLock<Vec<(DataType, Regex)>> = LazyLock::new(|| {
             (DataType::Timestamp(unit, None), format!("{date}({time})?")),
             (
                 DataType::Timestamp(unit, Some("UTC".into())),
-                format!("{date}{time} ?(Z|UTC|[+-][0-9]{{2}}(:?[0-9]{{2}})?)"),
+                format!("{date}{time} ?({UTC_NAMES}|[+-][0-9]{{2}}(:?[0-9]{{2}})?)"),
             ),
         ]
     };
@@ -48,10 +50,13 @@ static NONZERO_NANOSECONDS: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r
 static UNPADDED_HOUR: LazyLock<Regex> = LazyLock::new(|| Regex::new("^([T ])([0-9]:)").expect("the pattern is valid"));
 /// As text, dates and times in this format sort correctly if they have the same `zone`.
 static SORTABLE_DATE: LazyLock<Regex> = LazyLock::new(|| {
-    compile_pattern(
-        "[0-9]{4}-[0-9]{2}-[0-9]{2}([T ][0-9]{2}:[0-9:.,]*(?<zone> ?(Z|UTC|[+-][0-9:]+))?)?|[0-9]{2}:[0-9:.]+",
-    )
+    compile_pattern("[0-9]{4}-[0-9]{2}-[0-9]{2}([T ][0-9]{2}:[0-9:.,]*(?<zone>[^AaPp]+)?)?|[0-9]{2}:[0-9:.]+")
 });
+static UTC_SUFFIX: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(&format!(" ?(?:{UTC_NAMES})$")).expect("the pattern is valid"));
+/// Such as `CST`, `-0500 EST` and `GMT+1`.
+static ZONE_NAME: LazyLock<Regex> =
+    LazyLock::new(|| compile_pattern(r" ?([+-][0-9:]+ ?)?\(?[A-Z]{2,5}\)?([+-][0-9:]+)?"));
 static ANY_DATE_OR_CLOCK: LazyLock<Regex> = LazyLock::new(|| {
     let month = r"(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\.?";
     let (day, year) = ("[0-9]{1,2}(st|nd|rd|th)?", "([0-9]{4}|[0-9]{2})");
@@ -111,22 +116,19 @@ pub fn is_typed_value(text: &str) -> bool {
 
 /// Arrow needs the seconds, and an offset or `Z` instead of a zone's name.
 fn normalize_timestamp(text: &str) -> String {
-    match text.strip_suffix("UTC").or_else(|| text.strip_suffix(" Z")) {
-        Some(local_time) => normalize_timestamp(&format!("{}Z", local_time.trim_end())),
-        None => WITHOUT_SECONDS.replace(text, "$1:00$2").into_owned(),
-    }
+    WITHOUT_SECONDS.replace(&UTC_SUFFIX.replace(text, "Z"), "$1:00$2").into_owned()
 }
 
 fn try_cast(texts: &StringArray, data_type: &DataType) -> Option<ArrayRef> {
     cast_with_options(texts, data_type, &CastOptions { safe: false, ..CastOptions::default() }).ok()
 }
 
-/// Whether `text` is an integer that has other digits as a `DOUBLE`.
+/// Whether `text` is an integer that has other digits as a `DOUBLE`, in its exact value or in its shortest text.
 fn is_rounded_integer(text: &str) -> bool {
     let digits = text.trim_start_matches(['+', '-']);
     digits.len() > f64::DIGITS as usize
         && digits.bytes().all(|byte| byte.is_ascii_digit())
-        && digits.parse().is_ok_and(|number: f64| number.to_string() != digits)
+        && digits.parse().is_ok_and(|number: f64| format!("{number:.0}") != digits || number.to_string() != digits)
 }
 
 /// Returns the numbers as `HUGEINT` or `DECIMAL`, or `None` if that type does not hold all of them exactly.
@@ -187,7 +189,8 @@ fn find_unsortable_date(texts: &StringArray) -> Option<&str> {
         SORTABLE_DATE.captures(text).is_none_or(|date| {
             // A placeholder such as `0000-00-00` has no zone to compare.
             let zone = date.name("zone").map_or("", |zone| zone.as_str());
-            !text.starts_with("0000") && *first_zone.get_or_insert(zone) != zone
+            let is_ambiguous = ZONE_NAME.is_match(zone) && !UTC_SUFFIX.is_match(zone);
+            is_ambiguous || !text.starts_with("0000") && *first_zone.get_or_insert(zone) != zone
         })
     })
 }

@@ -29,6 +29,8 @@ fn is_separator(character: char) -> bool {
 enum Notation {
     /// Such as `1,234.5` and `2.25`.
     DecimalPoint,
+    /// Such as `5.` beside `5.25`, which may also be section numbers.
+    TrailingPoint,
     /// Such as `1.234,5`.
     GroupedDecimalComma,
     /// Such as `1.234.567`, which may also be an identifier.
@@ -53,7 +55,8 @@ fn classify_numbers(texts: &StringArray) -> Option<Notation> {
             if values().any(|text| text.ends_with('.'))
                 && values().all(|text| !text.replace('.', "").contains(is_separator)) =>
         {
-            return None;
+            let has_fraction = values().any(|text| !text.ends_with('.') && !DECIMAL_COMMA.is_match(text));
+            return has_fraction.then_some(Notation::TrailingPoint);
         }
         (true, false) => Notation::DecimalPoint,
         (false, true) if values().all(|text| text.parse::<Ipv4Addr>().is_ok()) => return None,
@@ -61,6 +64,9 @@ fn classify_numbers(texts: &StringArray) -> Option<Notation> {
         (false, true) if values().any(|text| text.replace(',', "").contains(is_separator)) => {
             Notation::GroupedDecimalComma
         }
+        // `12,` may be a list, so it does not show that commas separate decimals.
+        (false, true) if values().all(|text| !text.trim_end_matches(',').contains(',')) => return None,
+        (false, true) if values().all(|text| DECIMAL_POINT.is_match(text.trim_end_matches(','))) => Notation::Ambiguous,
         (false, true) => Notation::DecimalComma,
         (false, false) => return None,
     })
@@ -115,6 +121,7 @@ impl NumberFormat {
             return Ok(None);
         };
         let has_points = self.notations.contains(&Notation::DecimalPoint);
+        let has_trailing_points = self.notations.contains(&Notation::TrailingPoint);
         let has_grouped_commas = self.notations.contains(&Notation::GroupedDecimalComma);
         let has_commas = self.notations.contains(&Notation::DecimalComma);
         let is_comma_in_column = values().any(|text| text.contains(','));
@@ -124,9 +131,9 @@ impl NumberFormat {
             Notation::DecimalPoint | Notation::Integer => '.',
             Notation::GroupedDecimalComma => ',',
             Notation::DottedGroups if !has_points && (has_grouped_commas || is_semicolon) => ',',
-            Notation::DottedGroups => return Ok(None),
+            Notation::DottedGroups | Notation::TrailingPoint => return Ok(None),
             Notation::DecimalComma | Notation::Ambiguous if has_grouped_commas && !has_points => ',',
-            Notation::DecimalComma if self.delimiter == ',' && has_points => return Ok(None),
+            Notation::DecimalComma if self.delimiter == ',' && (has_points || has_trailing_points) => return Ok(None),
             Notation::DecimalComma if self.delimiter == ',' => {
                 bail!("`{example}` may be a number or a list; save numbers as 1234.5, or use a Parquet file for lists")
             }
