@@ -4,8 +4,9 @@
 
 **Cause.** PyArrow's struct scalar is a mapping even if it is null.
 
-**Fix.** A null struct scalar is unwrapped to `None`.
+**Fix.** A null struct scalar is null in the mask of the struct array. Replacing it by `None` would lose the type of a series of only NULLs,
+and with it a row of `unnest`, as an independent model tester found.
 
 **Cost.** One type check for each value.
 
-**Test.** `test_null_struct_of_a_series_parameter_stays_null` in `tests/client/test_python_precision.py`.
+**Test.** `test_null_struct_of_a_series_parameter_stays_null` and `test_series_of_only_null_structs_keeps_its_fields` in `tests/client/test_python_precision.py`.

@@ -11,9 +11,17 @@ def test_null_struct_of_a_series_parameter_stays_null(connection, values):
         assert connection.sql("SELECT ?", [parameter]).to_rows() == [(values,)]
 
 
+@pytest.mark.parametrize("values", [[[1], None], [None, [{"a": 1}, None], []], [{"a": [1]}, None, {"a": None}]])
+def test_null_list_of_a_series_parameter_stays_null(connection, values):
+    for parameter in (pl.Series(values), pl.Series(values).to_arrow()):
+        assert connection.sql("SELECT ?", [parameter]).to_rows() == [(values,)]
+
+
 def test_series_of_only_null_structs_keeps_its_fields(connection):
     parameter = pl.Series([None], dtype=pl.Struct({"a": pl.Int64}))
     assert connection.sql("SELECT s IS NULL, s.a FROM (SELECT unnest(?) AS s)", [parameter]).to_rows() == [(True, None)]
+    for columns in ("unnest(s)", "s.*"):
+        assert connection.sql(f"SELECT {columns} FROM (SELECT unnest(?) AS s)", [parameter]).to_rows() == [(None,)]
 
 
 @pytest.mark.parametrize("row_count", [202, 200_000])

@@ -73,6 +73,9 @@ def convert_values(values: Iterable[Any], has_calendar_days: bool = False, is_na
     present_values = [value for value in values if value is not None]
     if not present_values:
         return pa.nulls(len(values))
+    if all(isinstance(value, pa.ListScalar) for value in present_values) and any(map(is_null_value, present_values)):
+        # PyArrow rejects a null list or map scalar as an element.
+        return pa.array([None if is_null_value(value) else value for value in values], present_values[0].type)
     if all(isinstance(value, Collection) and not isinstance(value, SCALAR_COLLECTIONS) for value in present_values):
         offsets = list(accumulate((0 if value is None else len(value) for value in values), initial=0))
         elements = convert_values(chain.from_iterable(present_values), has_calendar_days, is_nan_null)
@@ -90,8 +93,12 @@ def convert_values(values: Iterable[Any], has_calendar_days: bool = False, is_na
     return split_days(array) if has_calendar_days and pa.types.is_duration(array.type) else array
 
 
+def is_null_value(value: Any) -> bool:
+    return value is None or (isinstance(value, pa.Scalar) and not value.is_valid)
+
+
 def create_null_mask(values: list[Any]) -> pa.Array:
-    return pa.array([value is None for value in values])
+    return pa.array([is_null_value(value) for value in values])
 
 
 def transpose_rows(rows: Collection[Mapping[Any, Any]]) -> dict[Any, list[Any]]:
@@ -101,7 +108,7 @@ def transpose_rows(rows: Collection[Mapping[Any, Any]]) -> dict[Any, list[Any]]:
 def unwrap_value(value: Any) -> Any:
     """Replaces the wrappers of pandas, Polars, NumPy and PyArrow that `pyarrow.array` rejects as elements."""
     type_name = type(value).__name__
-    if type_name in ("NaTType", "NAType") or (isinstance(value, pa.StructScalar) and not value.is_valid):
+    if type_name in ("NaTType", "NAType"):
         return None
     if type_name in ("datetime64", "timedelta64"):
         value = remove_unit_multiple(value)
