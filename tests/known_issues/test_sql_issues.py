@@ -63,3 +63,11 @@ def test_random_rows_of_a_subquery_are_joined_by_key(cloud, name, is_view):
     assert not has_join_without_keys("sin(id)")
     if has_join_without_keys("random()"):
         pytest.fail("the plan joins each outer row with each row of the input")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recursion without initial rows counts as ended")
+def test_random_recursive_table_of_a_subquery_runs_without_initial_rows(cloud):
+    sql = """SELECT (WITH RECURSIVE c(n) AS (SELECT i FROM range(3) r(i) WHERE i + random() > 5 UNION ALL
+        SELECT coalesce(max(n), 0) + 1 FROM c HAVING coalesce(max(n), 0) < 3)
+        SELECT count(*) FROM c WHERE n > j) AS row_count FROM range(2) o(j) ORDER BY j"""
+    assert cloud.run_query(sql).table["row_count"].to_pylist() == [3, 2]

@@ -176,9 +176,9 @@ impl Recursion {
         Ok(take_record_batch(&batch, &UInt32Array::from(find_first_rows(&key_ids, first_new_id)))?)
     }
 
-    /// Returns false if the previous iteration gave no rows.
+    /// Returns false if the previous iteration gave no rows. As in DuckDB, the first runs even without initial rows.
     async fn run_iteration(&mut self) -> Result<bool> {
-        if self.inputs[0].is_empty() {
+        if self.iteration_count > 0 && self.inputs[0].is_empty() {
             return Ok(false);
         }
         self.iteration_count += 1;
