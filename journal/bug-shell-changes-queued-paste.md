@@ -8,4 +8,4 @@
 - Fix: while a statement runs, bracketed paste is on, and canonical mode and echo are off. The shell restores them afterwards, also if a signal
   makes it exit. Ctrl-C still raises its signal.
 - Cost: queued input is shown only at the next prompt. On a terminal without bracketed paste, a pasted tab is still a typed one.
-- Test: the last two tests of `tests/client/test_shell.py`.
+- Test: `test_text_that_is_pasted_during_a_statement_is_unchanged` and `test_termination_during_a_statement_restores_the_terminal` in `tests/client/test_shell.py`.

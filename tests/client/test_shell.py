@@ -28,12 +28,13 @@ def run_script(tables, tmp_path):
 def open_shell(tables, tmp_path):
     shells = []
 
-    def open_one():
+    def open_one(has_parent_shell=False):
         environment = build_environment({**tables.variables, "HOME": str(tmp_path), "TERM": "xterm"})
-        shell = pexpect.spawn(
-            str(get_binary_path()), ["shell"], env=environment, encoding="utf-8", timeout=60, dimensions=(50, 160)
-        )
+        program, arguments = ("dash", ["-i"]) if has_parent_shell else (str(get_binary_path()), ["shell"])
+        shell = pexpect.spawn(program, arguments, env=environment, encoding="utf-8", timeout=60, dimensions=(50, 160))
         shells.append(shell)
+        if has_parent_shell:
+            shell.send(f"PS1='parent> '; ulimit -c 0; '{get_binary_path()}' shell\r")
         shell.expect_exact("coldq> ")
         return shell
 
@@ -189,3 +190,31 @@ def test_termination_during_a_statement_restores_the_terminal(open_shell, endles
     shell.expect(pexpect.EOF)
     local_flags = termios.tcgetattr(shell.child_fd)[3]
     assert PASTE_OFF in shell.before and local_flags & termios.ICANON and local_flags & termios.ECHO
+
+
+@pytest.mark.parametrize("command", ["fg", "bg; sleep 0.2; fg"])
+def test_suspending_and_quitting_restore_the_terminal_and_fg_queues_input_again(open_shell, tmp_path, command):
+    """Unlike bash, dash leaves the terminal as a job has set it."""
+    shell, line_flags = open_shell(has_parent_shell=True), termios.ICANON | termios.ECHO
+    # The command waits for a writer of the pipe.
+    os.mkfifo(tmp_path / "script.sql")
+    shell.send(f".read {tmp_path}/script.sql\r")
+    shell.expect_exact(PASTE_ON)
+    for key in "zz\\":
+        shell.sendcontrol(key)
+        shell.expect_exact("parent> ")
+        assert PASTE_OFF in shell.before and termios.tcgetattr(shell.child_fd)[3] & line_flags == line_flags
+        if key == "z":
+            shell.send(f"{command}\r")
+            shell.expect_exact(PASTE_ON)
+            assert termios.tcgetattr(shell.child_fd)[3] & line_flags == 0
+
+
+def test_script_that_is_read_from_the_terminal_ends_at_ctrl_d(open_shell):
+    shell = open_shell()
+    shell.send(".read /dev/stdin\r")
+    # The editor's mode ends, and then the mode that queues input starts and ends.
+    for sequence in (PASTE_OFF, PASTE_ON, PASTE_OFF):
+        shell.expect_exact(sequence)
+    shell.send(".mode jsonl\rSELECT 5 AS n;\r\x04")
+    shell.expect_exact('{"n":5}')

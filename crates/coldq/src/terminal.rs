@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{IsTerminal, Write};
 use std::os::fd::AsRawFd;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{LazyLock, Mutex};
 use std::time::Duration;
 
@@ -158,10 +159,16 @@ const BRACKETED_PASTE_ON: &[u8] = b"\x1b[?2004h";
 const BRACKETED_PASTE_OFF: &[u8] = b"\x1b[?2004l";
 /// The terminal and its attributes before [`QueuedInputMode`].
 static ORIGINAL_INPUT_MODE: Mutex<Option<(File, libc::termios)>> = Mutex::new(None);
+/// Whether Ctrl-Z has restored the original mode, and [`QueuedInputMode`] is yet to be applied again.
+static IS_INPUT_MODE_SUSPENDED: AtomicBool = AtomicBool::new(false);
+/// bash sends no signal when `fg` gives the terminal to a job that already runs.
+const FOREGROUND_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// While it exists, the terminal queues input unchanged for the line editor. Otherwise the kernel truncates long lines,
 /// and the editor takes a pasted tab for a request to complete a name.
-pub struct QueuedInputMode(());
+pub struct QueuedInputMode {
+    _task: AbortOnDropHandle<()>,
+}
 
 impl QueuedInputMode {
     /// Returns `None` without a terminal that the line editor supports.
@@ -169,21 +176,18 @@ impl QueuedInputMode {
         if UNSUPPORTED_TERMINALS.contains(&std::env::var("TERM").unwrap_or_default().to_lowercase().as_str()) {
             return None;
         }
-        let mut terminal = File::options().read(true).write(true).open("/dev/tty").ok()?;
-        let mut original_mode = ORIGINAL_INPUT_MODE.lock().ok()?;
-        // SAFETY: zero bytes are a valid `termios`, and the descriptor and both pointers are valid during the calls.
-        let original = unsafe {
-            let mut original: libc::termios = std::mem::zeroed();
-            if libc::tcgetattr(terminal.as_raw_fd(), &mut original) != 0 {
-                return None;
+        enter_queued_mode()?;
+        let task = tokio::spawn(async {
+            loop {
+                tokio::time::sleep(FOREGROUND_POLL_INTERVAL).await;
+                if IS_INPUT_MODE_SUSPENDED.load(Ordering::SeqCst)
+                    && let Ok(Some((terminal, original))) = ORIGINAL_INPUT_MODE.lock().as_deref()
+                {
+                    apply_queued_mode(terminal, original);
+                }
             }
-            let attributes = libc::termios { c_lflag: original.c_lflag & !(libc::ICANON | libc::ECHO), ..original };
-            libc::tcsetattr(terminal.as_raw_fd(), libc::TCSANOW, &attributes);
-            original
-        };
-        terminal.write_all(BRACKETED_PASTE_ON).ok();
-        *original_mode = Some((terminal, original));
-        Some(Self(()))
+        });
+        Some(Self { _task: AbortOnDropHandle::new(task) })
     }
 }
 
@@ -193,18 +197,77 @@ impl Drop for QueuedInputMode {
     }
 }
 
-fn restore_input_mode() {
-    let Ok(mut original_mode) = ORIGINAL_INPUT_MODE.lock() else { return };
-    let Some((mut terminal, original)) = original_mode.take() else { return };
-    // A background job leaves the terminal to its new owner, since a change would stop it with SIGTTOU.
-    // SAFETY: the descriptor and the pointer are valid during the calls.
-    let is_restored = unsafe {
-        libc::tcgetpgrp(terminal.as_raw_fd()) == libc::getpgrp()
-            && libc::tcsetattr(terminal.as_raw_fd(), libc::TCSANOW, &original) == 0
+fn enter_queued_mode() -> Option<()> {
+    let terminal = File::options().read(true).write(true).open("/dev/tty").ok()?;
+    let mut original_mode = ORIGINAL_INPUT_MODE.lock().ok()?;
+    // SAFETY: zero bytes are a valid `termios`, and the descriptor and the pointer are valid during the call.
+    let original = unsafe {
+        let mut original: libc::termios = std::mem::zeroed();
+        (libc::tcgetattr(terminal.as_raw_fd(), &mut original) == 0).then_some(original)?
     };
-    if is_restored {
-        terminal.write_all(BRACKETED_PASTE_OFF).ok();
+    apply_queued_mode(&terminal, &original);
+    *original_mode = Some((terminal, original));
+    Some(())
+}
+
+fn apply_queued_mode(terminal: &File, original: &libc::termios) {
+    set_keyboard_signal_handler(handle_keyboard_signal as *const () as libc::sighandler_t);
+    let attributes = libc::termios { c_lflag: original.c_lflag & !(libc::ICANON | libc::ECHO), ..*original };
+    IS_INPUT_MODE_SUSPENDED.store(!set_input_mode(terminal, &attributes, BRACKETED_PASTE_ON), Ordering::SeqCst);
+}
+
+/// Returns false in a background job, which leaves the terminal to its owner, since a change would raise SIGTTOU.
+fn set_input_mode(mut terminal: &File, attributes: &libc::termios, paste_sequence: &[u8]) -> bool {
+    // SAFETY: the descriptor and the pointer are valid during the calls.
+    let is_set = unsafe {
+        libc::tcgetpgrp(terminal.as_raw_fd()) == libc::getpgrp()
+            && libc::tcsetattr(terminal.as_raw_fd(), libc::TCSANOW, attributes) == 0
+    };
+    is_set && terminal.write_all(paste_sequence).is_ok()
+}
+
+/// Sets `handler` for the next SIGTSTP and SIGQUIT, unless they are ignored.
+fn set_keyboard_signal_handler(handler: libc::sighandler_t) {
+    for signal_number in [libc::SIGTSTP, libc::SIGQUIT].into_iter().filter(|&number| !is_signal_ignored(number)) {
+        // SAFETY: zero bytes are a valid `sigaction`, and `handler` is `SIG_DFL` or `handle_keyboard_signal`.
+        unsafe {
+            let mut action: libc::sigaction = std::mem::zeroed();
+            action.sa_sigaction = handler;
+            action.sa_flags = libc::SA_RESETHAND | libc::SA_NODEFER | libc::SA_RESTART;
+            libc::sigaction(signal_number, &action, std::ptr::null_mut());
+        }
     }
+}
+
+/// Takes the signal's default action in the original input mode. It must neither allocate nor wait for a lock.
+/// Tokio's handlers are permanent, and so would keep the line editor from suspending the process at the prompt.
+extern "C" fn handle_keyboard_signal(signal_number: i32) {
+    let original_mode = ORIGINAL_INPUT_MODE.try_lock();
+    if let Ok(Some((terminal, original))) = original_mode.as_deref() {
+        set_input_mode(terminal, original, BRACKETED_PASTE_OFF);
+    }
+    // SAFETY: `raise` has no preconditions. `SA_RESETHAND` has restored the default action.
+    unsafe { libc::raise(signal_number) };
+    IS_INPUT_MODE_SUSPENDED.store(true, Ordering::SeqCst);
+}
+
+/// Returns whether [`QueuedInputMode`] was enabled.
+fn restore_input_mode() -> bool {
+    let Ok(mut original_mode) = ORIGINAL_INPUT_MODE.lock() else { return false };
+    let Some((terminal, original)) = original_mode.take() else { return false };
+    set_input_mode(&terminal, &original, BRACKETED_PASTE_OFF);
+    set_keyboard_signal_handler(libc::SIG_DFL);
+    true
+}
+
+/// Lets `operation` read the terminal with echo, until Ctrl-D.
+pub fn run_in_original_input_mode<T>(operation: impl FnOnce() -> T) -> T {
+    let was_queued = restore_input_mode();
+    let result = operation();
+    if was_queued {
+        enter_queued_mode();
+    }
+    result
 }
 
 /// Keeps stored text from acting as terminal escape sequences. The `kept_characters` stay as they are.

@@ -1,10 +1,12 @@
 //! Reads text as editors and spreadsheets save it: UTF-8 or UTF-16, with or without a byte order mark, with LF, CRLF or CR line ends.
 
 use std::fs::File;
-use std::io::Read;
+use std::io::{IsTerminal, Read};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+
+use crate::terminal::run_in_original_input_mode;
 
 /// Refuses a data file that was passed by mistake before it fills the memory.
 const MAX_SQL_BYTES: u64 = 16 << 20;
@@ -30,7 +32,9 @@ fn read_sql(source: impl Read) -> Result<String> {
 }
 
 pub fn read_sql_file(path: &Path) -> Result<String> {
-    let sql = File::open(path).map_err(anyhow::Error::from).and_then(read_sql);
+    let sql = File::open(path).map_err(anyhow::Error::from).and_then(|file| {
+        if file.is_terminal() { run_in_original_input_mode(|| read_sql(file)) } else { read_sql(file) }
+    });
     sql.with_context(|| format!("cannot read `{}`", path.display()))
 }
 
