@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{IsTerminal, Write};
 use std::os::fd::AsRawFd;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{LazyLock, Mutex};
+use std::sync::{LazyLock, Mutex, PoisonError};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -157,6 +157,7 @@ impl InterruptListener {
 const UNSUPPORTED_TERMINALS: [&str; 3] = ["dumb", "cons25", "emacs"];
 const BRACKETED_PASTE_ON: &[u8] = b"\x1b[?2004h";
 const BRACKETED_PASTE_OFF: &[u8] = b"\x1b[?2004l";
+const KEYBOARD_SIGNALS: [i32; 2] = [libc::SIGTSTP, libc::SIGQUIT];
 /// The terminal and its attributes before [`QueuedInputMode`].
 static ORIGINAL_INPUT_MODE: Mutex<Option<(File, libc::termios)>> = Mutex::new(None);
 /// Whether Ctrl-Z has restored the original mode, and [`QueuedInputMode`] is yet to be applied again.
@@ -180,11 +181,13 @@ impl QueuedInputMode {
         let task = tokio::spawn(async {
             loop {
                 tokio::time::sleep(FOREGROUND_POLL_INTERVAL).await;
-                if IS_INPUT_MODE_SUSPENDED.load(Ordering::SeqCst)
-                    && let Ok(Some((terminal, original))) = ORIGINAL_INPUT_MODE.lock().as_deref()
-                {
-                    apply_queued_mode(terminal, original);
-                }
+                access_original_mode(|mode| {
+                    if IS_INPUT_MODE_SUSPENDED.load(Ordering::SeqCst)
+                        && let Some((terminal, original)) = mode
+                    {
+                        apply_queued_mode(terminal, original);
+                    }
+                });
             }
         });
         Some(Self { _task: AbortOnDropHandle::new(task) })
@@ -197,16 +200,35 @@ impl Drop for QueuedInputMode {
     }
 }
 
+/// Blocks [`KEYBOARD_SIGNALS`] in this thread meanwhile, since their handler takes the same lock.
+/// `operation` must not allocate: that handler may have interrupted the allocator.
+fn access_original_mode<T>(operation: impl FnOnce(&mut Option<(File, libc::termios)>) -> T) -> T {
+    // SAFETY: zero bytes are an empty `sigset_t`, and the pointers are valid during the calls.
+    let previous_mask = unsafe {
+        let (mut mask, mut previous_mask) = (std::mem::zeroed(), std::mem::zeroed());
+        for signal_number in KEYBOARD_SIGNALS {
+            libc::sigaddset(&mut mask, signal_number);
+        }
+        libc::pthread_sigmask(libc::SIG_BLOCK, &mask, &mut previous_mask);
+        previous_mask
+    };
+    let result = operation(&mut ORIGINAL_INPUT_MODE.lock().unwrap_or_else(PoisonError::into_inner));
+    // SAFETY: the pointer is valid during the call.
+    unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, &previous_mask, std::ptr::null_mut()) };
+    result
+}
+
 fn enter_queued_mode() -> Option<()> {
     let terminal = File::options().read(true).write(true).open("/dev/tty").ok()?;
-    let mut original_mode = ORIGINAL_INPUT_MODE.lock().ok()?;
     // SAFETY: zero bytes are a valid `termios`, and the descriptor and the pointer are valid during the call.
     let original = unsafe {
         let mut original: libc::termios = std::mem::zeroed();
         (libc::tcgetattr(terminal.as_raw_fd(), &mut original) == 0).then_some(original)?
     };
-    apply_queued_mode(&terminal, &original);
-    *original_mode = Some((terminal, original));
+    access_original_mode(|mode| {
+        apply_queued_mode(&terminal, &original);
+        *mode = Some((terminal, original));
+    });
     Some(())
 }
 
@@ -226,36 +248,38 @@ fn set_input_mode(mut terminal: &File, attributes: &libc::termios, paste_sequenc
     is_set && terminal.write_all(paste_sequence).is_ok()
 }
 
-/// Sets `handler` for the next SIGTSTP and SIGQUIT, unless they are ignored.
+/// Sets `handler` for [`KEYBOARD_SIGNALS`], unless they are ignored.
 fn set_keyboard_signal_handler(handler: libc::sighandler_t) {
-    for signal_number in [libc::SIGTSTP, libc::SIGQUIT].into_iter().filter(|&number| !is_signal_ignored(number)) {
+    for signal_number in KEYBOARD_SIGNALS.into_iter().filter(|&number| !is_signal_ignored(number)) {
         // SAFETY: zero bytes are a valid `sigaction`, and `handler` is `SIG_DFL` or `handle_keyboard_signal`.
         unsafe {
             let mut action: libc::sigaction = std::mem::zeroed();
             action.sa_sigaction = handler;
-            action.sa_flags = libc::SA_RESETHAND | libc::SA_NODEFER | libc::SA_RESTART;
+            action.sa_flags = libc::SA_NODEFER | libc::SA_RESTART;
             libc::sigaction(signal_number, &action, std::ptr::null_mut());
         }
     }
 }
 
-/// Takes the signal's default action in the original input mode. It must neither allocate nor wait for a lock.
+/// Takes the signal's default action in the original input mode.
 /// Tokio's handlers are permanent, and so would keep the line editor from suspending the process at the prompt.
 extern "C" fn handle_keyboard_signal(signal_number: i32) {
-    let original_mode = ORIGINAL_INPUT_MODE.try_lock();
-    if let Ok(Some((terminal, original))) = original_mode.as_deref() {
-        set_input_mode(terminal, original, BRACKETED_PASTE_OFF);
-    }
-    // SAFETY: `raise` has no preconditions. `SA_RESETHAND` has restored the default action.
+    access_original_mode(|mode| apply_original_mode(mode.as_ref()));
+    // SAFETY: `raise` has no preconditions.
     unsafe { libc::raise(signal_number) };
     IS_INPUT_MODE_SUSPENDED.store(true, Ordering::SeqCst);
 }
 
 /// Returns whether [`QueuedInputMode`] was enabled.
 fn restore_input_mode() -> bool {
-    let Ok(mut original_mode) = ORIGINAL_INPUT_MODE.lock() else { return false };
-    let Some((terminal, original)) = original_mode.take() else { return false };
-    set_input_mode(&terminal, &original, BRACKETED_PASTE_OFF);
+    access_original_mode(|mode| apply_original_mode(mode.take().as_ref()))
+}
+
+/// Returns false without a `mode`.
+fn apply_original_mode(mode: Option<&(File, libc::termios)>) -> bool {
+    let Some((terminal, original)) = mode else { return false };
+    IS_INPUT_MODE_SUSPENDED.store(false, Ordering::SeqCst);
+    set_input_mode(terminal, original, BRACKETED_PASTE_OFF);
     set_keyboard_signal_handler(libc::SIG_DFL);
     true
 }
