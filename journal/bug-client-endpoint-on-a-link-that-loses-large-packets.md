@@ -5,8 +5,11 @@ Three of three queries timed out, although two other hosts were reachable.
 
 **Cause.** The endpoint's forwarder sent small probes, as the [launcher](bug-workers-on-a-host-that-loses-large-packets.md) once did.
 
-**Fix.** It sends the launcher's padded probe.
+**Fix.** It also sends the launcher's padded probe. A node that answers only the small one gets no new connections while another is ready.
+
+A first version treated that node as silent, which closes its connections. Another independent model tester showed that a download of 2 or 8 Mbit/s
+delays the padded probe beyond its timeout: 10 of 14 failed. So only the small probe closes connections.
 
 **Cost.** 9 kB in each direction per probe, every 400 ms while a node has connections or is not ready.
 
-**Test.** `endpoint_avoids_a_node_that_answers_only_small_requests` in `crates/coldq-cloud/src/failover.rs`.
+**Test.** `endpoint_avoids_a_node_that_answers_only_small_requests` and `node_that_answers_only_small_probes_keeps_its_connections` in `crates/coldq-cloud/src/failover.rs`.

@@ -14,3 +14,6 @@
 | Simulation, 40 seeds, detached, one task of 10 ms | 2.58 | 0.97 |
 | The same with 2 tasks | 1.22 | 1.00 |
 | Attached, 40 tasks of 10 ms | 1.12 | 1.04 |
+
+Still open, without a test: another independent model tester measured 1.26 to 1.32 for a detached query whose one task reads 32 small files, against 1.61 to 1.70
+before the fix. From reading, the idle coordinators are still charged that task's reads.

@@ -7,10 +7,14 @@ Partial buckets were not completed either, and `cloud status` did not name node 
 **Cause.** The nearest predecessor that is not impaired moves a node's blocks, and the first such node completes buckets. A node whose health
 reports had stopped was named only if a peer could not reach it either. So node 0 kept both duties.
 
-**Fix.** A node is `partly_cut_off` after 16 missing reports, which is 8 s in clusters of up to 166 nodes. At most a quarter of the nodes, rounded up, are named
-for that, so that an overloaded index does not stop the placement of blocks.
+**Fix.** A node is `partly_cut_off` if for 16 report intervals, which is 8 s in clusters of up to 166 nodes, its reports are missing or say that an index group is
+unreachable. If that holds for more than half of the nodes, rounded up, none is named, since the fault is then the index's.
 
-**Cost.** After the repair delay, the blocks of the named node are moved too.
+A first version counted only missing reports, and named at most a quarter of the nodes. Another independent model tester still lost 18 to 25 objects
+with a node that lacked only one group, and with two of four nodes cut off.
 
-**Test.** `partial_bucket_is_completed_while_the_first_store_node_has_no_index` in `crates/coldq-store/tests/cluster/delayed_commands.rs`.
+**Cost.** After the repair delay, the blocks of the named node are moved too. The peer protocol has version 7, so all nodes must be upgraded together.
+
+**Test.** `partial_bucket_is_completed_while_the_first_store_node_has_no_index` in `crates/coldq-store/tests/cluster/delayed_commands.rs`, and
+`nodes_without_an_index_group_are_named_unless_most_lack_it`.
 In the tester's case, every block now has two copies after 60 s, and all 120 objects survive the second loss.

@@ -165,7 +165,9 @@ impl Backend {
     }
 
     async fn update_state(&self) -> NodeState {
-        let new_state = probe_node_with_padding(&self.address).await.state;
+        let (health, padded_health) = tokio::join!(probe_node(&self.address), probe_node_with_padding(&self.address));
+        // A padded probe also times out on a saturated link, so its failure alone must not close open connections.
+        let new_state = padded_health.state.max(health.state.min(NodeState::Impaired));
         self.state.send_if_modified(|state| std::mem::replace(state, new_state) != new_state);
         new_state
     }
@@ -194,6 +196,17 @@ mod tests {
             }
         });
         Ok(address)
+    }
+
+    #[tokio::test]
+    async fn node_that_answers_only_small_probes_keeps_its_connections() -> io::Result<()> {
+        let addresses = vec![start_node("saturated", 1400).await?, start_node("idle", usize::MAX).await?];
+        let proxy = FailoverProxy::new(addresses, 0, Duration::ZERO);
+
+        proxy.backends[0].update_state().await;
+
+        assert!(timeout(PROBE_INTERVAL, proxy.wait_for_failure(&proxy.backends[0])).await.is_err());
+        Ok(())
     }
 
     #[tokio::test]

@@ -93,9 +93,15 @@ pub(crate) fn classify_definition(statement: &Statement) -> Option<(DefinitionKi
 }
 
 /// Returns `None` unless `value` is a Boolean literal, or one that DuckDB casts to it, or `DEFAULT`, which is true.
+/// It may be negated, cast or in parentheses.
 fn parse_boolean_setting(value: &ast::Expr) -> Option<bool> {
     let text = match value {
-        ast::Expr::Nested(inner) => return parse_boolean_setting(inner),
+        ast::Expr::Nested(inner)
+        | ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr: inner }
+        | ast::Expr::Cast { expr: inner, data_type: ast::DataType::Boolean | ast::DataType::Bool, .. } => {
+            return parse_boolean_setting(inner);
+        }
+        ast::Expr::UnaryOp { op: ast::UnaryOperator::Not, expr } => return Some(!parse_boolean_setting(expr)?),
         ast::Expr::Identifier(name) if name.to_string().eq_ignore_ascii_case("default") => return Some(true),
         ast::Expr::Identifier(name) => name.value.clone(),
         ast::Expr::Value(literal) => match &literal.value {

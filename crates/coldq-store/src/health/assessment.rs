@@ -15,9 +15,9 @@ use crate::topology::NodeIndex;
 const ASSESSMENT_INTERVAL: Duration = Duration::from_millis(100);
 /// One broken link names neither end. Reads go through a relay.
 const MIN_BROKEN_LINK_COUNT: usize = 2;
-/// One node in this many can be named for its links to peers, and as many for their links to the index.
+/// Of the nodes that still report, one in this many can be named for its links.
 const NODES_PER_CUT_OFF_NODE: usize = 4;
-/// A node that its peers reach is named after this many missing reports, since it cannot repair without the index.
+/// A node that its peers reach is named after this many report intervals without an index group, since it cannot repair.
 const MAX_MISSING_REPORT_COUNT: u32 = 16;
 /// Reconstructing all reads from one in 32 nodes adds 22% to the traffic.
 const NODES_PER_SLOW_NODE: usize = 32;
@@ -29,6 +29,8 @@ const MIN_SLOW_RATIO_TO_MEDIAN: f64 = 3.0;
 #[derive(Clone)]
 struct NodeRecord {
     report_time: Instant,
+    /// The time of the last report without an unreachable index group.
+    index_contact_time: Instant,
     unreachable_nodes: Vec<NodeIndex>,
     has_disk_failed: bool,
     slowness: SlownessTracker,
@@ -44,6 +46,7 @@ impl HealthAssessment {
     pub fn new(node_count: usize, now: Instant) -> Self {
         let record = NodeRecord {
             report_time: now,
+            index_contact_time: now,
             unreachable_nodes: Vec::new(),
             has_disk_failed: false,
             slowness: SlownessTracker::new(now),
@@ -63,6 +66,9 @@ impl HealthAssessment {
             let record = &mut self.records[usize::from(report.observer)];
             (record.report_time, record.has_disk_failed) = (now, report.has_disk_failed);
             record.unreachable_nodes = report.unreachable_nodes.into_iter().filter(is_known).collect();
+            if !report.has_unreachable_group {
+                record.index_contact_time = now;
+            }
             if report.is_disk_late {
                 record.slowness.record_delay(None, now);
             }
@@ -121,12 +127,16 @@ impl HealthAssessment {
 
     fn add_nodes_without_index(&self, impaired_nodes: &mut ImpairedNodes, now: Instant) {
         let report_timeout = MAX_MISSING_REPORT_COUNT * get_report_interval(self.records.len());
-        let silent_nodes: Vec<_> = (self.records.iter().zip(0..))
-            .filter(|(record, node)| now - record.report_time > report_timeout && !impaired_nodes.contains_key(node))
+        let nodes: Vec<_> = (self.records.iter().zip(0..))
+            .filter(|(record, node)| {
+                now - record.index_contact_time > report_timeout && !impaired_nodes.contains_key(node)
+            })
             .map(|(_, node)| (node, Impairment::PartlyCutOff))
-            .take(self.records.len().div_ceil(NODES_PER_CUT_OFF_NODE))
             .collect();
-        impaired_nodes.extend(silent_nodes);
+        // If more nodes lack the index, the fault is the index's.
+        if nodes.len() <= self.records.len().div_ceil(2) {
+            impaired_nodes.extend(nodes);
+        }
     }
 
     fn add_slow_nodes(&mut self, impaired_nodes: &mut ImpairedNodes, now: Instant) {
@@ -164,12 +174,18 @@ mod tests {
         assessment: HealthAssessment,
         now: Instant,
         dead_nodes: Vec<NodeIndex>,
+        nodes_without_group: Vec<NodeIndex>,
     }
 
     impl Simulation {
         fn new(node_count: usize) -> Self {
             let now = Instant::now();
-            Self { assessment: HealthAssessment::new(node_count, now), now, dead_nodes: Vec::new() }
+            Self {
+                assessment: HealthAssessment::new(node_count, now),
+                now,
+                dead_nodes: Vec::new(),
+                nodes_without_group: Vec::new(),
+            }
         }
 
         /// Lets all live nodes report for `seconds`. They make `observation` on the links that `is_affected` selects.
@@ -199,6 +215,7 @@ mod tests {
                     late_nodes: list_nodes(Observation::Late),
                     is_disk_late: false,
                     has_disk_failed: false,
+                    has_unreachable_group: self.nodes_without_group.contains(&observer),
                 };
                 self.assessment.assess_health(Some(report).filter(|_| !self.dead_nodes.contains(&observer)), self.now);
             }
@@ -239,6 +256,21 @@ mod tests {
         let nodes = simulation.run_reports(3, Observation::Healthy, |_, _| true);
 
         assert_eq!(nodes, [0, 2, 4].map(|node| (node, Impairment::Unreachable)));
+    }
+
+    #[test]
+    fn nodes_without_an_index_group_are_named_unless_most_lack_it() {
+        let assess_nodes = |nodes_without_group, seconds| {
+            Simulation { nodes_without_group, ..Simulation::new(4) }.run_reports(
+                seconds,
+                Observation::Healthy,
+                |_, _| true,
+            )
+        };
+
+        assert_eq!(assess_nodes(vec![0, 3], 10), [0, 3].map(|node| (node, Impairment::PartlyCutOff)));
+        assert_eq!(assess_nodes(vec![0, 3], 7), []);
+        assert_eq!(assess_nodes(vec![0, 1, 3], 10), []);
     }
 
     #[test]

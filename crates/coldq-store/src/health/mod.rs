@@ -40,6 +40,8 @@ pub struct HealthReport {
     /// An operation on the observer's own disk was late since the previous report.
     pub is_disk_late: bool,
     pub has_disk_failed: bool,
+    /// The observer reaches no replica of some index group.
+    pub has_unreachable_group: bool,
 }
 
 fn get_report_interval(node_count: usize) -> Duration {
@@ -49,7 +51,8 @@ fn get_report_interval(node_count: usize) -> Duration {
 /// Reports periodically, and sooner after a route has changed or the disk was late.
 pub async fn report_periodically(health: Arc<PeerHealth>, index: Arc<IndexClient>) {
     loop {
-        let result = index.run_query(HEALTH_GROUP, None, Query::AssessHealth(Some(health.take_report()))).await;
+        let report = health.take_report(index.has_unreachable_group());
+        let result = index.run_query(HEALTH_GROUP, None, Query::AssessHealth(Some(report))).await;
         health.set_impaired_nodes(result.ok());
         let delay = MIN_REPORT_INTERVAL / 2;
         sleep(delay).await;

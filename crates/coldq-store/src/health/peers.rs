@@ -228,14 +228,21 @@ impl PeerHealth {
         }
     }
 
-    pub(super) fn take_report(&self) -> HealthReport {
+    pub(super) fn take_report(&self, has_unreachable_group: bool) -> HealthReport {
         let (mut unreachable_nodes, mut late_nodes) = (Vec::new(), Vec::new());
         for (link, node) in self.links.lock().iter_mut().zip(0..) {
             unreachable_nodes.extend(link.is_broken.then_some(node));
             late_nodes.extend(std::mem::take(&mut link.was_late).then_some(node));
         }
         let (is_disk_late, has_disk_failed) = (self.disk.take_lateness(), self.disk.has_failed());
-        HealthReport { observer: self.node_index, unreachable_nodes, late_nodes, is_disk_late, has_disk_failed }
+        HealthReport {
+            observer: self.node_index,
+            unreachable_nodes,
+            late_nodes,
+            is_disk_late,
+            has_disk_failed,
+            has_unreachable_group,
+        }
     }
 
     pub(super) fn set_impaired_nodes(&self, nodes: Option<ImpairedNodes>) {
@@ -351,7 +358,7 @@ mod tests {
         let start_time = Instant::now();
         health.start_probing(1);
         health.report_signal.notified().await;
-        assert_eq!(health.take_report().unreachable_nodes, [1]);
+        assert_eq!(health.take_report(false).unreachable_nodes, [1]);
         Ok(start_time.elapsed())
     }
 
