@@ -19,7 +19,12 @@ For inserted rows that those columns do not identify, see bug-misread-copy-with-
 
 **Open.** A copy stays if an original is deleted, or while one is archived (`tests/known_issues/test_optimize_issues.py`).
 No fix is possible for the rows of that original: a wrapped time and an equal `B` are also valid values, and no readable object has the right ones.
-Refusing the column would make the only copy of its valid values unreadable. The other originals of that copy do not return either. The deleted
-original's rows would then be stored as inserted ones, which no refresh compares with new files, so a compaction of it would double them.
+Refusing the column would make the only copy of its valid values unreadable. The other originals of that copy do not return either.
+
+**Tried.** Two repairs of those other rows were built, and run on the table `fields` of `tests/test_misread_tied_copies.py` without `0.parquet`. Both corrected the three rows.
+
+- Splitting the copy as if the deleted original's rows were inserted. No refresh compares inserted rows with new files, so restoring `0.parquet` doubled its row.
+- Rewriting the copy as its other rows, followed by the remaining originals. No row doubled, but the inserted row moved from the fifth position to the second, which changes
+  the order of ties. Keeping it requires pairing each misread row with its original's, which was not built. The rewritten copy also still counts as misread, so it would need a new attribute.
 
 **Test.** `tests/test_misread_copies.py` and `tests/test_misread_extended_copies.py`.

@@ -13,6 +13,9 @@
   its table's layouts. So the refresh searches the earlier versions, newest first, for a manifest with the original's key and ETag.
 - Cost: one footer for each original, once, if the table has a text or time column. With an unreadable original, up to one GET for each dataset version, once. Commit cfa6fdb refuses a version with the attribute.
 - Before that refresh, the record of an optimized table is that of text too. Only the footers or the earlier versions show the type, and a query cannot store what it
-  finds, so each query of each such table with a text column would read them. That was not built. It has an expected failure.
+  finds, so each query of each such table with a text column would read them. It has an expected failure.
+- Tried: taking the layouts from the table's earlier records whenever a version is loaded. An uppercase UUID then matched a flat column. But a query of a catalog with 44 versions read 43 of them, in
+  351 requests without a cache across tables, and took 2.11 s instead of 0.04 s through a test proxy. Tables of plain text would pay that too. A nested UUID still matched no row, because only a refresh
+  marks the layouts of the written files. Refusing such queries instead would refuse every optimized table with text.
 - Upgrade: refresh an optimized table. Create a created table again from its source.
 - Tests: `tests/test_optimized_uuid_upgrade.py`, `tests/test_format_2_repairs.py`, and for a created table, expected to fail, `tests/known_issues/test_type_issues.py`.

@@ -13,6 +13,8 @@
 | `stored`, `stored_inserted` | ID 1 lacks `day`, ID 2 stores 7 in `day=1/`, and ID 3 stores 1 | Nothing, or ID 1 |
 | `widened` | Like `misread`, with the FLOAT `v`, which was then declared a DOUBLE | ID 3 with 9 |
 | `structs` | `v.x` is a UUID on days 1 and 2 | Nothing |
+| `daily_floats` | 0.1 in `day=1/` was copied as a FLOAT, and then declared a DOUBLE | The original's ID without a day |
+| `recopied_floats` | The same without a directory. It was then copied again | Nothing |
 | `symbols` | `AAPL/0.parquet` | Nothing |
 """
 
@@ -57,6 +59,7 @@ def ambiguous_cloud(tmp_path_factory):
         ("stored", "day", ["1,", "2,7", "3,1"]),
         ("stored_inserted", "day", ["1,", "1,", "2,7", "3,1"]),
         ("widened", "v", ["1,1.5", "2,", "3,3.0", "3,9.0"]),
+        ("daily_floats", "v, day", ["1,0.1,1", "1,2.0,"]),
     ],
 )
 def test_refresh_restores_the_original_and_inserted_values(ambiguous_cloud, name, expression, expected):

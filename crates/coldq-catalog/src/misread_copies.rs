@@ -203,13 +203,17 @@ impl SortedCopy {
 
         // The record does not show whether format 2 did misread these columns.
         let misread_names = &self.misread_column_names;
-        let [rounded_columns, stored_columns] = [true, false].map(|may_be_rounded| {
-            columns.iter().map(|column| self.describe_misread_column(column, may_be_rounded)).collect_vec()
-        });
-        let mut column_lists = [columns, rounded_columns, stored_columns];
-        // Both match the copy if an inserted row equals the other reading of an original's row.
+        let mut column_lists = [(false, false), (true, false), (true, true), (false, true)].map(
+            |(may_be_rounded, ignores_directories)| {
+                columns
+                    .iter()
+                    .map(|column| self.describe_misread_column(column, may_be_rounded, ignores_directories))
+                    .collect_vec()
+            },
+        );
+        // Several match the copy if an inserted row equals another reading of an original's row.
         if self.has_ignored_directories(history).await? {
-            column_lists.rotate_left(1);
+            column_lists.rotate_left(2);
         }
         for columns in column_lists.into_iter().dedup() {
             let builder = TableBuilder::with_directories(record.url.clone(), originals.clone(), &columns)?;
@@ -239,7 +243,12 @@ impl SortedCopy {
     }
 
     /// Returns `column` as format 2 may have read it: rounded to the copy's narrower type, or else without its directories.
-    fn describe_misread_column(&self, column: &TableColumn, may_be_rounded: bool) -> TableColumn {
+    fn describe_misread_column(
+        &self,
+        column: &TableColumn,
+        may_be_rounded: bool,
+        ignores_directories: bool,
+    ) -> TableColumn {
         if !self.misread_column_names.contains(&column.name) {
             return column.clone();
         }
@@ -254,7 +263,7 @@ impl SortedCopy {
         };
         match self.sources.find_column(&column.name).map(|copied| &copied.data_type).filter(is_narrower) {
             Some(copy_type) if may_be_rounded => TableColumn { data_type: copy_type.clone(), ..column.clone() },
-            _ => TableColumn { is_partition: false, ..column.clone() },
+            _ => TableColumn { is_partition: column.is_partition && !ignores_directories, ..column.clone() },
         }
     }
 
