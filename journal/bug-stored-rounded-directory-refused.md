@@ -5,10 +5,8 @@ With a copy that had inserted rows, a wider `--type` was refused too.
 
 **Cause.** The fix of bug-declared-decimal-rounds-directory.md was in the parser, which scans and comparisons of stored tables also use.
 
-**Fix.** The parser rounds again. `table add` and `table refresh` refuse only a file that is new, or whose column has another type than before. The error names `--type`.
+**Fix.** The parser rounds again. `table add` and `table refresh` refuse a rounded value, unless the table already has one with that column and type. The error names `--type`.
 
 **Cost.** A set of the table's keys for each declared partition column in a refresh. No time was measured. `hive_types` rounds again.
-
-**Open.** A new file in such a directory is refused, and a copy with inserted rows or a deleted original refuses the wider type. Its error names the remedies.
 
 **Test.** `decimals` and `copied_decimals` in `tests/test_ambiguous_format_2_copies.py`, and `tests/test_declared_and_directory_types.py`.

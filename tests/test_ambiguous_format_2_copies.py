@@ -69,6 +69,15 @@ def test_refresh_restores_the_original_and_inserted_values(ambiguous_cloud, name
     assert run_sql(ambiguous_cloud, f"SELECT bool_and(filename LIKE '%/catalog/data/%') FROM {name}") == ["true"]
 
 
+def test_table_with_a_rounded_directory_accepts_another(ambiguous_cloud):
+    client, bucket = ambiguous_cloud.create_client(), ambiguous_cloud.bucket
+    key = f"{PREFIX}/copied_decimals/k=10.300000000000004/a.parquet"
+    client.put_object(Bucket=bucket, Key=key, Body=encode_file({"id": [4]}))
+    ambiguous_cloud.run_command("table", "refresh", "copied_decimals")
+    assert run_sql(ambiguous_cloud, "SELECT k FROM copied_decimals WHERE id = 4") == ["10.30"]
+    client.delete_object(Bucket=bucket, Key=key)
+
+
 def test_hidden_copy_of_an_archived_original_is_refused(ambiguous_cloud):
     client, bucket, prefix = ambiguous_cloud.create_client(), ambiguous_cloud.bucket, f"{PREFIX}/symbols"
     body = client.get_object(Bucket=bucket, Key=f"{prefix}/AAPL/0.parquet")["Body"].read()

@@ -444,7 +444,7 @@ impl Listing<'_> {
         record.refuse_hidden_copies(store, urls, files, &originals).await
     }
 
-    /// Fails if one of `columns` rounds a directory value, unless the previous record has that file and that column.
+    /// Fails if one of `columns` rounds a directory value, unless an earlier release has rounded one to the same type.
     fn refuse_rounded_directories(&self, columns: &[TableColumn], listed_files: &[IndexedFile]) -> Result<()> {
         for column in columns.iter().filter(|column| column.is_partition && column.is_declared) {
             let previous_files = self.previous_files.iter().filter(|files| {
@@ -455,10 +455,11 @@ impl Listing<'_> {
                 .clone()
                 .flat_map(TableFiles::iterate_writes)
                 .flat_map(|write| write.replaced_files.keys());
-            let known_keys: HashSet<&String> =
-                previous_files.flat_map(TableFiles::iterate_files).map(|file| &file.key).chain(copied_keys).collect();
-            let keys = listed_files.iter().map(|indexed| &indexed.file.key);
-            column.refuse_rounded_directories(keys.filter(|key| !known_keys.contains(key)))?;
+            let known_keys =
+                previous_files.flat_map(TableFiles::iterate_files).map(|file| &file.key).chain(copied_keys);
+            if column.refuse_rounded_directories(known_keys).is_ok() {
+                column.refuse_rounded_directories(listed_files.iter().map(|indexed| &indexed.file.key))?;
+            }
         }
         Ok(())
     }
