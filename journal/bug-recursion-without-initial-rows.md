@@ -6,6 +6,7 @@
 - Fix: the first iteration always runs.
 - Cost: one evaluation of the term for a table without initial rows.
 - Test: `tests/test_empty_recursion.py`.
-- Open: a recursive table with `random()` in a correlated subquery runs for all outer rows at once, and a semi join with the previous iteration
+- Refused: a recursive table with `random()` in a correlated subquery runs for all outer rows at once, and a semi join with the previous iteration
   keeps ended recursions from restarting. It cannot tell them from those without initial rows. That needs a marker row for each outer row,
-  in a union that keeps the order of the initial rows, which was not tried. The expected failure is in `tests/known_issues/test_sql_issues.py`.
+  in a union that keeps the order of the initial rows, which was not tried. Such a table was silently empty. It is now refused unless its plan shows that it has
+  initial rows, or that its term needs previous rows. The expected failure is in `tests/known_issues/test_sql_issues.py`.

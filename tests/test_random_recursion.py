@@ -14,7 +14,8 @@ TABLES = {
     "distinct": "c(n) AS (SELECT {zero} FROM range(2) UNION SELECT (n + 2) % 5 FROM c)",
     "join": "c(n) AS (SELECT 1 + {zero} UNION ALL SELECT n * 2 + i FROM range(2) s(i), c WHERE n < 4)",
     "self_join": "c(n) AS (SELECT 1 + {zero} UNION ALL SELECT a.n + b.n FROM c a, c b WHERE a.n < 9)",
-    "aggregate": "c(n) AS (SELECT i + {zero} FROM range(3) s(i) UNION ALL SELECT sum(n) + 1 FROM c HAVING sum(n) < 6)",
+    "aggregate": """c(n) AS (SELECT i + {zero} FROM (VALUES (0), (1), (2)) s(i) UNION ALL
+        SELECT sum(n) + 1 FROM c HAVING sum(n) < 6)""",
     "window": """c(n) AS (SELECT 3 - i + {zero} FROM range(3) s(i) UNION ALL
         SELECT n * 2 + row_number() OVER () FROM c WHERE n < 20)""",
     "limit": """c(n) AS (FROM range(4) UNION ALL

@@ -14,6 +14,12 @@ QUERIES = {
         ON r.i = (SELECT min(i) FROM t c WHERE c.i > w.k AND c.b = r.b) WHERE k < 3) FROM w""",
         "a subquery in ON that reads both inputs",
     ),
+    "random_recursion_without_initial_rows": (
+        """SELECT (WITH RECURSIVE c(n) AS (SELECT i FROM range(3) r(i) WHERE i + random() > 5 UNION ALL
+        SELECT coalesce(max(n), 0) + 1 FROM c HAVING coalesce(max(n), 0) < 3)
+        SELECT count(*) FROM c WHERE n > j) AS row_count FROM range(2) o(j)""",
+        "if its initial query may be empty",
+    ),
     "subquery_in_outer_aggregate": ("SELECT (SELECT sum(t.i + (SELECT 1))) FROM t", "a subquery inside an aggregate"),
     "outer_alias_in_aggregate": ("SELECT i + 1 AS a, (SELECT sum(a)) FROM t GROUP BY i", "`a` inside an aggregate"),
     "correlated_subquery_as_grouping_key": (
@@ -63,11 +69,3 @@ def test_random_rows_of_a_subquery_are_joined_by_key(cloud, name, is_view):
     assert not has_join_without_keys("sin(id)")
     if has_join_without_keys("random()"):
         pytest.fail("the plan joins each outer row with each row of the input")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recursion without initial rows counts as ended")
-def test_random_recursive_table_of_a_subquery_runs_without_initial_rows(cloud):
-    sql = """SELECT (WITH RECURSIVE c(n) AS (SELECT i FROM range(3) r(i) WHERE i + random() > 5 UNION ALL
-        SELECT coalesce(max(n), 0) + 1 FROM c HAVING coalesce(max(n), 0) < 3)
-        SELECT count(*) FROM c WHERE n > j) AS row_count FROM range(2) o(j) ORDER BY j"""
-    assert cloud.run_query(sql).table["row_count"].to_pylist() == [3, 2]

@@ -21,7 +21,8 @@ use itertools::Itertools;
 use super::asof_condition::create_null_safe_keys;
 use super::random::{RandomSubquery, create_random_call};
 use super::recursion::{
-    create_work_table_scan, is_work_table_scan, keeps_work_table_order, reads_work_table, rename_repeated_scans,
+    create_work_table_scan, is_work_table_scan, keeps_work_table_order, may_start_in_recursive_term, reads_work_table,
+    rename_repeated_scans,
 };
 use super::sharing::{attach_shared_body, get_scanned_id};
 use super::window::create_row_number;
@@ -354,6 +355,13 @@ impl<'a, 'b> Decorrelator<'a, 'b> {
 
     /// One recursion iterates for all values of `columns` at once.
     fn add_keys_to_recursion(&mut self, query: &RecursiveQuery, columns: &[Column]) -> Result<KeyedPlan> {
+        // A key without initial rows could not be told from one whose recursion has ended.
+        if may_start_in_recursive_term(query) {
+            return not_impl_err!(
+                "random() in a recursive table of a correlated subquery, if its initial query may be empty \
+                and its term may give rows without previous ones"
+            );
+        }
         let key_names = columns.iter().map(|column| self.binder.create_column(&column.name).name).collect_vec();
         let create_keyed_plan = |plan: LogicalPlan| {
             let keys = plan::list_columns(&plan).split_off(query.schema.fields().len());

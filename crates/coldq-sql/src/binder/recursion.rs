@@ -5,13 +5,16 @@ use std::sync::Arc;
 use coldq_functions::types::has_interval;
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{Result, TableReference, not_impl_err, plan_err};
+use datafusion::common::{JoinType, Result, TableReference, not_impl_err, plan_err};
 use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::provider_as_source;
-use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, RecursiveQuery, Window};
+use datafusion::logical_expr::{
+    Expr, LogicalPlan, LogicalPlanBuilder, MaterializedCteId, MaterializedCtePlan, RecursiveQuery, Window,
+};
 use datafusion::sql::sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 
 use super::row_order::RowOrder;
+use super::sharing::get_scanned_id;
 use super::window::create_row_number;
 use super::{Binder, Relation, ScopeColumn, plan};
 use crate::overloads::Typed;
@@ -34,6 +37,52 @@ pub(super) fn keeps_work_table_order(plan: &LogicalPlan) -> bool {
         LogicalPlan::Projection(_) | LogicalPlan::Filter(_) => keeps_work_table_order(plan.inputs()[0]),
         LogicalPlan::Window(window) => window.input.inputs().is_empty() && reads_work_table(&window.input),
         _ => false,
+    }
+}
+
+/// Whether `query` may have no initial rows, and its recursive term may give rows even then.
+pub(super) fn may_start_in_recursive_term(query: &RecursiveQuery) -> bool {
+    !is_never_empty(&query.static_term) && !needs_previous_rows(&query.recursive_term, &query.name, &[])
+}
+
+#[recursive::recursive]
+fn is_never_empty(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::EmptyRelation(relation) => relation.produce_one_row,
+        LogicalPlan::Values(values) => !values.values.is_empty(),
+        LogicalPlan::Aggregate(aggregate) => aggregate.group_expr.is_empty(),
+        LogicalPlan::Projection(_) | LogicalPlan::Sort(_) | LogicalPlan::Window(_) | LogicalPlan::Union(_) => {
+            plan.inputs().into_iter().any(is_never_empty)
+        }
+        _ => false,
+    }
+}
+
+/// Whether `plan` is certain to be empty if the work table `name` and the shared tables with `table_ids` are.
+#[recursive::recursive]
+fn needs_previous_rows(plan: &LogicalPlan, name: &str, table_ids: &[MaterializedCteId]) -> bool {
+    let needs_rows = |input: &LogicalPlan| needs_previous_rows(input, name, table_ids);
+    match plan {
+        LogicalPlan::MaterializedCte(MaterializedCtePlan::Cte(table)) => {
+            let new_id = needs_rows(table.body()).then(|| table.id());
+            needs_previous_rows(table.continuation(), name, &[table_ids, new_id.as_slice()].concat())
+        }
+        LogicalPlan::Aggregate(aggregate) => {
+            !matches!(aggregate.group_expr[..], [] | [Expr::GroupingSet(_)]) && needs_rows(&aggregate.input)
+        }
+        LogicalPlan::Join(join) => match join.join_type {
+            JoinType::Inner | JoinType::LeftSemi => needs_rows(&join.left) || needs_rows(&join.right),
+            JoinType::Left | JoinType::LeftAnti | JoinType::LeftMark => needs_rows(&join.left),
+            _ => needs_rows(&join.left) && needs_rows(&join.right),
+        },
+        LogicalPlan::Projection(_)
+        | LogicalPlan::Filter(_)
+        | LogicalPlan::Sort(_)
+        | LogicalPlan::Limit(_)
+        | LogicalPlan::Window(_)
+        | LogicalPlan::Unnest(_)
+        | LogicalPlan::Union(_) => plan.inputs().into_iter().all(needs_rows),
+        _ => is_work_table_scan(plan, name) || get_scanned_id(plan).is_some_and(|id| table_ids.contains(&id)),
     }
 }
 
