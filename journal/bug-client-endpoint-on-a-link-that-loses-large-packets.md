@@ -13,3 +13,6 @@ delays the padded probe beyond its timeout: 10 of 14 failed. So only the small p
 **Cost.** 9 kB in each direction per probe, every 400 ms while a node has connections or is not ready.
 
 **Test.** `endpoint_avoids_a_node_that_answers_only_small_requests` and `node_that_answers_only_small_probes_keeps_its_connections` in `crates/coldq-cloud/src/failover.rs`.
+
+**Open, without a test.** A third independent model tester showed that each pooled connection to such a host costs a request timeout. One query of an open Python session
+took 17 and 21 s. Closing the connections that have carried no bytes for 2 s was not tried.

@@ -18,3 +18,6 @@ with a node that lacked only one group, and with two of four nodes cut off.
 **Test.** `partial_bucket_is_completed_while_the_first_store_node_has_no_index` in `crates/coldq-store/tests/cluster/delayed_commands.rs`, and
 `nodes_without_an_index_group_are_named_unless_most_lack_it`.
 In the tester's case, every block now has two copies after 60 s, and all 120 objects survive the second loss.
+
+**Open, without a test.** A node notices an unreachable group only when it uses it. So while a group has no quorum, the few nodes that get requests are named
+although they are healthy, until 2 s after the group's return. A third independent model tester found that. The fix stays, since the old bug lost objects.

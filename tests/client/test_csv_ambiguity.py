@@ -69,7 +69,7 @@ def run_on_csv(cloud, tmp_path, contents):
         ("k;v\nA;12,\nB;14,5\n", [12, 14.5]),
         *(
             (f"k,v\n1,2026-01-15 09:30{suffix}\n", [f"2026-01-15 09:30{suffix}"])
-            for suffix in (":00Z.csv", ":00_eod", " - 16:00", " limit hit")
+            for suffix in (":00Z.csv", ":00_eod", " - 16:00", "-16:00", " -16:00", " limit hit")
         ),
         *(
             (f"k,v\n1,2026-01-15 09:30{zone}\n2,2026-01-15T09:30:00{zone}\n", ["2026-01-15T09:30:00Z"] * 2)

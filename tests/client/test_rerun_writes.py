@@ -191,7 +191,7 @@ def test_first_run_reports_the_outcome_of_the_statement(small_cloud):
     ] * 2
 
 
-@pytest.mark.parametrize("value", ["true::BOOLEAN", "NOT false", "-1"])
+@pytest.mark.parametrize("value", ["true::BOOLEAN", "0::bool", "NOT false", "-1", "+1"])
 def test_setting_accepts_a_cast_or_negation(small_cloud, value):
     assert small_cloud.run_query(f"SET preserve_insertion_order = {value}; SELECT 7").table[0][0].as_py() == 7
 

@@ -97,9 +97,13 @@ pub(crate) fn classify_definition(statement: &Statement) -> Option<(DefinitionKi
 fn parse_boolean_setting(value: &ast::Expr) -> Option<bool> {
     let text = match value {
         ast::Expr::Nested(inner)
-        | ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr: inner }
-        | ast::Expr::Cast { expr: inner, data_type: ast::DataType::Boolean | ast::DataType::Bool, .. } => {
+        | ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus | ast::UnaryOperator::Plus, expr: inner } => {
             return parse_boolean_setting(inner);
+        }
+        ast::Expr::Cast { expr, data_type, .. }
+            if matches!(&*data_type.to_string().to_lowercase(), "bool" | "boolean") =>
+        {
+            return parse_boolean_setting(expr);
         }
         ast::Expr::UnaryOp { op: ast::UnaryOperator::Not, expr } => return Some(!parse_boolean_setting(expr)?),
         ast::Expr::Identifier(name) if name.to_string().eq_ignore_ascii_case("default") => return Some(true),

@@ -24,7 +24,7 @@ static TYPE_PATTERNS: LazyLock<Vec<(DataType, Regex)>> = LazyLock::new(|| {
             (DataType::Timestamp(unit, None), format!("{date}({time})?")),
             (
                 DataType::Timestamp(unit, Some("UTC".into())),
-                format!("{date}{time} ?({UTC_NAMES}|[+-][0-9]{{2}}(:?[0-9]{{2}})?)"),
+                format!("{date}{time} ?({UTC_NAMES}|[+-](0[0-9]|1[0-4])(:?[0-9]{{2}})?)"),
             ),
         ]
     };
