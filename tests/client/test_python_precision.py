@@ -1,5 +1,7 @@
 """Values that the conversions of other libraries could change."""
 
+from datetime import timedelta
+
 import polars as pl
 import pytest
 import sqlalchemy as sa
@@ -11,10 +13,18 @@ def test_null_struct_of_a_series_parameter_stays_null(connection, values):
         assert connection.sql("SELECT ?", [parameter]).to_rows() == [(values,)]
 
 
-@pytest.mark.parametrize("values", [[[1], None], [None, [{"a": 1}, None], []], [{"a": [1]}, None, {"a": None}]])
+@pytest.mark.parametrize(
+    "values", [[[1], None], [None, [{"a": 1}, None], []], [{"a": [1]}, None, {"a": None}], [[[1], None], None, [None]]]
+)
 def test_null_list_of_a_series_parameter_stays_null(connection, values):
     for parameter in (pl.Series(values), pl.Series(values).to_arrow()):
         assert connection.sql("SELECT ?", [parameter]).to_rows() == [(values,)]
+
+
+@pytest.mark.parametrize("other_lists", [[], [None]])
+def test_day_in_a_nested_series_is_a_calendar_day(connection, other_lists):
+    parameter = pl.Series([[timedelta(days=1)], *other_lists])
+    assert connection.sql("SELECT (?)[1][1]::VARCHAR", [parameter]).to_rows() == [("1 day",)]
 
 
 def test_series_of_only_null_structs_keeps_its_fields(connection):

@@ -73,9 +73,8 @@ def convert_values(values: Iterable[Any], has_calendar_days: bool = False, is_na
     present_values = [value for value in values if value is not None]
     if not present_values:
         return pa.nulls(len(values))
-    if all(isinstance(value, pa.ListScalar) for value in present_values) and any(map(is_null_value, present_values)):
-        # PyArrow rejects a null list or map scalar as an element.
-        return pa.array([None if is_null_value(value) else value for value in values], present_values[0].type)
+    if all(isinstance(value, pa.ListScalar) for value in present_values):
+        return convert_list_scalars(values, present_values[0].type, has_calendar_days)
     if all(isinstance(value, Collection) and not isinstance(value, SCALAR_COLLECTIONS) for value in present_values):
         offsets = list(accumulate((0 if value is None else len(value) for value in values), initial=0))
         elements = convert_values(chain.from_iterable(present_values), has_calendar_days, is_nan_null)
@@ -91,6 +90,21 @@ def convert_values(values: Iterable[Any], has_calendar_days: bool = False, is_na
     else:
         array = pa.array(values, from_pandas=is_nan_null)
     return split_days(array) if has_calendar_days and pa.types.is_duration(array.type) else array
+
+
+def convert_list_scalars(values: list[Any], list_type: pa.DataType, has_calendar_days: bool) -> pa.Array:
+    if has_calendar_days and has_duration(list_type) and not pa.types.is_map(list_type):
+        return convert_values([None if is_null_value(value) else list(value.values) for value in values], True)
+    # `pyarrow.array` rejects a null list or map scalar as an element, also a nested one.
+    lists = pa.concat_arrays(
+        [pa.nulls(1, list_type) if is_null_value(value) else pa.repeat(value, 1) for value in values]
+    )
+    return lists.cast(pa.list_(list_type.value_field)) if pa.types.is_fixed_size_list(list_type) else lists
+
+
+def has_duration(data_type: pa.DataType) -> bool:
+    fields = map(data_type.field, range(data_type.num_fields))
+    return pa.types.is_duration(data_type) or any(has_duration(field.type) for field in fields)
 
 
 def is_null_value(value: Any) -> bool:
