@@ -69,6 +69,11 @@ def test_refresh_restores_the_original_and_inserted_values(ambiguous_cloud, name
     assert run_sql(ambiguous_cloud, f"SELECT bool_and(filename LIKE '%/catalog/data/%') FROM {name}") == ["true"]
 
 
+def test_table_with_a_rounded_directory_accepts_a_larger_precision(ambiguous_cloud):
+    ambiguous_cloud.run_command("table", "refresh", "decimals", "--type", "k=DECIMAL(12,2)")
+    assert run_sql(ambiguous_cloud, "SELECT id, k FROM decimals ORDER BY id") == ["1,0.20", "2,0.30"]
+
+
 def test_table_with_a_rounded_directory_accepts_another(ambiguous_cloud):
     client, bucket = ambiguous_cloud.create_client(), ambiguous_cloud.bucket
     key = f"{PREFIX}/copied_decimals/k=10.300000000000004/a.parquet"

@@ -1,5 +1,6 @@
 """Two statements create a table of the same name at once."""
 
+import json
 from functools import cache
 from threading import Lock
 
@@ -24,3 +25,5 @@ def test_later_commit_succeeds_without_effect_only_with_if_not_exists(cloud, con
     process = run_proxied_command(table.cloud, delay_commit, "query", f"CREATE TABLE {condition} t AS SELECT 2 AS id")
     assert process.returncode == expected_status, process.stderr
     assert table.read_rows() == ["1"]
+    entries = json.loads(table.cloud.run_command("history", "--format", "json").stdout)
+    assert [entry["row_count"] or 0 for entry in entries if "SELECT 2" in entry["sql"]] == [0]

@@ -1,5 +1,7 @@
 """The types of partition directories and of `--type` keep their values."""
 
+from decimal import Decimal
+
 import pyarrow as pa
 import pytest
 from test_optimized_tables import Table
@@ -40,3 +42,19 @@ def test_bytes_of_a_fixed_length_can_be_declared_text(cloud):
         table.put_file(f"{symbol}.parquet", s=values, v=pa.ListArray.from_arrays([0, 1, 2], values))
     table.add_files("--type", "s=VARCHAR", "--type", "v=VARCHAR[]")
     assert table.run_sql("SELECT s, v[1] FROM t WHERE s = 'MSFT'") == ["MSFT,MSFT"]
+
+
+def test_error_for_an_overflowing_directory_value_does_not_recommend_only_a_larger_scale(cloud):
+    table = Table(cloud)
+    table.put_file("k=123.5/0.parquet", id=[1])
+    process = table.add_files("--type", "k=DECIMAL(4,2)", check=False)
+    assert process.returncode == 1 and "declare a larger scale" not in process.stderr
+
+
+def test_decimal_column_that_becomes_a_partition_does_not_round_directory_values(cloud):
+    table = Table(cloud)
+    table.put_file("0.parquet", id=[1])
+    table.put_file("k=0.30000000000000004/0.parquet", id=[2], k=pa.array([Decimal("0.30")], pa.decimal128(10, 2)))
+    table.add_files("--type", "k=DECIMAL(10,2)")
+    table.put_file("k=0.777/0.parquet", id=[3])
+    table.assert_refresh_fails("--type")

@@ -89,3 +89,12 @@ def test_recursive_table_reads_the_previous_rows_of_an_enclosing_one(cloud, inne
     sql = f"""WITH RECURSIVE w(k) AS (SELECT 1 UNION ALL (WITH RECURSIVE c(n) AS ({inner_table}) SELECT n + 3 FROM c))
         FROM w ORDER BY k"""
     assert [(k,) for k in cloud.run_query(sql).table.column(0).to_pylist()] == duckdb.sql(sql).fetchall()
+
+
+@pytest.mark.parametrize("join", ["c ASOF JOIN e ON n >= a", "c ASOF LEFT JOIN e ON n >= a", "e RIGHT JOIN c ON n = a"])
+def test_random_recursion_whose_join_needs_previous_rows_gives_the_rows_of_duckdb(cloud, join):
+    sql = f"""WITH e AS (SELECT i AS a, i + 1 AS b FROM range(4) r(i))
+        SELECT (WITH RECURSIVE c(n) AS (FROM range(2) UNION ALL SELECT b + floor(random())::INT FROM {join} WHERE n < 3)
+        SELECT count(*) FROM c WHERE n > j) AS row_count FROM range(2) o(j) ORDER BY j"""
+    expected = [row_count for (row_count,) in duckdb.sql(sql).fetchall()]
+    assert cloud.run_query(sql).table["row_count"].to_pylist() == expected

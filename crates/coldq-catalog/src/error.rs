@@ -159,7 +159,8 @@ pub enum CatalogError {
     InvalidPartitionValue { column: String, key: String },
 
     #[error(
-        "the `DECIMAL` type of column `{column}` would round its value in `{key}`; declare a larger scale with `--type`"
+        "the `DECIMAL` type of column `{column}` would round or overflow its value in `{key}`; \
+         declare a larger precision or scale with `--type`"
     )]
     RoundedPartitionValue { column: String, key: String },
 

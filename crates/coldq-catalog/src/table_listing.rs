@@ -444,12 +444,18 @@ impl Listing<'_> {
         record.refuse_hidden_copies(store, urls, files, &originals).await
     }
 
-    /// Fails if one of `columns` rounds a directory value, unless an earlier release has rounded one to the same type.
+    /// Fails if one of `columns` rounds a directory value, unless an earlier release has rounded one to the same scale.
     fn refuse_rounded_directories(&self, columns: &[TableColumn], listed_files: &[IndexedFile]) -> Result<()> {
         for column in columns.iter().filter(|column| column.is_partition && column.is_declared) {
             let previous_files = self.previous_files.iter().filter(|files| {
-                find_column(&files.table.record.columns, &column.name)
-                    .is_some_and(|old| old.data_type == column.data_type)
+                find_column(&files.table.record.columns, &column.name).is_some_and(|old| {
+                    match (&old.data_type, &column.data_type) {
+                        (DataType::Decimal128(_, old_scale), DataType::Decimal128(_, scale)) => {
+                            old.is_partition && old_scale == scale
+                        }
+                        _ => false,
+                    }
+                })
             });
             let copied_keys = previous_files
                 .clone()

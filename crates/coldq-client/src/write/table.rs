@@ -76,7 +76,8 @@ impl StatementContext<'_> {
             && let Ok(Some(change)) = definition.resolve_conflict(true)
             && catalog.load_version(None).await.is_ok_and(|version| version.find_table(name).is_some())
         {
-            write.report_commit(Ok(None)).await;
+            // The statement has stored none of the rows.
+            Write { indexed_files: Vec::new(), ..write }.report_commit(Ok(None)).await;
             return Ok(change);
         }
         write.finish_write(&format!("table `{name}`"), commit.map(Some)).await

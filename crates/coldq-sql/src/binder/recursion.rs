@@ -73,8 +73,10 @@ fn needs_previous_rows(plan: &LogicalPlan, name: &str, table_ids: &[Materialized
         LogicalPlan::Join(join) => match join.join_type {
             JoinType::Inner | JoinType::LeftSemi => needs_rows(&join.left) || needs_rows(&join.right),
             JoinType::Left | JoinType::LeftAnti | JoinType::LeftMark => needs_rows(&join.left),
+            JoinType::Right => needs_rows(&join.right),
             _ => needs_rows(&join.left) && needs_rows(&join.right),
         },
+        LogicalPlan::AsOfJoin(join) => needs_rows(&join.left),
         LogicalPlan::Projection(_)
         | LogicalPlan::Filter(_)
         | LogicalPlan::Sort(_)
