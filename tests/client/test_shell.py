@@ -24,6 +24,12 @@ def run_script(tables, tmp_path):
     return run
 
 
+def reset_keyboard_signals():
+    """A test run in the background inherits these as ignored, unlike a process on a terminal."""
+    for signal_number in (signal.SIGINT, signal.SIGQUIT, signal.SIGTSTP):
+        signal.signal(signal_number, signal.SIG_DFL)
+
+
 @pytest.fixture
 def open_shell(tables, tmp_path):
     shells = []
@@ -31,7 +37,15 @@ def open_shell(tables, tmp_path):
     def open_one(has_parent_shell=False):
         environment = build_environment({**tables.variables, "HOME": str(tmp_path), "TERM": "xterm"})
         program, arguments = ("dash", ["-i"]) if has_parent_shell else (str(get_binary_path()), ["shell"])
-        shell = pexpect.spawn(program, arguments, env=environment, encoding="utf-8", timeout=60, dimensions=(50, 160))
+        shell = pexpect.spawn(
+            program,
+            arguments,
+            env=environment,
+            encoding="utf-8",
+            timeout=60,
+            dimensions=(50, 160),
+            preexec_fn=reset_keyboard_signals,
+        )
         shells.append(shell)
         if has_parent_shell:
             shell.send(f"PS1='parent> '; ulimit -c 0; '{get_binary_path()}' shell\r")
