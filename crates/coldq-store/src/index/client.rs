@@ -60,7 +60,7 @@ struct GroupState {
     search_start_time: Mutex<Option<Instant>>,
     /// When a probe last found the leader. The lock lets concurrent requests share one probe.
     probe_time: tokio::sync::Mutex<Option<Instant>>,
-    /// Why the last probe of each node failed, if that can explain an outage.
+    /// Why the last direct probe of each node failed, if that can explain an outage.
     probe_errors: Mutex<BTreeMap<NodeIndex, String>>,
 }
 
@@ -270,15 +270,72 @@ impl IndexClient {
                 peer.call::<Bytes>(&IndexRequest::new(group, None, Operation::Raft(echo.into())), 0).await.map(drop)
             };
             let reply = timeout(REQUEST_TIMEOUT / 4, probe_route).await;
-            probe_errors.lock().remove(&node);
-            match reply {
-                Ok(Ok(())) => return route,
-                Ok(Err(CallError::NotSent(message) | CallError::Failed(StoreError::AwaitingPeers(message)))) => {
-                    probe_errors.lock().insert(node, message);
-                }
-                _ => {}
+            let is_leading = matches!(reply, Ok(Ok(())));
+            // The reply to a relayed probe does not describe the state of `node`.
+            if !is_relayed {
+                match reply {
+                    Ok(Err(CallError::NotSent(message) | CallError::Failed(StoreError::AwaitingPeers(message)))) => {
+                        probe_errors.lock().insert(node, message)
+                    }
+                    _ => probe_errors.lock().remove(&node),
+                };
+            }
+            if is_leading {
+                return route;
             }
             sleep(PROBE_INTERVAL.max(delay)).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use coldq_profile::ClusterSecret;
+    use tokio::net::TcpListener;
+    use tokio::sync::watch;
+
+    use super::*;
+    use crate::rpc::{Reply, Server, Service};
+
+    const WAIT_DESCRIPTION: &str = "the replica waits for its peers";
+
+    /// Replies like a replica without a leader, and records the `is_relayed` field of each request.
+    #[derive(Default)]
+    struct WaitingReplica {
+        relay_flags: watch::Sender<Vec<bool>>,
+    }
+
+    impl Service for WaitingReplica {
+        type Request = IndexRequest;
+
+        async fn handle_request(self: Arc<Self>, request: IndexRequest, _: Bytes, reply: Reply) {
+            self.relay_flags.send_modify(|flags| flags.push(request.is_relayed));
+            let direct_error = StoreError::AwaitingPeers(WAIT_DESCRIPTION.to_owned());
+            reply.send::<()>(Err(if request.is_relayed { StoreError::NotLeader } else { direct_error }));
+        }
+    }
+
+    #[tokio::test]
+    async fn relayed_probe_keeps_the_error_of_the_direct_probe() -> anyhow::Result<()> {
+        let (listener, secret) = (TcpListener::bind("127.0.0.1:0").await?, ClusterSecret::from_text("secret"));
+        let addresses = [listener.local_addr()?.to_string()];
+        let topology = Topology::new(&addresses, &addresses, &secret);
+        let replica = Arc::new(WaitingReplica::default());
+        let server = Server::new(replica.clone(), topology.get_identity(Role::Index, 0), secret);
+        tokio::spawn(async move { server.serve_connection(listener.accept().await.unwrap().0).await });
+        let (client, mut relay_flags) = (IndexClient::new(topology, Duration::ZERO), replica.relay_flags.subscribe());
+
+        for is_relayed in [false, true] {
+            tokio::select! {
+                _ = client.probe_until_leading(0, LeaderRoute { node: 0, is_relayed }, Duration::ZERO) => {
+                    panic!("the probe found a leader")
+                }
+                // A route's second request follows the handling of its first reply.
+                result = relay_flags.wait_for(|flags| flags.ends_with(&[is_relayed; 2])) => drop(result?),
+            }
+        }
+
+        assert_eq!(*client.groups[0].probe_errors.lock(), BTreeMap::from([(0, WAIT_DESCRIPTION.to_owned())]));
+        Ok(())
     }
 }
