@@ -14,5 +14,7 @@ delays the padded probe beyond its timeout: 10 of 14 failed. So only the small p
 
 **Test.** `endpoint_avoids_a_node_that_answers_only_small_requests` and `node_that_answers_only_small_probes_keeps_its_connections` in `crates/coldq-cloud/src/failover.rs`.
 
-**Open, without a test.** A third independent model tester showed that each pooled connection to such a host costs a request timeout. One query of an open Python session
+**Open.** A third independent model tester showed that each pooled connection to such a host costs a request timeout. One query of an open Python session
 took 17 and 21 s. Closing the connections that have carried no bytes for 2 s was not tried.
+`test_open_session_avoids_a_link_that_starts_to_lose_large_packets` in `tests/known_issues/test_network_issues.py` is expected to fail, after 17 s.
+It passes if the link to the other host loses the packets.

@@ -15,5 +15,6 @@
 | The same with 2 tasks | 1.22 | 1.00 |
 | Attached, 40 tasks of 10 ms | 1.12 | 1.04 |
 
-Still open, without a test: another independent model tester measured 1.26 to 1.32 for a detached query whose one task reads 32 small files, against 1.61 to 1.70
+Still open: another independent model tester measured 1.26 to 1.32 for a detached query whose one task reads 32 small files, against 1.61 to 1.70
 before the fix. From reading, the idle coordinators are still charged that task's reads.
+`test_cost_of_detached_queries_over_small_files_is_within_ten_percent` in `tests/known_issues/test_cost_issues.py` is expected to fail: 1.27 to 1.35 in ten runs. It passes with one file.
