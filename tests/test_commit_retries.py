@@ -69,15 +69,18 @@ def test_refresh_ends_at_its_timeout_while_the_store_stalls(table):
 
 
 def test_refresh_reads_only_the_new_write_records_after_an_insertion(table):
-    version_paths, record_paths, lock = set(), set(), Lock()
+    commit_dates, record_paths, lock = [], set(), Lock()
 
     def insert_first(request, _):
+        date = request.headers["x-amz-date"]
         with lock:
-            if version_paths and request.path.endswith("write.json"):
+            # A GET that lost to its hedge can arrive after the commit, so the signature's date gives the order.
+            if commit_dates and date > commit_dates[0] and request.path.endswith("write.json"):
                 record_paths.add(request.path)
-            if request.method == "PUT" and "/catalog/versions/" in request.path and not version_paths:
-                version_paths.add(request.path)
+            if request.method == "PUT" and "/catalog/versions/" in request.path and not commit_dates:
+                commit_dates.append(date)
                 table.run_sql("INSERT INTO t SELECT 2")
+                wait_until(lambda: time.strftime("%Y%m%dT%H%M%SZ", time.gmtime()) > date, "the next second starts")
         return forward_request(request)
 
     assert run_proxied_command(table.cloud, insert_first, "table", "refresh").returncode == 0

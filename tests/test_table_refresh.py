@@ -5,7 +5,7 @@ import time
 from dataclasses import replace
 from functools import partial
 from itertools import cycle, islice
-from threading import Lock
+from threading import Event, Lock
 from urllib.parse import unquote
 
 import pytest
@@ -29,10 +29,14 @@ def refresh_with_conflicts(table, commands, *arguments):
     Returns the process, and the number of listings of the table's URL after the first conflict.
     """
     commands, version_paths, listings, lock = iter(commands), set(), [], Lock()
+    has_exited = Event()
 
     def handle_request(request):
         # A hedged request waits for the command too.
         with lock:
+            # A delayed request must not start a command while the caller checks the catalog.
+            if has_exited.is_set():
+                return None
             if request.method == "PUT" and "/catalog/versions/" in request.path and request.path not in version_paths:
                 version_paths.add(request.path)
                 next(commands, lambda: None)()
@@ -43,6 +47,7 @@ def refresh_with_conflicts(table, commands, *arguments):
     with start_proxy(table.cloud.variables["AWS_ENDPOINT_URL_S3"], handle_request) as proxy:
         cloud = replace(table.cloud, variables={**table.cloud.variables, "AWS_ENDPOINT_URL_S3": proxy.url})
         process = cloud.run_command("table", "refresh", *arguments, check=False)
+        has_exited.set()
     # Waits for a command that outlasts the refresh.
     with lock:
         return process, len(listings)

@@ -290,8 +290,10 @@ def run_with_suspended_commit(cloud, sql):
 
     first_commit, deadlines, stop_times = threading.Semaphore(), [], []
     process = run_proxied_command(cloud, hide_outcome, "query", "--timeout", 4, sql)
-    assert stop_times and process.returncode == 1 and "timeout" in process.stderr, process.stderr
-    return process, stop_times[0] < deadlines[0] - 0.1
+    assert process.returncode == 1 and "timeout" in process.stderr, process.stderr
+    # A delayed proxy may handle the commit only after the client has exited.
+    assert stop_times or "committing that failed: no response" in process.stderr, process.stderr
+    return process, bool(stop_times) and stop_times[0] < deadlines[0] - 0.1
 
 
 def test_client_that_resumes_after_its_deadline_reports_the_stored_outcome(tables, endless_sql):
