@@ -1,11 +1,13 @@
 //! The index keeps acknowledged writes when replicas return with old or damaged files.
 
 use std::fs;
+use std::time::Duration;
 
 use anyhow::Result;
 use coldq_aws::{GetOptions, ObjectStore};
 use coldq_store::Redundancy;
 use nix::sys::signal::Signal;
+use tokio::time::sleep;
 
 use crate::support::samples::*;
 use crate::support::*;
@@ -53,6 +55,42 @@ async fn restored_and_lagging_replicas_wait_for_the_current_one() -> Result<()> 
     };
     tokio::try_join!(check_assignment([0, 1, 2].map(Node::Index)), check_assignment([0, 2, 1].map(Node::Index)))
         .map(drop)
+}
+
+#[tokio::test]
+async fn replica_from_before_a_restore_of_all_replicas_is_rebuilt() -> Result<()> {
+    let mut cluster = Cluster::start(ClusterOptions::default()).await?;
+    let (nodes, backup_directory) = ([0, 1, 2].map(Node::Index), tempfile::tempdir()?);
+    let locate_backup = |name: &str, node: Node| backup_directory.path().join(format!("{name}-{node:?}"));
+    let restart_index = async |cluster: &mut Cluster, saved_name, restored_name, restored_nodes: &[Node]| {
+        nodes.iter().try_for_each(|&node| cluster.kill_node(node))?;
+        for node in nodes {
+            let directory = cluster.get_data_directory(node);
+            copy_directory(&directory, &locate_backup(saved_name, node))?;
+            if restored_nodes.contains(&node) {
+                fs::remove_dir_all(&directory)?;
+                copy_directory(&locate_backup(restored_name, node), &directory)?;
+            }
+        }
+        nodes.iter().try_for_each(|&node| cluster.start_node(node))?;
+        cluster.wait_until_healthy().await
+    };
+    // Each election raises the term of the history that the restore abandons.
+    for saved_name in ["first", "second", "third", "fourth"] {
+        restart_index(&mut cluster, saved_name, "", &[]).await?;
+    }
+    write_samples(&cluster, 0, "abandoned").await?;
+    // Terms follow the clock in seconds, and a start's elections add a few.
+    sleep(Duration::from_secs(10)).await;
+    restart_index(&mut cluster, "abandoned", "first", &nodes).await?;
+    write_samples(&cluster, 0, "confirmed").await?;
+
+    restart_index(&mut cluster, "last", "abandoned", &[Node::Index(1)]).await?;
+
+    retry_request(|| verify_samples(&cluster, 0, "confirmed")).await?;
+    let (client, prefix) = (cluster.create_client(0), locate_key("abandoned/"));
+    assert!(retry_request(|| client.list_objects(&prefix)).await?.is_empty());
+    Ok(())
 }
 
 #[tokio::test]
