@@ -111,7 +111,10 @@ async fn delayed_commit_of_a_lost_block_keeps_the_previous_object() -> Result<()
 
 #[tokio::test]
 async fn delayed_commit_of_an_intact_block_succeeds() -> Result<()> {
-    let cluster = start_cluster(3).await?;
+    // A single replica excludes a change of leader, after which the commit's outcome is unknown.
+    let cluster =
+        Cluster::start(ClusterOptions { index_count: 1, supports_partitions: true, ..Default::default() }).await?;
+    cluster.wait_until_none_is_avoided().await?;
     let client = cluster.create_client(1);
     write_object(&client, &locate_key("key"), 10).await?;
     let stream = start_put_with_blocked_commit(&cluster).await?;

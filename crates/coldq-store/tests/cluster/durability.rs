@@ -18,7 +18,9 @@ use crate::support::*;
 async fn objects_survive_the_replacement_of_every_node_in_turn() -> Result<()> {
     let mut cluster = Cluster::start(ClusterOptions::default()).await?;
     write_samples(&cluster, 0, "samples").await?;
-    assert_eq!(cluster.count_block_files(0..3), 2 * BLOCK_COUNT);
+    assert!(cluster.count_block_files(0..3) >= 2 * BLOCK_COUNT);
+    // The third copy of a hedged write is deleted after the PUT's response.
+    wait_until("no excess copy exists", async || Ok(cluster.count_block_files(0..3) == 2 * BLOCK_COUNT)).await?;
 
     for node_index in 0..3 {
         let nodes = [Node::Index(node_index), Node::Store(node_index)];
