@@ -26,6 +26,7 @@ pub(super) struct Runtime {
     pub process: WorkerProcess,
     /// Stays open until the process is dead, so that the worker never sees a connection error.
     pub server: RuntimeServer,
+    pub store_endpoint: String,
 }
 
 impl Environment {

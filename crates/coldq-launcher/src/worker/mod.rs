@@ -153,6 +153,7 @@ impl Executor {
         mut outcome_sender: oneshot::Sender<Outcome>,
     ) -> anyhow::Result<()> {
         let now = Instant::now();
+        self.end_unusable_runtime(environment).await;
         let (runtime, start_delay) = match environment.runtime.take() {
             Some(runtime) => (runtime, request.warm_start_delay),
             None => {
@@ -172,12 +173,26 @@ impl Executor {
         Ok(())
     }
 
+    /// Ends an idle process that has died, or whose S3 endpoint a new worker would not get.
+    async fn end_unusable_runtime(&self, environment: &mut Environment) {
+        let Some(runtime) = environment.runtime.take() else { return };
+        if self.store_endpoints.select_endpoint().await == runtime.store_endpoint && !runtime.process.has_exited() {
+            environment.runtime = Some(runtime);
+        } else {
+            runtime.process.kill_and_reap().await;
+        }
+    }
+
     async fn start_runtime(&self, environment: &Environment, node_load: f64) -> anyhow::Result<Runtime> {
         let listener = self.runtime_addresses.bind_listener().context("cannot listen for the Runtime API")?;
         let store_endpoint = self.store_endpoints.select_endpoint().await;
         let variables = self.build_variables(environment, listener.local_addr()?, store_endpoint);
         let process = self.spawner.spawn_worker(variables, environment.directory.clone(), node_load).await?;
-        Ok(Runtime { process, server: RuntimeServer::start(self.context.clone(), listener) })
+        Ok(Runtime {
+            process,
+            server: RuntimeServer::start(self.context.clone(), listener),
+            store_endpoint: store_endpoint.to_owned(),
+        })
     }
 
     fn build_variables(

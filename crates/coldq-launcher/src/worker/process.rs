@@ -6,6 +6,7 @@ use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 use std::time::Duration;
 
+use futures::FutureExt;
 use nix::sys::signal::{Signal, killpg};
 use nix::time::ClockId;
 use nix::unistd::Pid;
@@ -33,6 +34,10 @@ impl WorkerProcess {
 
     pub fn read_cpu_time(&self) -> Duration {
         self.cpu_clock.now().map(Duration::from).unwrap_or_default()
+    }
+
+    pub fn has_exited(&self) -> bool {
+        self.wait_for_exit().now_or_never().is_some()
     }
 
     pub async fn wait_for_exit(&self) {
