@@ -100,6 +100,22 @@ def test_commit_is_resolved_after_a_lost_response_and_a_failed_read(catalog):
     assert (entry["status"], entry["row_count"], entry["committed_version"]) == ("succeeded", 3, 2)
 
 
+def test_optimize_reports_its_commit_without_reading_the_catalog_again(catalog):
+    is_committed = threading.Event()
+
+    def handle_request(request, _):
+        if is_committed.is_set() and request.method == "GET" and "catalog" in request.path:
+            return create_s3_error(403, "ExpiredToken")
+        if is_put(request, "/catalog/versions/"):
+            is_committed.set()
+        return forward_request(request)
+
+    arguments = ["table", "optimize", "t", "--sort-by", "id"]
+    process = run_proxied_command(catalog, handle_request, *arguments)
+    assert (process.returncode, process.stdout) == (0, "2\n"), process.stderr
+    assert catalog.run_command(*arguments).stdout == "2\n"
+
+
 def test_unconfirmed_commit_is_unknown_and_keeps_its_files(catalog):
     handler = create_outage_handler("/catalog/versions/", 1000)
     process = run_proxied_command(catalog, handler, "query", "--timeout", 8, INSERT)

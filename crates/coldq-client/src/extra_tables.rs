@@ -7,8 +7,8 @@ use std::time::{Duration, Instant, SystemTime};
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use bytes::Bytes;
-use coldq_aws::{ObjectLocation, ObjectSummary, convert_to_unix_ms};
-use coldq_catalog::{DatasetVersion, SchemaOptions, index_objects, index_urls, map_footers};
+use coldq_aws::{ObjectLocation, ObjectStore, ObjectSummary, convert_to_unix_ms};
+use coldq_catalog::{DatasetVersion, Deadline, SchemaOptions, index_objects, index_urls, map_footers};
 use coldq_encoding::{ExchangeError, ResultFile, ResultFileWriter, SubstitutedType, convert_batch, get_table_schema};
 use coldq_functions::kernels::calendar::Zone;
 use coldq_protocol::QueryId;
@@ -105,14 +105,24 @@ impl LocalTable {
 /// Their names start with an ID of no query, so if the client could not delete them, `gc` does after an hour, once the
 /// queries that were running at their upload have ended.
 #[derive(Debug, Default)]
-pub(crate) struct Uploads(Vec<ObjectLocation>);
+pub(crate) struct Uploads {
+    locations: Vec<ObjectLocation>,
+    /// The statement's deadline. It is `None` only for the empty default.
+    deadline: Option<Deadline>,
+}
 
 impl Uploads {
-    pub async fn delete_objects(&self, connection: &Connection) {
-        let deletions = self.0.iter().map(|location| {
-            connection.cloud.store.delete_objects(&location.bucket, std::slice::from_ref(&location.key))
-        });
-        tokio::time::timeout(DELETION_TIMEOUT, try_join_all(deletions)).await.ok();
+    pub fn new(deadline: Deadline) -> Self {
+        Self { locations: Vec::new(), deadline: Some(deadline) }
+    }
+
+    pub async fn delete_objects(&self, store: &dyn ObjectStore) {
+        let Some(deadline) = &self.deadline else { return };
+        let deletions = self
+            .locations
+            .iter()
+            .map(|location| store.delete_objects(&location.bucket, std::slice::from_ref(&location.key)));
+        deadline.run_final_step(tokio::time::timeout(DELETION_TIMEOUT, try_join_all(deletions))).await;
     }
 }
 
@@ -198,7 +208,7 @@ impl Connection {
         let prefix = self.deployment.locate_scratch_prefix(upload_id.get_random_bits());
         let locations =
             (0..files.len()).map(|index| prefix.join(&format!("{upload_id}.{index}.parquet"))).collect_vec();
-        uploads.0.extend(locations.clone());
+        uploads.locations.extend(locations.clone());
         let (first_size, max_size) = (files[0].len(), files.iter().map(Bytes::len).max().unwrap_or_default());
         let mut writes = std::iter::zip(&locations, files)
             .map(|(location, file)| self.cloud.store.create_unique_object(location, vec![file]))
@@ -320,5 +330,33 @@ impl Connection {
             ParquetTable::open_objects(self.cloud.store.clone(), &name, &locations[0].bucket, &keys, &original_schema)
                 .await?;
         Ok(ExtraTable { name, files: Arc::new(files), original_schema })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use coldq_aws::{CloudConfig, S3Client};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn deletion_of_uploads_ends_at_the_deadline_if_the_store_hangs() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let get_variable = |name: &str| match name {
+            "AWS_ACCESS_KEY_ID" | "AWS_SECRET_ACCESS_KEY" | "AWS_REGION" => Some("test".to_owned()),
+            "AWS_ENDPOINT_URL" => Some(format!("http://{}", listener.local_addr().unwrap())),
+            _ => None,
+        };
+        let store = S3Client::new(&CloudConfig::from_variables(&get_variable).unwrap());
+        let timeout = DELETION_TIMEOUT * 9 / 10;
+        // The real clock, which the test cannot pause, never reaches `start_time`.
+        let start_time = Instant::now() + Duration::from_secs(3600);
+        let mut uploads = Uploads::new(Deadline { start_time, ..Deadline::from_timeout(timeout) });
+        uploads.locations.push(ObjectLocation::new("scratch", "key"));
+        let deletion_start_time = tokio::time::Instant::now();
+
+        uploads.delete_objects(&store).await;
+
+        assert_eq!(deletion_start_time.elapsed(), timeout);
     }
 }

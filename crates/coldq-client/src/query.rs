@@ -83,7 +83,7 @@ impl RunningQuery {
             () = watcher.interrupt.cancelled() => self.handle.cancel_query().await?,
             never = self.report_progress(watcher) => match never {},
         };
-        self.uploads.delete_objects(&self.connection).await;
+        self.uploads.delete_objects(&*self.connection.cloud.store).await;
         let (mut record, mut commit) = (self.handle.get_record().clone(), None);
         if self.is_opened
             && record.needs_write_outcome(&outcome)

@@ -156,8 +156,8 @@ impl Connection {
         sink: Option<&FileSink>,
         watcher: &QueryWatcher,
     ) -> Result<PreparedStatement> {
-        let (sql, mut uploads) = (sql.trim_start_matches('\u{feff}'), Uploads::default());
         let (deadline, connection) = (options.create_deadline(watcher), self.with_new_meter());
+        let (sql, mut uploads) = (sql.trim_start_matches('\u{feff}'), Uploads::new(deadline.clone()));
         let planning = async {
             let snapshot = Arc::new(connection.open_snapshot(sql, options, version, &mut uploads).await?);
             let input = PlanningInput {
@@ -175,7 +175,7 @@ impl Connection {
 
     async fn attach_uploads(&self, planned: Result<PreparedStatement>, uploads: Uploads) -> Result<PreparedStatement> {
         if planned.is_err() {
-            uploads.delete_objects(self).await;
+            uploads.delete_objects(&*self.cloud.store).await;
         }
         Ok(PreparedStatement { uploads, ..planned? })
     }
@@ -292,7 +292,7 @@ impl PreparedStatement {
     }
 
     pub async fn discard_statement(self) {
-        self.uploads.delete_objects(&self.connection).await;
+        self.uploads.delete_objects(&*self.connection.cloud.store).await;
     }
 
     /// Returns once the query's record is stored.

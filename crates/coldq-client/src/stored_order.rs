@@ -144,7 +144,7 @@ impl PreparedStatement {
         {
             outcome = Err(convert_to_cancellation(outcome));
         }
-        uploads.delete_objects(&connection).await;
+        uploads.delete_objects(&*connection.cloud.store).await;
         outcome
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use clap::Args;
-use coldq_catalog::{Deadline, TableOrder};
+use coldq_catalog::TableOrder;
 use coldq_client::{
     Connection, DEFAULT_MAX_COST_DOLLARS, OptimizeStep, QueryOptions, TableOptimizer, format_bytes, format_count,
 };
@@ -50,7 +50,7 @@ pub async fn run_optimize_command(connection: &Connection, args: OptimizeArgs) -
     let remaining_dollars = Cell::new(args.max_total_cost_dollars.unwrap_or(f64::INFINITY));
     let optimizer =
         TableOptimizer { connection, table_name: &args.name, order, options, remaining_dollars, watcher: &watcher };
-    let (mut step_number, mut estimated_dollars) = (0, 0.0);
+    let (mut step_number, mut estimated_dollars, mut committed_version) = (0, 0.0, None);
     let visit_step = async |step: OptimizeStep<'_>, step_count: usize| -> Result<()> {
         step_number += 1;
         let byte_count = step.input_files.iter().map(|file| file.size).sum();
@@ -76,19 +76,17 @@ pub async fn run_optimize_command(connection: &Connection, args: OptimizeArgs) -
                 result => result?,
             };
             print_message(&format!("{label}: {}", change.describe_summary()));
+            committed_version = change.dataset_version;
         }
         Ok(())
     };
-    optimizer.visit_steps(visit_step).await?;
+    let planned_version = optimizer.visit_steps(visit_step).await?;
     drop(watcher);
     if args.dry_run {
         print_line(&format!("{}, ${estimated_dollars:.4}", format_count(step_number, "step")))?;
     } else {
         print_message(&format!("`{}` is in order after {}", args.name, format_count(step_number, "step")));
-        let catalog = connection.get_catalog().with_deadline(Deadline::from_timeout(args.timeout));
-        print_version(
-            listener.run_interruptible(async { Ok(catalog.load_version(None).await?) }, String::new()).await?.number,
-        );
+        print_version(committed_version.unwrap_or(planned_version));
     }
     Ok(())
 }

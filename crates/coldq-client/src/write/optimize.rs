@@ -107,10 +107,11 @@ impl Connection {
 
 impl TableOptimizer<'_> {
     /// Plans a step for each unit that is not in order yet, and passes it to `visit_step` with the number of steps.
+    /// Returns the number of the dataset version on which the steps were planned.
     pub async fn visit_steps<E: From<ClientError>>(
         &self,
         mut visit_step: impl AsyncFnMut(OptimizeStep<'_>, usize) -> std::result::Result<(), E>,
-    ) -> std::result::Result<(), E> {
+    ) -> std::result::Result<u64, E> {
         let deadline = self.options.create_deadline(self.watcher);
         let catalog = self.connection.get_catalog().with_deadline(deadline.clone());
         let version = catalog.load_version(None).await.map_err(ClientError::from)?;
@@ -138,7 +139,7 @@ impl TableOptimizer<'_> {
         for (unit, compaction) in units {
             visit_step(self.plan_step(version.clone(), &files, unit, compaction, &order).await?, step_count).await?;
         }
-        Ok(())
+        Ok(version.number)
     }
 
     /// Returns for each unit the files that may hold the same rows. Fails if an original no longer exists.
