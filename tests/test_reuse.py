@@ -66,7 +66,7 @@ def test_spill_files_of_a_killed_process_are_deleted(cloud):
 def test_process_that_died_while_idle_fails_no_invocation(cloud):
     pid = invoke_function(cloud)
     wait_until(lambda: get_process_state(pid) == "T", "the process is frozen")
-    with open(os.pidfd_open(pid), "rb", buffering=0) as pidfd:
+    with os.fdopen(os.pidfd_open(pid), "rb", buffering=0) as pidfd:
         os.kill(pid, signal.SIGKILL)
         assert select.select([pidfd], [], [], 60)[0], "the process has not exited"
 
