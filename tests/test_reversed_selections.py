@@ -1,5 +1,7 @@
 """Aggregates that select a row, over a frame to `UNBOUNDED FOLLOWING` in a partition beyond a worker's memory."""
 
+from itertools import product
+
 import pytest
 
 from harness.cloud import start_cloud
@@ -58,6 +60,25 @@ def test_negative_zero_is_the_minimum_and_positive_zero_the_maximum(small_cloud,
     sql = f"""SELECT DISTINCT (min(f) OVER w)::VARCHAR AS minimum, (max(f) OVER w)::VARCHAR AS maximum FROM ({rows})
               WINDOW w AS (ORDER BY i ROWS BETWEEN 1 PRECEDING AND UNBOUNDED FOLLOWING)"""
     assert small_cloud.run_query(sql, worker_count=1).table.to_pylist() == [{"minimum": "-0.0", "maximum": "0.0"}]
+
+
+@pytest.mark.parametrize("exclusion", ["CURRENT ROW", "GROUP", "TIES"])
+@pytest.mark.parametrize("units", ["ROWS", "RANGE", "GROUPS"])
+@pytest.mark.parametrize("type_name", ["DOUBLE", "FLOAT"])
+def test_negative_zero_is_below_positive_zero_with_exclude(small_cloud, type_name, units, exclusion):
+    ordered_values = ["-inf", "-1.0", "-0.0", "0.0", "1.0", "inf", "nan"]
+    frames = list(product([None, *ordered_values], repeat=3))
+    texts = ",".join(value or "" for frame in frames for value in frame)
+    rows = (
+        f"SELECT i, TRY_CAST(split_part('{texts}', ',', i + 1) AS {type_name}) AS f FROM range({3 * len(frames)}) r(i)"
+    )
+    sql = f"""SELECT [min(f) OVER w, max(f) OVER w]::VARCHAR[] FROM ({rows})
+              WINDOW w AS (ORDER BY i {units} BETWEEN 1 PRECEDING AND 1 FOLLOWING EXCLUDE {exclusion}) ORDER BY i"""
+    expected = []
+    for frame in frames:
+        values = [value for value in ordered_values if value in (frame if exclusion == "TIES" else frame[::2])]
+        expected.append([values[0], values[-1]] if values else [None, None])
+    assert small_cloud.run_query(sql, worker_count=1).table[0].to_pylist()[1::3] == expected
 
 
 def test_nth_value_of_a_whole_partition_beyond_memory(small_cloud):

@@ -7,9 +7,9 @@ use datafusion::arrow::datatypes::{DataType, TimeUnit};
 const INFALLIBLE_KERNELS: &[&str] = &[
     "concat", "concat_ws", "contains", "ends_with", "finite_or_null", "greatest", "interval_nanoseconds",
     "is_infinite", "least", "left", "length", "list_extract", "list_length", "list_value", "lower", "ltrim", "md5",
-    "nested_key", "relabel", "replace", "reverse", "right", "rtrim", "sha256", "split_part", "starts_with",
-    "string_slice", "string_split", "strlen", "strpos", "struct_extract", "struct_pack", "substring", "to_hex",
-    "translate", "trim", "try", "try_cast", "upper",
+    "merge_float_max", "merge_float_min", "nested_key", "relabel", "replace", "reverse", "right", "rtrim", "sha256",
+    "split_part", "starts_with", "string_slice", "string_split", "strlen", "strpos", "struct_extract", "struct_pack",
+    "substring", "to_hex", "translate", "trim", "try", "try_cast", "upper",
 ];
 /// Kernels that fail only for an invalid pattern, format, unit or zone, or for a time at the limit of its type.
 #[rustfmt::skip]

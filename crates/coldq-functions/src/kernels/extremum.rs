@@ -20,6 +20,8 @@ use super::{Arguments, Evaluate};
 pub(super) const KERNELS: &[(&str, Evaluate)] = &[
     ("greatest", |arguments| select_extremes(arguments, Operator::Gt)),
     ("least", |arguments| select_extremes(arguments, Operator::Lt)),
+    ("merge_float_max", |arguments| merge_float_extremes(arguments, Operator::Gt)),
+    ("merge_float_min", |arguments| merge_float_extremes(arguments, Operator::Lt)),
     ("integer_key", create_integer_keys),
     ("nearest_hint", |arguments| Ok(Arc::new(BooleanArray::from(vec![true; arguments.get_array(0)?.len()])))),
 ];
@@ -56,6 +58,26 @@ fn select_extremes(arguments: &Arguments, operator: Operator) -> Result<ArrayRef
             _ => {}
         }
     }
+    select_by_keys(arguments, operator, get_keys)
+}
+
+/// Like `select_extremes`, but `-0.0` is less than `0.0`, as in the aggregates `min` and `max`.
+fn merge_float_extremes(arguments: &Arguments, operator: Operator) -> Result<ArrayRef> {
+    let encode_key = |value: f64| {
+        let magnitude = value.abs().to_bits() as i64;
+        if value.is_sign_negative() && !value.is_nan() { !magnitude } else { magnitude }
+    };
+    select_by_keys(arguments, operator, |values| {
+        let keys: Int64Array = cast(values, &DataType::Float64)?.as_primitive::<Float64Type>().unary(encode_key);
+        Ok(ColumnarValue::Array(Arc::new(keys)))
+    })
+}
+
+fn select_by_keys(
+    arguments: &Arguments,
+    operator: Operator,
+    get_keys: impl Fn(&ArrayRef) -> Result<ColumnarValue>,
+) -> Result<ArrayRef> {
     (1..arguments.get_count()).try_fold(arguments.get_array(0)?, |best, index| {
         let candidate = arguments.get_array(index)?;
         let is_better = apply_cmp(operator, &get_keys(&candidate)?, &get_keys(&best)?)?.into_array(best.len())?;

@@ -76,6 +76,10 @@ pub(super) fn merge_plain_frames(
         // A distinct count of a part whose condition fails is 0 too.
         _ if results.len() == 1 && call.function.name() == "count" => add_terms(resolver, &results),
         _ if results.len() == 1 => Ok(results[0].clone()),
+        "min" | "max" if call.return_type.is_floating() => {
+            let kernel = if name == "min" { "merge_float_min" } else { "merge_float_max" };
+            Typed::call_kernel(kernel, results, call.return_type.clone())
+        }
         "min" => resolver.call_function("least", &results),
         "max" => resolver.call_function("greatest", &results),
         "sum" => resolver.keep_if(has_value, add_terms(resolver, &results)?),
