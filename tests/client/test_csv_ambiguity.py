@@ -72,6 +72,12 @@ def run_on_csv(cloud, tmp_path, contents):
             for suffix in (":00Z.csv", ":00_eod", " - 16:00", "-16:00", " -16:00", " limit hit")
         ),
         *(
+            (f"k,v\n1,2026-01-15T09:30:00{suffix}\n", [f"2026-01-15T09:30:00{suffix}"])
+            for suffix in ("+05:99", " -0560", "Z.parquet", ".zip", " open", " EOD", " NYSE", " NASDAQ", " AMZN")
+        ),
+        ("k,v\n1,2026-01-15 09:30+05:59\n", ["2026-01-15T03:31:00Z"]),
+        ("k,v\n1,1/15/2026 9:30 GMT\n2,1/15/2026 09:30:00 UTC\n", ["2026-01-15T09:30:00Z"] * 2),
+        *(
             (f"k,v\n1,2026-01-15 09:30{zone}\n2,2026-01-15T09:30:00{zone}\n", ["2026-01-15T09:30:00Z"] * 2)
             for zone in (" GMT", " +0000 UTC", "Z[UTC]", "z", " Z")
         ),
@@ -168,6 +174,23 @@ def test_csv_column_has_an_exact_type_and_sorts_by_value(tables, tmp_path, value
         ('k,v\n1,"A" shares\n', "text after its closing quote"),
         ("k,v\n1,25-Jan-26\n", "`25-Jan-26` are ambiguous"),
         ("k,v\n1,2026-01-05 09:30 PM\n", "times with 24 hours"),
+        *(
+            (f"k,v\n1,2026-01-05 09:30{suffix}\n", "times with 24 hours")
+            for suffix in (
+                "pm",
+                "p",
+                " p. m.",
+                " PM UTC",
+                " PST",
+                " pst",
+                " MSK",
+                " Eastern",
+                " Japan",
+                "Z[Europe/London]",
+            )
+        ),
+        *((f"k,v\n1,1/15/2026 9:30 {suffix}\n", "is ambiguous") for suffix in ("PM GMT", "CST", "MEZ")),
+        ("k,v\n1,2026-01-15 09:30+05:30\n2,2026-01-15 09:30+05:99\n", "+05:99` are ambiguous, invalid"),
         ("k,v\n1,9:30 AM\n", "times with 24 hours"),
         ("k,v\n1,2026-01-05\n2,1/15/2026\n", "`1/15/2026` are ambiguous, invalid or of several formats"),
     ],
