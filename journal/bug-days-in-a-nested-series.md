@@ -6,5 +6,3 @@
 - Fix: lists with a duration are converted by element. Others are concatenated with their type.
 - Cost: one array for each list of a parameter; its time was not measured.
 - Tests: `test_day_in_a_nested_series_is_a_calendar_day` and `test_null_list_of_a_series_parameter_stays_null` in `tests/client/test_python_precision.py`.
-- Open, without a test: another independent model tester showed two regressions. Lists of durations without any value lose their type, and a NULL
-  fixed-size list with non-nullable elements fails.

@@ -1,8 +1,10 @@
 """Values that the conversions of other libraries could change."""
 
 from datetime import timedelta
+from uuid import UUID
 
 import polars as pl
+import pyarrow as pa
 import pytest
 import sqlalchemy as sa
 
@@ -25,6 +27,63 @@ def test_null_list_of_a_series_parameter_stays_null(connection, values):
 def test_day_in_a_nested_series_is_a_calendar_day(connection, other_lists):
     parameter = pl.Series([[timedelta(days=1)], *other_lists])
     assert connection.sql("SELECT (?)[1][1]::VARCHAR", [parameter]).to_rows() == [("1 day",)]
+
+
+@pytest.mark.parametrize("values", [[[], None], [None]])
+def test_series_of_duration_lists_without_a_value_keeps_its_type(connection, values):
+    parameter = pl.Series(values, dtype=pl.List(pl.Duration))
+    assert connection.sql("SELECT typeof($1), $1", [parameter]).to_rows() == [("INTERVAL[][]", values)]
+
+
+def test_fixed_size_list_of_non_nullable_elements_can_be_null(connection):
+    values = [[1, 2], None, [3, 4]]
+    parameter = pa.array(values, pa.list_(pa.field("item", pa.int8(), nullable=False), 2))
+    assert connection.sql("SELECT typeof($1), $1", [parameter]).to_rows() == [("TINYINT[][]", values)]
+
+
+@pytest.mark.parametrize("layout", ["large", "fixed_size", "view"])
+def test_uuid_in_each_list_layout_of_a_parameter_stays_a_uuid(connection, layout):
+    uuids = pa.array([UUID(int=5).bytes], pa.uuid())
+    lists = {
+        "large": pa.LargeListArray.from_arrays([0, 1], uuids),
+        "fixed_size": pa.FixedSizeListArray.from_arrays(uuids, 1),
+        "view": pa.ListViewArray.from_arrays([0], [1], uuids),
+    }[layout]
+    nested_lists = pa.ListArray.from_arrays([0, 1], pa.StructArray.from_arrays([lists], ["a"]))
+    rows = connection.sql("SELECT ($1)[1][1]::VARCHAR, ($2)[1][1].a[1]::VARCHAR", [lists, nested_lists]).to_rows()
+    assert rows == [(str(UUID(int=5)),) * 2]
+
+
+@pytest.mark.parametrize(
+    ("value_type", "value", "expected"),
+    [
+        (pa.string(), "b", "b"),
+        (pa.duration("us"), timedelta(days=1), "1 day"),
+        (pa.timestamp("ms"), 1500, "'1970-01-01 00:00:01.5'"),
+        (pa.large_list(pa.string()), ["b"], "[b]"),
+    ],
+)
+@pytest.mark.parametrize("key_type", [pa.string(), pa.large_string()])
+def test_map_parameter_can_be_cast_to_text(connection, key_type, value_type, value, expected):
+    parameter = pa.array([None, [("a", value)], [], None], pa.map_(key_type, value_type))
+    assert connection.sql("SELECT ?::VARCHAR", [parameter]).to_rows() == [(f"[NULL, {{a={expected}}}, {{}}, NULL]",)]
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        pa.array([1500], pa.timestamp("ms")),
+        pa.array([1], pa.timestamp("s", "Asia/Tokyo")),
+        pa.array([UUID(int=5).bytes], pa.uuid()),
+        pa.array([7]).dictionary_encode(),
+    ],
+    ids=lambda values: str(values.type),
+)
+def test_value_in_a_map_parameter_equals_that_in_a_list(connection, values):
+    sql = "SELECT $1, map_values($1)::VARCHAR, ($2)[1], $2::VARCHAR"
+    parameters = [pa.MapArray.from_arrays([0, 1], [1], values)[0], values]
+    [(entries, text, expected_value, expected_text)] = connection.sql(sql, parameters).to_rows()
+    assert (entries, text) == ([(1, expected_value)], expected_text)
 
 
 def test_series_of_only_null_structs_keeps_its_fields(connection):

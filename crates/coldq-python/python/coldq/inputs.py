@@ -18,6 +18,7 @@ if TYPE_CHECKING:
 
 INT64_RANGE = range(-(2**63), 2**63)
 SCALAR_COLLECTIONS = (str, bytes, bytearray, memoryview, Mapping, pa.Scalar, pa.MonthDayNano)
+LIST_ARRAYS = (pa.ListArray, pa.LargeListArray, pa.FixedSizeListArray, pa.ListViewArray, pa.LargeListViewArray)
 OFFSET_UNITS = (
     "years",
     "months",
@@ -93,18 +94,31 @@ def convert_values(values: Iterable[Any], has_calendar_days: bool = False, is_na
 
 
 def convert_list_scalars(values: list[Any], list_type: pa.DataType, has_calendar_days: bool) -> pa.Array:
-    if has_calendar_days and has_duration(list_type) and not pa.types.is_map(list_type):
-        return convert_values([None if is_null_value(value) else list(value.values) for value in values], True)
-    # `pyarrow.array` rejects a null list or map scalar as an element, also a nested one.
-    lists = pa.concat_arrays(
-        [pa.nulls(1, list_type) if is_null_value(value) else pa.repeat(value, 1) for value in values]
-    )
-    return lists.cast(pa.list_(list_type.value_field)) if pa.types.is_fixed_size_list(list_type) else lists
+    """Returns maps or plain lists: in a parameter's other list layouts, the engine would read a UUID as a `BLOB`."""
+    field = list_type.field(0)
+    arrays = [() if is_null_value(value) else value.values for value in values]
+    offsets = list(accumulate(map(len, arrays), initial=0))
+    elements = pa.concat_arrays([array for array in arrays if len(array) > 0] or [pa.nulls(0, field.type)])
+    elements = convert_elements(elements, has_calendar_days)
+    if pa.types.is_map(list_type):
+        # A null offset marks a null map. PyArrow 16 has no `mask` for maps.
+        starts = [None if is_null_value(value) else offsets[index] for index, value in enumerate(values)]
+        return pa.MapArray.from_arrays([*starts, offsets[-1]], *elements.flatten())
+    plain_type = pa.list_(field.with_nullable(True).with_type(elements.type))
+    return pa.ListArray.from_arrays(offsets, elements, plain_type, mask=create_null_mask(values))
 
 
-def has_duration(data_type: pa.DataType) -> bool:
-    fields = map(data_type.field, range(data_type.num_fields))
-    return pa.types.is_duration(data_type) or any(has_duration(field.type) for field in fields)
+def convert_elements(elements: pa.Array, has_calendar_days: bool) -> pa.Array:
+    if isinstance(elements, LIST_ARRAYS):
+        return convert_list_scalars(list(elements), elements.type, has_calendar_days)
+    if isinstance(elements, pa.StructArray) and elements.type.num_fields > 0:
+        columns = [convert_elements(column, has_calendar_days) for column in elements.flatten()]
+        fields = [
+            field.with_nullable(True).with_type(column.type)
+            for field, column in zip(elements.type, columns, strict=True)
+        ]
+        return pa.StructArray.from_arrays(columns, fields=fields, mask=elements.is_null())
+    return split_days(elements) if has_calendar_days and pa.types.is_duration(elements.type) else elements
 
 
 def is_null_value(value: Any) -> bool:
@@ -112,7 +126,7 @@ def is_null_value(value: Any) -> bool:
 
 
 def create_null_mask(values: list[Any]) -> pa.Array:
-    return pa.array([is_null_value(value) for value in values])
+    return pa.array([is_null_value(value) for value in values], pa.bool_())
 
 
 def transpose_rows(rows: Collection[Mapping[Any, Any]]) -> dict[Any, list[Any]]:

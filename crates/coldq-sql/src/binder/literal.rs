@@ -2,8 +2,9 @@
 
 use coldq_encoding::{format_uuids, is_substitute, list_leaf_types, replace_leaf_arrays};
 use coldq_functions::kernels::date_part::DatePart;
-use coldq_functions::types::{INTERVAL, normalize_type};
-use datafusion::arrow::datatypes::DataType;
+use coldq_functions::types::{INTERVAL, create_list_type, create_map_type, create_struct_type, normalize_type};
+use datafusion::arrow::compute::{CastOptions, cast_with_options};
+use datafusion::arrow::datatypes::{DataType, Field};
 use datafusion::common::{Result, ScalarValue, not_impl_err, plan_datafusion_err};
 use datafusion::sql::sqlparser::ast;
 
@@ -40,7 +41,7 @@ impl Scope<'_, '_> {
         };
         let value = value.ok_or_else(|| plan_datafusion_err!("parameter {placeholder} has no value"))?;
         let (value, uuid_mask) = format_uuid_leaves(value)?;
-        let value = match value.cast_to(&normalize_type(&value.data_type()))? {
+        let value = match normalize_parameter(&value)? {
             ScalarValue::Float64(Some(double)) => coldq_functions::canonicalize_nan(double).into(),
             ScalarValue::Int64(Some(integer)) => return self.bind_number(&integer.to_string()),
             other => other,
@@ -63,6 +64,32 @@ impl Scope<'_, '_> {
             None => self.resolver.cast(&value, &INTERVAL),
         }
     }
+}
+
+/// Like `normalize_type`, but also inside maps.
+fn normalize_parameter_type(data_type: &DataType) -> DataType {
+    let normalize_field = |field: &Field| normalize_parameter_type(field.data_type());
+    match normalize_type(data_type) {
+        DataType::List(field) => create_list_type(normalize_field(&field)),
+        DataType::Struct(fields) => {
+            create_struct_type(fields.iter().map(|field| (field.name().clone(), normalize_field(field))))
+        }
+        DataType::Map(ref entries, _) if let DataType::Struct(fields) = entries.data_type() => {
+            create_map_type(normalize_field(&fields[0]), normalize_field(&fields[1]))
+        }
+        other => other,
+    }
+}
+
+fn normalize_parameter(parameter: &ScalarValue) -> Result<ScalarValue> {
+    let parameter = parameter.cast_to(&normalize_type(&parameter.data_type()))?;
+    let data_type = normalize_parameter_type(&parameter.data_type());
+    if data_type == parameter.data_type() {
+        return Ok(parameter);
+    }
+    // `cast_to` refuses to change the key type of a map.
+    let options = CastOptions { safe: false, ..CastOptions::default() };
+    ScalarValue::try_from_array(&cast_with_options(&parameter.to_array()?, &data_type, &options)?, 0)
 }
 
 /// Replaces the UUIDs of `parameter` by their text. If it has any, also returns the mask of the kernel `mark_uuids`.
