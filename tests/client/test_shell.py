@@ -9,7 +9,8 @@ import pexpect
 import pytest
 from pyarrow import parquet
 
-from harness.process import build_environment, get_binary_path
+from harness.launcher import get_process_state
+from harness.process import build_environment, get_binary_path, wait_until
 
 PASTE_ON, PASTE_OFF = "\x1b[?2004h", "\x1b[?2004l"
 
@@ -34,7 +35,7 @@ def reset_keyboard_signals():
 def open_shell(tables, tmp_path):
     shells = []
 
-    def open_one(has_parent_shell=False):
+    def open_one(has_parent_shell=False, wrapper=""):
         environment = build_environment({**tables.variables, "HOME": str(tmp_path), "TERM": "xterm"})
         program, arguments = ("dash", ["-i"]) if has_parent_shell else (str(get_binary_path()), ["shell"])
         shell = pexpect.spawn(
@@ -48,7 +49,7 @@ def open_shell(tables, tmp_path):
         )
         shells.append(shell)
         if has_parent_shell:
-            shell.send(f"PS1='parent> '; ulimit -c 0; '{get_binary_path()}' shell\r")
+            shell.send(f"PS1='parent> '; ulimit -c 0; {wrapper} '{get_binary_path()}' shell\r")
         shell.expect_exact("coldq> ")
         return shell
 
@@ -222,6 +223,32 @@ def test_suspending_and_quitting_restore_the_terminal_and_fg_queues_input_again(
             shell.send(f"{command}\r")
             shell.expect_exact(PASTE_ON)
             assert termios.tcgetattr(shell.child_fd)[3] & line_flags == 0
+
+
+@pytest.mark.parametrize(
+    ("parent_command", "expected_flags"), [("true", termios.ICANON | termios.ECHO), ("stty -icrnl", 0)]
+)
+def test_suspension_after_a_wrapper_restores_the_terminal_unless_the_parent_changed_it(
+    open_shell, tmp_path, parent_command, expected_flags
+):
+    """Ctrl-Z signals a wrapper script and the shell together. Here the parent takes the terminal in between."""
+    (tmp_path / "wrapper.sh").write_text("""dash -c 'echo $$ > ~/pid; exec "$@"' dash "$@"; true""")
+    shell = open_shell(has_parent_shell=True, wrapper="dash ~/wrapper.sh")
+    pid = int((tmp_path / "pid").read_text())
+    try:
+        # The command waits for a writer of the pipe.
+        os.mkfifo(tmp_path / "script.sql")
+        shell.send(f".read {tmp_path}/script.sql\r")
+        shell.expect_exact(PASTE_ON)
+        os.kill(os.getpgid(pid), signal.SIGTSTP)
+        shell.expect_exact("parent> ")
+        shell.send(f"{parent_command}\n")
+        shell.expect_exact("parent> ")
+        os.kill(pid, signal.SIGTSTP)
+        wait_until(lambda: get_process_state(pid) == "T", "the shell is stopped")
+        assert termios.tcgetattr(shell.child_fd)[3] & (termios.ICANON | termios.ECHO) == expected_flags
+    finally:
+        os.kill(pid, signal.SIGKILL)
 
 
 def test_script_that_is_read_from_the_terminal_ends_at_ctrl_d(open_shell):

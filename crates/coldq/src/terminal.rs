@@ -220,11 +220,7 @@ fn access_original_mode<T>(operation: impl FnOnce(&mut Option<(File, libc::termi
 
 fn enter_queued_mode() -> Option<()> {
     let terminal = File::options().read(true).write(true).open("/dev/tty").ok()?;
-    // SAFETY: zero bytes are a valid `termios`, and the descriptor and the pointer are valid during the call.
-    let original = unsafe {
-        let mut original: libc::termios = std::mem::zeroed();
-        (libc::tcgetattr(terminal.as_raw_fd(), &mut original) == 0).then_some(original)?
-    };
+    let original = read_attributes(&terminal)?;
     access_original_mode(|mode| {
         apply_queued_mode(&terminal, &original);
         *mode = Some((terminal, original));
@@ -232,23 +228,43 @@ fn enter_queued_mode() -> Option<()> {
     Some(())
 }
 
+fn read_attributes(terminal: &File) -> Option<libc::termios> {
+    // SAFETY: zero bytes are a valid `termios`, and the descriptor and the pointer are valid during the call.
+    unsafe {
+        let mut attributes: libc::termios = std::mem::zeroed();
+        (libc::tcgetattr(terminal.as_raw_fd(), &mut attributes) == 0).then_some(attributes)
+    }
+}
+
+fn create_queued_attributes(original: &libc::termios) -> libc::termios {
+    libc::termios { c_lflag: original.c_lflag & !(libc::ICANON | libc::ECHO), ..*original }
+}
+
+fn has_queued_attributes(terminal: &File, original: &libc::termios) -> bool {
+    let get_input_settings = |attributes: libc::termios| (attributes.c_iflag, attributes.c_lflag, attributes.c_cc);
+    read_attributes(terminal).map(get_input_settings) == Some(get_input_settings(create_queued_attributes(original)))
+}
+
 fn apply_queued_mode(terminal: &File, original: &libc::termios) {
     set_keyboard_signal_handler(handle_keyboard_signal as *const () as libc::sighandler_t);
-    let attributes = libc::termios { c_lflag: original.c_lflag & !(libc::ICANON | libc::ECHO), ..*original };
+    let attributes = create_queued_attributes(original);
     IS_INPUT_MODE_SUSPENDED.store(!set_input_mode(terminal, &attributes, BRACKETED_PASTE_ON), Ordering::SeqCst);
 }
 
 /// Returns false in a background job, which leaves the terminal to its owner, since a change would raise SIGTTOU.
-fn set_input_mode(mut terminal: &File, attributes: &libc::termios, paste_sequence: &[u8]) -> bool {
-    // SAFETY: the descriptor and the pointer are valid during the calls.
-    let is_set = unsafe {
-        libc::tcgetpgrp(terminal.as_raw_fd()) == libc::getpgrp()
-            && libc::tcsetattr(terminal.as_raw_fd(), libc::TCSANOW, attributes) == 0
-    };
+fn set_input_mode(terminal: &File, attributes: &libc::termios, paste_sequence: &[u8]) -> bool {
+    // SAFETY: the descriptor is valid during the call.
+    let is_foreground = unsafe { libc::tcgetpgrp(terminal.as_raw_fd()) == libc::getpgrp() };
+    is_foreground && write_input_mode(terminal, attributes, paste_sequence)
+}
+
+fn write_input_mode(mut terminal: &File, attributes: &libc::termios, paste_sequence: &[u8]) -> bool {
+    // SAFETY: the descriptor and the pointer are valid during the call.
+    let is_set = unsafe { libc::tcsetattr(terminal.as_raw_fd(), libc::TCSANOW, attributes) == 0 };
     is_set && terminal.write_all(paste_sequence).is_ok()
 }
 
-/// Sets `handler` for [`KEYBOARD_SIGNALS`], unless they are ignored.
+/// Sets `handler` for [`KEYBOARD_SIGNALS`], unless they are ignored. SIGTTOU is blocked while it runs.
 fn set_keyboard_signal_handler(handler: libc::sighandler_t) {
     for signal_number in KEYBOARD_SIGNALS.into_iter().filter(|&number| !is_signal_ignored(number)) {
         // SAFETY: zero bytes are a valid `sigaction`, and `handler` is `SIG_DFL` or `handle_keyboard_signal`.
@@ -256,6 +272,7 @@ fn set_keyboard_signal_handler(handler: libc::sighandler_t) {
             let mut action: libc::sigaction = std::mem::zeroed();
             action.sa_sigaction = handler;
             action.sa_flags = libc::SA_NODEFER | libc::SA_RESTART;
+            libc::sigaddset(&mut action.sa_mask, libc::SIGTTOU);
             libc::sigaction(signal_number, &action, std::ptr::null_mut());
         }
     }
@@ -264,7 +281,17 @@ fn set_keyboard_signal_handler(handler: libc::sighandler_t) {
 /// Takes the signal's default action in the original input mode.
 /// Tokio's handlers are permanent, and so would keep the line editor from suspending the process at the prompt.
 extern "C" fn handle_keyboard_signal(signal_number: i32) {
-    access_original_mode(|mode| apply_original_mode(mode.as_ref()));
+    access_original_mode(|mode| {
+        let was_applied = !IS_INPUT_MODE_SUSPENDED.load(Ordering::SeqCst);
+        apply_original_mode(mode.as_ref());
+        // If the signal stopped a wrapper script first, the parent owns the terminal already. dash keeps its mode.
+        if was_applied
+            && let Some((terminal, original)) = mode
+            && has_queued_attributes(terminal, original)
+        {
+            write_input_mode(terminal, original, BRACKETED_PASTE_OFF);
+        }
+    });
     // SAFETY: `raise` has no preconditions.
     unsafe { libc::raise(signal_number) };
     IS_INPUT_MODE_SUSPENDED.store(true, Ordering::SeqCst);
