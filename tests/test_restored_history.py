@@ -42,6 +42,17 @@ def test_restored_history_does_not_confirm_a_write_that_the_backup_lacks(source)
     assert read_insertions(copy) == [("succeeded", "2"), ("unknown", ""), ("succeeded", "3"), ("succeeded", "4")]
 
 
+@pytest.mark.parametrize("command", ["result", "cancel"])
+def test_command_does_not_confirm_a_write_that_the_backup_lacks(source, command):
+    copy = source.with_catalog(f"copy-{uuid.uuid4().hex}")
+    copy_paths(source, copy, lambda path: path.startswith("catalog/"))
+    query_id = source.run_command("query", "INSERT INTO t VALUES (3)").stderr.split()[1]
+    copy_paths(source, copy, lambda path: not path.startswith("catalog/"))
+    process = copy.run_command(command, query_id, check=False)
+    assert process.returncode == 1 and "restored from an earlier one" in process.stderr
+    assert "restored" not in source.run_command(command, query_id, check=False).stderr
+
+
 def test_history_confirms_a_write_whose_version_has_expired(source):
     source.run_command("query", "INSERT INTO t VALUES (3)")
     source.run_command("gc", "--version-retention=0s")

@@ -116,7 +116,7 @@ impl Connection {
         }
         let handle = self.queries.open_query(query_id).await?;
         if handle.get_record().is_write {
-            let cause = match self.queries.read_write_outcome(handle.get_record()).await? {
+            let cause = match self.read_verified_write_outcome(handle.get_record()).await? {
                 Some(WriteOutcome::Committed { query_id: Some(rerun_id), .. }) if is_exhausted => {
                     return Ok(self.queries.cancel_query(rerun_id).await?);
                 }

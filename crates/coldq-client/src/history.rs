@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Float64Array, RecordBatch, StringArray, TimestampMillisecondArray, UInt64Array};
 use coldq_catalog::{Catalog, CatalogError};
-use coldq_protocol::{FailureKind, WriteOutcome};
+use coldq_protocol::{FailureKind, QueryRecord, WriteOutcome};
 use coldq_runtime::{HistoryEntry, HistoryFilter};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -26,20 +26,20 @@ async fn is_version_lost(
 }
 
 /// Replaces a reported commit that `catalog` lacks. An undecodable version leaves the report unchanged.
-async fn verify_commit(catalog: Catalog, mut entry: HistoryEntry) -> Result<HistoryEntry> {
-    if let Some(WriteOutcome::Committed { dataset_version: Some(number), reported_unix_ms, .. }) = entry.write_outcome {
+async fn verify_commit(catalog: Catalog, outcome: Option<WriteOutcome>) -> Result<Option<WriteOutcome>> {
+    if let Some(WriteOutcome::Committed { dataset_version: Some(number), reported_unix_ms, .. }) = outcome {
         match is_version_lost(&catalog, number, reported_unix_ms).await {
             Ok(true) => {
                 let cause = format!(
                     "the write was committed as version {number}, but this catalog was restored from an earlier one"
                 );
-                entry.write_outcome = Some(WriteOutcome::Unknown(cause));
+                return Ok(Some(WriteOutcome::Unknown(cause)));
             }
             Err(error @ CatalogError::Store(_)) => return Err(error.into()),
             Ok(false) | Err(_) => {}
         }
     }
-    Ok(entry)
+    Ok(outcome)
 }
 
 fn get_status(entry: &HistoryEntry) -> &'static str {
@@ -76,10 +76,20 @@ fn collect_column<'a, A: arrow::array::Array + FromIterator<Option<T>> + 'static
 }
 
 impl Connection {
+    /// Returns the report of a write's client, unless the catalog contradicts it.
+    pub(crate) async fn read_verified_write_outcome(&self, record: &QueryRecord) -> Result<Option<WriteOutcome>> {
+        verify_commit(self.get_catalog(), self.queries.read_write_outcome(record).await?).await
+    }
+
     /// Returns the latest queries that pass `filter`, newest first.
     pub async fn read_history(&self, filter: HistoryFilter) -> Result<RecordBatch> {
         let entries = stream::iter(self.queries.list_history(filter).await?);
-        let entries = entries.map(|entry| verify_commit(self.get_catalog(), entry));
+        let entries = entries.map(|entry| async {
+            Result::Ok(HistoryEntry {
+                write_outcome: verify_commit(self.get_catalog(), entry.write_outcome).await?,
+                ..entry
+            })
+        });
         let entries: &Vec<HistoryEntry> = &entries.buffered(MAX_CONCURRENT_VERSION_COUNT).try_collect().await?;
         let start_times = entries.iter().map(|entry| entry.record.started_unix_ms as i64);
         let get_elapsed_seconds = |entry: &HistoryEntry| {

@@ -117,7 +117,7 @@ impl RunningQuery {
     /// Returns what the client of a write reports.
     async fn wait_for_commit(&self) -> Result<std::result::Result<CommittedWrite, QueryFailure>> {
         loop {
-            match self.connection.queries.read_write_outcome(self.handle.get_record()).await? {
+            match self.connection.read_verified_write_outcome(self.handle.get_record()).await? {
                 Some(WriteOutcome::Committed { dataset_version, row_count, query_id, .. }) => {
                     return Ok(Ok(CommittedWrite { dataset_version, row_count, query_id }));
                 }
