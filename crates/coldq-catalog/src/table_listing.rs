@@ -447,23 +447,18 @@ impl Listing<'_> {
     /// Fails if one of `columns` rounds a directory value, unless an earlier release has rounded one to the same scale.
     fn refuse_rounded_directories(&self, columns: &[TableColumn], listed_files: &[IndexedFile]) -> Result<()> {
         for column in columns.iter().filter(|column| column.is_partition && column.is_declared) {
-            let previous_files = self.previous_files.iter().filter(|files| {
-                find_column(&files.table.record.columns, &column.name).is_some_and(|old| {
-                    match (&old.data_type, &column.data_type) {
-                        (DataType::Decimal128(_, old_scale), DataType::Decimal128(_, scale)) => {
-                            old.is_partition && old_scale == scale
-                        }
-                        _ => false,
+            let has_rounded_directory = |files: &TableFiles<'_>| {
+                let Some(old) = find_column(&files.table.record.columns, &column.name) else { return false };
+                let copied_keys = files.iterate_writes().flat_map(|write| write.replaced_files.keys());
+                let known_keys = files.iterate_files().map(|file| &file.key).chain(copied_keys);
+                match (&old.data_type, &column.data_type) {
+                    (DataType::Decimal128(_, old_scale), DataType::Decimal128(_, scale)) => {
+                        old_scale == scale && old.refuse_rounded_directories(known_keys).is_err()
                     }
-                })
-            });
-            let copied_keys = previous_files
-                .clone()
-                .flat_map(TableFiles::iterate_writes)
-                .flat_map(|write| write.replaced_files.keys());
-            let known_keys =
-                previous_files.flat_map(TableFiles::iterate_files).map(|file| &file.key).chain(copied_keys);
-            if column.refuse_rounded_directories(known_keys).is_ok() {
+                    _ => false,
+                }
+            };
+            if !self.previous_files.as_ref().is_some_and(has_rounded_directory) {
                 column.refuse_rounded_directories(listed_files.iter().map(|indexed| &indexed.file.key))?;
             }
         }
