@@ -58,16 +58,18 @@ fn format_uuid_blob(bytes: &[u8], may_be_text: bool) -> Result<String> {
 }
 
 impl LeafConversion {
-    /// `target_type` is the type of `leaf` in the table, or `Null` if the table lacks it.
-    pub fn new(leaf: &ColumnDescriptor, target_type: &DataType, allows_rounding: bool, allows_wrapping: bool) -> Self {
+    /// `target_type` is the type of `leaf` in the table, or `Null` if the table lacks it. If `is_format_2`, an `INT96` wraps
+    /// around and a flat UUID is text even in a `BLOB`, as in the copies of catalog format 2.
+    pub fn new(leaf: &ColumnDescriptor, target_type: &DataType, allows_rounding: bool, is_format_2: bool) -> Self {
+        let is_flat = leaf.path().parts().len() == 1 && leaf.max_rep_level() == 0;
         match (leaf.physical_type(), leaf.converted_type(), leaf.logical_type_ref()) {
             (PhysicalType::INT96, ..) if !target_type.is_null() => {
                 let mut decoder = Int96Decoder::new(target_type, allows_rounding);
-                decoder.allows_wrapping = allows_wrapping;
+                decoder.allows_wrapping = is_format_2;
                 Self::Int96(decoder)
             }
             (_, ConvertedType::INTERVAL, _) => Self::Interval,
-            (.., Some(LogicalType::Uuid)) if target_type.is_string() => Self::Uuid,
+            (.., Some(LogicalType::Uuid)) if target_type.is_string() || is_format_2 && is_flat => Self::Uuid,
             _ if is_uuid_blob(leaf) && target_type.is_string() => {
                 Self::UuidBlob { may_be_text: is_inserted_uuid_blob(leaf) }
             }
