@@ -49,6 +49,11 @@ fn has_leaf_type(data_type: &DataType, is_match: fn(&DataType) -> bool) -> bool 
     }
 }
 
+/// Returns true if a column that is declared with `data_type` rounds stored values instead of refusing them.
+pub(crate) fn can_round(data_type: &DataType) -> bool {
+    has_leaf_type(data_type, |leaf| leaf.is_floating() || matches!(leaf, DataType::Timestamp(..)))
+}
+
 impl CopySources {
     pub fn new(columns: Vec<TableColumn>, files: Vec<IndexedFile>, is_approximate: bool) -> Self {
         let files = files.into_iter().unique_by(|IndexedFile { file, layout, .. }| {
@@ -180,8 +185,7 @@ impl CopySources {
             (Some(stored), false, false) => {
                 let is_type_certain =
                     !self.is_approximate && column_index.is_some_and(|i| !layout.columns[i].is_int96());
-                let can_round = |leaf: &DataType| leaf.is_floating() || matches!(leaf, DataType::Timestamp(..));
-                let may_be_rounded = !is_type_certain && copied.is_declared && has_leaf_type(copy_type, can_round);
+                let may_be_rounded = !is_type_certain && copied.is_declared && can_round(copy_type);
                 let is_widened = merge_types(&stored.data_type, copy_type).as_ref() == Some(copy_type)
                     && !has_leaf_type(copy_type, DataType::is_floating)
                     && is_convertible(copy_type, table_type);

@@ -16,18 +16,22 @@ use parquet::schema::types::{SchemaDescriptor, Type};
 use crate::column_types::find_field;
 use crate::conversion::{convert_array, convert_to_table_type};
 use crate::copy_rows::quote_column_name;
+use crate::copy_sources::{can_round, find_column};
 use crate::hive::find_directory_value;
 use crate::layout::encode_schema;
-use crate::retained_writes::SortedCopy;
-use crate::table_builder::{TableBuilder, read_indexes};
+use crate::retained_writes::{RetainedWrites, SortedCopy};
+use crate::table_builder::{TableBuilder, decode_layouts, read_indexes};
 use crate::table_history::TableHistory;
 use crate::{
-    CatalogError, CopyQueryRunner, DatasetVersion, FileColumn, FileLayout, IndexedFile, TableColumn, TableFiles,
-    WriteRecord,
+    CatalogError, CopyQueryRunner, DataFile, DatasetVersion, FileColumn, FileLayout, IndexedFile, TableColumn,
+    TableFiles, WriteRecord,
 };
 
 /// The name of the root of a layout whose nested values a scan misreads as format 2 did. No dataset version has one.
 const FORMAT_2_ROOT_NAME: &str = "coldq\0format 2";
+
+/// Columns, and the files that are read with them.
+type FileGroup = (Vec<TableColumn>, Vec<IndexedFile>);
 
 fn mark_format_2_layout(bytes: &Bytes) -> parquet::errors::Result<Bytes> {
     let fields = FileLayout::decode(bytes)?.schema.root_schema().get_fields().to_vec();
@@ -60,11 +64,12 @@ impl FileLayout {
     }
 }
 
-/// Returns a query for the inserted rows of the table `copied`, in their order, or `None` if it lacks a row of `originals`.
+/// Returns a query for the inserted rows of the table `copied`, in their order, or `None` if it lacks a row of `originals_sql`.
 /// Rows are compared as structs, because an expression may chain at most 1,000 operators.
 async fn choose_inserted_rows_query<E>(
     columns: &[TableColumn],
     misread_names: &[String],
+    originals_sql: &str,
     version: &DatasetVersion,
     runner: &impl CopyQueryRunner<E>,
 ) -> Result<Option<String>, E> {
@@ -81,7 +86,7 @@ async fn choose_inserted_rows_query<E>(
         format!("{{{}}}", indices.iter().map(|index| format!("c{index}: {table}.c{index}")).join(", "))
     };
     let create_key_queries = |indices: &[usize]| {
-        ["copied", "originals"]
+        ["copied", originals_sql]
             .map(|table| format!("SELECT {} AS row_key FROM {table} AS t({aliases})", create_key(indices, "t")))
     };
 
@@ -136,6 +141,50 @@ fn has_fields_differing_in_case(data_type: &DataType) -> bool {
                 || fields.iter().any(|field| has_fields_differing_in_case(field.data_type()))
         }
         _ => false,
+    }
+}
+
+fn is_narrower(copy_type: &DataType, table_type: &DataType) -> bool {
+    match (copy_type, table_type) {
+        (DataType::Timestamp(copy_unit, copy_zone), DataType::Timestamp(unit, zone)) => {
+            copy_unit < unit && copy_zone == zone
+        }
+        (DataType::Float32 | DataType::Float64 | DataType::Decimal128(..), table_type) => {
+            table_type.is_numeric() && table_type != copy_type
+        }
+        types => matches!(types, (DataType::Date32, DataType::Timestamp(..))),
+    }
+}
+
+impl RetainedWrites {
+    /// Sets [`SortedCopy::rounded_column_names`] for the format 2 copies whose originals can all return. The last record of
+    /// `history` that has an original has the columns with which it was first copied.
+    pub async fn find_rounded_columns(
+        &mut self,
+        columns: &[TableColumn],
+        history: &TableHistory<'_>,
+    ) -> Result<(), CatalogError> {
+        let copies = self.iterate_copies_mut().filter(|copy| copy.is_replaceable_format_2_copy()).collect_vec();
+        let get_version = |file: &DataFile| (file.key.clone(), file.etag.clone());
+        let versions = copies.iter().flat_map(|copy| copy.sources.iterate_originals()).map(get_version).collect();
+        let recorded_files = history.find_files(versions, |_| true).await?;
+        for copy in copies {
+            let originals = copy.sources.iterate_originals().filter_map(|file| recorded_files.get(&get_version(file)));
+            for original in originals.unique_by(|original| (&original.layout, original.columns.as_ptr())) {
+                let layout = decode_layouts(std::slice::from_ref(&original.layout))?.remove(0);
+                let is_rounded = |column: &&TableColumn| {
+                    let is_converted = |stored: &FileColumn| stored.is_int96() || stored.sql_type != column.data_type;
+                    column.is_declared
+                        && can_round(&column.data_type)
+                        && copy.sources.find_column(&column.name).is_some_and(|last| last.data_type != column.data_type)
+                        && layout.find_column(&column.name).is_some_and(|index| is_converted(&layout.columns[index]))
+                };
+                let rounded_columns = original.columns.iter().filter(is_rounded);
+                let names = rounded_columns.filter_map(|column| Some(find_column(columns, &column.name)?.name.clone()));
+                copy.rounded_column_names.extend(names);
+            }
+        }
+        Ok(())
     }
 }
 
@@ -215,17 +264,64 @@ impl SortedCopy {
         if self.has_ignored_directories(history).await? {
             column_lists.rotate_left(2);
         }
-        for columns in column_lists.into_iter().dedup() {
-            let builder = TableBuilder::with_directories(record.url.clone(), originals.clone(), &columns)?;
-            let mut originals = builder.build_record(store).await?;
-            originals.adopt_blob_leaves(&copied);
-            version.insert_table("originals", Arc::new(originals));
-            if let Some(sql) = choose_inserted_rows_query(&columns, misread_names, &version, runner).await? {
+        let recorded_groups = self.group_rounded_originals(&originals, &columns, history).await?;
+        let single_groups = column_lists.into_iter().dedup().map(|columns| vec![(columns, originals.clone())]);
+        for groups in recorded_groups.into_iter().chain(single_groups) {
+            let mut table_names = Vec::new();
+            for (columns, files) in groups {
+                let builder = TableBuilder::with_directories(record.url.clone(), files, &columns)?;
+                let mut originals = builder.build_record(store).await?;
+                originals.adopt_blob_leaves(&copied);
+                let table_name = format!("originals_{}", table_names.len());
+                version.insert_table(&table_name, Arc::new(originals));
+                table_names.push(table_name);
+            }
+            let originals_sql = match &table_names[..] {
+                [table_name] => table_name.clone(),
+                _ => format!("(FROM {})", table_names.join(" UNION ALL FROM ")),
+            };
+            if let Some(sql) =
+                choose_inserted_rows_query(&columns, misread_names, &originals_sql, &version, runner).await?
+            {
                 let write = WriteRecord { has_inserted_rows: true, ..WriteRecord::default() };
                 return runner.write_copy(&sql, version, &copied, write).await.map(Some);
             }
         }
         Ok(None)
+    }
+
+    /// Groups `originals` by `columns` as format 2 read them for their first copy. Returns `None` unless some are rounded.
+    async fn group_rounded_originals(
+        &self,
+        originals: &[IndexedFile],
+        columns: &[TableColumn],
+        history: &TableHistory<'_>,
+    ) -> Result<Option<Vec<FileGroup>>, CatalogError> {
+        if self.rounded_column_names.is_empty() {
+            return Ok(None);
+        }
+        let get_version = |indexed: &IndexedFile| (indexed.file.key.clone(), indexed.file.etag.clone());
+        let recorded_files = history.find_files(originals.iter().map(get_version).collect(), |_| true).await?;
+        let mut groups: Vec<FileGroup> = Vec::new();
+        for indexed in originals {
+            let recorded_columns = recorded_files.get(&get_version(indexed)).map_or(columns, |file| &file.columns);
+            let mut columns = columns.to_vec();
+            for column in columns.iter_mut().filter(|column| self.misread_column_names.contains(&column.name)) {
+                let recorded = find_column(recorded_columns, &column.name);
+                column.is_partition &= recorded.is_some_and(|recorded| recorded.is_partition);
+                if let Some(TableColumn { data_type, is_declared: true, .. }) = recorded
+                    && can_round(data_type)
+                    && is_narrower(data_type, &column.data_type)
+                {
+                    column.data_type = data_type.clone();
+                }
+            }
+            match groups.iter_mut().find(|(group_columns, _)| *group_columns == columns) {
+                Some((_, files)) => files.push(indexed.clone()),
+                None => groups.push((columns, vec![indexed.clone()])),
+            }
+        }
+        Ok(Some(groups))
     }
 
     /// Returns true if `history` has originals in a directory of a misread column, and that was a partition for none of them.
@@ -237,7 +333,7 @@ impl SortedCopy {
         let versions = files.map(|file| (file.key.clone(), file.etag.clone())).collect();
         let recorded_files = history.find_files(versions, |_| true).await?;
         let has_partition = recorded_files.values().any(|recorded| {
-            names.iter().any(|name| recorded.partition_names.iter().any(|other| other.eq_ignore_ascii_case(name)))
+            names.iter().any(|name| find_column(&recorded.columns, name).is_some_and(|column| column.is_partition))
         });
         Ok(!recorded_files.is_empty() && !has_partition)
     }
@@ -252,16 +348,8 @@ impl SortedCopy {
         if !self.misread_column_names.contains(&column.name) {
             return column.clone();
         }
-        let is_narrower = |copy_type: &&DataType| match (copy_type, &column.data_type) {
-            (DataType::Timestamp(copy_unit, copy_zone), DataType::Timestamp(unit, zone)) => {
-                copy_unit < unit && copy_zone == zone
-            }
-            (DataType::Float32 | DataType::Float64 | DataType::Decimal128(..), table_type) => {
-                table_type.is_numeric() && table_type != *copy_type
-            }
-            types => matches!(types, (DataType::Date32, DataType::Timestamp(..))),
-        };
-        match self.sources.find_column(&column.name).map(|copied| &copied.data_type).filter(is_narrower) {
+        let copy_type = self.sources.find_column(&column.name).map(|copied| &copied.data_type);
+        match copy_type.filter(|copy_type| is_narrower(copy_type, &column.data_type)) {
             Some(copy_type) if may_be_rounded => TableColumn { data_type: copy_type.clone(), ..column.clone() },
             _ => TableColumn { is_partition: column.is_partition && !ignores_directories, ..column.clone() },
         }

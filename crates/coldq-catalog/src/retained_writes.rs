@@ -79,6 +79,8 @@ pub(crate) struct SortedCopy {
     /// Those of them that are partition columns of the refreshed table, the `BLOB` columns with UUIDs, and those that an
     /// earlier release changed after the copy.
     pub misread_column_names: Vec<String>,
+    /// The columns in which format 2 may have rounded an original, before it was copied again with another type.
+    pub rounded_column_names: BTreeSet<String>,
 }
 
 impl SortedCopy {
@@ -211,6 +213,7 @@ impl SortedCopy {
             reduced_originals,
             unconfirmed_directory_columns: Vec::new(),
             misread_column_names: Vec::new(),
+            rounded_column_names: BTreeSet::new(),
         };
         // Dropping the copy is right whether or not their rows have changed.
         if !copy.has_exclusive_rows() {
@@ -317,6 +320,10 @@ impl RetainedWrites {
             }
         }
         retained.find_unconfirmed_directories(catalog, table, objects).await?;
+        // Only the first refresh of a format 2 table reads its history for this.
+        if table.attributes.has_unchecked_names && table.columns.iter().any(|column| column.is_declared) {
+            retained.find_rounded_columns(&table.columns, history).await?;
+        }
         let replaced_keys: HashSet<&String> =
             retained.iterate_copies().flat_map(|copy| &copy.originals).map(|object| &object.key).collect();
         objects.retain(|object| !replaced_keys.contains(&object.key));
@@ -393,6 +400,7 @@ impl RetainedWrites {
                 if copy.is_replaceable_format_2_copy() {
                     let blob_columns = columns.iter().filter(|column| is_blob_with_uuids(column, original_layouts));
                     copy.misread_column_names.extend(blob_columns.map(|column| column.name.clone()));
+                    copy.misread_column_names.extend(copy.rounded_column_names.clone());
                 }
                 let stale_columns = copy.sources.find_stale_columns(&copy.files, columns, original_layouts)?;
                 if (!stale_columns.is_empty() || is_misread(copy)) && !copy.has_exclusive_rows() {

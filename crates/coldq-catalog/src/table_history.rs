@@ -9,14 +9,14 @@ use futures::StreamExt;
 
 use crate::retained_writes::FileVersions;
 use crate::version::CONCURRENT_VERSION_COUNT;
-use crate::{Catalog, CatalogError, DataFile, Result, TableRecord};
+use crate::{Catalog, CatalogError, DataFile, Result, TableColumn, TableRecord};
 
 pub(crate) struct RecordedFile {
     pub file: DataFile,
     pub layout: Bytes,
     pub encoded_index: Bytes,
-    /// The names of the partition columns of the record that has the file.
-    pub partition_names: Arc<[String]>,
+    /// The columns of the last record that has the file.
+    pub columns: Arc<[TableColumn]>,
 }
 
 /// The files by key and ETag.
@@ -51,8 +51,7 @@ impl TableHistory<'_> {
             if !is_relevant(record) {
                 continue;
             }
-            let partition_columns = record.columns.iter().filter(|column| column.is_partition);
-            let partition_names: Arc<[String]> = partition_columns.map(|column| column.name.clone()).collect();
+            let columns: Arc<[TableColumn]> = record.columns.as_slice().into();
             for manifest in &record.manifests {
                 if missing_files.is_empty() || !visited_manifests.insert(manifest.clone()) {
                     continue;
@@ -65,8 +64,8 @@ impl TableHistory<'_> {
                 for (file, encoded_index) in indexes {
                     if let Some(file_version) = missing_files.take(&(file.key.clone(), file.etag.clone())) {
                         let layout = record.layouts[file.layout_index as usize].clone();
-                        let partition_names = Arc::clone(&partition_names);
-                        files.insert(file_version, RecordedFile { file, layout, encoded_index, partition_names });
+                        let columns = Arc::clone(&columns);
+                        files.insert(file_version, RecordedFile { file, layout, encoded_index, columns });
                     }
                 }
             }
