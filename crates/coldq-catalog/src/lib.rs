@@ -28,6 +28,7 @@ mod hive;
 mod incomplete_delta_logs;
 mod index_stage;
 mod layout;
+mod leftover_columns;
 mod listed_tables;
 mod listing;
 mod manifest;

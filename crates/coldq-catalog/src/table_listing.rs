@@ -475,7 +475,15 @@ impl Listing<'_> {
         let (store, url) = (catalog.store.as_ref(), self.source.url.clone());
         let (listed_files, skipped_keys) = self.describe_objects(cache)?;
         let has_inferred_columns = self.snapshot.is_none() && !self.is_created();
-        let columns = has_inferred_columns.then(|| self.infer_columns(listed_files.clone(), cache)).transpose()?;
+        let mut columns = has_inferred_columns.then(|| self.infer_columns(listed_files.clone(), cache)).transpose()?;
+        if let (Some(columns), Some(previous)) = (&mut columns, self.previous_record) {
+            for name in self.writes.find_leftover_columns(store, previous, columns, &listed_files).await? {
+                if self.source.declared_types.iter().any(|(declared, _)| declared.eq_ignore_ascii_case(&name)) {
+                    return Err(CatalogError::DeclaredColumnNotFound(name).into());
+                }
+                columns.retain(|column| column.name != name);
+            }
+        }
         self.refuse_rounded_directories(columns.as_deref().unwrap_or_default(), &listed_files)?;
         let files = self.writes.merge_files(listed_files.clone());
         let changes = self.compare_files(&files);
