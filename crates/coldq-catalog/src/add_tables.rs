@@ -185,7 +185,7 @@ pub async fn add_tables<E: From<CatalogError>>(
                 index_new_objects(&mut listings, &mut cache, &run_graph).await?;
             }
             for listing in listings {
-                tables.push(listing.build_table(catalog, base.number, &cache, &run_graph).await?);
+                tables.push(listing.build_table(catalog, base.number, &cache, &run_graph, runner).await?);
             }
             tables.retain(|table| sources.iter().any(|source| source.name == table.name));
             Ok::<_, E>(())

@@ -63,6 +63,25 @@ struct Duplicate<'a> {
     other_key: &'a str,
 }
 
+impl Duplicate<'_> {
+    fn is_matched_by_wildcard(&self, url: &ObjectLocation) -> bool {
+        KeyMatcher::new(url, Some(&self.file.key)).matches_by_wildcard(&self.file.key, self.name_start)
+    }
+}
+
+/// Returns the key of one of `originals` with the size of `file`, outside a hidden symbol of it that `url` does not name.
+pub(crate) fn find_original_by_size<'a>(
+    url: &ObjectLocation,
+    file: &'a ComparedFile,
+    originals: &'a [ComparedFile],
+) -> Option<&'a str> {
+    let files = originals.iter().filter(|original| original.size == file.size).chain([file]);
+    let mut duplicates = find_duplicates(files, |file| file.size).into_iter();
+    Some(
+        duplicates.find(|duplicate| duplicate.file.key == file.key && duplicate.is_matched_by_wildcard(url))?.other_key,
+    )
+}
+
 fn find_duplicates<'a, Identity: Hash + Eq>(
     files: impl Iterator<Item = &'a ComparedFile> + Clone,
     get_identity: impl Fn(&'a ComparedFile) -> Identity,
@@ -156,9 +175,7 @@ impl TableRecord {
         index_hashes.extend(originals.iter().filter_map(|file| Some((file.etag.clone(), file.index_hash?))));
         let get_index_identity =
             |file: &ComparedFile| (file.size, index_hashes.get(&file.etag).copied().ok_or_else(|| file.etag.clone()));
-        let is_ambiguous = |Duplicate { file, name_start, .. }: &&Duplicate<'_>| {
-            urls.iter().any(|url| KeyMatcher::new(url, Some(&file.key)).matches_by_wildcard(&file.key, *name_start))
-        };
+        let is_ambiguous = |duplicate: &&Duplicate<'_>| urls.iter().any(|url| duplicate.is_matched_by_wildcard(url));
         let duplicates = find_duplicates(files.iter().chain(originals), get_index_identity);
         let mut groups = files.iter().chain(originals).into_group_map_by(|file| get_index_identity(file));
         let mut unbounded_files = Vec::new();

@@ -16,8 +16,9 @@ use tokio::sync::OnceCell;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::add_tables::{TableChanges, check_not_archived, store_manifests};
+use crate::copy_rows::quote_column_name;
 use crate::copy_sources::find_column;
-use crate::hidden_copies::{ComparedFile, find_duplicate_sizes, list_compared_files};
+use crate::hidden_copies::{ComparedFile, find_duplicate_sizes, find_original_by_size, list_compared_files};
 use crate::index_stage::PinnedObject;
 use crate::listing::{Candidates, KeyMatcher, list_candidate_files};
 use crate::misread_copies::has_nested_int96;
@@ -418,21 +419,22 @@ impl Listing<'_> {
     }
 
     /// Only earlier versions have the index and the row count of an archived original of a format 2 copy. Reads them only
-    /// if a file under a hidden symbol has its size.
+    /// if a file under a hidden symbol has its size. Returns those of these originals that no remaining manifest has.
     async fn refuse_hidden_copies(
         &self,
         catalog: &Catalog,
         record: &TableRecord,
         files: &[ComparedFile],
         version_number: u64,
-    ) -> Result<()> {
+    ) -> Result<FileVersions> {
         let (store, urls) = (catalog.store.as_ref(), std::slice::from_ref(&record.url));
         let mut originals = self.writes.iterate_copies().flat_map(SortedCopy::list_compared_originals).collect_vec();
         let sizes = find_duplicate_sizes(files, &originals);
         let candidates = originals.iter().filter(|file| sizes.contains(&file.size));
-        let archived_files = candidates.filter_map(|file| file.archived_version.clone()).collect();
+        let mut archived_files: FileVersions = candidates.filter_map(|file| file.archived_version.clone()).collect();
         let history = TableHistory { catalog, table_name: &self.source.name, last_version_number: version_number };
-        let recorded_files = history.find_files(archived_files, |_| true).await?;
+        let recorded_files = history.find_files(archived_files.clone(), |_| true).await?;
+        archived_files.retain(|version| !recorded_files.contains_key(version));
         let mut empty_etags = HashSet::new();
         for file in &mut originals {
             if let Some(recorded) = file.archived_version.as_ref().and_then(|version| recorded_files.get(version)) {
@@ -441,7 +443,47 @@ impl Listing<'_> {
             }
         }
         originals.retain(|file| !empty_etags.contains(&file.etag));
-        record.refuse_hidden_copies(store, urls, files, &originals).await
+        record.refuse_hidden_copies(store, urls, files, &originals).await.map(|()| archived_files)
+    }
+
+    /// Fails if one of `new_files` is under a hidden symbol, has the size of one of `unindexed_originals` outside it, and
+    /// has only rows that the copy of that original has too.
+    async fn refuse_hidden_rows<E: From<CatalogError>>(
+        &self,
+        record: &TableRecord,
+        new_files: &[&IndexedFile],
+        unindexed_originals: &FileVersions,
+        version_number: u64,
+        runner: &impl CopyQueryRunner<E>,
+    ) -> Result<(), E> {
+        let names = record.columns.iter().filter(|column| !column.is_partition).map(quote_column_name).join(", ");
+        let is_compared = !unindexed_originals.is_empty() && !names.is_empty();
+        let Some(previous) = self.previous_files.as_ref().filter(|_| is_compared) else { return Ok(()) };
+        let build_table = async |files| {
+            let mut builder = TableBuilder::with_columns(record.url.clone(), files, &record.columns)?;
+            builder.reuse_manifests(previous.catalog.store.as_ref(), &previous.table).await?;
+            builder.build_record(previous.catalog.store.as_ref()).await.map(Arc::new)
+        };
+        let sql = format!("SELECT {names} FROM hidden EXCEPT SELECT {names} FROM copied");
+        for copy in self.writes.iterate_copies() {
+            let mut originals = copy.list_compared_originals();
+            originals.retain(|file| {
+                file.archived_version.as_ref().is_some_and(|version| unindexed_originals.contains(version))
+            });
+            for &indexed in new_files.iter().take_while(|_| !originals.is_empty()) {
+                let Some(file) = list_compared_files([&indexed.file]).pop() else { continue };
+                let Some(other_key) = find_original_by_size(&record.url, &file, &originals) else { continue };
+                let mut version = DatasetVersion { number: version_number, ..DatasetVersion::default() };
+                version.insert_table("hidden", build_table(vec![indexed.clone()]).await?);
+                version.insert_table("copied", build_table(copy.files.clone()).await?);
+                if !runner.has_rows(&sql, version).await? {
+                    return Err(
+                        CatalogError::HiddenCopy { key: file.key.clone(), other_key: other_key.to_owned() }.into()
+                    );
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Fails if one of `columns` rounds a directory value, unless an earlier release has rounded one to the same scale.
@@ -471,6 +513,7 @@ impl Listing<'_> {
         version_number: u64,
         cache: &IndexCache,
         run_graph: &impl AsyncFn(StageGraph) -> Result<Vec<RecordBatch>, E>,
+        runner: &impl CopyQueryRunner<E>,
     ) -> Result<AddedTable, E> {
         let (store, url) = (catalog.store.as_ref(), self.source.url.clone());
         let (listed_files, skipped_keys) = self.describe_objects(cache)?;
@@ -502,12 +545,14 @@ impl Listing<'_> {
             builder.add_stored_manifests(&run_graph(graph).await?)?;
         }
         let mut record = builder.build_record(store).await?;
-        self.refuse_hidden_copies(catalog, &record, &compared_files, version_number).await?;
+        let unindexed_originals = self.refuse_hidden_copies(catalog, &record, &compared_files, version_number).await?;
         let previous_attributes = self.previous_record.map(|record| record.attributes.clone()).unwrap_or_default();
         if let Some(previous) = self.previous_record {
             let new_keys = changes.added_keys.iter().chain(&changes.changed_keys).collect();
             self.writes.refuse_repeated_rows(catalog, &record, &new_keys).await?;
             self.writes.refuse_reused_keys(catalog, previous, &record).await?;
+            let new_files = listed_files.iter().filter(|indexed| new_keys.contains(&indexed.file.key)).collect_vec();
+            self.refuse_hidden_rows(&record, &new_files, &unindexed_originals, version_number, runner).await?;
         }
         let is_absent =
             |column: &&TableColumn| record.snapshot.is_none() && find_column(&record.columns, &column.name).is_none();
