@@ -66,6 +66,13 @@ pub enum CatalogError {
     OriginalReplaced { deleted_key: String, added_key: String },
 
     #[error(
+        "the file `{added_key}` matches the deleted `{deleted_key}`, which `table optimize` copied, so its rows would count \
+         twice; if it is another file, use `--repeated-rows keep`; if it was moved, move it back or add the table again. \
+         {ADD_AGAIN_HINT}"
+    )]
+    OriginalMoved { deleted_key: String, added_key: String },
+
+    #[error(
         "`{0}` was deleted, and the copy that `table optimize` made of it repeats rows of a file that still exists; if a \
          compaction moved those rows, count them once with `--repeated-rows drop`; if they only have equal values, use \
          `--repeated-rows keep`. Both keep all other rows"

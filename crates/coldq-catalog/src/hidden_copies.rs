@@ -106,7 +106,7 @@ pub(crate) fn find_duplicate_sizes(files: &[ComparedFile], originals: &[Compared
 }
 
 /// Without the bounds of every column, files with different rows may have equal indexes.
-fn has_all_bounds(index: &FileIndex) -> bool {
+pub(crate) fn has_all_bounds(index: &FileIndex) -> bool {
     index.row_groups.iter().all(|row_group| {
         row_group.columns.iter().all(|entry| entry.minimum.is_some() || entry.null_count == Some(row_group.row_count))
     })

@@ -33,6 +33,7 @@ mod listed_tables;
 mod listing;
 mod manifest;
 mod misread_copies;
+mod moved_originals;
 mod nested_constants;
 mod outdated_snapshots;
 mod outdated_tables;

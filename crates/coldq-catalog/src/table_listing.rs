@@ -551,6 +551,11 @@ impl Listing<'_> {
             let new_keys = changes.added_keys.iter().chain(&changes.changed_keys).collect();
             self.writes.refuse_repeated_rows(catalog, &record, &new_keys).await?;
             self.writes.refuse_reused_keys(catalog, previous, &record).await?;
+            if self.source.repeated_rows != Some(RepeatedRows::Keep) {
+                let history =
+                    TableHistory { catalog, table_name: &self.source.name, last_version_number: version_number };
+                self.writes.refuse_moved_originals(&history, &record, &listed_files, &new_keys).await?;
+            }
             let new_files = listed_files.iter().filter(|indexed| new_keys.contains(&indexed.file.key)).collect_vec();
             self.refuse_hidden_rows(&record, &new_files, &unindexed_originals, version_number, runner).await?;
         }
