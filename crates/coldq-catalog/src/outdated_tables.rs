@@ -1,22 +1,24 @@
 //! Refuses the tables that an earlier release may have indexed wrongly, until `table refresh` indexes them again.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use arrow::datatypes::{DataType, TimeUnit};
 use coldq_aws::{ObjectLocation, ObjectStore, list_objects_concurrently};
+use coldq_encoding::list_leaf_types;
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 
-use crate::column_types::merge_types;
+use crate::column_types::{HUGEINT, merge_types};
 use crate::hidden_copies::list_compared_files;
 use crate::listing::{KeyMatcher, find_literal_prefix};
 use crate::manifest::ManifestFormat;
+use crate::misread_copies::has_nested_int96;
 use crate::table_builder::{CONCURRENT_MANIFEST_COUNT, decode_layouts};
 use crate::table_formats::{find_enclosing_logs, find_logs};
 use crate::writer_defects::{has_fastparquet_schema, remove_categorical_bounds};
 use crate::written_paths::is_written_file;
 use crate::{
-    CatalogError, Containers, FileLayout, Granularity, ManifestRecord, Result, TableColumn, TableRecord,
+    CatalogError, Containers, FileColumn, FileLayout, Granularity, ManifestRecord, Result, TableColumn, TableRecord,
     describe_row_groups,
 };
 
@@ -30,6 +32,17 @@ impl TableRecord {
         let layouts = (0..).zip(&self.layouts).filter(|_| !self.attributes.has_checked_categoricals);
         let layouts = layouts.filter_map(|(index, bytes)| Some((index, FileLayout::decode(bytes).ok()?)));
         layouts.filter(|(_, layout)| has_fastparquet_schema(layout)).collect()
+    }
+
+    /// Returns the indices of the layouts with a nested `INT96` or `DECIMAL(38, 0)`, if format 2 may have indexed their
+    /// files. It recorded no value traits of those leaves.
+    pub(crate) fn list_unsampled_layouts(&self) -> HashSet<u32> {
+        let has_nested_hugeint =
+            |column: &FileColumn| column.flat_leaf.is_none() && list_leaf_types(&column.sql_type).contains(&HUGEINT);
+        let is_unsampled =
+            |layout: FileLayout| has_nested_int96(&layout) || layout.columns.iter().any(has_nested_hugeint);
+        let layouts = (0..).zip(&self.layouts).filter(|_| self.attributes.has_unchecked_names);
+        layouts.filter(|(_, bytes)| FileLayout::decode(bytes).is_ok_and(is_unsampled)).map(|(index, _)| index).collect()
     }
 
     /// Returns for each of `columns` whether its stored bounds may be wrong.

@@ -186,12 +186,15 @@ impl Listing<'_> {
     fn add_objects(&mut self, objects: Vec<ObjectSummary>) -> Result<()> {
         let previous = self.get_reusable_table();
         let unchecked_layouts = previous.map(|previous| previous.record.list_unchecked_layouts()).unwrap_or_default();
+        let unsampled_layouts = previous.map(|previous| previous.record.list_unsampled_layouts()).unwrap_or_default();
         let files = previous.iter().flat_map(|previous| previous.file_lists.iter().flatten());
         let known_files: HashMap<&String, &DataFile> = files.map(|file| (&file.key, file)).collect();
         let recognize_object = |object: &ObjectSummary| {
             let file =
                 *known_files.get(&object.key).filter(|file| file.etag == object.etag && file.size == object.size)?;
-            if unchecked_layouts.contains_key(&file.layout_index) && object.storage_class != StorageClass::Archived {
+            let is_outdated =
+                unchecked_layouts.contains_key(&file.layout_index) || unsampled_layouts.contains(&file.layout_index);
+            if is_outdated && object.storage_class != StorageClass::Archived {
                 return None;
             }
             Some(IndexedFile {
