@@ -12,6 +12,7 @@ stale column and inserted rows is split in the same way; the second reading of a
 **Cost.** While a table has such copies, each refresh reads the file statistics of each directory column. A correct copy with a NULL there is replaced too, once.
 Comparing its rows instead would take a query for each copy. If that NULL was inserted, all rows of the copy are compared to find it. An independent model tester of the catalog
 measured 12 s for 2 million rows and 129 s ($0.45) for 16 million, on 5 cores, against under 0.1 s for the latter before. A query above 10 minutes needs `--timeout`.
+An expected failure in `tests/known_issues/test_format_2_copy_issues.py` counts those queries.
 
 **Open.** A copy stays if an original is deleted or archived (bug-format-2-copy-keeps-misread-values.md).
 

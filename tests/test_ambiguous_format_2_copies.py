@@ -60,6 +60,7 @@ def ambiguous_cloud(tmp_path_factory):
         ("stored_inserted", "day", ["1,", "1,", "2,7", "3,1"]),
         ("widened", "v", ["1,1.5", "2,", "3,3.0", "3,9.0"]),
         ("daily_floats", "v, day", ["1,0.1,1", "1,2.0,"]),
+        ("recopied_floats", "v", ["1,0.1"]),
     ],
 )
 def test_refresh_restores_the_original_and_inserted_values(ambiguous_cloud, name, expression, expected):

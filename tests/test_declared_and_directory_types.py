@@ -58,3 +58,13 @@ def test_decimal_column_that_becomes_a_partition_does_not_round_directory_values
     table.add_files("--type", "k=DECIMAL(10,2)")
     table.put_file("k=0.777/0.parquet", id=[3])
     table.assert_refresh_fails("--type")
+
+
+def test_smaller_precision_does_not_allow_a_rounded_directory(cloud):
+    table = Table(cloud)
+    table.put_file("k=123.5/0.parquet", id=[1])
+    table.add_files("--type", "k=DECIMAL(10,2)")
+    table.delete_file("k=123.5/0.parquet")
+    table.put_file("k=0.777/0.parquet", id=[2])
+    process = table.cloud.run_command("table", "refresh", "t", "--type", "k=DECIMAL(4,2)", check=False)
+    assert process.returncode == 1 and "k=0.777/" in process.stderr

@@ -57,9 +57,3 @@ def test_a_new_file_adds_a_field_to_a_struct_with_a_uuid_that_format_2_copied(am
     body = encode_file({"id": [3], "v": pa.StructArray.from_arrays(fields, ["x", "z"])})
     client.put_object(Bucket=bucket, Key=f"{prefix}/day=3/a.parquet", Body=body)
     assert ambiguous_cloud.run_command("table", "refresh", "structs", check=False).returncode == 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the second copy has the wider type")
-def test_a_refresh_restores_a_rounded_value_that_format_2_copied_again(ambiguous_cloud):  # noqa: F811
-    ambiguous_cloud.run_command("table", "refresh", "recopied_floats")
-    assert count_rows(ambiguous_cloud, "recopied_floats WHERE v = 0.1") == 1
