@@ -1,5 +1,7 @@
 """A series as the positional parameters of a statement."""
 
+from decimal import Decimal
+
 import polars as pl
 
 
@@ -9,3 +11,8 @@ def test_polars_series_as_params_keeps_nanoseconds(connection):
     assert connection.sql("SELECT epoch_ns(?), ? IS NULL", series).fetchall() == [(nanoseconds, True)]
     for series in [pl.Series([1, None]), pl.Series(["a", "b"], dtype=pl.Categorical), pl.Series([["a"], []])]:
         assert connection.sql("SELECT ?, ?", series).fetchall() == [tuple(series.to_list())]
+
+
+def test_list_parameter_mixes_decimals_and_integers(connection):
+    values = [Decimal("10.15"), 100, None, -123_456]
+    assert connection.sql("SELECT ?", [values]).fetchall() == [(values,)]

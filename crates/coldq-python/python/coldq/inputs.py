@@ -5,6 +5,7 @@ import sys
 from collections.abc import Collection, Iterable, Mapping
 from copy import deepcopy
 from datetime import MAXYEAR, MINYEAR, date, datetime, time, timedelta
+from decimal import Decimal
 from itertools import accumulate, chain
 from math import isnan
 from typing import TYPE_CHECKING, Any
@@ -89,6 +90,9 @@ def convert_values(values: Iterable[Any], has_calendar_days: bool = False, is_na
     elif any(isinstance(value, int) and int(value) not in INT64_RANGE for value in present_values):
         array = pa.array(values, HUGEINT_TYPE)
     else:
+        if any(isinstance(value, Decimal) and value.is_finite() for value in present_values):
+            # PyArrow infers the precision from the decimals alone.
+            values = [Decimal(value) if type(value) is int else value for value in values]
         array = pa.array(values, from_pandas=is_nan_null)
     return split_days(array) if has_calendar_days and pa.types.is_duration(array.type) else array
 
